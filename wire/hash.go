@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// A Hash is a SHA-256 digest.
+type Hash [sha256.Size]byte
+
+// Sum returns the SHA-256 digest of b.
+func Sum(b []byte) Hash { return sha256.Sum256(b) }
+
+// String returns the hash in hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Short returns the first 8 bytes in hexadecimal, for people to read.
+func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
+
+// AppendHashes appends a list of hashes.
+func AppendHashes(b []byte, list []Hash) []byte {
+	return AppendList(b, list, func(h *Hash, b []byte) []byte { return append(b, h[:]...) })
+}
+
+// Hashes reads a list of at most limit hashes.
+func (r *Reader) Hashes(limit int) []Hash {
+	return ReadList(r, limit, func(h *Hash, r *Reader) { r.Fill(h[:]) })
+}
