@@ -1,0 +1,95 @@
+package trie
+
+import (
+	"fmt"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// State is how the reference replica reads state.
+type State interface {
+	// Get returns the record of a key, or the zero Record if it is absent.
+	Get(root, key wire.Hash) (Record, error)
+	// Advance returns the root that results from changes, which are sorted by
+	// key and distinct. The new root can then be read too. Deleting an absent
+	// key does nothing.
+	Advance(root wire.Hash, changes []Record) (wire.Hash, error)
+}
+
+// Open returns the State that openings reveal. An opening is an encoded node.
+// It is found by its hash, so a false one is simply never used. Open(nil) knows
+// only the empty trie, and like any opened State keeps every root it computes.
+func Open(openings [][]byte) (State, error) {
+	s := &opened{nodes: make(map[wire.Hash]*Node, len(openings))}
+	for i, b := range openings {
+		n, err := Decode(b)
+		if err != nil {
+			return nil, fmt.Errorf("opening %d: %w", i, err)
+		}
+		s.nodes[wire.Sum(b)] = n
+	}
+	return s, nil
+}
+
+type opened struct {
+	nodes map[wire.Hash]*Node
+	// fallback, if set, is asked once for each node that nodes lacks.
+	fallback func(Ref) (*Node, error)
+}
+
+func (s *opened) Get(root, key wire.Hash) (Record, error) { return Lookup(s, Ref{Hash: root}, key) }
+
+func (s *opened) Advance(root wire.Hash, changes []Record) (wire.Hash, error) {
+	ref, err := Apply(s, Ref{Hash: root}, changes)
+	return ref.Hash, err
+}
+
+func (s *opened) Load(ref Ref) (*Node, error) {
+	if n := s.nodes[ref.Hash]; n != nil {
+		return n, nil
+	}
+	if s.fallback == nil {
+		return nil, fmt.Errorf("%w: no opening for node %s", ErrMissing, ref.Hash.Short())
+	}
+	n, err := s.fallback(ref)
+	if err == nil {
+		s.nodes[ref.Hash] = n
+	}
+	return n, err
+}
+
+func (s *opened) Add(hash wire.Hash, n *Node) uint64 {
+	s.nodes[hash] = n
+	return 0
+}
+
+func (*opened) Retire(Ref)       {}
+func (*opened) Displace(*Record) {}
+
+// A Recorder is a State that notes which stored nodes its calls needed. It is
+// the verifier's own State with a store behind it, so the same calls succeed on
+// Open(r.Openings()), and fail if any one opening is taken away.
+type Recorder struct {
+	State
+	openings [][]byte
+}
+
+// NewRecorder returns a Recorder over stored nodes. It asks for a root by a Ref
+// that has only a hash, and for other nodes by the Refs in their parents.
+func NewRecorder(src Source) *Recorder {
+	r := new(Recorder)
+	r.State = &opened{nodes: map[wire.Hash]*Node{}, fallback: func(ref Ref) (*Node, error) {
+		n, err := src.Load(ref)
+		if err == nil {
+			r.openings = append(r.openings, n.Append(nil))
+		}
+		return n, err
+	}}
+	return r
+}
+
+// RecordOpened returns a Recorder over a State that [Open] returned.
+func RecordOpened(s State) *Recorder { return NewRecorder(s.(*opened)) }
+
+// Openings returns the nodes needed so far, in order of first use.
+func (r *Recorder) Openings() [][]byte { return r.openings }

@@ -1,0 +1,259 @@
+package trie
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// testKey gives ordinary keys, and keys ground to share 5 or 62 nibbles.
+func testKey(i int) wire.Hash {
+	key := wire.Sum(fmt.Append(nil, i))
+	switch i % 3 {
+	case 1:
+		key[0], key[1], key[2] = 0xab, 0xcd, key[2]&15
+	case 2:
+		key = wire.Hash{31: byte(i)}
+	}
+	return key
+}
+
+func sorted(m map[wire.Hash]Record) []Record { return slices.SortedFunc(maps.Values(m), Compare) }
+
+func drawChanges(t *rapid.T) []Record {
+	changes, deletes := map[wire.Hash]Record{}, rapid.IntRange(0, 4).Draw(t, "deletes")
+	first := rapid.IntRange(0, 90).Draw(t, "first")
+	for i := range rapid.IntRange(0, 90).Draw(t, "count") {
+		c := Record{Key: testKey((first + i) % 120)}
+		if rapid.IntRange(0, 3).Draw(t, "kind") >= deletes {
+			c.Revision = rapid.Uint64Range(1, 3).Draw(t, "revision")
+		}
+		changes[c.Key] = c
+	}
+	return sorted(changes)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// definedRoot follows the package comment, and shares no logic with Apply.
+func definedRoot(records []Record, depth int) wire.Hash {
+	if len(records) == 0 {
+		return Empty
+	}
+	if len(records) <= 16 {
+		return wire.Sum(wire.AppendList([]byte{'L'}, records, (*Record).Append))
+	}
+	b := []byte{'B', 0, 0}
+	for i, digit := range []byte("0123456789abcdef") {
+		part := slices.DeleteFunc(slices.Clone(records), func(c Record) bool { return c.Key.String()[depth] != digit })
+		if hash := definedRoot(part, depth+1); hash != Empty {
+			b[2-i/8] |= 1 << (i % 8)
+			b = wire.AppendCount(append(b, hash[:]...), len(part))
+		}
+	}
+	return wire.Sum(b)
+}
+
+func TestRootDependsOnContentsAlone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, root, model := must(Open(nil)), Empty, map[wire.Hash]Record{}
+		history := map[wire.Hash]map[wire.Hash]Record{}
+		for range 5 {
+			changes := drawChanges(t)
+			for _, c := range changes {
+				if model[c.Key] = c; c.Revision == 0 {
+					delete(model, c.Key)
+				}
+			}
+			if root = must(s.Advance(root, changes)); root != definedRoot(sorted(model), 0) {
+				t.Fatalf("wrong root for %d records", len(model))
+			}
+			history[root] = maps.Clone(model)
+		}
+		for root, model := range history {
+			for i := range 120 {
+				if got := must(s.Get(root, testKey(i))); got != model[testKey(i)] {
+					t.Fatalf("key %d: got %+v", i, got)
+				}
+			}
+		}
+	})
+}
+
+func TestOpeningsAreEnoughAndAllNeeded(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		full := must(Open(nil))
+		start := must(full.Advance(Empty, drawChanges(t)))
+		steps, key := [][]Record{drawChanges(t), drawChanges(t)}, testKey(rapid.IntRange(0, 119).Draw(t, "key"))
+		replay := func(s State) (root wire.Hash, err error) {
+			root = start
+			for _, changes := range steps {
+				if _, err = s.Get(root, key); err != nil {
+					return root, err
+				}
+				if root, err = s.Advance(root, changes); err != nil {
+					return root, err
+				}
+			}
+			return root, nil
+		}
+		r := RecordOpened(full)
+		want, openings := must(replay(r)), r.Openings()
+		if got := must(replay(must(Open(openings)))); got != want {
+			t.Fatal("the openings give another root")
+		}
+		if len(openings) == 0 {
+			return
+		}
+		i := rapid.IntRange(0, len(openings)-1).Draw(t, "opening")
+		if _, err := replay(must(Open(slices.Delete(slices.Clone(openings), i, i+1)))); !errors.Is(err, ErrMissing) {
+			t.Fatalf("without opening %d: %v", i, err)
+		}
+	})
+}
+
+func numbered(n int) []Record {
+	records := make([]Record, n)
+	for i := range records {
+		records[i] = Record{Key: wire.Sum(fmt.Append(nil, i)), Value: wire.Hash{1}, Revision: uint64(i + 1), Created: 1, Version: 2, Writer: 3}
+	}
+	slices.SortFunc(records, Compare)
+	return records
+}
+
+// The root of a fixed set of records pins the format.
+func TestGoldenRoot(t *testing.T) {
+	const want = "ca0e03871c2e68ddc3523f8ee0c76136245800e35271d9ea397694590e901394"
+	if got := must(must(Open(nil)).Advance(Empty, numbered(1000))); got.String() != want {
+		t.Fatalf("root %s, want %s", got, want)
+	}
+}
+
+func TestEveryCorruptByteIsNoticed(t *testing.T) {
+	full, records := must(Open(nil)), numbered(400)
+	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
+	must(r.Get(root, records[7].Key))
+	for i, opening := range r.Openings() {
+		for j := range opening {
+			opening[j] ^= 1
+			if s, err := Open(r.Openings()); err == nil {
+				if _, err := s.Get(root, records[7].Key); !errors.Is(err, ErrMissing) {
+					t.Fatalf("opening %d, byte %d: %v", i, j, err)
+				}
+			}
+			opening[j] ^= 1
+		}
+	}
+}
+
+func TestGroundKeysOpenSmall(t *testing.T) {
+	records := make([]Record, 256)
+	for i := range records {
+		records[i] = Record{Key: wire.Hash{31: byte(i)}, Revision: 1}
+	}
+	full := must(Open(nil))
+	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
+	must(r.Get(root, records[0].Key))
+	if size := len(bytes.Join(r.Openings(), nil)); size > 4096 {
+		t.Fatalf("the longest possible path opens in %d bytes", size)
+	}
+}
+
+func TestHostileNodes(t *testing.T) {
+	leaf := func(records ...Record) *Node { return &Node{Records: records} }
+	record := func(first byte) Record { return Record{Key: wire.Hash{first}, Revision: 1} }
+	// over puts a branch above nodes[0], which it counts as count records.
+	over := func(count uint64, nodes ...*Node) []*Node {
+		children := &[Fanout]Ref{{Hash: nodes[0].Hash(), Count: count}, {Hash: wire.Hash{1}, Count: 16}}
+		return append([]*Node{{Children: children}}, nodes...)
+	}
+	deep := over(1, leaf(record(0)))
+	for i := range uint64(MaxDepth + 1) {
+		deep = over(17+16*i, deep...)
+	}
+	for name, c := range map[string]struct {
+		nodes []*Node
+		want  error
+	}{
+		"empty leaf":     {[]*Node{leaf()}, wire.ErrMalformed},
+		"large leaf":     {[]*Node{leaf(numbered(17)...)}, wire.ErrMalformed},
+		"unsorted":       {[]*Node{leaf(record(2), record(1))}, wire.ErrMalformed},
+		"repeated key":   {[]*Node{leaf(record(1), record(1))}, wire.ErrMalformed},
+		"absent record":  {[]*Node{leaf(Record{})}, wire.ErrMalformed},
+		"small branch":   {[]*Node{{Children: &[Fanout]Ref{{Hash: wire.Hash{1}, Count: 16}}}}, wire.ErrMalformed},
+		"count of zero":  {over(0, leaf(record(0))), wire.ErrMalformed},
+		"count too high": {over(1<<63, leaf(record(0))), wire.ErrMalformed},
+		"false count":    {over(2, leaf(record(0))), ErrShape},
+		"misplaced":      {over(2, leaf(record(0), record(0x10))), ErrShape},
+		"too deep":       {deep, ErrShape},
+	} {
+		var openings [][]byte
+		for _, n := range c.nodes {
+			openings = append(openings, n.Append(nil))
+		}
+		s, err := Open(openings)
+		advanceErr := err
+		if err == nil {
+			_, err = s.Get(c.nodes[0].Hash(), wire.Hash{})
+			_, advanceErr = s.Advance(c.nodes[0].Hash(), []Record{{}})
+		}
+		if !errors.Is(err, c.want) || !errors.Is(advanceErr, c.want) {
+			t.Errorf("%s: got %v and %v, want %v", name, err, advanceErr, c.want)
+		}
+	}
+}
+
+func TestUnsortedChangesAreRefused(t *testing.T) {
+	c := numbered(2)
+	for _, changes := range [][]Record{{c[1], c[0]}, {c[0], c[0]}} {
+		if _, err := must(Open(nil)).Advance(Empty, changes); err == nil {
+			t.Error("accepted")
+		}
+	}
+}
+
+// FuzzOpen hangs one arbitrary node under every child of another.
+func FuzzOpen(f *testing.F) {
+	branch := (&Node{Children: &[Fanout]Ref{{Hash: wire.Hash{1}, Count: 2}, 9: {Hash: wire.Hash{2}, Count: 15}}}).Append(nil)
+	f.Add(branch, (&Node{Records: numbered(2)}).Append(nil), []byte{0})
+	f.Add(branch, branch, []byte{0x90})
+	f.Fuzz(func(t *testing.T, top, below, key []byte) {
+		n, err := Decode(top)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(n.Append(nil), top) || len(top) > MaxNodeSize {
+			t.Fatal("a second encoding was accepted")
+		}
+		for i := 0; n.Children != nil && i < Fanout; i++ {
+			if !n.Children[i].IsEmpty() {
+				n.Children[i].Hash = wire.Sum(below)
+			}
+		}
+		s, err := Open([][]byte{n.Append(nil), below})
+		if err != nil {
+			return
+		}
+		for revision := range uint64(2) {
+			c := Record{Revision: revision}
+			copy(c.Key[:], key)
+			if root, err := s.Advance(n.Hash(), []Record{c}); err == nil {
+				if got, err := s.Get(root, c.Key); err != nil || got.Revision != revision {
+					t.Fatalf("after a change: %+v, %v", got, err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package trie
+
+import "quayside.example/ledgerwatch/wire"
+
+// A Source supplies nodes. It answers for their hashes; this package checks
+// that each stands where it may.
+type Source interface {
+	// Load returns the node of a subtree that is not empty.
+	Load(ref Ref) (*Node, error)
+}
+
+func load(src Source, ref Ref, at Path) (*Node, error) {
+	n, err := src.Load(ref)
+	if err != nil {
+		return nil, err
+	}
+	return n, n.Check(ref, at)
+}
+
+// Descend follows a path from the root. It returns the node at its end or the
+// leaf that it meets before that, with that node's Ref and depth. The node is
+// nil if the path leads into an empty subtree.
+func Descend(src Source, ref Ref, to Path) (*Node, Ref, int, error) {
+	at := Path{Prefix: to.Prefix}
+	for ; !ref.IsEmpty(); at.Depth++ { // Check ends this at MaxDepth
+		n, err := load(src, ref, at)
+		if err != nil {
+			return nil, Ref{}, 0, err
+		}
+		if n.Children == nil || at.Depth == to.Depth {
+			return n, ref, at.Depth, nil
+		}
+		ref = n.Children[Nibble(&to.Prefix, at.Depth)]
+	}
+	return nil, Ref{}, at.Depth, nil
+}
+
+// Lookup returns the record of a key, or the zero Record if it is absent.
+func Lookup(src Source, root Ref, key wire.Hash) (Record, error) {
+	leaf, _, _, err := Descend(src, root, Path{Prefix: key, Depth: MaxDepth})
+	if leaf == nil {
+		return Record{}, err
+	}
+	for i := range leaf.Records {
+		if leaf.Records[i].Key == key {
+			return leaf.Records[i], nil
+		}
+	}
+	return Record{}, nil
+}
+
+// Walk visits every node of the subtree at a path, parents first and in order
+// of keys.
+func Walk(src Source, ref Ref, at Path, visit func(Ref, *Node)) error {
+	if ref.IsEmpty() {
+		return nil
+	}
+	n, err := load(src, ref, at)
+	if err != nil {
+		return err
+	}
+	visit(ref, n)
+	if n.Children != nil {
+		for i, child := range n.Children {
+			if err := Walk(src, child, at.Child(i), visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
