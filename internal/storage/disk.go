@@ -1,0 +1,49 @@
+// Package storage keeps all that a server has on disk: the log of its streams,
+// and each shard's values and trie.
+//
+// Everything that a server did in a moment is one atomic batch with one sync, so
+// after a crash its state is never ahead of its streams or behind them. One
+// goroutine owns the [Disk], the [Store] and every [State]; others read a [View].
+package storage
+
+// A Reader reads keys and values.
+type Reader interface {
+	// Get returns a key's value, which is then the caller's. It is nil if the
+	// key is absent, and empty but not nil if the value is empty.
+	Get(key []byte) ([]byte, error)
+	// Scan calls each for the keys in [lo, hi), ascending, until it returns
+	// false. Its arguments are valid only during the call. It may write to the
+	// Disk; the scan does not see those writes.
+	Scan(lo, hi []byte, each func(key, value []byte) bool) error
+}
+
+// A View is a Disk as of one commit. Another goroutine may use it.
+type View interface {
+	Reader
+	Close()
+}
+
+// A Disk is an ordered map with atomic, durable batches. Its reads see the
+// writes that are not committed yet, and its writes copy their arguments.
+type Disk interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes the keys in [lo, hi).
+	DeleteRange(lo, hi []byte)
+	// Commit applies the pending writes as one batch, without waiting. The
+	// batch is durable when synced returns nil. Call each synced once, in order
+	// of commit, from any goroutine. After an error from either, the server must
+	// stop. With nothing pending there is no I/O.
+	Commit() (synced func() error, err error)
+	// View returns all that is committed so far, synced or not.
+	View() View
+	// Close drops the pending writes. Views must be closed, and every synced
+	// that was called must have returned.
+	Close() error
+}
+
+func nothingToSync() error { return nil }
+
+// owned copies a value and keeps an empty one apart from an absent one.
+func owned(value []byte) []byte { return append([]byte{}, value...) }
