@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	recordSize = 16 << 10 // the most that a TLS record holds
+	// firstStep is how much of a frame's claimed length is taken on trust.
+	firstStep = 256 << 10
+)
+
+var records = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+
+var errIdle = errors.New("idle")
+
+// A conn is an authenticated connection. Ending its context closes it.
+type conn struct {
+	t       *Transport
+	peer    Peer
+	lane    Lane
+	account *account
+	socket  *socket
+	tls     *tls.Conn
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	used    atomic.Bool // since the writer last looked
+	// sendOnly marks a server's connection to a server. It is read all the same,
+	// to learn of its end before a frame is lost to it.
+	sendOnly bool
+}
+
+// exchange reads and writes frames until the connection ends, and says why it
+// did. If idle is not zero, a connection unused for that long ends too.
+func (c *conn) exchange(q *queue, idle time.Duration) error {
+	var reader sync.WaitGroup
+	reader.Go(func() { c.end(c.read()) })
+	c.end(c.write(q, idle))
+	reader.Wait()
+	return context.Cause(c.ctx)
+}
+
+func (c *conn) write(q *queue, idle time.Duration) error {
+	const looks = 4 // at whether it was used, in one idle period
+	var look <-chan time.Time
+	if idle != 0 {
+		ticker := time.NewTicker(idle / looks)
+		defer ticker.Stop()
+		look = ticker.C
+	}
+	var spare []outgoing
+	for unused := 0; ; {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case <-look:
+			if unused++; c.used.Swap(false) {
+				unused = 0
+			} else if unused == looks {
+				return errIdle
+			}
+		case <-q.wake:
+			if c.ctx.Err() != nil {
+				signal(q.wake) // the frames are for the next connection
+				return nil
+			}
+			batch := q.take(spare)
+			err := c.writeBatch(batch)
+			spare, unused = q.done(batch), 0
+			if err != nil {
+				return err
+			}
+			c.used.Store(true)
+		}
+	}
+}
+
+// writeBatch packs frames into full records, and those into few system calls.
+func (c *conn) writeBatch(batch []outgoing) error {
+	w := records.Get().(*bufio.Writer)
+	w.Reset(c.tls)
+	c.socket.cork()
+	var sum Tally
+	var prefix [binary.MaxVarintLen64]byte
+	for i := range batch {
+		out := &batch[i]
+		n := binary.PutUvarint(prefix[:], uint64(len(out.frame)))
+		for _, b := range prefix[:n] {
+			_ = w.WriteByte(b) // an error sticks, and shows below
+		}
+		if _, err := w.Write(out.frame); err != nil {
+			break
+		}
+		out.tally.addToLargest(uint64(n))
+		sum.Add(out.tally)
+	}
+	c.t.sent.add(sum)
+	err := errors.Join(w.Flush(), c.socket.uncork())
+	w.Reset(nil)
+	records.Put(w)
+	return err
+}
+
+func (c *conn) read() error {
+	// TLS holds a whole record already. This only spares a call per prefix byte.
+	r := bufio.NewReaderSize(c.tls, 512)
+	for c.ctx.Err() == nil {
+		size, err := binary.ReadUvarint(r)
+		if err != nil {
+			return err
+		}
+		if c.sendOnly {
+			return errBackwards
+		}
+		if size > MaxFrame {
+			return fmt.Errorf("the peer announced a frame of %d bytes; the most is %d", size, MaxFrame)
+		}
+		frame, err := c.readFrame(r, int(size))
+		if err != nil {
+			return err
+		}
+		if c.lane == Bulk {
+			c.used.Store(true)
+		}
+		c.t.cfg.Receive(c.peer, c.lane, frame)
+	}
+	return nil
+}
+
+// readFrame lets a frame grow only in proportion to the bytes that have come.
+func (c *conn) readFrame(r io.Reader, size int) ([]byte, error) {
+	if size > firstStep {
+		if !c.account.reserve(size) {
+			return nil, errors.New("the peer has too many large frames in flight")
+		}
+		defer c.account.release(size)
+	}
+	var frame []byte
+	for step := firstStep; ; step *= 4 {
+		longer := make([]byte, min(size, step))
+		if _, err := io.ReadFull(r, longer[copy(longer, frame):]); err != nil {
+			return nil, err
+		}
+		if frame = longer; len(frame) == size {
+			return frame, nil
+		}
+		c.used.Store(true)
+	}
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	maxQueued = 64 << 20 // bytes that may wait for one connection
+	// maxHeld bounds the bytes queued for a member or half read from it, over all
+	// the connections that share an account.
+	maxHeld = 4 * maxQueued
+	// frameOverhead is charged for each frame, so that empty ones are bounded too.
+	frameOverhead = 64
+)
+
+// An account bounds the memory that one member can tie up.
+type account struct{ held atomic.Int64 }
+
+func (a *account) reserve(n int) bool {
+	if a.held.Add(int64(n)) > maxHeld {
+		a.release(n)
+		return false
+	}
+	return true
+}
+
+func (a *account) release(n int) { a.held.Add(-int64(n)) }
+
+type outgoing struct {
+	frame []byte
+	tally Tally
+}
+
+// A queue holds the frames that wait for one connection. Any goroutine may push;
+// one takes.
+type queue struct {
+	account *account
+	wake    chan struct{} // signalled when the queue stops being empty
+
+	mu     sync.Mutex
+	frames []outgoing
+	bytes  int // of frames, and of the batch that is being written
+	closed bool
+}
+
+func newQueue(a *account) *queue { return &queue{account: a, wake: make(chan struct{}, 1)} }
+
+func (q *queue) push(frame []byte, tally Tally) bool {
+	size := len(frame) + frameOverhead
+	q.mu.Lock()
+	if q.closed || q.bytes+size > maxQueued || !q.account.reserve(size) {
+		q.mu.Unlock()
+		return false
+	}
+	q.bytes += size
+	q.frames = append(q.frames, outgoing{frame, tally})
+	first := len(q.frames) == 1
+	q.mu.Unlock()
+	if first {
+		signal(q.wake)
+	}
+	return true
+}
+
+// take returns all the frames, and fills spare next. They count against the
+// bounds until they are given to done.
+func (q *queue) take(spare []outgoing) []outgoing {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch := q.frames
+	q.frames = spare
+	return batch
+}
+
+// done forgets a batch, and returns its slice if that is small enough to keep.
+func (q *queue) done(batch []outgoing) (spare []outgoing) {
+	size := 0
+	for i := range batch {
+		size += len(batch[i].frame) + frameOverhead
+	}
+	clear(batch)
+	q.account.release(size)
+	q.mu.Lock()
+	q.bytes -= size
+	q.mu.Unlock()
+	if cap(batch) > 1024 {
+		return nil
+	}
+	return batch[:0]
+}
+
+func (q *queue) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.frames) == 0
+}
+
+func (q *queue) drop() { q.done(q.take(nil)) }
+
+func (q *queue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	q.drop()
+}
+
+// signal leaves a token in a channel of capacity one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

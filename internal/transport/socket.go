@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const bufferSize = 256 << 10
+
+// Buffers are borrowed only while bytes are moving, so idle connections hold none.
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// A socket lies beneath TLS, which would make a system call for every record,
+// and moves many records with each.
+type socket struct {
+	net.Conn
+	stall time.Duration
+
+	// Owned by whoever reads.
+	behind bool // the last read filled its buffer, so more is probably waiting
+	in     *[bufferSize]byte
+	unread []byte
+
+	// TLS also writes from the reading goroutine: alerts and key updates.
+	mu      sync.Mutex
+	out     *[bufferSize]byte // nil unless corked
+	pending int
+}
+
+func newSocket(c net.Conn, stall time.Duration) *socket {
+	// Go has already set TCP_NODELAY, and keep-alives that end idle connections
+	// to dead peers.
+	boundUnacknowledged(c, stall)
+	return &socket{Conn: c, stall: stall}
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.in == nil {
+		if !s.behind {
+			n, err := s.Conn.Read(p)
+			s.behind = n == len(p)
+			return n, err
+		}
+		in := buffers.Get().(*[bufferSize]byte)
+		n, err := s.Conn.Read(in[:])
+		if n == 0 {
+			buffers.Put(in)
+			return 0, err
+		}
+		s.in, s.unread, s.behind = in, in[:n], n == bufferSize
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		buffers.Put(s.in)
+		s.in, s.unread = nil, nil
+	}
+	return n, nil
+}
+
+// cork holds writes back until uncork, or until the buffer is full.
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.out = buffers.Get().(*[bufferSize]byte)
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.send(s.out[:s.pending])
+	buffers.Put(s.out)
+	s.out, s.pending = nil, 0
+	return err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return s.send(p)
+	}
+	for rest := p; ; {
+		n := copy(s.out[s.pending:], rest)
+		s.pending += n
+		if rest = rest[n:]; len(rest) == 0 {
+			return len(p), nil
+		}
+		s.pending = 0
+		if _, err := s.send(s.out[:]); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// send waits for a slow peer, but not for one that has stopped.
+func (s *socket) send(p []byte) (int, error) {
+	const looks = 5 // at the progress, in one stall
+	sent := 0
+	for fruitless := 0; sent < len(p); {
+		if err := s.SetWriteDeadline(time.Now().Add(s.stall / looks)); err != nil {
+			return sent, err
+		}
+		n, err := s.Conn.Write(p[sent:])
+		sent += n
+		if fruitless++; n > 0 {
+			fruitless = 0
+		}
+		if err != nil && (fruitless == looks || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			// Nothing can follow a torn record.
+			return sent, errors.Join(err, s.Close())
+		}
+	}
+	return sent, nil
+}

@@ -1,0 +1,189 @@
+// Package transport carries frames between the members of a union over mutual
+// TLS 1.3, and counts the bytes of each class.
+//
+// A frame is its length as a varint, then its bytes. Frames arrive in the order
+// sent on their connection, at most once, and are lost when it breaks.
+//
+// A server sends to another only on connections that it dialled, so there is no
+// race to settle when both dial. A client dials, and is answered on the same
+// connection.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// MaxFrame is the size of the largest frame.
+const MaxFrame = 32 << 20
+
+// A Peer is the other end of a connection.
+type Peer struct {
+	Member charter.ID
+	// Conn is 0 for a server. For a client it names the connection, since
+	// several processes may share one key.
+	Conn uint64
+}
+
+// A Lane has its own connection, so that bulk transfers never delay requests.
+type Lane uint8
+
+// The lanes.
+const (
+	Fast Lane = iota
+	Bulk
+	lanes
+)
+
+// Config says who a transport is and where its frames go.
+type Config struct {
+	Charter *charter.Charter
+	// Key is that of a member. A server listens and a client does not.
+	Key *keys.Private
+	// Listen defaults to the server's address in the charter.
+	Listen string
+	// Routes optionally names a JSON file, like {"s3": "host:port"}, that
+	// overrides where servers are dialled. It may be missing, and may change.
+	Routes string
+	// Receive is called on the connection's goroutine, and owns frame. Blocking
+	// holds the sender back. Calls for one peer and lane never overlap.
+	Receive func(from Peer, lane Lane, frame []byte)
+	// Closed is optional. It is called after the last frame of a Fast connection
+	// between a client and a server, and when a client fails to make one. It is
+	// not called for the connections that Close ends.
+	Closed func(Peer)
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// timing holds the waits that tests shorten.
+type timing struct {
+	handshake time.Duration // to connect and authenticate
+	stall     time.Duration // for a peer to take any of the bytes that wait for it
+	bulkIdle  time.Duration // before an unused Bulk connection is closed
+}
+
+var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, bulkIdle: time.Minute}
+
+// A Transport is one member's connections. It is safe for concurrent use.
+type Transport struct {
+	cfg      Config
+	timing   timing
+	self     *charter.Member
+	log      *slog.Logger
+	cert     tls.Certificate
+	listener net.Listener
+	routes   atomic.Pointer[map[string]string]
+	links    [][lanes]atomic.Pointer[link] // by server's ID, made on first use
+	inbound  inbound
+	sent     counters
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	starting sync.Mutex // orders the start of a link with Close
+	running  sync.WaitGroup
+}
+
+// Open starts a transport. Receive may be called before it returns.
+func Open(cfg Config) (*Transport, error) { return open(cfg, defaultTiming) }
+
+func open(cfg Config, timing timing) (*Transport, error) {
+	if cfg.Charter == nil || cfg.Key == nil || cfg.Receive == nil {
+		return nil, errors.New("a transport needs Charter, Key and Receive")
+	}
+	self := cfg.Charter.WithKey(cfg.Key.Public().Bytes())
+	if self == nil {
+		return nil, fmt.Errorf("no server or client of union %q has the key %s: check that the key file and the charter belong together", cfg.Charter.Name(), cfg.Key.Public())
+	}
+	cert, err := certificate(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		cfg: cfg, timing: timing, self: self, cert: cert,
+		log:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		links: make([][lanes]atomic.Pointer[link], 1+len(cfg.Charter.Servers())),
+	}
+	if self.Server {
+		address := cmp.Or(cfg.Listen, self.Address)
+		if t.listener, err = net.Listen("tcp", address); err != nil {
+			return nil, fmt.Errorf("server %s cannot listen on %s (%w): stop whatever uses that port, or listen on another address of this machine", self.Name, address, err)
+		}
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.routes.Store(new(map[string]string))
+	if cfg.Routes != "" {
+		watch := &routesFile{t: t}
+		watch.poll()
+		t.running.Go(watch.run)
+	}
+	if self.Server {
+		t.running.Go(t.accept)
+	}
+	return t, nil
+}
+
+// Addr returns the address on which a server listens, or nil for a client.
+func (t *Transport) Addr() net.Addr {
+	if t.listener == nil {
+		return nil
+	}
+	return t.listener.Addr()
+}
+
+// Send queues a frame, and reports false if it was dropped instead. It never
+// blocks. The frame is not copied, so the caller must not change it afterwards.
+// A frame to a client takes the lane of its connection.
+func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
+	if len(frame) > MaxFrame || lane >= lanes {
+		return false
+	}
+	if to.Conn != 0 {
+		q, ok := t.inbound.replies.Load(to)
+		return ok && q.(*queue).push(frame, tally)
+	}
+	if to.Member == 0 || uint64(to.Member) >= uint64(len(t.links)) {
+		return false
+	}
+	l := t.links[to.Member][lane].Load()
+	if l == nil {
+		l = t.startLink(to.Member, lane)
+	}
+	return l != nil && l.queue.push(frame, tally)
+}
+
+// Sent returns the bytes written to connections so far. A frame's length prefix
+// counts towards its largest class.
+func (t *Transport) Sent() Tally { return t.sent.load() }
+
+// Close ends every connection and drops what is queued. It waits for calls of
+// Receive and Closed to return, so they must not call it or wait for it.
+func (t *Transport) Close() error {
+	t.starting.Lock()
+	first := t.ctx.Err() == nil
+	t.cancel()
+	t.starting.Unlock()
+	var err error
+	if first && t.listener != nil {
+		err = t.listener.Close()
+	}
+	t.running.Wait()
+	return err
+}
+
+func (t *Transport) reportClosed(peer Peer, lane Lane) {
+	if lane == Fast && t.cfg.Closed != nil && t.ctx.Err() == nil {
+		t.cfg.Closed(peer)
+	}
+}
