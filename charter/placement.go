@@ -81,47 +81,81 @@ func makeRings(staff [][]ID, shards, scatter int) []ring {
 	}
 }
 
-// deal gives each shard the three servers of different firms that hold the
-// fewest seats so far. Among equals it goes round a ring, three laps to each, so
-// that a ring's every three neighbours share a shard.
-func deal(rings []ring, firms, shards int) [][Seats]ID {
-	type turn struct {
-		id   ID
-		when int
-	}
-	queues := make([][]turn, firms) // each firm's servers, in the order in which they are due
-	laps := make([]int, firms)
-	refill := func(f int) {
-		lap := laps[f]
-		laps[f]++
-		r := rings[lap/Seats%len(rings)]
-		start := 0
-		if len(r)%Seats == 0 { // every lap would cut the ring at the same places
-			start = lap % Seats
-		}
-		for i, p := range slices.Concat(r[start:], r[:start]) {
-			if p.firm == f {
-				queues[f] = append(queues[f], turn{p.id, lap*len(r) + i})
-			}
-		}
-	}
+// A rota is the order in which servers are due a seat: round a ring, three laps
+// to each ring, so that every three neighbours on it come up together once.
+type rota struct {
+	rings []ring
+	laps  []int    // by firm
+	due   [][]turn // by firm: what is left of its lap
+}
+
+type turn struct {
+	id   ID
+	when int
+}
+
+func newRota(rings []ring, firms int) *rota {
+	r := &rota{rings: rings, laps: make([]int, firms), due: make([][]turn, firms)}
 	for f := range firms {
-		refill(f)
+		r.startLap(f)
 	}
+	return r
+}
+
+func (r *rota) startLap(firm int) {
+	lap := r.laps[firm]
+	r.laps[firm]++
+	ring := r.rings[lap/Seats%len(r.rings)]
+	start := 0
+	if len(ring)%Seats == 0 { // every lap would cut the ring at the same places
+		start = lap % Seats
+	}
+	for i := range ring {
+		if p := ring[(start+i)%len(ring)]; p.firm == firm {
+			r.due[firm] = append(r.due[firm], turn{p.id, lap*len(ring) + i})
+		}
+	}
+}
+
+// next takes the turn of the first server whose firm is eligible.
+func (r *rota) next(eligible func(firm int) bool) place {
+	first, when := 0, math.MaxInt
+	for f, due := range r.due {
+		if due[0].when < when && eligible(f) {
+			first, when = f, due[0].when
+		}
+	}
+	id := r.due[first][0].id
+	if r.due[first] = r.due[first][1:]; len(r.due[first]) == 0 {
+		r.startLap(first)
+	}
+	return place{id, first}
+}
+
+// deal gives each shard three servers of different firms.
+func deal(rings []ring, firms, shards int) [][Seats]ID {
+	// The most even shares come of ignoring all but one limit: a firm cannot have
+	// more seats than there are shards.
+	owed := make([]int, firms)
+	r := newRota(rings, firms)
+	for range Seats * shards {
+		owed[r.next(func(f int) bool { return owed[f] < shards }).firm]++
+	}
+
+	// Those shares can always be met, by first seating any firm that is owed a
+	// seat in every shard that is left.
 	seats := make([][Seats]ID, shards)
+	r = newRota(rings, firms)
 	for s := range seats {
 		var seated [Seats]int
 		for seat := range Seats {
-			first, when := 0, math.MaxInt
-			for f, q := range queues {
-				if q[0].when < when && !slices.Contains(seated[:seat], f) {
-					first, when = f, q[0].when
-				}
+			least := 1
+			if slices.Contains(owed, shards-s) {
+				least = shards - s
 			}
-			seated[seat], seats[s][seat] = first, queues[first][0].id
-			if queues[first] = queues[first][1:]; len(queues[first]) == 0 {
-				refill(first)
-			}
+			p := r.next(func(f int) bool { return owed[f] >= least && !slices.Contains(seated[:seat], f) })
+			seated[seat], seats[s][seat] = p.firm, p.id
+			owed[p.firm]--
 		}
 	}
 	return seats

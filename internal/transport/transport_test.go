@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -198,6 +199,37 @@ func TestFramesArriveInOrderAndAreCounted(t *testing.T) {
 	}
 	if _ = a.Close(); a.say(s2, Bulk, "") || a.say(s3, Fast, "") {
 		t.Error("took a frame after Close")
+	}
+}
+
+type countedWrites struct {
+	net.Conn
+	writes, bytes int
+}
+
+func (c *countedWrites) Write(p []byte) (int, error) {
+	c.writes++
+	c.bytes += len(p)
+	return c.Conn.Write(p)
+}
+
+func TestABatchIsOneWriteOfFullRecords(t *testing.T) {
+	u := newUnion(t)
+	server, client := u.start(s1), u.start(c1)
+	raw := &countedWrites{Conn: dial(t, server)}
+	c := &conn{t: client.Transport, socket: &socket{Conn: raw, stall: patience}}
+	c.tls = tls.Client(c.socket, client.tlsConfig(client.protocols(), nil))
+	if err := c.tls.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	raw.writes, raw.bytes = 0, 0
+	if err := c.writeBatch(slices.Repeat([]outgoing{{make([]byte, 200), Tally{Data: 200}}}, 1000)); err != nil {
+		t.Fatal(err)
+	}
+	const perRecord = 5 + 1 + 16 // header, type and tag
+	counted := int(client.Sent().Total())
+	if want := counted + perRecord*(counted/recordSize+1); raw.writes != 1 || raw.bytes != want {
+		t.Errorf("%d writes of %d bytes in all, want 1 of %d", raw.writes, raw.bytes, want)
 	}
 }
 
@@ -490,6 +522,12 @@ func BenchmarkBursts(b *testing.B) {
 
 // BenchmarkIdle reports the memory of both ends of a connection that has been used.
 func BenchmarkIdle(b *testing.B) {
+	for _, size := range []int{1 << 10, 100 << 10} {
+		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) { benchmarkIdle(b, size) })
+	}
+}
+
+func benchmarkIdle(b *testing.B, size int) {
 	u := newUnion(b)
 	server := u.start(s1)
 	inUse := func() float64 {
@@ -506,7 +544,7 @@ func BenchmarkIdle(b *testing.B) {
 		before := inUse()
 		for range 100 {
 			c := must(Open(cfg))
-			c.Send(Peer{Member: s1}, Fast, make([]byte, 100<<10), Tally{})
+			c.Send(Peer{Member: s1}, Fast, make([]byte, size), Tally{})
 			got := next(b, server.got)
 			server.Send(got.from, Fast, got.frame, Tally{})
 			next(b, answered)
