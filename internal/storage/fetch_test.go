@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// write adds a point that writes keys [first, first+n).
+func (h *history) write(first, n int) point {
+	changes := make([]trie.Record, n)
+	for i := range changes {
+		index := h.points[len(h.points)-1].index + uint64(i) + 1
+		h.values[index] = wire.AppendUint(make([]byte, h.valueSize), index)
+		changes[i] = trie.Record{Key: testKey(first + i), Value: wire.Sum(h.values[index]), Revision: index}
+	}
+	slices.SortFunc(changes, trie.Compare)
+	return h.add(changes)
+}
+
+// install fetches and keeps a point, and returns the bytes that it took.
+func (r *holder) install(t *testing.T, p point, from *holder) int {
+	t.Helper()
+	size, err := pull(got(r.Fetch(p.index, p.root)), from.disk)
+	wantError(t, "fetching", err, nil)
+	orPanic(r.Keep(p.index, p.root))
+	r.checkRecords(t, r, p)
+	r.checkValues(t, p)
+	return size
+}
+
+func TestLargeSnapshotThenSmallDifferenceThenEmpty(t *testing.T) {
+	const keys = maxCollect + 2*maxPart
+	h := newHistory(1, 1000, keys)
+	all, few := h.write(0, keys), h.write(5, 10)
+	sender, r := newHolder(t, h, false).applyTo(2), newHolder(t, h, false)
+	r.install(t, all, sender)
+	if size := r.install(t, few, sender); size > 64<<10 {
+		t.Fatalf("ten changes took %d bytes", size)
+	}
+	r.checkRecords(t, r, all)
+	r.install(t, point{index: few.index + 1}, sender)
+	r.checkNothingLeaks(t, nil)
+}
+
+func TestRepliesAreBounded(t *testing.T) {
+	h := newHistory(1, 12, 12)
+	h.valueSize = 1 << 20
+	p := h.write(0, 12)
+	sender, r := newHolder(t, h, false).applyTo(1), newHolder(t, h, false)
+	for f := got(r.Fetch(p.index, p.root)); f.Want() != nil; {
+		reply := Supply(sender.disk, testShard, f.Want())
+		if orPanic(f.Receive(reply)); len(reply) > maxReply {
+			t.Fatalf("a reply of %d bytes", len(reply))
+		}
+	}
+}
+
+// The sender overwrites and sweeps some values before any attempt can reach them.
+func TestSweptValuesDoNotUndoProgress(t *testing.T) {
+	h := newHistory(1, 5000, 5000)
+	h.valueSize = 200
+	old, next := h.write(0, 5000), h.write(0, 20)
+	sender, r := newHolder(t, h, false).applyTo(2), newHolder(t, h, false)
+	orPanic(sender.Sweep(next.index))
+	first, err := pull(got(r.Fetch(old.index, old.root)), sender.disk)
+	wantError(t, "swept values", err, ErrGone)
+	if second := r.install(t, next, sender); second > first/10 {
+		t.Fatalf("the first attempt took %d bytes and the second %d", first, second)
+	}
+	r.checkNothingLeaks(t, nil)
+}
+
+func TestCorruptRepliesChangeNothing(t *testing.T) {
+	h := newHistory(1, 40, 40)
+	p := h.write(0, 40)
+	sender, r := newHolder(t, h, false).applyTo(1), newHolder(t, h, false)
+	for f := got(r.Fetch(p.index, p.root)); f.Want() != nil; {
+		request, reply := f.Want(), Supply(sender.disk, testShard, f.Want())
+		for i := range reply {
+			reply[i] ^= 0x10
+			errFlipped := f.Receive(reply)
+			reply[i] ^= 0x10
+			if errCut := f.Receive(reply[:i]); errCut == nil || i >= len(wire.Hash{}) && errFlipped == nil || !bytes.Equal(f.Want(), request) {
+				t.Fatalf("byte %d: %v, %v", i, errFlipped, errCut)
+			}
+		}
+		orPanic(f.Receive(reply))
+	}
+	r.install(t, p, sender)
+}
+
+// forge returns a sender whose root at p's index is p's with edits made. It
+// supplies the value given for the edited records.
+func forge(t *testing.T, h *history, at int, value []byte, edits ...trie.Record) (*holder, wire.Hash) {
+	rogue := newHolder(t, h, false).applyTo(at - 1)
+	for index := h.at(at-1).index + 1; index <= h.at(at).index; index++ {
+		rogue.PutValue(index, h.values[index])
+	}
+	for i := range edits {
+		edits[i].Value = wire.Sum(value)
+		rogue.PutValue(edits[i].Revision, value)
+	}
+	changes := append(slices.Clone(h.at(at).changes), edits...)
+	slices.SortFunc(changes, trie.Compare)
+	root := got(rogue.Advance(h.at(at-1).root, changes))
+	orPanic(rogue.Keep(h.at(at).index, root))
+	return rogue, root
+}
+
+func TestHostileSnapshots(t *testing.T) {
+	h := newHistory(1, 200, 100)
+	base, honest := h.write(0, 100), h.write(100, 50)
+	sender := newHolder(t, h, false).applyTo(2)
+	tail := map[uint64][]byte{101: []byte("junk"), 103: h.values[103]}
+	for name, c := range map[string]struct {
+		edits    []trie.Record
+		value    []byte
+		accepted bool
+	}{
+		"revision after the index": {edits: []trie.Record{{Key: testKey(170), Revision: 201}}},
+		"revision twice":           {edits: []trie.Record{{Key: testKey(170), Revision: 180}, {Key: testKey(171), Revision: 180}}},
+		"revision of another key":  {edits: []trie.Record{{Key: testKey(170), Revision: 120}}, value: h.values[120]},
+		"rewritten record":         {edits: []trie.Record{{Key: testKey(4), Revision: 5}}, value: []byte("lie"), accepted: true},
+		"revision of an old key":   {edits: []trie.Record{{Key: testKey(170), Revision: 5}}, value: []byte("lie"), accepted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rogue, root := forge(t, h, 2, c.value, c.edits...)
+			r := newHolder(t, h, false).applyTo(1)
+			for index, value := range tail {
+				r.PutValue(index, value)
+			}
+			for _, abandon := range []bool{true, false} {
+				f := got(r.Fetch(honest.index, root))
+				if _, err := pull(f, rogue.disk); (err == nil) != c.accepted || errors.Is(err, ErrGone) {
+					t.Fatalf("fetching: %v", err)
+				}
+				if r.checkValues(t, base); abandon {
+					f.Abandon()
+					r.checkNothingLeaks(t, maps.Clone(tail))
+				}
+			}
+			r.install(t, honest, sender)
+			r.checkNothingLeaks(t, nil)
+			r.checkValues(t, honest)
+		})
+	}
+}
+
+// A replica that installed a rogue's snapshot is mended by an honest one, even
+// though that names a value which is waiting to be swept.
+func TestHonestSnapshotAfterARogues(t *testing.T) {
+	h := newHistory(1, 200, 100)
+	_, second, third := h.write(0, 100), h.write(100, 50), h.write(150, 10)
+	rogue, root := forge(t, h, 2, []byte("lie"), trie.Record{Key: testKey(4), Revision: 190})
+	r := newHolder(t, h, false).applyTo(1)
+	got(pull(got(r.Fetch(second.index, root)), rogue.disk))
+	orPanic(r.Keep(second.index, root))
+	r.install(t, third, newHolder(t, h, false).applyTo(3))
+	r.checkNothingLeaks(t, nil)
+}
+
+func TestMisshapenSnapshot(t *testing.T) {
+	leaf := &trie.Node{Records: []trie.Record{{Key: wire.Hash{0xf0}, Revision: 1}}}
+	top := &trie.Node{Children: &[trie.Fanout]trie.Ref{{Hash: leaf.Hash(), Count: 1}, {Hash: leaf.Hash(), Count: 16}}}
+	f := got(newHolder(t, newHistory(1, 1, 1), false).Fetch(100, top.Hash()))
+	answer := func(nodes ...[]byte) error {
+		tag := wire.Sum(f.Want())
+		return f.Receive(wire.AppendCount(wire.AppendStrings(append(tag[:], supplied), nodes), 0))
+	}
+	orPanic(answer(top.Append(nil)))
+	wantError(t, "a misplaced leaf", answer(leaf.Append(nil), leaf.Append(nil)), trie.ErrShape)
+}
+
+func FuzzSupply(f *testing.F) {
+	h := newHistory(1, 100, 100)
+	p := h.write(0, 100)
+	sender := newHolder(f, h, false).applyTo(1)
+	f.Add((&want{p.root, []trie.Path{{}, trie.Path{}.Child(10)}, []uint64{1, 1 << 63}}).append(nil))
+	f.Add((&want{p.root, []trie.Path{{Depth: trie.MaxDepth}}, nil}).append(nil))
+	f.Fuzz(func(t *testing.T, request []byte) {
+		if reply := Supply(sender.disk, testShard, request); len(reply) > maxReply {
+			t.Fatalf("a reply of %d bytes", len(reply))
+		}
+	})
+}

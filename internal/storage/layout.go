@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The keys of a Store. Numbers in keys are big-endian, so they sort.
+//
+//	'n' place                   a node, then the places of its children
+//	'v' shard revision          a value; this key is the revision's slot
+//	'r' shard index             the root kept at that index
+//	'g' shard kind index part   garbage: places or revisions, to delete after that index
+//	'x'                         the first place not yet given out
+//	'x' shard 'l'               the latest kept root
+//	'x' shard 'h' hash          the latest kept root with that hash
+//	'x' shard 's'               a snapshot is being staged
+//	'x' shard 's' 'a' revision  a staged value that waits for its slot
+//	'x' shard 's' kind part     garbage that installing the snapshot will make
+//
+// A place is given out once, so a node's key never holds another node, and
+// deleting it twice does no harm.
+
+var placesKey = []byte{'x'}
+
+func shardKey(prefix byte, shard charter.Shard, rest ...byte) []byte {
+	key := append(make([]byte, 0, 24), prefix)
+	return append(binary.BigEndian.AppendUint32(key, uint32(shard)), rest...)
+}
+
+func numbered(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(key, n) }
+
+// lastNumber returns the number that a key ends in.
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// beyond returns a key above all that extend prefix by a letter or by numbers.
+func beyond(prefix []byte) []byte { return append(numbered(owned(prefix), 1<<64-1), 0xff) }
+
+func nodeKey(place uint64) []byte { return numbered(append(make([]byte, 0, 9), 'n'), place) }
+
+func slotKey(shard charter.Shard, revision uint64) []byte {
+	return numbered(shardKey('v', shard), revision)
+}
+
+func rootKey(shard charter.Shard, index uint64) []byte { return numbered(shardKey('r', shard), index) }
+
+func latestKey(shard charter.Shard) []byte { return shardKey('x', shard, 'l') }
+
+func hashKey(shard charter.Shard, root wire.Hash) []byte {
+	return append(shardKey('x', shard, 'h'), root[:]...)
+}
+
+func stagingKey(shard charter.Shard) []byte { return shardKey('x', shard, 's') }
+
+func asidePrefix(shard charter.Shard) []byte { return append(stagingKey(shard), 'a') }
+
+func damaged(key []byte, err error) error {
+	return fmt.Errorf("the disk holds nonsense at key %x; restart with an empty directory: %w", key, err)
+}
+
+// decode reads the value of a key, and reports whether there is one.
+func decode(d Reader, key []byte, read func(*wire.Reader)) (found bool, err error) {
+	b, err := d.Get(key)
+	if b == nil {
+		return false, err
+	}
+	r := wire.NewReader(b)
+	if read(r); r.Done() != nil {
+		return false, damaged(key, r.Err())
+	}
+	return true, nil
+}
+
+// A keptRoot is a root that the shard's own replica reached.
+type keptRoot struct {
+	index uint64
+	trie.Ref
+}
+
+func (k *keptRoot) append(b []byte) []byte {
+	return wire.AppendUint(append(wire.AppendUint(b, k.index), k.Hash[:]...), k.Place)
+}
+
+func (k *keptRoot) read(r *wire.Reader) { k.index, k.Hash, k.Place = r.Uint(), r.Hash(), r.Uint() }
+
+// findRoot returns the kept root with a hash.
+func findRoot(d Reader, shard charter.Shard, root wire.Hash) (k keptRoot, err error) {
+	found, err := decode(d, hashKey(shard, root), k.read)
+	if !found && err == nil {
+		err = fmt.Errorf("%w: shard %d keeps no root %s", trie.ErrMissing, shard, root.Short())
+	}
+	return k, err
+}
+
+func appendNode(b []byte, n *trie.Node) []byte {
+	b = n.Append(b)
+	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+		if !n.Children[i].IsEmpty() {
+			b = wire.AppendUint(b, n.Children[i].Place)
+		}
+	}
+	return b
+}
+
+// readNode checks the node against its hash: a server that answered from a
+// damaged node would sign what the reference would not.
+func readNode(d Reader, ref trie.Ref) (*trie.Node, error) {
+	n := new(trie.Node)
+	found, err := decode(d, nodeKey(ref.Place), func(r *wire.Reader) {
+		all := r.Rest()
+		if n.Read(r); wire.Sum(all[:len(all)-len(r.Rest())]) != ref.Hash {
+			r.Fail("a node with the wrong hash")
+		}
+		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+			if !n.Children[i].IsEmpty() {
+				n.Children[i].Place = r.Uint()
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	} else if !found {
+		return nil, fmt.Errorf("%w: node %s is not stored", trie.ErrMissing, ref.Hash.Short())
+	}
+	return n, nil
+}

@@ -1,0 +1,274 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	// stagingPlaces is how many places a staging reserves. They are one range,
+	// so one deletion frees them.
+	stagingPlaces = 1 << 32
+	// maxRewritten bounds the staged values at revisions that the replica had
+	// already applied, since they are installed in one batch. A snapshot of the
+	// same history has none.
+	maxRewritten = 64 << 20
+)
+
+var errClash = errors.New("two records have the same revision")
+
+// A staging is a trie on its way from the latest kept root to a snapshot's. It
+// starts as that root and takes ordinary changes, so at every moment it is a
+// well-formed trie with all its values, and shares what it has not changed.
+//
+// It never touches what the replica owns. Its nodes have places of their own.
+// A value goes straight to its slot only above State.high; otherwise it waits
+// aside until the install. What it stops sharing is listed, to become garbage then.
+type staging struct {
+	source
+	root                  trie.Ref
+	firstPlace, nextPlace uint64
+	baseIndex             uint64 // of the latest kept root when it began
+	maxRevision           uint64
+	rewritten             int
+	nextPart              uint64
+
+	stale, displaced []uint64 // not yet written to its lists
+	err              error    // of a read that an Editor's method could not return
+}
+
+func newStaging(s *State) *staging {
+	g := &staging{source: source{s}, root: s.latest.Ref, baseIndex: s.latest.index}
+	g.firstPlace, g.nextPlace = s.store.nextPlace, s.store.nextPlace
+	s.store.nextPlace += stagingPlaces
+	s.store.savePlaces()
+	g.save()
+	return g
+}
+
+// save records what discardLeftStaging needs after a crash.
+func (g *staging) save() {
+	g.s.disk.Set(stagingKey(g.s.shard), wire.AppendUint(wire.AppendUint(nil, g.firstPlace), g.s.high))
+}
+
+func (s *State) discardLeftStaging() error {
+	var firstPlace, high uint64
+	found, err := decode(s.disk, stagingKey(s.shard), func(r *wire.Reader) { firstPlace, high = r.Uint(), r.Uint() })
+	if found {
+		s.discardStaging(firstPlace, high)
+	}
+	return err
+}
+
+func (s *State) discardStaging(firstPlace, high uint64) {
+	s.disk.DeleteRange(nodeKey(firstPlace), nodeKey(firstPlace+stagingPlaces))
+	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(shardKey('v', s.shard)))
+	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
+}
+
+func (g *staging) asideKey(revision uint64) []byte { return numbered(asidePrefix(g.s.shard), revision) }
+
+// valueKey returns where the staging keeps a value of its own.
+func (g *staging) valueKey(revision uint64) []byte {
+	if revision > g.s.high {
+		return slotKey(g.s.shard, revision)
+	}
+	return g.asideKey(revision)
+}
+
+// vacate moves staged values aside from the slots up to index, which the Raft
+// log is about to use.
+func (g *staging) vacate(index uint64) error {
+	s := g.s
+	err := s.scanSlots(s.high, min(index, g.maxRevision), func(revision uint64, value []byte) {
+		s.disk.Set(g.asideKey(revision), value)
+		s.disk.Delete(slotKey(s.shard, revision))
+	})
+	if err == nil {
+		s.high = index
+		g.save()
+	}
+	return err
+}
+
+// An arrival is a change to the staged trie, with its value unless it deletes.
+type arrival struct {
+	trie.Record
+	value []byte
+}
+
+// apply makes changes to distinct keys. After an error the staging is unusable.
+func (g *staging) apply(arrivals []arrival) error {
+	if g.nextPlace-g.firstPlace > stagingPlaces/2 {
+		return errors.New("the snapshot has too many nodes")
+	}
+	changes := make([]trie.Record, len(arrivals))
+	for i := range arrivals {
+		changes[i] = arrivals[i].Record
+	}
+	slices.SortFunc(changes, trie.Compare)
+	var err error
+	if g.root, err = trie.Apply(g, g.root, changes); err != nil || g.err != nil {
+		return cmp.Or(err, g.err)
+	}
+	g.writeLists()
+	// Values come second, so that the slots of displaced records are free.
+	for _, a := range arrivals {
+		if a.Revision == 0 {
+			continue
+		}
+		key := g.valueKey(a.Revision)
+		if other, err := g.s.disk.Get(key); err != nil {
+			return err
+		} else if other != nil {
+			return fmt.Errorf("%w, %d", errClash, a.Revision)
+		}
+		if a.Revision <= g.baseIndex {
+			if g.rewritten += len(key) + len(a.value); g.rewritten > maxRewritten {
+				return errors.New("the snapshot contradicts too much of the history that this replica applied")
+			}
+		}
+		g.s.disk.Set(key, a.value)
+		g.maxRevision = max(g.maxRevision, a.Revision)
+	}
+	return nil
+}
+
+// Add implements [trie.Editor].
+func (g *staging) Add(_ wire.Hash, n *trie.Node) uint64 {
+	g.s.store.writeNode(g.nextPlace, n)
+	g.nextPlace++
+	return g.nextPlace - 1
+}
+
+// Retire implements [trie.Editor].
+func (g *staging) Retire(ref trie.Ref) {
+	if g.firstPlace <= ref.Place && ref.Place < g.nextPlace {
+		g.s.store.deleteNode(ref.Place)
+	} else {
+		g.stale = append(g.stale, ref.Place)
+	}
+}
+
+// Displace implements [trie.Editor].
+func (g *staging) Displace(old *trie.Record) {
+	key := g.valueKey(old.Revision)
+	own, err := g.s.disk.Get(key)
+	if g.err = cmp.Or(g.err, err); own != nil {
+		g.s.disk.Delete(key)
+	} else {
+		g.displaced = append(g.displaced, old.Revision)
+	}
+}
+
+func (g *staging) listPrefix(kind byte) []byte { return append(stagingKey(g.s.shard), kind) }
+
+func (g *staging) writeLists() {
+	g.nextPart = g.s.writeList(g.listPrefix(nodeGarbage), g.nextPart, g.stale)
+	g.nextPart = g.s.writeList(g.listPrefix(valueGarbage), g.nextPart, g.displaced)
+	g.stale, g.displaced = nil, nil
+}
+
+// follow accounts for a step that the replica kept meanwhile. What the step
+// made is not in the staged trie, so the install will make it garbage. What the
+// step made stale may be released first, so the staged trie must stop sharing it.
+func (g *staging) follow(before trie.Ref, st *step) (err error) {
+	for i, n := range st.nodes {
+		if n != nil {
+			g.stale = append(g.stale, st.firstPlace+uint64(i))
+		}
+	}
+	g.displaced = append(g.displaced, st.revisions...)
+	slices.Sort(st.stale)
+	g.root, err = g.unshare(g.root, before, st.stale)
+	g.writeLists()
+	return err
+}
+
+// unshare copies the nodes under ref that are at the stale places. These lie on
+// paths from the top of old, the subtree at the same path in the previous root.
+func (g *staging) unshare(ref, old trie.Ref, stale []uint64) (trie.Ref, error) {
+	if _, isStale := slices.BinarySearch(stale, old.Place); !isStale || ref.IsEmpty() {
+		return ref, nil
+	}
+	n, err := g.Load(ref)
+	if err != nil {
+		return ref, err
+	}
+	oldNode, err := g.Load(old)
+	if err != nil {
+		return ref, err
+	}
+	next := *n
+	if n.Children != nil && oldNode.Children != nil {
+		children := *n.Children
+		for i := range children {
+			if children[i], err = g.unshare(children[i], oldNode.Children[i], stale); err != nil {
+				return ref, err
+			}
+		}
+		next.Children = &children
+	}
+	g.Retire(ref)
+	ref.Place = g.Add(ref.Hash, &next)
+	return ref, nil
+}
+
+// install makes the staged trie the latest kept root.
+func (g *staging) install(index uint64) error {
+	s := g.s
+	logged, err := s.filledSlots(s.latest.index, min(s.high, index))
+	if err != nil {
+		return err
+	}
+	live, err := g.moveIn()
+	if err != nil {
+		return err
+	}
+	if len(live) > 0 && live[0] <= s.latest.index {
+		// The snapshot names old revisions, which may be waiting for a sweep.
+		if err := s.scanLists(s.garbageKey(valueGarbage, 0), s.garbageKey(valueGarbage, index), func(key []byte, list []uint64) bool {
+			s.disk.Set(key, encodePart(without(list, live)))
+			return true
+		}); err != nil {
+			return err
+		}
+	}
+	part := s.addGarbage(valueGarbage, index, 0, without(logged, live))
+	moveList := func(kind byte, to uint64, spared []uint64) error {
+		return s.scanLists(g.listPrefix(kind), beyond(g.listPrefix(kind)), func(_ []byte, list []uint64) bool {
+			part = s.addGarbage(kind, to, part, without(list, spared))
+			return true
+		})
+	}
+	if err := cmp.Or(moveList(valueGarbage, index, live), moveList(nodeGarbage, s.latest.index, nil)); err != nil {
+		return err
+	}
+	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
+	s.high = max(s.high, index)
+	s.setLatest(keptRoot{index, g.root}, nil)
+	return nil
+}
+
+// moveIn puts the values that waited aside in their slots, and returns their
+// revisions, ascending.
+func (g *staging) moveIn() (revisions []uint64, err error) {
+	s := g.s
+	var failed error
+	err = s.disk.Scan(asidePrefix(s.shard), beyond(asidePrefix(s.shard)), func(key, value []byte) bool {
+		revision := lastNumber(key)
+		revisions = append(revisions, revision)
+		var old []byte
+		if old, failed = s.Value(revision); old == nil || !bytes.Equal(old, value) {
+			s.PutValue(revision, value)
+		}
+		return failed == nil
+	})
+	return revisions, cmp.Or(err, failed)
+}

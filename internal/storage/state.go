@@ -1,0 +1,206 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// recentRoots is how many kept roots are found without reading the disk, and
+// have their nodes left in the cache. Witnesses run about this far behind.
+const recentRoots = 8
+
+// A State holds one shard's records: a trie for every root that is kept and not
+// yet released, and the values. It implements [trie.State].
+type State struct {
+	store *Store
+	disk  Disk
+	shard charter.Shard
+
+	latest keptRoot
+	recent []recentRoot // those before latest, newest first
+	high   uint64       // at least latest.index; no slot above it was filled by PutValue
+
+	steps []*step               // roots that are not kept, each after its parent
+	fresh map[uint64]*trie.Node // their nodes, by place
+	memos []memo                // the latest calls of Advance, oldest first
+	clock uint64                // counts uses of steps
+
+	staleNodes, staleValues backlog
+	fetch                   *Fetch
+}
+
+type recentRoot struct {
+	keptRoot
+	stale []uint64 // its nodes that the next root lacks
+}
+
+var _ trie.State = (*State)(nil)
+
+func loadState(store *Store, shard charter.Shard) (*State, error) {
+	s := &State{store: store, disk: store.disk, shard: shard, fresh: map[uint64]*trie.Node{}}
+	s.staleNodes.kind, s.staleValues.kind = nodeGarbage, valueGarbage
+	if _, err := decode(s.disk, latestKey(shard), s.latest.read); err != nil {
+		return nil, err
+	}
+	if err := s.discardLeftStaging(); err != nil {
+		return nil, err
+	}
+	tail, err := s.filledSlots(s.latest.index, 1<<64-1)
+	if err != nil {
+		return nil, err
+	}
+	s.high = slices.Max(append(tail, s.latest.index))
+	return s, nil
+}
+
+// Latest returns the latest kept root and its index.
+func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index, s.latest.Hash }
+
+// Get returns a key's record at any root that is kept and not released, that
+// Advance produced recently, or that a Fetch completed.
+func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
+	ref, _, err := s.resolve(root)
+	if err != nil {
+		return trie.Record{}, err
+	}
+	return trie.Lookup(source{s}, ref, key)
+}
+
+// resolve finds a root, and the step that made it if it is only in memory. A
+// hash may have several copies; the latest kept root must win, since Keep
+// accepts only steps that start from its very nodes.
+func (s *State) resolve(root wire.Hash) (trie.Ref, *step, error) {
+	if ref, ok := s.storedLately(root); ok {
+		return ref, nil, nil
+	}
+	for _, st := range slices.Backward(s.steps) {
+		if st.root.Hash == root {
+			s.touch(st)
+			return st.root, st, nil
+		}
+	}
+	k, err := findRoot(s.disk, s.shard, root)
+	return k.Ref, nil, err
+}
+
+func (s *State) storedLately(root wire.Hash) (trie.Ref, bool) {
+	if root == s.latest.Hash {
+		return s.latest.Ref, true
+	}
+	for i := range s.recent {
+		if s.recent[i].Hash == root {
+			return s.recent[i].Ref, true
+		}
+	}
+	if f := s.fetch; f != nil && f.done && f.root == root {
+		return f.staged.root, true
+	}
+	return trie.Ref{}, root == trie.Empty
+}
+
+// stored finds a root whose nodes are all on the disk.
+func (s *State) stored(root wire.Hash) (ref trie.Ref, found bool, err error) {
+	if ref, ok := s.storedLately(root); ok {
+		return ref, true, nil
+	}
+	k, err := findRoot(s.disk, s.shard, root)
+	if errors.Is(err, trie.ErrMissing) {
+		return trie.Ref{}, false, nil
+	}
+	return k.Ref, err == nil, err
+}
+
+// source reads a shard's nodes, wherever they are.
+type source struct{ s *State }
+
+func (src source) Load(ref trie.Ref) (*trie.Node, error) {
+	s := src.s
+	if n, ok := s.store.nodes.get(ref.Place); ok {
+		return n, nil
+	}
+	if n := s.fresh[ref.Place]; n != nil {
+		return n, nil
+	}
+	n, err := readNode(s.disk, ref)
+	if err == nil {
+		s.store.cacheNode(ref.Place, n)
+	}
+	return n, err
+}
+
+// Keep stores the root that the shard's own replica reached at a Raft index:
+// the latest kept root again, one Advance from it, or the root of a complete
+// Fetch. It does nothing if index is not above the latest kept one.
+func (s *State) Keep(index uint64, root wire.Hash) error {
+	if index <= s.latest.index {
+		return nil
+	}
+	var err error
+	if f := s.fetch; f != nil && f.done && f.index == index && f.root == root {
+		err = f.install()
+	} else {
+		err = s.keepStep(index, root)
+	}
+	if err != nil {
+		return fmt.Errorf("keeping root %s of shard %d at index %d: %w", root.Short(), s.shard, index, err)
+	}
+	return s.collect()
+}
+
+func (s *State) keepStep(index uint64, root wire.Hash) error {
+	st := &step{root: s.latest.Ref}
+	if root != s.latest.Hash {
+		if st = s.findStep(s.latest.Ref, root); st == nil {
+			return fmt.Errorf("%w: neither an Advance from the root at index %d nor a Fetch led there", trie.ErrMissing, s.latest.index)
+		}
+	}
+	if err := s.claimSlots(index); err != nil {
+		return err
+	}
+	// Of the slots since the last root, only those that this one names are live.
+	garbage, err := s.maybeFilledSlots(s.latest.index, index)
+	if err != nil {
+		return err
+	}
+	garbage = without(append(garbage, st.displaced...), st.revisions)
+
+	for i, n := range st.nodes {
+		if n != nil {
+			s.store.writeNode(st.firstPlace+uint64(i), n)
+		}
+	}
+	s.store.savePlaces()
+	s.addGarbage(nodeGarbage, s.latest.index, 0, st.stale)
+	s.addGarbage(valueGarbage, index, 0, garbage)
+	before := s.latest.Ref
+	s.setLatest(keptRoot{index, st.root}, st.stale)
+	s.promote(st)
+	if s.fetch == nil {
+		return nil
+	}
+	if err := s.fetch.staged.follow(before, st); err != nil {
+		return err
+	}
+	return s.pruneSteps()
+}
+
+func (s *State) setLatest(k keptRoot, stale []uint64) {
+	b := k.append(nil)
+	s.disk.Set(rootKey(s.shard, k.index), b)
+	s.disk.Set(hashKey(s.shard, k.Hash), b)
+	s.disk.Set(latestKey(s.shard), b)
+	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, stale})
+	s.latest = k
+	if len(s.recent) > recentRoots {
+		// Left to age out, these would push live nodes from the cache.
+		for _, place := range s.recent[recentRoots].stale {
+			s.store.nodes.remove(place)
+		}
+		s.recent = slices.Delete(s.recent, recentRoots, len(s.recent))
+	}
+}

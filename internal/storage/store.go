@@ -1,0 +1,71 @@
+package storage
+
+import (
+	"unsafe"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Store holds the records of all of a server's shards. It writes to the Disk's
+// pending batch and never commits.
+type Store struct {
+	disk      Disk
+	nodes     *cache[uint64, *trie.Node] // by place
+	values    *cache[slot, []byte]
+	states    map[charter.Shard]*State
+	nextPlace uint64 // places rise, so nodes are appended to the key space
+	scratch   []byte
+}
+
+// NewStore returns the Store on a Disk. Three quarters of cacheBytes hold
+// decoded nodes, and the rest values.
+func NewStore(d Disk, cacheBytes int) (*Store, error) {
+	s := &Store{
+		disk:      d,
+		nodes:     newCache[uint64, *trie.Node](cacheBytes / 4 * 3),
+		values:    newCache[slot, []byte](cacheBytes / 4),
+		states:    map[charter.Shard]*State{},
+		nextPlace: 1,
+	}
+	if _, err := decode(d, placesKey, func(r *wire.Reader) { s.nextPlace = r.Uint() }); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// State returns a shard's State, the same one each time. A shard that the disk
+// does not know has the empty root at index 0.
+func (s *Store) State(shard charter.Shard) (*State, error) {
+	if s.states[shard] == nil {
+		state, err := loadState(s, shard)
+		if err != nil {
+			return nil, err
+		}
+		s.states[shard] = state
+	}
+	return s.states[shard], nil
+}
+
+// savePlaces must be in every batch that stores a node at a new place.
+func (s *Store) savePlaces() { s.disk.Set(placesKey, wire.AppendUint(nil, s.nextPlace)) }
+
+func (s *Store) writeNode(place uint64, n *trie.Node) {
+	s.scratch = appendNode(s.scratch[:0], n)
+	s.disk.Set(nodeKey(place), s.scratch)
+	s.cacheNode(place, n)
+}
+
+func (s *Store) deleteNode(place uint64) {
+	s.disk.Delete(nodeKey(place))
+	s.nodes.remove(place)
+}
+
+func (s *Store) cacheNode(place uint64, n *trie.Node) {
+	size := cap(n.Records) * int(unsafe.Sizeof(trie.Record{}))
+	if n.Children != nil {
+		size = int(unsafe.Sizeof(*n.Children))
+	}
+	s.nodes.put(place, n, size)
+}

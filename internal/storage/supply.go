@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The two messages of a snapshot, in the shapes of package wire:
+//
+//	want  = root[32] list of (depth prefix[(depth+1)/2]) list of revision
+//	reply = digest of the want[32] status then, if supplied,
+//	        list of node, list of (present value)
+//
+// A reply has a node for every path, and values for the first few revisions.
+const (
+	supplied byte = iota
+	gone
+	refused
+
+	maxWantNodes  = 1024 // at most 1.6 MiB
+	maxWantValues = 4096
+	// maxReply is exceeded only by a reply that holds one value and nothing else.
+	maxReply = 4 << 20
+)
+
+type want struct {
+	root      wire.Hash
+	paths     []trie.Path
+	revisions []uint64
+}
+
+func (w *want) append(b []byte) []byte {
+	b = wire.AppendList(append(b, w.root[:]...), w.paths, func(p *trie.Path, b []byte) []byte {
+		return append(wire.AppendCount(b, p.Depth), p.Prefix[:(p.Depth+1)/2]...)
+	})
+	return wire.AppendList(b, w.revisions, func(n *uint64, b []byte) []byte { return wire.AppendUint(b, *n) })
+}
+
+func (w *want) read(r *wire.Reader) {
+	w.root = r.Hash()
+	w.paths = wire.ReadList(r, maxWantNodes, func(p *trie.Path, r *wire.Reader) {
+		p.Depth = int(r.UintBelow(trie.MaxDepth + 1))
+		r.Fill(p.Prefix[:(p.Depth+1)/2])
+	})
+	w.revisions = wire.ReadList(r, maxWantValues, func(n *uint64, r *wire.Reader) { *n = r.Uint() })
+}
+
+// Supply answers a request that [Fetch.Want] made. It keeps no state, and
+// whatever the request, it reads only the given shard and answers in about
+// 4 MiB at most. The reply holds values: send it only to a replica of the shard.
+func Supply(v Reader, shard charter.Shard, request []byte) []byte {
+	tag := wire.Sum(request)
+	reply, err := supply(append(tag[:], supplied), v, shard, request)
+	switch {
+	case errors.Is(err, trie.ErrMissing):
+		return append(tag[:], gone)
+	case err != nil:
+		return append(tag[:], refused)
+	}
+	return reply
+}
+
+func supply(b []byte, v Reader, shard charter.Shard, request []byte) ([]byte, error) {
+	var w want
+	r := wire.NewReader(request)
+	if w.read(r); r.Done() != nil {
+		return nil, r.Err()
+	}
+	var root keptRoot
+	if w.root != trie.Empty {
+		var err error
+		if root, err = findRoot(v, shard, w.root); err != nil {
+			return nil, err
+		}
+	}
+
+	b = wire.AppendCount(b, len(w.paths))
+	nodes := branchMemo{v, map[uint64]*trie.Node{}}
+	var scratch []byte
+	for _, path := range w.paths {
+		n, _, depth, err := trie.Descend(nodes, root.Ref, path)
+		if err != nil {
+			return nil, err
+		} else if n == nil || depth != path.Depth {
+			return nil, errors.New("no node at that path")
+		}
+		scratch = n.Append(scratch[:0])
+		b = wire.AppendBytes(b, scratch)
+	}
+
+	var values [][]byte
+	size := len(b)
+	for i, revision := range w.revisions {
+		value, err := v.Get(slotKey(shard, revision))
+		if err != nil {
+			return nil, err
+		}
+		if size += len(value) + 8; size > maxReply && i+len(w.paths) > 0 {
+			break
+		}
+		values = append(values, value)
+	}
+	return wire.AppendList(b, values, func(value *[]byte, b []byte) []byte {
+		return wire.AppendBytes(wire.AppendBool(b, *value != nil), *value)
+	}), nil
+}
+
+// branchMemo reads each branch once for all the paths of a request.
+type branchMemo struct {
+	r        Reader
+	branches map[uint64]*trie.Node
+}
+
+func (m branchMemo) Load(ref trie.Ref) (*trie.Node, error) {
+	if n := m.branches[ref.Place]; n != nil {
+		return n, nil
+	}
+	n, err := readNode(m.r, ref)
+	if err == nil && n.Children != nil {
+		m.branches[ref.Place] = n
+	}
+	return n, err
+}

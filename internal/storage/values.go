@@ -1,0 +1,84 @@
+package storage
+
+import "quayside.example/ledgerwatch/charter"
+
+// A slot is where the value written at a Raft index is kept. A record's
+// revision is that index, so a value is written once, when it enters the log,
+// and never moves.
+type slot struct {
+	shard    charter.Shard
+	revision uint64
+}
+
+// PutValue stores the value of a write that has entered the Raft log, and
+// replaces any earlier one at that index. A value put at an index that has been
+// swept is never deleted unless a record names it.
+func (s *State) PutValue(index uint64, value []byte) {
+	if err := s.claimSlots(index); err != nil {
+		// The log comes first. The fetch can start again, and will meet the error itself.
+		s.fetch.startOver()
+		s.high = index
+		s.fetch.staged.save()
+	}
+	s.disk.Set(slotKey(s.shard, index), value)
+	s.store.values.put(slot{s.shard, index}, owned(value), len(value))
+}
+
+// Value returns the value at an index, or nil if there is none. The caller
+// checks it against its digest, and must not change it.
+func (s *State) Value(index uint64) ([]byte, error) {
+	if value, ok := s.store.values.get(slot{s.shard, index}); ok {
+		return value, nil
+	}
+	if index > s.high {
+		return nil, nil // at most a staged value, which is not the shard's yet
+	}
+	value, err := s.disk.Get(slotKey(s.shard, index))
+	if value != nil {
+		s.store.values.put(slot{s.shard, index}, value, len(value))
+	}
+	return value, err
+}
+
+func (s *State) deleteValue(revision uint64) {
+	s.disk.Delete(slotKey(s.shard, revision))
+	s.store.values.remove(slot{s.shard, revision})
+}
+
+// claimSlots makes the slots up to index the replica's own. It can fail only
+// while a snapshot is being staged.
+func (s *State) claimSlots(index uint64) error {
+	if index <= s.high {
+		return nil
+	}
+	if s.fetch != nil {
+		return s.fetch.staged.vacate(index)
+	}
+	s.high = index
+	return nil
+}
+
+// scanSlots visits the filled slots above after, up to and including last.
+func (s *State) scanSlots(after, last uint64, each func(revision uint64, value []byte)) error {
+	return s.disk.Scan(append(slotKey(s.shard, after), 0), append(slotKey(s.shard, last), 0), func(key, value []byte) bool {
+		each(lastNumber(key), value)
+		return true
+	})
+}
+
+func (s *State) filledSlots(after, last uint64) (list []uint64, err error) {
+	err = s.scanSlots(after, last, func(revision uint64, _ []byte) { list = append(list, revision) })
+	return list, err
+}
+
+// maybeFilledSlots may name empty slots too. Between two ordinary roots nearly
+// all are filled, and deleting the few others costs less than looking.
+func (s *State) maybeFilledSlots(after, last uint64) (list []uint64, err error) {
+	if last-after > 1024 {
+		return s.filledSlots(after, last)
+	}
+	for i := range last - after {
+		list = append(list, after+1+i)
+	}
+	return list, nil
+}
