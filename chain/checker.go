@@ -1,0 +1,59 @@
+package chain
+
+import (
+	"sync"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// remembered is the size of each of a Checker's two generations.
+const remembered = 1 << 15
+
+// A Checker verifies members' signatures under one charter. One signature covers
+// many entries, so it remembers recent good ones; that never changes an answer.
+// It is safe for concurrent use.
+type Checker struct {
+	Charter *charter.Charter
+
+	mu           sync.Mutex
+	young, older map[wire.Hash]struct{}
+}
+
+// NewChecker returns a Checker for the charter's members.
+func NewChecker(c *charter.Charter) *Checker {
+	return &Checker{Charter: c, young: map[wire.Hash]struct{}{}}
+}
+
+// Signed reports whether member signed digest for that purpose.
+func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Hash, sig keys.Signature) bool {
+	m := c.Charter.Member(member)
+	if m == nil {
+		return false
+	}
+	var buf [128]byte
+	b := wire.AppendUint(buf[:0], member)
+	b = append(append(b, digest[:]...), sig[:]...)
+	id := wire.Sum(append(b, purpose...))
+
+	c.mu.Lock()
+	_, known := c.young[id]
+	if !known {
+		_, known = c.older[id]
+	}
+	c.mu.Unlock()
+	if known {
+		return true
+	}
+	if !m.Key.Verify(purpose, c.Charter.Union(), digest, sig) {
+		return false
+	}
+	c.mu.Lock()
+	if len(c.young) >= remembered {
+		c.older, c.young = c.young, map[wire.Hash]struct{}{}
+	}
+	c.young[id] = struct{}{}
+	c.mu.Unlock()
+	return true
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Lookup returns the key's record as of the applied index, changing nothing.
+func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
+	if record, ok := r.overlay[key]; ok {
+		return record, nil
+	}
+	return state.Get(r.root, key)
+}
+
+func (r *Replica) get(key wire.Hash) trie.Record {
+	r.segment.touch(key)
+	record, err := r.Lookup(r.state, key)
+	if err != nil {
+		r.fail(err)
+	}
+	return record
+}
+
+// apply applies the committed entry at index, the next in order.
+func (r *Replica) apply(index uint64) {
+	r.commit = index
+	if q := &r.log.at(index).write; q.Op != 0 {
+		res := r.sessions.once(q, func() result { return r.write(index, q) })
+		if len(r.writes) > 0 && r.writes[0].index == index {
+			r.reply(&Reply{Request: r.takeWrite(), Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
+		}
+	}
+	if index%RootEvery == 0 && r.err == nil {
+		changes := slices.SortedFunc(maps.Values(r.overlay), func(a, b trie.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+		root, err := r.state.Advance(r.root, changes)
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		r.takeRoot(index, root, r.sessions.encode())
+	}
+}
+
+// write is the whole of the key-value rules. A key's revision is the Raft index
+// of its last write, so it only ever rises, across deletes too.
+func (r *Replica) write(index uint64, q *Request) result {
+	key := wire.Sum(q.Key)
+	old := r.get(key)
+	res := result{status: OK, index: index, before: old.Revision}
+	switch {
+	case q.If && q.Expect != old.Revision:
+		res.status = Conflict
+	case q.Op == Delete:
+		r.overlay[key] = trie.Record{Key: key}
+	default:
+		record := trie.Record{Key: key, Value: q.Value, Revision: index, Created: index, Version: 1, Writer: uint32(q.Client)}
+		if old.Revision != 0 {
+			record.Created, record.Version = old.Created, old.Version+1
+		}
+		r.overlay[key] = record
+	}
+	return res
+}
+
+func (r *Replica) takeRoot(index uint64, root wire.Hash, sessions []byte) {
+	r.rootIndex, r.root, r.rootSessions = index, root, sessions
+	clear(r.overlay)
+	if r.keeper != nil {
+		if err := r.keeper.Rooted(index, root); err != nil {
+			r.fail(err)
+		}
+	}
+}
+
+// install replaces the state by a snapshot that Raft has accepted.
+func (r *Replica) install(s *pb.Snapshot) {
+	root, table := wire.Hash(s.Data), s.Data[len(wire.Hash{}):]
+	r.sessions, _ = parseSessions(table) // it came through the gate
+	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}}
+	r.commit = r.log.base.index
+	r.takeRoot(r.commit, root, table)
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// checkpoint ends a segment. The replica then carries on from the checkpoint's
+// bytes and from nothing else, exactly as a replay that starts there will: state
+// that a checkpoint forgot could otherwise convict an honest server.
+func (r *Replica) checkpoint() {
+	r.age()
+	r.compact()
+	r.scratch = r.kept.append(r.scratch[:0])
+	r.emit(Output{})
+	r.restore(r.out[len(r.out)-1].Entry)
+}
+
+// compact drops the log up to the root, but for what a lagging follower needs,
+// within a bound.
+func (r *Replica) compact() {
+	through := r.rootIndex
+	if r.leads() {
+		needed := min(r.peers[r.others()[0]].match, r.peers[r.others()[1]].match)
+		for through > max(needed, r.log.base.index) && r.rootIndex-through < maxTail && r.log.weightOf(through-1, r.rootIndex) <= maxKept {
+			through--
+		}
+	}
+	r.log.dropThrough(through)
+}
+
+// Restore returns the replica that carries on from a checkpoint at a position,
+// and the outputs that follow the checkpoint before any input.
+func Restore(state trie.State, seat Seat, position uint64, checkpoint []byte) (*Replica, []Output, error) {
+	r := &Replica{seat: seat, position: position}
+	out, err := r.run(state, func() { r.restore(checkpoint) })
+	return r, out, err
+}
+
+// Clone returns a replica that will give the same replies as r, though not at the
+// same positions.
+func (r *Replica) Clone(state trie.State) (*Replica, error) {
+	clone, _, err := Restore(state, r.seat, r.position, r.kept.append(nil))
+	return clone, err
+}
+
+func (r *Replica) restore(checkpoint []byte) {
+	k, err := parseCheckpoint(checkpoint)
+	if err == nil {
+		r.sessions, err = parseSessions(k.rootSessions)
+	}
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	r.kept, r.overlay, r.segment = k, map[wire.Hash]trie.Record{}, segmentSize{}
+	for index := k.rootIndex + 1; index <= k.commit; index++ {
+		r.apply(index)
+	}
+	r.rebuild()
+	if r.opened+1 == r.position {
+		for _, seat := range r.others() {
+			r.hail(seat)
+		}
+	}
+}
+
+func (p *logPoint) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, p.term), p.index)
+}
+
+func (p *logPoint) read(r *wire.Reader) {
+	p.term, p.index = r.UintBelow(maxNumber), r.UintBelow(maxNumber)
+}
+
+func (k *kept) append(b []byte) []byte {
+	b = wire.AppendCount(append(b, byte(KindCheckpoint)), Rules)
+	b = wire.AppendUint(append(b, k.incarnation[:]...), k.opened)
+	for _, p := range k.peers {
+		b = append(append(b, p.current[:]...), p.knowsUsAs[:]...)
+		b = wire.AppendList(b, p.displaced, func(i *chain.Incarnation, b []byte) []byte { return append(b, i[:]...) })
+		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(b, p.vouched), p.match), p.commit)
+	}
+	b = k.floor.append(b)
+	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead))
+	b = wire.AppendList(k.log.base.append(b), k.log.entries, func(e *logged, b []byte) []byte {
+		return (&LogEntry{Term: e.entry.GetTerm(), Write: e.entry.Data}).append(b)
+	})
+	b = append(wire.AppendUint(b, k.commit), k.root[:]...)
+	b = wire.AppendBytes(b, k.rootSessions)
+	var offer []byte
+	if k.offer != nil {
+		offer = k.offer.Append(nil)
+	}
+	b = wire.AppendBytes(b, offer)
+	b = wire.AppendList(b, k.reads, func(p *pendingRead, b []byte) []byte { return p.reply.Append(wire.AppendUint(b, p.after)) })
+	return wire.AppendList(b, k.writes, func(w *pendingWrite, b []byte) []byte { return wire.AppendUint(b, w.index) })
+}
+
+func parseCheckpoint(entry []byte) (k kept, err error) {
+	if err := CheckRules(entry); err != nil {
+		return k, err
+	}
+	r := wire.NewReader(entry)
+	if Kind(r.Byte()) != KindCheckpoint || r.Uint() != Rules {
+		r.Fail("not a checkpoint")
+	}
+	r.Fill(k.incarnation[:])
+	k.opened = chain.ReadPosition(r)
+	for seat := range k.peers {
+		p := &k.peers[seat]
+		r.Fill(p.current[:])
+		r.Fill(p.knowsUsAs[:])
+		p.displaced = wire.ReadList(r, maxDisplaced, func(i *chain.Incarnation, r *wire.Reader) { r.Fill(i[:]) })
+		p.vouched, p.match, p.commit = r.Bool(), r.Uint(), r.Uint()
+	}
+	k.floor.read(r)
+	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))
+	k.log.base.read(r)
+	for _, e := range wire.ReadList(r, 4*maxTail, (*LogEntry).read) {
+		k.log.put(&pb.Entry{Term: new(e.Term), Index: new(k.log.lastIndex() + 1), Data: e.Write})
+	}
+	k.commit, k.root = r.UintBelow(k.log.lastIndex()+1), r.Hash()
+	k.rootIndex = k.commit - k.commit%RootEvery
+	k.rootSessions = r.Bytes(MaxEntry)
+	if k.rootIndex < k.log.base.index || max(k.peers[0].match, k.peers[1].match, k.peers[2].match) > k.log.lastIndex() {
+		r.Fail("indexes outside the log")
+	}
+	if offer := r.Bytes(MaxEntry); len(offer) > 0 {
+		if k.offer, err = ParseInput(offer); err != nil || k.offer.Kind != KindReceive || k.offer.Message.Type != Offer {
+			r.Fail("a malformed offer")
+		}
+	}
+	k.reads = wire.ReadList(r, maxReadBytes/readSize(&Request{}), func(p *pendingRead, r *wire.Reader) {
+		*p = pendingRead{after: r.Uint(), reply: new(Reply), aged: true}
+		p.reply.read(r)
+		k.readBytes += readSize(&p.reply.Request)
+	})
+	previous := k.commit
+	k.writes = wire.ReadList(r, maxTail, func(w *pendingWrite, r *wire.Reader) {
+		index := r.Uint()
+		if index <= previous || index > k.log.lastIndex() || k.log.at(index).write.Op == 0 {
+			r.Fail("a pending write that is not in the log")
+			return
+		}
+		*w, previous = pendingWrite{request: k.log.at(index).write, index: index, aged: true}, index
+	})
+	if err := r.Done(); err != nil {
+		return k, fmt.Errorf("checkpoint: %w", err)
+	}
+	return k, nil
+}

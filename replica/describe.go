@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Describe says in plain words what an entry of one of the shard's streams is.
+func Describe(c *charter.Charter, shard charter.Shard, entry []byte) string {
+	d := describer{c, c.Seats(shard)}
+	switch kind := KindOf(entry); {
+	case kind == KindMessage:
+		if m, err := ParseMessage(entry); err == nil {
+			return fmt.Sprintf("to %s, %s", d.seat(m.Seat), d.message(m))
+		}
+	case kind == KindReply:
+		if p, err := ParseReply(entry); err == nil {
+			return d.reply(p)
+		}
+	case kind == KindCheckpoint:
+		if k, err := parseCheckpoint(entry); err == nil {
+			return fmt.Sprintf("a checkpoint (digest %s) of term %d, with commit index %d and state root %s",
+				wire.Sum(entry).Short(), k.term, k.commit, k.root.Short())
+		}
+	case kind == KindRefusal && len(entry) == 2 && entry[1] >= byte(NotCurrent) && entry[1] <= byte(Unsound):
+		return "a refusal of the message, as " + reasons[entry[1]]
+	case kind.IsInput():
+		if in, err := ParseInput(entry); err == nil {
+			return d.input(in)
+		}
+	}
+	return fmt.Sprintf("%d bytes that are no valid entry", len(entry))
+}
+
+var (
+	reasons = [...]string{
+		NotCurrent: "its sender is not the current incarnation", Misaddressed: "it is meant for another incarnation",
+		Unvouched: "a voucher is missing", Unasked: "it answers nothing in this stream",
+		BelowFloor: "the candidate is behind the floor", Unsound: "Raft could not take it safely",
+	}
+	prompts = [...]string{
+		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
+		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rehail: "hail again", Checkpoint: "take a checkpoint",
+	}
+	statuses = [...]string{
+		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",
+		Waiting: "refused, waiting for a voucher", Unknown: "outcome unknown", Expired: "refused, the session has moved on",
+	}
+)
+
+// String says what the status means.
+func (s Status) String() string {
+	if s < OK || s > Expired {
+		return "no status"
+	}
+	return statuses[s]
+}
+
+type describer struct {
+	charter *charter.Charter
+	seats   [charter.Seats]charter.ID
+}
+
+func (d describer) member(id charter.ID) string {
+	if m := d.charter.Member(id); m != nil {
+		return m.Name
+	}
+	return fmt.Sprintf("unknown member %d", id)
+}
+
+func (d describer) seat(s Seat) string { return d.member(d.seats[s]) }
+
+func (d describer) request(q *Request) string {
+	text := fmt.Sprintf("%s's %s of key %q", d.member(q.Client), [...]string{Get: "get", Put: "put", Delete: "delete"}[q.Op], q.Key)
+	if q.Op == Put {
+		text += fmt.Sprintf(" with value digest %s", q.Value.Short())
+	}
+	if q.If {
+		text += fmt.Sprintf(" if its revision is %d", q.Expect)
+	}
+	return text
+}
+
+func (d describer) requests(requests []Request) string {
+	var parts []string
+	for i := range requests[:min(len(requests), 3)] {
+		parts = append(parts, d.request(&requests[i]))
+	}
+	if len(requests) > len(parts) {
+		parts = append(parts, fmt.Sprintf("%d more", len(requests)-len(parts)))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (d describer) reply(p *Reply) string {
+	text := "a reply to " + d.request(&p.Request) + ": "
+	switch {
+	case !p.Status.Succeeded():
+		return text + p.Status.String()
+	case p.Found():
+		return text + fmt.Sprintf("value digest %s, revision %d, written by %s, as of index %d",
+			p.Record.Value.Short(), p.Record.Revision, d.member(charter.ID(p.Record.Writer)), p.Index)
+	case p.Request.Op == Get:
+		return text + fmt.Sprintf("absent, as of index %d", p.Index)
+	}
+	return text + fmt.Sprintf("%s, at index %d, over revision %d", p.Status, p.Index, p.Record.Revision)
+}
+
+func (d describer) message(m *Message) string {
+	verdict := "granted"
+	if m.Flag {
+		verdict = "rejected"
+	}
+	var text string
+	switch m.Type {
+	case Round:
+		text = fmt.Sprintf("a quorum round with commit index %d", m.Commit)
+	case RoundAck:
+		text = fmt.Sprintf("an answer to the round at position %d", m.Answers)
+	case Append:
+		text = fmt.Sprintf("an append of %d entries after index %d [%s]", len(m.Entries), m.Index, d.requests(m.Writes()))
+	case AppendAck:
+		text = fmt.Sprintf("an acknowledgement of index %d, %s", m.Index, verdict)
+	case PreVote, Vote:
+		text = fmt.Sprintf("a request for a %s, with a log that ends at term %d, index %d", ballotName(m.Type), m.LogTerm, m.Index)
+	case PreVoteAck, VoteAck:
+		text = fmt.Sprintf("a %s, %s", ballotName(m.Type-1), verdict)
+	case Offer:
+		text = fmt.Sprintf("a snapshot at index %d with state root %s", m.Index, m.Root.Short())
+	case TakeOver:
+		text = "an order to campaign"
+	case Hail:
+		return fmt.Sprintf("a request for a voucher, displacing incarnation %s", m.Other)
+	case Current:
+		return fmt.Sprintf("word that the seat's incarnation is %s", m.Other)
+	case Voucher:
+		text = fmt.Sprintf("a voucher for incarnation %s, with a log that ends at term %d, index %d", m.To, m.LogTerm, m.Index)
+	}
+	return fmt.Sprintf("in term %d, %s", m.Term, text)
+}
+
+func ballotName(t Type) string {
+	if t == PreVote {
+		return "pre-vote"
+	}
+	return "vote"
+}
+
+func (d describer) input(in *Input) string {
+	switch in.Kind {
+	case KindOpen:
+		return fmt.Sprintf("the opening of incarnation %s, continuing %s", in.Incarnation, in.Continues)
+	case KindRequests:
+		return "the arrival of " + d.requests(in.Requests)
+	case KindReceive:
+		return fmt.Sprintf("the arrival from %s, %s", d.seat(in.Seat), d.message(in.Message))
+	}
+	return "its own prompt to " + prompts[in.Prompt]
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Kind is the first byte of every entry in a stream.
+type Kind byte
+
+// Inputs come first, then outputs.
+const (
+	KindOpen Kind = 1 + iota
+	KindRequests
+	KindReceive
+	KindPrompt
+	KindCheckpoint
+	KindMessage
+	KindReply
+	KindRefusal
+)
+
+// KindOf returns an entry's kind, or 0 if it is empty.
+func KindOf(entry []byte) Kind {
+	if len(entry) == 0 {
+		return 0
+	}
+	return Kind(entry[0])
+}
+
+// IsInput reports whether entries of this kind are inputs.
+func (k Kind) IsInput() bool { return k >= KindOpen && k <= KindPrompt }
+
+// A Prompt is a decision that a server takes by its own clock or its own view of
+// the network. Any prompt is allowed at any time, so none can be a deviation.
+type Prompt byte
+
+// The prompts. Those that concern another replica name its seat.
+const (
+	Tick       Prompt = 1 + iota // a leader sends heartbeats
+	Campaign                     // ask for pre-votes
+	Depose                       // ask for votes although the leader is heard
+	Forget                       // stop believing in the leader
+	Transfer                     // hand leadership to a seat
+	Reoffer                      // offer a seat the newest snapshot
+	Install                      // the offered state is stored whole
+	Rehail                       // ask a seat for its voucher again
+	Checkpoint                   // close the segment early
+)
+
+// An Input is an entry that the reference consumes.
+type Input struct {
+	Kind Kind
+
+	// KindOpen: Incarnation starts, from where Continues, or nobody, stopped.
+	// KindReceive: Incarnation is the sender's.
+	Incarnation, Continues chain.Incarnation
+
+	Requests []Request // KindRequests
+
+	// KindReceive: the sender's seat, and its Message with the position and the
+	// hash before it, which puts the sender's whole history into this chain.
+	Seat     Seat
+	Position uint64
+	Prev     wire.Hash
+	Message  *Message
+
+	Prompt Prompt // KindPrompt, with Seat
+}
+
+// ErrUnknownRules reports an entry written under rules that this program lacks.
+var ErrUnknownRules = errors.New("unknown rules version")
+
+// CheckRules returns ErrUnknownRules if the entry names a version other than [Rules].
+func CheckRules(entry []byte) error {
+	if kind := KindOf(entry); kind != KindOpen && kind != KindCheckpoint {
+		return nil
+	}
+	r := wire.NewReader(entry[1:])
+	if version := r.Uint(); r.Err() == nil && version != Rules {
+		return fmt.Errorf("%w %d: this program knows version %d; get a newer one", ErrUnknownRules, version, Rules)
+	}
+	return nil
+}
+
+// Append appends the input's entry.
+func (in *Input) Append(b []byte) []byte {
+	b = append(b, byte(in.Kind))
+	switch in.Kind {
+	case KindOpen:
+		b = wire.AppendCount(b, Rules)
+		b = append(append(b, in.Incarnation[:]...), in.Continues[:]...)
+	case KindRequests:
+		b = wire.AppendList(b, in.Requests, (*Request).Append)
+	case KindReceive:
+		b = append(append(b, byte(in.Seat)), in.Incarnation[:]...)
+		b = append(wire.AppendUint(b, in.Position), in.Prev[:]...)
+		b = in.Message.Append(b)
+	case KindPrompt:
+		b = append(b, byte(in.Prompt), byte(in.Seat))
+	}
+	return b
+}
+
+// ParseInput decodes an input's entry. It checks no signature: see [Gate].
+func ParseInput(entry []byte) (*Input, error) {
+	r := wire.NewReader(entry)
+	in := &Input{Kind: Kind(r.Byte())}
+	switch in.Kind {
+	case KindOpen:
+		if r.Uint() != Rules {
+			r.Fail("another rules version")
+		}
+		r.Fill(in.Incarnation[:])
+		r.Fill(in.Continues[:])
+	case KindRequests:
+		in.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)
+	case KindReceive:
+		in.Seat = readSeat(r)
+		r.Fill(in.Incarnation[:])
+		in.Position = chain.ReadPosition(r)
+		in.Prev = r.Hash()
+		in.Message = new(Message)
+		in.Message.read(r)
+	case KindPrompt:
+		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Checkpoint {
+			r.Fail("an unknown prompt")
+		}
+		in.Seat = readSeat(r)
+	default:
+		r.Fail("not an input")
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("input: %w", err)
+	}
+	return in, nil
+}
+
+// An Output is an entry that the reference produces. A message or a reply comes
+// with its decoded form, which must not be changed.
+type Output struct {
+	Entry   []byte
+	Message *Message
+	Reply   *Reply
+}
+
+// A Reason says why a message was logged but not acted on. A refusal proves
+// nothing against the sender, whom a third replica may have misled.
+type Reason byte
+
+// The reasons. A refusal's entry is KindRefusal and the reason.
+const (
+	NotCurrent   Reason = 1 + iota // the sender is not its seat's incarnation
+	Misaddressed                   // it names another incarnation of the receiver
+	Unvouched                      // the receiver still lacks a voucher
+	Unasked                        // it answers a position that this stream has not written
+	BelowFloor                     // the candidate's log is behind the receiver's floor
+	Unsound                        // Raft could not take it safely
+)

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Gate decides whether an input may be logged in one server's stream for one
+// shard (R7). It looks at no replica state, so the server, a challenger and the
+// verifier always agree. Decoding is its first half: what it is given has come
+// through this package's parsers.
+type Gate struct {
+	Checker *chain.Checker
+	Shard   charter.Shard
+	Seat    Seat
+}
+
+// NewGate returns the gate of a server's streams for a shard.
+func NewGate(c *chain.Checker, shard charter.Shard, server charter.ID) (Gate, error) {
+	seat, ok := c.Charter.SeatOf(shard, server)
+	if !ok {
+		return Gate{}, fmt.Errorf("member %d does not hold shard %d", server, shard)
+	}
+	return Gate{Checker: c, Shard: shard, Seat: Seat(seat)}, nil
+}
+
+// Admit decodes and checks an input's entry. The signature of a message's sender
+// is kept beside the entry and not in it; [Gate.Sender] checks that.
+func (g Gate) Admit(entry []byte) (*Input, error) {
+	in, err := ParseInput(entry)
+	if err != nil {
+		return nil, err
+	}
+	return in, g.Input(in)
+}
+
+// Input checks a decoded input.
+func (g Gate) Input(in *Input) error {
+	switch in.Kind {
+	case KindRequests:
+		if len(in.Requests) == 0 {
+			return errors.New("an input holds no request")
+		}
+		return g.requests(in.Requests)
+	case KindReceive:
+		if in.Seat == g.Seat || in.Message.Seat != g.Seat {
+			return errors.New("a message is not from another seat to this one")
+		}
+		if in.Incarnation == (chain.Incarnation{}) {
+			return errors.New("a message is from no incarnation")
+		}
+		return g.requests(in.Message.Writes())
+	}
+	return nil
+}
+
+func (g Gate) requests(requests []Request) error {
+	size := 0
+	for i := range requests {
+		if err := g.Request(&requests[i]); err != nil {
+			return err
+		}
+		size += int(requests[i].Size)
+	}
+	if size > MaxValues {
+		return errors.New("an input's values are too large together")
+	}
+	return nil
+}
+
+// Request checks a decoded request.
+func (g Gate) Request(q *Request) error {
+	c := g.Checker.Charter
+	client := c.Member(q.Client)
+	if client == nil || client.Server {
+		return fmt.Errorf("a request for key %q names no client of the union", q.Key)
+	}
+	if c.ShardOf(wire.Sum(q.Key)) != g.Shard {
+		return fmt.Errorf("key %q belongs to another shard", q.Key)
+	}
+	if q.Op == Get {
+		return nil
+	}
+	var path chain.Path
+	var signature keys.Signature
+	r := wire.NewReader(q.Signature)
+	path.Read(r)
+	r.Fill(signature[:])
+	if r.Done() != nil || !g.Checker.Signed(q.Client, keys.ForRequests, path.Root(q.leaf()), signature) {
+		return fmt.Errorf("a write to key %q is not signed by its client %s", q.Key, client.Name)
+	}
+	return nil
+}
+
+// Sender returns the authenticator that a receive entry claims, given the path
+// and signature kept beside it, and checks it.
+func (g Gate) Sender(in *Input, path chain.Path, signature keys.Signature) (chain.Authenticator, error) {
+	a := chain.Authenticator{
+		Stream:   chain.Stream{Server: g.Checker.Charter.Seats(g.Shard)[in.Seat], Incarnation: in.Incarnation, Shard: g.Shard},
+		Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil)),
+		Path: path, Signature: signature,
+	}
+	return a, a.Check(g.Checker)
+}

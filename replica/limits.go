@@ -1,0 +1,47 @@
+package replica
+
+// Rules is the version of the rules that this package implements (R2). Anything
+// that changes an output, the Raft library's version included, needs a new one;
+// the golden traces in testdata hold it to that.
+const Rules = 1
+
+// Limits that clients see.
+const (
+	MaxKey   = 1 << 10 // bytes in a key
+	MaxValue = 1 << 20 // bytes in a value
+	Window   = 256     // undecided writes of one session on one shard
+)
+
+// Limits on one input.
+const (
+	MaxRequests = 128     // requests in one input, and entries in one append
+	MaxValues   = 4 << 20 // bytes of values beside one input
+	MaxEntry    = 4 << 20 // bytes in any entry
+)
+
+// RootEvery is the distance between the Raft indexes at which roots are taken.
+const RootEvery = 128
+
+// A checkpoint is due once a segment reaches any of these, which bounds proofs.
+const (
+	segmentEntries = 4096
+	segmentBytes   = 1 << 20
+	segmentKeys    = 768 // each needs an opening
+)
+
+// These bound a checkpoint. See [weight] for the unit.
+const (
+	maxUncommitted = 256 << 10 // weight of the log beyond the commit index
+	maxKept        = 256 << 10 // weight of the log kept for a follower that lags
+	maxTail        = 1 << 16   // entries, empty ones included, beyond the commit index
+	maxReadBytes   = 256 << 10 // reads that await their round
+	maxSessions    = 8         // for each client
+	maxTable       = 8192      // sessions and results together
+	maxDisplaced   = 4         // incarnations remembered for each seat
+)
+
+const (
+	writePath = 8       // siblings in a write's signature
+	maxNumber = 1 << 62 // bounds terms, indexes and sessions, far from overflow
+	maxHeard  = 1 << 61 // bounds those that a message may bring, so that counting on is safe
+)

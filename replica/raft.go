@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quayside.example/ledgerwatch/wire"
+)
+
+// This file is the whole boundary with etcd's Raft. Its only randomness is the
+// election timeout, which is read when a follower ticks; so only leaders tick,
+// and elections begin with a prompt.
+
+// electionTicks is how many ticks a leader lasts without hearing from a follower.
+const electionTicks = 10
+
+// transferContext is Raft's mark on a vote request that overrides a leader's lease.
+const transferContext = "CampaignTransfer"
+
+func raftID(s Seat) uint64 { return uint64(s+1) % uint64(NoSeat+1) }
+
+func seatOf(id uint64) Seat { return Seat((id + uint64(NoSeat)) % uint64(NoSeat+1)) }
+
+var raftTypes = [...]pb.MessageType{
+	Round: pb.MsgHeartbeat, RoundAck: pb.MsgHeartbeatResp,
+	Append: pb.MsgApp, AppendAck: pb.MsgAppResp,
+	PreVote: pb.MsgPreVote, PreVoteAck: pb.MsgPreVoteResp,
+	Vote: pb.MsgVote, VoteAck: pb.MsgVoteResp,
+	Offer: pb.MsgSnap, TakeOver: pb.MsgTimeoutNow,
+}
+
+// step gives Raft a message as if it came from a seat.
+func (r *Replica) step(from Seat, m *Message) {
+	// One allocation holds the message and everything that it points to.
+	box := &struct {
+		pb.Message
+		kind     pb.MessageType
+		from, to uint64
+		fields   Message
+	}{kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat), fields: *m}
+	msg, f := &box.Message, &box.fields
+	msg.Type, msg.From, msg.To = &box.kind, &box.from, &box.to
+	msg.Term, msg.Index, msg.LogTerm, msg.Commit = &f.Term, &f.Index, &f.LogTerm, &f.Commit
+	switch m.Type {
+	case Append:
+		msg.Entries = make([]*pb.Entry, len(m.Entries))
+		for i, e := range m.Entries {
+			msg.Entries[i] = &pb.Entry{Term: new(e.Term), Index: new(m.Index + 1 + uint64(i)), Data: e.Write}
+		}
+	case AppendAck, PreVoteAck, VoteAck:
+		msg.Reject, msg.RejectHint = &f.Flag, &f.Hint
+	case Vote:
+		if m.Flag {
+			msg.Context = []byte(transferContext)
+		}
+	case Offer:
+		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, append(f.Root[:], m.Sessions...))
+	}
+	r.check(r.node.Step(msg))
+}
+
+func (r *Replica) check(err error) {
+	if err != nil {
+		r.fail(fmt.Errorf("raft: %w", err))
+	}
+}
+
+// drain takes everything that Raft has ready, in a fixed order, and sends the
+// messages that keep allows. Raft is told at once that entries are stable, which
+// is safe because no output leaves the server before its stream is on disk (R5).
+func (r *Replica) drain(keep func(*pb.Message) bool) {
+	for r.err == nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		r.follow(&ready)
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			r.install(ready.Snapshot)
+		}
+		for _, e := range ready.Entries {
+			if item := r.log.put(e); item.write.Op == Put && r.keeper != nil {
+				r.keeper.Appended(e.GetIndex(), &item.write)
+			}
+		}
+		for _, e := range ready.CommittedEntries {
+			r.apply(e.GetIndex())
+		}
+		for _, m := range ready.Messages {
+			if keep == nil || keep(m) {
+				r.send(m)
+			}
+		}
+		r.node.Advance(ready)
+	}
+}
+
+// follow copies Raft's term, vote and leader, and settles what a leader owed.
+func (r *Replica) follow(ready *raft.Ready) {
+	led := r.leads()
+	if ready.HardState != nil {
+		r.term, r.vote = ready.GetTerm(), seatOf(ready.GetVote())
+	}
+	if ready.SoftState != nil {
+		r.lead = seatOf(ready.Lead)
+	}
+	if led && !r.leads() {
+		r.resign()
+	}
+}
+
+// send turns one of Raft's messages into outputs.
+func (r *Replica) send(msg *pb.Message) {
+	to := seatOf(msg.GetTo())
+	m := &Message{Term: msg.GetTerm(), Index: msg.GetIndex(), LogTerm: msg.GetLogTerm(), Commit: msg.GetCommit(), Flag: msg.GetReject()}
+	switch msg.GetType() {
+	case pb.MsgApp:
+		// After an acknowledgement Raft announces each new commit index with an
+		// empty append. The next round or append carries it for nothing.
+		if len(msg.Entries) > 0 || !r.quiet {
+			m.Type = Append
+			r.sendEntries(to, m, msg.Entries)
+		}
+		return
+	case pb.MsgHeartbeat:
+		m.Type, m.Flag = Round, true
+	case pb.MsgAppResp:
+		m.Type, m.Answers, m.Hint, m.Commit = AppendAck, r.answering, msg.GetRejectHint(), r.commit
+	case pb.MsgPreVote:
+		m.Type = PreVote
+	case pb.MsgPreVoteResp:
+		m.Type, m.Answers = PreVoteAck, r.answering
+	case pb.MsgVote:
+		m.Type, m.Flag = Vote, len(msg.Context) > 0
+	case pb.MsgVoteResp:
+		m.Type, m.Answers = VoteAck, r.answering
+	case pb.MsgSnap:
+		meta, data := msg.Snapshot.Metadata, msg.Snapshot.Data
+		m.Type, m.Index, m.LogTerm = Offer, meta.GetIndex(), meta.GetTerm()
+		m.Root, m.Sessions = wire.Hash(data), data[len(m.Root):]
+	case pb.MsgTimeoutNow:
+		m.Type = TakeOver
+	default: // Raft's answer to a heartbeat: see round
+		return
+	}
+	r.tell(to, m)
+}
+
+// sendEntries sends an append, in as many pieces as the receiver's gate needs.
+func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
+	size := 0
+	for _, e := range entries {
+		value := int(r.log.at(e.GetIndex()).write.Size)
+		if len(m.Entries) == MaxRequests || size+value > MaxValues {
+			r.tell(to, m)
+			m = &Message{Type: Append, Term: m.Term, Commit: m.Commit, Index: e.GetIndex() - 1, LogTerm: r.log.termAt(e.GetIndex() - 1)}
+			size = 0
+		}
+		m.Entries = append(m.Entries, LogEntry{Term: e.GetTerm(), Write: e.Data})
+		size += value
+	}
+	r.tell(to, m)
+}
+
+// rebuild replaces the RawNode by one made from the kept state alone. Raft cannot
+// export its volatile state, so this is the only way for a replay that starts
+// here to agree with the live server; it is also how a follower's Match can fall.
+func (r *Replica) rebuild() {
+	term, lead := r.term, r.lead
+	hard := &pb.HardState{Term: new(term), Vote: new(raftID(r.vote)), Commit: new(r.commit)}
+	if r.leads() {
+		hard.Term, hard.Vote = new(term-1), new(raft.None)
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: raftID(r.seat), Storage: storage{r, hard}, Applied: r.commit, Logger: silent{},
+		ElectionTick: electionTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
+		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 32, DisableProposalForwarding: true,
+	})
+	if r.check(err); err != nil {
+		return
+	}
+	r.node = node
+	switch lead {
+	case NoSeat:
+	case r.seat:
+		r.reelect(term)
+	default:
+		r.step(lead, &Message{Type: Round, Term: term})
+		r.drain(nil)
+	}
+}
+
+// reelect makes a fresh RawNode win, from invented votes, the term that the
+// replica already leads. Like any new leader it appends an empty entry.
+func (r *Replica) reelect(term uint64) {
+	r.check(r.node.Campaign())
+	for _, grant := range [...]Type{PreVoteAck, VoteAck} {
+		for r.node.HasReady() {
+			r.node.Advance(r.node.Ready())
+		}
+		r.step(r.others()[0], &Message{Type: grant, Term: term})
+	}
+	r.drain(func(m *pb.Message) bool { return r.peers[seatOf(m.GetTo())].match == 0 })
+	for _, seat := range r.others() {
+		if match := r.peers[seat].match; match > 0 {
+			r.step(seat, &Message{Type: AppendAck, Term: term, Index: match})
+		}
+	}
+	r.drain(nil)
+}
+
+// silent is a raft.Logger that does no I/O.
+type silent struct{}
+
+func (silent) Debug(...any)                   {}
+func (silent) Debugf(string, ...any)          {}
+func (silent) Info(...any)                    {}
+func (silent) Infof(string, ...any)           {}
+func (silent) Warning(...any)                 {}
+func (silent) Warningf(string, ...any)        {}
+func (silent) Error(...any)                   {}
+func (silent) Errorf(string, ...any)          {}
+func (silent) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (silent) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (silent) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (silent) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,191 @@
+package replica
+
+import "go.etcd.io/raft/v3"
+
+// receive handles a message from another replica.
+func (r *Replica) receive(in *Input) {
+	m := in.Message
+	r.answering = in.Position
+	if max(m.Term, m.Index, m.LogTerm, m.Hint) >= maxHeard {
+		r.refuse(Unsound)
+		return
+	}
+	if m.Type.Introduces() {
+		r.introduce(in)
+		return
+	}
+	switch {
+	case in.Incarnation != r.peers[in.Seat].current:
+		r.refuse(NotCurrent)
+		r.sayCurrent(in)
+	case m.To != r.incarnation:
+		r.refuse(Misaddressed)
+		r.peers[in.Seat].knowsUsAs = m.To
+		r.hail(in.Seat)
+	case r.waiting():
+		r.refuse(Unvouched)
+	case m.Type.answers() && !r.asked(m):
+		r.refuse(Unasked)
+	case !r.sound(m):
+		r.refuse(Unsound)
+	case m.Type == Round:
+		r.round(in.Seat, m)
+	case m.Type == RoundAck || m.Type == AppendAck:
+		r.acknowledged(in.Seat, m)
+	case m.Type == PreVote || m.Type == Vote:
+		r.ballot(in.Seat, m)
+	case m.Type == Offer:
+		r.offered(in)
+	case m.Type == TakeOver && r.belowFloor(r.log.last()):
+		r.refuse(BelowFloor)
+	default:
+		r.step(in.Seat, m)
+		r.drain(nil)
+	}
+}
+
+func (t Type) answers() bool {
+	return t == RoundAck || t == AppendAck || t == PreVoteAck || t == VoteAck
+}
+
+// asked reports whether m answers a position that this incarnation wrote.
+func (r *Replica) asked(m *Message) bool {
+	return m.To == r.incarnation && m.Answers > r.opened && m.Answers < r.position
+}
+
+// sound reports whether Raft can take the message without panicking, looping or
+// growing a checkpoint past its bound.
+func (r *Replica) sound(m *Message) bool {
+	if m.Term == 0 || m.LogTerm > m.Term {
+		return false
+	}
+	if m.Term < r.term {
+		return true // Raft looks no further
+	}
+	switch m.Type {
+	case Round:
+		return m.Commit <= r.log.lastIndex()
+	case AppendAck:
+		return m.Term > r.term || !r.leads() || m.Index <= r.log.lastIndex()
+	case Offer:
+		return m.Index > 0 && m.Index%RootEvery == 0 && m.LogTerm > 0
+	case Append:
+		return r.soundAppend(m)
+	}
+	return true
+}
+
+func (r *Replica) soundAppend(m *Message) bool {
+	term := max(m.LogTerm, 1)
+	for _, e := range m.Entries {
+		if e.Term < term || e.Term > m.Term {
+			return false
+		}
+		term = e.Term
+	}
+	if m.Index < r.commit || !r.log.holds(logPoint{m.LogTerm, m.Index}) {
+		return true // nothing will be appended
+	}
+	// An honest leader keeps its own uncommitted tail within these bounds, and
+	// this is a part of it.
+	commit := max(r.commit, m.Commit)
+	tail := r.log.weightOf(commit, m.Index)
+	for i, e := range m.Entries {
+		if m.Index+1+uint64(i) > commit && e.Write != nil {
+			q, _ := ParseWrite(e.Write)
+			tail += weight(e.Write, &q)
+		}
+	}
+	return tail <= maxUncommitted && m.Index+uint64(len(m.Entries)) <= commit+maxTail
+}
+
+// round answers a leader's question with this replica's term. Most rounds tell
+// Raft nothing new, and do not go through it.
+func (r *Replica) round(from Seat, m *Message) {
+	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Commit > r.commit) {
+		r.step(from, m)
+		r.drain(nil)
+	}
+	r.tell(from, &Message{Type: RoundAck, Answers: r.answering, Term: r.term, Commit: r.commit, Flag: m.Flag})
+}
+
+func (r *Replica) acknowledged(from Seat, m *Message) {
+	if r.leads() && m.Term == r.term {
+		p := &r.peers[from]
+		p.commit = max(p.commit, m.Commit)
+		if m.Type == AppendAck && !m.Flag {
+			p.match = max(p.match, m.Index)
+		}
+		r.confirm(m.Answers)
+	}
+	if m.Type == AppendAck || m.Flag || m.Term > r.term {
+		r.quiet = m.Type == AppendAck && !m.Flag
+		r.step(from, m)
+		r.drain(nil)
+		r.quiet = false
+	}
+}
+
+func (r *Replica) ballot(from Seat, m *Message) {
+	if from == r.lead && m.Term > r.term {
+		r.forget() // the leader itself says that it no longer leads
+	}
+	if r.belowFloor(logPoint{m.LogTerm, m.Index}) {
+		r.refuse(BelowFloor)
+		return
+	}
+	r.step(from, m)
+	r.drain(nil)
+	if r.leads() && m.Type == PreVote {
+		// An idle leader sends nothing, so remind the doubter.
+		r.ask(from, true)
+	}
+}
+
+// offered steps a snapshot that needs no state, and keeps any other for Install.
+func (r *Replica) offered(in *Input) {
+	m := in.Message
+	if m.Term < r.term || m.Index <= r.commit || r.log.holds(logPoint{m.LogTerm, m.Index}) {
+		r.step(in.Seat, m)
+	} else {
+		r.offer = in
+		r.step(in.Seat, &Message{Type: Round, Term: m.Term})
+	}
+	r.drain(nil)
+}
+
+func (r *Replica) forget() {
+	r.check(r.node.ForgetLeader())
+	r.drain(nil)
+}
+
+// prompt handles one of the server's own decisions. One that makes no sense just
+// now does nothing.
+func (r *Replica) prompt(p Prompt, seat Seat) {
+	if p == Rehail && seat != r.seat {
+		r.hail(seat)
+	}
+	if r.waiting() {
+		return
+	}
+	switch leads := r.leads(); {
+	case p == Tick && leads:
+		r.node.Tick()
+	case p == Transfer && leads:
+		r.node.TransferLeader(raftID(seat))
+	case p == Reoffer && leads && seat != r.seat:
+		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
+		r.ask(seat, true)
+	case p == Forget && !leads:
+		r.forget()
+	case p == Campaign && !leads && !r.belowFloor(r.log.last()):
+		r.check(r.node.Campaign())
+	case p == Depose && !leads && r.lead != NoSeat && !r.belowFloor(r.log.last()):
+		r.step(r.lead, &Message{Type: TakeOver, Term: r.term})
+	case p == Install && r.offer != nil:
+		r.answering = r.offer.Position
+		r.step(r.offer.Seat, r.offer.Message)
+		r.offer = nil
+	}
+	r.drain(nil)
+}

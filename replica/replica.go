@@ -1,0 +1,224 @@
+// Package replica is the reference: the one pure function that says what a
+// replica of a shard does (R1).
+//
+// [Replica.Step] takes an input and returns the outputs that must follow it in
+// the stream. It has no clock, randomness, goroutine or I/O, and it reads records
+// only through a [trie.State]. The live server, its witnesses, the verifier and
+// the simulator all run this code, so a server that signs anything else is
+// provably at fault, and one that runs it never is.
+//
+// Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go),
+// for requests (serve.go), for restarts (vouch.go), for messages that Raft could
+// not survive (receive.go) and for checkpoints (checkpoint.go).
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Keeper is the State of a live server, which must hear what to store.
+type Keeper interface {
+	trie.State
+	// Appended says that a Put has entered the Raft log at index.
+	Appended(index uint64, put *Request)
+	// Rooted says that the state at index has that root.
+	Rooted(index uint64, root wire.Hash) error
+}
+
+// ErrOutOfTurn reports an input that no honest stream holds at this point.
+var ErrOutOfTurn = errors.New("a stream must begin by opening a new incarnation that continues the one before")
+
+// A Replica is the state of one server's copy of one shard.
+type Replica struct {
+	seat     Seat
+	position uint64 // of the stream's last entry
+
+	kept // all that a checkpoint holds
+
+	// Derived from the checkpoint and from the inputs since.
+	node     *raft.RawNode
+	sessions sessions
+	overlay  map[wire.Hash]trie.Record // writes applied since the root
+	segment  segmentSize
+
+	// For the length of one step.
+	state     trie.State
+	keeper    Keeper
+	answering uint64 // position of the message being handled, in its sender's stream
+	quiet     bool   // an acknowledgement is being handled: see send
+	out       []Output
+	scratch   []byte
+	err       error
+}
+
+// kept is the part of a replica that survives a checkpoint.
+type kept struct {
+	incarnation chain.Incarnation
+	opened      uint64 // position of the incarnation's first entry
+	peers       [charter.Seats]peer
+	floor       logPoint
+
+	term       uint64
+	vote, lead Seat
+	log        raftLog
+	commit     uint64 // also the applied index: a step applies all that it can
+
+	rootIndex    uint64
+	root         wire.Hash
+	rootSessions []byte
+
+	offer     *Input // the newest Offer whose state is not installed
+	reads     []pendingRead
+	readBytes int
+	writes    []pendingWrite
+}
+
+// peer is what a replica knows of another seat.
+type peer struct {
+	current   chain.Incarnation   // the only one whose messages count
+	displaced []chain.Incarnation // never current again
+	knowsUsAs chain.Incarnation   // what our next Hail displaces
+	vouched   bool
+
+	match, commit uint64 // as acknowledged in this term, while we lead
+}
+
+// New returns the replica with which every chain begins. Its first input must be
+// of KindOpen.
+func New(seat Seat) *Replica {
+	r := &Replica{seat: seat, overlay: map[wire.Hash]trie.Record{}}
+	r.term, r.vote, r.lead = 1, NoSeat, NoSeat
+	r.rootSessions = r.sessions.encode()
+	return r
+}
+
+// Step consumes an input that the [Gate] admits, and returns the outputs, which
+// are valid until the next step. After an error the replica is unusable.
+func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
+	return r.run(state, func() {
+		r.position++
+		r.segment.add(inputSize(in))
+		if in.Kind != KindOpen && r.opened == 0 {
+			r.err = ErrOutOfTurn
+			return
+		}
+		switch in.Kind {
+		case KindOpen:
+			r.open(in)
+			return
+		case KindRequests:
+			r.serve(in.Requests)
+		case KindReceive:
+			r.receive(in)
+		case KindPrompt:
+			r.prompt(in.Prompt, in.Seat)
+		}
+		if r.err == nil && (r.segment.full() || in.Kind == KindPrompt && in.Prompt == Checkpoint) {
+			r.checkpoint()
+		}
+	})
+}
+
+// run frames one step. A hostile checkpoint can make Raft panic; that must make
+// a segment invalid rather than end the process that is judging it.
+func (r *Replica) run(state trie.State, step func()) (out []Output, err error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	r.state, r.out = state, r.out[:0]
+	r.keeper, _ = state.(Keeper)
+	defer func() {
+		if p := recover(); p != nil {
+			r.err = fmt.Errorf("the reference cannot go on: %v", p)
+		}
+		if r.state, r.keeper = nil, nil; r.err != nil {
+			out, err = nil, r.err
+		}
+	}()
+	step()
+	return r.out, nil
+}
+
+func (r *Replica) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// emit logs the output whose entry is in r.scratch.
+func (r *Replica) emit(out Output) {
+	out.Entry = slices.Clone(r.scratch)
+	r.out = append(r.out, out)
+	r.position++
+	r.segment.add(len(out.Entry))
+}
+
+func (r *Replica) tell(seat Seat, m *Message) {
+	m.Seat = seat
+	if m.To == (chain.Incarnation{}) {
+		m.To = r.peers[seat].current
+	}
+	r.scratch = m.Append(r.scratch[:0])
+	r.emit(Output{Message: m})
+}
+
+func (r *Replica) reply(p *Reply) {
+	p.Request.Signature, p.Record.Key = nil, wire.Hash{}
+	r.scratch = p.Append(r.scratch[:0])
+	r.emit(Output{Reply: p})
+}
+
+func (r *Replica) refuse(why Reason) {
+	r.scratch = append(r.scratch[:0], byte(KindRefusal), byte(why))
+	r.emit(Output{})
+}
+
+// others returns the two other seats, in order.
+func (r *Replica) others() [2]Seat { return r.seat.Others() }
+
+// Others returns the shard's two other seats, in order.
+func (s Seat) Others() [2]Seat { return [...][2]Seat{{1, 2}, {0, 2}, {0, 1}}[s] }
+
+func (r *Replica) leads() bool { return r.lead == r.seat }
+
+// segmentSize measures the entries since the last checkpoint.
+type segmentSize struct {
+	entries, bytes int
+	keys           map[wire.Hash]struct{}
+}
+
+func (s *segmentSize) add(bytes int) { s.entries++; s.bytes += bytes }
+
+func (s *segmentSize) touch(key wire.Hash) {
+	if s.keys == nil {
+		s.keys = map[wire.Hash]struct{}{}
+	}
+	s.keys[key] = struct{}{}
+}
+
+func (s *segmentSize) full() bool {
+	return s.entries >= segmentEntries || s.bytes >= segmentBytes || len(s.keys) >= segmentKeys
+}
+
+// inputSize is the size of an input's parts that vary, without encoding it again.
+func inputSize(in *Input) (size int) {
+	for i := range in.Requests {
+		size += 64 + len(in.Requests[i].Key) + len(in.Requests[i].Signature)
+	}
+	if m := in.Message; m != nil {
+		size += 64 + len(m.Sessions)
+		for _, e := range m.Entries {
+			size += 8 + len(e.Write)
+		}
+	}
+	return size
+}

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// An Op is what a client asks for.
+type Op byte
+
+// The operations. Compare-and-swap and create-if-absent are a Put with a condition.
+const (
+	Get Op = 1 + iota
+	Put
+	Delete
+)
+
+// A Request is one operation on one key.
+type Request struct {
+	Op     Op
+	Client charter.ID
+	Key    []byte
+
+	// Nonce makes a Get unpredictable, so no quorum round can precede it (R4).
+	Nonce uint64
+
+	// Session and Seq name a write, so that it applies at most once (R3). Done
+	// says that the session will never again send a write numbered below it.
+	Session, Seq, Done uint64
+	// If makes a write depend on the key's revision being Expect; 0 is absent.
+	If     bool
+	Expect uint64
+	// Value and Size describe the value of a Put, which travels beside it.
+	Value wire.Hash
+	Size  uint32
+	// Signature is a write's Merkle path and its client's signature on the root.
+	Signature []byte
+}
+
+const maxSignature = 1 + writePath*len(wire.Hash{}) + 2 + len(keys.Signature{})
+
+// AppendBody appends everything but the signature: what a client signs, and what
+// a reply repeats.
+func (q *Request) AppendBody(b []byte) []byte {
+	b = append(b, byte(q.Op))
+	b = wire.AppendUint(b, q.Client)
+	b = wire.AppendBytes(b, q.Key)
+	if q.Op == Get {
+		return binary.BigEndian.AppendUint64(b, q.Nonce)
+	}
+	b = wire.AppendUint(b, q.Session)
+	b = wire.AppendUint(b, q.Seq)
+	b = wire.AppendUint(b, q.Seq-q.Done)
+	if b = wire.AppendBool(b, q.If); q.If {
+		b = wire.AppendUint(b, q.Expect)
+	}
+	if q.Op == Put {
+		b = wire.AppendUint(append(b, q.Value[:]...), q.Size)
+	}
+	return b
+}
+
+func (q *Request) readBody(r *wire.Reader) {
+	if q.Op = Op(r.Byte()); q.Op < Get || q.Op > Delete {
+		r.Fail("an unknown operation")
+	}
+	q.Client = charter.ID(r.Uint32())
+	if q.Key = r.Bytes(MaxKey); len(q.Key) == 0 {
+		r.Fail("an empty key")
+	}
+	if q.Op == Get {
+		var nonce [8]byte
+		r.Fill(nonce[:])
+		q.Nonce = binary.BigEndian.Uint64(nonce[:])
+		return
+	}
+	q.Session = r.UintBelow(maxNumber)
+	q.Seq = r.UintBelow(maxNumber)
+	q.Done = q.Seq - r.UintBelow(min(Window, q.Seq+1))
+	if q.If = r.Bool(); q.If {
+		q.Expect = r.Uint()
+	}
+	if q.Op == Put {
+		q.Value = r.Hash()
+		q.Size = uint32(r.UintBelow(MaxValue + 1))
+	}
+}
+
+// Append appends the request's encoding, which for a write is also its Raft entry.
+func (q *Request) Append(b []byte) []byte {
+	if b = q.AppendBody(b); q.Op == Get {
+		return b
+	}
+	return wire.AppendBytes(b, q.Signature)
+}
+
+// Read decodes the request.
+func (q *Request) Read(r *wire.Reader) {
+	if q.readBody(r); q.Op != Get {
+		q.Signature = r.Bytes(maxSignature)
+	}
+}
+
+// Carries reports whether value is the one that belongs beside the request.
+func (q *Request) Carries(value []byte) bool {
+	if q.Op != Put {
+		return len(value) == 0
+	}
+	return len(value) == int(q.Size) && wire.Sum(value) == q.Value
+}
+
+func (q *Request) leaf() wire.Hash {
+	var buf [160]byte
+	return chain.Leaf(q.AppendBody(buf[:0]))
+}
+
+// SignWrites gives each write its signature, at one Ed25519 operation for every
+// few hundred.
+func SignWrites(s chain.Signer, writes []*Request) {
+	for len(writes) > 0 {
+		batch := writes[:min(len(writes), 1<<writePath)]
+		writes = writes[len(batch):]
+		leaves := make([]wire.Hash, len(batch))
+		for i, q := range batch {
+			leaves[i] = q.leaf()
+		}
+		tree := chain.NewTree(leaves)
+		signature := s.Sign(keys.ForRequests, tree.Root())
+		for i, q := range batch {
+			path := tree.Path(i)
+			q.Signature = append(path.Append(make([]byte, 0, 68+32*len(path.Siblings))), signature[:]...)
+		}
+	}
+}
+
+// A Status says how a request ended.
+type Status byte
+
+// The first two rest on a quorum round. The others are refusals.
+const (
+	OK        Status = 1 + iota
+	Conflict         // the write's condition did not hold
+	NotLeader        // ask another replica
+	Busy             // ask again shortly
+	Waiting          // this incarnation still lacks a voucher
+	Unknown          // the write is in the log and may yet apply; ask again
+	Expired          // the write's session has moved on; this copy did not apply
+)
+
+// Succeeded reports whether the reply says something about the key.
+func (s Status) Succeeded() bool { return s == OK || s == Conflict }
+
+// A Reply is the output that answers one request.
+type Reply struct {
+	Request Request // without its signature
+	Status  Status
+	// Record is, for a Get, the key's record. For a write only its Revision is
+	// set: the key's revision just before. The Key field is always zero.
+	Record trie.Record
+	// Index is the Raft index as of which a Get was answered or at which a write
+	// was decided, which is the revision that it wrote. For Expired it is the
+	// highest closed session, and for NotLeader the leader's seat plus one, or 0.
+	Index uint64
+}
+
+// Append appends the reply's entry.
+func (p *Reply) Append(b []byte) []byte {
+	b = p.Request.AppendBody(append(b, byte(KindReply)))
+	b = append(b, byte(p.Status))
+	b = wire.AppendUint(b, p.Index)
+	b = wire.AppendUint(b, p.Record.Revision)
+	if p.Found() {
+		b = append(b, p.Record.Value[:]...)
+		b = wire.AppendUint(b, p.Record.Created)
+		b = wire.AppendUint(b, p.Record.Version)
+		b = wire.AppendUint(b, p.Record.Writer)
+	}
+	return b
+}
+
+// Found reports whether a value belongs beside the reply.
+func (p *Reply) Found() bool { return p.Request.Op == Get && p.Record.Revision != 0 }
+
+func (p *Reply) read(r *wire.Reader) {
+	if Kind(r.Byte()) != KindReply {
+		r.Fail("not a reply")
+	}
+	p.Request.readBody(r)
+	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Expired {
+		r.Fail("an unknown status")
+	}
+	p.Index = r.Uint()
+	p.Record.Revision = r.Uint()
+	if p.Found() {
+		p.Record.Value = r.Hash()
+		p.Record.Created = r.Uint()
+		p.Record.Version = r.Uint()
+		p.Record.Writer = r.Uint32()
+	}
+}
+
+// ParseReply decodes a reply's entry.
+func ParseReply(entry []byte) (*Reply, error) {
+	p, r := new(Reply), wire.NewReader(entry)
+	if p.read(r); r.Done() != nil {
+		return nil, fmt.Errorf("reply: %w", r.Err())
+	}
+	return p, nil
+}

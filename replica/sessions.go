@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// sessions is the table by which a signed write takes effect at most once, ever
+// (R3). A write is either remembered with its result, or refused: because its
+// session said that it was done with it, or because the session is closed.
+// Forgetting only ever closes sessions, so the table is bounded and stays safe.
+// Every list is in ascending order.
+type sessions struct {
+	clients []clientSessions
+	size    int // sessions and results
+}
+
+type clientSessions struct {
+	id     charter.ID
+	closed uint64 // this session and all below it
+	open   []session
+}
+
+type session struct {
+	id, done uint64
+	results  []result
+}
+
+type result struct {
+	seq    uint64
+	status Status
+	index  uint64
+	before uint64 // the key's revision
+}
+
+// find returns the element of a sorted list that has the key, inserting fresh if
+// there is none.
+func find[T any, K cmp.Ordered](list *[]T, key func(*T) K, fresh T) (element *T, found bool) {
+	i, found := slices.BinarySearchFunc(*list, key(&fresh), func(e T, k K) int { return cmp.Compare(key(&e), k) })
+	if !found {
+		*list = slices.Insert(*list, i, fresh)
+	}
+	return &(*list)[i], found
+}
+
+// once returns the write's result, calling apply only if it has none yet.
+func (t *sessions) once(q *Request, apply func() result) result {
+	c, _ := find(&t.clients, func(c *clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
+	if q.Session <= c.closed {
+		return result{status: Expired, index: c.closed}
+	}
+	s, found := find(&c.open, func(s *session) uint64 { return s.id }, session{id: q.Session})
+	if !found {
+		t.size++
+	}
+	if q.Seq < s.done {
+		return result{status: Expired, index: c.closed}
+	}
+	slot, found := find(&s.results, func(r *result) uint64 { return r.seq }, result{seq: q.Seq})
+	if !found {
+		*slot = apply()
+		slot.seq = q.Seq
+		t.size++
+	}
+	res := *slot
+
+	s.done = max(s.done, q.Done)
+	for s.results[0].seq < s.done {
+		s.results = s.results[1:]
+		t.size--
+	}
+	if len(c.open) > maxSessions {
+		t.closeOldest(c)
+	}
+	for t.size > maxTable {
+		t.closeOldest(t.heaviest())
+	}
+	return res
+}
+
+func (t *sessions) closeOldest(c *clientSessions) {
+	c.closed = c.open[0].id
+	t.size -= 1 + len(c.open[0].results)
+	c.open = c.open[1:]
+}
+
+// heaviest returns the client that takes most of the table, so that a flood of
+// sessions closes the flooder's own.
+func (t *sessions) heaviest() (heaviest *clientSessions) {
+	most := 0
+	for i := range t.clients {
+		size := 0
+		for _, s := range t.clients[i].open {
+			size += 1 + len(s.results)
+		}
+		if size > most {
+			heaviest, most = &t.clients[i], size
+		}
+	}
+	return heaviest
+}
+
+func (t *sessions) encode() []byte {
+	return wire.AppendList(nil, t.clients, func(c *clientSessions, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(b, c.id), c.closed)
+		return wire.AppendList(b, c.open, func(s *session, b []byte) []byte {
+			b = wire.AppendUint(wire.AppendUint(b, s.id), s.done)
+			return wire.AppendList(b, s.results, func(res *result, b []byte) []byte {
+				b = append(wire.AppendUint(b, res.seq-s.done), byte(res.status))
+				return wire.AppendUint(wire.AppendUint(b, res.index), res.before)
+			})
+		})
+	})
+}
+
+func parseSessions(b []byte) (sessions, error) {
+	var t sessions
+	r := wire.NewReader(b)
+	// rising reads a number that must be at least *next, and moves next past it.
+	rising := func(next *uint64, limit uint64) uint64 {
+		v := r.UintBelow(limit)
+		if v < *next {
+			r.Fail("a list out of order")
+		}
+		*next = v + 1
+		return v
+	}
+	var nextClient uint64
+	t.clients = wire.ReadList(r, 1<<14, func(c *clientSessions, r *wire.Reader) {
+		c.id = charter.ID(rising(&nextClient, 1<<32))
+		var nextSession uint64
+		c.closed = rising(&nextSession, maxNumber)
+		c.open = wire.ReadList(r, maxSessions, func(s *session, r *wire.Reader) {
+			s.id, s.done = rising(&nextSession, maxNumber), r.UintBelow(maxNumber)
+			var nextSeq uint64
+			s.results = wire.ReadList(r, Window, func(res *result, r *wire.Reader) {
+				res.seq = s.done + rising(&nextSeq, Window)
+				if res.status = Status(r.Byte()); !res.status.Succeeded() {
+					r.Fail("a result that is a refusal")
+				}
+				res.index, res.before = r.UintBelow(maxNumber), r.Uint()
+			})
+			t.size += 1 + len(s.results)
+		})
+	})
+	if t.size > maxTable {
+		r.Fail("too many sessions")
+	}
+	return t, r.Done()
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A View is what a server may read of a replica to decide on prompts.
+type View struct {
+	Term                          uint64
+	Lead                          Seat // NoSeat if unknown
+	Base, RootIndex, Commit, Last uint64
+	Root                          wire.Hash
+	Waiting                       bool   // for a voucher
+	BelowFloor                    bool   // so it may not campaign
+	Owed                          uint64 // identifies the oldest unanswered requests; 0 if none
+	Offer                         *Input // a snapshot that waits for Install, or nil
+	Peers                         [charter.Seats]PeerView
+}
+
+// A PeerView is a replica's knowledge of another seat.
+type PeerView struct {
+	Vouched       bool
+	Match, Commit uint64 // while the replica leads
+}
+
+// View describes the replica.
+func (r *Replica) View() View {
+	v := View{
+		Term: r.term, Lead: r.lead, Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(),
+		Root: r.root, Waiting: r.waiting(), BelowFloor: r.belowFloor(r.log.last()),
+	}
+	if len(r.reads) > 0 {
+		v.Owed += r.reads[0].after
+	}
+	if len(r.writes) > 0 {
+		v.Owed += r.writes[0].index
+	}
+	if r.offer != nil && r.offer.Message.Term >= r.term && r.offer.Message.Index > r.commit {
+		v.Offer = r.offer
+	}
+	for seat, p := range r.peers {
+		v.Peers[seat] = PeerView{Vouched: p.vouched, Match: p.match, Commit: p.commit}
+	}
+	return v
+}
+
+// Incarnation returns the incarnation that wrote the last entry.
+func (r *Replica) Incarnation() chain.Incarnation { return r.incarnation }
+
+// Current returns the incarnation whose messages count for a seat.
+func (r *Replica) Current(seat Seat) chain.Incarnation { return r.peers[seat].current }

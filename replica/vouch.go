@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+)
+
+// A server cannot know that its disk is an old copy, so every start is treated
+// as if it might be (R13, R14). The new incarnation takes no part in Raft until
+// both other seats have vouched for it. From their vouchers it learns every term
+// that it may have voted in, and a floor: a log that holds every entry that it
+// may have acknowledged. From then on the issuers ignore its predecessor.
+
+// open starts an incarnation, as a follower with no vouchers.
+func (r *Replica) open(in *Input) {
+	if in.Continues != r.incarnation || in.Incarnation == r.incarnation || in.Incarnation == (chain.Incarnation{}) {
+		r.err = ErrOutOfTurn
+		return
+	}
+	r.incarnation, r.opened = in.Incarnation, r.position
+	r.lead, r.offer = NoSeat, nil
+	r.reads, r.readBytes, r.writes = nil, 0, nil
+	for _, seat := range r.others() {
+		p := &r.peers[seat]
+		p.knowsUsAs, p.vouched, p.match, p.commit = in.Continues, false, 0, 0
+	}
+	r.checkpoint()
+}
+
+func (r *Replica) waiting() bool {
+	others := r.others()
+	return !r.peers[others[0]].vouched || !r.peers[others[1]].vouched
+}
+
+func (r *Replica) belowFloor(candidate logPoint) bool { return candidate.behind(r.floor) }
+
+func (r *Replica) hail(seat Seat) {
+	r.tell(seat, &Message{Type: Hail, Other: r.peers[seat].knowsUsAs})
+}
+
+// sayCurrent tells a sender that is not current whom it would have to displace.
+// One that was itself displaced is dead, or ought to be, and is told nothing.
+func (r *Replica) sayCurrent(in *Input) {
+	if p := &r.peers[in.Seat]; !slices.Contains(p.displaced, in.Incarnation) {
+		r.tell(in.Seat, &Message{Type: Current, To: in.Incarnation, Answers: in.Position, Other: p.current})
+	}
+}
+
+func (r *Replica) introduce(in *Input) {
+	m, p := in.Message, &r.peers[in.Seat]
+	switch {
+	case m.Type == Hail:
+		r.hailed(in)
+	case !r.asked(m):
+		r.refuse(Unasked)
+	case m.Type == Current:
+		p.knowsUsAs = m.Other
+		r.hail(in.Seat)
+	case m.LogTerm > m.Term:
+		r.refuse(Unsound)
+	case !p.vouched:
+		// The voucher answers this incarnation's own hail, so it is fresh whichever
+		// incarnation issued it.
+		p.vouched, p.knowsUsAs = true, r.incarnation
+		r.term, r.vote = max(r.term, m.Term), r.seat // no vote is left in that term
+		if shown := (logPoint{m.LogTerm, m.Index}); r.floor.behind(shown) {
+			r.floor = shown
+		}
+		r.rebuild()
+	}
+}
+
+// hailed issues a voucher, unless the hail is a late one from a dead incarnation.
+func (r *Replica) hailed(in *Input) {
+	p := &r.peers[in.Seat]
+	if in.Incarnation != p.current {
+		if in.Message.Other != p.current || slices.Contains(p.displaced, in.Incarnation) {
+			r.refuse(NotCurrent)
+			r.sayCurrent(in)
+			return
+		}
+		if p.current != (chain.Incarnation{}) {
+			p.displaced = append(p.displaced[max(0, len(p.displaced)+1-maxDisplaced):], p.current)
+		}
+		p.current, p.match, p.commit = in.Incarnation, 0, 0
+		if r.offer != nil && r.offer.Seat == in.Seat {
+			r.offer = nil
+		}
+		if r.lead == in.Seat {
+			r.forget()
+		} else if r.leads() {
+			defer r.rebuild() // after the voucher, which the newcomer needs first
+		}
+	}
+	shown := r.log.last()
+	if shown.behind(r.floor) {
+		shown = r.floor
+	}
+	r.tell(in.Seat, &Message{Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term})
+}
