@@ -213,3 +213,17 @@ func ParseReply(entry []byte) (*Reply, error) {
 	}
 	return p, nil
 }
+
+// Accompany reports whether values are the ones that belong beside the requests,
+// one for each.
+func Accompany(requests []Request, values [][]byte) bool {
+	if len(values) != len(requests) {
+		return false
+	}
+	for i := range requests {
+		if !requests[i].Carries(values[i]) {
+			return false
+		}
+	}
+	return true
+}

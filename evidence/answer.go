@@ -1,0 +1,153 @@
+package evidence
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// An Answer meets a challenge. It holds no value, and may travel by any route.
+type Answer struct {
+	Challenge wire.Hash // the challenge's ID
+
+	// To a send challenge: the entry that logs the input.
+	Logged *chain.Authenticator
+
+	// To an audit challenge, one of: a segment in full form; two releases beyond
+	// From; or an admission of loss. A segment that stops short comes with a loss.
+	Segment  *Segment
+	Releases []Release
+	Loss     *Loss
+	BorneOut *Word // with a loss alone: a resident witness's word on what is owed
+}
+
+// Kind returns KindAnswer.
+func (*Answer) Kind() Kind { return KindAnswer }
+
+// Append appends the answer's encoding.
+func (a *Answer) Append(b []byte) []byte {
+	b = appendOptional(append(b, a.Challenge[:]...), a.Logged, (*chain.Authenticator).Append)
+	b = appendOptional(b, a.Segment, (*Segment).Append)
+	b = wire.AppendList(b, a.Releases, (*Release).Append)
+	b = appendOptional(b, a.Loss, (*Loss).Append)
+	return appendOptional(b, a.BorneOut, (*Word).append)
+}
+
+// Read decodes the answer.
+func (a *Answer) Read(r *wire.Reader) {
+	a.Challenge = r.Hash()
+	a.Logged = readOptional(r, (*chain.Authenticator).Read)
+	a.Segment = readOptional(r, (*Segment).Read)
+	a.Releases = wire.ReadList(r, 2, (*Release).Read)
+	a.Loss = readOptional(r, (*Loss).Read)
+	a.BorneOut = readOptional(r, (*Word).read)
+}
+
+// An Outcome is what a genuine answer does to its challenge.
+type Outcome struct {
+	// Settled is false for an admission of loss that nobody bears out.
+	Settled bool
+	// Replay is that of the answer's segment, if it has one.
+	Replay *Replay
+	// Proof is set if the answer convicts the server that gave it.
+	Proof Proof
+}
+
+// Settle is the one test of whether an answer meets a challenge that has passed
+// its Check. An error means that it is no answer at all.
+func (a *Answer) Settle(c *chain.Checker, ch *Challenge) (Outcome, error) {
+	if a.Challenge != ch.ID() {
+		return Outcome{}, errors.New("the answer is to another challenge")
+	}
+	others := len(a.Releases) > 0 || a.Segment != nil || a.Loss != nil || a.BorneOut != nil
+	switch {
+	case ch.Send != nil && a.Logged != nil && !others:
+		if s := a.Logged.Stream; s.Server != ch.Accused || s.Shard != ch.Shard || a.Logged.Digest != wire.Sum(ch.Send.Entry) {
+			return Outcome{}, errors.New("the answer's entry is not the input that was sent")
+		}
+		return settledUnless(a.Logged.Check(c))
+	case ch.Audit == nil || a.Logged != nil:
+	case len(a.Releases) == 2 && a.Segment == nil && a.Loss == nil && a.BorneOut == nil:
+		return settledUnless(checkReleases(c, ch.Audit, a.Releases))
+	case len(a.Releases) == 0 && a.Segment != nil && a.BorneOut == nil:
+		return a.settleBySegment(c, ch.Audit)
+	case len(a.Releases) == 0 && a.Segment == nil && a.Loss != nil:
+		return a.settleByLoss(c, ch.Audit)
+	}
+	return Outcome{}, errors.New("the answer is not of a form that meets this challenge")
+}
+
+func settledUnless(err error) (Outcome, error) { return Outcome{Settled: err == nil}, err }
+
+func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) error {
+	for i := range releases {
+		if err := releases[i].Check(c); err != nil {
+			return err
+		}
+		if releases[i].Stream != demand.Target.Stream || releases[i].Position <= demand.From {
+			return errors.New("a release does not cover what the challenge asks for")
+		}
+	}
+	if c.Charter.Member(releases[0].Member).Firm == c.Charter.Member(releases[1].Member).Firm {
+		return errors.New("both releases are from one firm")
+	}
+	return nil
+}
+
+func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
+	s := a.Segment
+	if s.Full == nil || s.End.Stream != demand.Target.Stream {
+		return Outcome{}, errors.New("the segment is not the full form of the challenged stream")
+	}
+	replay, err := s.Replay(c)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if replay.Guilt != nil {
+		return Outcome{Settled: true, Proof: s}, nil
+	}
+	if fork := replay.Contradicts(&demand.Target); fork != nil {
+		return Outcome{Settled: true, Proof: fork}, nil
+	}
+	if s.End.Position <= demand.From || s.First() > demand.From && replay.Opened == 0 {
+		return Outcome{}, errors.New("the segment is not the one that the challenge asks for")
+	}
+	whole := s.End.Position >= demand.Target.Position || replica.KindOf(s.Entries[len(s.Entries)-1]) == replica.KindCheckpoint
+	if a.Loss != nil {
+		if err := a.Loss.covers(c, demand, s.End.Position); err != nil {
+			return Outcome{}, err
+		}
+	} else if !whole {
+		return Outcome{}, errors.New("the segment stops short of both a checkpoint and the challenged position")
+	}
+	return Outcome{Settled: true, Replay: replay}, nil
+}
+
+func (a *Answer) settleByLoss(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
+	if err := a.Loss.covers(c, demand, demand.From); err != nil {
+		return Outcome{}, err
+	}
+	if a.BorneOut == nil {
+		return Outcome{Settled: demand.Owed == nil}, nil
+	}
+	stream, w := demand.Target.Stream, a.BorneOut
+	_, resident := c.Charter.SeatOf(stream.Shard, w.Member)
+	if demand.Owed == nil || !resident || w.Member == stream.Server || !c.Signed(w.Member, keys.ForBorneOut, owedDigest(demand.Owed), w.Signature) {
+		return Outcome{}, errors.New("the word that bears out the reply is not a resident witness's")
+	}
+	return Outcome{Settled: true}, nil
+}
+
+// BearOut returns a resident witness's word that a reply is what the rules required.
+func BearOut(s chain.Signer, owed *Receipt) *Word {
+	return new(Say(s, keys.ForBorneOut, owedDigest(owed)))
+}
+
+func owedDigest(owed *Receipt) wire.Hash {
+	a := &owed.Authenticator
+	hash := a.Hash()
+	return wire.Sum(append(wire.AppendUint(a.Stream.Append(nil), a.Position), hash[:]...))
+}

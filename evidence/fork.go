@@ -1,0 +1,82 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Trail shows that a server signed a hash at some position: the digests of the
+// entries after it lead to an authenticator. With no digests it is that
+// authenticator alone.
+type Trail struct {
+	From    chain.Head
+	Digests []wire.Hash
+	To      chain.Authenticator
+}
+
+// MaxTrail bounds the digests in a trail.
+const MaxTrail = 1 << 17
+
+// TrailOf returns the trail that is an authenticator alone.
+func TrailOf(a chain.Authenticator) Trail {
+	return Trail{From: chain.Head{Position: a.Position, Hash: a.Hash()}, To: a}
+}
+
+func (t *Trail) append(b []byte) []byte {
+	b = append(wire.AppendUint(b, t.From.Position), t.From.Hash[:]...)
+	return t.To.Append(wire.AppendHashes(b, t.Digests))
+}
+
+func (t *Trail) read(r *wire.Reader) {
+	t.From = chain.Head{Position: r.UintBelow(chain.MaxPosition), Hash: r.Hash()}
+	t.Digests = r.Hashes(MaxTrail)
+	t.To.Read(r)
+}
+
+func (t *Trail) check(c *chain.Checker) error {
+	head := t.From
+	for _, digest := range t.Digests {
+		head = head.Next(digest)
+	}
+	if head.Position != t.To.Position || head.Hash != t.To.Hash() {
+		return errors.New("a trail does not lead to its authenticator")
+	}
+	return t.To.Check(c)
+}
+
+// A Fork proves that one stream has two signed hashes at one position. An honest
+// process extends each of its chains in one way only, and no other process has
+// its incarnation.
+type Fork struct{ A, B Trail }
+
+// Kind returns KindFork.
+func (*Fork) Kind() Kind { return KindFork }
+
+// Append appends the fork's encoding.
+func (f *Fork) Append(b []byte) []byte { return f.B.append(f.A.append(b)) }
+
+// Read decodes the fork.
+func (f *Fork) Read(r *wire.Reader) { f.A.read(r); f.B.read(r) }
+
+// Convict returns the guilt that the fork proves.
+func (f *Fork) Convict(c *chain.Checker) (*Guilt, error) {
+	if err := errors.Join(f.A.check(c), f.B.check(c)); err != nil {
+		return nil, err
+	}
+	stream, a, b := f.A.To.Stream, f.A.From, f.B.From
+	if stream != f.B.To.Stream || a.Position != b.Position {
+		return nil, errors.New("the two sides are not about one position of one stream")
+	}
+	if a.Hash == b.Hash {
+		return nil, errors.New("the two sides agree")
+	}
+	return &Guilt{
+		Stream: stream, Position: a.Position,
+		Signed: fmt.Sprintf("two histories: one with the hash %s there (under its seal on position %d), and one with %s (under its seal on position %d)",
+			a.Hash.Short(), f.A.To.Position, b.Hash.Short(), f.B.To.Position),
+		Required: "one history, the same for everyone",
+	}, nil
+}
