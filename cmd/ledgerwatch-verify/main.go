@@ -1,0 +1,158 @@
+// Ledgerwatch-verify gives the verdict on an evidence file. It reads the files
+// that it is given and nothing else, and links no network or storage code.
+package main
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+)
+
+const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
+
+Says who did what, from the union's charter and the evidence alone. EVIDENCE is
+a proof, a challenge, an admission of loss or a receipt; a receipt may be in
+base64, as the Ledgerwatch-Receipt header gives it. ANSWER answers a challenge.
+
+Exit status:
+  0  guilt is proven, and the server is named
+  1  the evidence is invalid
+  2  no verdict: wrong usage, an unreadable file, a bad charter, or unknown rules
+  3  the evidence is genuine, but proves no guilt
+`
+
+// Scripts take 0 for a conviction, so nothing else may exit with it: not even --help.
+const (
+	exitGuilty = iota
+	exitInvalid
+	exitNoVerdict
+	exitGenuine
+)
+
+// maxCharter is above the size of a charter with every list full.
+const maxCharter = 64 << 20
+
+// A report is the verdict, in the form that --json prints.
+type report struct {
+	Verdict string  `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
+	Kind    string  `json:"kind,omitempty"`
+	Server  string  `json:"server,omitempty"`
+	Firm    string  `json:"firm,omitempty"`
+	Guilt   *guilty `json:"guilt,omitempty"`
+	Text    string  `json:"text"`
+	Exit    int     `json:"exit"`
+}
+
+type guilty struct {
+	Shard    charter.Shard `json:"shard"`
+	Position uint64        `json:"position"`
+	After    string        `json:"after,omitempty"`
+	Signed   string        `json:"signed"`
+	Required string        `json:"required"`
+}
+
+func main() { os.Exit(run(os.Args[1:], os.Stdout, os.Stderr)) }
+
+func run(args []string, stdout, stderr io.Writer) int {
+	flags := flag.NewFlagSet("ledgerwatch-verify", flag.ContinueOnError)
+	flags.SetOutput(stderr)
+	flags.Usage = func() { fmt.Fprint(stderr, usage) }
+	charterPath := flags.String("charter", "", "")
+	asJSON := flags.Bool("json", false, "")
+	var paths []string
+	for { // package flag stops at the first file, but flags may follow it
+		if flags.Parse(args) != nil {
+			return exitNoVerdict
+		}
+		if flags.NArg() == 0 {
+			break
+		}
+		paths, args = append(paths, flags.Arg(0)), flags.Args()[1:]
+	}
+	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 {
+		flags.Usage()
+		return exitNoVerdict
+	}
+
+	r := verify(*charterPath, paths)
+	switch {
+	case *asJSON:
+		line, _ := json.Marshal(r) // a report holds only strings and numbers
+		fmt.Fprintf(stdout, "%s\n", line)
+	case r.Exit == exitNoVerdict:
+		fmt.Fprintln(stderr, r.Text)
+	default:
+		fmt.Fprintln(stdout, r.Text)
+	}
+	return r.Exit
+}
+
+func verify(charterPath string, paths []string) report {
+	text, err := read(charterPath, maxCharter)
+	if err != nil {
+		return noVerdict(err)
+	}
+	c, err := charter.Parse(text)
+	if err != nil {
+		return noVerdict(fmt.Errorf("%s: %w", charterPath, err))
+	}
+	var files [2][]byte
+	for i, path := range paths {
+		if files[i], err = read(path, evidence.MaxFile); err != nil {
+			return noVerdict(err)
+		}
+	}
+	v, err := evidence.Judge(c, unwrap(files[0]), files[1])
+	if errors.Is(err, replica.ErrUnknownRules) {
+		return noVerdict(err)
+	} else if err != nil {
+		return report{Verdict: "invalid", Exit: exitInvalid, Text: fmt.Sprintf(
+			"INVALID: %v.\nThis shows nothing about any server. Check the charter, or get the file again from its source.", err)}
+	}
+
+	server := c.Member(v.Server)
+	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: v.Kind.String(), Server: server.Name, Firm: c.FirmName(server.Firm), Text: v.Text}
+	switch g := v.Guilt; {
+	case g != nil:
+		r.Verdict, r.Exit = "guilty", exitGuilty
+		r.Guilt = &guilty{Shard: g.Stream.Shard, Position: g.Position, After: g.After, Signed: g.Signed, Required: g.Required}
+	case v.Open:
+		r.Verdict = "open"
+	case v.Kind == evidence.KindChallenge:
+		r.Verdict = "cleared"
+	}
+	return r
+}
+
+func noVerdict(err error) report {
+	return report{Verdict: "none", Exit: exitNoVerdict, Text: "NO VERDICT: " + err.Error()}
+}
+
+// read returns at most one byte more than limit, which is enough for the parser
+// to refuse a larger file. Even an empty file is not nil.
+func read(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; check the path", err)
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, limit+1))
+}
+
+// unwrap decodes a file that is in base64. No evidence file is so by chance, as
+// its first line has spaces.
+func unwrap(file []byte) []byte {
+	if decoded, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(file)); err == nil {
+		return decoded
+	}
+	return file
+}
