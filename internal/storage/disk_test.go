@@ -167,4 +167,8 @@ func TestFailedSyncIsReported(t *testing.T) {
 	if err := got(d.Commit())(); !errors.Is(err, errorfs.ErrInjected) {
 		t.Fatalf("synced returned %v", err)
 	}
+	d.Set([]byte("b"), nil)
+	if _, err := d.Commit(); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("the next commit returned %v", err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,12 +73,13 @@ func (o Options) pebble() *pebble.Options {
 		FS:                 sparingFS{cmp.Or(o.FS, vfs.Default)},
 		Logger:             log,
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		// Pebble charges its write buffers to the cache.
-		CacheSize:                   cmp.Or(o.CacheBytes, 16<<20) + 2*memTable,
+		// Pebble charges its write buffers to the cache: under load one filling,
+		// one being flushed, one that a reader still holds, and a spare.
+		CacheSize:                   cmp.Or(o.CacheBytes, 16<<20) + 4*memTable,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 6,
 		// A stall would stop every shard of the server; slower reads are the lesser evil.
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      8,
 		L0StopWritesThreshold:      200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
@@ -88,8 +90,11 @@ func (o Options) pebble() *pebble.Options {
 		},
 	}
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	p.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // deeper levels inherit it
-	p.Experimental.FileCacheShards = 2                // each costs a goroutine, and there are few readers
+	// Deeper levels follow level 0. Small files and blocks cost system calls.
+	p.TargetFileSizes[0] = 8 << 20
+	p.Levels[0].BlockSize = 16 << 10
+	p.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	p.Experimental.FileCacheShards = 2 // each costs a goroutine, and there are few readers
 	p.Experimental.EnableColumnarBlocks = func() bool { return true }
 	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
@@ -109,6 +114,7 @@ type pebbleDisk struct {
 	batch   *pebble.Batch // nil if nothing is pending
 	pending pending
 	err     error // the first failure; no later batch may be committed
+	syncErr atomic.Pointer[error]
 }
 
 func (d *pebbleDisk) open() *pebble.Batch {
@@ -151,6 +157,9 @@ func (d *pebbleDisk) Scan(lo, hi []byte, each func(key, value []byte) bool) erro
 }
 
 func (d *pebbleDisk) Commit() (func() error, error) {
+	if failed := d.syncErr.Load(); failed != nil {
+		d.err = *failed
+	}
 	batch := d.batch
 	if batch != nil && d.err == nil {
 		d.batch = nil
@@ -165,6 +174,7 @@ func (d *pebbleDisk) Commit() (func() error, error) {
 	}
 	return func() error {
 		if err := batch.SyncWait(); err != nil {
+			d.syncErr.Store(&err)
 			return fmt.Errorf("cannot sync the log; check the disk and its free space, and restart: %w", err)
 		}
 		return batch.Close()
