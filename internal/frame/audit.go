@@ -1,0 +1,166 @@
+package frame
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Evidence carries an evidence file. Once decoded, a proof convicts, and a
+// challenge or a loss is genuine. An answer can only be checked by whoever holds
+// its challenge.
+type Evidence struct {
+	Item  evidence.Item
+	Guilt *evidence.Guilt // set by decoding, for a proof
+}
+
+func (*Evidence) kind() kind { return kindEvidence }
+
+func (f *Evidence) append(b []byte, c *coder) []byte {
+	return append(b, evidence.Encode(c.checker.Charter.Union(), f.Item)...)
+}
+
+func (f *Evidence) read(r *wire.Reader, c *coder) {
+	file := r.Fixed(len(r.Rest()))
+	must(r, func() (err error) {
+		if f.Item, err = evidence.Decode(c.checker.Charter.Union(), file); err != nil {
+			return err
+		}
+		switch item := f.Item.(type) {
+		case evidence.Proof:
+			f.Guilt, err = item.Convict(c.checker)
+		case *evidence.Challenge:
+			err = item.Check(c.checker)
+		case *evidence.Loss:
+			err = item.Check(c.checker)
+		}
+		return err
+	})
+}
+
+// A Plea asks a resident witness to bear out the reply that a challenge says is
+// owed, now that the accused has admitted a loss. The witness returns the answer
+// with its word added.
+type Plea struct {
+	Challenge *evidence.Challenge
+	Answer    *evidence.Answer
+}
+
+func (*Plea) kind() kind { return kindPlea }
+
+func (f *Plea) append(b []byte, _ *coder) []byte { return f.Answer.Append(f.Challenge.Append(b)) }
+
+func (f *Plea) read(r *wire.Reader, c *coder) {
+	f.Challenge, f.Answer = new(evidence.Challenge), new(evidence.Answer)
+	f.Challenge.Read(r)
+	f.Answer.Read(r)
+	must(r, func() error { return f.Challenge.Check(c.checker) })
+	must(r, func() error {
+		if f.Answer.Segment != nil {
+			return errors.New("a plea with a segment")
+		}
+		outcome, err := f.Answer.Settle(c.checker, f.Challenge)
+		if outcome.Settled {
+			return errors.New("a plea for a challenge that is settled")
+		}
+		return err
+	})
+}
+
+// A Summary lists the servers against which the sender holds evidence. It is
+// never believed: the receiver asks for what it lacks, and checks that.
+type Summary struct{ Servers []Record }
+
+// A Record is one line of a Summary or of a Want.
+type Record struct {
+	Server             charter.ID
+	Exposed, Suspected bool
+	Losses             uint32
+}
+
+func (*Summary) kind() kind { return kindSummary }
+
+func (f *Summary) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(b, f.Servers, func(rec *Record, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, rec.Server), rec.Exposed), rec.Suspected), rec.Losses)
+	})
+}
+
+func (f *Summary) read(r *wire.Reader, c *coder) {
+	var last charter.ID
+	f.Servers = wire.ReadList(r, len(c.checker.Charter.Servers()), func(rec *Record, r *wire.Reader) {
+		*rec = Record{Server: readServer(r, c), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
+		if rec.Server <= last {
+			r.Fail("servers out of order")
+		}
+		last = rec.Server
+	})
+}
+
+// A Want asks for the evidence behind some lines of a Summary.
+type Want struct{ Summary }
+
+func (*Want) kind() kind { return kindWant }
+
+// Releases carries a witness's releases to their server. Once decoded they are genuine.
+type Releases struct{ Releases []evidence.Release }
+
+// MaxReleases bounds a frame of releases.
+const MaxReleases = 4096
+
+func (*Releases) kind() kind { return kindReleases }
+
+func (f *Releases) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(b, f.Releases, (*evidence.Release).Append)
+}
+
+func (f *Releases) read(r *wire.Reader, c *coder) {
+	f.Releases = wire.ReadList(r, MaxReleases, func(l *evidence.Release, r *wire.Reader) {
+		l.Read(r)
+		must(r, func() error { return l.Check(c.checker) })
+	})
+}
+
+// A Tip passes on an authenticator. Once decoded it is genuine.
+type Tip struct {
+	Why           Why
+	Authenticator chain.Authenticator
+}
+
+// Why says what a tip's receiver is asked to do.
+type Why byte
+
+// The reasons for a tip.
+const (
+	ToCompare Why = iota // to a resident witness; also the answer to a HeadAsk
+	ToSpot               // from a resident to an outside witness: check this segment
+	ToRelease            // from the stream's server: its release is overdue
+)
+
+func (*Tip) kind() kind { return kindTip }
+
+func (f *Tip) append(b []byte, _ *coder) []byte { return f.Authenticator.Append(append(b, byte(f.Why))) }
+
+func (f *Tip) read(r *wire.Reader, c *coder) {
+	f.Why = Why(r.UintBelow(uint64(ToRelease) + 1))
+	f.Authenticator.Read(r)
+	must(r, func() error { return f.Authenticator.Check(c.checker) })
+}
+
+// A HeadAsk asks a server, or one of its witnesses, for its latest authenticator
+// on a shard, with which an audit can begin.
+type HeadAsk struct {
+	Server charter.ID
+	Shard  charter.Shard
+}
+
+func (*HeadAsk) kind() kind { return kindHeadAsk }
+
+func (f *HeadAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(wire.AppendUint(b, f.Server), f.Shard)
+}
+
+func (f *HeadAsk) read(r *wire.Reader, c *coder) { f.Server, f.Shard = readServer(r, c), readShard(r, c) }

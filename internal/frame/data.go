@@ -1,0 +1,123 @@
+package frame
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Requests is a client's batch for one server. Once decoded, every call is the
+// sender's own, has passed the gate and has its value.
+type Requests struct{ Calls []Call }
+
+// MaxCalls bounds a batch of requests.
+const MaxCalls = 4096
+
+// A Call is a request with the value beside it.
+type Call struct {
+	Request replica.Request
+	Value   []byte
+	Shard   charter.Shard // set by decoding
+}
+
+func (*Requests) kind() kind { return kindRequests }
+
+func (f *Requests) size() (n int) {
+	for i := range f.Calls {
+		call := &f.Calls[i]
+		n += 80 + len(call.Request.Key) + len(call.Request.Signature) + len(call.Value)
+	}
+	return n
+}
+
+func (f *Requests) append(b []byte, c *coder) []byte {
+	return wire.AppendList(b, f.Calls, func(call *Call, b []byte) []byte {
+		c.tally.Commitment += uint64(len(call.Request.Signature))
+		return append(call.Request.Append(b), call.Value...)
+	})
+}
+
+func (f *Requests) read(r *wire.Reader, c *coder) {
+	f.Calls = wire.ReadList(r, MaxCalls, func(call *Call, r *wire.Reader) {
+		q := &call.Request
+		q.Read(r)
+		call.Value = r.Fixed(int(q.Size))
+		must(r, func() error {
+			if q.Client != c.from || !q.Carries(call.Value) {
+				return errors.New("a request in another's name, or with the wrong value")
+			}
+			call.Shard = c.checker.Charter.ShardOf(wire.Sum(q.Key))
+			gate, err := replica.NewGate(c.checker, call.Shard, c.self)
+			if err != nil {
+				return err
+			}
+			return gate.Request(q)
+		})
+	})
+}
+
+// A SnapshotAsk asks a fellow replica for the next part of a snapshot.
+type SnapshotAsk struct {
+	Shard charter.Shard
+	Want  []byte
+}
+
+func (*SnapshotAsk) kind() kind { return kindSnapshotAsk }
+
+func (f *SnapshotAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendBytes(wire.AppendUint(b, f.Shard), f.Want)
+}
+
+func (f *SnapshotAsk) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Want = readShard(r, c), r.Bytes(transport.MaxFrame)
+}
+
+// A SnapshotPart answers a SnapshotAsk.
+type SnapshotPart struct {
+	Shard charter.Shard
+	Part  []byte
+}
+
+func (*SnapshotPart) kind() kind { return kindSnapshotPart }
+
+func (f *SnapshotPart) append(b []byte, _ *coder) []byte {
+	return wire.AppendBytes(wire.AppendUint(b, f.Shard), f.Part)
+}
+
+func (f *SnapshotPart) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Part = readShard(r, c), r.Bytes(transport.MaxFrame)
+}
+
+// A ValueAsk asks any replica for a value that a reply named but did not bring.
+type ValueAsk struct {
+	Shard    charter.Shard
+	Revision uint64
+	Digest   wire.Hash
+}
+
+func (*ValueAsk) kind() kind { return kindValueAsk }
+
+func (f *ValueAsk) append(b []byte, _ *coder) []byte {
+	return append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Revision), f.Digest[:]...)
+}
+
+func (f *ValueAsk) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Revision, f.Digest = readShard(r, c), r.Uint(), r.Hash()
+}
+
+// A Value answers a ValueAsk.
+type Value struct {
+	Value  []byte
+	Digest wire.Hash // set by decoding
+}
+
+func (*Value) kind() kind                         { return kindValue }
+func (f *Value) append(b []byte, _ *coder) []byte { return wire.AppendBytes(b, f.Value) }
+
+func (f *Value) read(r *wire.Reader, _ *coder) {
+	f.Value = r.Bytes(replica.MaxValue)
+	f.Digest = wire.Sum(f.Value)
+}

@@ -1,0 +1,142 @@
+// Package frame is what members of a union say to each other over connections.
+//
+// A frame is one byte for its type and then its fields, in the encoding of
+// package wire. [Decode] also makes every check that needs no state, signatures
+// and digests included, so that this work runs on the connections' goroutines and
+// whoever handles a frame can believe it. A frame must not change once sent.
+package frame
+
+import (
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Frame is one of this package's pointer types.
+type Frame interface {
+	kind() kind
+	append(b []byte, c *coder) []byte
+	read(r *wire.Reader, c *coder)
+}
+
+type kind byte
+
+const (
+	kindRequests kind = iota
+	kindParcel
+	kindPing
+	kindStatusAsk
+	kindStatus
+	kindReport
+	kindVerdicts
+	kindReceipts
+	kindEvidence
+	kindPlea
+	kindSummary
+	kindWant
+	kindReleases
+	kindTip
+	kindHeadAsk
+	kindSnapshotAsk
+	kindSnapshotPart
+	kindValueAsk
+	kindValue
+)
+
+// class is where the bytes of a frame are counted, unless it says otherwise.
+type class byte
+
+const (
+	data class = iota
+	audit
+	ping
+)
+
+var kinds = [...]struct {
+	new   func() Frame
+	class class
+	lane  transport.Lane
+}{
+	kindRequests:     {func() Frame { return new(Requests) }, data, transport.Fast},
+	kindParcel:       {func() Frame { return new(Parcel) }, data, transport.Fast},
+	kindPing:         {func() Frame { return new(Ping) }, ping, transport.Fast},
+	kindStatusAsk:    {func() Frame { return new(StatusAsk) }, ping, transport.Fast},
+	kindStatus:       {func() Frame { return new(Status) }, ping, transport.Fast},
+	kindReport:       {func() Frame { return new(Report) }, audit, transport.Fast},
+	kindVerdicts:     {func() Frame { return new(Verdicts) }, audit, transport.Fast},
+	kindReceipts:     {func() Frame { return new(Receipts) }, audit, transport.Bulk},
+	kindEvidence:     {func() Frame { return new(Evidence) }, audit, transport.Bulk},
+	kindPlea:         {func() Frame { return new(Plea) }, audit, transport.Bulk},
+	kindSummary:      {func() Frame { return new(Summary) }, audit, transport.Fast},
+	kindWant:         {func() Frame { return new(Want) }, audit, transport.Bulk},
+	kindReleases:     {func() Frame { return new(Releases) }, audit, transport.Fast},
+	kindTip:          {func() Frame { return new(Tip) }, audit, transport.Fast},
+	kindHeadAsk:      {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
+	kindSnapshotAsk:  {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
+	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
+	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
+	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
+}
+
+// Lane returns the connection that a frame travels on.
+func Lane(f Frame) transport.Lane { return kinds[f.kind()].lane }
+
+// A coder is the context of one frame's encoding or decoding.
+type coder struct {
+	checker    *chain.Checker
+	from, self charter.ID
+	tally      transport.Tally // bytes that are not of the frame's own class
+}
+
+// must fails the decoding if a check did.
+func must(r *wire.Reader, check func() error) {
+	if r.Err() == nil {
+		if err := check(); err != nil {
+			r.Fail(err.Error())
+		}
+	}
+}
+
+// Encode returns a frame's bytes, and their count by class.
+func Encode(checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
+	c := coder{checker: checker}
+	size := 128
+	if s, ok := f.(interface{ size() int }); ok {
+		size += s.size()
+	}
+	b := f.append(append(make([]byte, 0, size), byte(f.kind())), &c)
+	own := [...]*uint64{data: &c.tally.Data, audit: &c.tally.Audit, ping: &c.tally.Ping}[kinds[f.kind()].class]
+	*own += uint64(len(b)) - c.tally.Total()
+	if p, ok := f.(*Parcel); ok && !p.carriesEntry() {
+		return b, transport.Tally{Audit: uint64(len(b))}
+	}
+	return b, c.tally
+}
+
+// Decode returns the frame that the member from sent to self. The frame keeps b.
+func Decode(checker *chain.Checker, from, self charter.ID, b []byte) (Frame, error) {
+	if len(b) == 0 || int(b[0]) >= len(kinds) {
+		return nil, errors.New("a frame of no known type")
+	}
+	f, r := kinds[b[0]].new(), wire.NewReader(b[1:])
+	if f.read(r, &coder{checker: checker, from: from, self: self}); r.Done() != nil {
+		return nil, fmt.Errorf("%T: %w", f, r.Err())
+	}
+	return f, nil
+}
+
+func readShard(r *wire.Reader, c *coder) charter.Shard {
+	return charter.Shard(r.UintBelow(uint64(c.checker.Charter.Shards())))
+}
+
+func readServer(r *wire.Reader, c *coder) charter.ID {
+	id := charter.ID(r.Uint32())
+	if m := c.checker.Charter.Member(id); m == nil || !m.Server {
+		r.Fail("no such server")
+	}
+	return id
+}

@@ -1,0 +1,157 @@
+package frame
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Parcel carries one seal's messages or replies to one receiver, behind the
+// feeds that explain them. It may hold feeds alone, and is then unsigned.
+type Parcel struct {
+	Feeds []Feed
+	Seal  *chain.Parcel
+	Items []Item // one for each of the seal's points
+}
+
+// A Feed is a run of one stream's inputs, in compact form.
+type Feed struct {
+	Shard charter.Shard
+	Run   []byte
+}
+
+// An Item is an output with the values beside it. One with no Entry is a mark: an
+// authenticator alone, so that a witness can check a feed.
+type Item struct {
+	Entry  []byte
+	Values [][]byte // one for each write of an append, or that of a reply
+
+	// The entry, decoded; nil if it is malformed.
+	Message *replica.Message
+	Reply   *replica.Reply
+	// Decoding sets these. Input is what the receiver may log: nil unless the gate
+	// admits it and its values match. Whole says that a reply's value matches.
+	Input *replica.Input
+	Whole bool
+}
+
+func (*Parcel) kind() kind { return kindParcel }
+
+func (f *Parcel) carriesEntry() bool {
+	return slices.ContainsFunc(f.Items, func(item Item) bool { return item.Entry != nil })
+}
+
+// Size returns about how many bytes the item takes in a frame.
+func (item *Item) Size() int {
+	n := 80 + len(item.Entry)
+	for _, value := range item.Values {
+		n += 3 + len(value)
+	}
+	return n
+}
+
+func (f *Parcel) size() int {
+	n := 32 * len(f.Seal.Path.Siblings)
+	for _, feed := range f.Feeds {
+		n += 8 + len(feed.Run)
+	}
+	for i := range f.Items {
+		n += f.Items[i].Size()
+	}
+	return n
+}
+
+func (f *Parcel) append(b []byte, c *coder) []byte {
+	start := len(b)
+	count := func(class *uint64) {
+		*class += uint64(len(b) - start)
+		start = len(b)
+	}
+	b = wire.AppendList(b, f.Feeds, func(feed *Feed, b []byte) []byte {
+		return wire.AppendBytes(wire.AppendUint(b, feed.Shard), feed.Run)
+	})
+	count(&c.tally.Audit)
+	b = wire.AppendCount(append(b, f.Seal.Incarnation[:]...), len(f.Items))
+	count(&c.tally.Commitment)
+	for i := range f.Items {
+		item, point := &f.Items[i], &f.Seal.Points[i]
+		b = append(wire.AppendUint(wire.AppendUint(b, point.Shard), point.Position), point.Prev[:]...)
+		if item.Entry == nil {
+			b = append(append(b, 0), point.Digest[:]...)
+			count(&c.tally.Audit)
+			continue
+		}
+		count(&c.tally.Commitment)
+		b = wire.AppendStrings(wire.AppendBytes(b, item.Entry), item.Values)
+		start = len(b)
+		if item.Message != nil {
+			for _, q := range item.Message.Writes() {
+				c.tally.Commitment += uint64(len(q.Signature))
+			}
+		}
+	}
+	if len(f.Items) > 0 {
+		b = append(f.Seal.Path.Append(b), f.Seal.Signature[:]...)
+		count(&c.tally.Commitment)
+	}
+	return b
+}
+
+func (f *Parcel) read(r *wire.Reader, c *coder) {
+	f.Feeds = wire.ReadList(r, c.checker.Charter.Shards(), func(feed *Feed, r *wire.Reader) {
+		// Feeds and entries outlive the frame, and must not keep its values alive.
+		feed.Shard, feed.Run = readShard(r, c), slices.Clone(r.Bytes(transport.MaxFrame))
+	})
+	f.Seal = &chain.Parcel{Server: c.from}
+	r.Fill(f.Seal.Incarnation[:])
+	f.Items = wire.ReadList(r, chain.MaxPoints, func(item *Item, r *wire.Reader) {
+		point := chain.Point{Shard: readShard(r, c), Position: chain.ReadPosition(r), Prev: r.Hash()}
+		if entry := r.Bytes(replica.MaxEntry / 2); len(entry) == 0 {
+			point.Digest = r.Hash()
+		} else {
+			item.Entry, point.Digest = slices.Clone(entry), wire.Sum(entry)
+			item.Values = r.Strings(replica.MaxRequests, replica.MaxValue)
+		}
+		f.Seal.Points = append(f.Seal.Points, point)
+	})
+	if len(f.Items) == 0 {
+		return
+	}
+	f.Seal.Path.Read(r)
+	r.Fill(f.Seal.Signature[:])
+	if must(r, func() error { return f.Seal.Check(c.checker) }); r.Err() != nil {
+		return
+	}
+	// A signed entry that is no good does not spoil the parcel: its authenticator
+	// must still be compared with its sender's log (R7).
+	for i := range f.Items {
+		switch item := &f.Items[i]; replica.KindOf(item.Entry) {
+		case replica.KindMessage:
+			item.admit(f.Seal, &f.Seal.Points[i], c)
+		case replica.KindReply:
+			if item.Reply, _ = replica.ParseReply(item.Entry); item.Reply != nil {
+				item.Whole = !item.Reply.Found() || len(item.Values) == 1 && wire.Sum(item.Values[0]) == item.Reply.Record.Value
+			}
+		}
+	}
+}
+
+func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
+	item.Message, _ = replica.ParseMessage(item.Entry)
+	gate, err := replica.NewGate(c.checker, point.Shard, c.self)
+	if item.Message == nil || err != nil {
+		return
+	}
+	seat, _ := c.checker.Charter.SeatOf(point.Shard, seal.Server)
+	in := &replica.Input{
+		Kind: replica.KindReceive, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
+		Position: point.Position, Prev: point.Prev, Message: item.Message,
+	}
+	if gate.Input(in) == nil && replica.Accompany(item.Message.Writes(), item.Values) {
+		item.Input = in
+	}
+}

@@ -1,0 +1,67 @@
+package frame
+
+import (
+	"math"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A Ping tells a server that shares a shard that the sender is alive. It is not
+// logged, and only ever leads to a prompt.
+type Ping struct {
+	Incarnation chain.Incarnation
+	Hears       bool // the sender hears the receiver, so the link works both ways
+}
+
+func (*Ping) kind() kind { return kindPing }
+
+func (f *Ping) append(b []byte, _ *coder) []byte {
+	return wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears)
+}
+
+func (f *Ping) read(r *wire.Reader, _ *coder) {
+	r.Fill(f.Incarnation[:])
+	f.Hears = r.Bool()
+}
+
+// A StatusAsk asks a server for its Status.
+type StatusAsk struct{ Round uint64 }
+
+func (*StatusAsk) kind() kind                         { return kindStatusAsk }
+func (f *StatusAsk) append(b []byte, _ *coder) []byte { return wire.AppendUint(b, f.Round) }
+func (f *StatusAsk) read(r *wire.Reader, _ *coder)    { f.Round = r.Uint() }
+
+// A Status is a server's account of itself. It is for people, and nothing but its
+// Summary is ever checked.
+type Status struct {
+	Round                    uint64
+	Leads, Waiting, LogBytes uint64
+	AuditLag, CPU            time.Duration
+	Sent                     transport.Tally
+	Summary                  Summary
+}
+
+func (*Status) kind() kind { return kindStatus }
+
+func (f *Status) numbers() []*uint64 {
+	return []*uint64{&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping}
+}
+
+func (f *Status) append(b []byte, c *coder) []byte {
+	for _, v := range f.numbers() {
+		b = wire.AppendUint(b, *v)
+	}
+	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
+	return f.Summary.append(b, c)
+}
+
+func (f *Status) read(r *wire.Reader, c *coder) {
+	for _, v := range f.numbers() {
+		*v = r.Uint()
+	}
+	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
+	f.Summary.read(r, c)
+}

@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/klauspost/compress/s2"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+var errDamaged = errors.New("the log is damaged; move the data directory aside and start with an empty one, which the other replicas will refill")
+
+// A ShardLog is one shard's chain, across the incarnations that extended it.
+type ShardLog struct {
+	Head        chain.Head
+	Last        chain.Point  // the entry at Head
+	Checkpoints []Checkpoint // where each retained segment starts
+	Openings    []Opening    // every incarnation, also those whose entries are dropped
+
+	log   *Log
+	shard charter.Shard
+
+	unsorted      []byte // records that are in no piece yet
+	unsortedFirst uint64
+	journalled    int // bytes of unsorted that earlier batches hold
+	journalFirst  uint64
+	touched       bool
+	received      int // messages since the last checkpoint
+}
+
+// A Checkpoint is the first entry of a segment. The chain's very first entry
+// counts as one.
+type Checkpoint struct {
+	Position  uint64
+	Prev      wire.Hash
+	RootIndex uint64 // the oldest root that the segment reads
+	batch     uint64
+	bytes     uint64
+}
+
+// An Opening is the first entry of an incarnation.
+type Opening struct {
+	Incarnation chain.Incarnation
+	Before      chain.Point // the last entry of the incarnation that it continues
+}
+
+// Position returns the position of the opening entry.
+func (o *Opening) Position() uint64 { return o.Before.Position + 1 }
+
+func (s *ShardLog) rows(kind byte, from uint64, visit func(position uint64, row []byte) error) error {
+	return each(s.log.disk, positionRow(kind, s.shard, from), positionRow(kind, s.shard, chain.MaxPosition), func(key, row []byte) error {
+		return visit(rowNumber(key), row)
+	})
+}
+
+func (s *ShardLog) load() error {
+	err := s.rows(rowOpening, 0, func(position uint64, row []byte) error {
+		r, o := wire.NewReader(row), Opening{}
+		r.Fill(o.Incarnation[:])
+		o.Before = chain.Point{Shard: s.shard, Position: position - 1, Prev: r.Hash(), Digest: r.Hash()}
+		s.Openings = append(s.Openings, o)
+		return r.Done()
+	})
+	err = errors.Join(err, s.rows(rowCheckpoint, 0, func(position uint64, row []byte) error {
+		r := wire.NewReader(row)
+		s.Checkpoints = append(s.Checkpoints, Checkpoint{Position: position, Prev: r.Hash(), RootIndex: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
+		return r.Done()
+	}))
+	if err != nil || len(s.Checkpoints) == 0 {
+		return err
+	}
+	last := &s.Checkpoints[len(s.Checkpoints)-1]
+	s.Head = chain.Head{Position: last.Position - 1, Hash: last.Prev}
+	return s.rows(rowPiece, last.Position, func(first uint64, row []byte) error {
+		last.bytes += uint64(len(row))
+		records, err := s2.Decode(nil, row)
+		if err != nil {
+			return err
+		}
+		return s.recover(first, records, false)
+	})
+}
+
+// recover moves the head over those records that lie beyond it.
+func (s *ShardLog) recover(position uint64, records []byte, unsorted bool) error {
+	if position > s.Head.Position+1 {
+		return errDamaged
+	}
+	for r := wire.NewReader(records); len(r.Rest()) > 0; position++ {
+		entry, beside := r.Bytes(len(records)), r.Bytes(len(records))
+		if r.Err() != nil {
+			return errDamaged
+		}
+		if position > s.Head.Position {
+			if unsorted {
+				s.record(entry, beside)
+			}
+			s.extend(entry)
+		}
+	}
+	return nil
+}
+
+func (s *ShardLog) record(entry, beside []byte) {
+	if len(s.unsorted) == 0 {
+		s.unsortedFirst = s.Head.Position + 1
+	}
+	if len(s.unsorted) == s.journalled {
+		s.journalFirst = s.Head.Position + 1
+	}
+	s.unsorted = wire.AppendBytes(wire.AppendBytes(s.unsorted, entry), beside)
+}
+
+func (s *ShardLog) extend(entry []byte) {
+	s.Last = chain.Point{Shard: s.shard, Position: s.Head.Position + 1, Prev: s.Head.Hash, Digest: wire.Sum(entry)}
+	s.Head = s.Head.Next(s.Last.Digest)
+}
+
+// Append adds an entry to the chain. beside is nil, or for a received message
+// what Beside or BesideWhole returned.
+func (s *ShardLog) Append(entry, beside []byte) {
+	if !s.touched {
+		s.touched, s.log.touched = true, append(s.log.touched, s)
+	}
+	s.record(entry, beside)
+	s.extend(entry)
+}
+
+// StartSegment says that the next entry is a checkpoint.
+func (s *ShardLog) StartSegment(rootIndex uint64) {
+	if s.Flush(); len(s.Checkpoints) > 0 {
+		s.saveCheckpoint() // with its final size
+	}
+	s.Checkpoints = append(s.Checkpoints, Checkpoint{Position: s.Head.Position + 1, Prev: s.Head.Hash, RootIndex: rootIndex, batch: s.log.batch})
+	s.saveCheckpoint()
+	s.received = 0
+}
+
+func (s *ShardLog) saveCheckpoint() {
+	c := s.Checkpoints[len(s.Checkpoints)-1]
+	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(c.Prev[:], c.RootIndex), c.batch), c.bytes)
+	s.log.disk.Set(positionRow(rowCheckpoint, s.shard, c.Position), row)
+}
+
+// StartIncarnation says that the next entry is an opening.
+func (s *ShardLog) StartIncarnation(incarnation chain.Incarnation) {
+	if s.Head.Position == 0 {
+		s.StartSegment(0)
+	}
+	s.Openings = append(s.Openings, Opening{Incarnation: incarnation, Before: s.Last})
+	row := append(append(incarnation[:], s.Last.Prev[:]...), s.Last.Digest[:]...)
+	s.log.disk.Set(positionRow(rowOpening, s.shard, s.Head.Position+1), row)
+}
+
+// Flush writes the shard's newest records as a piece, where ReadSegment finds them.
+func (s *ShardLog) Flush() {
+	if len(s.unsorted) == 0 {
+		return
+	}
+	size := s.log.setPacked(positionRow(rowPiece, s.shard, s.unsortedFirst), s.unsorted)
+	s.Checkpoints[len(s.Checkpoints)-1].bytes += uint64(size)
+	if s.unsorted, s.journalled = s.unsorted[:0], 0; cap(s.unsorted) > 64<<10 {
+		s.unsorted = nil
+	}
+}
+
+// Span returns the first and the last entry that an incarnation wrote, if this
+// chain passes through it.
+func (s *ShardLog) Span(incarnation chain.Incarnation) (first uint64, last chain.Point, ok bool) {
+	last = s.Last
+	for i := len(s.Openings) - 1; i >= 0; i-- {
+		if s.Openings[i].Incarnation == incarnation {
+			return s.Openings[i].Position(), last, true
+		}
+		last = s.Openings[i].Before
+	}
+	return 0, chain.Point{}, false
+}
+
+// SegmentAt returns the start and the last position of the segment that holds a
+// position and, if there is one yet, the next. It is false if that is dropped.
+func (s *ShardLog) SegmentAt(position uint64) (start Checkpoint, end uint64, ok bool) {
+	next := sort.Search(len(s.Checkpoints), func(i int) bool { return s.Checkpoints[i].Position > position })
+	if next == 0 {
+		return start, 0, false
+	}
+	if end = s.Head.Position; next < len(s.Checkpoints) {
+		end = s.Checkpoints[next].Position
+	}
+	return s.Checkpoints[next-1], end, true
+}
+
+// DropSegments deletes the n oldest segments, which must leave one.
+func (s *ShardLog) DropSegments(n int) {
+	from, to := s.Checkpoints[0].Position, s.Checkpoints[n].Position
+	for _, kind := range [...]byte{rowPiece, rowCheckpoint} {
+		s.log.disk.DeleteRange(positionRow(kind, s.shard, from), positionRow(kind, s.shard, to))
+	}
+	s.Checkpoints = s.Checkpoints[n:]
+}
+
+// ReadSegment returns a shard's flushed entries from a checkpoint up to end, and
+// what is beside each.
+func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (entries, beside [][]byte, err error) {
+	want := int(end - start.Position + 1)
+	err = each(r, positionRow(rowPiece, shard, start.Position), positionRow(rowPiece, shard, end+1), func(key, row []byte) error {
+		records, err := s2.Decode(nil, row)
+		if err != nil || rowNumber(key) != start.Position+uint64(len(entries)) {
+			return errDamaged
+		}
+		in := wire.NewReader(records)
+		for len(in.Rest()) > 0 && len(entries) < want {
+			entries, beside = append(entries, in.Bytes(len(records))), append(beside, in.Bytes(len(records)))
+		}
+		return in.Err()
+	})
+	if err == nil && len(entries) != want {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("shard %d, positions %d to %d: %w", shard, start.Position, end, err)
+	}
+	return entries, beside, nil
+}
