@@ -1,0 +1,47 @@
+# Linters that find bugs, and few that only have opinions.
+version: "2"
+
+run:
+  timeout: 15m
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bidichk
+    - bodyclose
+    - copyloopvar
+    - durationcheck
+    - errorlint
+    - gocheckcompilerdirectives
+    - loggercheck
+    - nilnesserr
+    - nolintlint
+    - revive
+    - unconvert
+  settings:
+    govet:
+      enable: [nilness, unusedwrite]
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      rules:
+        - name: exported
+          arguments: [disableStutteringCheck]
+        - name: package-comments
+        - name: context-as-argument
+          arguments: [{allowTypesBefore: "*testing.T,testing.TB"}]
+        - name: time-equal
+        - name: waitgroup-by-value
+  exclusions:
+    presets: [std-error-handling] # Close, Flush, Remove and printing
+    rules:
+      - path: _test\.go
+        linters: [errcheck]
+
+formatters:
+  enable: [gofmt]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
