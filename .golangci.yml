@@ -21,6 +21,8 @@ linters:
   settings:
     govet:
       enable: [nilness, unusedwrite]
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022] # less rewording, and what revive checks
     nolintlint:
       require-explanation: true
       require-specific: true
