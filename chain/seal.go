@@ -91,3 +91,13 @@ func (p *Parcel) Authenticator(i int) Authenticator {
 		Path: p.tree.Path(i).Then(p.Path), Signature: p.Signature,
 	}
 }
+
+// Parcel returns a genuine authenticator as a checked parcel of one point.
+func (a *Authenticator) Parcel() *Parcel {
+	p := &Parcel{
+		Server: a.Stream.Server, Incarnation: a.Stream.Incarnation, Path: a.Path, Signature: a.Signature,
+		Points: []Point{{Shard: a.Stream.Shard, Position: a.Position, Prev: a.Prev, Digest: a.Digest}},
+	}
+	p.build()
+	return p
+}

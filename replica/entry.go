@@ -48,6 +48,8 @@ const (
 	Reoffer                      // offer a seat the newest snapshot
 	Install                      // the offered state is stored whole
 	Rehail                       // ask a seat for its voucher again
+	Bar                          // give a seat no votes
+	Unbar                        // undo that
 	Checkpoint                   // close the segment early
 )
 
@@ -158,5 +160,6 @@ const (
 	Unvouched                      // the receiver still lacks a voucher
 	Unasked                        // it answers a position that this stream has not written
 	BelowFloor                     // the candidate's log is behind the receiver's floor
+	Barred                         // the receiver gives the candidate no votes
 	Unsound                        // Raft could not take it safely
 )

@@ -134,8 +134,12 @@ func (r *Replica) ballot(from Seat, m *Message) {
 		r.refuse(BelowFloor)
 		return
 	}
-	r.step(from, m)
-	r.drain(nil)
+	if r.peers[from].barred {
+		r.refuse(Barred)
+	} else {
+		r.step(from, m)
+		r.drain(nil)
+	}
 	if r.leads() && m.Type == PreVote {
 		// An idle leader sends nothing, so remind the doubter.
 		r.ask(from, true)
@@ -164,6 +168,9 @@ func (r *Replica) forget() {
 func (r *Replica) prompt(p Prompt, seat Seat) {
 	if p == Rehail && seat != r.seat {
 		r.hail(seat)
+	}
+	if p == Bar || p == Unbar {
+		r.peers[seat].barred = p == Bar
 	}
 	if r.waiting() {
 		return

@@ -88,6 +88,7 @@ type peer struct {
 	displaced []chain.Incarnation // never current again
 	knowsUsAs chain.Incarnation   // what our next Hail displaces
 	vouched   bool
+	barred    bool
 
 	match, commit uint64 // as acknowledged in this term, while we lead
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -21,8 +23,8 @@ type View struct {
 
 // A PeerView is a replica's knowledge of another seat.
 type PeerView struct {
-	Vouched       bool
-	Match, Commit uint64 // while the replica leads
+	Vouched, Barred bool
+	Match, Commit   uint64 // while the replica leads
 }
 
 // View describes the replica.
@@ -41,7 +43,7 @@ func (r *Replica) View() View {
 		v.Offer = r.offer
 	}
 	for seat, p := range r.peers {
-		v.Peers[seat] = PeerView{Vouched: p.vouched, Match: p.match, Commit: p.commit}
+		v.Peers[seat] = PeerView{Vouched: p.vouched, Barred: p.barred, Match: p.match, Commit: p.commit}
 	}
 	return v
 }
@@ -51,3 +53,17 @@ func (r *Replica) Incarnation() chain.Incarnation { return r.incarnation }
 
 // Current returns the incarnation whose messages count for a seat.
 func (r *Replica) Current(seat Seat) chain.Incarnation { return r.peers[seat].current }
+
+// Within reports whether everything in r's state and log is in other's too.
+func (r *Replica) Within(other *Replica) bool {
+	if r.rootIndex != other.rootIndex || r.root != other.root || !bytes.Equal(r.rootSessions, other.rootSessions) ||
+		r.commit > other.commit || !other.log.holds(r.log.last()) {
+		return false
+	}
+	for index := r.rootIndex + 1; index <= r.log.lastIndex(); index++ {
+		if a, b := r.log.at(index).entry, other.log.at(index).entry; a.GetTerm() != b.GetTerm() || !bytes.Equal(a.Data, b.Data) {
+			return false
+		}
+	}
+	return true
+}

@@ -142,7 +142,9 @@ const (
 
 func (*Tip) kind() kind { return kindTip }
 
-func (f *Tip) append(b []byte, _ *coder) []byte { return f.Authenticator.Append(append(b, byte(f.Why))) }
+func (f *Tip) append(b []byte, _ *coder) []byte {
+	return f.Authenticator.Append(append(b, byte(f.Why)))
+}
 
 func (f *Tip) read(r *wire.Reader, c *coder) {
 	f.Why = Why(r.UintBelow(uint64(ToRelease) + 1))
@@ -163,4 +165,6 @@ func (f *HeadAsk) append(b []byte, _ *coder) []byte {
 	return wire.AppendUint(wire.AppendUint(b, f.Server), f.Shard)
 }
 
-func (f *HeadAsk) read(r *wire.Reader, c *coder) { f.Server, f.Shard = readServer(r, c), readShard(r, c) }
+func (f *HeadAsk) read(r *wire.Reader, c *coder) {
+	f.Server, f.Shard = readServer(r, c), readShard(r, c)
+}

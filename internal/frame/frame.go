@@ -23,6 +23,12 @@ type Frame interface {
 	read(r *wire.Reader, c *coder)
 }
 
+// An Outgoing frame has its receiver.
+type Outgoing struct {
+	To    transport.Peer
+	Frame Frame
+}
+
 type kind byte
 
 const (

@@ -24,6 +24,7 @@ const (
 	RowTrack    = 'i' // how far a witness has audited a stream
 	RowEvidence = 'j' // evidence files
 	RowRelease  = 'k' // releases of this server's streams
+	RowOwner    = 'l' // whose disk this is
 )
 
 // journalBytes is how much of the journal builds up before it is sorted into

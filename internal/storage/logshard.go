@@ -35,8 +35,7 @@ type ShardLog struct {
 // A Checkpoint is the first entry of a segment. The chain's very first entry
 // counts as one.
 type Checkpoint struct {
-	Position  uint64
-	Prev      wire.Hash
+	chain.Point
 	RootIndex uint64 // the oldest root that the segment reads
 	batch     uint64
 	bytes     uint64
@@ -67,7 +66,8 @@ func (s *ShardLog) load() error {
 	})
 	err = errors.Join(err, s.rows(rowCheckpoint, 0, func(position uint64, row []byte) error {
 		r := wire.NewReader(row)
-		s.Checkpoints = append(s.Checkpoints, Checkpoint{Position: position, Prev: r.Hash(), RootIndex: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
+		point := chain.Point{Shard: s.shard, Position: position, Prev: r.Hash(), Digest: r.Hash()}
+		s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: point, RootIndex: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
 		return r.Done()
 	}))
 	if err != nil || len(s.Checkpoints) == 0 {
@@ -130,30 +130,33 @@ func (s *ShardLog) Append(entry, beside []byte) {
 	s.extend(entry)
 }
 
-// StartSegment says that the next entry is a checkpoint.
-func (s *ShardLog) StartSegment(rootIndex uint64) {
+// AppendCheckpoint is Append for the entry that starts a segment.
+func (s *ShardLog) AppendCheckpoint(entry []byte, rootIndex uint64) {
 	if s.Flush(); len(s.Checkpoints) > 0 {
 		s.saveCheckpoint() // with its final size
 	}
-	s.Checkpoints = append(s.Checkpoints, Checkpoint{Position: s.Head.Position + 1, Prev: s.Head.Hash, RootIndex: rootIndex, batch: s.log.batch})
+	s.Append(entry, nil)
+	s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: s.Last, RootIndex: rootIndex, batch: s.log.batch})
 	s.saveCheckpoint()
 	s.received = 0
 }
 
 func (s *ShardLog) saveCheckpoint() {
 	c := s.Checkpoints[len(s.Checkpoints)-1]
-	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(c.Prev[:], c.RootIndex), c.batch), c.bytes)
+	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(append(c.Prev[:], c.Digest[:]...), c.RootIndex), c.batch), c.bytes)
 	s.log.disk.Set(positionRow(rowCheckpoint, s.shard, c.Position), row)
 }
 
-// StartIncarnation says that the next entry is an opening.
-func (s *ShardLog) StartIncarnation(incarnation chain.Incarnation) {
-	if s.Head.Position == 0 {
-		s.StartSegment(0)
-	}
+// AppendOpening is Append for an incarnation's first entry.
+func (s *ShardLog) AppendOpening(entry []byte, incarnation chain.Incarnation) {
 	s.Openings = append(s.Openings, Opening{Incarnation: incarnation, Before: s.Last})
 	row := append(append(incarnation[:], s.Last.Prev[:]...), s.Last.Digest[:]...)
 	s.log.disk.Set(positionRow(rowOpening, s.shard, s.Head.Position+1), row)
+	if s.Head.Position == 0 {
+		s.AppendCheckpoint(entry, 0)
+	} else {
+		s.Append(entry, nil)
+	}
 }
 
 // Flush writes the shard's newest records as a piece, where ReadSegment finds them.
@@ -171,25 +174,31 @@ func (s *ShardLog) Flush() {
 // Span returns the first and the last entry that an incarnation wrote, if this
 // chain passes through it.
 func (s *ShardLog) Span(incarnation chain.Incarnation) (first uint64, last chain.Point, ok bool) {
-	last = s.Last
-	for i := len(s.Openings) - 1; i >= 0; i-- {
+	for i := range s.Openings {
 		if s.Openings[i].Incarnation == incarnation {
-			return s.Openings[i].Position(), last, true
+			return s.Openings[i].Position(), s.LastOf(i), true
 		}
-		last = s.Openings[i].Before
 	}
-	return 0, chain.Point{}, false
+	return 0, last, false
 }
 
-// SegmentAt returns the start and the last position of the segment that holds a
+// LastOf returns the last entry of the incarnation with the i-th opening.
+func (s *ShardLog) LastOf(i int) chain.Point {
+	if i+1 < len(s.Openings) {
+		return s.Openings[i+1].Before
+	}
+	return s.Last
+}
+
+// SegmentAt returns the first and the last entry of the segment that holds a
 // position and, if there is one yet, the next. It is false if that is dropped.
-func (s *ShardLog) SegmentAt(position uint64) (start Checkpoint, end uint64, ok bool) {
+func (s *ShardLog) SegmentAt(position uint64) (start Checkpoint, end chain.Point, ok bool) {
 	next := sort.Search(len(s.Checkpoints), func(i int) bool { return s.Checkpoints[i].Position > position })
 	if next == 0 {
-		return start, 0, false
+		return start, end, false
 	}
-	if end = s.Head.Position; next < len(s.Checkpoints) {
-		end = s.Checkpoints[next].Position
+	if end = s.Last; next < len(s.Checkpoints) {
+		end = s.Checkpoints[next].Point
 	}
 	return s.Checkpoints[next-1], end, true
 }

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/witness"
+)
+
+// An Audit is the result, or the progress so far, of replaying a server's
+// retained log for one shard.
+type Audit struct {
+	Verdict string // "clean", "proof" or "open"; empty until it ends
+	File    []byte // the proof, or the open challenge
+	Server  string
+	Shard   charter.Shard
+
+	Segments, Entries int
+	Released          bool // older history was released by its witnesses, and dropped
+	Lost              bool // the server admits losing part of the log
+}
+
+// AuditReceipt audits the log that a receipt comes from, up to that receipt, and
+// has the receipt compared by the shard's witnesses. It needs no state. progress
+// may be nil, and must be quick.
+func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress func(Audit)) (*Audit, error) {
+	receipt, err := decode[*evidence.Receipt](c, receiptFile)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := receipt.Check(c.loop.Checker); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return c.audit(ctx, receipt.Authenticator, receipt, progress)
+}
+
+// AuditShard audits all that a server retains of a shard.
+func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Shard, progress func(Audit)) (*Audit, error) {
+	m := c.charter.Named(server)
+	if m == nil || !m.Server {
+		return nil, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, server)
+	}
+	if _, holds := c.charter.SeatOf(shard, m.ID); !holds {
+		held := c.charter.ShardsOf(m.ID)
+		return nil, fmt.Errorf("%w: %s does not hold shard %d; it holds %d shards, such as %v", ErrInvalid, server, shard, len(held), held[:min(len(held), 8)])
+	}
+	head, err := c.head(ctx, m.ID, shard)
+	if err != nil {
+		return nil, fmt.Errorf("neither %s nor its witnesses gave an authenticator to start from: %w", server, err)
+	}
+	return c.audit(ctx, *head, nil, progress)
+}
+
+// head asks a server for its latest authenticator, and its witnesses if it is silent.
+func (c *Client) head(ctx context.Context, server charter.ID, shard charter.Shard) (*chain.Authenticator, error) {
+	var head *chain.Authenticator
+	var askAt time.Duration
+	err := c.await(ctx, func() {}, func() bool {
+		if head = c.session.TakeHead(server, shard); head == nil && c.loop.Now() >= askAt {
+			for _, id := range c.charter.Seats(shard) {
+				if id == server || askAt != 0 {
+					c.session.AskHead(id, server, shard)
+				}
+			}
+			askAt = c.loop.Now() + time.Second
+		}
+		return head != nil
+	})
+	return head, err
+}
+
+func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, progress func(Audit)) (*Audit, error) {
+	server := target.Stream.Server
+	report := Audit{Server: c.charter.Member(server).Name, Shard: target.Stream.Shard}
+	var run *witness.Audit
+	var began time.Duration
+	begin := func() {
+		if began = c.loop.Now(); receipt != nil {
+			c.session.Hold(receipt)
+		}
+		run = witness.StartAudit(c.session.Docket(), target, receipt, func() {
+			if run != nil {
+				report.Segments, report.Entries, report.Released, report.Lost = run.Segments, run.Entries, run.Released, run.Lost
+			}
+			if progress != nil {
+				progress(report)
+			}
+		})
+	}
+	err := c.await(ctx, begin, func() bool {
+		docket := c.session.Docket()
+		switch proof, open := docket.Proof(server), docket.Overdue(run.Waiting); {
+		case proof != nil:
+			report.Verdict, report.File = "proof", c.encode(proof)
+		case open != nil:
+			report.Verdict, report.File = "open", c.encode(open)
+		// A witness that is away does not hold up the verdict for ever.
+		case run.Done && (!c.session.Awaits(began) || c.loop.Now()-began > 2*c.charter.Limits().Patience):
+			report.Verdict = "clean"
+		}
+		return report.Verdict != ""
+	})
+	c.call(func() {
+		if run != nil {
+			run.Stop()
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the audit did not finish: %w", err)
+	}
+	return &report, nil
+}

@@ -1,0 +1,258 @@
+// Package client is the Go client of a Ledgerwatch union.
+//
+// A [Client] routes each operation to its shard's leader, batches and pipelines
+// whatever is under way, signs writes, retries safely, and checks the signature
+// and the value of every reply. In the background it has each reply compared with
+// the server's log by two witnesses of other firms, so that a wrong answer becomes
+// a proof within seconds.
+//
+// Replication tolerates crashes only: a reply from a rogue server is caught after
+// the fact, not prevented. A program that must not act on an unaudited answer can
+// call [Client.Confirm] first.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// Config describes a client.
+type Config struct {
+	Charter *charter.Charter
+	Key     *keys.Private // of one of the charter's clients
+	// Dir keeps unconfirmed receipts and evidence across restarts, for one process at
+	// a time. If it is empty they are kept in memory only.
+	Dir string
+	// Routes optionally names a JSON file that maps servers' names to the addresses
+	// to dial in place of the charter's.
+	Routes string
+	// Watch polls every server once a second, for [Client.Status] and for evidence.
+	Watch  bool
+	Logger *slog.Logger
+}
+
+// A Client is a connection to a union. It is safe for concurrent use.
+type Client struct {
+	charter *charter.Charter
+	loop    *loop.Loop
+	dir     *dir
+
+	mu      sync.Mutex
+	started []started // operations that the client's goroutine has not taken yet
+	closed  bool
+	wake    chan struct{}
+	stop    chan struct{}
+	stopped chan struct{}
+
+	// These belong to the client's goroutine.
+	session *session.Session
+	waiters []func() (done bool)
+}
+
+type started struct {
+	op      Op
+	timeout time.Duration
+	done    func(*Result, error)
+}
+
+// flushEvery is the least time between batches of requests. Each costs a signature
+// here and a verification at every replica that its writes reach.
+const flushEvery = time.Millisecond
+
+// maxStarted bounds the operations that wait for the client's goroutine.
+const maxStarted = 1 << 16
+
+var errClosed = fmt.Errorf("%w: the client is closed", ErrRefused)
+
+// Open returns a client. It connects to servers as it needs them.
+func Open(cfg Config) (*Client, error) {
+	logger := cmp.Or(cfg.Logger, slog.Default())
+	if m := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); m == nil || m.Server {
+		return nil, session.ErrNotClient
+	}
+	c := &Client{charter: cfg.Charter, wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
+	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
+	var err error
+	if cfg.Dir != "" {
+		if c.dir, sc.Files, err = openDir(cfg.Dir, cfg.Charter.Limits().Retention, logger); err != nil {
+			return nil, err
+		}
+		sc.Spool, sc.Shelf = spooler{c.dir}, c.dir
+	}
+	c.loop, err = loop.Open(loop.Config{
+		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger,
+		Closed: func(peer transport.Peer) { c.session.Closed(peer.Member) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, c.dir.close())
+	}
+	sc.Checker, sc.Host = c.loop.Checker, c.loop
+	if c.session, err = session.New(sc); err == nil && c.dir != nil {
+		err = c.dir.recover(c.session.Recover)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.loop.Close(), c.dir.close())
+	}
+	c.session.OnStatus = c.checkWaiters
+	go c.run()
+	return c, nil
+}
+
+// Close fails the operations that are under way, and disconnects.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	again := c.closed
+	c.closed = true
+	c.mu.Unlock()
+	if again {
+		return nil
+	}
+	close(c.stop)
+	<-c.stopped
+	return errors.Join(c.loop.Close(), c.dir.close())
+}
+
+func (c *Client) run() {
+	defer close(c.stopped)
+	ticker, timer := time.NewTicker(session.TickEvery), time.NewTimer(0)
+	defer ticker.Stop()
+	var flushAt time.Duration
+	var spare []started
+	for timed, woken := false, false; ; {
+		switch wait := flushAt - c.loop.Now(); {
+		case timed || !woken && c.session.Idle():
+		case wait > 0:
+			timer.Reset(wait)
+			timed = true
+		default:
+			spare, woken = c.take(spare), false
+			for _, out := range c.session.Flush() {
+				c.loop.Send(out.To, out.Frame)
+			}
+			flushAt = c.loop.Now() + flushEvery
+		}
+		select {
+		case <-c.wake:
+			woken = true
+		case e := <-c.loop.Events:
+			if e.Call != nil {
+				e.Call()
+			} else {
+				c.session.Handle(e.From, e.Frame)
+			}
+		case <-timer.C:
+			timed = false
+		case <-ticker.C:
+			c.session.Tick()
+			c.checkWaiters()
+			c.dir.tick()
+		case <-c.stop:
+			c.take(nil)
+			c.session.Abandon()
+			return
+		}
+	}
+}
+
+// take hands the session the operations that were started, and returns their
+// slice for reuse.
+func (c *Client) take(spare []started) []started {
+	c.mu.Lock()
+	batch := c.started
+	c.started = spare[:0]
+	c.mu.Unlock()
+	for _, s := range batch {
+		c.session.Start(s.op, s.timeout, s.done)
+	}
+	clear(batch)
+	return batch
+}
+
+// Start begins an operation and returns at once. It retries for up to timeout,
+// and calls done exactly once, usually on the client's own goroutine: done must be
+// quick, and may call nothing of the client's but Start.
+func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	err := op.Check()
+	first := false
+	if err == nil {
+		c.mu.Lock()
+		switch {
+		case c.closed:
+			err = errClosed
+		case len(c.started) >= maxStarted:
+			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
+		default:
+			c.started = append(c.started, started{op, timeout, done})
+			first = len(c.started) == 1
+		}
+		c.mu.Unlock()
+	}
+	if err != nil {
+		done(nil, err)
+	} else if first {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// call runs f on the client's goroutine, and reports whether it did.
+func (c *Client) call(f func()) bool {
+	done := make(chan struct{})
+	if !c.loop.Post(loop.Event{Call: func() { f(); close(done) }}) {
+		return false
+	}
+	select {
+	case <-done:
+		return true
+	case <-c.stopped:
+		return false
+	}
+}
+
+// await runs begin on the client's goroutine, and then ready every so often until
+// that is true or ctx ends. Neither runs after await has returned.
+func (c *Client) await(ctx context.Context, begin func(), ready func() bool) error {
+	done, abandoned := make(chan struct{}), false
+	waiter := func() bool {
+		if !abandoned && !ready() {
+			return false
+		}
+		close(done)
+		return true
+	}
+	if !c.call(func() { begin(); c.waiters = append(c.waiters, waiter) }) {
+		return errClosed
+	}
+	select {
+	case <-done:
+		return nil
+	case <-c.stopped:
+		return errClosed
+	case <-ctx.Done():
+		c.call(func() { abandoned = true })
+		return ctx.Err()
+	}
+}
+
+func (c *Client) checkWaiters() {
+	kept := c.waiters[:0]
+	for _, waiter := range c.waiters {
+		if !waiter() {
+			kept = append(kept, waiter)
+		}
+	}
+	c.waiters = kept
+}

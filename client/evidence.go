@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/evidence"
+)
+
+// Evidence describes a file that the client holds.
+type Evidence struct {
+	ID     string
+	Kind   string // "fork", "deviation", "challenge" or "loss"
+	Server string
+}
+
+// Evidence lists the proofs, the admissions of loss, and the challenges that are
+// overdue and unanswered.
+func (c *Client) Evidence() (list []Evidence) {
+	c.call(func() {
+		for _, f := range c.session.Docket().Files() {
+			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.charter.Member(f.Server).Name})
+		}
+	})
+	return list
+}
+
+// EvidenceFile returns the file with that ID, or nil. A challenge stays available
+// for a while after it is answered.
+func (c *Client) EvidenceFile(id string) []byte {
+	var item evidence.Item
+	c.call(func() { item, _ = c.session.Docket().Find(id) })
+	return c.encode(item)
+}
+
+// AnswerFile returns the answer that cleared the challenge with that ID, or nil.
+func (c *Client) AnswerFile(id string) []byte {
+	var answer *evidence.Answer
+	if c.call(func() { _, answer = c.session.Docket().Find(id) }); answer == nil {
+		return nil
+	}
+	return c.encode(answer)
+}
+
+func (c *Client) encode(item evidence.Item) []byte {
+	if item == nil {
+		return nil
+	}
+	return evidence.Encode(c.charter.Union(), item)
+}
+
+// decode returns the item of type T in a file.
+func decode[T evidence.Item](c *Client, file []byte) (item T, err error) {
+	found, err := evidence.Decode(c.charter.Union(), file)
+	if err != nil {
+		return item, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	item, ok := found.(T)
+	if !ok {
+		return item, fmt.Errorf("%w: the file is of kind %s, and a %s is needed", ErrInvalid, found.Kind(), item.Kind())
+	}
+	return item, nil
+}
+
+// Retry delivers anyone's challenge again, and returns the answer that settles it.
+func (c *Client) Retry(ctx context.Context, challengeFile []byte) (answerFile []byte, err error) {
+	ch, err := decode[*evidence.Challenge](c, challengeFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := ch.Check(c.loop.Checker); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var answer *evidence.Answer
+	var ended bool
+	err = c.await(ctx, func() {
+		c.session.Docket().Deliver(ch, func(a *evidence.Answer, _ evidence.Outcome) { answer, ended = a, true })
+	}, func() bool { return ended })
+	if err != nil {
+		return nil, fmt.Errorf("the challenge is still unanswered: %w", err)
+	}
+	if answer == nil {
+		return nil, errors.New("the server is exposed, so no answer can clear it")
+	}
+	return c.encode(answer), nil
+}

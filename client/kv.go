@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A Kind says what an [Op] does.
+type Kind = replica.Op
+
+// The kinds of operation.
+const (
+	Get    = replica.Get
+	Put    = replica.Put
+	Delete = replica.Delete
+)
+
+type (
+	// An Op is one operation on one key: its Kind, Key and Value. If If is set, a
+	// write happens only if the key's revision is Expect, where 0 means absent.
+	Op = session.Op
+	// A Result is a checked reply. A write whose condition did not hold is not an
+	// error: its Conflict is set. Its Receipt method returns the signed reply.
+	Result = session.Result
+)
+
+// Every failed operation wraps one of these.
+var (
+	// ErrInvalid says that no server would take the operation, and why.
+	ErrInvalid = session.ErrInvalid
+	// ErrRefused says that the operation had no effect, and can be tried again.
+	ErrRefused = session.ErrRefused
+	// ErrUnknown says that a write may or may not have taken effect, or may yet.
+	ErrUnknown = session.ErrUnknown
+)
+
+// DefaultTimeout is how long an operation is retried if its context has no deadline.
+const DefaultTimeout = 10 * time.Second
+
+// Do performs an operation, retrying until ctx ends.
+func (c *Client) Do(ctx context.Context, op Op) (*Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	timeout := DefaultTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		// Give up a little early, so that the error can say what went wrong.
+		timeout = time.Until(deadline)
+		timeout -= min(timeout/4, 2*session.TickEvery)
+	}
+	type outcome struct {
+		result *Result
+		err    error
+	}
+	done := make(chan outcome, 1)
+	// The operation may outlive this call, and the caller its hold on these bytes.
+	op.Key, op.Value = slices.Clone(op.Key), slices.Clone(op.Value)
+	c.Start(op, timeout, func(r *Result, err error) { done <- outcome{r, err} })
+	select {
+	case o := <-done:
+		return o.result, o.err
+	case <-ctx.Done():
+		if op.Kind == Get {
+			return nil, fmt.Errorf("%w: %w", ErrRefused, ctx.Err())
+		}
+		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
+	}
+}
+
+// Get reads a key. The answer is never stale.
+func (c *Client) Get(ctx context.Context, key []byte) (*Result, error) {
+	return c.Do(ctx, Op{Kind: Get, Key: key})
+}
+
+// Put writes a key.
+func (c *Client) Put(ctx context.Context, key, value []byte) (*Result, error) {
+	return c.Do(ctx, Op{Kind: Put, Key: key, Value: value})
+}
+
+// Delete deletes a key, if it exists.
+func (c *Client) Delete(ctx context.Context, key []byte) (*Result, error) {
+	return c.Do(ctx, Op{Kind: Delete, Key: key})
+}
+
+// CompareAndSwap writes a key if its revision is the one given.
+func (c *Client) CompareAndSwap(ctx context.Context, key []byte, revision uint64, value []byte) (*Result, error) {
+	return c.Do(ctx, Op{Kind: Put, Key: key, Value: value, If: true, Expect: revision})
+}
+
+// Create writes a key if it is absent.
+func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error) {
+	return c.CompareAndSwap(ctx, key, 0, value)
+}
+
+// Confirm waits until every receipt so far has been confirmed by both of its
+// witnesses, or its server has been exposed; [Client.Evidence] tells which. That
+// takes two or three seconds.
+func (c *Client) Confirm(ctx context.Context) error {
+	var began time.Duration
+	return c.await(ctx, func() { began = c.loop.Now() }, func() bool { return !c.session.Awaits(began) })
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A route names a request, so that its reply finds the connection that it came on.
+// The reference answers every request exactly once, which bounds their number.
+type route struct {
+	client              charter.ID
+	nonce, session, seq uint64
+}
+
+func routeOf(q *replica.Request) route { return route{q.Client, q.Nonce, q.Session, q.Seq} }
+
+// request queues a client's requests. All that a shard gets within one seal are
+// one input, and share one quorum round.
+func (n *Node) request(from transport.Peer, f *frame.Requests) {
+	for i := range f.Calls {
+		call := &f.Calls[i]
+		s := n.byShard[call.Shard]
+		if len(s.calls) == 0 {
+			n.asked = append(n.asked, s)
+		}
+		s.calls, s.routes[routeOf(&call.Request)] = append(s.calls, *call), from
+	}
+}
+
+func (n *Node) serve() {
+	for _, s := range n.asked {
+		for calls := s.calls; len(calls) > 0; {
+			in := &replica.Input{Kind: replica.KindRequests}
+			var values [][]byte
+			for size := 0; len(calls) > 0 && len(values) < replica.MaxRequests; calls = calls[1:] {
+				if size += len(calls[0].Value); size > replica.MaxValues {
+					break
+				}
+				in.Requests, values = append(in.Requests, calls[0].Request), append(values, calls[0].Value)
+			}
+			s.stepWith(in, nil, values)
+		}
+		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
+			s.calls = nil
+		}
+		s.calls = s.calls[:0]
+	}
+	n.asked = n.asked[:0]
+}
+
+// reply sends the reply that was just logged.
+func (s *shard) reply(out *replica.Output) {
+	route := routeOf(&out.Reply.Request)
+	to, ok := s.routes[route]
+	if !ok {
+		return // it came in a challenge, or twice
+	}
+	delete(s.routes, route)
+	item := frame.Item{Entry: out.Entry, Reply: out.Reply}
+	if out.Reply.Found() {
+		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
+	}
+	for i := range s.fellows {
+		s.urge(&s.fellows[i])
+	}
+	s.n.outbox.add(to, &s.log.Last, item)
+}
+
+// showValue supplies a value that a reply named, to whoever knows its digest.
+func (n *Node) showValue(to transport.Peer, ask *frame.ValueAsk) {
+	if s := n.byShard[ask.Shard]; s != nil {
+		if value := s.value(ask.Revision); value != nil && wire.Sum(value) == ask.Digest {
+			n.send(to, &frame.Value{Value: value})
+		}
+	}
+}

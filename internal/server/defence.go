@@ -1,0 +1,172 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A server answers every valid challenge, whoever sends it and however busy it is
+// (R11). It serves the members who deliver them in turn, and each member's in
+// order, so that a flood only ever delays the flooder (R12).
+
+const (
+	maxAnswering = 2  // full forms being built
+	maxRecent    = 16 // answers kept, as many members may deliver one challenge
+	recentFor    = 3 * time.Second
+)
+
+type defence struct {
+	turns     []*challenger // those who wait, the next first
+	answering int
+	recent    []recentAnswer
+}
+
+type challenger struct {
+	member charter.ID
+	queue  []delivery
+	served bool // the first of the queue is being answered
+}
+
+type delivery struct {
+	from      transport.Peer
+	id        wire.Hash
+	challenge *evidence.Challenge
+}
+
+type recentAnswer struct {
+	answer *evidence.Answer
+	at     time.Duration
+}
+
+func (n *Node) challenged(from transport.Peer, item evidence.Item) {
+	ch, ok := item.(*evidence.Challenge)
+	if !ok {
+		return
+	}
+	d := &n.defence
+	i := slices.IndexFunc(d.turns, func(c *challenger) bool { return c.member == from.Member })
+	if i < 0 {
+		i, d.turns = len(d.turns), append(d.turns, &challenger{member: from.Member})
+	}
+	c, id := d.turns[i], ch.ID()
+	if len(c.queue) < witness.MaxDelivered && !slices.ContainsFunc(c.queue, func(q delivery) bool { return q.id == id && q.from == from }) {
+		c.queue = append(c.queue, delivery{from, id, ch})
+	}
+	n.defend()
+}
+
+// defend starts on as many challenges as there is room for.
+func (n *Node) defend() {
+	d := &n.defence
+	for d.answering < maxAnswering && n.err == nil {
+		i := slices.IndexFunc(d.turns, func(c *challenger) bool { return !c.served })
+		if i < 0 {
+			return
+		}
+		c := d.turns[i]
+		c.served = true
+		d.answering++
+		if answer, later := n.answer(c.queue[0]); later == nil {
+			n.served(c, answer)
+		} else {
+			later(func(answer *evidence.Answer) {
+				n.served(c, answer)
+				n.defend()
+			})
+		}
+	}
+}
+
+// served sends the answer to a challenger's first challenge, if there is one, and
+// sends the challenger to the back.
+func (n *Node) served(c *challenger, answer *evidence.Answer) {
+	d, first := &n.defence, c.queue[0]
+	if answer != nil {
+		if n.recentAnswer(first.id) == nil {
+			answer.Challenge = first.id
+			d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, n.Host.Now()})
+		}
+		n.send(first.from, &frame.Evidence{Item: n.recentAnswer(first.id)})
+	}
+	d.answering--
+	d.turns = slices.DeleteFunc(d.turns, func(o *challenger) bool { return o == c })
+	if c.queue, c.served = c.queue[1:], false; len(c.queue) > 0 {
+		d.turns = append(d.turns, c)
+	}
+}
+
+func (n *Node) recentAnswer(id wire.Hash) *evidence.Answer {
+	for _, r := range n.defence.recent {
+		if r.answer.Challenge == id {
+			return r.answer
+		}
+	}
+	return nil
+}
+
+func (d *defence) forget(now time.Duration) {
+	d.recent = slices.DeleteFunc(d.recent, func(r recentAnswer) bool { return now-r.at > recentFor })
+}
+
+// answer returns the answer to a valid challenge, or a function that will make it.
+func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*evidence.Answer))) {
+	if answer := n.recentAnswer(q.id); answer != nil {
+		return answer, nil
+	}
+	s := n.byShard[q.challenge.Shard]
+	if q.challenge.Send != nil {
+		return s.logDemanded(q.challenge.Send), nil
+	}
+	demand := q.challenge.Audit
+	stream := demand.Target.Stream
+	first, last, known := s.log.Span(stream.Incarnation)
+	if !known || demand.From >= last.Position {
+		return &evidence.Answer{Loss: evidence.Admit(n.signer, stream, last.Position)}, nil
+	}
+	start, end, retained := s.log.SegmentAt(max(demand.From, first-1, 1))
+	if !retained {
+		return &evidence.Answer{Releases: s.bestReleases(stream.Incarnation)}, nil
+	}
+	answer := new(evidence.Answer)
+	if end.Position >= last.Position {
+		if end = last; end.Position < demand.Target.Position {
+			answer.Loss = evidence.Admit(n.signer, stream, end.Position)
+		}
+	}
+	return nil, func(done func(*evidence.Answer)) {
+		s.log.Flush()
+		n.afterCommit = append(n.afterCommit, func() { s.buildFullForm(stream, start, end, answer, done) })
+	}
+}
+
+// logDemanded logs the input of a send challenge, again if it was logged before.
+func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
+	in, _ := replica.ParseInput(demand.Entry) // the challenge is valid
+	var beside []byte
+	if demand.Sender != nil {
+		gate, _ := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
+		sender, _ := gate.Sender(in, demand.Sender.Path, demand.Sender.Signature)
+		s.n.witness.Compare(&sender)
+		s.prepare(in)
+		beside = storage.BesideWhole(demand.Sender)
+	}
+	logged := s.stepWith(in, beside, demand.Values)
+	if s.n.err != nil {
+		return nil
+	}
+	return &evidence.Answer{Logged: new(s.authenticate(s.n.incarnation, logged))}
+}
+
+func (s *shard) authenticate(incarnation chain.Incarnation, p chain.Point) chain.Authenticator {
+	return s.n.signer.Authenticate(s.stream(incarnation), p.Position, p.Prev, p.Digest)
+}

@@ -1,0 +1,307 @@
+// Package server is a Ledgerwatch server: replicas, a witness, storage and
+// transport, wired together.
+//
+// All of a server's decisions are made by a [Node], on one goroutine, with time
+// and chance passed in, so that the simulator runs the very same code. [Run] gives
+// a Node real sockets, a real disk and a clock.
+//
+// A write's way through a Node: Handle queues it (clients.go). Seal steps the
+// reference, which logs the input and its outputs (shard.go); signs everything
+// that the moment produced (outbox.go); and commits it as one batch. The batch's
+// frames leave only once it is on disk (R5). Audit then replays what the other
+// replicas sent meanwhile.
+package server
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// TickEvery is how often a Node needs Tick.
+const TickEvery = 50 * time.Millisecond
+
+// NodeConfig is everything that a Node knows of the world.
+type NodeConfig struct {
+	Checker    *chain.Checker
+	Key        *keys.Private
+	Disk       storage.Disk
+	CacheBytes int
+	Host       witness.Host
+	Logger     *slog.Logger
+	// Usage returns the processor time and the bytes that the server has used.
+	Usage func() (time.Duration, transport.Tally)
+	// Step runs the reference. It is nil in the released program; the lab puts its
+	// rogues' deviations here. A Node that has one also shows a log that deviates.
+	Step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)
+}
+
+// A Core is what drives like a Node. The lab wraps Nodes to make rogues.
+type Core interface {
+	Handle(from transport.Peer, f frame.Frame)
+	Tick()
+	Seal() (Batch, error)
+	Audit() (more bool)
+	Idle() bool
+}
+
+// A Batch is what a Node did in a moment.
+type Batch struct {
+	// Synced waits until the batch is on disk. Call it once, in order of sealing,
+	// from any goroutine, and send the frames only if it succeeds.
+	Synced func() error
+	Frames []frame.Outgoing
+}
+
+// A Node is one incarnation of a server.
+type Node struct {
+	NodeConfig
+	charter     *charter.Charter
+	signer      chain.Signer
+	incarnation chain.Incarnation
+
+	log     *storage.Log
+	shards  []*shard
+	byShard map[charter.Shard]*shard
+	peers   []*peer
+	byPeer  map[charter.ID]*peer
+	witness *witness.Witness
+	docket  *witness.Docket
+	defence defence
+
+	asked       []*shard // those with requests that wait for the next seal
+	outbox      outbox
+	afterCommit []func()
+	scratch     []byte
+
+	lastTick, choresAt time.Duration
+	wrote              bool // something other than frames awaits a Seal
+	err                error
+}
+
+var errNotServer = errors.New("the key is not that of a server in the charter: check --key and --charter")
+
+// NewNode recovers what the disk holds, and opens a new incarnation on it.
+func NewNode(cfg NodeConfig) (*Node, error) {
+	c := cfg.Checker.Charter
+	self := c.WithKey(cfg.Key.Public().Bytes())
+	if self == nil || !self.Server {
+		return nil, errNotServer
+	}
+	n := &Node{
+		NodeConfig: cfg, charter: c, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{},
+	}
+	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
+	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
+	if err := n.claimDisk(); err != nil {
+		return nil, err
+	}
+	store, err := storage.NewStore(cfg.Disk, cfg.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.openWitness(store); err != nil {
+		return nil, err
+	}
+	ids := c.ShardsOf(self.ID)
+	var logs []*storage.ShardLog
+	if n.log, logs, err = storage.OpenLog(cfg.Disk, ids); err != nil {
+		return nil, err
+	}
+	for i, id := range ids {
+		if err := n.openShard(id, store, logs[i]); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", id, err)
+		}
+	}
+	if err := n.loadReleases(); err != nil {
+		return nil, err
+	}
+	return n, n.err
+}
+
+// claimDisk refuses a disk that belongs to another server or another union.
+func (n *Node) claimDisk() error {
+	row := []byte{storage.RowOwner}
+	owner := fmt.Sprintf("%s of union %s", n.charter.Member(n.signer.Member).Name, n.charter.Union())
+	found, err := n.Disk.Get(row)
+	if err == nil && found != nil && string(found) != owner {
+		return fmt.Errorf("the data directory belongs to server %s, not to %s: check --data, --key and --charter", found, owner)
+	}
+	n.Disk.Set(row, []byte(owner))
+	return err
+}
+
+func (n *Node) openWitness(store *storage.Store) error {
+	var files [][]byte
+	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
+		files = append(files, append([]byte(nil), file...))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	n.docket = witness.NewDocket(witness.DocketConfig{
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger,
+	}, files)
+	n.witness, err = witness.New(witness.Config{
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
+		Disk: n.Disk, Store: store, Docket: n.docket, Fail: n.fail,
+		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
+	})
+	if err == nil {
+		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
+	}
+	return err
+}
+
+// world is the Node as its witness and its docket see it.
+type world struct {
+	witness.Host
+	n *Node
+}
+
+func (w world) Send(to transport.Peer, f frame.Frame) { w.n.send(to, f) }
+
+type shelf struct{ n *Node }
+
+func (s shelf) Keep(id string, file []byte) {
+	s.n.Disk.Set(append([]byte{storage.RowEvidence}, id...), file)
+	s.n.wrote = true
+}
+
+func (s shelf) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
+
+// fail stops the Node: it signs nothing more, and Seal returns the error.
+func (n *Node) fail(err error) {
+	if n.err == nil {
+		n.err = err
+	}
+}
+
+// Docket returns the server's challenges and evidence.
+func (n *Node) Docket() *witness.Docket { return n.docket }
+
+// Incarnation returns the name of this run of the server.
+func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
+
+// Handle acts on a decoded frame.
+func (n *Node) Handle(from transport.Peer, f frame.Frame) {
+	if n.err != nil || n.docket.Handle(from, f) {
+		return
+	}
+	switch f := f.(type) {
+	case *frame.Requests:
+		n.request(from, f)
+	case *frame.Parcel:
+		n.receive(f)
+	case *frame.Ping:
+		n.pinged(from.Member, f)
+	case *frame.Report:
+		n.send(from, n.witness.Report(f))
+	case *frame.Receipts:
+		n.witness.Receipts(f.Receipts)
+	case *frame.Tip:
+		n.witness.Tip(from.Member, f)
+	case *frame.Evidence:
+		n.challenged(from, f.Item)
+	case *frame.Releases:
+		n.released(f.Releases)
+	case *frame.HeadAsk:
+		n.showHead(from, f)
+	case *frame.SnapshotAsk:
+		n.supply(from, f)
+	case *frame.SnapshotPart:
+		n.fetched(f)
+	case *frame.ValueAsk:
+		n.showValue(from, f)
+	case *frame.StatusAsk:
+		n.send(from, n.Status(f.Round))
+	}
+}
+
+// Tick turns the passing of time into prompts, pings, marks and retries.
+func (n *Node) Tick() {
+	if n.err != nil {
+		return
+	}
+	now := n.Host.Now()
+	n.ping(now)
+	for _, s := range n.shards {
+		s.steer(now)
+		s.flushFeeds(now)
+		s.watchSent(now)
+	}
+	n.witness.Tick()
+	n.docket.Tick()
+	if now >= n.choresAt {
+		n.choresAt, n.wrote = now+time.Second, true
+		for _, s := range n.shards {
+			s.truncate(now)
+		}
+		n.log.DropSeals()
+		n.defence.forget(now)
+		_, sent := n.Usage()
+		n.witness.Spot(sent.Data)
+	}
+	n.lastTick = now
+}
+
+// Idle reports whether a Seal would have nothing to do.
+func (n *Node) Idle() bool {
+	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !n.wrote && n.err == nil
+}
+
+// Seal ends the moment. After an error the server must stop.
+func (n *Node) Seal() (Batch, error) {
+	n.serve()
+	if n.err != nil {
+		return Batch{}, n.err
+	}
+	frames := n.outbox.seal(n.signer, n.incarnation)
+	n.log.EndBatch()
+	synced, err := n.Disk.Commit()
+	if n.wrote = false; err != nil {
+		n.fail(err)
+		return Batch{}, err
+	}
+	waiting := n.afterCommit
+	n.afterCommit = nil
+	for _, f := range waiting {
+		f()
+	}
+	return Batch{Synced: synced, Frames: frames}, nil
+}
+
+// auditBudget is how many inputs are replayed between two looks at the network.
+const auditBudget = 256
+
+// Audit replays some of the feeds that have arrived, and reports whether more wait.
+func (n *Node) Audit() (more bool) { return n.err == nil && n.witness.Replay(auditBudget) }
+
+// Status returns the server's account of itself.
+func (n *Node) Status(round uint64) *frame.Status {
+	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Summary: n.docket.Summary()}
+	status.CPU, status.Sent = n.Usage()
+	status.AuditLag = n.witness.Lag(func(id charter.ID) bool { return n.byPeer[id].usable() })
+	for _, s := range n.shards {
+		if v := s.replica.View(); v.Waiting {
+			status.Waiting++
+		} else if v.Lead == s.seat && (s.followed(&v, 0) || s.followed(&v, 1)) {
+			status.Leads++
+		}
+	}
+	return status
+}

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A parcel is closed at either size, well within what a frame may hold.
+const (
+	parcelBytes = 4 << 20
+	parcelItems = 4096
+)
+
+// The outbox gathers what will leave with the next seal.
+type outbox struct {
+	parcels []*openParcel
+	first   map[transport.Peer]*openParcel
+	feeds   []dueFeed
+	others  []frame.Outgoing
+}
+
+type openParcel struct {
+	to    transport.Peer
+	frame frame.Parcel
+	bytes int
+	last  *openParcel // in a receiver's first parcel: its newest
+}
+
+type dueFeed struct {
+	shard  charter.Shard
+	fellow *fellow
+}
+
+// posted says where in the outbox an item went. Its authenticator exists once
+// the outbox is sealed.
+type posted struct {
+	seal  *chain.Parcel
+	index int
+	item  frame.Item
+}
+
+func (o *outbox) empty() bool { return len(o.parcels)+len(o.feeds)+len(o.others) == 0 }
+
+func (o *outbox) open(to transport.Peer) *openParcel {
+	p := &openParcel{to: to, frame: frame.Parcel{Seal: new(chain.Parcel)}}
+	o.parcels = append(o.parcels, p)
+	return p
+}
+
+func (o *outbox) firstFor(to transport.Peer) *openParcel {
+	p := o.first[to]
+	if p == nil {
+		if o.first == nil {
+			o.first = map[transport.Peer]*openParcel{}
+		}
+		p = o.open(to)
+		o.first[to], p.last = p, p
+	}
+	return p
+}
+
+func (o *outbox) add(to transport.Peer, point *chain.Point, item frame.Item) posted {
+	first := o.firstFor(to)
+	if first.last.bytes >= parcelBytes || len(first.last.frame.Items) == parcelItems {
+		first.last = o.open(to)
+	}
+	p := first.last
+	p.bytes += item.Size()
+	p.frame.Seal.Points, p.frame.Items = append(p.frame.Seal.Points, *point), append(p.frame.Items, item)
+	return posted{p.frame.Seal, len(p.frame.Items) - 1, item}
+}
+
+// seal signs all the parcels at once, and empties the outbox. Servers' frames
+// come before clients', so that a reply's feed is on its way before the reply.
+func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
+	for _, due := range o.feeds {
+		p := &o.firstFor(due.fellow.peer.address()).frame
+		p.Feeds = append(p.Feeds, frame.Feed{Shard: due.shard, Run: due.fellow.take()})
+	}
+	var signed []*chain.Parcel
+	frames := make([]frame.Outgoing, 0, len(o.parcels)+len(o.others))
+	for _, toClients := range [...]bool{false, true} {
+		for _, p := range o.parcels {
+			if (p.to.Conn != 0) != toClients {
+				continue
+			}
+			p.frame.Seal.Server, p.frame.Seal.Incarnation = signer.Member, incarnation
+			if frames = append(frames, frame.Outgoing{To: p.to, Frame: &p.frame}); len(p.frame.Items) > 0 {
+				signed = append(signed, p.frame.Seal)
+			}
+		}
+	}
+	if len(signed) > 0 {
+		signer.Seal(incarnation, signed)
+	}
+	frames = append(frames, o.others...)
+	clear(o.first)
+	clear(o.parcels)
+	o.parcels, o.feeds, o.others = o.parcels[:0], o.feeds[:0], nil
+	return frames
+}
+
+// send queues a frame that needs no seal. It too waits for the batch's sync, as
+// it may carry a signature on an entry of the batch.
+func (n *Node) send(to transport.Peer, f frame.Frame) {
+	n.outbox.others = append(n.outbox.others, frame.Outgoing{To: to, Frame: f})
+}

@@ -1,0 +1,255 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A shard is this server's replica of one shard, with its chain and its records.
+type shard struct {
+	n       *Node
+	id      charter.Shard
+	seat    replica.Seat
+	replica *replica.Replica
+	log     *storage.ShardLog
+	state   keeper
+	fellows [2]fellow
+
+	calls  []frame.Call // requests that wait for the next seal
+	routes map[route]transport.Peer
+
+	steering
+	snapshot snapshot
+	retained
+}
+
+// A fellow is another replica of a shard, and so one of its resident witnesses.
+type fellow struct {
+	seat replica.Seat
+	peer *peer
+	feeding
+	sent    watched
+	lagging lagging
+}
+
+func (s *shard) fellow(seat replica.Seat) *fellow {
+	if s.fellows[0].seat == seat {
+		return &s.fellows[0]
+	}
+	return &s.fellows[1]
+}
+
+func (s *shard) stream(incarnation chain.Incarnation) chain.Stream {
+	return chain.Stream{Server: s.n.signer.Member, Incarnation: incarnation, Shard: s.id}
+}
+
+// keeper is the shard's records as its own replica uses them.
+type keeper struct {
+	*storage.State
+	// The values beside the input being stepped. There are none in a replay after
+	// a restart, which finds them stored.
+	requests []replica.Request
+	values   [][]byte
+	next     int
+}
+
+// Appended stores the value of a write. Writes enter the log in their input's order.
+func (k *keeper) Appended(index uint64, put *replica.Request) {
+	for ; k.next < len(k.requests); k.next++ {
+		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
+			k.PutValue(index, k.values[k.next])
+			return
+		}
+	}
+}
+
+// Rooted stores a root.
+func (k *keeper) Rooted(index uint64, root wire.Hash) error { return k.Keep(index, root) }
+
+func (n *Node) openShard(id charter.Shard, store *storage.Store, log *storage.ShardLog) error {
+	state, err := store.State(id)
+	if err != nil {
+		return err
+	}
+	seat, _ := n.charter.SeatOf(id, n.signer.Member)
+	s := &shard{n: n, id: id, seat: replica.Seat(seat), log: log, state: keeper{State: state}, routes: map[route]transport.Peer{}}
+	for i, other := range s.seat.Others() {
+		s.fellows[i] = fellow{seat: other, peer: n.peer(n.charter.Seats(id)[other])}
+	}
+	n.shards, n.byShard[id] = append(n.shards, s), s
+	if err := s.recover(); err != nil {
+		return err
+	}
+	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, nil)
+	return nil
+}
+
+// recover replays the last segment. The stream is the Raft log: there is no other.
+func (s *shard) recover() error {
+	if s.log.Head.Position == 0 {
+		s.replica = replica.New(s.seat)
+		return nil
+	}
+	start, end, _ := s.log.SegmentAt(s.log.Head.Position)
+	entries, _, err := storage.ReadSegment(s.n.Disk, s.id, start, end.Position)
+	if err != nil {
+		return err
+	}
+	var due []replica.Output
+	s.replica, due, err = replica.Restore(&s.state, s.seat, start.Position, entries[0])
+	for i := 1; i < len(entries) && err == nil; i++ {
+		var in *replica.Input
+		if len(due) > 0 {
+			if !bytes.Equal(entries[i], due[0].Entry) {
+				err = fmt.Errorf("position %d does not replay", start.Position+uint64(i))
+			}
+			due = due[1:]
+		} else if in, err = replica.ParseInput(entries[i]); err == nil {
+			due, err = s.replica.Step(&s.state, in)
+		}
+	}
+	if err == nil && len(due) > 0 {
+		err = errors.New("it ends within a step")
+	}
+	if err != nil {
+		return fmt.Errorf("the log cannot be continued, so nothing will be signed on it; start with an empty data directory: %w", err)
+	}
+	return nil
+}
+
+func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
+	s.step(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: seat}, nil)
+}
+
+// stepWith is step for an input that has values beside its requests or writes.
+func (s *shard) stepWith(in *replica.Input, beside []byte, values [][]byte) chain.Point {
+	if s.state.requests, s.state.values = in.Requests, values; in.Message != nil {
+		s.state.requests = in.Message.Writes()
+	}
+	logged := s.step(in, beside)
+	s.state = keeper{State: s.state.State}
+	return logged
+}
+
+// step logs an input that the gate admits, runs the reference on it, logs the
+// outputs and puts them in the outbox. It returns where the input is.
+func (s *shard) step(in *replica.Input, beside []byte) (logged chain.Point) {
+	n := s.n
+	if n.err != nil {
+		return logged
+	}
+	current := in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat)
+	var outputs []replica.Output
+	var err error
+	if n.Step == nil {
+		outputs, err = s.replica.Step(&s.state, in)
+	} else {
+		outputs, err = n.Step(s.id, s.replica, &s.state, in)
+	}
+	if err != nil {
+		n.fail(fmt.Errorf("shard %d: %w", s.id, err))
+		return logged
+	}
+	n.scratch = in.Append(n.scratch[:0])
+	if in.Kind == replica.KindOpen {
+		s.log.AppendOpening(n.scratch, in.Incarnation)
+	} else {
+		s.log.Append(n.scratch, beside)
+	}
+	logged, n.wrote = s.log.Last, true
+
+	now := n.Host.Now()
+	for i := range s.fellows {
+		s.fellows[i].feed(logged.Position, in, current, outputs, now)
+	}
+	for i := range outputs {
+		out := &outputs[i]
+		if replica.KindOf(out.Entry) == replica.KindCheckpoint {
+			s.log.AppendCheckpoint(out.Entry, s.replica.View().RootIndex)
+			s.checkpointed(now)
+			continue
+		}
+		s.log.Append(out.Entry, nil)
+		switch {
+		case out.Message != nil:
+			s.post(out, now)
+		case out.Reply != nil:
+			s.reply(out)
+		}
+	}
+	return logged
+}
+
+func (s *shard) value(index uint64) []byte {
+	value, err := s.state.Value(index)
+	if err != nil {
+		s.n.fail(err)
+	}
+	return value
+}
+
+// post sends the message that was just logged.
+func (s *shard) post(out *replica.Output, now time.Duration) {
+	m, f := out.Message, s.fellow(out.Message.Seat)
+	s.n.witness.Sent(&s.log.Last, m)
+	if f.peer.shunned() && !m.Type.Introduces() {
+		return
+	}
+	item := frame.Item{Entry: out.Entry, Message: m}
+	for i, e := range m.Entries {
+		if e.Write == nil {
+			continue
+		}
+		var value []byte
+		if replica.Op(e.Write[0]) == replica.Put {
+			value = s.value(m.Index + 1 + uint64(i))
+		}
+		item.Values = append(item.Values, value)
+	}
+	if m.Type != replica.RoundAck && m.Type != replica.AppendAck {
+		s.urge(f)
+	}
+	p := s.n.outbox.add(f.peer.address(), &s.log.Last, item)
+	f.shown, f.markAt = s.log.Head.Position, 0
+	f.sent.watch(p, now)
+}
+
+// receive handles a parcel from another server.
+func (n *Node) receive(p *frame.Parcel) {
+	from := n.byPeer[p.Seal.Server]
+	if from == nil {
+		return
+	}
+	n.witness.Hear(p)
+	for i := range p.Items {
+		in := p.Items[i].Input
+		// An exposed server is shunned. Its vouchers are still needed, until its seats are refilled.
+		if in == nil || from.shunned() && !in.Message.Type.Introduces() {
+			continue
+		}
+		s := n.byShard[p.Seal.Points[i].Shard]
+		s.prepare(in)
+		s.stepWith(in, s.log.Beside(p.Seal, i), p.Items[i].Values)
+	}
+}
+
+// prepare does what must come just before a message is stepped.
+func (s *shard) prepare(in *replica.Input) {
+	m := in.Message
+	if m.Type == replica.PreVote || m.Type == replica.Vote {
+		s.vet(in)
+	}
+	if m.To == s.n.incarnation {
+		s.fellow(in.Seat).sent.answered(m.Answers)
+	}
+}

@@ -1,0 +1,183 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The reference has no clock. This file is the server's: it looks at a replica
+// every tick, and logs a prompt when something has taken too long. None of it
+// bears on safety or on guilt, since any prompt is allowed at any time.
+
+const (
+	resendAfter   = 150 * time.Millisecond // a follower has made no progress
+	reofferAfter  = 600 * time.Millisecond // and still none, so it may await a snapshot
+	heartbeatGap  = 100 * time.Millisecond // between ticks while requests wait in vain
+	campaignStep  = 200 * time.Millisecond // between the seats' first attempts
+	maxWait       = 1500 * time.Millisecond
+	steadyFor     = 2 * time.Second // before a returned server is handed leadership
+	transferEvery = 4 * time.Second
+	transferFor   = 1300 * time.Millisecond // Raft gives up after ten ticks
+	deposeAfter   = 3 * time.Second         // time for a returned server to clear itself
+	desperate     = 5 * time.Second         // without a leader; then even a suspect will do
+)
+
+type steering struct {
+	hailAt, hailWait time.Duration
+
+	// While there is no leader.
+	leaderlessSince, campaignAt, campaignWait time.Duration
+	term                                      uint64
+
+	deposeAt time.Duration
+
+	// While this replica leads.
+	owed                      uint64
+	tickAt                    time.Duration
+	transferAt, transferUntil time.Duration
+}
+
+// lagging is a leader's watch on a follower that lacks something.
+type lagging struct {
+	match, commit  uint64
+	resendAt, wait time.Duration
+}
+
+// backOff doubles a wait, within bounds, and returns it with some jitter.
+func (s *shard) backOff(wait *time.Duration, least time.Duration) time.Duration {
+	*wait = min(max(least, 2**wait), maxWait)
+	return *wait + time.Duration(s.n.Host.Random()%uint64(*wait/2))
+}
+
+func (s *shard) steer(now time.Duration) {
+	v := s.replica.View()
+	if v.Lead != replica.NoSeat {
+		s.leaderlessSince = 0
+	}
+	switch {
+	case v.Waiting:
+		s.rehail(&v, now)
+	case v.Lead == s.seat:
+		s.lead(&v, now)
+	case v.Lead != replica.NoSeat:
+		s.follow(s.fellow(v.Lead), now)
+	default:
+		s.campaign(&v, now)
+	}
+	s.fetchSnapshot(v.Offer, now)
+}
+
+func (s *shard) rehail(v *replica.View, now time.Duration) {
+	if now < s.hailAt {
+		return
+	}
+	s.hailAt = now + s.backOff(&s.hailWait, 2*resendAfter)
+	for i := range s.fellows {
+		if f := &s.fellows[i]; !v.Peers[f.seat].Vouched && f.peer.upSince != 0 {
+			s.prompt(replica.Rehail, f.seat)
+		}
+	}
+}
+
+// followed reports whether a follower of this leader can be counted on.
+func (s *shard) followed(v *replica.View, i int) bool {
+	return s.fellows[i].peer.usable() && v.Peers[s.fellows[i].seat].Commit > 0
+}
+
+func (s *shard) lead(v *replica.View, now time.Duration) {
+	if v.Owed == 0 && now >= s.transferUntil || v.Owed != s.owed {
+		s.owed, s.tickAt = v.Owed, now+2*heartbeatGap
+	}
+	tick := now >= s.tickAt
+	for i := range s.fellows {
+		f := &s.fellows[i]
+		l, p := &f.lagging, v.Peers[f.seat]
+		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
+			*l = lagging{match: p.Match, commit: p.Commit, resendAt: now + resendAfter}
+		} else if now >= l.resendAt && f.peer.usable() {
+			if l.resendAt = now + s.backOff(&l.wait, 2*resendAfter); l.wait > reofferAfter {
+				s.prompt(replica.Reoffer, f.seat)
+			} else {
+				tick = true
+			}
+		}
+	}
+	if tick {
+		s.tickAt = now + heartbeatGap
+		s.prompt(replica.Tick, 0)
+	}
+
+	// Leadership is spread evenly when seat 0 leads.
+	first, match := s.fellow(0), v.Peers[0].Match
+	if s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && first.peer.trusted() &&
+		match > 0 && match+replica.MaxRequests >= v.Last && s.founded(first, s.replica.Current(0)) {
+		s.transferAt, s.transferUntil = now+transferEvery, now+transferFor
+		s.prompt(replica.Transfer, 0)
+	}
+}
+
+func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.seat - f.seat) }
+
+func (s *shard) follow(leader *fellow, now time.Duration) {
+	s.transferUntil = 0
+	third := s.third(leader).peer
+	switch {
+	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
+		s.prompt(replica.Forget, 0)
+	case leader.peer.usable() && (leader.peer.trusted() || !third.usable() || !third.trusted()):
+		s.deposeAt = 0
+	case s.deposeAt == 0:
+		s.deposeAt = max(now, leader.peer.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
+	case now < s.deposeAt:
+	case leader.peer.usable():
+		// A suspect loses leadership, and nothing else (R12).
+		s.deposeAt = now + deposeAfter
+		s.prompt(replica.Depose, 0)
+	default: // it speaks, but does not hear
+		s.deposeAt = 0
+		s.prompt(replica.Forget, 0)
+	}
+}
+
+func (s *shard) campaign(v *replica.View, now time.Duration) {
+	usable, ahead := 0, 0
+	for i := range s.fellows {
+		if f := &s.fellows[i]; f.peer.usable() {
+			if usable++; f.seat < s.seat && f.peer.trusted() {
+				ahead++
+			}
+		}
+	}
+	turn := now + TickEvery + time.Duration(ahead)*campaignStep
+	if s.leaderlessSince == 0 {
+		s.leaderlessSince, s.campaignAt, s.campaignWait = now, turn, 0
+	}
+	if v.Term != s.term { // an election is under way
+		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
+	}
+	if now >= s.campaignAt && usable > 0 && !v.BelowFloor {
+		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
+		s.prompt(replica.Campaign, 0)
+	}
+}
+
+func (s *shard) founded(f *fellow, incarnation chain.Incarnation) bool {
+	return s.n.witness.Founded(chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id})
+}
+
+// vet decides whether a candidate may have this replica's vote. The decision is a
+// logged prompt, since a challenge can force any message into the log.
+func (s *shard) vet(ballot *replica.Input) {
+	f := s.fellow(ballot.Seat)
+	third := s.third(f).peer
+	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
+	bar := f.peer.shunned() || !f.peer.trusted() && !noChoice || !s.founded(f, ballot.Incarnation)
+	switch barred := s.replica.View().Peers[f.seat].Barred; {
+	case bar && !barred:
+		s.prompt(replica.Bar, f.seat)
+	case !bar && barred:
+		s.prompt(replica.Unbar, f.seat)
+	}
+}

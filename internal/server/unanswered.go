@@ -1,0 +1,58 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// watched is one message to a fellow replica that calls for an answer. If neither
+// it nor any later one gets any, the message becomes a send challenge (R11).
+type watched struct {
+	posted
+	position uint64 // 0 if none is watched
+	at       time.Duration
+}
+
+func (w *watched) watch(p posted, now time.Duration) {
+	switch p.item.Message.Type {
+	case replica.Round, replica.Append, replica.PreVote, replica.Vote, replica.Hail:
+		if w.position == 0 {
+			*w = watched{posted: p, position: p.seal.Points[p.index].Position, at: now}
+		}
+	}
+}
+
+func (w *watched) answered(position uint64) {
+	if position >= w.position {
+		*w = watched{}
+	}
+}
+
+func (s *shard) watchSent(now time.Duration) {
+	for i := range s.fellows {
+		f := &s.fellows[i]
+		// A seal is made at the end of its moment, which a paused server may not have reached.
+		if w := f.sent; w.position != 0 && now-w.at > s.n.charter.Limits().Patience/3 && w.seal.Server != 0 && !f.peer.challenged {
+			f.sent = watched{}
+			s.challenge(f.peer, w.posted)
+		}
+	}
+}
+
+func (s *shard) challenge(to *peer, p posted) {
+	a := p.seal.Authenticator(p.index)
+	in := replica.Input{
+		Kind: replica.KindReceive, Seat: s.seat, Incarnation: a.Stream.Incarnation,
+		Position: a.Position, Prev: a.Prev, Message: p.item.Message,
+	}
+	ch := &evidence.Challenge{Accused: to.id, Shard: s.id, Send: &evidence.SendDemand{
+		Entry: in.Append(nil), Sender: &evidence.Sender{Path: a.Path, Signature: a.Signature}, Values: p.item.Values,
+	}}
+	// With a value missing the challenge would be invalid, and no answer would come.
+	if ch.Sign(s.n.signer); ch.Check(s.n.Checker) == nil {
+		to.challenged = true
+		s.n.docket.Deliver(ch, func(*evidence.Answer, evidence.Outcome) { to.challenged = false })
+	}
+}

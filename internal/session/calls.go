@@ -1,0 +1,339 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	maxCalls   = 1 << 17                // under way at once; more are refused
+	firstWait  = 700 * time.Millisecond // for a reply, before trying elsewhere; it grows
+	maxPause   = 200 * time.Millisecond // after a refusal
+	probeEvery = 200 * time.Millisecond
+	batchBytes = 4 << 20
+)
+
+// shard is a client's knowledge of one shard.
+type shard struct {
+	id     charter.Shard
+	seats  [charter.Seats]charter.ID
+	leader int // a guess
+
+	session, next uint64  // the next write's name (R3)
+	numbered      []*call // this session's writes, from the first that is undecided
+	waiting       []*call // for room in the window
+}
+
+type callKey struct {
+	shard               charter.Shard
+	nonce, session, seq uint64
+}
+
+// A call is an operation under way. A retry sends the very same signed request, so
+// it is always safe.
+type call struct {
+	request  replica.Request
+	value    []byte
+	shard    *shard
+	done     func(*Result, error) // nil once it is called
+	deadline time.Duration
+
+	at       *server       // where the attempt in flight went, or nil
+	sentAt   time.Duration // and when
+	actAt    time.Duration // when that attempt times out or the next begins; 0 if neither is due
+	refusals int
+	timeouts int
+	why      string // the last reason for not being done
+	doubt    bool   // some copy of this write may be in a log
+
+	partial *Result // a reply whose value is being fetched
+	digest  wire.Hash
+}
+
+func (c *call) key() callKey {
+	return callKey{c.shard.id, c.request.Nonce, c.request.Session, c.request.Seq}
+}
+
+// Start begins an operation that has passed its Check, and calls done exactly once.
+func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	if len(s.active) >= maxCalls {
+		done(nil, fmt.Errorf("%w: too many operations are under way; send fewer", ErrRefused))
+		return
+	}
+	id := s.charter.ShardOf(wire.Sum(op.Key))
+	if s.shards[id] == nil {
+		s.shards[id] = &shard{id: id, seats: s.charter.Seats(id), session: s.first}
+	}
+	c := &call{
+		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
+		value:   op.Value, shard: s.shards[id], done: done, deadline: s.Host.Now() + timeout, why: "no server answered",
+	}
+	s.active = append(s.active, c)
+	if op.If {
+		c.request.Expect = op.Expect
+	}
+	if op.Kind == replica.Put {
+		c.request.Value, c.request.Size = wire.Sum(op.Value), uint32(len(op.Value))
+	}
+	if op.Kind == replica.Get {
+		c.request.Nonce = s.Host.Random()
+		s.launch(c)
+	} else {
+		c.shard.waiting = append(c.shard.waiting, c)
+		s.number(c.shard)
+	}
+}
+
+func (s *Session) launch(c *call) { s.calls[c.key()], s.ready = c, append(s.ready, c) }
+
+// number names as many of a shard's waiting writes as its window allows.
+func (s *Session) number(h *shard) {
+	for len(h.numbered) > 0 && h.numbered[0].done == nil {
+		h.numbered[0], h.numbered = nil, h.numbered[1:]
+	}
+	for len(h.waiting) > 0 && len(h.numbered) < replica.Window {
+		c := h.waiting[0]
+		if h.waiting[0], h.waiting = nil, h.waiting[1:]; c.done == nil {
+			continue
+		}
+		q := &c.request
+		q.Session, q.Seq, q.Done, q.Signature = h.session, h.next, h.next-uint64(len(h.numbered)), nil
+		h.next, h.numbered = h.next+1, append(h.numbered, c)
+		s.launch(c)
+	}
+}
+
+// dispatch signs and batches the calls that are ready.
+func (s *Session) dispatch() {
+	var unsigned []*replica.Request
+	for _, c := range s.ready {
+		if c.request.Op != replica.Get && c.request.Signature == nil {
+			unsigned = append(unsigned, &c.request)
+		}
+	}
+	replica.SignWrites(s.signer, unsigned)
+
+	now := s.Host.Now()
+	var used []*server
+	for _, c := range s.ready {
+		if c.done == nil || c.at != nil {
+			continue
+		}
+		v := s.route(c.shard, now)
+		c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
+		if v.batch == nil || len(v.batch.Calls) == frame.MaxCalls || v.batchBytes > batchBytes {
+			v.batch, v.batchBytes, used = new(frame.Requests), 0, append(used, v)
+			s.send(v.id, v.batch)
+		}
+		v.batch.Calls = append(v.batch.Calls, frame.Call{Request: c.request, Value: c.value, Shard: c.shard.id})
+		v.batchBytes += len(c.value) + len(c.request.Key)
+	}
+	for _, v := range used {
+		v.batch = nil
+	}
+	clear(s.ready)
+	s.ready = s.ready[:0]
+}
+
+// route returns the likely leader, or the next seat if that one is no use.
+func (s *Session) route(h *shard, now time.Duration) *server {
+	var fallback *server
+	for i := range h.seats {
+		v := s.server(h.seats[(h.leader+i)%len(h.seats)])
+		switch {
+		case s.exposed(v.id):
+		case !v.silent:
+			return v
+		case now >= v.probeAt:
+			v.probeAt = now + probeEvery
+			s.send(v.id, &frame.StatusAsk{})
+			fallthrough
+		default:
+			if fallback == nil {
+				fallback = v
+			}
+		}
+	}
+	if fallback == nil {
+		return s.server(h.seats[0])
+	}
+	return fallback
+}
+
+func (h *shard) moveOnFrom(v *server) {
+	h.leader = (slices.Index(h.seats[:], v.id) + 1) % len(h.seats)
+}
+
+// replied acts on item i of a parcel.
+func (s *Session) replied(p *frame.Parcel, i int) {
+	item, v := &p.Items[i], s.server(p.Seal.Server)
+	reply := item.Reply
+	if reply == nil {
+		return
+	}
+	q := &reply.Request
+	c := s.calls[callKey{p.Seal.Points[i].Shard, q.Nonce, q.Session, q.Seq}]
+	var mine, theirs [160]byte
+	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
+		return
+	}
+	if !reply.Status.Succeeded() {
+		if c.at == v {
+			s.refused(c, reply)
+		}
+		return
+	}
+	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
+	result := &Result{
+		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
+		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
+		union: s.signer.Union, parcel: p.Seal, point: i, entry: item.Entry,
+	}
+	if !item.Whole {
+		// Bytes that miss their digest are no value at all, but any replica may have it.
+		c.partial, c.digest, c.why = result, reply.Record.Value, "no replica supplied the value that the reply named"
+		for _, id := range c.shard.seats {
+			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Revision: result.Revision, Digest: c.digest})
+		}
+		return
+	}
+	if reply.Found() {
+		result.Value = item.Values[0]
+	}
+	s.finish(c, result, nil)
+}
+
+func (s *Session) supplied(f *frame.Value) {
+	for _, c := range s.active {
+		if c.done != nil && c.partial != nil && c.digest == f.Digest {
+			c.partial.Value = f.Value
+			s.finish(c, c.partial, nil)
+		}
+	}
+}
+
+func (s *Session) refused(c *call, reply *replica.Reply) {
+	h, v := c.shard, c.at
+	c.at, c.why = nil, s.charter.Member(v.id).Name+" answered: "+reply.Status.String()
+	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
+	c.refusals++
+	switch reply.Status {
+	case replica.NotLeader, replica.Waiting:
+		if hint := reply.Index; reply.Status == replica.Waiting || hint == 0 || hint > charter.Seats {
+			h.moveOnFrom(v)
+		} else if h.leader = int(hint - 1); c.refusals <= 2 {
+			c.actAt, s.ready = 0, append(s.ready, c)
+		}
+	case replica.Unknown:
+		c.doubt = true
+	case replica.Expired:
+		s.expired(c, reply.Index)
+	}
+}
+
+// expired handles a write whose session the shard has closed, to make room for
+// others under the same key.
+func (s *Session) expired(c *call, closed uint64) {
+	h := c.shard
+	if closed >= 1<<62-1<<41 || closed < c.request.Session {
+		return // no honest server says so
+	}
+	if h.session <= closed {
+		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
+	}
+	if c.doubt {
+		s.giveUp(c) // an earlier copy may have applied, so it cannot be signed anew
+		return
+	}
+	delete(s.calls, c.key())
+	c.actAt, h.waiting = 0, append(h.waiting, c)
+	s.number(h)
+}
+
+func (s *Session) finish(c *call, result *Result, err error) {
+	done := c.done
+	if s.calls[c.key()] == c {
+		delete(s.calls, c.key())
+	}
+	if c.done, c.value = nil, nil; c.request.Op != replica.Get {
+		s.number(c.shard)
+	}
+	done(result, err)
+}
+
+func (s *Session) giveUp(c *call) {
+	kind := ErrRefused
+	if c.request.Op != replica.Get && (c.doubt || c.at != nil) {
+		kind = ErrUnknown
+	}
+	s.finish(c, nil, fmt.Errorf("%w (shard %d: %s)", kind, c.shard.id, c.why))
+}
+
+// Abandon fails every call that is under way.
+func (s *Session) Abandon() {
+	for _, c := range s.active {
+		if c.done != nil {
+			c.why = "the client was closed"
+			s.giveUp(c)
+		}
+	}
+}
+
+func (s *Session) tickCalls(now time.Duration) {
+	s.active = slices.DeleteFunc(s.active, func(c *call) bool { return c.done == nil })
+	for _, c := range s.active {
+		switch {
+		case c.done == nil:
+		case now >= c.deadline:
+			s.giveUp(c)
+		case c.actAt == 0 || now < c.actAt:
+		case c.at != nil:
+			c.timeouts++
+			s.unanswered(c, c.at.heardAt <= c.sentAt)
+			fallthrough
+		default:
+			c.actAt, s.ready = 0, append(s.ready, c)
+		}
+	}
+}
+
+// Closed tells the session that its connection to a server broke.
+func (s *Session) Closed(id charter.ID) {
+	v := s.server(id)
+	for _, c := range s.active {
+		if c.done != nil && c.at == v {
+			s.unanswered(c, true)
+			c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
+			c.refusals++
+		}
+	}
+}
+
+// unanswered ends an attempt, and challenges the server to log the request (R11).
+func (s *Session) unanswered(c *call, silent bool) {
+	v := c.at
+	c.at, c.doubt, c.why = nil, true, s.charter.Member(v.id).Name+" did not answer"
+	c.shard.moveOnFrom(v)
+	if v.silent = v.silent || silent; v.challenged {
+		return
+	}
+	q, value := c.request, c.value
+	if silent && q.Op != replica.Get {
+		// A challenge travels far with its value. For mere silence a read does as well.
+		q, value = replica.Request{Op: replica.Get, Client: q.Client, Key: q.Key, Nonce: s.Host.Random()}, nil
+	}
+	in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{q}}
+	demand := &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{slices.Clone(value)}}
+	v.challenged = true
+	s.docket.Ask(&evidence.Challenge{Accused: v.id, Shard: c.shard.id, Send: demand}, func(*evidence.Answer, evidence.Outcome) {
+		v.challenged = false
+	})
+}

@@ -1,0 +1,311 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A client keeps every authenticator that it is shown until both resident
+// witnesses have found it on the chain that they audited, or retention ends (R9).
+
+const (
+	reportEvery = 1500 * time.Millisecond
+	// reportAfter gives the witness time to see a seal beyond the receipt.
+	reportAfter = 900 * time.Millisecond
+	// Beyond maxHeld, receipts that one witness has confirmed wait on disk only, for
+	// the client's next start.
+	maxHeld = 1 << 20
+	// reportPositions bounds one frame of a report.
+	reportPositions = 1 << 15
+)
+
+// A Spool keeps parcels of receipts on disk.
+type Spool interface {
+	// Keep stores a record, and returns a ticket for it.
+	Keep(record []byte) uint64
+	// Done says that a ticket's record is needed no more.
+	Done(ticket uint64)
+}
+
+type ledger struct {
+	streams map[chain.Stream]*sighted
+	count   int
+}
+
+type heldParcel struct {
+	seal   *chain.Parcel
+	at     time.Duration
+	ticket uint64
+	left   int // receipts that are not confirmed twice
+}
+
+type held struct {
+	parcel   *heldParcel
+	point    int
+	position uint64
+	print    frame.Print
+	entry    []byte
+	left     int // witnesses
+}
+
+// sighted is the receipts of one stream that wait for each of its witnesses.
+type sighted struct {
+	stream chain.Stream
+	queues [2]queue
+}
+
+type queue struct {
+	sighted *sighted
+	witness *server
+	held    []*held // by ascending position
+	listed  bool
+}
+
+// reports is a client's dealings with one witness.
+type reports struct {
+	queues   []*queue
+	reportAt time.Duration
+	sent     []sentReport // those of the last round that have no verdicts yet
+	judgedAt time.Duration
+}
+
+type sentReport struct {
+	salt      uint64
+	sightings []sentSighting
+}
+
+type sentSighting struct {
+	queue *queue
+	held  []*held
+}
+
+func (s *Session) hold(p *frame.Parcel) {
+	var ticket uint64
+	if s.Spool != nil {
+		bare := frame.Parcel{Seal: p.Seal, Items: make([]frame.Item, len(p.Items))}
+		for i := range p.Items {
+			bare.Items[i].Entry = p.Items[i].Entry
+		}
+		record, _ := frame.Encode(s.Checker, &bare)
+		ticket = s.Spool.Keep(append(wire.AppendUint(nil, p.Seal.Server), record...))
+	}
+	s.holdSpooled(p, ticket)
+}
+
+// Hold has a genuine receipt compared, whoever it was given to.
+func (s *Session) Hold(receipt *evidence.Receipt) {
+	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}})
+}
+
+// Recover holds again the receipts in a record that an earlier run spooled.
+func (s *Session) Recover(record []byte, ticket uint64) {
+	r := wire.NewReader(record)
+	from := charter.ID(r.Uint32())
+	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
+	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
+		s.holdSpooled(p, ticket)
+	} else {
+		s.Spool.Done(ticket)
+	}
+}
+
+func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64) {
+	parcel := &heldParcel{seal: p.Seal, at: s.Host.Now(), ticket: ticket, left: len(p.Items)}
+	all := make([]held, len(p.Items))
+	for i := range all {
+		point, h := &p.Seal.Points[i], &all[i]
+		*h = held{parcel: parcel, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2}
+		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
+			h.entry = entry
+		}
+		s.ledger.count++
+		sighted := s.sighted(p.Seal.Stream(i))
+		sighted.queues[0].add(h)
+		sighted.queues[1].add(h)
+	}
+}
+
+func (s *Session) sighted(stream chain.Stream) *sighted {
+	t := s.ledger.streams[stream]
+	if t == nil {
+		t = &sighted{stream: stream}
+		seats := s.charter.Seats(stream.Shard)
+		for i, id := range slices.DeleteFunc(seats[:], func(id charter.ID) bool { return id == stream.Server }) {
+			t.queues[i] = queue{sighted: t, witness: s.server(id)}
+		}
+		s.ledger.streams[stream] = t
+	}
+	return t
+}
+
+func (q *queue) add(h *held) {
+	i := len(q.held)
+	for i > 0 && q.held[i-1].position > h.position {
+		i--
+	}
+	if q.held = slices.Insert(q.held, i, h); !q.listed {
+		q.listed, q.witness.queues = true, append(q.witness.queues, q)
+	}
+}
+
+// strike removes from a queue the receipts that its witness need not compare.
+func (s *Session) strike(q *queue, gone func(*held) bool) {
+	q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+		if !gone(h) {
+			return false
+		}
+		if h.left--; h.left == 0 {
+			s.ledger.count--
+			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
+				s.Spool.Done(h.parcel.ticket)
+			}
+		}
+		return true
+	})
+}
+
+func (s *Session) report(now time.Duration) {
+	for _, v := range s.servers {
+		if len(v.queues) > 0 && now >= v.reportAt {
+			v.reportAt = now + reportEvery
+			s.prune(v, now)
+			s.reportTo(v, now)
+		}
+	}
+}
+
+// prune drops what there is no more point in reporting to a witness.
+func (s *Session) prune(v *server, now time.Duration) {
+	retention := s.charter.Limits().Retention
+	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
+		switch {
+		case len(q.held) == 0:
+		case s.exposed(v.id) || s.exposed(q.sighted.stream.Server):
+			s.strike(q, func(*held) bool { return true })
+		case now-q.held[0].parcel.at > retention:
+			s.strike(q, func(h *held) bool { return now-h.parcel.at > retention })
+		case s.ledger.count > maxHeld:
+			s.strike(q, func(h *held) bool {
+				if h.left == 1 {
+					h.parcel.left++ // so that the spool keeps it
+				}
+				return h.left == 1
+			})
+		}
+		if q.listed = len(q.held) > 0; !q.sighted.queues[0].listed && !q.sighted.queues[1].listed {
+			delete(s.ledger.streams, q.sighted.stream)
+		}
+		return !q.listed
+	})
+	// A server's streams go together, which names it once.
+	slices.SortStableFunc(v.queues, func(a, b *queue) int { return cmp.Compare(a.sighted.stream.Server, b.sighted.stream.Server) })
+}
+
+func (s *Session) reportTo(v *server, now time.Duration) {
+	// A witness that left the last round unanswered is only probed.
+	probing := len(v.sent) > 0
+	v.sent = nil
+	var report *frame.Report
+	var positions int
+	for _, q := range v.queues {
+		due := 0
+		for due < len(q.held) && now-q.held[due].parcel.at >= reportAfter {
+			due++
+		}
+		for chunk := range slices.Chunk(q.held[:due], frame.MaxPositions) {
+			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
+				if report != nil && probing {
+					return
+				}
+				report, positions = &frame.Report{Salt: s.Host.Random()}, 0
+				v.sent = append(v.sent, sentReport{salt: report.Salt})
+				s.send(v.id, report)
+			}
+			sighting := frame.Sighting{Stream: q.sighted.stream, Positions: make([]uint64, len(chunk))}
+			prints := make([]frame.Print, len(chunk))
+			for i, h := range chunk {
+				sighting.Positions[i], prints[i] = h.position, h.print
+			}
+			sighting.Digest = frame.DigestOf(report.Salt, prints)
+			report.Streams, positions = append(report.Streams, sighting), positions+len(chunk)
+			sent := &v.sent[len(v.sent)-1]
+			sent.sightings = append(sent.sightings, sentSighting{q, slices.Clone(chunk)})
+		}
+	}
+}
+
+// judged acts on a witness's verdicts.
+func (s *Session) judged(v *server, f *frame.Verdicts) {
+	i := slices.IndexFunc(v.sent, func(r sentReport) bool { return r.salt == f.Salt && len(r.sightings) == len(f.Verdicts) })
+	if i < 0 {
+		return
+	}
+	sightings := v.sent[i].sightings
+	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
+	var show []*held
+	for i, sent := range sightings {
+		switch f.Verdicts[i] {
+		case frame.Confirmed:
+			rest := sent.held
+			s.strike(sent.queue, func(h *held) bool {
+				for len(rest) > 0 && rest[0].position < h.position {
+					rest = rest[1:]
+				}
+				confirmed := len(rest) > 0 && rest[0] == h
+				if confirmed {
+					rest = rest[1:]
+				}
+				return confirmed
+			})
+		case frame.Ahead:
+			show = append(show, sent.held[len(sent.held)-1])
+		case frame.Differs:
+			show = append(show, sent.held...)
+		case frame.Exposed:
+			claim := frame.Record{Server: sent.queue.sighted.stream.Server, Exposed: true}
+			s.docket.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Record{claim}})
+		}
+	}
+	for chunk := range slices.Chunk(show, frame.MaxPositions) {
+		receipts := make([]evidence.Receipt, len(chunk))
+		for i, h := range chunk {
+			receipts[i] = evidence.Receipt{Authenticator: h.parcel.seal.Authenticator(h.point), Entry: h.entry}
+		}
+		s.send(v.id, &frame.Receipts{Receipts: receipts})
+	}
+}
+
+// Unconfirmed returns how many receipts still wait for a witness, and the age of
+// the oldest whose server is trusted and whose witness is answering.
+func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
+	now := s.Host.Now()
+	for _, v := range s.servers {
+		for _, q := range v.queues {
+			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.docket.State(q.sighted.stream.Server) == witness.Trusted {
+				oldest = max(oldest, now-q.held[0].parcel.at)
+			}
+		}
+	}
+	return s.ledger.count, oldest
+}
+
+// Awaits reports whether any receipt that had arrived by a time is unconfirmed.
+func (s *Session) Awaits(by time.Duration) bool {
+	for _, v := range s.servers {
+		for _, q := range v.queues {
+			if len(q.held) > 0 && q.held[0].parcel.at <= by {
+				return true
+			}
+		}
+	}
+	return false
+}

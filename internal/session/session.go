@@ -1,0 +1,222 @@
+// Package session is a client's side of the protocol: routing, signing, safe
+// retries (calls.go), and keeping receipts until witnesses have compared them
+// (receipts.go). Like a server's Node it is driven by one goroutine and has no
+// clock or socket of its own, so the simulator runs it as it is. Package client
+// wraps it for programs.
+package session
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// TickEvery is how often a Session needs Tick.
+const TickEvery = 20 * time.Millisecond
+
+// Config is everything that a Session knows of the world.
+type Config struct {
+	Checker *chain.Checker
+	Key     *keys.Private
+	Host    witness.Host
+	Logger  *slog.Logger
+	// Started is the wall-clock time. A wrong one costs a round trip, nothing more.
+	Started time.Time
+	// Watch makes the Session poll every server for its status and evidence.
+	Watch bool
+
+	// Spool and Shelf keep receipts and evidence across restarts, and may be nil.
+	// Files is what the shelf had kept.
+	Spool Spool
+	Shelf witness.Shelf
+	Files [][]byte
+}
+
+// A Session is one run of a client.
+type Session struct {
+	Config
+	charter *charter.Charter
+	signer  chain.Signer
+	docket  *witness.Docket
+	servers []*server // by ID, from 1
+	shards  []*shard  // made on first use
+	first   uint64    // the session number that every shard starts with
+
+	calls  map[callKey]*call
+	active []*call // in order of starting; finished ones are swept out by Tick
+	ready  []*call // to be sent by the next Flush
+	ledger ledger
+	out    []frame.Outgoing
+
+	pollAt time.Duration
+	round  uint64
+	heads  map[frame.HeadAsk]*chain.Authenticator // nil while asked for
+	// OnStatus, if set, is called after each server's answer to a Poll.
+	OnStatus func()
+}
+
+// server is a client's knowledge of one server.
+type server struct {
+	id         charter.ID
+	heardAt    time.Duration
+	silent     bool // it let a request time out, and has said nothing since
+	probeAt    time.Duration
+	challenged bool
+	batch      *frame.Requests
+	batchBytes int
+
+	status   *frame.Status
+	statusAt time.Duration
+	reports
+}
+
+// ErrNotClient reports a key that cannot open a session.
+var ErrNotClient = errors.New("the key is not that of a client in the charter: check the key file and the charter")
+
+// New returns a client's session.
+func New(cfg Config) (*Session, error) {
+	c := cfg.Checker.Charter
+	self := c.WithKey(cfg.Key.Public().Bytes())
+	if self == nil || self.Server {
+		return nil, ErrNotClient
+	}
+	s := &Session{
+		Config: cfg, charter: c, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
+		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
+		heads: map[frame.HeadAsk]*chain.Authenticator{},
+		// Later runs get higher numbers, and runs that start together different ones.
+		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
+	}
+	for _, id := range c.Servers() {
+		s.servers = append(s.servers, &server{id: id})
+	}
+	if cfg.Shelf == nil {
+		cfg.Shelf = noShelf{}
+	}
+	s.docket = witness.NewDocket(witness.DocketConfig{
+		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Shelf: cfg.Shelf, Logger: cfg.Logger,
+	}, cfg.Files)
+	return s, nil
+}
+
+type noShelf struct{}
+
+func (noShelf) Keep(string, []byte) {}
+func (noShelf) Drop(string)         {}
+
+type world struct {
+	witness.Host
+	s *Session
+}
+
+func (w world) Send(to transport.Peer, f frame.Frame) { w.s.send(to.Member, f) }
+
+func (s *Session) send(to charter.ID, f frame.Frame) {
+	s.out = append(s.out, frame.Outgoing{To: transport.Peer{Member: to}, Frame: f})
+}
+
+func (s *Session) server(id charter.ID) *server { return s.servers[id-1] }
+
+func (s *Session) exposed(id charter.ID) bool { return s.docket.State(id) == witness.Exposed }
+
+// Docket returns the client's challenges and evidence.
+func (s *Session) Docket() *witness.Docket { return s.docket }
+
+// Handle acts on a decoded frame from a server.
+func (s *Session) Handle(from transport.Peer, f frame.Frame) {
+	v := s.server(from.Member)
+	if v.silent {
+		s.docket.Retry(v.id)
+	}
+	v.heardAt, v.silent = s.Host.Now(), false
+	if s.docket.Handle(from, f) {
+		return
+	}
+	switch f := f.(type) {
+	case *frame.Parcel:
+		if len(f.Items) > 0 && !s.exposed(v.id) {
+			s.hold(f)
+			for i := range f.Items {
+				s.replied(f, i)
+			}
+		}
+	case *frame.Value:
+		s.supplied(f)
+	case *frame.Verdicts:
+		s.judged(v, f)
+	case *frame.Status:
+		if v.status == nil || f.Round >= v.status.Round {
+			v.status, v.statusAt = f, v.heardAt
+		}
+		if s.docket.Consider(from, &f.Summary); s.OnStatus != nil {
+			s.OnStatus()
+		}
+	case *frame.Tip:
+		ask := frame.HeadAsk{Server: f.Authenticator.Stream.Server, Shard: f.Authenticator.Stream.Shard}
+		if _, asked := s.heads[ask]; asked {
+			s.heads[ask] = &f.Authenticator
+		}
+	}
+}
+
+// Tick retries, gives up, reports receipts and polls.
+func (s *Session) Tick() {
+	now := s.Host.Now()
+	s.tickCalls(now)
+	s.report(now)
+	s.docket.Tick()
+	if s.Watch && now >= s.pollAt {
+		s.pollAt = now + time.Second
+		s.Poll()
+	}
+}
+
+// Idle reports whether a Flush would have nothing to do.
+func (s *Session) Idle() bool { return len(s.ready)+len(s.out) == 0 }
+
+// Flush signs the waiting writes with one signature, and returns all that is to be sent.
+func (s *Session) Flush() []frame.Outgoing {
+	s.dispatch()
+	out := s.out
+	s.out = nil
+	return out
+}
+
+// Poll asks every server for its status, and returns the round's number.
+func (s *Session) Poll() uint64 {
+	s.round++
+	for _, v := range s.servers {
+		s.send(v.id, &frame.StatusAsk{Round: s.round})
+	}
+	return s.round
+}
+
+// StatusOf returns a server's last status and its age, or nil.
+func (s *Session) StatusOf(id charter.ID) (*frame.Status, time.Duration) {
+	v := s.server(id)
+	return v.status, s.Host.Now() - v.statusAt
+}
+
+// AskHead asks a member of a shard for the latest authenticator of a server's.
+func (s *Session) AskHead(member, server charter.ID, shard charter.Shard) {
+	ask := frame.HeadAsk{Server: server, Shard: shard}
+	s.heads[ask] = nil
+	s.send(member, &ask)
+}
+
+// TakeHead returns the answer to AskHead, once, or nil if there is none yet.
+func (s *Session) TakeHead(server charter.ID, shard charter.Shard) *chain.Authenticator {
+	ask := frame.HeadAsk{Server: server, Shard: shard}
+	head := s.heads[ask]
+	if head != nil {
+		delete(s.heads, ask)
+	}
+	return head
+}

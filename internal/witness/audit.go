@@ -1,0 +1,93 @@
+package witness
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+)
+
+// An Audit replays all that a server retains of a shard, up to an authenticator,
+// with no state of its own: first that authenticator's stream, then the stream
+// that it continues, and so on. Any member can run one.
+type Audit struct {
+	Segments, Entries int
+	Released          bool // older history was released and dropped
+	Lost              bool // the server admits losing some of it
+	// Done is set when the audit has ended, with a clean bill unless the docket
+	// then holds a proof. Until then Waiting is the challenge that it waits on.
+	Done    bool
+	Waiting *evidence.Challenge
+
+	docket   *Docket
+	progress func()
+	owed     *evidence.Receipt
+	target   chain.Authenticator
+	reached  *chain.Authenticator // the end of the last segment
+	parent   *chain.Authenticator
+	stopped  bool
+}
+
+// StartAudit audits up to a genuine authenticator, and calls progress after each
+// answer. receipt is the genuine receipt that it came from, if any.
+func StartAudit(d *Docket, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
+	a := &Audit{docket: d, progress: progress, target: target}
+	if receipt != nil && succeeded(receipt) {
+		a.owed = receipt
+	}
+	// A log that replays cleanly may still be one that only this member is shown.
+	d.compare(&target)
+	a.ask(0)
+	return a
+}
+
+// Stop makes the audit ask for nothing more.
+func (a *Audit) Stop() { a.stopped = true }
+
+func (a *Audit) ask(from uint64) {
+	a.Waiting = &evidence.Challenge{
+		Accused: a.target.Stream.Server, Shard: a.target.Stream.Shard,
+		Audit: &evidence.AuditDemand{Target: a.target, From: from, Owed: a.owed},
+	}
+	a.docket.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
+		if !a.stopped {
+			a.answered(answer, outcome.Replay)
+			a.progress()
+		}
+	})
+}
+
+func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
+	var from uint64
+	switch {
+	case answer == nil:
+		a.Done = true
+		return
+	case replay != nil:
+		if a.reached != nil {
+			if fork := replay.Contradicts(a.reached); fork != nil {
+				// Asking again waits for the docket to expose the server.
+				a.docket.Accuse(fork)
+				a.ask(a.Waiting.Audit.From)
+				return
+			}
+		}
+		s := replay.Segment
+		a.Segments, a.Entries = a.Segments+1, a.Entries+len(s.Entries)
+		from, a.reached = s.End.Position, new(s.End)
+		if s.Full.Handover != nil {
+			a.parent = s.Full.Handover
+		}
+	case answer.Loss != nil:
+		a.Lost, from = true, a.target.Position
+	default:
+		a.Released, from, a.parent = true, min(answer.Releases[0].Position, answer.Releases[1].Position), nil
+	}
+	switch {
+	case from < a.target.Position:
+		a.ask(from)
+	case a.parent != nil:
+		a.target, a.parent, a.reached = *a.parent, nil, nil
+		a.ask(0)
+	default:
+		a.Done = true
+	}
+}

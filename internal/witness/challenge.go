@@ -1,0 +1,330 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Suspicion is first-hand and harmless (R12). A member suspects a server only
+// after it has itself delivered a valid challenge and waited, and stops as soon
+// as the answer arrives, by any route.
+
+const (
+	// ownWindow is how many of its own challenges a member has before one server.
+	// Of other members' it takes up one for each firm.
+	ownWindow = 4
+	// MaxDelivered is thus more than any honest member has before one server.
+	MaxDelivered = 64
+	// outsideRelays is how many outside witnesses are asked to relay a challenge.
+	outsideRelays = 2
+	maxInterested = 16
+)
+
+// A pending challenge is one that this member is delivering, or soon will.
+type pending struct {
+	id        wire.Hash
+	challenge *evidence.Challenge // replaced and never changed, since frames hold it
+	dossier   *dossier
+	own       bool
+	done      []func(*evidence.Answer, evidence.Outcome)
+
+	interested []transport.Peer // who asked this member to relay it
+	checking   []charter.ID     // whose answers are being checked
+
+	waitingSince, retryAt, backoff time.Duration
+	relayed                        bool // this member has asked others to try too
+	overdue                        bool
+	// parked: the accused has admitted a loss, and only a witness's word is missing.
+	parked bool
+}
+
+func (p *pending) file() File {
+	return File{ID: fileID(p.id), Server: p.challenge.Accused, Item: p.challenge}
+}
+
+// Ask signs a challenge and delivers it until it is settled. Then it calls done,
+// with no answer if the server was exposed instead.
+func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
+	ch.Sign(d.Signer)
+	d.Deliver(ch, done)
+}
+
+// Deliver is Ask for a valid challenge that is already signed, by anyone.
+func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
+	s, id := d.dossier(ch.Accused), ch.ID()
+	if s.proof != nil {
+		done(nil, evidence.Outcome{})
+		return
+	}
+	p := d.cases[id]
+	if p == nil {
+		p = &pending{id: id, challenge: ch, dossier: s, own: true}
+		d.cases[id], s.queued = p, append(s.queued, p)
+	}
+	p.done = append(p.done, done)
+	d.dequeue(s)
+}
+
+// Overdue returns a challenge with the words of those who tried it, if this
+// member has waited for it in vain, and otherwise nil.
+func (d *Docket) Overdue(ch *evidence.Challenge) *evidence.Challenge {
+	if p := d.cases[ch.ID()]; p != nil && p.overdue {
+		return p.challenge
+	}
+	return nil
+}
+
+func (d *Docket) dequeue(s *dossier) {
+	room := ownWindow
+	for _, p := range s.open {
+		if p.own && !p.parked {
+			room--
+		}
+	}
+	for ; room > 0 && len(s.queued) > 0 && s.proof == nil; room-- {
+		p := s.queued[0]
+		s.queued[0], s.queued = nil, s.queued[1:]
+		d.begin(p)
+	}
+}
+
+func (d *Docket) begin(p *pending) {
+	p.dossier.open = append(p.dossier.open, p)
+	p.waitingSince, p.backoff = d.World.Now(), d.patience/5
+	d.deliver(p)
+}
+
+func (d *Docket) deliver(p *pending) {
+	d.send(transport.Peer{Member: p.challenge.Accused}, p.challenge)
+	if p.relayed {
+		for _, relay := range d.relays(p.challenge) {
+			d.send(transport.Peer{Member: relay}, p.challenge)
+		}
+	}
+	p.retryAt = d.World.Now() + p.backoff
+	p.backoff = min(p.backoff*3/2, d.patience)
+}
+
+// relays returns the witnesses that are asked to try a challenge too.
+func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
+	seats := d.Checker.Charter.Seats(ch.Shard)
+	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter.Outside(ch.Shard)...), func(id charter.ID) bool {
+		return id == ch.Accused || id == d.Signer.Member || d.State(id) == Exposed
+	})
+	return all[:min(len(all), charter.Seats-1+outsideRelays)]
+}
+
+// relay takes up another member's valid challenge.
+func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
+	s, id := d.dossier(ch.Accused), ch.ID()
+	if s.proof != nil {
+		return
+	}
+	p := d.cases[id]
+	if p == nil {
+		if i := slices.IndexFunc(d.cleared, func(c clearance) bool { return c.ID == fileID(id) }); i >= 0 {
+			d.send(from, d.cleared[i].answer)
+			return
+		}
+		firm := d.Checker.Charter.Member(ch.Origin).Firm
+		taken := slices.ContainsFunc(s.open, func(p *pending) bool {
+			return !p.own && d.Checker.Charter.Member(p.challenge.Origin).Firm == firm
+		})
+		if taken || d.World.Now() < s.relayAt[firm] {
+			return
+		}
+		s.relayAt[firm] = d.World.Now() + d.patience/2
+		p = &pending{id: id, challenge: ch, dossier: s}
+		d.cases[id] = p
+		d.begin(p)
+		if a := ch.Audit; a != nil && d.Compare != nil {
+			d.Compare(&a.Target)
+		}
+	}
+	d.addWords(p, ch.Tried...)
+	if from.Member == ch.Origin && !slices.Contains(p.interested, from) && len(p.interested) < maxInterested {
+		p.interested = append(p.interested, from)
+	}
+}
+
+// addWords adds to a challenge the word of members who tried it, one for each firm.
+func (d *Docket) addWords(p *pending, words ...evidence.Word) {
+	firm := func(w evidence.Word) charter.Firm { return d.Checker.Charter.Member(w.Member).Firm }
+	ch := *p.challenge
+	ch.Tried = slices.Clip(ch.Tried)
+	for _, w := range words {
+		if len(ch.Tried) < evidence.MaxTried && !slices.ContainsFunc(ch.Tried, func(v evidence.Word) bool { return firm(v) == firm(w) }) {
+			ch.Tried = append(ch.Tried, w)
+		}
+	}
+	p.challenge = &ch
+}
+
+// Tick retries challenges, forms suspicion and gossips. Call it every few tens of
+// milliseconds.
+func (d *Docket) Tick() {
+	now := d.World.Now()
+	// Time during which this member was itself paused is not held against anyone.
+	var paused time.Duration
+	if d.lastTick != 0 && now-d.lastTick > d.patience/5 {
+		paused = now - d.lastTick
+	}
+	d.lastTick = now
+	for _, s := range d.accused {
+		for _, p := range s.open {
+			p.waitingSince = min(now, p.waitingSince+paused)
+			waited := now - p.waitingSince
+			if p.own && waited > d.patience/2 && !slices.ContainsFunc(s.open, func(q *pending) bool { return q.relayed }) {
+				p.relayed, p.retryAt = true, now
+			}
+			if waited > d.patience && !p.overdue {
+				d.suspect(p)
+			}
+			if now >= p.retryAt {
+				d.deliver(p)
+			}
+		}
+	}
+	d.gossip(now)
+}
+
+func (d *Docket) suspect(p *pending) {
+	p.overdue = true
+	if p.dossier.overdue++; p.dossier.overdue == 1 {
+		d.Logger.Warn("a server is suspected", "server", d.name(p.challenge.Accused), "challenge", fileID(p.id))
+		d.gossipAt = 0
+	}
+	d.addWords(p, evidence.Say(d.Signer, keys.ForTried, p.id))
+	d.Shelf.Keep(fileID(p.id), evidence.Encode(d.Signer.Union, p.challenge))
+	for _, peer := range p.interested {
+		d.send(peer, p.challenge)
+	}
+}
+
+// Retry delivers a server's challenges again at once, as when it has come back.
+func (d *Docket) Retry(server charter.ID) {
+	if s := d.dossiers[server]; s != nil {
+		for _, p := range s.open {
+			p.retryAt, p.backoff = 0, d.patience/5
+		}
+	}
+}
+
+// answered checks an answer. That replays a segment, so it is done aside, and for
+// one answer from each sender at a time, so that false ones crowd out no true one.
+func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
+	p := d.cases[answer.Challenge]
+	if p == nil || slices.Contains(p.checking, from.Member) {
+		return
+	}
+	p.checking = append(p.checking, from.Member)
+	ch := p.challenge
+	d.World.Go(func() func() {
+		outcome, err := answer.Settle(d.Checker, ch)
+		return func() {
+			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
+			if err != nil {
+				d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
+			} else if d.cases[p.id] == p {
+				d.settle(p, answer, outcome)
+			}
+		}
+	})
+}
+
+func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
+	if outcome.Proof != nil {
+		d.Accuse(outcome.Proof)
+		return
+	}
+	if answer.Loss != nil {
+		d.recordLoss(answer.Loss)
+	}
+	// The accused serves each challenger in order, so one that is being served
+	// does not count the time that earlier answers took.
+	if i := slices.Index(p.dossier.open, p); i >= 0 && !p.parked {
+		for _, later := range p.dossier.open[i+1:] {
+			if !later.parked {
+				later.waitingSince = d.World.Now()
+			}
+		}
+	}
+	if !outcome.Settled {
+		word := d.bearOut(p.challenge)
+		if word == nil {
+			d.plead(p, answer)
+			return
+		}
+		answer = new(*answer)
+		answer.BorneOut = word
+	}
+	if answer.Logged != nil {
+		d.compare(answer.Logged)
+	}
+	d.close(p, answer, outcome)
+}
+
+// compare has an authenticator compared, by the stream's residents if this member
+// is not one.
+func (d *Docket) compare(a *chain.Authenticator) {
+	if _, resident := d.Checker.Charter.SeatOf(a.Stream.Shard, d.Signer.Member); resident {
+		d.Compare(a)
+	} else {
+		d.toResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
+	}
+}
+
+func (d *Docket) toResidents(stream chain.Stream, f frame.Frame) {
+	for _, id := range d.Checker.Charter.Seats(stream.Shard) {
+		if id != stream.Server && id != d.Signer.Member {
+			d.World.Send(transport.Peer{Member: id}, f)
+		}
+	}
+}
+
+func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
+	if d.BearsOut == nil || !d.BearsOut(ch.Audit.Owed) {
+		return nil
+	}
+	return evidence.BearOut(d.Signer, ch.Audit.Owed)
+}
+
+func (d *Docket) plead(p *pending, answer *evidence.Answer) {
+	p.parked = true
+	d.dequeue(p.dossier)
+	d.toResidents(answer.Loss.Stream, &frame.Plea{Challenge: p.challenge, Answer: answer})
+}
+
+// close ends a challenge, with its answer or because its server is exposed.
+func (d *Docket) close(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
+	s := p.dossier
+	delete(d.cases, p.id)
+	same := func(q *pending) bool { return q == p }
+	s.open, s.queued = slices.DeleteFunc(s.open, same), slices.DeleteFunc(s.queued, same)
+	if p.overdue {
+		d.Shelf.Drop(fileID(p.id))
+		if s.overdue--; answer != nil {
+			d.cleared = append(d.cleared[max(0, len(d.cleared)+1-maxCleared):], clearance{p.file(), answer})
+		}
+		if d.State(s.server) == Trusted {
+			d.Logger.Info("a suspected server has cleared itself", "server", d.name(s.server))
+		}
+	}
+	if answer != nil {
+		for _, peer := range p.interested {
+			d.send(peer, answer)
+		}
+	}
+	d.dequeue(s)
+	for _, done := range p.done {
+		done(answer, outcome)
+	}
+}

@@ -1,0 +1,174 @@
+package witness
+
+import (
+	"bytes"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A feed lists a stream's inputs only, since replay makes the outputs, and points
+// to whatever the witness already has. It is unsigned and need not be true: the
+// witness believes nothing until the chain that results meets an authenticator.
+//
+// A run is the position before its first item, and then the items. An item's
+// first byte holds its form (2 bits), a seat (2 bits), and how far its position
+// is beyond the last one (4 bits; 0 says that a number follows).
+const (
+	// A message from the seat's current incarnation: its position there. That is
+	// a difference from the run's last pointer to the seat, if it is not below it.
+	formPointer = iota
+	// A message from any incarnation: the incarnation and its position there.
+	formFarPointer
+	// Requests. The seat bits are their number, or 0 if that follows. A write is
+	// either spelt out, or a 0 and where to find it in an append to this witness.
+	formRequests
+	// Any other input, spelt out.
+	formLiteral
+)
+
+// A Feed gathers a stream's inputs for one witness.
+type Feed struct {
+	run      []byte
+	last     uint64
+	pointers [replica.NoSeat]uint64
+}
+
+// Empty reports whether nothing was added since the last Take.
+func (f *Feed) Empty() bool { return len(f.run) == 0 }
+
+// Take returns the run so far, and starts another.
+func (f *Feed) Take() []byte {
+	run := f.run
+	*f = Feed{}
+	return run
+}
+
+// Add adds the input at a position, for the witness in a seat. current says that a
+// received message was from its seat's current incarnation before the step, and
+// outputs are those of the step.
+func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, current bool, outputs []replica.Output) {
+	if f.Empty() {
+		f.last = position - 1
+		f.run = wire.AppendUint(make([]byte, 0, 64), f.last)
+	}
+	begin := func(form, seat byte) {
+		if gap := position - f.last; gap < 16 {
+			f.run = append(f.run, form<<6|seat<<4|byte(gap))
+		} else {
+			f.run = wire.AppendUint(append(f.run, form<<6|seat<<4), gap)
+		}
+		f.last = position
+	}
+	switch {
+	case in.Kind == replica.KindReceive && current && in.Position >= f.pointers[in.Seat]:
+		begin(formPointer, byte(in.Seat))
+		f.run = wire.AppendUint(f.run, in.Position-f.pointers[in.Seat])
+		f.pointers[in.Seat] = in.Position
+	case in.Kind == replica.KindReceive:
+		begin(formFarPointer, byte(in.Seat))
+		f.run = wire.AppendUint(append(f.run, in.Incarnation[:]...), in.Position)
+	case in.Kind == replica.KindRequests:
+		if n := len(in.Requests); n < 4 {
+			begin(formRequests, byte(n))
+		} else {
+			begin(formRequests, 0)
+			f.run = wire.AppendCount(f.run, n)
+		}
+		for i := range in.Requests {
+			f.addRequest(&in.Requests[i], witness, outputs)
+		}
+	default:
+		begin(formLiteral, 0)
+		f.run = wire.AppendBytes(f.run, in.Append(nil))
+	}
+}
+
+func (f *Feed) addRequest(q *replica.Request, witness replica.Seat, outputs []replica.Output) {
+	start := len(f.run)
+	if f.run = q.Append(f.run); q.Op == replica.Get {
+		return
+	}
+	for after, out := range outputs {
+		if out.Message == nil || out.Message.Seat != witness {
+			continue
+		}
+		for i, e := range out.Message.Entries {
+			if bytes.Equal(e.Write, f.run[start:]) {
+				f.run = wire.AppendCount(wire.AppendCount(append(f.run[:start], 0), after), i)
+				return
+			}
+		}
+	}
+}
+
+// A fed input is one item of a feed.
+type fed struct {
+	position uint64
+	at       time.Duration
+	form     byte
+	input    replica.Input // as far as the feed spells it out
+	writes   []writePointer
+}
+
+// A writePointer says that a request is an entry of the append at a position.
+type writePointer struct {
+	request, entry int
+	position       uint64
+}
+
+// parseRun appends a run's items to list, up to the first that is malformed.
+func parseRun(list []fed, run []byte, at time.Duration) []fed {
+	r := wire.NewReader(run)
+	position := r.UintBelow(chain.MaxPosition)
+	var pointers [replica.NoSeat + 1]uint64
+	for len(r.Rest()) > 0 && len(list) < 2*maxFed {
+		first := r.Byte()
+		gap, seat := uint64(first&15), replica.Seat(first>>4&3)
+		if gap == 0 {
+			gap = r.UintBelow(1 << 20)
+		}
+		position += gap
+		item := fed{position: position, at: at, form: first >> 6}
+		in := &item.input
+		switch item.form {
+		case formPointer:
+			pointers[seat] += r.Uint()
+			*in = replica.Input{Kind: replica.KindReceive, Seat: seat, Position: pointers[seat]}
+		case formFarPointer:
+			*in = replica.Input{Kind: replica.KindReceive, Seat: seat}
+			r.Fill(in.Incarnation[:])
+			in.Position = r.Uint()
+		case formRequests:
+			item.readRequests(r, int(seat))
+		case formLiteral:
+			if literal, err := replica.ParseInput(r.Bytes(64)); err == nil && literal.Kind != replica.KindReceive {
+				*in = *literal
+			}
+		}
+		if r.Err() != nil || in.Kind == 0 || in.Seat == replica.NoSeat {
+			break
+		}
+		list = append(list, item)
+	}
+	return list
+}
+
+func (item *fed) readRequests(r *wire.Reader, n int) {
+	if n == 0 {
+		n = r.Count(replica.MaxRequests)
+	}
+	item.input = replica.Input{Kind: replica.KindRequests, Requests: make([]replica.Request, n)}
+	for i := range n {
+		if rest := r.Rest(); len(rest) == 0 || rest[0] != 0 {
+			item.input.Requests[i].Read(r)
+			continue
+		}
+		r.Byte()
+		item.writes = append(item.writes, writePointer{
+			request: i, position: item.position + 1 + r.UintBelow(1<<20), entry: int(r.UintBelow(replica.MaxRequests)),
+		})
+	}
+}

@@ -1,0 +1,150 @@
+package witness
+
+import (
+	"sort"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A witness keeps the links of what it audited for a while, so that a fork that a
+// client reports can be proven with no help from the server that made it.
+const (
+	pastFor      = time.Minute
+	maxPastLinks = 1 << 20 // 64 MiB
+)
+
+// A piece is a segment of a replayed chain, short of the checkpoint that ends it.
+type piece struct {
+	before chain.Head
+	links  []evidence.Link
+	// The entries, end to end, until the whole piece is confirmed.
+	data []byte
+	ends []uint32
+	// seal is the highest authenticator in the piece that met the chain, if any.
+	seal claim
+}
+
+type pastPiece struct {
+	track *track
+	piece *piece
+	at    time.Duration
+}
+
+// history is a chain as a witness has rebuilt it: consecutive pieces up to head.
+type history struct {
+	head    chain.Head
+	pieces  []*piece
+	settled int // pieces, from the first, that have given up their entries
+}
+
+// push extends the chain by an entry.
+func (h *history) push(entry []byte, digest wire.Hash) {
+	if len(h.pieces) == 0 || replica.KindOf(entry) == replica.KindCheckpoint {
+		h.pieces = append(h.pieces, &piece{before: h.head})
+	}
+	p := h.pieces[len(h.pieces)-1]
+	h.head = h.head.Next(digest)
+	p.links = append(p.links, evidence.Link{Digest: digest, Hash: h.head.Hash})
+	p.data = append(p.data, entry...)
+	p.ends = append(p.ends, uint32(len(p.data)))
+}
+
+// index returns which piece holds a position, or -1.
+func (h *history) index(position uint64) int {
+	if position > h.head.Position {
+		return -1
+	}
+	if n := len(h.pieces); n > 0 && position > h.pieces[n-1].before.Position {
+		return n - 1
+	}
+	return sort.Search(len(h.pieces), func(i int) bool { return h.pieces[i].before.Position >= position }) - 1
+}
+
+// hashAt returns the chain's hash at a position, if that is in memory.
+func (h *history) hashAt(position uint64) (wire.Hash, bool) {
+	if i := h.index(position); i >= 0 {
+		p := h.pieces[i]
+		return p.links[position-p.before.Position-1].Hash, true
+	}
+	return h.head.Hash, position == h.head.Position
+}
+
+// restartAt makes the chain end at before, where a checkpoint or the very first
+// entry is about to be pushed. What is in memory is kept if it leads there.
+func (h *history) restartAt(before chain.Head) {
+	keep := 0
+	if i := h.index(before.Position); i >= 0 {
+		if p := h.pieces[i]; p.before.Position+uint64(len(p.links)) == before.Position && p.links[len(p.links)-1].Hash == before.Hash {
+			keep = i + 1
+		}
+	}
+	clear(h.pieces[keep:])
+	h.head, h.pieces, h.settled = before, h.pieces[:keep], min(h.settled, keep)
+}
+
+// trail returns the way from a position to an authenticator that met the chain.
+func (h *history) trail(position uint64) (t evidence.Trail, ok bool) {
+	i := h.index(position)
+	if i < 0 {
+		return t, false
+	}
+	t.From.Position = position
+	t.From.Hash, _ = h.hashAt(position)
+	for _, p := range h.pieces[i:] {
+		links := p.links
+		if p.seal.position >= position {
+			links = links[:p.seal.position-p.before.Position]
+		}
+		for _, link := range links[max(position, p.before.Position)-p.before.Position:] {
+			t.Digests = append(t.Digests, link.Digest)
+		}
+		if p.seal.position >= position {
+			t.To = p.seal.authenticator()
+			return t, len(t.Digests) <= evidence.MaxTrail
+		}
+	}
+	return t, false
+}
+
+// segment returns the entries from the last checkpoint at or before from, through
+// last, if they are in memory. It lacks its End.
+func (h *history) segment(from, last uint64) *evidence.Segment {
+	i := h.index(from)
+	if i < h.settled || last > h.head.Position {
+		return nil
+	}
+	s := &evidence.Segment{Prev: h.pieces[i].before.Hash}
+	for _, p := range h.pieces[i:] {
+		start := uint32(0)
+		for k := 0; k < len(p.ends) && p.before.Position+uint64(k) < last; k++ {
+			s.Entries, start = append(s.Entries, p.data[start:p.ends[k]:p.ends[k]]), p.ends[k]
+		}
+	}
+	return s
+}
+
+// settle drops the entries of the pieces that are confirmed to their end.
+func (t *track) settle() {
+	for ; t.settled+1 < len(t.pieces) && t.pieces[t.settled+1].before.Position < t.confirmed.position && t.refused == 0; t.settled++ {
+		p := t.pieces[t.settled]
+		p.data, p.ends = nil, nil
+		t.w.past = append(t.w.past, pastPiece{t, p, t.w.World.Now()})
+		t.w.pastLinks += len(p.links)
+	}
+}
+
+func (w *Witness) forgetPast(now time.Duration) {
+	for len(w.past) > 0 && (w.pastLinks > maxPastLinks || now-w.past[0].at > pastFor) {
+		t, p := w.past[0].track, w.past[0].piece
+		w.past[0], w.past = pastPiece{}, w.past[1:]
+		w.pastLinks -= len(p.links)
+		if t.settled > 0 && t.pieces[0] == p {
+			t.pieces[0], t.pieces = nil, t.pieces[1:]
+			t.settled--
+		}
+	}
+}

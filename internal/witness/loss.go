@@ -1,0 +1,151 @@
+package witness
+
+import (
+	"bytes"
+	"slices"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A lost log is a fault and not guilt, but it must not be a way out. An admission
+// excuses messages and refusals. A successful reply is excused only if a resident
+// witness can reproduce it; until one does, a challenge for it stands.
+
+const maxExcused = 1 << 16
+
+// loss is a track's knowledge of what its server no longer has.
+type loss struct {
+	lost bool
+	kept uint64 // the server has nothing beyond this
+
+	owed    []owedReply
+	excused map[uint64]frame.Print // the receipts that need no more checking
+	// This server's last acknowledgements to the stream, which the stream may have
+	// acted on after the last feed that arrived.
+	roundAck, appendAck output
+}
+
+// An owedReply is a successful reply that rests on a lost position. That is the
+// reply's own, or the handover by which its stream continued this one.
+type owedReply struct {
+	target  claim
+	receipt *evidence.Receipt
+}
+
+func (t *track) acknowledged(out output) {
+	if m, last := out.message, t.appendAck.message; m.Type == replica.RoundAck {
+		t.roundAck = out
+	} else if last == nil || m.Term > last.Term || m.Index >= last.Index {
+		t.appendAck = out
+	}
+}
+
+func (t *track) admitLoss(kept uint64) {
+	if !t.lost || kept < t.kept {
+		t.lost, t.kept = true, kept
+	}
+	t.refused = 0
+	t.excuse()
+}
+
+// excuse stops waiting for the claims that the server can no longer answer for.
+func (t *track) excuse() {
+	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
+		from := findClaim(*list, t.kept+1)
+		gone := slices.Clone((*list)[from:])
+		*list = slices.Delete(*list, from, len(*list))
+		for _, c := range gone {
+			if replica.KindOf(c.entry) != replica.KindReply {
+				continue
+			}
+			if receipt := (&evidence.Receipt{Authenticator: c.authenticator(), Entry: c.entry}); succeeded(receipt) {
+				t.owe(c, receipt)
+			} else {
+				t.markExcused(receipt)
+			}
+		}
+	}
+}
+
+func succeeded(receipt *evidence.Receipt) bool {
+	reply, err := replica.ParseReply(receipt.Entry)
+	return err == nil && reply.Status.Succeeded()
+}
+
+func (t *track) owe(target claim, receipt *evidence.Receipt) {
+	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == receipt.Authenticator.Hash() })
+	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
+		t.owed = append(t.owed, owedReply{target, receipt})
+	}
+}
+
+// plead settles what this witness can bear out itself, and challenges for the
+// next reply that it cannot.
+func (t *track) plead() {
+	for len(t.owed) > 0 && t.w.BearsOut(t.owed[0].receipt) {
+		t.borneOut(t.owed[0].receipt)
+	}
+	if len(t.owed) > 0 {
+		t.fetch(&t.owed[0].target, max(t.confirmed.position, t.floor), t.owed[0].receipt)
+	}
+}
+
+func (t *track) borneOut(receipt *evidence.Receipt) {
+	t.owed = slices.DeleteFunc(t.owed, func(o owedReply) bool { return o.receipt == receipt })
+	if own := t.w.track(receipt.Authenticator.Stream); own != nil {
+		own.markExcused(receipt)
+	}
+}
+
+func (t *track) markExcused(receipt *evidence.Receipt) {
+	if t.excused == nil || len(t.excused) == maxExcused {
+		t.excused = map[uint64]frame.Print{}
+	}
+	t.excused[receipt.Authenticator.Position] = frame.PrintOf(receipt.Authenticator.Hash())
+}
+
+// BearsOut reports whether this witness can say that a genuine receipt's reply is
+// what the rules required.
+func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
+	a := &receipt.Authenticator
+	t := w.byName[a.Stream]
+	if t == nil || t.shard == nil {
+		return false
+	}
+	if p, ok := t.printAt(a.Position); ok {
+		return p == frame.PrintOf(a.Hash()) && t.founded()
+	}
+	if a.Position <= max(t.floor, t.released) {
+		return true // it comes too late (R15)
+	}
+	return a.Position > t.head.Position && t.founded() && t.wouldReply(receipt.Entry)
+}
+
+// wouldReply reports whether the replayed replica gives a reply once it has this
+// server's own last acknowledgements. A server sends its feed ahead of its
+// messages, so the witness whose acknowledgement released a reply has replayed
+// the request; and no acknowledgement releases a stale or invented reply.
+func (t *track) wouldReply(entry []byte) bool {
+	if t.replica == nil {
+		return false
+	}
+	clone, err := t.replica.Clone(t.shard.state)
+	if err != nil {
+		return false
+	}
+	for _, ack := range [...]output{t.appendAck, t.roundAck} {
+		if ack.message == nil || ack.message.Term != clone.View().Term {
+			continue
+		}
+		outputs, err := clone.Step(t.shard.state, &replica.Input{
+			Kind: replica.KindReceive, Seat: t.shard.seat, Incarnation: t.w.Incarnation,
+			Position: ack.position, Prev: ack.prev, Message: ack.message,
+		})
+		if err == nil && slices.ContainsFunc(outputs, func(out replica.Output) bool { return bytes.Equal(out.Entry, entry) }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// auditedAt says that a stream was audited up to a position at a time on this
+// witness's own clock. No server's clock has any say in a release (R15).
+type auditedAt struct {
+	position uint64
+	at       time.Duration
+}
+
+// releaseSteps is in how many steps a retention's worth of history is released.
+const releaseSteps = 8
+
+// release releases what was audited long enough ago: retention for a resident
+// witness, and grace for an outside one that stands in.
+func (t *track) release(now time.Duration, batch *releaseBatch) {
+	limits := t.w.Checker.Charter.Limits()
+	wait := limits.Retention
+	if t.shard == nil {
+		wait = limits.Grace
+	}
+	if t.parent != nil || len(t.disputed)+len(t.old)+len(t.owed) > 0 || t.refused != 0 {
+		return
+	}
+	last := auditedAt{position: t.released, at: now - limits.Retention}
+	if n := len(t.audited); n > 0 {
+		last = t.audited[n-1]
+	}
+	position := max(t.confirmed.position, t.floor)
+	if t.lost {
+		position = max(position, t.printed)
+	}
+	if position > last.position && now-last.at >= limits.Retention/releaseSteps {
+		t.audited = append(t.audited, auditedAt{position, now})
+	}
+	before := t.released
+	for len(t.audited) > 0 && now-t.audited[0].at >= wait {
+		t.released, t.audited = t.audited[0].position, t.audited[1:]
+	}
+	if t.released > before {
+		t.dropPrints(before)
+		batch.add(evidence.NewRelease(t.w.Signer, t.stream, t.released))
+	}
+}
+
+// dropPrints deletes the rows that a release beyond from has made useless.
+func (t *track) dropPrints(from uint64) {
+	err := t.w.Disk.Scan(t.printsRow(from), t.printsRow(t.released+1), func(key, _ []byte) bool {
+		t.w.Disk.Delete(key)
+		return true
+	})
+	if err != nil {
+		t.w.Fail(err)
+	}
+}
+
+type releaseBatch struct {
+	servers []charter.ID
+	frames  []*frame.Releases
+}
+
+func (b *releaseBatch) add(release evidence.Release) {
+	i := slices.Index(b.servers, release.Stream.Server)
+	if i < 0 || len(b.frames[i].Releases) == frame.MaxReleases {
+		i, b.servers, b.frames = len(b.servers), append(b.servers, release.Stream.Server), append(b.frames, new(frame.Releases))
+	}
+	b.frames[i].Releases = append(b.frames[i].Releases, release)
+}
+
+func (b *releaseBatch) send(world World) {
+	for i, server := range b.servers {
+		world.Send(transport.Peer{Member: server}, b.frames[i])
+	}
+}
+
+// standIn answers a server whose releases are overdue. A resident has perhaps
+// missed the end of the stream, or its release was lost. An outside witness
+// audits the stream from the full form, and will release it after grace, so that
+// no single firm can fill an honest server's disk.
+func (w *Witness) standIn(a *chain.Authenticator) {
+	if w.shards[a.Stream.Shard] == nil && !w.isOutside(a.Stream.Shard) {
+		return
+	}
+	t := w.track(a.Stream)
+	if t == nil {
+		return
+	}
+	t.expect(claimOf(a, nil, w.World.Now()))
+	if t.released > 0 {
+		release := evidence.NewRelease(w.Signer, t.stream, t.released)
+		w.World.Send(transport.Peer{Member: a.Stream.Server}, &frame.Releases{Releases: []evidence.Release{release}})
+	}
+}
+
+func (w *Witness) isOutside(id charter.Shard) bool {
+	return slices.Contains(w.Checker.Charter.Outside(id), w.Signer.Member)
+}

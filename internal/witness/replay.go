@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+func (t *track) hearFeed(run []byte, now time.Duration) {
+	t.heard = now
+	t.enliven()
+	had := len(t.feed)
+	t.feed = parseRun(t.feed, run, now)
+	// A run that is repeated or out of order goes in its place.
+	for i := max(had, 1); i < len(t.feed); i++ {
+		for k := i; k > 0 && k > i-256 && t.feed[k-1].position > t.feed[k].position; k-- {
+			t.feed[k-1], t.feed[k] = t.feed[k], t.feed[k-1]
+		}
+	}
+	if extra := len(t.feed) - maxFed; extra > 0 {
+		t.dropFed(extra)
+	}
+	t.w.wake(t)
+}
+
+func (t *track) dropFed(n int) {
+	if clear(t.feed[:n]); n == len(t.feed) && cap(t.feed) <= 64 {
+		t.feed = t.feed[:0]
+	} else {
+		t.feed = t.feed[n:]
+	}
+}
+
+// advance replays as much of the feed as it can, up to budget inputs, compares
+// the authenticators that the replay reaches, and returns the inputs spent.
+func (t *track) advance(budget int) (spent int) {
+	used, before := 0, t.head.Position
+	for ; used < len(t.feed); used++ {
+		item := &t.feed[used]
+		if item.position <= t.head.Position {
+			continue
+		}
+		if spent == budget {
+			t.w.wake(t)
+			break
+		}
+		if item.position == 1 {
+			t.replica = replica.New(t.gate.Seat)
+		}
+		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed || !t.resolve(item) {
+			break
+		}
+		spent++
+		t.step(&item.input)
+	}
+	t.dropFed(used)
+	if t.head.Position > before {
+		if before <= t.confirmed.position {
+			t.ahead = t.w.World.Now()
+		}
+		t.wakeNeighbours()
+	}
+	t.compareReached()
+	return max(spent, 1)
+}
+
+// wakeNeighbours lets the third replica's feed use this stream's new messages.
+func (t *track) wakeNeighbours() {
+	for _, seat := range t.gate.Seat.Others() {
+		for _, u := range t.shard.live[seat] {
+			if len(u.feed) > 0 {
+				t.w.wake(u)
+			}
+		}
+	}
+}
+
+// resolve completes an item's input, and reports whether all that it points to is here.
+func (t *track) resolve(item *fed) bool {
+	in := &item.input
+	for _, p := range item.writes {
+		i := findClaim(t.claims, p.position)
+		if i == len(t.claims) || t.claims[i].position != p.position || t.claims[i].message == nil || p.entry >= len(t.claims[i].message.Entries) {
+			return false
+		}
+		var err error
+		if in.Requests[p.request], err = replica.ParseWrite(t.claims[i].message.Entries[p.entry].Write); err != nil {
+			return false
+		}
+	}
+	if in.Kind != replica.KindReceive {
+		return true
+	}
+	if item.form == formPointer {
+		in.Incarnation = t.replica.Current(in.Seat)
+	}
+	var source *outputs
+	if in.Seat == t.shard.seat && in.Incarnation == t.w.Incarnation {
+		source = &t.shard.own
+	}
+	for _, u := range t.shard.live[in.Seat] {
+		if u.stream.Incarnation == in.Incarnation {
+			source = &u.outputs
+		}
+	}
+	if source == nil {
+		return false
+	}
+	out, ok := source.find(t.gate.Seat, in.Position)
+	in.Prev, in.Message = out.prev, out.message
+	return ok
+}
+
+// step replays one input.
+func (t *track) step(fed *replica.Input) {
+	in := fed
+	if in.Kind == replica.KindReceive && in.Message.Type == replica.Offer {
+		in = new(*fed) // the replica keeps it, and the feed's memory is reused
+	}
+	// This server's own messages passed the gate when it logged what they carry.
+	own := in.Kind == replica.KindReceive && in.Seat == t.shard.seat
+	if !own && t.refused == 0 && t.gate.Input(in) != nil {
+		t.refused = t.head.Position + 1
+	}
+	outputs, err := t.replica.Step(t.shard.state, in)
+	if err != nil || t.replica.Incarnation() != t.stream.Incarnation {
+		t.replica = nil // as when it reads a root that this server never had
+		return
+	}
+	var buf [256]byte
+	t.push(in.Append(buf[:0]))
+	t.pushOutputs(outputs)
+}
+
+func (t *track) pushOutputs(outputs []replica.Output) {
+	for _, out := range outputs {
+		t.remember(t.head, out.Message)
+		t.push(out.Entry)
+	}
+}
+
+// remember keeps the message after a position for the third replica's feed.
+func (t *track) remember(before chain.Head, m *replica.Message) {
+	if m != nil && t.shard != nil && m.Seat != t.shard.seat {
+		t.outputs.add(output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()})
+	}
+}
+
+func (t *track) push(entry []byte) {
+	t.history.push(entry, wire.Sum(entry))
+	kind := replica.KindOf(entry)
+	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed && t.shard != nil {
+		t.prints = append(t.prints, print{t.head.Position, frame.PrintOf(t.head.Hash)})
+	}
+}

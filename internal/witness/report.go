@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// Report compares what a client was shown with what this witness has audited (R9).
+func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
+	verdicts := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams))}
+	for i := range report.Streams {
+		verdicts.Verdicts[i] = w.judge(report.Salt, &report.Streams[i])
+	}
+	return verdicts
+}
+
+func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
+	if w.Docket.State(s.Stream.Server) == Exposed {
+		return frame.Exposed
+	}
+	t := w.byName[s.Stream]
+	if t == nil || t.shard == nil {
+		return frame.Ahead
+	}
+	last := s.Positions[len(s.Positions)-1]
+	if last <= max(t.floor, t.released) {
+		return frame.Confirmed // too late to matter (R15)
+	}
+	// A receipt that matches the replay is not safe to forget until the server has
+	// signed that replay too, or has admitted that it never will.
+	founded := t.founded()
+	prints := make([]frame.Print, len(s.Positions))
+	for i, position := range s.Positions {
+		p, ok := t.excused[position]
+		if !ok && founded && (position <= t.confirmed.position || t.lost && position > t.kept) {
+			p, ok = t.printAt(position)
+		}
+		if !ok {
+			return t.lacking(position, founded)
+		}
+		prints[i] = p
+	}
+	if frame.DigestOf(salt, prints) != s.Digest {
+		return frame.Differs
+	}
+	return frame.Confirmed
+}
+
+// lacking is the verdict when the track cannot speak for a position. Handing over
+// receipts is dear, so a witness that is merely catching up does not ask for them.
+func (t *track) lacking(position uint64, founded bool) frame.Verdict {
+	ancestor, _ := t.lostAncestor()
+	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == Suspected
+	// A feed that does not go on where the replay stopped hides an entry.
+	gap := t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
+	if troubled || gap || founded && position <= t.confirmed.position {
+		return frame.Differs
+	}
+	return frame.Ahead
+}
+
+// Receipts compares the authenticators that a client hands over.
+func (w *Witness) Receipts(receipts []evidence.Receipt) {
+	for i := range receipts {
+		receipt := new(receipts[i])
+		t := w.resident(receipt.Authenticator.Stream)
+		if t == nil {
+			continue
+		}
+		if ancestor, handover := t.lostAncestor(); ancestor == nil {
+			t.expect(claimOf(&receipt.Authenticator, receipt.Entry, w.World.Now()))
+		} else if succeeded(receipt) {
+			ancestor.owe(handover, receipt)
+		} else {
+			t.markExcused(receipt)
+		}
+	}
+}

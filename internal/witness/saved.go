@@ -1,0 +1,137 @@
+package witness
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// saveEvery is how often a track that has moved is written to disk.
+const saveEvery = time.Second
+
+// A print is the start of the chain's hash at a reply or a checkpoint. Prints stay
+// on disk until the stream is released. With them a witness can confirm a late
+// report, and can bear out an old receipt after its server has lost its log.
+type print struct {
+	position uint64
+	print    frame.Print
+}
+
+func searchPrints(list []print, position uint64) int {
+	return sort.Search(len(list), func(i int) bool { return list[i].position >= position })
+}
+
+func (t *track) row(kind byte) []byte {
+	return append(binary.BigEndian.AppendUint32(storage.Row(kind, t.stream.Shard), uint32(t.stream.Server)), t.stream.Incarnation[:]...)
+}
+
+// printsRow is the key of the row whose last print is at a position.
+func (t *track) printsRow(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(t.row(storage.RowPrints), position)
+}
+
+func (t *track) dropPrintsFrom(position uint64) {
+	t.prints = t.prints[:searchPrints(t.prints, position)]
+}
+
+func (t *track) savePrints(through uint64) {
+	n := searchPrints(t.prints, through+1)
+	if n == 0 {
+		return
+	}
+	var row []byte
+	var before uint64
+	for _, p := range t.prints[:n] {
+		row, before = append(wire.AppendUint(row, p.position-before), p.print[:]...), p.position
+	}
+	t.w.Disk.Set(t.printsRow(before), row)
+	t.prints, t.printed = t.prints[:copy(t.prints, t.prints[n:])], before
+}
+
+// printAt returns the print of the replayed chain at a position, if there is one.
+func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
+	if hash, ok := t.hashAt(position); ok {
+		return frame.PrintOf(hash), true
+	}
+	if position > t.printed {
+		if i := searchPrints(t.prints, position); i < len(t.prints) && t.prints[i].position == position {
+			return t.prints[i].print, true
+		}
+		return found, false
+	}
+	err := t.w.Disk.Scan(t.printsRow(position), t.printsRow(chain.MaxPosition), func(_, row []byte) bool {
+		var at uint64
+		for r := wire.NewReader(row); len(r.Rest()) > 0 && at < position; ok = at == position {
+			at += r.Uint()
+			r.Fill(found[:])
+		}
+		return false
+	})
+	if err != nil {
+		t.w.Fail(err)
+	}
+	return found, ok
+}
+
+// savedTrack is what a track's row holds, but for the authenticators.
+type savedTrack struct {
+	confirmed, floor, released, printed, kept uint64
+	lost, founded                             bool
+}
+
+// save writes how far the stream is audited, so that a restart goes on from there.
+func (t *track) save() {
+	if t.lost {
+		t.savePrints(t.head.Position) // all that will ever bear these replies out
+	} else {
+		t.savePrints(t.confirmed.position)
+	}
+	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lost, t.founded()}
+	if s == t.saved {
+		return
+	}
+	t.saved = s
+	b := t.stream.Append(nil)
+	for _, v := range [...]uint64{s.floor, s.released, s.printed, s.kept} {
+		b = wire.AppendUint(b, v)
+	}
+	if b = wire.AppendBool(wire.AppendBool(b, s.lost), s.confirmed > 0); s.confirmed > 0 {
+		b = new(t.confirmed.authenticator()).Append(b)
+	}
+	if b = wire.AppendBool(b, !s.founded); !s.founded {
+		b = t.parent.Append(b)
+	}
+	t.w.Disk.Set(t.row(storage.RowTrack), b)
+}
+
+func (w *Witness) loadTrack(_, row []byte) error {
+	r := wire.NewReader(row)
+	var stream chain.Stream
+	stream.Read(r)
+	t := w.track(stream)
+	if t == nil {
+		return r.Err()
+	}
+	t.floor, t.released, t.printed, t.kept, t.lost = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	if r.Bool() {
+		a := new(chain.Authenticator)
+		a.Read(r)
+		t.confirmed = claimOf(a, nil, 0)
+		t.head = chain.Head{Position: a.Position, Hash: a.Hash()}
+	}
+	if r.Bool() {
+		t.parent = new(chain.Authenticator)
+		t.parent.Read(r)
+	}
+	if err := r.Done(); err != nil {
+		return fmt.Errorf("the record of an audit: %w", err)
+	}
+	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lost, t.parent == nil}
+	return nil
+}

@@ -1,0 +1,251 @@
+// Package witness audits other servers and keeps track of who is trusted.
+//
+// A [Witness] follows the streams of the servers with which it shares a shard. It
+// replays each from its compact feed (feed.go, replay.go), compares every
+// authenticator that it hears of with the chain that results (compare.go,
+// report.go), asks for the full form whenever it is stuck or in doubt (fetch.go),
+// and releases what it has audited (release.go).
+//
+// A [Docket] delivers and relays challenges, forms suspicion and spreads proofs.
+// Clients have one too. An [Audit] walks a stream with no state of its own.
+//
+// Nothing here has a clock, a socket or a goroutine: the [World] is passed in, and
+// one goroutine makes every call. Nothing here convicts, either. It only collects
+// what package evidence then judges.
+package witness
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// A Host is time, chance and spare processors.
+type Host interface {
+	// Now is a monotonic clock, above zero.
+	Now() time.Duration
+	// Random returns bits that nobody else can predict.
+	Random() uint64
+	// Go runs job on any goroutine, and then what it returns on the owner's.
+	Go(job func() (then func()))
+}
+
+// A World is a Host with a way to the other members. Frames may be lost.
+type World interface {
+	Host
+	Send(to transport.Peer, f frame.Frame)
+}
+
+// Config is what a Witness shares with the rest of its server.
+type Config struct {
+	World       World
+	Checker     *chain.Checker
+	Signer      chain.Signer
+	Incarnation chain.Incarnation
+	Disk        storage.Disk
+	Store       *storage.Store
+	Docket      *Docket
+	// Own returns this server's own replica of a shard.
+	Own func(charter.Shard) *replica.Replica
+	// Fail is told of a disk error, after which the server must stop.
+	Fail func(error)
+}
+
+// A Witness audits the streams of other servers.
+type Witness struct {
+	Config
+	shards map[charter.Shard]*shard
+	tracks []*track // in order of creation, so that a simulation repeats
+	byName map[chain.Stream]*track
+	dirty  []*track // those that may be able to replay further
+
+	past      []pastPiece // audited pieces that are still in memory, oldest first
+	pastLinks int
+	spot      spotCheck
+}
+
+// shard is what a resident witness has of one shard beyond its tracks.
+type shard struct {
+	seat  replica.Seat // this server's
+	state trie.State
+	own   outputs // the messages of this server's replica
+	// live holds each other seat's tracks that have a replay, the most recently
+	// heard last. There is more than one around a restart.
+	live [charter.Seats][]*track
+}
+
+// maxLive bounds the replays of one seat, however many incarnations it invents.
+const maxLive = 3
+
+// New returns a server's witness, as far along as its disk says.
+func New(cfg Config) (*Witness, error) {
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}}
+	for _, id := range w.Checker.Charter.ShardsOf(w.Signer.Member) {
+		state, err := w.Store.State(id)
+		if err != nil {
+			return nil, err
+		}
+		seat, _ := w.Checker.Charter.SeatOf(id, w.Signer.Member)
+		w.shards[id] = &shard{seat: replica.Seat(seat), state: state}
+	}
+	return w, storage.Each(w.Disk, storage.RowTrack, w.loadTrack)
+}
+
+// track returns the track of a stream that a genuine authenticator names, or nil
+// if there is no call to audit it.
+func (w *Witness) track(stream chain.Stream) *track {
+	if stream.Server == w.Signer.Member || w.Docket.State(stream.Server) == Exposed {
+		return nil
+	}
+	t := w.byName[stream]
+	if t == nil {
+		gate, err := replica.NewGate(w.Checker, stream.Shard, stream.Server)
+		if err != nil {
+			return nil
+		}
+		t = &track{w: w, stream: stream, gate: gate, shard: w.shards[stream.Shard]}
+		// Spread the tracks' writes to disk over time.
+		t.saveAt = w.World.Now() + time.Duration(w.World.Random()%uint64(saveEvery))
+		w.byName[stream], w.tracks = t, append(w.tracks, t)
+	}
+	return t
+}
+
+// resident is track for streams whose shard this server holds.
+func (w *Witness) resident(stream chain.Stream) *track {
+	if w.shards[stream.Shard] == nil {
+		return nil
+	}
+	return w.track(stream)
+}
+
+// Hear takes in a parcel from another server. It clears the Input of any message
+// that the server must not act on, because its authenticator could never be compared.
+func (w *Witness) Hear(p *frame.Parcel) {
+	now := w.World.Now()
+	for i := range p.Items {
+		item, point := &p.Items[i], &p.Seal.Points[i]
+		t := w.resident(p.Seal.Stream(i))
+		if t == nil {
+			continue
+		}
+		c := claim{position: point.Position, hash: point.Hash(), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
+		if !t.expect(c) || t.lost {
+			item.Input = nil
+		}
+	}
+	for _, feed := range p.Feeds {
+		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard}
+		if t := w.byName[stream]; t != nil && t.shard != nil && w.Docket.State(stream.Server) != Exposed {
+			t.hearFeed(feed.Run, now)
+		}
+	}
+}
+
+// Sent tells the witness of a message that this server's own replica has logged,
+// which other streams' feeds will point to.
+func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
+	s := w.shards[point.Shard]
+	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
+	s.own.add(out)
+	if m.Type == replica.RoundAck || m.Type == replica.AppendAck && !m.Flag {
+		for _, t := range s.live[m.Seat] {
+			if t.stream.Incarnation == m.To {
+				t.acknowledged(out)
+			}
+		}
+	}
+}
+
+// Compare checks a genuine authenticator against its stream, if this server is a
+// resident witness of it.
+func (w *Witness) Compare(a *chain.Authenticator) {
+	if t := w.resident(a.Stream); t != nil {
+		t.expect(claimOf(a, nil, w.World.Now()))
+	}
+}
+
+// Tip acts on an authenticator that a member passed on.
+func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
+	switch a := &tip.Authenticator; {
+	case tip.Why == frame.ToRelease && from == a.Stream.Server:
+		w.standIn(a)
+	case tip.Why == frame.ToSpot:
+		w.spotCheck(from, a)
+	default:
+		w.Compare(a)
+	}
+}
+
+// Latest returns the newest authenticator that this witness has confirmed for a
+// server's shard, or nil.
+func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticator {
+	var latest *track
+	for _, t := range w.tracks {
+		if t.stream.Server == server && t.stream.Shard == id && t.confirmed.position > 0 && (latest == nil || t.heard >= latest.heard) {
+			latest = t
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	return new(latest.confirmed.authenticator())
+}
+
+func (w *Witness) wake(t *track) {
+	if !t.dirty {
+		t.dirty, w.dirty = true, append(w.dirty, t)
+	}
+}
+
+// Replay audits what has arrived, up to about budget inputs, and reports whether
+// more is waiting.
+func (w *Witness) Replay(budget int) (more bool) {
+	done := 0
+	for ; done < len(w.dirty) && budget > 0; done++ {
+		t := w.dirty[done]
+		t.dirty = false
+		budget -= t.advance(budget)
+	}
+	w.dirty = w.dirty[:copy(w.dirty, w.dirty[done:])]
+	return len(w.dirty) > 0
+}
+
+// Tick does whatever has become due. Call it every few tens of milliseconds.
+func (w *Witness) Tick() {
+	now := w.World.Now()
+	releases := releaseBatch{}
+	for _, t := range w.tracks {
+		if w.Docket.State(t.stream.Server) == Exposed {
+			t.abandon()
+			continue
+		}
+		t.pursue(now)
+		if now >= t.saveAt {
+			t.saveAt = now + saveEvery
+			t.tidy(now)
+			t.release(now, &releases)
+			t.save()
+		}
+	}
+	releases.send(w.World)
+	w.forgetPast(now)
+}
+
+// Lag returns the age of the oldest thing that is not yet checked, in the streams
+// of the servers that counts accepts.
+func (w *Witness) Lag(counts func(charter.ID) bool) (lag time.Duration) {
+	now := w.World.Now()
+	for _, t := range w.tracks {
+		if since := t.uncheckedSince(now); now-since > lag && t.shard != nil && counts(t.stream.Server) {
+			lag = now - since
+		}
+	}
+	return lag
+}
