@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/lab"
+)
+
+func faultCommand() *cobra.Command {
+	var dir string
+	var oneWay bool
+	cmd := &cobra.Command{
+		Use:   "fault --dir DIR",
+		Short: "Make a fault in a running union, and return once it is in force",
+		Long: `Make a fault in a running union, and return once it is in force.
+
+To wipe or restore a disk: kill the server, change the "data" directory that
+lab.json names, and start it. With several hosts, partition and heal on each.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New("name a fault: see `ledgerwatch-lab fault --help`")
+		},
+	}
+	dirFlag(cmd, &dir)
+	add := func(use, short string, args cobra.PositionalArgs) *cobra.Command {
+		sub := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(sub *cobra.Command, args []string) error {
+			f := lab.Fault{Action: sub.Name(), OneWay: oneWay}
+			switch f.Action {
+			case "heal":
+			case "partition":
+				f.Names = strings.Split(strings.Join(args, ","), ",")
+			case "rogue":
+				f.Server, f.Behaviour = args[0], args[1]
+			default:
+				f.Server = args[0]
+			}
+			d, err := lab.OpenDirectory(dir)
+			if err != nil {
+				return err
+			}
+			return d.Inflict(sub.Context(), f)
+		}}
+		cmd.AddCommand(sub)
+		return sub
+	}
+	add("kill SERVER", "Crash a server with SIGKILL", cobra.ExactArgs(1))
+	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
+	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))
+	add("resume SERVER", "Wake a paused server", cobra.ExactArgs(1))
+	add("partition NAME,…", "Cut servers, clients or whole firms off from the rest, in place of any earlier partition", cobra.MinimumNArgs(1)).
+		Flags().BoolVar(&oneWay, "one-way", false, "lose only what the named send: they still hear the other servers")
+	add("heal", "End the partition", cobra.NoArgs)
+	add("rogue SERVER BEHAVIOUR", `Tell a server in --rogues to misbehave, or to be "honest" again`, cobra.ExactArgs(2))
+	return cmd
+}

@@ -1,0 +1,123 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+const (
+	pollEvery    = 50 * time.Millisecond
+	pollPatience = 2 * time.Second  // for every server to give its status
+	remindEvery  = 10 * time.Second // of what a long wait is for
+)
+
+// Status asks every server for its status now, whatever partition is in force.
+func (u *Union) Status(ctx context.Context) client.Status {
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	return u.observer.Poll(ctx)
+}
+
+// Await calls check until it returns nil. It gives up when a process crashes,
+// or with the latest complaint when ctx ends.
+func (u *Union) Await(ctx context.Context, check func() error) error {
+	var complaint error
+	for reminded := time.Now(); ; {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if complaint == nil || ctx.Err() == nil { // a check cut short says nothing new
+			complaint = err
+		}
+		if err := u.Crashes(); err != nil {
+			return err
+		}
+		if time.Since(reminded) > remindEvery {
+			u.log.Info("still waiting", "because", complaint)
+			reminded = time.Now()
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return fmt.Errorf("stopped waiting (%w): %w", err, complaint)
+		}
+	}
+}
+
+// AwaitServing returns once every shard has a leader that serves, and every
+// server that is not exposed answers and has all its vouchers.
+func (u *Union) AwaitServing(ctx context.Context) error {
+	return u.Await(ctx, func() error {
+		leads := 0
+		for _, s := range u.Status(ctx).Servers {
+			switch {
+			case s.State == "exposed":
+			case !s.Reachable:
+				return fmt.Errorf("%s does not answer", s.Name)
+			case s.Waiting > 0:
+				return fmt.Errorf("%s lacks vouchers for %d shards", s.Name, s.Waiting)
+			default:
+				leads += s.Leads
+			}
+		}
+		return u.allLed(leads)
+	})
+}
+
+func (u *Union) allLed(leads int) error {
+	if leads != u.Charter.Shards() {
+		return fmt.Errorf("there are %d leaders for %d shards", leads, u.Charter.Shards())
+	}
+	return nil
+}
+
+// awaitGateways returns once each gateway has seen every shard serve.
+func (u *Union) awaitGateways(ctx context.Context) error {
+	return u.awaitViews(ctx, func(v View) error {
+		leads := 0
+		for _, s := range v.Servers {
+			if s.State != "exposed" {
+				leads += s.Leads
+			}
+		}
+		return u.allLed(leads)
+	})
+}
+
+// AwaitTrusted returns once every gateway on this host trusts every server.
+func (u *Union) AwaitTrusted(ctx context.Context) error {
+	return u.awaitViews(ctx, func(v View) error {
+		for _, s := range v.Servers {
+			if s.State != "trusted" {
+				return fmt.Errorf("%s is %s", s.Name, s.State)
+			}
+		}
+		return nil
+	})
+}
+
+func (u *Union) awaitViews(ctx context.Context, check func(View) error) error {
+	return u.Await(ctx, func() error {
+		for _, g := range u.Manifest().Gateways {
+			v, err := g.View(ctx)
+			if err == nil {
+				err = check(v)
+			}
+			if err != nil {
+				return fmt.Errorf("at the gateway of %s: %w", g.Firm, err)
+			}
+		}
+		return nil
+	})
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

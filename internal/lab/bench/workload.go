@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	keySize  = 32
+	zipfSkew = 0.99
+	// MinValue is the least mean size of a value, so that the smallest has room
+	// for its write's number and as much again that depends on it.
+	MinValue = 32
+)
+
+type kind uint8
+
+const (
+	get kind = iota
+	insert
+	put
+	swap
+)
+
+// A Mix is the percentage of gets, inserts, puts and compare-and-swaps.
+type Mix [4]int
+
+// PeakMix is the customer's busiest hour.
+var PeakMix = Mix{get: 79, insert: 11, put: 5, swap: 5}
+
+// ParseMix reads a mix written like "79,11,5,5".
+func ParseMix(text string) (Mix, error) {
+	var m Mix
+	_, err := fmt.Sscanf(text+"\n", "%d,%d,%d,%d\n", &m[get], &m[insert], &m[put], &m[swap])
+	if err != nil || slices.Min(m[:]) < 0 || m[get]+m[insert]+m[put]+m[swap] != 100 {
+		return m, fmt.Errorf("%q is not a mix: write the percentages of get, insert, put and compare-and-swap, adding up to 100, like %v", text, PeakMix)
+	}
+	return m, nil
+}
+
+func (m Mix) String() string { return fmt.Sprintf("%d,%d,%d,%d", m[get], m[insert], m[put], m[swap]) }
+
+func (m Mix) draw(rng *rand.Rand) kind {
+	n := rng.IntN(100)
+	for k := get; k < swap; k++ {
+		if n -= m[k]; n < 0 {
+			return k
+		}
+	}
+	return swap
+}
+
+// popularity returns a way to draw one of n keys. The standard library's Zipf
+// needs a skew above 1, so this inverts the exact distribution.
+func popularity(n int, uniform bool) func(*rand.Rand) uint64 {
+	if uniform {
+		return func(rng *rand.Rand) uint64 { return rng.Uint64N(uint64(n)) }
+	}
+	cumulative, sum := make([]float64, n), 0.0
+	for i := range cumulative {
+		sum += math.Pow(float64(i+1), -zipfSkew)
+		cumulative[i] = sum
+	}
+	return func(rng *rand.Rand) uint64 {
+		i, _ := slices.BinarySearch(cumulative, rng.Float64()*sum)
+		return uint64(i)
+	}
+}
+
+// records derives keys and values from their numbers, so that checking a value
+// needs no copy of it. Neither can be compressed, which would flatter the ratios.
+type records struct {
+	salt     uint64 // fresh for each run
+	meanSize int
+}
+
+// noise is a fast generator in the manner of wyrand.
+type noise uint64
+
+func (n *noise) next() uint64 {
+	*n += 0xa0761d6478bd642f
+	high, low := bits.Mul64(uint64(*n), uint64(*n)^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+func (n *noise) fill(b []byte) {
+	for ; len(b) >= 8; b = b[8:] {
+		binary.LittleEndian.PutUint64(b, n.next())
+	}
+	for i := range b {
+		b[i] = byte(n.next())
+	}
+}
+
+func (r records) key(key uint64) []byte {
+	b, n := make([]byte, keySize), noise(r.salt+key)
+	n.fill(b)
+	return b
+}
+
+// value returns, in buffer if it fits, what a write gives a key: from half to
+// one and a half times the mean size, starting with the write's masked number.
+func (r records) value(buffer []byte, key, write uint64) []byte {
+	mask := r.mask(key)
+	n := noise(mask + write)
+	size := r.meanSize - r.meanSize/2 + int(n.next()%uint64(r.meanSize/2*2+1))
+	b := slices.Grow(buffer[:0], size)[:size]
+	binary.LittleEndian.PutUint64(b, mask^write)
+	n.fill(b[8:])
+	return b
+}
+
+// writeOf returns the write that a value claims to come from.
+func (r records) writeOf(key uint64, value []byte) (write uint64, ok bool) {
+	if len(value) < 8 {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(value) ^ r.mask(key), true
+}
+
+func (r records) mask(key uint64) uint64 {
+	n := noise(^r.salt + key)
+	return n.next()
+}

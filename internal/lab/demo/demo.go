@@ -1,0 +1,252 @@
+// Package demo shows, on real processes, a lie being proven and an honest
+// server being suspected and cleared.
+package demo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	liar   = "s1"
+	honest = "s4" // shares few shards with the liar
+	// stepPatience is the time that the union promises for a proof.
+	stepPatience = time.Minute
+	trickleEvery = 100 * time.Millisecond
+)
+
+var terms = lab.Terms{Firms: 6, Servers: 6, Shards: 12, Clients: 1, Patience: 2 * time.Second}
+
+// The verifier's exit statuses.
+const (
+	guilty  = 0
+	noGuilt = 3
+)
+
+type demo struct {
+	*lab.Union
+	out      io.Writer
+	verifier string
+	gateway  lab.Gateway // of a firm that owns neither the liar nor the honest server
+	keys     []string    // one on each shard
+	files    []string
+}
+
+// Run tells the story in a new directory, and returns nil only if all of it happened.
+func Run(ctx context.Context, dir string, out io.Writer) (err error) {
+	d := &demo{out: out}
+	d.say("1. Starting a union of %d firms, each with a server and a gateway, and %d shards. The first run also compiles them.", terms.Firms, terms.Shards)
+	if d.Union, err = lab.Up(ctx, lab.Config{Dir: dir, Terms: terms, Rogues: []string{liar}}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	if d.verifier, err = d.Program(ctx, "ledgerwatch-verify"); err != nil {
+		return err
+	}
+	d.gateway = d.Manifest().Gateways[1]
+	for _, step := range []func(context.Context) error{d.store, d.convict, d.suspectAndClear} {
+		ctx, cancel := context.WithTimeout(ctx, stepPatience)
+		err := step(ctx)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("%w\nthe logs are in %s", err, filepath.Dir(d.LogFile(liar)))
+		}
+	}
+	d.say("\nThe liar was proven guilty, and the honest server cleared. Anyone can check that again from these files alone:")
+	for _, file := range append([]string{d.verifier, d.CharterFile()}, d.files...) {
+		d.say("   %s", file)
+	}
+	return nil
+}
+
+func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.out, format+"\n", args...) }
+
+func (d *demo) store(ctx context.Context) error {
+	d.say("\n2. Storing settlement records through the gateway of %s, and reading them through another firm's.", d.gateway.Firm)
+	other := d.Manifest().Gateways[2]
+	for n := 1000; len(d.keys) < terms.Shards; n++ {
+		key := fmt.Sprint("trade-", n)
+		if d.Charter.ShardOf(wire.Sum([]byte(key))) != charter.Shard(len(d.keys)) {
+			continue
+		}
+		d.keys = append(d.keys, key)
+		value := fmt.Appendf(nil, "f2 pays f3 EUR %d.00", 37*n)
+		if _, err := d.gateway.Call(ctx, http.MethodPut, "/v1/kv/"+key, value); err != nil {
+			return err
+		}
+		got, err := other.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil)
+		if err != nil {
+			return err
+		} else if !bytes.Equal(got, value) {
+			return fmt.Errorf("%s was stored as %q and read as %q", key, value, got)
+		}
+		if len(d.keys) <= 2 {
+			d.say("   %s = %q", key, got)
+		}
+	}
+	d.say("   … and %d more, all read back as stored.", len(d.keys)-2)
+	return nil
+}
+
+func (d *demo) convict(ctx context.Context) error {
+	d.say("\n3. Server %s turns rogue, and answers one read with a wrong value.", liar)
+	if err := d.Rogue(liar, "wrong-value"); err != nil {
+		return err
+	}
+	defer d.trickle(ctx)()
+	id, err := d.awaitEvidence(ctx, liar, "exposed", "deviation", "fork")
+	if err != nil {
+		return err
+	}
+	lied, _ := d.Struck(liar, "wrong-value")
+	d.say("   %.1f s after the lie, the gateway of %s holds a proof, and %s is exposed.", time.Since(lied).Seconds(), d.gateway.Firm, liar)
+	proof, err := d.download(ctx, id, "proof")
+	if err != nil {
+		return err
+	}
+	return d.verify(ctx, guilty, "GUILTY: server "+liar+" ", proof)
+}
+
+func (d *demo) suspectAndClear(ctx context.Context) error {
+	d.say("\n4. Server %s is honest, but its network fails while requests keep coming.", honest)
+	defer d.trickle(ctx)()
+	if err := d.Partition(honest); err != nil {
+		return err
+	}
+	id, err := d.awaitEvidence(ctx, honest, "suspected", "challenge")
+	if err != nil {
+		return err
+	}
+	d.say("   It leaves a challenge unanswered, so the gateway of %s suspects it.", d.gateway.Firm)
+	challenge, err := d.download(ctx, id, "challenge")
+	if err != nil {
+		return err
+	}
+	if err := d.verify(ctx, noGuilt, "OPEN:", challenge); err != nil {
+		return err
+	}
+
+	d.say("\n5. The network heals.")
+	if err := d.Heal(); err != nil {
+		return err
+	}
+	healed := time.Now()
+	if err := d.awaitState(ctx, honest, "trusted"); err != nil {
+		return err
+	}
+	d.say("   %.1f s later %s has answered, and every gateway trusts it again.", time.Since(healed).Seconds(), honest)
+	answer, err := d.download(ctx, id+"/answer", "answer")
+	if err != nil {
+		return err
+	}
+	return d.verify(ctx, noGuilt, "CLEARED: server "+honest+" ", challenge, answer)
+}
+
+// trickle reads each record and writes another beside it, over and over, until
+// stop is called. Failures are part of the story.
+func (d *demo) trickle(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, key := range d.keys {
+		running.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				_, _ = d.gateway.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil)
+				_, _ = d.gateway.Call(ctx, http.MethodPut, fmt.Sprint("/v1/kv/", key, "-leg-", n), []byte("settled"))
+				time.Sleep(trickleEvery)
+			}
+		})
+	}
+	return func() { cancel(); running.Wait() }
+}
+
+// awaitState waits until every gateway agrees on a server's state.
+func (d *demo) awaitState(ctx context.Context, server, state string) error {
+	return d.Await(ctx, func() error {
+		for _, g := range d.Manifest().Gateways {
+			if err := holds(ctx, g, server, state); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func holds(ctx context.Context, g lab.Gateway, server, state string) error {
+	view, err := g.View(ctx)
+	if err == nil && view.State(server) != state {
+		err = fmt.Errorf("at the gateway of %s, %s is %s and not %s", g.Firm, server, view.State(server), state)
+	}
+	return err
+}
+
+// awaitEvidence waits until the gateway gives a server that state, and lists
+// evidence of one of the kinds against it.
+func (d *demo) awaitEvidence(ctx context.Context, server, state string, kinds ...string) (id string, err error) {
+	err = d.Await(ctx, func() error {
+		if err := holds(ctx, d.gateway, server, state); err != nil {
+			return err
+		}
+		listed, err := d.gateway.Evidence(ctx)
+		if err != nil {
+			return err
+		}
+		for _, e := range listed {
+			if e.Server == server && slices.Contains(kinds, e.Kind) {
+				id = e.ID
+				return nil
+			}
+		}
+		return fmt.Errorf("the gateway lists no %s about %s", kinds[0], server)
+	})
+	return id, err
+}
+
+// download saves an evidence file in the union's directory, and returns its name there.
+func (d *demo) download(ctx context.Context, id, name string) (string, error) {
+	var file []byte
+	err := d.Await(ctx, func() (err error) {
+		file, err = d.gateway.Call(ctx, http.MethodGet, "/v1/evidence/"+id, nil)
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	name += ".evidence"
+	path := filepath.Join(d.Path, name)
+	d.files = append(d.files, path)
+	return name, os.WriteFile(path, file, 0o644)
+}
+
+// verify shows the standalone verifier's verdict, and checks it.
+func (d *demo) verify(ctx context.Context, status int, verdict string, files ...string) error {
+	cmd := exec.CommandContext(ctx, d.verifier, append([]string{"--charter", filepath.Base(d.CharterFile())}, files...)...)
+	cmd.Dir = d.Path
+	text, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil {
+		return err
+	}
+	d.say("\n   $ ledgerwatch-verify %s", strings.Join(cmd.Args[1:], " "))
+	for line := range strings.Lines(string(text)) {
+		d.say("   %s", strings.TrimSuffix(line, "\n"))
+	}
+	d.say("   (exit status %d)", cmd.ProcessState.ExitCode())
+	if cmd.ProcessState.ExitCode() != status || !bytes.Contains(text, []byte(verdict)) {
+		return fmt.Errorf("the verifier should have said %q and exited with %d", verdict, status)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+var web = &http.Client{Timeout: 30 * time.Second}
+
+// A View is the union as one gateway sees it.
+type View struct {
+	Servers []struct {
+		Name, Firm, State string
+		Leads             int
+	}
+	AuditLag float64 `json:"audit_lag_s"`
+}
+
+// State returns trusted, suspected or exposed, or "" for an unknown server.
+func (v View) State(server string) string {
+	for _, s := range v.Servers {
+		if s.Name == server {
+			return s.State
+		}
+	}
+	return ""
+}
+
+// Call makes an HTTP request of the gateway, and returns the body of a success.
+func (g Gateway) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+g.HTTP+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode/100 != 2 {
+		return nil, fmt.Errorf("%s %s: %s: %s", method, path, response.Status, bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+// View returns the gateway's status.
+func (g Gateway) View(ctx context.Context) (View, error) { return fetch[View](ctx, g, "/v1/status") }
+
+// Evidence returns the gateway's list of evidence.
+func (g Gateway) Evidence(ctx context.Context) ([]client.Evidence, error) {
+	return fetch[[]client.Evidence](ctx, g, "/v1/evidence")
+}
+
+func fetch[T any](ctx context.Context, g Gateway, path string) (value T, err error) {
+	body, err := g.Call(ctx, http.MethodGet, path, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &value)
+	}
+	return value, err
+}

@@ -1,0 +1,76 @@
+package history
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+func TestCheck(t *testing.T) {
+	get := func(value string, revision uint64) Operation {
+		return Operation{Kind: client.Get, Value: value, Outcome: Answered, Found: revision != 0, Revision: revision, Index: 99}
+	}
+	put := func(value string, from, to uint64) Operation {
+		return Operation{Kind: client.Put, Value: value, Outcome: Answered, Found: from != 0, Revision: from, Index: to}
+	}
+	del := func(from, to uint64) Operation {
+		o := put("", from, to)
+		o.Kind = client.Delete
+		return o
+	}
+	expecting := func(revision uint64, o Operation) Operation { o.If, o.Expect = true, revision; return o }
+	conflict := func(o Operation) Operation { o.Conflict = true; return o }
+	overlapping := func(o Operation) Operation { o.Call = -15; return o }
+	lost := func(value string) Operation { return Operation{Kind: client.Put, Value: value, Outcome: Unknown} }
+	lostDelete := Operation{Kind: client.Delete, Outcome: Unknown}
+	refused := Operation{Kind: client.Put, Value: "b", Outcome: Refused}
+	a := put("a", 0, 3)
+
+	for _, c := range []struct {
+		name       string
+		ok         bool
+		operations []Operation
+	}{
+		{"every kind", true, []Operation{get("", 0), expecting(0, a), get("a", 3), conflict(expecting(0, put("b", 3, 4))), expecting(3, del(3, 5)), del(0, 6), put("c", 0, 7)}},
+		{"a read during a write", true, []Operation{a, put("b", 3, 4), overlapping(get("a", 3))}},
+		{"a stale read", false, []Operation{a, put("b", 3, 4), get("a", 3)}},
+		{"a false absence", false, []Operation{a, get("", 0)}},
+		{"a wrong value", false, []Operation{a, get("b", 3)}},
+		{"a wrong revision", false, []Operation{a, get("a", 4)}},
+		{"two swaps that both win", false, []Operation{a, expecting(3, put("b", 3, 4)), overlapping(expecting(3, put("c", 3, 5)))}},
+		{"a swap that ignores its condition", false, []Operation{a, expecting(2, put("b", 3, 4))}},
+		{"a conflict without cause", false, []Operation{a, conflict(expecting(3, put("b", 3, 4)))}},
+		{"a revision that falls across a delete", false, []Operation{a, del(3, 6), put("b", 0, 5)}},
+		{"a refused write that is read", false, []Operation{a, refused, get("b", 4)}},
+		{"a lost write that never happens", true, []Operation{a, lost("b"), get("a", 3)}},
+		{"a lost write that happens late", true, []Operation{a, lost("b"), put("c", 3, 4), get("b", 6)}},
+		{"a lost write known only by its revision", true, []Operation{a, lost("b"), put("c", 5, 6)}},
+		{"a lost write that happens twice", false, []Operation{a, lost("b"), get("b", 4), put("c", 4, 5), get("b", 6)}},
+		{"a lost write that is undone", false, []Operation{a, lost("b"), get("b", 4), get("a", 3)}},
+		{"a lost write with two revisions", false, []Operation{a, lost("b"), get("b", 4), get("b", 5)}},
+		{"a lost swap that could not hold", false, []Operation{a, expecting(2, lost("b")), get("b", 4)}},
+		{"a lost delete", true, []Operation{a, lostDelete, get("", 0)}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for i := range c.operations {
+				o := &c.operations[i]
+				o.Return = time.Duration(20*i + 10)
+				o.Call += o.Return - 10
+			}
+			dir := t.TempDir()
+			err := History{c.operations, []Note{{5, "a fault"}}}.Check(dir, time.Minute)
+			if c.ok && err != nil || !c.ok && !errors.Is(err, ErrNotLinearizable) {
+				t.Fatalf("got %v", err)
+			}
+			for _, name := range []string{"history.json", "history.html"} {
+				if _, err := os.Stat(filepath.Join(dir, name)); (err == nil) == c.ok {
+					t.Errorf("%s should exist after a failure, and only then: %v", name, err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package history_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+var seedFlag = flag.Uint64("seed", 0, "repeats a test's choices of operations and victims")
+
+var small = lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 4}}
+
+func TestLinearizableUnderFaults(t *testing.T) {
+	tr := newTrial(t, small, 5*time.Millisecond)
+	if err := tr.run(1); err != nil {
+		t.Error(err)
+	}
+	tr.demandInnocence()
+}
+
+// The same trial must be able to fail: here, the leader that is cut off answers
+// reads without asking whether it still leads.
+func TestSeenToFailWithoutQuorumRound(t *testing.T) {
+	cfg := small
+	cfg.Rogues = []string{"s1", "s2", "s3", "s4"}
+	tr := newTrial(t, cfg, 5*time.Millisecond)
+	// Not sooner, or its witnesses would expose it before it had anything stale to give.
+	tr.onceIsolated = func(leader string) error { return tr.union.Rogue(leader, "no-quorum-round") }
+	if err := tr.run(1); !errors.Is(err, history.ErrNotLinearizable) {
+		t.Fatalf("reads skipped the quorum round, yet the check said: %v", err)
+	}
+}
+
+func TestLongLinearizableUnderFaults(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run this")
+	}
+	// Retention is short so that logs are truncated meanwhile.
+	tr := newTrial(t, lab.Config{Terms: lab.Terms{Shards: 16, Retention: 30 * time.Second}, RTT: 2 * time.Millisecond}, time.Millisecond)
+	if err := tr.run(8); err != nil {
+		t.Error(err)
+	}
+	tr.demandInnocence()
+}
+
+// A trial records a history while leaders suffer one fault after another.
+type trial struct {
+	*testing.T
+	union        *lab.Union
+	clients      []*client.Client
+	load         *history.Load
+	rng          *rand.Rand
+	onceIsolated func(leader string) error
+}
+
+func newTrial(t *testing.T, cfg lab.Config, every time.Duration) *trial {
+	seed := *seedFlag
+	if seed == 0 {
+		seed = rand.Uint64()
+	}
+	t.Logf("-seed %d", seed)
+	tr := &trial{T: t, union: labtest.Up(t, cfg), rng: rand.New(rand.NewPCG(seed, 0)), onceIsolated: func(string) error { return nil }}
+	for _, name := range tr.union.LoadClients() {
+		tr.clients = append(tr.clients, labtest.Client(t, tr.union, name))
+	}
+	tr.load = history.Workload{Charter: tr.union.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: 2 * time.Second, Seed: seed}.Start()
+	t.Cleanup(func() { tr.load.Stop() })
+	return tr
+}
+
+// run returns the verdict on the history. One server is at fault at a time, so
+// every shard must go on serving, and each fault lasts until all have.
+func (tr *trial) run(rounds int) error {
+	u := tr.union
+	heal := func(string) error { return u.Heal() }
+	faults := []struct {
+		name     string
+		do, undo func(leader string) error
+	}{
+		{"kill", u.Kill, u.Start},
+		{"pause", u.Pause, u.Resume},
+		{"mute", func(leader string) error { return u.PartitionOneWay(leader) }, heal},
+		{"kill and restart at once", func(leader string) error { return errors.Join(u.Kill(leader), u.Start(leader)) }, u.Start},
+		{"isolate with a client", func(leader string) error { return errors.Join(u.Partition(leader, "c1"), tr.onceIsolated(leader)) }, heal},
+	}
+	tr.awaitService("the start")
+	for range rounds {
+		for _, f := range faults {
+			tr.must("recovery", u.AwaitServing(labtest.Context(tr)))
+			leader := tr.leader()
+			what := fmt.Sprint(f.name, ": ", leader)
+			tr.load.Note(what)
+			tr.must(what, f.do(leader))
+			tr.awaitService(what)
+			what = "undo " + what
+			tr.load.Note(what)
+			tr.must(what, f.undo(leader))
+			tr.awaitService(what)
+		}
+	}
+	return tr.check()
+}
+
+func (tr *trial) check() error {
+	h := tr.load.Stop()
+	outcomes := map[history.Outcome]int{}
+	for _, o := range h.Operations {
+		outcomes[o.Outcome]++
+	}
+	tr.Logf("outcomes: %v", outcomes)
+	return h.Check(tr.union.Path, labtest.Patience)
+}
+
+func (tr *trial) must(what string, err error) {
+	tr.Helper()
+	if err != nil {
+		tr.Fatalf("%s: %v\nthe check of the history so far: %v", what, err, tr.check())
+	}
+}
+
+func (tr *trial) awaitService(after string) {
+	tr.Helper()
+	began := time.Now()
+	tr.load.Mark()
+	tr.must("after "+after, tr.union.Await(labtest.Context(tr), func() error { return tr.load.Served(25) }))
+	tr.Logf("%s; every shard had served after %v", after, time.Since(began).Round(time.Millisecond))
+}
+
+// leader returns a server that leads a shard.
+func (tr *trial) leader() string {
+	var leaders []string
+	tr.must("finding a leader", tr.union.Await(labtest.Context(tr), func() error {
+		for _, s := range tr.union.Status(tr.Context()).Servers {
+			if s.Reachable && s.Leads > 0 {
+				leaders = append(leaders, s.Name)
+			}
+		}
+		if leaders == nil {
+			return errors.New("nobody leads")
+		}
+		return nil
+	}))
+	return leaders[tr.rng.IntN(len(leaders))]
+}
+
+// demandInnocence waits until every receipt has been audited, and everyone is
+// trusted, and then allows no proof anywhere.
+func (tr *trial) demandInnocence() {
+	var found []client.Evidence
+	for i, c := range tr.clients {
+		if err := c.Confirm(labtest.Context(tr)); err != nil {
+			tr.Errorf("the receipts of c%d: %v", i+1, err)
+		}
+		found = append(found, c.Evidence()...)
+	}
+	if err := tr.union.AwaitTrusted(labtest.Context(tr)); err != nil {
+		tr.Error(err)
+	}
+	for _, g := range tr.union.Manifest().Gateways {
+		listed, err := g.Evidence(tr.Context())
+		if err != nil {
+			tr.Error(err)
+		}
+		found = append(found, listed...)
+	}
+	for _, e := range found {
+		if e.Kind == "fork" || e.Kind == "deviation" {
+			tr.Errorf("there is a proof against an honest server: %+v", e)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+// Package labtest runs unions for tests.
+package labtest
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+)
+
+// Patience bounds a wait for something that must happen. It is long enough for
+// a busy machine with two cores, and so says nothing about speed.
+const Patience = 2 * time.Minute
+
+// Context returns a context that ends after Patience, or with the test.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Dir returns a new directory, which is removed unless the test fails.
+func Dir(t testing.TB) string {
+	t.Helper()
+	dependOnSources()
+	dir, err := os.MkdirTemp("", "ledgerwatch-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("logs and disks are kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
+// Up starts a union that lasts as long as the test, in a new [Dir] unless cfg
+// names one. The test fails if any of its processes crashes.
+func Up(t testing.TB, cfg lab.Config) *lab.Union {
+	t.Helper()
+	if cfg.Dir == "" {
+		cfg.Dir = Dir(t)
+	}
+	// This may have to compile the programs first.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
+	defer cancel()
+	u, err := lab.Up(ctx, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := u.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return u
+}
+
+// Client opens a client that lasts as long as the test.
+func Client(t testing.TB, u *lab.Union, name string) *client.Client {
+	t.Helper()
+	c, err := u.OpenClient(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// dependOnSources looks at every source file. `go test` reuses a result until a
+// file that the test looked at changes, and cannot know that the programs which
+// the lab builds are part of the test.
+var dependOnSources = sync.OnceFunc(func() {
+	_, file, _, _ := runtime.Caller(0)
+	_ = filepath.WalkDir(filepath.Join(file, "../../../.."), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && entry.Name() == ".git" {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, ".go") {
+			_, _ = os.Stat(path)
+		}
+		return err
+	})
+})

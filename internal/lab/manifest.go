@@ -1,0 +1,81 @@
+package lab
+
+import (
+	"encoding/json"
+	"path/filepath"
+)
+
+// A Manifest is the content of lab.json: what runs on this host. The file
+// appears once every shard serves, and goes when the lab stops.
+type Manifest struct {
+	Charter  string    `json:"charter"`
+	Servers  []Server  `json:"servers"`
+	Gateways []Gateway `json:"gateways"`
+}
+
+// A Server is a server's line in the manifest.
+type Server struct {
+	Name string `json:"name"`
+	Firm string `json:"firm"`
+	// PID is that of its latest run. It is never 0, which `kill` would take to
+	// mean the caller's own group.
+	PID     int    `json:"pid"`
+	State   string `json:"state"` // running, paused or down
+	Data    string `json:"data"`
+	Log     string `json:"log"`
+	Address string `json:"address"`
+	Pprof   string `json:"pprof,omitempty"`
+	Rogue   bool   `json:"rogue,omitempty"`
+}
+
+// A Gateway is a gateway's line in the manifest.
+type Gateway struct {
+	Firm  string `json:"firm"`
+	PID   int    `json:"pid"`
+	State string `json:"state"`
+	Etcd  string `json:"etcd"`
+	HTTP  string `json:"http"`
+	Log   string `json:"log"`
+}
+
+// ManifestFile returns the path of lab.json.
+func (d *Directory) ManifestFile() string { return filepath.Join(d.Path, "lab.json") }
+
+// Manifest returns what runs now.
+func (u *Union) Manifest() Manifest {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.manifest()
+}
+
+func (u *Union) manifest() Manifest {
+	m := Manifest{Charter: u.CharterFile(), Gateways: []Gateway{}}
+	for _, n := range u.servers {
+		m.Servers = append(m.Servers, Server{Name: n.name, Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
+			Data: u.DataDir(n.name), Log: u.LogFile(n.name), Address: n.address, Pprof: n.pprof, Rogue: n.rogue})
+	}
+	for _, n := range u.gateways {
+		m.Gateways = append(m.Gateways, Gateway{Firm: n.firm, PID: n.run.cmd.Process.Pid, State: n.state(),
+			Etcd: n.etcd, HTTP: n.address, Log: u.LogFile(n.name)})
+	}
+	return m
+}
+
+func (n *node) state() string {
+	switch {
+	case !n.run.alive():
+		return "down"
+	case n.paused:
+		return "paused"
+	}
+	return "running"
+}
+
+// publish rewrites lab.json, if it is due to exist. The caller holds u.mu.
+func (u *Union) publish() error {
+	if !u.published {
+		return nil
+	}
+	file, _ := json.MarshalIndent(u.manifest(), "", "  ") // strings and numbers always encode
+	return replaceFile(u.ManifestFile(), append(file, '\n'), 0o644)
+}

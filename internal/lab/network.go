@@ -1,0 +1,94 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// routesSettle is how long members get to notice new routes. They look every
+// 100 ms, and a change of route ends the connections that took the old one.
+const routesSettle = 350 * time.Millisecond
+
+// A network decides where each member dials each server: the server itself, a
+// relay that delays, or a black hole.
+type network struct {
+	dir    *Directory
+	hole   string
+	relays map[charter.ID]string // empty if there is no delay
+}
+
+// A cut is a partition. The zero value cuts nothing.
+type cut struct {
+	inside map[charter.ID]bool
+	oneWay bool // what the rest send still gets in
+}
+
+func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *network, err error) {
+	n = &network{dir: dir, relays: map[charter.ID]string{}}
+	if n.hole, err = listen(ctx, swallow); err != nil {
+		return nil, err
+	}
+	if rtt > 0 {
+		for _, id := range dir.Charter.Servers() {
+			server := dir.Charter.Member(id).Address
+			if n.relays[id], err = listen(ctx, func(c net.Conn) { relay(c, server, rtt) }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return n, n.apply(cut{})
+}
+
+// newCut puts the named members inside, and every member of the named firms.
+func newCut(dir *Directory, names []string, oneWay bool) (cut, error) {
+	c := cut{inside: map[charter.ID]bool{}, oneWay: oneWay}
+	for _, name := range names {
+		known := false
+		for _, m := range dir.members() {
+			if m.Name == name || dir.Charter.FirmName(m.Firm) == name {
+				c.inside[m.ID], known = true, true
+			}
+		}
+		if !known {
+			return cut{}, fmt.Errorf("the union has nobody named %q: name servers (s1), firms (f1) or clients (c1)", name)
+		}
+	}
+	return c, nil
+}
+
+// severs reports whether from cannot dial the server to. Servers send only on
+// connections that they dialled, so each direction can be cut alone. A client
+// has one connection for both, which is useless if either is cut.
+func (c cut) severs(from, to *charter.Member) bool {
+	if c.inside[from.ID] == c.inside[to.ID] {
+		return false
+	}
+	return !c.oneWay || c.inside[from.ID] || !from.Server
+}
+
+// apply rewrites every member's routes.
+func (n *network) apply(c cut) error {
+	for _, from := range n.dir.members() {
+		if from.Name == Observer {
+			continue
+		}
+		routes := map[string]string{}
+		for _, id := range n.dir.Charter.Servers() {
+			if to := n.dir.Charter.Member(id); c.severs(from, to) {
+				routes[to.Name] = n.hole
+			} else if from.Firm != to.Firm && n.relays[id] != "" {
+				routes[to.Name] = n.relays[id]
+			}
+		}
+		file, _ := json.Marshal(routes) // strings always encode
+		if err := replaceFile(n.dir.RoutesFile(from.Name), file, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// RogueCommand is the command of ledgerwatch-lab that runs a rogue server. It
+// takes the flags of `ledgerwatch serve`, and --orders.
+const RogueCommand = "serve-rogue"
+
+// A node is a server or gateway on this host, through all its runs.
+type node struct {
+	name, firm string
+	address    string // a server's, or a gateway's for HTTP
+	etcd       string
+	pprof      string
+	rogue      bool
+	command    []string
+	procs      int
+
+	// Changed only with both of the union's locks held.
+	run    *process // the latest
+	paused bool
+}
+
+// plan works out this host's nodes and their command lines.
+func (u *Union) plan(ctx context.Context, cfg Config) error {
+	hosts := u.Hosts()
+	host := cfg.Host
+	if host == "" {
+		if host = hosts[0]; len(hosts) > 1 {
+			host, _ = os.Hostname() // "" is refused below
+		}
+	}
+	if !slices.Contains(hosts, host) {
+		return fmt.Errorf("%q is not among the union's hosts (%s): say which of them this is with --host", host, strings.Join(hosts, ", "))
+	}
+	for _, name := range cfg.Rogues {
+		if m := u.Charter.Named(name); m == nil || !m.Server {
+			return fmt.Errorf("the union has no server %q to be a rogue: choose from s1 to s%d", name, len(u.Charter.Servers()))
+		}
+	}
+	program, err := u.Program(ctx, "ledgerwatch")
+	if err != nil {
+		return err
+	}
+	var rogueProgram string
+	if len(cfg.Rogues) > 0 {
+		if rogueProgram, err = u.Program(ctx, "ledgerwatch-lab"); err != nil {
+			return err
+		}
+	}
+	for i, id := range u.Charter.Servers() {
+		m := u.Charter.Member(id)
+		if hostOf(m.Address) != host {
+			continue
+		}
+		command := []string{program, "serve"}
+		if slices.Contains(cfg.Rogues, m.Name) {
+			command = []string{rogueProgram, RogueCommand, "--orders", u.OrdersFile(m.Name)}
+		}
+		if err := u.planServer(m, command, cfg.Pprof); err != nil {
+			return err
+		}
+		if i < u.Charter.Firms() { // a gateway lives beside its firm's first server
+			if err := u.planGateway(u.Charter.Named(gatewayPrefix+u.Charter.FirmName(m.Firm)), program); err != nil {
+				return err
+			}
+		}
+	}
+	// Go's scheduler spins on idle processors, so many processes that each think
+	// they own the machine waste much of it. Twice a fair share allows for bursts.
+	cores := runtime.GOMAXPROCS(0)
+	share := min(cores, max(2, (2*cores+len(u.servers)-1)/len(u.servers)))
+	for _, n := range slices.Concat(u.servers, u.gateways) {
+		n.procs = cmp.Or(cfg.Procs, share)
+	}
+	return nil
+}
+
+func (u *Union) newNode(m *charter.Member, command ...string) *node {
+	return &node{name: m.Name, firm: u.Charter.FirmName(m.Firm), address: m.Address, command: append(command,
+		"--charter", u.CharterFile(), "--key", u.KeyFile(m.Name), "--data", u.DataDir(m.Name), "--routes", u.RoutesFile(m.Name))}
+}
+
+func (u *Union) planServer(m *charter.Member, command []string, pprof bool) error {
+	n := u.newNode(m, command...)
+	n.rogue = command[1] == RogueCommand
+	host, port, _ := net.SplitHostPort(m.Address) // the charter has checked it
+	number, _ := strconv.Atoi(port)
+	if err := u.ports.reserve(number); err != nil {
+		return fmt.Errorf("the charter gives %s port %s, which is taken (%w): stop whatever uses it, or choose another directory", m.Name, port, err)
+	}
+	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
+		// A machine often resolves its own name to an address that no other can reach.
+		n.command = append(n.command, "--listen", ":"+port)
+	}
+	if pprof && !n.rogue {
+		number, err := u.ports.pick()
+		if err != nil {
+			return err
+		}
+		n.pprof = onLoopback(number)
+		n.command = append(n.command, "--pprof", n.pprof)
+	}
+	u.servers = append(u.servers, n)
+	return nil
+}
+
+func (u *Union) planGateway(m *charter.Member, program string) error {
+	n := u.newNode(m, program, "gateway")
+	for _, address := range []*string{&n.etcd, &n.address} {
+		port, err := u.ports.pick()
+		if err != nil {
+			return err
+		}
+		*address = onLoopback(port)
+	}
+	n.command = append(n.command, "--etcd", n.etcd, "--http", n.address)
+	u.gateways = append(u.gateways, n)
+	return nil
+}
+
+// launch starts a new run of a node.
+func (u *Union) launch(n *node) error {
+	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.procs))
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	run, err := spawn(cmd, u.LogFile(n.name), func(p *process) { u.ended(n, p) })
+	if err != nil {
+		return fmt.Errorf("cannot start %s: %w", n.name, err)
+	}
+	n.run, n.paused = run, false
+	return u.publish()
+}
+
+// ended records a run that ended unasked, or failed while stopping. Nothing
+// restarts the node, since that would hide the crash.
+func (u *Union) ended(n *node, p *process) {
+	if p.doomed.Load() && p.cmd.ProcessState.ExitCode() <= 0 {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.log.Warn("a process ended by itself", "name", n.name, "how", p.cmd.ProcessState, "log", u.LogFile(n.name))
+	if len(u.crashes) < len(u.servers) {
+		u.crashes = append(u.crashes, fmt.Errorf("%s ended by itself (%v); %s", n.name, p.cmd.ProcessState, lastWords(u.LogFile(n.name))))
+	}
+	if err := u.publish(); err != nil {
+		u.log.Warn("cannot keep lab.json current", "why", err)
+	}
+}
