@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -80,10 +81,10 @@ func (d *Directory) LoadClients() []string {
 }
 
 // ClientConfig returns the configuration of a client that suffers the lab's
-// partitions and delays. It has no Dir.
+// partitions and delays. It has no Dir, and logs nothing.
 func (d *Directory) ClientConfig(name string) (client.Config, error) {
 	key, err := keyfile.Read(d.KeyFile(name))
-	return client.Config{Charter: d.Charter, Key: key, Routes: d.RoutesFile(name)}, err
+	return client.Config{Charter: d.Charter, Key: key, Routes: d.RoutesFile(name), Logger: slog.New(slog.DiscardHandler)}, err
 }
 
 // OpenClient opens a client with [Directory.ClientConfig]. The caller closes it.

@@ -115,7 +115,7 @@ func Run(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
 	if err := r.preload(ctx); err != nil {
 		return nil, fmt.Errorf("%w; check that `ledgerwatch-lab up --dir %s` is running", err, dir.Path)
 	}
-	report := r.measure(ctx, &meter{observer: observer, latest: map[string]client.ServerStatus{}})
+	report := r.measure(ctx, &meter{observer: observer, drivers: r.drivers, latest: map[string]client.ServerStatus{}})
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

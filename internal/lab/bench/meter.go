@@ -17,6 +17,7 @@ const (
 // a server that restarts counts from zero again.
 type meter struct {
 	observer *client.Client
+	drivers  []*driver
 	latest   map[string]client.ServerStatus
 	cpu      time.Duration
 	sent     client.Traffic
@@ -27,6 +28,10 @@ func (m *meter) sample(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
 	status := m.observer.Poll(ctx)
+	for _, d := range m.drivers {
+		// Only a client knows of receipts that it has not had compared yet.
+		status.AuditLag = max(status.AuditLag, d.client.Status().AuditLag)
+	}
 	m.add(status)
 	return status
 }
