@@ -1,0 +1,77 @@
+package main
+
+import (
+	"encoding/base64"
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+func TestAudits(t *testing.T) {
+	sh := newShell(t)
+	c := sh.found()
+	stop := sh.serve()
+	const as = " --charter union.json --key c2.key"
+	sh.ok("put trade/17 settled")
+	got := decode[record](sh, sh.ok("get trade/17 --json --receipt receipt"))
+	item, err := evidence.Decode(c.Union(), sh.read("receipt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	receipt := item.(*evidence.Receipt)
+	server := c.Member(receipt.Authenticator.Stream.Server)
+
+	// An honest server gets a clean bill.
+	sh.write("receipt.txt", base64.StdEncoding.AppendEncode(nil, got.Receipt))
+	sh.want(0, "audit receipt"+as, "CLEAN: server "+server.Name)
+	sh.want(0, "audit receipt.txt --json"+as, `"verdict":"clean"`)
+	sh.want(0, "audit --shard 0 --server "+server.Name+as, "CLEAN")
+	sh.want(exitError, "evidence retry receipt"+as, "not a challenge")
+
+	// A silent one leaves a challenge open, which anyone can retry once it is back.
+	stop[server.Name]()
+	sh.want(exitOpen, "audit receipt -o challenge"+as, "OPEN")
+	sh.want(exitOpen, "evidence retry challenge --timeout 200ms --json"+as, `"verdict":"open"`)
+	sh.background("serve --charter union.json --key %s.key --data %[1]s", server.Name)
+	sh.want(0, "evidence retry challenge --timeout 1m --charter union.json --key c3.key", "CLEARED")
+	if v, err := evidence.Judge(c, sh.read("challenge"), sh.read("challenge.answer")); err != nil || v.Open || v.Guilt != nil {
+		t.Fatalf("the saved answer: %v, %v", v, err)
+	}
+
+	// One whose key signed another reply at that position is convicted.
+	key, err := keyfile.Read(server.Name + ".key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	reply, _ := replica.ParseReply(receipt.Entry)
+	reply.Record.Value = wire.Sum([]byte("unsettled"))
+	a, lie := receipt.Authenticator, reply.Append(nil)
+	a = chain.Signer{Member: server.ID, Union: c.Union(), Key: key}.Authenticate(a.Stream, a.Position, a.Prev, wire.Sum(lie))
+	sh.write("lie", evidence.Encode(c.Union(), &evidence.Receipt{Authenticator: a, Entry: lie}))
+	sh.want(exitProof, "audit lie -o proof"+as, "GUILTY: server "+server.Name)
+
+	// The proof reaches a gateway that had no part in the audit.
+	var id string
+	sh.until("evidence --json", func(out string) bool {
+		list := decode[[]gateway.Evidence](sh, out)
+		i := slices.IndexFunc(list, func(e gateway.Evidence) bool { return e.Kind == "fork" || e.Kind == "deviation" })
+		if i >= 0 {
+			id = list[i].ID
+		}
+		return i >= 0
+	})
+	sh.until("status", func(out string) bool { return strings.Contains(out, "exposed") })
+	sh.ok("evidence get %s", id)
+	for _, file := range [][]byte{sh.read("proof"), sh.read(id + ".evidence"), []byte(sh.ok("evidence get %s -o -", id))} {
+		if v, err := evidence.Judge(c, file, nil); err != nil || v.Guilt == nil || v.Server != server.ID {
+			t.Errorf("the saved proof: %v, %v", v, err)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/keyfile"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// A member is the flags of a command that speaks to servers with a key of its own.
+type member struct {
+	role                     string // server or client
+	charter, key, routesFile string
+}
+
+func memberFlags(cmd *cobra.Command, role string) *member {
+	m := &member{role: role}
+	required(cmd, &m.charter, "charter", "the union's charter `FILE`")
+	required(cmd, &m.key, "key", "the `FILE` with the "+role+"'s private key")
+	cmd.Flags().StringVar(&m.routesFile, "routes", "", "a JSON `FILE`, like {\"s3\": \"host:port\"}, that overrides where servers are dialled")
+	return m
+}
+
+func (m *member) load() (*charter.Charter, *keys.Private, error) {
+	file, err := readFile("the charter", m.charter, maxCharter)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := charter.Parse(file)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", m.charter, err)
+	}
+	key, err := keyfile.Read(m.key)
+	if err != nil {
+		return nil, nil, err
+	}
+	if self := c.WithKey(key.Public().Bytes()); self == nil || self.Server != (m.role == "server") {
+		return nil, nil, fmt.Errorf("the key in %s is not that of a %s in the charter: `ledgerwatch charter show` lists them, and this one is %s", m.key, m.role, key.Public())
+	}
+	return c, key, nil
+}
+
+// openClient returns a client that keeps nothing on disk.
+func (m *member) openClient(cmd *cobra.Command) (*charter.Charter, *client.Client, error) {
+	c, key, err := m.load()
+	if err != nil {
+		return nil, nil, err
+	}
+	cl, err := client.Open(client.Config{Charter: c, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelWarn)})
+	return c, cl, err
+}
+
+func logger(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+}

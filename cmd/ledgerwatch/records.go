@@ -1,0 +1,129 @@
+package main
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/replica"
+)
+
+func getCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "get KEY", Short: "Print a key's value", Args: cobra.ExactArgs(1)}
+	op := operationFlags(cmd, http.MethodGet)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return op.run(cmd, args[0], nil) }
+	return cmd
+}
+
+func putCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "put KEY [VALUE]", Short: "Write a key, with VALUE or else standard input", Args: cobra.RangeArgs(1, 2)}
+	op := operationFlags(cmd, http.MethodPut)
+	cmd.Flags().BoolVar(&op.ifAbsent, "if-absent", false, "only if the key is absent")
+	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-revision")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 2 {
+			return op.run(cmd, args[0], []byte(args[1]))
+		}
+		value, err := readAll("the value", cmd.InOrStdin(), replica.MaxValue)
+		if err != nil {
+			return err
+		}
+		return op.run(cmd, args[0], value)
+	}
+	return cmd
+}
+
+func deleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete KEY", Short: "Delete a key", Args: cobra.ExactArgs(1)}
+	op := operationFlags(cmd, http.MethodDelete)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return op.run(cmd, args[0], nil) }
+	return cmd
+}
+
+// An operation is the flags of get, put or delete.
+type operation struct {
+	*remote
+	method, receiptFile string
+	ifRevision          uint64
+	ifAbsent            bool
+}
+
+func operationFlags(cmd *cobra.Command, method string) *operation {
+	op := &operation{remote: remoteFlags(reporting(cmd)), method: method}
+	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the server's signed reply in this `FILE`, for an audit later")
+	if method != http.MethodGet {
+		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
+	}
+	return op
+}
+
+// A record is how an operation ended, in the form that --json prints.
+type record struct {
+	Outcome  gateway.Outcome `json:"outcome"`
+	Error    string          `json:"error,omitempty"`
+	Revision uint64          `json:"revision,omitempty"`
+	Value    *string         `json:"value,omitempty"` // only if it is UTF-8
+	Bytes    []byte          `json:"value_base64,omitzero"`
+	Writer   string          `json:"writer,omitempty"`
+	Receipt  []byte          `json:"receipt,omitempty"`
+}
+
+func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
+	header := http.Header{}
+	if op.ifAbsent {
+		header.Set("If-None-Match", "*")
+	} else if cmd.Flags().Changed("if-revision") {
+		header.Set("If-Match", gateway.ETag(op.ifRevision))
+	}
+	a, err := op.call(cmd.Context(), op.method, gateway.KeyPath+url.PathEscape(key), header, value)
+	if err != nil {
+		return err
+	}
+
+	r, text := record{Outcome: gateway.OK, Writer: a.header.Get(gateway.WriterHeader)}, ""
+	r.Revision, _ = gateway.ParseETag(a.header.Get("ETag"))
+	r.Receipt, _ = base64.StdEncoding.DecodeString(a.header.Get(gateway.ReceiptHeader))
+	switch {
+	case a.problem != nil:
+		r.Outcome, r.Error = a.problem.Outcome, a.problem.Reason
+	case op.method == http.MethodPut:
+		text = fmt.Sprintf("written at revision %d\n", r.Revision)
+	case op.method == http.MethodDelete:
+		text = fmt.Sprintf("deleted at revision %d\n", r.Revision)
+	default:
+		if r.Bytes, text = a.body, string(a.body); utf8.Valid(a.body) {
+			r.Value = new(text)
+		}
+		if toTerminal(cmd) && !strings.HasSuffix(text, "\n") { // a file or pipe gets the value exactly
+			text += "\n"
+		}
+	}
+	if err := report(cmd, r, text); err != nil {
+		return err
+	}
+	if op.receiptFile != "" && len(r.Receipt) > 0 {
+		if err := writeFile(op.receiptFile, r.Receipt); err != nil {
+			return fmt.Errorf("the outcome was %q, but the receipt is not saved: %w\nIn base64 it is %s", r.Outcome, err, a.header.Get(gateway.ReceiptHeader))
+		}
+	}
+	if a.problem != nil {
+		return a.problem
+	}
+	return nil
+}
+
+func toTerminal(cmd *cobra.Command) bool {
+	f, ok := cmd.OutOrStdout().(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+func serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "serve --charter FILE --key FILE --data DIR", Short: "Run a server", Args: cobra.NoArgs,
+		Long: "Run the server whose key is given, until interrupted. It holds and witnesses the shards that the charter deals to it.",
+	}
+	var cfg server.Config
+	m, d := memberFlags(cmd, "server"), daemonFlags(cmd)
+	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
+	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
+	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, in `MiB`, if not the default")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
+			return err
+		}
+		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, logger(cmd, d.level)
+		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
+	}
+	return cmd
+}
+
+func gatewayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "gateway --charter FILE --key FILE --data DIR", Short: "Run a firm's gateway, with etcd's KV API and HTTP", Args: cobra.NoArgs,
+		Long: `Run a gateway until interrupted. It signs its callers' writes with one client key,
+verifies every reply, and keeps receipts and evidence.
+
+Whoever reaches a gateway acts as that client. So it listens on loopback only,
+unless it is given all three --tls flags, and then callers need a certificate.`,
+	}
+	var cfg gateway.Config
+	var cert, key, ca string
+	m, d, flags := memberFlags(cmd, "client"), daemonFlags(cmd), cmd.Flags()
+	required(cmd, &cfg.Dir, "data", "the `DIR` for receipts and evidence")
+	flags.StringVar(&cfg.Etcd, "etcd", gateway.DefaultEtcd, "the `ADDRESS` for etcd's KV API")
+	flags.StringVar(&cfg.HTTP, "http", gateway.DefaultHTTP, "the `ADDRESS` for HTTP")
+	flags.DurationVar(&cfg.Timeout, "timeout", gateway.DefaultTimeout, "how long an operation is retried")
+	flags.StringVar(&cert, "tls-cert", "", "the `FILE` with the gateway's certificate")
+	flags.StringVar(&key, "tls-key", "", "the `FILE` with that certificate's key")
+	flags.StringVar(&ca, "tls-client-ca", "", "the `FILE` with the CA that signs callers' certificates")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("tls-cert") {
+			if cfg.TLS, err = gateway.ServerTLS(cert, key, ca); err != nil {
+				return err
+			}
+		}
+		cfg.Routes, cfg.Logger = m.routesFile, logger(cmd, d.level)
+		return d.profiled(func() error {
+			g, err := gateway.Open(cfg)
+			if err != nil {
+				return err
+			}
+			return g.Run(cmd.Context())
+		})
+	}
+	return cmd
+}
+
+// A daemon is the flags of a command that runs until interrupted.
+type daemon struct {
+	level slog.Level
+	pprof string
+}
+
+func daemonFlags(cmd *cobra.Command) *daemon {
+	d := new(daemon)
+	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
+	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
+	return d
+}
+
+// profiled serves profiles, if they were asked for, while run runs.
+func (d *daemon) profiled(run func() error) error {
+	if d.pprof == "" {
+		return run()
+	}
+	listener, err := gateway.ListenOnLoopback(d.pprof)
+	if err != nil {
+		return fmt.Errorf("cannot listen for --pprof: %w", err)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	profiles := &http.Server{Handler: gateway.LoopbackHosts(routes), ReadHeaderTimeout: 10 * time.Second}
+	defer profiles.Close()
+	go func() { _ = profiles.Serve(listener) }() // profiles are no reason to stop serving
+	return run()
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/gateway"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{Use: "status", Short: "Show the union as your firm's gateway sees it", Args: cobra.NoArgs})
+	r := remoteFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var status gateway.Status
+		if err := r.fetchJSON(cmd.Context(), "/v1/status", &status); err != nil {
+			return err
+		}
+		rows := []string{"SERVER\tFIRM\tSTATE\tLEADS\tAUDIT LAG\tLOG\tNOTE"}
+		for _, s := range status.Servers {
+			figures := fmt.Sprintf("%d\t%.1f s\t%.1f MiB\t", s.Leads, s.AuditLag, float64(s.LogBytes)/(1<<20))
+			if !s.Reachable {
+				figures = "-\t-\t-\tunreachable"
+			} else if s.Waiting > 0 {
+				figures += fmt.Sprintf("%d shards wait for a voucher from another replica", s.Waiting)
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Firm, s.State, figures))
+		}
+		return report(cmd, status, fmt.Sprintf("%s (union %.16s), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
+			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)))
+	}
+	return cmd
+}
+
+// table lines up rows whose cells are separated by tabs.
+func table(rows []string) string {
+	var b strings.Builder
+	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, strings.Join(rows, "\n"))
+	_ = w.Flush() // a Builder does not fail
+	return b.String()
+}

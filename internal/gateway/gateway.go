@@ -1,0 +1,155 @@
+// Package gateway is a firm's own door to the union. It offers etcd's KV API and
+// HTTP to the firm's applications, and speaks for them with one client key.
+//
+// Whoever reaches a gateway acts as that client. So it listens on loopback only,
+// unless its callers must show a certificate.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// Defaults for a [Config].
+const (
+	DefaultEtcd    = "127.0.0.1:2379"
+	DefaultHTTP    = "127.0.0.1:8080"
+	DefaultTimeout = 10 * time.Second
+)
+
+// Config says whom a gateway speaks for, and where it listens.
+type Config struct {
+	Charter *charter.Charter
+	Key     *keys.Private // a client's
+	// Dir and Routes are as in [client.Config].
+	Dir, Routes string
+	// Etcd and HTTP are the addresses of the two doors.
+	Etcd, HTTP string
+	// TLS, if set, guards both doors and must verify callers: see [ServerTLS].
+	TLS *tls.Config
+	// Timeout is how long an operation is retried.
+	Timeout time.Duration
+	Logger  *slog.Logger
+}
+
+// A Gateway has its doors open, and answers at them once it runs.
+type Gateway struct {
+	cfg        Config
+	self       *charter.Member
+	client     *client.Client
+	metrics    *metrics
+	etcd, http net.Listener
+	reachable  atomic.Pointer[map[charter.ID]bool] // as of the last look
+}
+
+// Open claims the gateway's addresses and its directory. [Gateway.Run] must
+// follow, and gives them back.
+func Open(cfg Config) (*Gateway, error) {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	g := &Gateway{cfg: cfg, self: cfg.Charter.WithKey(cfg.Key.Public().Bytes())}
+	listen := ListenOnLoopback
+	switch {
+	case g.self == nil || g.self.Server:
+		return nil, fmt.Errorf("the charter has no client with the key %s: give the gateway a client key of its firm", cfg.Key.Public())
+	case cfg.Timeout < 0:
+		return nil, errors.New("the timeout is negative: give one like 10s")
+	case cfg.TLS == nil:
+	case cfg.TLS.ClientAuth != tls.RequireAndVerifyClientCert || cfg.TLS.ClientCAs == nil:
+		return nil, errors.New("TLS alone would let anyone act as this firm: also give the authority that signs callers' certificates")
+	default:
+		listen = listenAnywhere
+	}
+
+	var err error
+	if g.etcd, err = listen(cmp.Or(cfg.Etcd, DefaultEtcd)); err != nil {
+		return nil, explainDoor("etcd's API", err)
+	}
+	if g.http, err = listen(cmp.Or(cfg.HTTP, DefaultHTTP)); err != nil {
+		return nil, errors.Join(explainDoor("HTTP", err), g.etcd.Close())
+	}
+	g.client, err = client.Open(client.Config{Charter: cfg.Charter, Key: cfg.Key, Dir: cfg.Dir, Routes: cfg.Routes, Watch: true, Logger: cfg.Logger})
+	if err != nil {
+		return nil, errors.Join(err, g.etcd.Close(), g.http.Close())
+	}
+	g.metrics = newMetrics(g)
+	return g, nil
+}
+
+func explainDoor(door string, err error) error {
+	if errors.Is(err, ErrNotLoopback) {
+		return fmt.Errorf("cannot listen for %s: %w, or give a TLS certificate, its key and a client CA", door, err)
+	}
+	return fmt.Errorf("cannot listen for %s: %w", door, err)
+}
+
+// EtcdAddress returns where the gateway serves etcd's API.
+func (g *Gateway) EtcdAddress() string { return g.etcd.Addr().String() }
+
+// HTTPAddress returns where the gateway serves HTTP.
+func (g *Gateway) HTTPAddress() string { return g.http.Addr().String() }
+
+// Run serves until ctx ends, lets the operations under way finish, and closes
+// the gateway.
+func (g *Gateway) Run(ctx context.Context) error {
+	g.look()
+	rpc, web := g.etcdServer(), g.httpServer()
+	stopped := make(chan error, 2)
+	go func() { stopped <- rpc.Serve(g.etcd) }()
+	go func() {
+		if web.TLSConfig != nil {
+			stopped <- web.ServeTLS(g.http, "", "")
+		} else {
+			stopped <- web.Serve(g.http)
+		}
+	}()
+	g.cfg.Logger.Info("gateway is serving", "client", g.self.Name, "etcd", g.EtcdAddress(), "http", g.HTTPAddress(), "tls", g.cfg.TLS != nil)
+
+	var err error
+	running := cap(stopped)
+	for looks := time.Tick(lookEvery); ctx.Err() == nil && running == cap(stopped); {
+		select {
+		case <-looks:
+			g.look()
+		case <-ctx.Done():
+		case err = <-stopped:
+			running--
+		}
+	}
+	drain(rpc, web, g.cfg.Timeout+time.Second)
+	for range running {
+		<-stopped //nolint:errcheck // it only says that the door was shut
+	}
+	return errors.Join(err, g.client.Close())
+}
+
+// drain shuts both doors at once. A write that was cut off would leave its
+// caller not knowing the outcome, so each gets its full time.
+func drain(rpc *grpc.Server, web *http.Server, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	defer context.AfterFunc(ctx, rpc.Stop)()
+	shut := make(chan struct{})
+	go func() {
+		defer close(shut)
+		if web.Shutdown(ctx) != nil {
+			_ = web.Close() // it can only say that the listener is closed already
+		}
+	}()
+	rpc.GracefulStop()
+	<-shut
+}

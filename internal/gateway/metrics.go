@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+type metrics struct {
+	operations *prometheus.CounterVec
+	seconds    *prometheus.HistogramVec
+	handler    http.Handler
+}
+
+func newMetrics(g *Gateway) *metrics {
+	m := &metrics{
+		operations: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "ledgerwatch_operations_total", Help: "Operations on keys, by how they ended.",
+		}, []string{"door", "op", "outcome"}),
+		seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "ledgerwatch_operation_seconds", Help: "How long operations on keys took, retries included.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+		}, []string{"op"}),
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.operations, m.seconds, view{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return m
+}
+
+var opNames = map[client.Kind]string{client.Get: "get", client.Put: "put", client.Delete: "delete"}
+
+func (m *metrics) observe(door string, kind client.Kind, outcome Outcome, took time.Duration) {
+	m.operations.WithLabelValues(door, opNames[kind], string(outcome)).Inc()
+	m.seconds.WithLabelValues(opNames[kind]).Observe(took.Seconds())
+}
+
+// view gives the status and the list of evidence as metrics.
+type view struct{ *Gateway }
+
+// Describe describes nothing, which tells Prometheus's client not to check.
+func (view) Describe(chan<- *prometheus.Desc) {}
+
+// Collect reads the status once, so that one scrape is of one moment.
+func (v view) Collect(out chan<- prometheus.Metric) {
+	emitter := func(kind prometheus.ValueType) func(name, help string, value float64, labels ...string) {
+		return func(name, help string, value float64, labels ...string) {
+			pairs := prometheus.Labels{}
+			for i := 0; i < len(labels); i += 2 {
+				pairs[labels[i]] = labels[i+1]
+			}
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ledgerwatch_"+name, help, nil, pairs), kind, value)
+		}
+	}
+	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
+	flag := map[bool]float64{true: 1}
+
+	status := v.status()
+	gauge("shards", "Shards in the charter.", float64(status.Shards))
+	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
+	gauge("audit_lag_seconds", "The worst audit lag of any server.", status.AuditLag)
+	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))
+	for class, n := range status.Sent.byClass() {
+		counter("sent_bytes_total", "Bytes that this gateway sent to servers.", float64(n), "class", class)
+	}
+	for _, s := range status.Servers {
+		for _, state := range []string{"trusted", "suspected", "exposed"} {
+			gauge("server_state", "1 for the state that a server is in.", flag[s.State == state], "server", s.Name, "firm", s.Firm, "state", state)
+		}
+		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], "server", s.Name)
+		gauge("server_leads", "Shards that the server leads.", float64(s.Leads), "server", s.Name)
+		gauge("server_waiting", "Shards in which the server lacks a voucher.", float64(s.Waiting), "server", s.Name)
+		gauge("server_audit_lag_seconds", "The audit lag that the server reports.", s.AuditLag, "server", s.Name)
+		gauge("server_log_bytes", "The size of the server's log.", float64(s.LogBytes), "server", s.Name)
+		counter("server_cpu_seconds_total", "Processor time that the server has used.", s.CPU, "server", s.Name)
+		for class, n := range s.Sent.byClass() {
+			counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), "server", s.Name, "class", class)
+		}
+	}
+	held := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}
+	for _, e := range v.evidence() {
+		held[e.Kind]++
+	}
+	for kind, n := range held {
+		gauge("evidence", "Proofs, open challenges and admissions of loss.", n, "kind", kind)
+	}
+}
+
+func (t Traffic) byClass() map[string]uint64 {
+	return map[string]uint64{"data": t.Data, "commitment": t.Commitment, "audit": t.Audit, "ping": t.Ping}
+}

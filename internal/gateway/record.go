@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// KeyPath comes before a key in a URL. The rest of the path, with its escapes
+// undone, is the key: no slash or dot in it means anything.
+const KeyPath = "/v1/kv/"
+
+// Headers of a response about a key.
+const (
+	ReceiptHeader = "Ledgerwatch-Receipt" // an evidence file, in base64
+	WriterHeader  = "Ledgerwatch-Writer"  // the client that wrote the value
+)
+
+// ETag returns the entity tag of a revision.
+func ETag(revision uint64) string { return `"` + strconv.FormatUint(revision, 10) + `"` }
+
+// ParseETag returns the revision in an entity tag. The quotes are optional.
+func ParseETag(tag string) (revision uint64, ok bool) {
+	revision, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 64)
+	return revision, err == nil
+}
+
+func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
+	op, problem := parseOp(r, key)
+	// A caller that is cut off while still sending sees a reset, and not the reason.
+	_, _ = io.CopyN(io.Discard, r.Body, maxMessage)
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	// A get has no condition of its own, so one in the request is judged here.
+	conditional, expect := op.If, op.Expect
+	if op.Kind == client.Get {
+		op.If, op.Expect = false, 0
+	}
+	ctx, cancel := g.withDeadline(r.Context())
+	defer cancel()
+	result, problem := g.do(ctx, "http", op)
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+
+	h := w.Header()
+	h.Set(ReceiptHeader, base64.StdEncoding.EncodeToString(result.Receipt()))
+	if result.Found {
+		h.Set("ETag", ETag(result.Revision))
+	}
+	switch {
+	case conditional && result.Revision != expect:
+		state := "absent"
+		if result.Found {
+			state = fmt.Sprint("at revision ", result.Revision)
+		}
+		fail(w, http.StatusPreconditionFailed, Conflict, "the condition does not hold, as the key is "+state+": nothing was changed, so read it and decide again")
+	case !result.Found && op.Kind != client.Put:
+		fail(w, http.StatusNotFound, Absent, "the key is absent")
+	case op.Kind != client.Get:
+		h.Set("ETag", ETag(result.Index))
+	default:
+		if writer := g.cfg.Charter.Member(result.Writer); writer != nil {
+			h.Set(WriterHeader, writer.Name)
+		}
+		send(w, "application/octet-stream", result.Value)
+	}
+}
+
+var (
+	errMethod    = &Problem{Invalid, "a key takes GET, HEAD, PUT or DELETE"}
+	errQuery     = &Problem{Invalid, "a key takes no query: write a question mark in a key as %3F"}
+	errCondition = &Problem{Invalid, `the condition is not understood: send either If-Match with one revision, like "17", or If-None-Match: * for a key that must be absent`}
+)
+
+func parseOp(r *http.Request, key string) (client.Op, *Problem) {
+	op := client.Op{Key: []byte(key)}
+	switch r.Method {
+	case http.MethodGet, http.MethodHead:
+		op.Kind = client.Get
+	case http.MethodPut:
+		op.Kind = client.Put
+	case http.MethodDelete:
+		op.Kind = client.Delete
+	default:
+		return op, errMethod
+	}
+	if r.URL.RawQuery != "" || r.URL.ForceQuery {
+		return op, errQuery // or the write would go to a shorter key than was meant
+	}
+
+	// A condition that is ignored would overwrite a record, so none ever is. On a
+	// get If-None-Match only offers to save bytes, and the offer is declined.
+	match, noneMatch := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
+	if op.Kind == client.Get {
+		noneMatch = nil
+	}
+	if conditions := len(match) + len(noneMatch); conditions > 0 {
+		if len(match) == 1 {
+			op.Expect, op.If = ParseETag(match[0])
+		} else if len(noneMatch) == 1 {
+			op.If = noneMatch[0] == "*"
+		}
+		if conditions > 1 || !op.If {
+			return op, errCondition
+		}
+	}
+
+	if op.Kind == client.Put {
+		var err error
+		if op.Value, err = io.ReadAll(io.LimitReader(r.Body, replica.MaxValue+1)); err != nil {
+			return op, &Problem{Invalid, fmt.Sprintf("the value did not arrive whole (%v): nothing was written", err)}
+		}
+	}
+	return op, nil
+}
+
+func sendProblem(w http.ResponseWriter, p *Problem) {
+	code := http.StatusBadRequest
+	switch {
+	case p.Outcome == Refused:
+		code = http.StatusServiceUnavailable
+		w.Header().Set("Retry-After", "1")
+	case p.Outcome == Unknown:
+		code = http.StatusGatewayTimeout
+	case errors.Is(p, errLongKey):
+		code = http.StatusRequestURITooLong
+	case errors.Is(p, errBigValue):
+		code = http.StatusRequestEntityTooLarge
+	case errors.Is(p, errMethod):
+		code = http.StatusMethodNotAllowed
+		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
+	}
+	sendJSON(w, code, p)
+}

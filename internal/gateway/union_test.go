@@ -1,0 +1,122 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+// patience bounds waits that end at once on a healthy machine.
+const patience = time.Minute
+
+// A union is real servers on loopback, each with its own directory.
+type union struct {
+	*charter.Charter
+	stop map[charter.ID]func()
+	dirs map[charter.ID]string
+}
+
+// freeAddress picks a port below those that the system hands out, so that
+// nobody's connection takes it before its server listens.
+func freeAddress(t *testing.T) string {
+	for range 100 {
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))); err == nil {
+			l.Close()
+			return l.Addr().String()
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
+}
+
+// newUnion returns a union of four firms, whose servers are yet to start.
+func newUnion(t *testing.T, shards int) *union {
+	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
+		d.Limits.Patience = charter.Duration(time.Second)
+		for i := range d.Servers {
+			d.Servers[i].Address = freeAddress(t)
+		}
+	})
+	u := &union{Charter: c, stop: map[charter.ID]func(){}, dirs: map[charter.ID]string{}}
+	for _, id := range c.Servers() {
+		u.dirs[id] = t.TempDir()
+	}
+	return u
+}
+
+func logger(t *testing.T, name string) *slog.Logger {
+	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", name)
+}
+
+// background runs until the test ends, or until stop is called.
+func background(t *testing.T, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	stop = func() { cancel(); wg.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func (u *union) start(t *testing.T, servers ...charter.ID) {
+	for _, id := range servers {
+		name := u.Member(id).Name
+		cfg := server.Config{Charter: u.Charter, Key: chartertest.Key(name), Dir: u.dirs[id], Logger: logger(t, name)}
+		u.stop[id] = background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
+	}
+}
+
+func (u *union) config(t *testing.T, name string) gateway.Config {
+	return gateway.Config{
+		Charter: u.Charter, Key: chartertest.Key(name), Dir: t.TempDir(),
+		Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Timeout: patience, Logger: logger(t, name),
+	}
+}
+
+func open(t *testing.T, cfg gateway.Config) *gateway.Gateway {
+	t.Helper()
+	g, err := gateway.Open(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	background(t, g.Run)
+	return g
+}
+
+// serving returns a running union and the gateway of its client c1.
+func serving(t *testing.T, shards int) (*union, *gateway.Gateway) {
+	u := newUnion(t, shards)
+	u.start(t, u.Servers()...)
+	return u, open(t, u.config(t, "c1"))
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// must is for calls that no test expects to fail.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
