@@ -41,7 +41,7 @@ type pending struct {
 
 	waitingSince, retryAt, backoff time.Duration
 	relayed                        bool // this member has asked others to try too
-	overdue                        bool
+	overdue, hurried               bool
 	// parked: the accused has admitted a loss, and only a witness's word is missing.
 	parked bool
 }
@@ -71,6 +71,13 @@ func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evi
 	}
 	p.done = append(p.done, done)
 	d.dequeue(s)
+}
+
+// hurry cuts the wait for one of the member's own challenges to a fifth.
+func (d *Docket) hurry(ch *evidence.Challenge) {
+	if p := d.cases[ch.ID()]; p != nil {
+		p.hurried = true
+	}
 }
 
 // Overdue returns a challenge with the words of those who tried it, if this
@@ -182,6 +189,9 @@ func (d *Docket) Tick() {
 		for _, p := range s.open {
 			p.waitingSince = min(now, p.waitingSince+paused)
 			waited := now - p.waitingSince
+			if p.hurried {
+				waited *= 5
+			}
 			if p.own && waited > d.patience/2 && !slices.ContainsFunc(s.open, func(q *pending) bool { return q.relayed }) {
 				p.relayed, p.retryAt = true, now
 			}

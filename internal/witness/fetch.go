@@ -60,6 +60,11 @@ func (t *track) fetch(target *claim, from uint64, owed *evidence.Receipt) {
 			t.pursue(t.w.World.Now())
 		}
 	})
+	// A server could hold the audit back for ever by answering each challenge just in
+	// time. Once far behind, the witness waits less, and such a server is suspected.
+	if now := t.w.World.Now(); now-t.uncheckedSince(now) > 4*t.w.Docket.patience {
+		t.w.Docket.hurry(ch)
+	}
 }
 
 func (t *track) progress() [4]uint64 {

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"bytes"
 	"slices"
 
 	"quayside.example/ledgerwatch/evidence"
@@ -22,9 +21,7 @@ type loss struct {
 
 	owed    []owedReply
 	excused map[uint64]frame.Print // the receipts that need no more checking
-	// This server's last acknowledgements to the stream, which the stream may have
-	// acted on after the last feed that arrived.
-	roundAck, appendAck output
+	tail
 }
 
 // An owedReply is a successful reply that rests on a lost position. That is the
@@ -32,14 +29,6 @@ type loss struct {
 type owedReply struct {
 	target  claim
 	receipt *evidence.Receipt
-}
-
-func (t *track) acknowledged(out output) {
-	if m, last := out.message, t.appendAck.message; m.Type == replica.RoundAck {
-		t.roundAck = out
-	} else if last == nil || m.Term > last.Term || m.Index >= last.Index {
-		t.appendAck = out
-	}
 }
 
 func (t *track) admitLoss(kept uint64) {
@@ -104,48 +93,4 @@ func (t *track) markExcused(receipt *evidence.Receipt) {
 		t.excused = map[uint64]frame.Print{}
 	}
 	t.excused[receipt.Authenticator.Position] = frame.PrintOf(receipt.Authenticator.Hash())
-}
-
-// BearsOut reports whether this witness can say that a genuine receipt's reply is
-// what the rules required.
-func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
-	a := &receipt.Authenticator
-	t := w.byName[a.Stream]
-	if t == nil || t.shard == nil {
-		return false
-	}
-	if p, ok := t.printAt(a.Position); ok {
-		return p == frame.PrintOf(a.Hash()) && t.founded()
-	}
-	if a.Position <= max(t.floor, t.released) {
-		return true // it comes too late (R15)
-	}
-	return a.Position > t.head.Position && t.founded() && t.wouldReply(receipt.Entry)
-}
-
-// wouldReply reports whether the replayed replica gives a reply once it has this
-// server's own last acknowledgements. A server sends its feed ahead of its
-// messages, so the witness whose acknowledgement released a reply has replayed
-// the request; and no acknowledgement releases a stale or invented reply.
-func (t *track) wouldReply(entry []byte) bool {
-	if t.replica == nil {
-		return false
-	}
-	clone, err := t.replica.Clone(t.shard.state)
-	if err != nil {
-		return false
-	}
-	for _, ack := range [...]output{t.appendAck, t.roundAck} {
-		if ack.message == nil || ack.message.Term != clone.View().Term {
-			continue
-		}
-		outputs, err := clone.Step(t.shard.state, &replica.Input{
-			Kind: replica.KindReceive, Seat: t.shard.seat, Incarnation: t.w.Incarnation,
-			Position: ack.position, Prev: ack.prev, Message: ack.message,
-		})
-		if err == nil && slices.ContainsFunc(outputs, func(out replica.Output) bool { return bytes.Equal(out.Entry, entry) }) {
-			return true
-		}
-	}
-	return false
 }

@@ -145,7 +145,9 @@ func (t *track) pushOutputs(outputs []replica.Output) {
 // remember keeps the message after a position for the third replica's feed.
 func (t *track) remember(before chain.Head, m *replica.Message) {
 	if m != nil && t.shard != nil && m.Seat != t.shard.seat {
-		t.outputs.add(output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()})
+		out := output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()}
+		t.outputs.add(out)
+		t.shard.acknowledged(t.gate.Seat, t.stream.Incarnation, out)
 	}
 }
 

@@ -82,6 +82,7 @@ func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
 	confirmed, floor, released, printed, kept uint64
+	foreseen                                  int
 	lost, founded                             bool
 }
 
@@ -92,7 +93,7 @@ func (t *track) save() {
 	} else {
 		t.savePrints(t.confirmed.position)
 	}
-	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lost, t.founded()}
+	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, len(t.foreseen), t.lost, t.founded()}
 	if s == t.saved {
 		return
 	}
@@ -107,6 +108,7 @@ func (t *track) save() {
 	if b = wire.AppendBool(b, !s.founded); !s.founded {
 		b = t.parent.Append(b)
 	}
+	b = wire.AppendList(b, t.foreseen, func(p *frame.Print, b []byte) []byte { return append(b, p[:]...) })
 	t.w.Disk.Set(t.row(storage.RowTrack), b)
 }
 
@@ -129,9 +131,10 @@ func (w *Witness) loadTrack(_, row []byte) error {
 		t.parent = new(chain.Authenticator)
 		t.parent.Read(r)
 	}
+	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}
-	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lost, t.parent == nil}
+	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, len(t.foreseen), t.lost, t.parent == nil}
 	return nil
 }

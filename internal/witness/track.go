@@ -126,6 +126,7 @@ func (t *track) sleep() {
 		live := &t.shard.live[t.gate.Seat]
 		*live = slices.DeleteFunc(*live, func(u *track) bool { return u == t })
 	}
+	t.foresee()
 	t.savePrints(t.confirmed.position)
 	t.history = history{head: chain.Head{Position: t.confirmed.position, Hash: t.confirmed.hash}}
 	t.replica, t.feed, t.outputs, t.prints, t.refused = nil, nil, outputs{}, nil, 0
@@ -147,6 +148,9 @@ func (t *track) abandon() {
 // tidy frees the replay of a stream that has ended and has long been quiet.
 func (t *track) tidy(now time.Duration) {
 	t.foundByAgreement()
+	if now-t.heard > quietAfter {
+		t.foresee()
+	}
 	if len(t.pieces) == 0 || now-t.heard < pastFor || len(t.disputed) > 0 {
 		return
 	}

@@ -154,13 +154,7 @@ func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 	s := w.shards[point.Shard]
 	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
 	s.own.add(out)
-	if m.Type == replica.RoundAck || m.Type == replica.AppendAck && !m.Flag {
-		for _, t := range s.live[m.Seat] {
-			if t.stream.Incarnation == m.To {
-				t.acknowledged(out)
-			}
-		}
-	}
+	s.acknowledged(s.seat, w.Incarnation, out)
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a

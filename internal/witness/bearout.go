@@ -1,0 +1,117 @@
+package witness
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A server may reply and lose its disk before its witnesses see the last of its
+// stream. But it sends its feed ahead of its messages, so they have replayed the
+// request, and they know the acknowledgements that were on their way to it. Those
+// release every honest reply, and no stale or invented one.
+
+const (
+	// quietAfter is how long a stream is silent before its tail is worked out and
+	// saved, so that this witness can restart while the server is away.
+	quietAfter  = 500 * time.Millisecond
+	maxForeseen = 1 << 14
+)
+
+// tail is what a witness knows of a stream beyond its last authenticator.
+type tail struct {
+	// acks holds each other seat's last acknowledgements of an append and a round.
+	acks [replica.NoSeat][2]replica.Input
+	// foreseen holds, in order, the prints of the entries of replies that the stream
+	// gave or may have given beyond that authenticator.
+	foreseen   []frame.Print
+	foreseenAt [2]uint64 // the head, and the count of acks, when that was last worked out
+	ackCount   uint64
+}
+
+// acknowledged notes a message from a seat, if it is one that could release a reply.
+func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, out output) {
+	m := out.message
+	if m.Type != replica.RoundAck && (m.Type != replica.AppendAck || m.Flag) {
+		return
+	}
+	for _, t := range s.live[m.Seat] {
+		slot := &t.acks[from][0]
+		if m.Type == replica.RoundAck {
+			slot = &t.acks[from][1]
+		}
+		if last := slot.Message; t.stream.Incarnation == m.To && (last == nil || m.Term > last.Term || m.Index >= last.Index && m.Answers >= last.Answers) {
+			*slot = replica.Input{Kind: replica.KindReceive, Seat: from, Incarnation: incarnation, Position: out.position, Prev: out.prev, Message: m}
+			t.ackCount++
+		}
+	}
+}
+
+// foresee works out the replies in and just beyond the unconfirmed end of the replay.
+func (t *track) foresee() {
+	at := [2]uint64{t.head.Position, t.ackCount}
+	if at == t.foreseenAt || len(t.disputed) > 0 || t.refused != 0 {
+		return
+	}
+	t.foreseenAt = at
+	if !t.lost && t.head.Position == t.confirmed.position && t.replica != nil && t.replica.View().Owed == 0 {
+		t.foreseen = nil
+		return
+	}
+	for _, p := range t.prints[searchPrints(t.prints, t.confirmed.position+1):] {
+		piece := t.pieces[t.index(p.position)]
+		t.addForeseen(piece.links[p.position-piece.before.Position-1].Digest)
+	}
+	for seat := range t.acks {
+		if t.replica == nil || t.replica.View().Owed == 0 {
+			return
+		}
+		clone, err := t.replica.Clone(t.shard.state)
+		for i := 0; i < len(t.acks[seat]) && err == nil; i++ {
+			if ack := &t.acks[seat][i]; ack.Message != nil && ack.Message.Term == clone.View().Term {
+				var outputs []replica.Output
+				outputs, err = clone.Step(t.shard.state, ack)
+				for _, out := range outputs {
+					if out.Reply != nil {
+						t.addForeseen(wire.Sum(out.Entry))
+					}
+				}
+			}
+		}
+	}
+}
+
+func (t *track) findForeseen(digest wire.Hash) (int, bool) {
+	return slices.BinarySearchFunc(t.foreseen, frame.PrintOf(digest), func(a, b frame.Print) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (t *track) addForeseen(digest wire.Hash) {
+	if i, found := t.findForeseen(digest); !found && len(t.foreseen) < maxForeseen {
+		t.foreseen = slices.Insert(t.foreseen, i, frame.PrintOf(digest))
+	}
+}
+
+// BearsOut reports whether this witness can say that a genuine receipt's reply is
+// what the rules required.
+func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
+	a := &receipt.Authenticator
+	t := w.byName[a.Stream]
+	if t == nil || t.shard == nil {
+		return false
+	}
+	if p, ok := t.printAt(a.Position); ok {
+		return p == frame.PrintOf(a.Hash()) && t.founded()
+	}
+	if a.Position <= max(t.floor, t.released) {
+		return true // it comes too late (R15)
+	}
+	t.foresee()
+	_, foreseen := t.findForeseen(a.Digest)
+	return foreseen && a.Position > t.confirmed.position && t.founded()
+}
