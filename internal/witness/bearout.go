@@ -33,10 +33,30 @@ type tail struct {
 	foreseen   []frame.Print
 	foreseenAt [2]uint64 // the head, and the count of acks, when that was last worked out
 	ackCount   uint64
+
+	// leansOn is the last message of the third replica that the tail rests on.
+	leansOn      *track
+	leansAt      uint64
+	contradicted bool // the server signed something else, and then lost it
+}
+
+// credible reports whether the replay beyond the last authenticator may bear out a
+// reply. A false feed could put a read before an old acknowledgement. It would then
+// differ from the message that was acknowledged, whose authenticator this witness
+// either holds itself or meets when it has audited the third replica that far.
+func (t *track) credible() bool {
+	return len(t.disputed) == 0 && t.refused == 0 && !t.contradicted && (t.leansOn == nil || t.leansOn.confirmed.position >= t.leansAt)
+}
+
+func (t *track) lean(third *track, position uint64) {
+	if third != t.leansOn || position > t.leansAt {
+		t.leansOn, t.leansAt = third, position
+	}
 }
 
 // acknowledged notes a message from a seat, if it is one that could release a reply.
-func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, out output) {
+// third is its sender's track, or nil if this server sent it.
+func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, third *track, out output) {
 	m := out.message
 	if m.Type != replica.RoundAck && (m.Type != replica.AppendAck || m.Flag) {
 		return
@@ -48,7 +68,9 @@ func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, o
 		}
 		if last := slot.Message; t.stream.Incarnation == m.To && (last == nil || m.Term > last.Term || m.Index >= last.Index && m.Answers >= last.Answers) {
 			*slot = replica.Input{Kind: replica.KindReceive, Seat: from, Incarnation: incarnation, Position: out.position, Prev: out.prev, Message: m}
-			t.ackCount++
+			if t.ackCount++; third != nil {
+				t.lean(third, out.position)
+			}
 		}
 	}
 }
@@ -56,7 +78,7 @@ func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, o
 // foresee works out the replies in and just beyond the unconfirmed end of the replay.
 func (t *track) foresee() {
 	at := [2]uint64{t.head.Position, t.ackCount}
-	if at == t.foreseenAt || len(t.disputed) > 0 || t.refused != 0 {
+	if at == t.foreseenAt || !t.credible() {
 		return
 	}
 	t.foreseenAt = at
@@ -74,7 +96,7 @@ func (t *track) foresee() {
 		}
 		clone, err := t.replica.Clone(t.shard.state)
 		for i := 0; i < len(t.acks[seat]) && err == nil; i++ {
-			if ack := &t.acks[seat][i]; ack.Message != nil && ack.Message.Term == clone.View().Term {
+			if ack := &t.acks[seat][i]; ack.Message != nil && ack.Message.Answers <= t.head.Position && ack.Message.Term == clone.View().Term {
 				var outputs []replica.Output
 				outputs, err = clone.Step(t.shard.state, ack)
 				for _, out := range outputs {

@@ -35,12 +35,13 @@ func (t *track) admitLoss(kept uint64) {
 	if !t.lost || kept < t.kept {
 		t.lost, t.kept = true, kept
 	}
-	t.refused = 0
+	t.contradicted, t.refused, t.feed = t.contradicted || t.refused != 0, 0, nil
 	t.excuse()
 }
 
 // excuse stops waiting for the claims that the server can no longer answer for.
 func (t *track) excuse() {
+	t.contradicted = t.contradicted || findClaim(t.disputed, t.kept+1) < len(t.disputed)
 	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
 		from := findClaim(*list, t.kept+1)
 		gone := slices.Clone((*list)[from:])

@@ -98,19 +98,22 @@ func (t *track) resolve(item *fed) bool {
 		in.Incarnation = t.replica.Current(in.Seat)
 	}
 	var source *outputs
+	var third *track
 	if in.Seat == t.shard.seat && in.Incarnation == t.w.Incarnation {
 		source = &t.shard.own
 	}
 	for _, u := range t.shard.live[in.Seat] {
 		if u.stream.Incarnation == in.Incarnation {
-			source = &u.outputs
+			source, third = &u.outputs, u
 		}
 	}
 	if source == nil {
 		return false
 	}
 	out, ok := source.find(t.gate.Seat, in.Position)
-	in.Prev, in.Message = out.prev, out.message
+	if in.Prev, in.Message = out.prev, out.message; ok && third != nil {
+		t.lean(third, in.Position)
+	}
 	return ok
 }
 
@@ -147,7 +150,7 @@ func (t *track) remember(before chain.Head, m *replica.Message) {
 	if m != nil && t.shard != nil && m.Seat != t.shard.seat {
 		out := output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()}
 		t.outputs.add(out)
-		t.shard.acknowledged(t.gate.Seat, t.stream.Incarnation, out)
+		t.shard.acknowledged(t.gate.Seat, t.stream.Incarnation, t, out)
 	}
 }
 

@@ -56,6 +56,9 @@ func (t *track) savePrints(through uint64) {
 
 // printAt returns the print of the replayed chain at a position, if there is one.
 func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
+	if position > max(t.confirmed.position, t.printed) && !t.credible() {
+		return found, false
+	}
 	if hash, ok := t.hashAt(position); ok {
 		return frame.PrintOf(hash), true
 	}
@@ -88,7 +91,7 @@ type savedTrack struct {
 
 // save writes how far the stream is audited, so that a restart goes on from there.
 func (t *track) save() {
-	if t.lost {
+	if t.lost && t.credible() {
 		t.savePrints(t.head.Position) // all that will ever bear these replies out
 	} else {
 		t.savePrints(t.confirmed.position)

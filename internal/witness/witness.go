@@ -142,7 +142,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 	}
 	for _, feed := range p.Feeds {
 		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard}
-		if t := w.byName[stream]; t != nil && t.shard != nil && w.Docket.State(stream.Server) != Exposed {
+		if t := w.byName[stream]; t != nil && t.shard != nil && !t.lost && w.Docket.State(stream.Server) != Exposed {
 			t.hearFeed(feed.Run, now)
 		}
 	}
@@ -154,7 +154,7 @@ func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 	s := w.shards[point.Shard]
 	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
 	s.own.add(out)
-	s.acknowledged(s.seat, w.Incarnation, out)
+	s.acknowledged(s.seat, w.Incarnation, nil, out)
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a
