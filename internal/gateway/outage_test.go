@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -68,5 +71,35 @@ func TestAWriteInDoubtIsNeverCalledRefused(t *testing.T) {
 		if kvs := must(reader.Get(t.Context(), key)).Kvs; len(kvs) > 0 && (refused || kvs[0].Version > 1) {
 			t.Errorf("refused is %v, and yet: %v", refused, kvs)
 		}
+	}
+}
+
+func TestASilentServerIsSuspectedAndThenCleared(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d, silent := door{t, g}, u.Member(u.Seats(0)[2])
+	d.want(200, "PUT", "/v1/kv/k", "")
+	u.stop[silent.ID]()
+
+	var list []gateway.Evidence
+	eventually(t, "a challenge is listed", func() bool {
+		d.want(200, "PUT", "/v1/kv/k", "") // an idle shard asks nothing of anyone
+		if err := json.Unmarshal([]byte(d.want(200, "GET", "/v1/evidence", "").body), &list); err != nil {
+			t.Fatal(err)
+		}
+		list = slices.DeleteFunc(list, func(e gateway.Evidence) bool { return e.Kind != "challenge" || e.Server != silent.Name })
+		return len(list) > 0
+	})
+	path := "/v1/evidence/" + list[0].ID
+	challenge := []byte(d.want(200, "GET", path, "").body)
+	if v, err := evidence.Judge(u.Charter, challenge, nil); err != nil || !v.Open || d.status().Servers[silent.ID-1].State != "suspected" {
+		t.Fatalf("%v, %v, with %+v", v, err, d.status())
+	}
+	d.want(404, "GET", path+"/answer", "")
+
+	u.start(t, silent.ID)
+	eventually(t, "the server is trusted", func() bool { return d.status().Servers[silent.ID-1].State == "trusted" })
+	if v, err := evidence.Judge(u.Charter, challenge, []byte(d.want(200, "GET", path+"/answer", "").body)); err != nil || v.Open || v.Guilt != nil {
+		t.Errorf("with its answer: %v, %v", v, err)
 	}
 }
