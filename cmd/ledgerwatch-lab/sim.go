@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/lab/sim"
+)
+
+func simCommand() *cobra.Command {
+	var first uint64
+	var seeds, atOnce int
+	var opts sim.Options
+	cmd := &cobra.Command{
+		Use:   "sim [--seed N] [--seeds COUNT]",
+		Short: "Simulate unions under faults and rogues, and demand every promise",
+		Long: `Simulate unions under faults and rogues, and demand every promise.
+
+A seed fixes the union and all that befalls it, so a run repeats exactly. One
+seed tells its story; several give a summary, and name those that failed.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if seeds < 1 || opts.Frames && seeds > 1 {
+				return errors.New("give --seeds 1 or more, and --frames with one seed only")
+			}
+			if seeds == 1 {
+				opts.Log = cmd.OutOrStdout()
+			}
+			debug.SetGCPercent(400) // a run holds little, and drops a great deal
+			survey := sim.RunMany(cmd.Context(), first, seeds, atOnce, opts, func(r sim.Result) {
+				if r.Broken != nil {
+					cmd.Printf("seed %d BROKE %v\n", r.Seed, r.Broken)
+				}
+			})
+			if err := errors.Join(survey.Print(cmd.OutOrStdout()), cmd.Context().Err()); err != nil || len(survey.Broken) == 0 {
+				return err
+			}
+			return errReported
+		},
+	}
+	cmd.Flags().Uint64Var(&first, "seed", 1, "the seed, or the first of them")
+	cmd.Flags().IntVar(&seeds, "seeds", 1, "how many seeds to run")
+	cmd.Flags().IntVar(&atOnce, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
+	cmd.Flags().BoolVar(&opts.Frames, "frames", false, "print every frame too")
+	return cmd
+}

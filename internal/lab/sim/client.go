@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/session"
+)
+
+// A desk is what a client has beyond its processes: its spool and its shelf.
+type desk struct {
+	spool   map[uint64][]byte
+	tickets uint64
+	files   shelf
+	session *session.Session // of the running process
+}
+
+func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: shelf{}} }
+
+// Keep implements [session.Spool].
+func (d *desk) Keep(record []byte) uint64 {
+	d.tickets++
+	d.spool[d.tickets] = record
+	return d.tickets
+}
+
+// Done implements [session.Spool].
+func (d *desk) Done(ticket uint64) { delete(d.spool, ticket) }
+
+type shelf map[string][]byte
+
+func (s shelf) Keep(id string, file []byte) { s[id] = file }
+func (s shelf) Drop(id string)              { delete(s, id) }
+
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func startClient(p *process) {
+	w := p.w
+	cfg := session.Config{
+		Checker: w.checker, Key: w.keys[p.ID], Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
+		Watch: p.watches(), Spool: &p.desk, Shelf: p.files,
+	}
+	if w.skewed {
+		cfg.Started = cfg.Started.Add(w.between(-time.Hour, time.Hour))
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.files)) {
+		cfg.Files = append(cfg.Files, p.files[id])
+	}
+	s, err := session.New(cfg)
+	if err != nil {
+		w.breach("no error", "%s cannot start: %v", p.member, err)
+		return
+	}
+	for _, ticket := range slices.Sorted(maps.Keys(p.spool)) {
+		s.Recover(p.spool[ticket], ticket)
+	}
+	flushing := false
+	p.session, p.handle, p.closed, p.docket = s, s.Handle, s.Closed, s.Docket
+	p.pump = func() {
+		if flushing || s.Idle() {
+			return
+		}
+		flushing = true
+		p.after(w.between(0, ms), func() {
+			flushing = false
+			for _, out := range s.Flush() {
+				p.send(out)
+			}
+		})
+	}
+	p.every(session.TickEvery, s.Tick)
+	p.work()
+}
+
+// watches reports whether a client polls for evidence, as a gateway does.
+func (m *member) watches() bool { return m.Firm%2 == 0 }

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/storage"
+)
+
+// A fault strikes once, and arranges its own end.
+type fault struct {
+	name   string
+	strike func(*world)
+}
+
+var faults = []fault{
+	{"partition", func(w *world) { w.partition(true, true) }},
+	{"one-way partition", func(w *world) { out := w.chance(0.5); w.partition(out, !out) }},
+	{"broken connections", (*world).breakConnections},
+	{"stalled connection", (*world).stall},
+	{"pause", (*world).pause},
+	{"slow disk", func(w *world) { pick(w, w.servers...).slowUntil = w.now + w.spell() }},
+	{"crash", func(w *world) { w.crash(pick(w, w.servers...), w.spell()) }},
+	{"blackout", (*world).blackout},
+	{"old disk", func(w *world) { w.loseDisk(true) }},
+	{"empty disk", func(w *world) { w.loseDisk(false) }},
+	{"client crash", func(w *world) { w.crash(pick(w, w.clients...), w.spell()) }},
+}
+
+// spell is how long a fault lasts: from a blink to longer than a short retention.
+func (w *world) spell() time.Duration {
+	return w.between(0, pick(w, 100*ms, 2*sec, 2*sec, 6*sec, 20*sec))
+}
+
+func (w *world) scheduleFaults() {
+	for at := sec; len(w.faults) > 0; {
+		if at += w.between(0, 2*w.faultGap); at >= w.storm {
+			break
+		}
+		f := pick(w, w.faults...)
+		w.after(at, func() { f.strike(w) })
+	}
+	for at := sec; at < w.storm; at += w.between(0, 2*sec) {
+		w.after(at, func() {
+			m := pick(w, w.servers...)
+			m.backups = append(m.backups, m.disk.Clone())
+		})
+	}
+}
+
+func (w *world) partition(out, in bool) {
+	c := &cut{out: out, in: in}
+	first, shape := pick(w, w.servers...), w.rand.IntN(3)
+	for _, m := range w.members {
+		if m == first || shape == 1 && m.Firm == first.Firm || shape == 2 && w.chance(0.4) {
+			c.inside = append(c.inside, m)
+		}
+	}
+	w.logf("%v are cut off: out %t, in %t", c.inside, out, in)
+	w.count("partitions")
+	w.net.cuts = append(w.net.cuts, c)
+	w.after(w.spell(), func() {
+		w.logf("%v are no longer cut off", c.inside)
+		w.net.cuts = slices.DeleteFunc(w.net.cuts, func(o *cut) bool { return o == c })
+	})
+}
+
+func (w *world) breakConnections() {
+	w.logf("connections break")
+	for _, c := range slices.Clone(w.net.all) {
+		if w.chance(0.3) {
+			w.sever(c)
+		}
+	}
+}
+
+func (w *world) stall() {
+	until := w.now + w.spell()/2
+	w.logf("connections stall until %v", until)
+	for _, c := range w.net.all {
+		if way := w.rand.IntN(2); w.chance(0.2) {
+			c.clearAt[way] = max(c.clearAt[way], min(until, w.storm))
+		}
+	}
+}
+
+func (w *world) pause() {
+	if p := pick(w, w.members...).process; p != nil && !p.paused {
+		w.logf("%s pauses", p.member)
+		w.count("pauses")
+		p.paused = true
+		w.after(w.spell(), func() {
+			w.logf("%s resumes", p.member)
+			p.resume()
+		})
+	}
+}
+
+// crash ends a member's process, and starts another after a while.
+func (w *world) crash(m *member, down time.Duration) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	w.logf("%s crashes", m)
+	w.count("crashes")
+	w.ending(m)
+	m.process = nil
+	m.crashes++
+	// What was written and not synced survives a kill, but not a loss of power.
+	if w.chance(0.7) {
+		m.disk = m.disk.Crash()
+	} else {
+		m.disk = m.disk.Clone()
+	}
+	for _, c := range slices.Clone(w.net.all) {
+		if (c.dialler == p || c.listener == p) && w.chance(0.5) {
+			w.sever(c)
+		}
+	}
+	w.after(down, m.start)
+}
+
+func (w *world) blackout() {
+	for _, m := range w.servers {
+		if w.chance(0.8) {
+			w.crash(m, w.spell()/4)
+		}
+	}
+}
+
+// loseDisk takes a server's disk, unless that could be more than the minority
+// which P1 allows for.
+func (w *world) loseDisk(old bool) {
+	m := pick(w, w.servers...)
+	for _, shard := range w.charter.ShardsOf(m.ID) {
+		if slices.ContainsFunc(w.seats(shard), func(o *member) bool { return o != m && o.behind }) {
+			return
+		}
+	}
+	w.crash(m, w.spell())
+	m.disk, m.behind, m.lostDisk = storage.NewMemory(), true, true
+	if old && len(m.backups) > 0 {
+		i := w.rand.IntN(len(m.backups))
+		m.disk = m.backups[i].Clone()
+		w.logf("%s goes back to backup %d of %d", m, i+1, len(m.backups))
+		w.count("old disks")
+	} else {
+		w.logf("%s gets an empty disk", m)
+		w.count("empty disks")
+	}
+}
+
+// heal ends every fault.
+func (w *world) heal() {
+	w.logf("everything is healed")
+	w.healedAt, w.net.cuts = w.now, nil
+	for _, m := range w.members {
+		m.slowUntil = 0
+		if m.start(); m.process != nil {
+			m.process.resume()
+		}
+	}
+	w.demand()
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The observer keeps its own books, from the frames that pass and the disks as
+// they are, so that no member is the judge of its own work.
+type observer struct {
+	receipts []*receipt
+	byPlace  map[place][]*receipt
+	reports  map[uint64]*frame.Report // by salt
+	released map[chain.Stream]map[charter.Firm]uint64
+	roots    map[shardIndex]wire.Hash
+	// discord holds, for a shard, the first sign that its replicas disagree.
+	discord map[charter.Shard]string
+}
+
+func newObserver() observer {
+	return observer{
+		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
+		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{},
+	}
+}
+
+type place struct {
+	stream   chain.Stream
+	position uint64
+}
+
+type shardIndex struct {
+	shard charter.Shard
+	index uint64
+}
+
+// A receipt is one that an honest client was given.
+type receipt struct {
+	place
+	client    *member
+	at        time.Duration
+	confirmed []*member
+}
+
+func (w *world) sent(from *member, out frame.Outgoing) {
+	switch f := out.Frame.(type) {
+	case *frame.Report:
+		if !from.rogue {
+			w.seen.reports[f.Salt] = f
+		}
+	case *frame.Evidence:
+		if answer, ok := f.Item.(*evidence.Answer); ok && !from.rogue {
+			w.count("answers: " + answerKind(answer))
+		}
+	}
+}
+
+func answerKind(a *evidence.Answer) string {
+	switch {
+	case a.Logged != nil:
+		return "logged"
+	case a.BorneOut != nil:
+		return "loss, borne out"
+	case a.Loss != nil:
+		return "loss"
+	case a.Segment != nil:
+		return "full form"
+	}
+	return "releases"
+}
+
+func (w *world) delivered(from, to *member, f frame.Frame) {
+	if w.Frames {
+		w.logFrame(from, to, f)
+	}
+	switch f := f.(type) {
+	case *frame.Parcel:
+		for i := range f.Items {
+			if !to.Server && !to.rogue {
+				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: w.now}
+				w.seen.receipts, w.seen.byPlace[r.place] = append(w.seen.receipts, r), append(w.seen.byPlace[r.place], r)
+			}
+		}
+	case *frame.Verdicts:
+		w.judged(from, to, f)
+	case *frame.Releases:
+		for _, l := range f.Releases {
+			if w.seen.released[l.Stream] == nil {
+				w.seen.released[l.Stream] = map[charter.Firm]uint64{}
+			}
+			byFirm, firm := w.seen.released[l.Stream], w.member(l.Member).Firm
+			byFirm[firm] = max(byFirm[firm], l.Position)
+		}
+	case *frame.Evidence:
+		if f.Guilt != nil && !w.member(f.Guilt.Stream.Server).rogue {
+			w.breach(noFraming, "%s showed %s a proof against %s: %+v", from, to, w.member(f.Guilt.Stream.Server), *f.Guilt)
+		}
+	}
+}
+
+func (w *world) judged(by, client *member, f *frame.Verdicts) {
+	report := w.seen.reports[f.Salt]
+	if report == nil || len(report.Streams) != len(f.Verdicts) {
+		return
+	}
+	for i, s := range report.Streams {
+		for _, position := range s.Positions {
+			for _, r := range w.seen.byPlace[place{s.Stream, position}] {
+				if f.Verdicts[i] == frame.Confirmed && r.client == client && !slices.Contains(r.confirmed, by) {
+					r.confirmed = append(r.confirmed, by)
+				}
+			}
+		}
+	}
+}
+
+// stepped sees each step of an honest replica.
+func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *replica.Input, outputs []replica.Output) {
+	if in.Prompt == replica.Install {
+		w.count("snapshots installed")
+	}
+	if slices.ContainsFunc(outputs, func(o replica.Output) bool { return replica.KindOf(o.Entry) == replica.KindCheckpoint }) {
+		w.count("checkpoints")
+	}
+	v := r.View()
+	if v.RootIndex == 0 {
+		return
+	}
+	at := shardIndex{shard, v.RootIndex}
+	if root, known := w.seen.roots[at]; !known {
+		w.seen.roots[at] = v.Root
+		w.count("roots")
+	} else if root != v.Root && w.seen.discord[shard] == "" {
+		w.seen.discord[shard] = fmt.Sprintf("%s has another root at index %d than an honest replica had before", m, v.RootIndex)
+	}
+}
+
+// ending checks a process that is about to end, or the last of a run.
+func (w *world) ending(m *member) {
+	if !m.rogue {
+		w.checkNobodyFramed(m)
+		w.checkTruncation(m)
+	}
+}
+
+// checkTruncation demands that what a disk has dropped, two firms released (R15).
+func (w *world) checkTruncation(m *member) {
+	shards := w.charter.ShardsOf(m.ID)
+	_, logs, err := storage.OpenLog(m.disk.Clone(), shards)
+	if err != nil {
+		w.breach("no error", "the log of %s cannot be read: %v", m, err)
+		return
+	}
+	for s, log := range logs {
+		if len(log.Checkpoints) == 0 || log.Checkpoints[0].Position == 1 {
+			continue
+		}
+		w.count("truncated logs")
+		for i, o := range log.Openings {
+			stream := chain.Stream{Server: m.ID, Incarnation: o.Incarnation, Shard: shards[s]}
+			dropped, firms := min(log.Checkpoints[0].Position-1, log.LastOf(i).Position), 0
+			for _, position := range w.seen.released[stream] {
+				if position >= dropped {
+					firms++
+				}
+			}
+			if dropped >= o.Position() && firms < 2 {
+				w.breach("R15: only released history is dropped", "%s is dropped up to %d, which %d firms released", stream.Describe(w.charter), dropped, firms)
+			}
+		}
+	}
+}
+
+func (w *world) logFrame(from, to *member, f frame.Frame) {
+	var text strings.Builder
+	switch f := f.(type) {
+	case *frame.Ping, *frame.Status, *frame.StatusAsk:
+		return
+	case *frame.Parcel:
+		fmt.Fprintf(&text, "%s, %d feeds", f.Seal.Incarnation, len(f.Feeds))
+		for i, p := range f.Seal.Points {
+			fmt.Fprintf(&text, " | shard %d @%d", p.Shard, p.Position)
+			if entry := f.Items[i].Entry; entry != nil {
+				text.WriteString(" " + replica.Describe(w.charter, p.Shard, entry))
+			}
+		}
+	case *frame.Evidence:
+		text.WriteString(w.describe(f.Item))
+	case *frame.Report:
+		for _, s := range f.Streams {
+			fmt.Fprint(&text, s.Stream, s.Positions)
+		}
+	case *frame.Receipts:
+		for _, r := range f.Receipts {
+			fmt.Fprint(&text, r.Authenticator.Stream, r.Authenticator.Position)
+		}
+	case *frame.Releases:
+		for _, l := range f.Releases {
+			fmt.Fprint(&text, l.Stream, l.Position)
+		}
+	case *frame.Tip:
+		fmt.Fprint(&text, f.Why, f.Authenticator.Stream, f.Authenticator.Position)
+	case *frame.Plea:
+		text.WriteString(w.describe(f.Challenge))
+	case *frame.Verdicts:
+		fmt.Fprint(&text, f.Verdicts)
+	}
+	w.logf("%s > %s %T %s", from, to, f, &text)
+}
+
+func (w *world) describe(item evidence.Item) string {
+	switch item := item.(type) {
+	case *evidence.Challenge:
+		text := fmt.Sprintf("challenge %s of %s to %s", item.ID().Short(), w.member(item.Origin), w.member(item.Accused))
+		if item.Send != nil {
+			return text + " to log " + replica.Describe(w.charter, item.Shard, item.Send.Entry)
+		}
+		a := item.Audit
+		text += fmt.Sprintf(" to show %v from %d to %d", a.Target.Stream, a.From, a.Target.Position)
+		if a.Owed != nil {
+			text += fmt.Sprintf(", owing %v @%d %s", a.Owed.Authenticator.Stream, a.Owed.Authenticator.Position, replica.Describe(w.charter, item.Shard, a.Owed.Entry))
+		}
+		return text
+	case *evidence.Answer:
+		text := fmt.Sprintf("answer to %s: %s", item.Challenge.Short(), answerKind(item))
+		if s := item.Segment; s != nil {
+			text += fmt.Sprintf(", %d to %d", s.First(), s.End.Position)
+		}
+		if item.Loss != nil {
+			text += fmt.Sprint(", kept ", item.Loss.Kept)
+		}
+		return text
+	}
+	return item.Kind().String()
+}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// A machine is what a server has beyond its processes.
+type machine struct {
+	disk    *storage.Memory
+	backups []*storage.Memory
+	// behind is set from the loss of a disk until the server has again, on disk,
+	// all that it may have acknowledged.
+	behind    bool
+	lostDisk  bool
+	crashes   int
+	slowUntil time.Duration
+	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
+}
+
+func newMachine() machine { return machine{disk: storage.NewMemory()} }
+
+// A driver does for a simulated server what server.Run does for a real one.
+type driver struct {
+	*process
+	core              server.Core
+	sealing, auditing bool
+}
+
+// spotScale inflates the bytes that a server believes it has sent, so that spot
+// checks happen in a run of a few megabytes.
+const spotScale = 8 << 10
+
+func startServer(p *process) {
+	w, d := p.w, &driver{process: p}
+	p.replicas = map[charter.Shard]*replica.Replica{}
+	sentBefore := w.net.dataSent[p.ID]
+	cfg := server.NodeConfig{
+		Checker: w.checker, Key: w.keys[p.ID], Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
+		Usage: func() (time.Duration, transport.Tally) {
+			return 0, transport.Tally{Data: spotScale * (w.net.dataSent[p.ID] - sentBefore)}
+		},
+	}
+	cfg.Step = d.step
+	node, err := server.NewNode(cfg)
+	if err != nil {
+		d.failed(err)
+		return
+	}
+	d.core, p.docket = node, func() *witness.Docket { return node.Docket() }
+	p.handle, p.pump = d.core.Handle, d.drive
+	p.every(server.TickEvery, d.core.Tick)
+	d.drive()
+}
+
+// step runs the reference unchanged, and lets the observer look.
+func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
+	d.replicas[shard] = r
+	outputs, err := r.Step(state, in)
+	if err == nil {
+		d.w.stepped(d.member, shard, r, in, outputs)
+	}
+	return outputs, err
+}
+
+func (d *driver) failed(err error) { d.w.breach("no error", "%s stopped: %v", d.member, err) }
+
+func (d *driver) drive() {
+	if !d.sealing && !d.core.Idle() {
+		d.sealing = true
+		d.after(d.w.between(0, 2*ms), d.seal)
+	}
+	if !d.auditing {
+		d.auditing = true
+		d.after(d.w.between(0, d.w.job/4), d.audit)
+	}
+}
+
+func (d *driver) audit() {
+	more := d.core.Audit()
+	// The pump runs next, and must not take this audit for news.
+	d.w.after(0, func() {
+		if d.auditing = false; more {
+			d.do(func() {})
+		}
+	})
+}
+
+// seal ends a moment. Its frames leave only once its batch is on disk.
+func (d *driver) seal() {
+	w := d.w
+	batch, err := d.core.Seal()
+	if err != nil {
+		d.failed(err)
+		return
+	}
+	caughtUp := d.behind
+	for _, r := range d.replicas {
+		v := r.View()
+		caughtUp = caughtUp && !v.Waiting && !v.BelowFloor
+	}
+	delay := w.between(0, w.sync)
+	if w.now < d.slowUntil {
+		delay = w.between(0, 1500*ms)
+	}
+	d.after(delay, func() {
+		if err := batch.Synced(); err != nil {
+			d.failed(err)
+			return
+		}
+		d.sealing, d.behind = false, d.behind && !caughtUp
+		for _, out := range batch.Frames {
+			d.send(out)
+		}
+	})
+}

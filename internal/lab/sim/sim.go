@@ -1,0 +1,168 @@
+// Package sim runs a whole union in one goroutine, from a seed.
+//
+// The servers and clients are the released code, and speak in real frames. Only
+// their surroundings are simulated: clocks, chance, disks, spare processors and
+// the network. The seed picks a union and its weather (plan.go). Clients work
+// (load.go) while things go wrong (faults.go). Then everything is healed and the
+// promises are demanded (promises.go), by an observer that sees every frame and
+// every disk and believes no witness (observer.go).
+//
+// The same seed always gives the same run, on any machine.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"hash"
+	"hash/crc64"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// Options change what a run tells, and never what happens in it.
+type Options struct {
+	// Log, if set, gets the faults and the members' logs.
+	Log io.Writer
+	// Frames adds every frame that is delivered to the log.
+	Frames bool
+}
+
+// A Result is what came of one seed.
+type Result struct {
+	Seed uint64
+	Plan string
+	// Trace is a digest of every frame sent, with its time.
+	Trace uint64
+	// Broken is nil if every promise was kept.
+	Broken *Breach
+	// Counts says what happened. Exceptions lists the cases, each named by the
+	// design, in which a promise stopped short.
+	Counts, Exceptions map[string]int
+	// ProvenIn is the longest that a proof took to reach everyone, from the lie
+	// or from the healing, whichever was later.
+	ProvenIn time.Duration
+}
+
+// A Breach is a broken promise.
+type Breach struct {
+	Promise, Detail string
+	At              time.Duration
+}
+
+// Error says which promise was broken, when and how.
+func (b *Breach) Error() string {
+	return fmt.Sprintf("%s (at %.3f s): %s", b.Promise, b.At.Seconds(), b.Detail)
+}
+
+type world struct {
+	Options
+	plan
+	result Result
+	rand   *rand.Rand
+	trace  hash.Hash64
+
+	now    time.Duration
+	queue  queue
+	serial uint64 // orders simultaneous events, and names connections
+	ended  bool
+
+	charter *charter.Charter
+	keys    []*keys.Private
+	checker *chain.Checker // shared, so that each signature is verified once
+	members []*member      // by ID, from 1: servers, then clients
+	servers []*member
+	clients []*member
+
+	net      network
+	seen     observer
+	load     load
+	healedAt time.Duration // 0 until then
+}
+
+// maxEvents is far beyond any run, so reaching it means that something spins.
+const maxEvents = 5_000_000
+
+// Run simulates one seed.
+func Run(seed uint64, opts Options) (result Result) {
+	w := &world{Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), trace: crc64.New(crc64.MakeTable(crc64.ECMA))}
+	w.result = Result{Seed: seed, Counts: map[string]int{}, Exceptions: map[string]int{}}
+	defer func() {
+		if p := recover(); p != nil {
+			w.breach("no panic", "%v\n%s", p, debug.Stack())
+		}
+		w.result.Trace = w.trace.Sum64()
+		result = w.result
+	}()
+	w.drawPlan()
+	w.found()
+	w.scheduleFaults()
+	w.after(w.storm, w.heal)
+	for events := 0; !w.ended; events++ {
+		e := heap.Pop(&w.queue).(event)
+		w.now = e.at
+		if e.do(); events == maxEvents {
+			w.breach("no spinning", "the run has not ended after %d events", events)
+		}
+	}
+	w.result.Counts["simulated seconds"] = int(w.now / time.Second)
+	return result
+}
+
+// breach ends the run. Only the first is kept, as the rest may follow from it.
+func (w *world) breach(promise, format string, args ...any) {
+	if w.result.Broken == nil {
+		w.result.Broken = &Breach{Promise: promise, Detail: fmt.Sprintf(format, args...), At: w.now}
+	}
+	w.ended = true
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+func (w *world) logf(format string, args ...any) {
+	if w.Log != nil {
+		_, _ = fmt.Fprintf(w.Log, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.rand.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](w *world, list ...T) T { return list[w.rand.IntN(len(list))] }
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.queue, event{w.now + d, w.serial, do})
+}
+
+// queue is a heap of events, the earliest first.
+type queue []event
+
+func (q queue) Len() int      { return len(q) }
+func (q queue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(e any)   { *q = append(*q, e.(event)) }
+
+func (q queue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	e := (*q)[last]
+	(*q)[last], *q = event{}, (*q)[:last]
+	return e
+}

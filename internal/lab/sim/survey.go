@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Survey is the sum of many runs.
+type Survey struct {
+	Runs   int
+	Broken []Result // by ascending seed
+	// Counts adds up the runs' counts. Exceptions says in how many each arose.
+	Counts, Exceptions map[string]int
+	ProvenIn           time.Duration // the worst
+	example            map[string]uint64
+}
+
+// RunMany runs count seeds from first, so many at once, until ctx ends. It calls
+// each, one call at a time, as they finish.
+func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options, each func(Result)) *Survey {
+	s := &Survey{Counts: map[string]int{}, Exceptions: map[string]int{}, example: map[string]uint64{}}
+	var taken atomic.Int64
+	var mu sync.Mutex
+	var running sync.WaitGroup
+	for range max(1, atOnce) {
+		running.Go(func() {
+			for i := taken.Add(1); i <= int64(count) && ctx.Err() == nil; i = taken.Add(1) {
+				r := Run(first+uint64(i-1), opts)
+				mu.Lock()
+				s.add(r)
+				each(r)
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+	slices.SortFunc(s.Broken, func(a, b Result) int { return int(a.Seed - b.Seed) })
+	return s
+}
+
+func (s *Survey) add(r Result) {
+	if s.Runs++; r.Broken != nil {
+		s.Broken = append(s.Broken, r)
+	}
+	s.ProvenIn = max(s.ProvenIn, r.ProvenIn)
+	for what, n := range r.Counts {
+		s.Counts[what] += n
+	}
+	for what := range r.Exceptions {
+		if s.Exceptions[what]++; s.Exceptions[what] == 1 || r.Seed < s.example[what] {
+			s.example[what] = r.Seed
+		}
+	}
+}
+
+// Print writes the survey for people.
+func (s *Survey) Print(out io.Writer) error {
+	text := []byte("What happened:\n")
+	for _, what := range slices.Sorted(maps.Keys(s.Counts)) {
+		text = fmt.Appendf(text, "%10d  %s\n", s.Counts[what], what)
+	}
+	if s.ProvenIn > 0 {
+		text = fmt.Appendf(text, "Every honest server held each proof within %.1f s of the lie or of the healing.\n", s.ProvenIn.Seconds())
+	}
+	if len(s.Exceptions) > 0 {
+		text = append(text, "Runs in which a promise stopped short, where the design says that it does:\n"...)
+	}
+	for _, what := range slices.Sorted(maps.Keys(s.Exceptions)) {
+		text = fmt.Appendf(text, "%10d  %s (as in seed %d)\n", s.Exceptions[what], what, s.example[what])
+	}
+	_, err := out.Write(fmt.Appendf(text, "%d runs, of which %d broke a promise.\n", s.Runs, len(s.Broken)))
+	return err
+}
