@@ -61,10 +61,13 @@ const MaxPoints = 1 << 16
 // Check reports whether every authenticator of the parcel would pass its own
 // Check and survive encoding. What a receiver accepts here, it can later show.
 func (p *Parcel) Check(c *Checker) error {
-	if len(p.Points) == 0 || len(p.Points) > MaxPoints || len(p.Path.Siblings) > MaxPath/2 {
+	if len(p.Points) == 0 || len(p.Points) > MaxPoints || len(p.Path.Siblings) > MaxPath/2 || p.Path.Lefts>>len(p.Path.Siblings) != 0 {
 		return errors.New("a parcel is empty or too large")
 	}
 	for i := range p.Points {
+		if position := p.Points[i].Position; position == 0 || position >= MaxPosition {
+			return errors.New("a parcel names a position that no entry can have")
+		}
 		if _, ok := c.Charter.SeatOf(p.Points[i].Shard, p.Server); !ok {
 			return errors.New("a parcel names a shard that its server does not hold")
 		}

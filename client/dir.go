@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,6 +23,7 @@ type dir struct {
 	path      string
 	retention time.Duration
 	logger    *slog.Logger
+	lock      io.Closer
 
 	current *os.File
 	writer  *bufio.Writer
@@ -42,13 +46,20 @@ func openDir(path string, retention time.Duration, logger *slog.Logger) (*dir, [
 			return nil, nil, fmt.Errorf("the client's directory: %w", err)
 		}
 	}
+	var err error
+	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "lock")); err != nil {
+		return nil, nil, fmt.Errorf("%s is in use by another client; give each its own directory: %w", path, err)
+	}
 	entries, err := os.ReadDir(filepath.Join(path, "evidence"))
 	var files [][]byte
 	for _, e := range entries {
 		file, readErr := os.ReadFile(d.evidencePath(e.Name()))
 		files, err = append(files, file), errors.Join(err, readErr)
 	}
-	return d, files, err
+	if err != nil {
+		return nil, nil, errors.Join(err, d.lock.Close())
+	}
+	return d, files, nil
 }
 
 func (d *dir) evidencePath(id string) string { return filepath.Join(d.path, "evidence", id) }
@@ -170,7 +181,7 @@ func (d *dir) close() (err error) {
 	if d.syncing <- struct{}{}; d.current != nil {
 		err = d.writer.Flush()
 	}
-	return errors.Join(err, finish(d.rotate()))
+	return errors.Join(err, finish(d.rotate()), d.lock.Close())
 }
 
 // Keep stores an evidence file.
