@@ -38,6 +38,8 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.confirmed, t.refused-1, nil)
 	case len(t.claims) > 0 && !t.dirty && (t.replica == nil || now-t.claims[0].at > stuckFor):
 		t.fetch(&t.claims[len(t.claims)-1], from, nil)
+	case len(t.old) > 0 && t.old[0].shown:
+		t.fetch(&t.confirmed, t.old[0].position, nil)
 	case len(t.old) > 0:
 		t.fetch(&t.old[0], t.old[0].position-1, nil)
 	case len(t.owed) > 0:
@@ -114,7 +116,9 @@ func (t *track) examine(replay *evidence.Replay) {
 	}
 	// If the segment is behind what is in memory, this leads to the next one, and so
 	// on until the segments are seen to join the chain that was audited.
-	t.compare(claimOf(&end, nil, now))
+	onward := claimOf(&end, nil, now)
+	onward.shown = true
+	t.compare(onward)
 	t.compareReached()
 
 	for i := range replay.Senders {

@@ -42,6 +42,8 @@ func (t *track) admitLoss(kept uint64) {
 // excuse stops waiting for the claims that the server can no longer answer for.
 func (t *track) excuse() {
 	t.contradicted = t.contradicted || findClaim(t.disputed, t.kept+1) < len(t.disputed)
+	// A log that ends where it was shown to can never be joined to the audited chain.
+	t.old = slices.DeleteFunc(t.old, func(c claim) bool { return c.shown && c.position == t.kept })
 	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
 		from := findClaim(*list, t.kept+1)
 		gone := slices.Clone((*list)[from:])

@@ -69,6 +69,7 @@ type claim struct {
 	entry    []byte           // if it came with one
 	message  *replica.Message // that entry, if it is a message
 
+	shown bool // it ends a full form, and only what follows is in question
 	// Most are never shown to anyone, so they stay inside their parcel until then.
 	parcel *chain.Parcel
 	index  int
