@@ -1,0 +1,78 @@
+package rogue
+
+// Honest is the order that ends any behaviour.
+const Honest = "honest"
+
+// How a behaviour must end.
+const (
+	Proven    = "proven"    // honest members hold a proof against the rogue
+	Suspected = "suspected" // a challenge to it stands, unless it is proven
+	Harmless  = "harmless"  // nobody else is exposed, kept suspected or kept from truncating
+)
+
+// A Behaviour is one way to cheat.
+type Behaviour struct {
+	Name, Summary string
+	Ends          string // Proven, Suspected or Harmless
+}
+
+type script struct {
+	Behaviour
+	begin func(*Rogue) conduct
+}
+
+var scripts = []script{
+	{Behaviour{"wrong-value", "answers one read with a value that nobody wrote, and signs its digest", Proven}, wrongValue},
+	{Behaviour{"false-absent", "tells one reader that a key which exists does not", Proven}, falseAbsent},
+	{Behaviour{"stale-read", "gives up leadership, and then answers one read with an overwritten record; needs a key that is written and then read", Proven}, staleRead},
+	{Behaviour{"unreplicated-ack", "acknowledges one write that it sends to no replica", Proven}, unreplicatedAck},
+	{Behaviour{"forged-write", "replicates one write whose value its client never signed", Proven}, forgedWrite},
+	{Behaviour{"replayed-write", "lets one signed write take effect a second time", Proven}, replayedWrite},
+	{Behaviour{"double-vote", "has both of its followers campaign in one term, and votes for each", Proven}, doubleVote},
+	{Behaviour{"fork", "shows a shard's two other replicas a history each, and signs one position in both", Proven}, fork},
+	{Behaviour{"fork-offset", "like fork, but never signs one position in both, and shows neither in full", Proven}, forkOffset},
+	{Behaviour{"fork-client", "answers one read, of a quiet client if there is one, from a history that replays cleanly and that nobody else sees", Proven}, forkClient},
+	{Behaviour{"twin", "runs a second incarnation on a copy of its disk, which answers one read without vouchers", Proven}, twin},
+	{Behaviour{"bad-checkpoint", "logs one checkpoint with a false state root", Proven}, badCheckpoint},
+	{Behaviour{"bad-snapshot", "offers one follower an old state as a newer one, whether it lags or not", Proven}, badSnapshot},
+	{Behaviour{"false-voucher", "gives one voucher that hides its term and its log; needs a fellow replica to restart", Proven}, falseVoucher},
+	{Behaviour{"lie-then-silent", "answers one read with a wrong value, and sends nothing after that batch", Proven}, lieThenSilent},
+	{Behaviour{"no-quorum-round", "answers every read at once where it led last, even when it is cut off", Proven}, noQuorumRound},
+	{Behaviour{"mutate", "alters, drops, inserts or reorders one output of the reference, at random", Proven}, mutate},
+
+	{Behaviour{"silent", "hears and sends nothing", Suspected}, silent},
+	{Behaviour{"ignore-firm", "ignores the firm after its own in the charter, by whatever route it speaks", Suspected}, ignoreFirm},
+	{Behaviour{"slow-feed", "serves promptly, but holds back feeds and answers for many times the patience", Suspected}, slowFeed},
+	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, withholds that feed, and starts again on an empty disk", Suspected}, lieThenWipe},
+
+	{Behaviour{"frame", "spreads doctored proofs and impossible challenges, and swallows the answers that it should relay", Harmless}, frameOthers},
+	{Behaviour{"challenge-flood", "sends hundreds of valid challenges a second, directly and through relays", Harmless}, challengeFlood},
+	{Behaviour{"lazy-witness", "confirms and releases anything at once, and passes nothing on", Harmless}, lazyWitness},
+	{Behaviour{"withhold-release", "releases nothing", Harmless}, withholdRelease},
+}
+
+// Behaviours lists every behaviour. Those that are proven strike once, except
+// no-quorum-round; the others go on until the next order.
+func Behaviours() []Behaviour {
+	list := make([]Behaviour, len(scripts))
+	for i, s := range scripts {
+		list[i] = s.Behaviour
+	}
+	return list
+}
+
+func find(name string) *script {
+	for i := range scripts {
+		if scripts[i].Name == name {
+			return &scripts[i]
+		}
+	}
+	return nil
+}
+
+func names() (list []string) {
+	for _, s := range scripts {
+		list = append(list, s.Name)
+	}
+	return list
+}

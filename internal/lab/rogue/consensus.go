@@ -1,0 +1,102 @@
+package rogue
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Lies to fellow replicas, and to witnesses.
+
+// doubleVote hands leadership to both followers at once, so that they campaign in
+// the same term.
+func doubleVote(r *Rogue) conduct {
+	type vote struct {
+		term uint64
+		seat replica.Seat
+	}
+	cast := map[*seat]vote{}
+	var tryAt time.Duration
+	return conduct{
+		leads: true,
+		tick: func() {
+			for _, s := range r.seats {
+				v, others := s.replica.View(), s.number.Others()
+				if !r.struck && r.now() >= tryAt && s.leads() && v.Peers[others[0]].Match == v.Last && v.Peers[others[1]].Match == v.Last {
+					tryAt = r.now() + time.Second/2
+					s.prompt(replica.Transfer, others[0])
+					s.prompt(replica.Transfer, others[1])
+				}
+			}
+		},
+		step: once(func(s *seat, in *replica.Input, out *replica.Output) bool {
+			if out.Message == nil || out.Message.Type != replica.VoteAck {
+				return false
+			}
+			m := *out.Message
+			if !m.Flag {
+				cast[s] = vote{m.Term, m.Seat}
+				return false
+			}
+			if first := cast[s]; first.term != in.Message.Term || first.term != m.Term || first.seat == m.Seat {
+				return false
+			}
+			m.Flag = false
+			*out = messageOutput(m)
+			return true
+		}),
+	}
+}
+
+func badCheckpoint(r *Rogue) conduct {
+	return conduct{
+		tick: func() {
+			if !r.struck && len(r.seats) > 0 {
+				r.seats[r.below(len(r.seats))].prompt(replica.Checkpoint, 0)
+			}
+		},
+		step: once(func(s *seat, _ *replica.Input, out *replica.Output) bool {
+			root := s.replica.View().Root
+			at := bytes.LastIndex(out.Entry, root[:])
+			if replica.KindOf(out.Entry) != replica.KindCheckpoint || at < 0 {
+				return false
+			}
+			other := wire.Sum(root[:])
+			out.Entry = slices.Concat(out.Entry[:at], other[:], out.Entry[at+len(root):])
+			return true
+		}),
+	}
+}
+
+// badSnapshot passes its last root off as the next one. The follower can fetch
+// that state whole, and would lose the writes in between by installing it.
+func badSnapshot(*Rogue) conduct {
+	return conduct{leads: true, step: once(func(s *seat, _ *replica.Input, out *replica.Output) bool {
+		m, v := out.Message, s.replica.View()
+		if m == nil || m.Type != replica.Append && m.Type != replica.Offer {
+			return false
+		}
+		*out = messageOutput(replica.Message{
+			Type: replica.Offer, Seat: m.Seat, To: m.To, Term: m.Term, LogTerm: m.Term,
+			Index: v.RootIndex + replica.RootEvery, Root: v.Root, Sessions: wire.AppendCount(nil, 0),
+		})
+		return true
+	})}
+}
+
+// falseVoucher would let a restarted replica vote again in an old term, and for a
+// log that lacks what it had acknowledged.
+func falseVoucher(*Rogue) conduct {
+	return conduct{step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
+		if out.Message == nil || out.Message.Type != replica.Voucher || out.Message.Index == 0 {
+			return false
+		}
+		m := *out.Message
+		m.Term, m.LogTerm, m.Index = 1, 0, 0
+		*out = messageOutput(m)
+		return true
+	})}
+}
