@@ -138,7 +138,7 @@ func (d describer) message(m *Message) string {
 	case Current:
 		return fmt.Sprintf("word that the seat's incarnation is %s", m.Other)
 	case Voucher:
-		text = fmt.Sprintf("a voucher for incarnation %s, with a log that ends at term %d, index %d", m.To, m.LogTerm, m.Index)
+		text = fmt.Sprintf("a voucher for incarnation %s, with a floor at term %d, index %d", m.To, m.LogTerm, m.Index)
 	}
 	return fmt.Sprintf("in term %d, %s", m.Term, text)
 }

@@ -12,6 +12,13 @@ func (p logPoint) behind(q logPoint) bool {
 	return p.term < q.term || p.term == q.term && p.index < q.index
 }
 
+func (p logPoint) orLater(q logPoint) logPoint {
+	if p.behind(q) {
+		return q
+	}
+	return p
+}
+
 // raftLog is the tail of the Raft log. It always reaches back to the root, so a
 // snapshot can be continued from it.
 type raftLog struct {
@@ -35,12 +42,9 @@ func weight(encoded []byte, q *Request) int {
 
 func (l *raftLog) lastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
 
-func (l *raftLog) last() logPoint {
-	if len(l.entries) == 0 {
-		return l.base
-	}
-	return logPoint{l.at(l.lastIndex()).entry.GetTerm(), l.lastIndex()}
-}
+func (l *raftLog) last() logPoint { return l.point(l.lastIndex()) }
+
+func (l *raftLog) point(index uint64) logPoint { return logPoint{l.termAt(index), index} }
 
 func (l *raftLog) at(index uint64) *logged { return &l.entries[index-l.base.index-1] }
 
@@ -80,7 +84,7 @@ func (l *raftLog) put(e *pb.Entry) *logged {
 }
 
 func (l *raftLog) dropThrough(index uint64) {
-	base := logPoint{l.termAt(index), index}
+	base := l.point(index)
 	l.entries = l.entries[index-l.base.index:]
 	l.base = base
 }
@@ -129,7 +133,7 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	if r.rootIndex == 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshot(logPoint{r.log.termAt(r.rootIndex), r.rootIndex}, append(r.root[:len(r.root):len(r.root)], r.rootSessions...)), nil
+	return snapshot(r.log.point(r.rootIndex), append(r.root[:len(r.root):len(r.root)], r.rootSessions...)), nil
 }
 
 // snapshot's data is the root followed by the table of sessions.

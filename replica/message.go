@@ -38,7 +38,7 @@ const (
 	TakeOver
 	// Hail asks for a voucher, naming in Other the incarnation that it displaces.
 	Hail
-	// Voucher gives the issuer's term and its last log entry or floor (R14).
+	// Voucher gives the issuer's term and a floor for the newcomer (R14).
 	Voucher
 	// Current says that the issuer knows the seat as the incarnation Other.
 	Current

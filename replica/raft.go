@@ -126,6 +126,9 @@ func (r *Replica) send(msg *pb.Message) {
 		m.Type, m.Flag = Round, true
 	case pb.MsgAppResp:
 		m.Type, m.Answers, m.Hint, m.Commit = AppendAck, r.answering, msg.GetRejectHint(), r.commit
+		if p := &r.peers[to]; !m.Flag && m.Index > r.commit {
+			p.acked = p.acked.orLater(r.log.point(m.Index))
+		}
 	case pb.MsgPreVote:
 		m.Type = PreVote
 	case pb.MsgPreVoteResp:

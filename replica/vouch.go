@@ -9,8 +9,8 @@ import (
 // A server cannot know that its disk is an old copy, so every start is treated
 // as if it might be (R13, R14). The new incarnation takes no part in Raft until
 // both other seats have vouched for it. From their vouchers it learns every term
-// that it may have voted in, and a floor: a log that holds every entry that it
-// may have acknowledged. From then on the issuers ignore its predecessor.
+// that it may have voted in, and a floor: a point in the log at or beyond every
+// entry that was committed with its help. From then on the issuers ignore its predecessor.
 
 // open starts an incarnation, as a follower with no vouchers.
 func (r *Replica) open(in *Input) {
@@ -64,9 +64,7 @@ func (r *Replica) introduce(in *Input) {
 		// incarnation issued it.
 		p.vouched, p.knowsUsAs = true, r.incarnation
 		r.term, r.vote = max(r.term, m.Term), r.seat // no vote is left in that term
-		if shown := (logPoint{m.LogTerm, m.Index}); r.floor.behind(shown) {
-			r.floor = shown
-		}
+		r.floor = r.floor.orLater(logPoint{m.LogTerm, m.Index})
 		r.rebuild()
 	}
 }
@@ -93,9 +91,21 @@ func (r *Replica) hailed(in *Input) {
 			defer r.rebuild() // after the voucher, which the newcomer needs first
 		}
 	}
-	shown := r.log.last()
-	if shown.behind(r.floor) {
-		shown = r.floor
-	}
+	shown := r.floorFor(in.Seat)
 	r.tell(in.Seat, &Message{Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term})
+}
+
+// floorFor returns a point at or beyond every entry that this seat and another
+// committed together. If this one led, that is within its commit index; if the
+// other led, within what this one acknowledged to it; and if this one has lost its
+// own disk since, within its floor.
+//
+// The end of the log would be safe too, but it may be an entry that no other disk
+// holds. With this disk lost, nobody could ever reach that floor again.
+func (r *Replica) floorFor(seat Seat) logPoint {
+	acked := r.peers[seat].acked
+	if last := r.log.last(); last.behind(acked) {
+		acked = last // what was overwritten was never committed
+	}
+	return r.log.point(r.commit).orLater(acked).orLater(r.floor)
 }
