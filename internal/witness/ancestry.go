@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 )
@@ -51,13 +53,13 @@ func (t *track) vouches(handover *chain.Authenticator) bool {
 		p, ok := t.printAt(position)
 		return ok && p == frame.PrintOf(hash)
 	}
-	if t.handedOver != hash && t.expect(claimOf(handover, nil, t.w.World.Now())) {
-		t.handedOver = hash
+	if !slices.Contains(t.handedOver, hash) && t.expect(claimOf(handover, nil, t.w.World.Now())) {
+		t.handedOver = append(t.handedOver, hash)
 	}
 	if mine, inMemory := t.hashAt(position); inMemory {
 		return mine == hash && position <= t.confirmed.position
 	}
-	return t.handedOver == hash && position > max(t.floor, t.released) && position <= t.confirmed.position && len(t.old) == 0
+	return slices.Contains(t.handedOver, hash) && position > max(t.floor, t.released) && position <= t.confirmed.position && len(t.old) == 0
 }
 
 // lostAncestor returns the ancestor whose server admits losing it before the

@@ -48,8 +48,9 @@ type track struct {
 	floor uint64
 	// parent is the position that the stream continues from, while that is not audited.
 	parent *chain.Authenticator
-	// handedOver is the hash of the last handover from this stream that was taken on.
-	handedOver wire.Hash
+	// handedOver holds the hashes of the handovers from this stream that were taken
+	// on. A server that goes back to old disks continues one stream several times.
+	handedOver []wire.Hash
 	loss
 
 	prints  []print // of replies and checkpoints, not yet on disk
