@@ -36,8 +36,10 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.disputed[0], from, nil)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1, nil)
-	case len(t.claims) > 0 && !t.dirty && (t.replica == nil || now-t.claims[0].at > stuckFor):
-		t.fetch(&t.claims[len(t.claims)-1], from, nil)
+	case len(t.claims) > 0 && (t.replica == nil || now-t.claims[0].at > stuckFor):
+		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
+			t.fetch(&t.claims[len(t.claims)-1], from, nil)
+		}
 	case len(t.old) > 0 && t.old[0].shown:
 		t.fetch(&t.confirmed, t.old[0].position, nil)
 	case len(t.old) > 0:
@@ -100,7 +102,7 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 
 // examine acts on a full form that replayed cleanly.
 func (t *track) examine(replay *evidence.Replay) {
-	w, s, now := t.w, replay.Segment, t.w.World.Now()
+	w, s, now, audited := t.w, replay.Segment, t.w.World.Now(), t.confirmed.position
 	if t.forks(replay) {
 		return
 	}
@@ -121,8 +123,16 @@ func (t *track) examine(replay *evidence.Replay) {
 	t.compare(onward)
 	t.compareReached()
 
-	for i := range replay.Senders {
-		w.Compare(new(replay.Senders[i]))
+	// What was audited before names no sender that was not compared then. Comparing
+	// those again would fetch the senders' old segments, and theirs these, without end.
+	senders := replay.Senders
+	for i, entry := range s.Entries {
+		if replica.KindOf(entry) == replica.KindReceive {
+			if s.First()+uint64(i) > audited {
+				w.Compare(new(senders[0]))
+			}
+			senders = senders[1:]
+		}
 	}
 	if handover := s.Full.Handover; handover != nil {
 		t.parent = handover
