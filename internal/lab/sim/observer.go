@@ -23,6 +23,7 @@ type observer struct {
 	reports  map[uint64]*frame.Report // by salt
 	released map[chain.Stream]map[charter.Firm]uint64
 	roots    map[shardIndex]wire.Hash
+	showings map[showing]int
 	// discord holds, for a shard, the first sign that its replicas disagree.
 	discord map[charter.Shard]string
 }
@@ -30,7 +31,7 @@ type observer struct {
 func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
-		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{},
+		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
 	}
 }
 
@@ -61,7 +62,27 @@ func (w *world) sent(from *member, out frame.Outgoing) {
 	case *frame.Evidence:
 		if answer, ok := f.Item.(*evidence.Answer); ok && !from.rogue {
 			w.count("answers: " + answerKind(answer))
+			if answer.Segment != nil && w.healedAt != 0 && !w.member(out.To.Member).rogue {
+				w.shown(showing{place{answer.Segment.End.Stream, answer.Segment.First()}, answer.Segment.End.Position, out.To.Member})
+			}
 		}
+	}
+}
+
+// A showing is a full form that was sent to a member.
+type showing struct {
+	first place
+	last  uint64
+	to    charter.ID
+}
+
+// maxShowings allows for retries, relays and audits of one segment, but not for
+// a witness that goes round in circles.
+const maxShowings = 20
+
+func (w *world) shown(s showing) {
+	if w.seen.showings[s]++; w.seen.showings[s] > maxShowings && !slices.ContainsFunc(w.members, func(m *member) bool { return m.rogue }) {
+		w.breach("no spinning", "%s keeps fetching positions %d to %d of %v", w.member(s.to), s.first.position, s.last, s.first.stream)
 	}
 }
 
