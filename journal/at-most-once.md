@@ -1,0 +1,32 @@
+# A signed write applies at most once
+
+## The problem
+
+A client must be able to retry blindly, and a rogue must not be able to play an old signed write again, ever. The
+table that ensures this is in every checkpoint, so it must be small as well as bounded. Several processes may share
+one client key.
+
+## Options
+
+None but the last was built; the sizes are arithmetic.
+
+- **A write expires some number of entries after an index that it names.** The table is then the last few thousand
+  writes, tens of kilobytes in each checkpoint, and a client's first write to a shard needs a round trip to learn the index.
+- **The last 128 timestamps of each client.** 12 KiB for eight clients, a narrow window on a hot shard, and two
+  processes that pick the same timestamp lose a write silently.
+- **Sessions with a low-water mark** (chosen; `replica/sessions.go`). Each write says below which number its session
+  is done, so a session usually takes a few dozen bytes. To forget is to close a session, for good.
+
+A session's number is the time in milliseconds with 20 random bits. The clock only saves a round trip: a client whose
+number is closed is told the highest closed one, and moves above it. It signs the write anew only if no earlier copy
+can be in a log; otherwise it reports that the outcome is unknown.
+
+A client has eight sessions on a shard, and the whole table 8,192 items, beyond which the heaviest client loses its oldest.
+
+A retry goes through the Raft log again, and is not answered from the table by the leader alone. That is slower, but
+every successful reply then rests on a quorum, with no special case for the witness.
+
+## What is left
+
+Two processes with one key that start in the same millisecond have one chance in a million of sharing a session, and
+would then be given each other's results. Keeping a few bytes of each write's digest in the table would close that.

@@ -1,0 +1,32 @@
+# The baseline
+
+Later versions are measured against commit **507c4ca**, the first whole store with its benchmark.
+
+    go build -o bin/ ./cmd/...
+    bin/ledgerwatch-lab bench --servers 24 --shards 2000 --rate 40000 --duration 15s
+
+That is the peak mix on 100,000 fresh keys, from 8 clients, with real syncs and every answer checked. The machine was a
+32-core AMD EPYC virtual machine with 128 GiB and one virtual disk, running nothing else. All 24 servers and the load
+share it.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `ops_s` | 39,951 | 39,901 | 39,915 |
+| `failed` | 0 | 0 | 0 |
+| `wrong` | 0 | 0 | 0 |
+| `read_p99_ms` | 43.4 | 44.3 | 45.8 |
+| `write_p99_ms` | 43.0 | 44.3 | 45.2 |
+| `server_cpu_us_per_op` | 469.5 | 472.0 | 474.3 |
+| `audit_ratio` | 0.0719 | 0.0719 | 0.0722 |
+| `commitment_ratio` | 0.254 | 0.254 | 0.256 |
+| `audit_lag_s` | 2.44 | 2.44 | 2.41 |
+| `read_p50_ms` | 18.3 | 18.3 | 17.8 |
+| `write_p50_ms` | 18.5 | 18.5 | 18.0 |
+| `client_cpu_us_per_op` | 126.8 | 125.3 | 126.9 |
+| `data_bytes_per_op` | 1,727 | 1,728 | 1,724 |
+
+Three runs of 5a79cfa, which differs only in code for lost logs, were taken in turn with these. They had the same cost
+(462 to 487 µs) but read p99s of 85.7, 44.3 and 52.7 ms. So 40,000 a second is at the edge of the 50 ms limit, not
+safely within it: about **2,100 operations a second for each server core**.
+
+That is a fifth of the customer's peak, and dearer than etcd. Nothing has been tuned.
