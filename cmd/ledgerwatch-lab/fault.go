@@ -34,6 +34,9 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 				f.Names = strings.Split(strings.Join(args, ","), ",")
 			case "rogue":
 				f.Server, f.Behaviour = args[0], args[1]
+				if err := checkBehaviour(f.Behaviour); err != nil {
+					return err
+				}
 			default:
 				f.Server = args[0]
 			}

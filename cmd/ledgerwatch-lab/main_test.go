@@ -98,6 +98,7 @@ func TestCommands(t *testing.T) {
 	refused("fault kill s9", "s1 to s5")
 	refused("fault partition f1,nobody", `"nobody"`)
 	refused("fault rogue s1 wrong-value", "--rogues s1")
+	refused("fault rogue s1 tap-dance", "ledgerwatch-lab rogues")
 	refused("bench --shards 9", "leave out --dir")
 
 	lines := strings.Split(run("bench --rate 300 --duration 1s"), "\n")
