@@ -66,9 +66,13 @@ type started struct {
 	done    func(*Result, error)
 }
 
-// flushEvery is the least time between batches of requests. Each costs a signature
-// here and a verification at every replica that its writes reach.
-const flushEvery = time.Millisecond
+// A batch of requests costs a signature here, and a verification at every replica
+// that its writes reach. So the more operations the last one started, the longer
+// the next one waits.
+const (
+	flushGapPerOp = 300 * time.Microsecond
+	maxFlushGap   = 3 * time.Millisecond
+)
 
 // maxStarted bounds the operations that wait for the client's goroutine.
 const maxStarted = 1 << 16
@@ -140,7 +144,7 @@ func (c *Client) run() {
 			for _, out := range c.session.Flush() {
 				c.loop.Send(out.To, out.Frame)
 			}
-			flushAt = c.loop.Now() + flushEvery
+			flushAt = c.loop.Now() + min(maxFlushGap, time.Duration(len(spare))*flushGapPerOp)
 		}
 		select {
 		case <-c.wake:

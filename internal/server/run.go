@@ -28,9 +28,13 @@ type Config struct {
 	NewCore func(NodeConfig) (Core, error)
 }
 
-// sealEvery is the least time between seals. Each costs a signature and a sync
-// here, and a verification at every receiver.
-const sealEvery = 2 * time.Millisecond
+// A seal costs a signature and a sync here, and a verification at every receiver,
+// however little it covers. So the more frames the last one answered, the longer
+// the next one waits: a lone client is served at once, and a crowd in batches.
+const (
+	sealGapPerFrame = 400 * time.Microsecond
+	maxSealGap      = 5 * time.Millisecond
+)
 
 // Run serves until ctx ends, or until the server must not go on.
 func Run(ctx context.Context, cfg Config) (err error) {
@@ -111,8 +115,8 @@ func drive(ctx context.Context, core Core, l *loop.Loop, batches chan<- Batch, s
 					return err
 				}
 				batches <- batch
-				syncing, handled, sealAt = true, 0, l.Now()+sealEvery
-				unaudited = true
+				sealAt = l.Now() + min(maxSealGap, time.Duration(handled)*sealGapPerFrame)
+				syncing, handled, unaudited = true, 0, true
 			}
 		}
 		events, audit := l.Events, always
