@@ -34,46 +34,30 @@ func (h History) Check(dir string, patience time.Duration) error {
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		var search []porcupine.Operation
-		for _, o := range withoutUnseen(byKey[key]) {
+		var last int64
+		for _, o := range byKey[key] {
 			returned := int64(o.Return)
+			last = max(last, int64(o.Call), returned)
 			if o.Outcome == Unknown {
 				returned = math.MaxInt64
 			}
 			search = append(search, porcupine.Operation{ClientId: o.Client, Input: o, Call: int64(o.Call), Return: returned})
 		}
+		search = append(search, porcupine.Operation{Input: theEnd, Call: last + 1, Return: last + 2})
+		model := modelOf(byKey[key])
 		if result := porcupine.CheckOperationsTimeout(model, search, patience); result != porcupine.Ok {
 			verdict := ErrNotLinearizable
 			if result == porcupine.Unknown {
 				verdict = ErrUndecided
 			}
 			_, info := porcupine.CheckOperationsVerbose(model, search, patience)
-			return errors.Join(fmt.Errorf("%w at key %q: see history.html and history.json in %s", verdict, key, dir), h.save(dir, info))
+			return errors.Join(fmt.Errorf("%w at key %q: see history.html and history.json in %s", verdict, key, dir), h.save(dir, model, info))
 		}
 	}
 	return nil
 }
 
-// withoutUnseen drops puts of unknown outcome that left no trace, since each
-// doubles the search. Every answer shows the key's revision, so if each revision
-// shown is that of an answered write or of a value that was read, the other
-// puts explain nothing. Dropping a write that may never have happened cannot
-// make a bad history pass.
-func withoutUnseen(operations []*Operation) []*Operation {
-	explained, read := map[uint64]bool{0: true}, map[string]bool{}
-	for _, o := range operations {
-		if o.Outcome == Answered && o.Kind == client.Get {
-			explained[o.Revision], read[o.Value] = true, true
-		} else if o.Outcome == Answered && !o.Conflict {
-			explained[o.Index] = true
-		}
-	}
-	if slices.ContainsFunc(operations, func(o *Operation) bool { return !explained[o.Revision] || o.Outcome == Unknown && !explained[o.Expect] }) {
-		return operations
-	}
-	return slices.DeleteFunc(operations, func(o *Operation) bool { return o.Outcome == Unknown && o.Kind == client.Put && !read[o.Value] })
-}
-
-func (h History) save(dir string, info porcupine.LinearizationInfo) error {
+func (h History) save(dir string, model porcupine.Model, info porcupine.LinearizationInfo) error {
 	for _, n := range h.Notes {
 		info.AddAnnotations([]porcupine.Annotation{{Tag: "faults", Start: int64(n.At), Description: n.Text}})
 	}

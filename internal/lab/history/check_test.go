@@ -2,6 +2,8 @@ package history
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,6 +55,7 @@ func TestCheck(t *testing.T) {
 		{"a lost write that is undone", false, []Operation{a, lost("b"), get("b", 4), get("a", 3)}},
 		{"a lost write with two revisions", false, []Operation{a, lost("b"), get("b", 4), get("b", 5)}},
 		{"a lost swap that could not hold", false, []Operation{a, expecting(2, lost("b")), get("b", 4)}},
+		{"a lost delete that lets a lost create hold", true, []Operation{a, expecting(0, lost("b")), lostDelete, get("b", 6)}},
 		{"a lost delete", true, []Operation{a, lostDelete, get("", 0)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -72,5 +75,47 @@ func TestCheck(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// However many answers are lost, a correct store's history must pass.
+func TestManyUnknownWrites(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var h History
+		var value string
+		var revision, shown uint64
+		for now := 1; now < 300; now++ {
+			o := Operation{Call: time.Duration(now - rng.IntN(3)), Return: time.Duration(now + rng.IntN(3)), Outcome: Answered,
+				Kind: []client.Kind{client.Get, client.Put, client.Put, client.Delete}[rng.IntN(4)]}
+			answer := Operation{Found: revision != 0, Revision: revision, Index: uint64(now)}
+			if o.Kind == client.Get {
+				o.Value = value
+			} else {
+				if o.Kind == client.Put {
+					o.Value = fmt.Sprint(now)
+				}
+				if o.If = rng.IntN(2) == 0; o.If {
+					o.Expect = shown * rng.Uint64N(2)
+				}
+				if rng.IntN(8) == 0 {
+					o.Outcome = Unknown
+					o.Call -= time.Duration(rng.IntN(20))
+				}
+				if answer.Conflict = o.If && o.Expect != revision; !answer.Conflict && (o.Outcome == Answered || rng.IntN(2) == 0) {
+					if value, revision = o.Value, answer.Index; o.Kind == client.Delete {
+						revision = 0
+					}
+				}
+			}
+			if o.Outcome == Answered {
+				o.Conflict, o.Found, o.Revision, o.Index = answer.Conflict, answer.Found, answer.Revision, answer.Index
+				shown = []uint64{o.Revision, revision}[rng.IntN(2)]
+			}
+			h.Operations = append(h.Operations, o)
+		}
+		if err := h.Check(t.TempDir(), time.Minute); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }

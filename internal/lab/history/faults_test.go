@@ -17,7 +17,11 @@ import (
 
 var seedFlag = flag.Uint64("seed", 0, "repeats a test's choices of operations and victims")
 
-var small = lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 4}}
+// impatient is shorter than an election, so that each fault also leaves writes of
+// unknown outcome and challenges overdue.
+const impatient = time.Second
+
+var small = lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 4, Clients: 4, Patience: impatient}}
 
 func TestLinearizableUnderFaults(t *testing.T) {
 	tr := newTrial(t, small, 5*time.Millisecond)
@@ -45,7 +49,7 @@ func TestLongLinearizableUnderFaults(t *testing.T) {
 		t.Skip("set LEDGERWATCH_LONG=1 to run this")
 	}
 	// Retention is short so that logs are truncated meanwhile.
-	tr := newTrial(t, lab.Config{Terms: lab.Terms{Shards: 16, Retention: 30 * time.Second}, RTT: 2 * time.Millisecond}, time.Millisecond)
+	tr := newTrial(t, lab.Config{Terms: lab.Terms{Shards: 16, Retention: 30 * time.Second, Patience: impatient}, RTT: 2 * time.Millisecond}, time.Millisecond)
 	if err := tr.run(8); err != nil {
 		t.Error(err)
 	}
@@ -72,7 +76,7 @@ func newTrial(t *testing.T, cfg lab.Config, every time.Duration) *trial {
 	for _, name := range tr.union.LoadClients() {
 		tr.clients = append(tr.clients, labtest.Client(t, tr.union, name))
 	}
-	tr.load = history.Workload{Charter: tr.union.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: 2 * time.Second, Seed: seed}.Start()
+	tr.load = history.Workload{Charter: tr.union.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: impatient, Seed: seed}.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	return tr
 }
@@ -160,6 +164,9 @@ func (tr *trial) demandInnocence() {
 		if err := c.Confirm(labtest.Context(tr)); err != nil {
 			tr.Errorf("the receipts of c%d: %v", i+1, err)
 		}
+		if err := tr.union.Await(labtest.Context(tr), func() error { return trustsAll(c) }); err != nil {
+			tr.Errorf("in the view of c%d: %v", i+1, err)
+		}
 		found = append(found, c.Evidence()...)
 	}
 	if err := tr.union.AwaitTrusted(labtest.Context(tr)); err != nil {
@@ -177,4 +184,13 @@ func (tr *trial) demandInnocence() {
 			tr.Errorf("there is a proof against an honest server: %+v", e)
 		}
 	}
+}
+
+func trustsAll(c *client.Client) error {
+	for _, s := range c.Status().Servers {
+		if s.State != "trusted" {
+			return fmt.Errorf("%s is %s", s.Name, s.State)
+		}
+	}
+	return nil
 }

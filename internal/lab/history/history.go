@@ -21,8 +21,9 @@ const (
 	Unknown  Outcome = "unknown" // it may take effect at any time after its call, or never
 )
 
-// An Operation is one call and its outcome. Keys and values are text, and no
-// two puts to a key should have the same value.
+// An Operation is one call and its outcome. Keys and values are text. No two
+// puts to a key should have the same value, and a condition should expect absence
+// or a revision that some answer gave.
 type Operation struct {
 	Client       int
 	Call, Return time.Duration // since the recorder was made

@@ -1,72 +1,119 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"sort"
 
 	"github.com/anishathalye/porcupine"
 
 	"quayside.example/ledgerwatch/client"
 )
 
-// model is one key, as the API promises it. It shares no code with the replica.
-var model = porcupine.Model{
-	Init: func() any { return record{} },
-	Step: func(state, input, _ any) (bool, any) {
-		next, ok := state.(record).step(input.(*Operation))
-		return ok, next
-	},
-	DescribeOperation: func(input, _ any) string { return input.(*Operation).String() },
-	DescribeState:     func(state any) string { return fmt.Sprintf("%+v", state) },
-}
-
 // A record is the state of a key.
 type record struct {
 	exists bool
 	value  string
-	// latest is the revision of the last put or delete. If vague, that write's
-	// answer was lost, and latest is only the least that it can be.
-	latest uint64
-	vague  bool
+	latest uint64 // the revision of the last put or delete
+	ended  bool
 }
 
-// at returns the record with the revision that an answer gave, if it can have it.
-func (r record) at(revision uint64) (record, bool) {
-	switch {
-	case !r.exists:
-		return r, revision == 0
-	case r.vague && revision >= r.latest:
-		r.latest, r.vague = revision, false
+func (r record) revision() uint64 {
+	if r.exists {
+		return r.latest
 	}
-	return r, revision == r.latest
+	return 0
 }
 
-func (r record) step(o *Operation) (record, bool) {
-	if o.Outcome == Unknown {
-		// A write that never happened needs no case: it has no return, so it can
-		// be ordered after everything else.
-		if o.If {
-			expected, holds := r.at(o.Expect)
-			if !holds {
-				return r, true
+// theEnd comes after every answer. A write of unknown outcome has no return, so
+// one that never happened is ordered after this, where anything goes.
+var theEnd = new(Operation)
+
+// modelOf returns the model of the key with these operations, as the API
+// promises it. It shares no code with the replica.
+func modelOf(operations []*Operation) porcupine.Model {
+	shown := revisionsIn(operations)
+	return porcupine.Model{
+		Init: func() any { return record{} },
+		Step: func(state, input, _ any) (ok bool, next any) {
+			switch r, o := state.(record), input.(*Operation); {
+			case o == theEnd || r.ended:
+				return true, record{ended: true}
+			case o.Outcome == Unknown:
+				return r.stepUnknown(o, shown)
+			default:
+				return r.step(o)
 			}
-			r = expected
-		}
-		return record{exists: o.Kind == client.Put, value: o.Value, latest: r.latest + 1, vague: true}, true
+		},
+		DescribeOperation: func(input, _ any) string { return input.(*Operation).String() },
+		DescribeState:     func(state any) string { return fmt.Sprintf("%+v", state) },
 	}
-	r, ok := r.at(o.Revision)
+}
+
+func (r record) step(o *Operation) (bool, record) {
 	switch {
-	case !ok || o.Found != r.exists:
-		return r, false
+	case o.Revision != r.revision() || o.Found != r.exists:
+		return false, r
 	case o.Kind == client.Get:
-		return r, o.Value == r.value && o.Index >= r.latest
+		return o.Value == r.value && o.Index >= r.latest, r
 	case o.If && o.Expect != o.Revision:
-		return r, o.Conflict
+		return o.Conflict, r
 	}
 	// Revisions only ever rise, across deletes too.
-	return record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}, !o.Conflict && o.Index > r.latest
+	return !o.Conflict && o.Index > r.latest, record{exists: o.Kind == client.Put, value: o.Value, latest: o.Index}
+}
+
+// stepUnknown lets a write of unknown outcome happen only where an answer could
+// show it. Trying every other place would double the search for each such write,
+// and refusing an order can never make a bad history pass.
+func (r record) stepUnknown(o *Operation, shown []revision) (bool, record) {
+	if o.If && o.Expect != r.revision() {
+		return false, r
+	}
+	if o.Kind == client.Delete {
+		return r.exists, record{latest: r.latest + 1}
+	}
+	// Every answer gives the key's revision, so a put that left a trace wrote the
+	// next revision that was shown.
+	i := sort.Search(len(shown), func(i int) bool { return shown[i].number > r.latest })
+	if i == len(shown) || shown[i].answered || shown[i].read && shown[i].value != o.Value {
+		return false, r
+	}
+	return true, record{exists: true, value: o.Value, latest: shown[i].number}
+}
+
+// A revision is what a history shows of one write.
+type revision struct {
+	number   uint64
+	answered bool // an answered write says that it made it
+	read     bool
+	value    string // if it was read
+}
+
+// revisionsIn returns, in order, the revisions that operations were given.
+func revisionsIn(operations []*Operation) []revision {
+	shown := map[uint64]revision{}
+	for _, o := range operations {
+		found := shown[o.Revision]
+		if found.number = o.Revision; o.Kind == client.Get {
+			found.read, found.value = true, o.Value
+		}
+		shown[o.Revision] = found
+		if o.Outcome == Answered && o.Kind != client.Get && !o.Conflict {
+			made := shown[o.Index]
+			made.number, made.answered = o.Index, true
+			shown[o.Index] = made
+		}
+	}
+	return slices.SortedFunc(maps.Values(shown), func(a, b revision) int { return cmp.Compare(a.number, b.number) })
 }
 
 func (o *Operation) String() string {
+	if o == theEnd {
+		return "the end"
+	}
 	text := "get"
 	switch o.Kind {
 	case client.Put:
