@@ -106,6 +106,7 @@ func (t *track) examine(replay *evidence.Replay) {
 	if t.forks(replay) {
 		return
 	}
+	t.regain(s.End.Position)
 	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
 		*list = slices.Delete(*list, findClaim(*list, s.First()), findClaim(*list, s.End.Position+1))
 	}
@@ -135,6 +136,9 @@ func (t *track) examine(replay *evidence.Replay) {
 		}
 	}
 	if handover := s.Full.Handover; handover != nil {
+		if parent := w.byName[handover.Stream]; parent != nil {
+			parent.regain(handover.Position)
+		}
 		t.parent = handover
 		t.founded()
 	}

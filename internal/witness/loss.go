@@ -39,6 +39,14 @@ func (t *track) admitLoss(kept uint64) {
 	t.excuse()
 }
 
+// regain notes that the server has the stream up to a position, whatever it once
+// admitted: it may since have gone back to a later backup.
+func (t *track) regain(position uint64) {
+	if t.lost {
+		t.kept = max(t.kept, position)
+	}
+}
+
 // excuse stops waiting for the claims that the server can no longer answer for.
 func (t *track) excuse() {
 	t.contradicted = t.contradicted || findClaim(t.disputed, t.kept+1) < len(t.disputed)
