@@ -33,7 +33,7 @@ const (
 const (
 	maxUncommitted = 256 << 10 // weight of the log beyond the commit index
 	maxKept        = 256 << 10 // weight of the log kept for a follower that lags
-	maxTail        = 1 << 16   // entries, empty ones included, beyond the commit index
+	maxTail        = 1 << 12   // entries, empty ones included, beyond the commit index
 	maxReadBytes   = 256 << 10 // reads that await their round
 	maxSessions    = 8         // for each client
 	maxTable       = 8192      // sessions and results together

@@ -152,7 +152,10 @@ func ParseMessage(entry []byte) (*Message, error) {
 func (m *Message) Writes() []Request {
 	var writes []Request
 	for _, e := range m.Entries {
-		if q, err := ParseWrite(e.Write); e.Write != nil && err == nil {
+		if e.Write == nil {
+			continue
+		}
+		if q, err := ParseWrite(e.Write); err == nil {
 			writes = append(writes, q)
 		}
 	}

@@ -169,6 +169,10 @@ func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 // export its volatile state, so this is the only way for a replay that starts
 // here to agree with the live server; it is also how a follower's Match can fall.
 func (r *Replica) rebuild() {
+	if r.leads() && r.tail() >= maxTail/4 {
+		r.lead = NoSeat // each rebuild would add an entry, and none is being committed
+		r.resign()
+	}
 	term, lead := r.term, r.lead
 	hard := &pb.HardState{Term: new(term), Vote: new(raftID(r.vote)), Commit: new(r.commit)}
 	if r.leads() {

@@ -71,8 +71,21 @@ func (r *Replica) sound(m *Message) bool {
 		return m.Index > 0 && m.Index%RootEvery == 0 && m.LogTerm > 0
 	case Append:
 		return r.soundAppend(m)
+	case TakeOver:
+		return r.roomToLead()
 	}
 	return true
+}
+
+// tail returns the number of entries beyond the commit index.
+func (r *Replica) tail() uint64 { return r.log.lastIndex() - r.commit }
+
+// roomToLead reports whether a term as leader would keep the tail within maxTail.
+// Every election adds an entry, and a rogue can have one held whenever it likes.
+func (r *Replica) roomToLead() bool { return r.tail() < maxTail/2 }
+
+func (r *Replica) mayCampaign() bool {
+	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead()
 }
 
 func (r *Replica) soundAppend(m *Message) bool {
@@ -185,9 +198,9 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 		r.ask(seat, true)
 	case p == Forget && !leads:
 		r.forget()
-	case p == Campaign && !leads && !r.belowFloor(r.log.last()):
+	case p == Campaign && r.mayCampaign():
 		r.check(r.node.Campaign())
-	case p == Depose && !leads && r.lead != NoSeat && !r.belowFloor(r.log.last()):
+	case p == Depose && r.lead != NoSeat && r.mayCampaign():
 		r.step(r.lead, &Message{Type: TakeOver, Term: r.term})
 	case p == Install && r.offer != nil:
 		r.answering = r.offer.Position
