@@ -22,7 +22,7 @@ const (
 	MinFirms   = Seats + 1 // every shard needs an outside witness
 	MaxFirms   = 1 << 10
 	MaxServers = 1 << 12
-	MaxClients = 1 << 16
+	MaxClients = 1 << 13 // each may have a line in every checkpoint
 	MaxShards  = 1 << 17
 )
 

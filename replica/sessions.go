@@ -116,6 +116,12 @@ func (t *sessions) encode() []byte {
 	})
 }
 
+// maxMembers bounds clients' IDs, and not just their number, so that a table from
+// a rogue's snapshot still has room for every real client.
+const maxMembers = 1 << 14
+
+const _ = uint(maxMembers - 1 - charter.MaxServers - charter.MaxClients)
+
 func parseSessions(b []byte) (sessions, error) {
 	var t sessions
 	r := wire.NewReader(b)
@@ -129,8 +135,8 @@ func parseSessions(b []byte) (sessions, error) {
 		return v
 	}
 	var nextClient uint64
-	t.clients = wire.ReadList(r, 1<<14, func(c *clientSessions, r *wire.Reader) {
-		c.id = charter.ID(rising(&nextClient, 1<<32))
+	t.clients = wire.ReadList(r, maxMembers, func(c *clientSessions, r *wire.Reader) {
+		c.id = charter.ID(rising(&nextClient, maxMembers))
 		var nextSession uint64
 		c.closed = rising(&nextSession, maxNumber)
 		c.open = wire.ReadList(r, maxSessions, func(s *session, r *wire.Reader) {
