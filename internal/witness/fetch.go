@@ -50,11 +50,15 @@ func (t *track) pursue(now time.Duration) {
 }
 
 func (t *track) fetch(target *claim, from uint64, owed *evidence.Receipt) {
-	t.fetching = true
+	t.fetching = t.fetching || owed == nil
 	demand := &evidence.AuditDemand{Target: target.authenticator(), From: min(from, target.position-1), Owed: owed}
 	ch := &evidence.Challenge{Accused: t.stream.Server, Shard: t.stream.Shard, Audit: demand}
 	t.w.Docket.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
-		t.fetching = false
+		if owed == nil {
+			t.fetching = false
+		} else if i := slices.IndexFunc(t.owed, func(o owedReply) bool { return o.receipt == owed }); i >= 0 {
+			t.owed[i].asked = false
+		}
 		if answer != nil {
 			before := t.progress()
 			t.answered(demand, answer, outcome.Replay)

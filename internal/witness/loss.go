@@ -12,7 +12,12 @@ import (
 // excuses messages and refusals. A successful reply is excused only if a resident
 // witness can reproduce it; until one does, a challenge for it stands.
 
-const maxExcused = 1 << 16
+const (
+	maxExcused = 1 << 16
+	// maxPleas is how many owed replies are pursued at once. Each takes two round
+	// trips, a lost log may owe thousands, and one may never be borne out.
+	maxPleas = 8
+)
 
 // loss is a track's knowledge of what its server no longer has.
 type loss struct {
@@ -29,6 +34,7 @@ type loss struct {
 type owedReply struct {
 	target  claim
 	receipt *evidence.Receipt
+	asked   bool // a challenge for it is open
 }
 
 func (t *track) admitLoss(kept uint64) {
@@ -77,18 +83,23 @@ func succeeded(receipt *evidence.Receipt) bool {
 func (t *track) owe(target claim, receipt *evidence.Receipt) {
 	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == receipt.Authenticator.Hash() })
 	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
-		t.owed = append(t.owed, owedReply{target, receipt})
+		t.owed = append(t.owed, owedReply{target: target, receipt: receipt})
 	}
 }
 
 // plead settles what this witness can bear out itself, and challenges for the
-// next reply that it cannot.
+// next replies that it cannot.
 func (t *track) plead() {
-	for len(t.owed) > 0 && t.w.BearsOut(t.owed[0].receipt) {
-		t.borneOut(t.owed[0].receipt)
-	}
-	if len(t.owed) > 0 {
-		t.fetch(&t.owed[0].target, max(t.confirmed.position, t.floor), t.owed[0].receipt)
+	for i := 0; i < min(len(t.owed), maxPleas); {
+		switch o := &t.owed[i]; {
+		case o.asked:
+			i++
+		case t.w.BearsOut(o.receipt):
+			t.borneOut(o.receipt)
+		default:
+			o.asked = true
+			t.fetch(&o.target, max(t.confirmed.position, t.floor), o.receipt)
+		}
 	}
 }
 
