@@ -58,7 +58,7 @@ func (r *Replica) restore(checkpoint []byte) {
 		r.fail(err)
 		return
 	}
-	r.kept, r.overlay, r.segment = k, map[wire.Hash]trie.Record{}, segmentSize{}
+	r.kept, r.overlay, r.segment = k, map[wire.Hash]trie.Record{}, segmentSize{start: len(checkpoint)}
 	for index := k.rootIndex + 1; index <= k.commit; index++ {
 		r.apply(index)
 	}

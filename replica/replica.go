@@ -120,6 +120,7 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 		case KindRequests:
 			r.serve(in.Requests)
 		case KindReceive:
+			r.segment.senders++
 			r.receive(in)
 		case KindPrompt:
 			r.prompt(in.Prompt, in.Seat)
@@ -195,6 +196,7 @@ func (r *Replica) leads() bool { return r.lead == r.seat }
 // segmentSize measures the entries since the last checkpoint.
 type segmentSize struct {
 	entries, bytes int
+	start, senders int // the checkpoint's bytes, and the messages received
 	keys           map[wire.Hash]struct{}
 }
 
@@ -208,7 +210,9 @@ func (s *segmentSize) touch(key wire.Hash) {
 }
 
 func (s *segmentSize) full() bool {
-	return s.entries >= segmentEntries || s.bytes >= segmentBytes || len(s.keys) >= segmentKeys
+	// Every byte may appear again in the checkpoint that ends the segment.
+	cost := 2*(s.start+s.bytes) + s.senders*senderCost + len(s.keys)*openingCost
+	return s.entries >= segmentEntries || s.bytes >= segmentBytes || len(s.keys) >= segmentKeys || cost >= segmentCost
 }
 
 // inputSize is the size of an input's parts that vary, without encoding it again.
