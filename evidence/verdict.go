@@ -157,6 +157,9 @@ func (j judge) means(a *Answer) string {
 	switch {
 	case a.Logged != nil:
 		return fmt.Sprintf("the entry that logs it, at position %d", a.Logged.Position)
+	case a.Segment != nil && a.Loss != nil:
+		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly, and an admission that it lost the rest; a reply that rests on the rest needs a challenge from there",
+			a.Segment.First(), a.Segment.End.Position)
 	case a.Segment != nil:
 		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly", a.Segment.First(), a.Segment.End.Position)
 	case a.BorneOut != nil:
