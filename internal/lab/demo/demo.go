@@ -142,10 +142,10 @@ func (d *demo) suspectAndClear(ctx context.Context) error {
 	}
 
 	d.say("\n5. The network heals.")
+	healed := time.Now()
 	if err := d.Heal(); err != nil {
 		return err
 	}
-	healed := time.Now()
 	if err := d.awaitState(ctx, honest, "trusted"); err != nil {
 		return err
 	}
