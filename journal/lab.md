@@ -1,0 +1,41 @@
+# The lab: faults, load and checking
+
+Measurements are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was also doing other work.
+
+## Partitions are routes
+
+Partitions and delays have to work without root, and must not slow a benchmark that has none. A proxy on every connection
+would copy every byte twice more, and firewall rules need root, so neither was tried. Each member has a routes file instead,
+which the lab points at a black hole or at a relay that delays; otherwise traffic is direct. Servers send only on connections
+that they dialled, so a one-way partition is just one side's routes. The costs:
+
+- A partition ends the connections across it, where a real one would leave them hanging. `pause` covers that case.
+- A client has one connection for both directions, so a one-way partition cuts it both ways.
+- Members look at their routes every 100 ms and acknowledge nothing, so `fault` waits 350 ms and trusts that they have.
+
+`bench --servers 4 --shards 4 --rate 100 --duration 3s` gave a median read of 8.6 ms, 12.8 ms with `--rtt 2ms`, and 47.9 ms
+with `--rtt 20ms`: two round trips, as a read with a quorum round should take.
+
+## The benchmark checks every answer without keeping values
+
+A value is generated from its key and its write's number, so a read is checked by generating it again. Revisions order a key's
+writes, so staleness is one comparison with the newest revision that had been seen when the read began. That misses two
+concurrent swaps that both win, so at the end each key's writes are sorted, and each must have found the one before it.
+Generating and checking cost 0.85 µs an operation (`go test ./internal/lab/bench -bench Generator`).
+
+## Writes of unknown outcome, and Porcupine
+
+A write whose answer was lost may happen at any later time, so each one doubles the search. The long fault test
+(`LEDGERWATCH_LONG=1 go test ./internal/lab/history -run TestLong`) recorded 491,750 operations on 64 keys, 1,558 of them such
+writes, and the first checker could not decide it. That one saved history was used to try the rest:
+
+| how unknown writes are treated | result |
+|---|---|
+| Dropped if every revision seen on the key is explained without them (1955b38) | one key undecided after 2 minutes: a single unexplained revision brings them all back |
+| Never placed where they change nothing, or hide another unknown write | a key undecided after 20 s |
+| Also never credited with a revision whose value is known to differ | a key undecided after 5 s |
+| A put is placed only where the next revision that any answer shows belongs to no answered write (8200dba) | all keys pass in 6 s |
+
+The wrong guess was to model the unknown revision as "some number, to be fixed by the next answer". Every answer gives the key's
+revision, so the history already says which numbers are possible. The last rule only refuses orders, so it cannot pass a bad
+history; `TestManyUnknownWrites` guards against its failing a good one. The workload and its limits were not changed.
