@@ -79,9 +79,10 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 	var run *witness.Audit
 	var began time.Duration
 	begin := func() {
-		if began = c.loop.Now(); receipt != nil {
+		if receipt != nil {
 			c.session.Hold(receipt)
 		}
+		began = c.loop.Now() // after the receipt's arrival, or the verdict would not wait for it
 		run = witness.StartAudit(c.session.Docket(), target, receipt, func() {
 			if run != nil {
 				report.Segments, report.Entries, report.Released, report.Lost = run.Segments, run.Entries, run.Released, run.Lost
