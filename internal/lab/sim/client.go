@@ -70,7 +70,9 @@ func startClient(p *process) {
 		})
 	}
 	p.every(session.TickEvery, s.Tick)
-	p.work()
+	if p.work(); p.rogue {
+		p.every(pick(w, 50*ms, 400*ms), p.meddle)
+	}
 }
 
 // watches reports whether a client polls for evidence, as a gateway does.

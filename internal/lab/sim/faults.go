@@ -29,7 +29,14 @@ var faults = []fault{
 
 // spell is how long a fault lasts: from a blink to longer than a short retention.
 func (w *world) spell() time.Duration {
-	return w.between(0, pick(w, 100*ms, 2*sec, 2*sec, 6*sec, 20*sec))
+	d := w.between(0, pick(w, 100*ms, 2*sec, 2*sec, 6*sec, 20*sec))
+	w.troubledTo = max(w.troubledTo, w.now+d)
+	return d
+}
+
+// troubledAfter reports whether any fault was in force at a time, or came later.
+func (w *world) troubledAfter(at time.Duration) bool {
+	return at < w.healedAt+afterglow && (w.datagrams || at < w.troubledTo+w.limits.Retention)
 }
 
 func (w *world) scheduleFaults() {
@@ -161,5 +168,6 @@ func (w *world) heal() {
 			m.process.resume()
 		}
 	}
+	w.standDown()
 	w.demand()
 }

@@ -26,12 +26,17 @@ type observer struct {
 	showings map[showing]int
 	// discord holds, for a shard, the first sign that its replicas disagree.
 	discord map[charter.Shard]string
+	// majorityLost holds the shards of which a rogue wiped a second disk.
+	majorityLost map[charter.Shard]bool
+	// calmSince is when the promises first all held after the healing, or 0.
+	calmSince time.Duration
 }
 
 func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
+		majorityLost: map[charter.Shard]bool{},
 	}
 }
 
@@ -55,6 +60,10 @@ type receipt struct {
 
 func (w *world) sent(from *member, out frame.Outgoing) {
 	switch f := out.Frame.(type) {
+	case *frame.Requests:
+		if from.rogue {
+			hoard(w, &w.loot.requests, f)
+		}
 	case *frame.Report:
 		if !from.rogue {
 			w.seen.reports[f.Salt] = f
@@ -81,7 +90,7 @@ type showing struct {
 const maxShowings = 20
 
 func (w *world) shown(s showing) {
-	if w.seen.showings[s]++; w.seen.showings[s] > maxShowings && !slices.ContainsFunc(w.members, func(m *member) bool { return m.rogue }) {
+	if w.seen.showings[s]++; w.seen.showings[s] > maxShowings && rogueFirms(w.result.Seed) == 0 {
 		w.breach("no spinning", "%s keeps fetching positions %d to %d of %v", w.member(s.to), s.first.position, s.last, s.first.stream)
 	}
 }
@@ -104,8 +113,14 @@ func (w *world) delivered(from, to *member, f frame.Frame) {
 	if w.Frames {
 		w.logFrame(from, to, f)
 	}
+	if to.rogue && !from.rogue {
+		w.plunder(to, f)
+	}
 	switch f := f.(type) {
 	case *frame.Parcel:
+		if from.rogue && from.Server && !(to.rogue && to.Server) {
+			w.accept(to, f)
+		}
 		for i := range f.Items {
 			if !to.Server && !to.rogue {
 				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: w.now}
@@ -168,27 +183,39 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 
 // ending checks a process that is about to end, or the last of a run.
 func (w *world) ending(m *member) {
-	if !m.rogue {
+	if m.rogue {
+		w.readLog(m, m.disk.Clone())
+	} else {
 		w.checkNobodyFramed(m)
 		w.checkTruncation(m)
 	}
 }
 
+// logsOf returns a server's logs as its disk has them.
+func (w *world) logsOf(m *member) map[charter.Shard]*storage.ShardLog {
+	shards, byShard := w.charter.ShardsOf(m.ID), map[charter.Shard]*storage.ShardLog{}
+	_, logs, err := storage.OpenLog(m.disk.Clone(), shards)
+	if err != nil {
+		panic(fmt.Sprintf("the log of %s cannot be read: %v", m, err))
+	}
+	for i, log := range logs {
+		byShard[shards[i]] = log
+	}
+	return byShard
+}
+
 // checkTruncation demands that what a disk has dropped, two firms released (R15).
 func (w *world) checkTruncation(m *member) {
 	shards := w.charter.ShardsOf(m.ID)
-	_, logs, err := storage.OpenLog(m.disk.Clone(), shards)
-	if err != nil {
-		w.breach("no error", "the log of %s cannot be read: %v", m, err)
-		return
-	}
-	for s, log := range logs {
+	logs := w.logsOf(m)
+	for _, s := range shards {
+		log := logs[s]
 		if len(log.Checkpoints) == 0 || log.Checkpoints[0].Position == 1 {
 			continue
 		}
 		w.count("truncated logs")
 		for i, o := range log.Openings {
-			stream := chain.Stream{Server: m.ID, Incarnation: o.Incarnation, Shard: shards[s]}
+			stream := chain.Stream{Server: m.ID, Incarnation: o.Incarnation, Shard: s}
 			dropped, firms := min(log.Checkpoints[0].Position-1, log.LastOf(i).Position), 0
 			for _, position := range w.seen.released[stream] {
 				if position >= dropped {

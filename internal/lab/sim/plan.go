@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -34,6 +35,9 @@ type plan struct {
 
 	think  time.Duration // between one worker's operations
 	bursts int
+
+	// linger makes the run go on until the history of its storm has been dropped.
+	linger bool
 }
 
 func (w *world) drawPlan() {
@@ -58,6 +62,8 @@ func (w *world) drawPlan() {
 	p.skewed = w.chance(0.5)
 	p.think, p.bursts = pick(w, 300*ms, 800*ms, 2*sec), pick(w, 0, 0, 2, 6)
 
+	p.linger = p.limits.Retention < time.Hour && w.result.Seed%3 == 0
+
 	var names []string
 	for _, f := range p.faults {
 		names = append(names, f.name)
@@ -81,7 +87,11 @@ func (w *world) found() {
 		w.members = append(w.members, newMember(w, charter.ID(id)))
 	}
 	w.servers, w.clients = w.members[:w.serverCount], w.members[w.serverCount:]
-	w.net, w.seen = newNetwork(), newObserver()
+	w.net, w.seen, w.oracle = newNetwork(), newObserver(), newOracle()
+	if rogueFirms(w.result.Seed) > 0 {
+		w.recruit()
+		w.result.Plan += fmt.Sprint("; rogues ", slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return !m.rogue }))
+	}
 	w.logf("%s", w.result.Plan)
 	for shard := range charter.Shard(w.shards) {
 		w.logf("shard %d is on %v", shard, w.charter.Seats(shard))

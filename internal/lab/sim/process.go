@@ -20,6 +20,7 @@ type member struct {
 	rogue   bool
 	process *process // nil while it is down
 	machine
+	plot
 	desk
 }
 

@@ -9,10 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -23,6 +26,7 @@ const (
 	progress     = "every shard makes progress"
 	noFraming    = "P4: no proof against an honest server"
 	cleared      = "P4: an honest server clears itself"
+	truncated    = "R15: no single firm can fill an honest server's disk"
 	compared     = "R9: every receipt is compared"
 )
 
@@ -36,6 +40,9 @@ type reckoning struct {
 	exceptions map[string]bool
 	// standing holds the honest servers' shards on which a challenge must stand.
 	standing map[seat]bool
+	lies     []*acceptance
+	logs     map[*member]map[charter.Shard]*storage.ShardLog
+	outcomes []func() // what to check and count if this look is the last
 }
 
 type seat struct {
@@ -54,20 +61,35 @@ func (r *reckoning) lacks(promise, format string, args ...any) {
 func (w *world) demand() {
 	probes := w.probe()
 	var heldSince time.Duration
+	closed := map[seat]uint64{}
 	var look func()
 	look = func() {
-		r := &reckoning{world: w, exceptions: map[string]bool{}, standing: map[seat]bool{}}
+		r := &reckoning{
+			world: w, exceptions: map[string]bool{}, standing: map[seat]bool{}, lies: w.lies(),
+			logs: map[*member]map[charter.Shard]*storage.ShardLog{},
+		}
 		r.checkProgress(probes)
 		r.checkTrust()
-		r.checkReceipts()
+		r.checkReceipts(probes)
+		for _, m := range w.servers {
+			if m.rogue {
+				r.checkRogue(m)
+			}
+		}
+		deadline := w.healedAt + recovery
+		if w.linger && w.seen.calmSince != 0 && r.unmet == nil {
+			r.checkRelease(closed)
+			deadline += 3*w.limits.Retention + 2*w.limits.Grace
+		}
 		switch {
-		case r.unmet != nil && w.now > w.healedAt+recovery:
+		case r.unmet != nil && w.now > deadline:
 			w.breach(r.unmet.Promise, "%s", r.unmet.Detail)
 			return
 		case r.unmet != nil:
 			heldSince = 0
 		case heldSince == 0:
 			heldSince = w.now
+			w.encore(probes)
 		case w.now-heldSince > 2*w.limits.Patience:
 			r.conclude()
 			return
@@ -77,7 +99,28 @@ func (w *world) demand() {
 	w.after(afterglow, look)
 }
 
+// encore has every honest client read from every shard, once the union has
+// recovered. No fault can excuse those receipts from being confirmed.
+func (w *world) encore(owed []int) {
+	if w.seen.calmSince != 0 {
+		return
+	}
+	w.seen.calmSince, w.result.Recovery = w.now, w.now-w.healedAt
+	for _, m := range w.honest(w.clients) {
+		for shard, keys := range w.load.hot {
+			if p := m.process; owed[shard] == 0 {
+				p.do(func() {
+					p.perform(session.Op{Kind: replica.Get, Key: []byte(keys[0])}, 10*sec, func(*session.Result) {})
+				})
+			}
+		}
+	}
+}
+
 func (r *reckoning) conclude() {
+	for _, outcome := range r.outcomes {
+		outcome()
+	}
 	for _, m := range r.members {
 		r.ending(m)
 	}
@@ -154,10 +197,48 @@ func (r *reckoning) checkProgress(owed []int) {
 			views = append(views, fmt.Sprintf("%s has term %d, leader %d, commit %d, last %d, waiting %t, below floor %t", m, v.Term, v.Lead, v.Commit, v.Last, v.Waiting, v.BelowFloor))
 		}
 		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
-		if owed[shard] > 0 || len(commits) > 0 && slices.Max(commits) > slices.Min(commits)+1 {
+		if owed[shard] == 0 && slices.Max(commits) <= slices.Min(commits)+1 {
+			continue
+		}
+		if why := r.mustWait(shard); why != "" && r.now > r.healedAt+recovery/3 {
+			r.exceptions["shard waits: "+why] = true
+		} else {
 			r.lacks(progress, "shard %d owes %d operations: %s", shard, owed[shard], strings.Join(views, "; "))
 		}
 	}
+}
+
+// mustWait says why the design lets a shard stand still, if it does.
+func (r *reckoning) mustWait(shard charter.Shard) string {
+	seats := r.seats(shard)
+	var absent []int
+	for i, m := range seats {
+		if m.rogue && (m.acting && m.order.Ends != rogue.Harmless && m.withholds() || r.exposed(m)) {
+			absent = append(absent, i)
+		}
+	}
+	switch {
+	case len(absent) > 1:
+		return "two of its three replicas are exposed or do not answer"
+	case r.seen.majorityLost[shard]:
+		return "a rogue wiped a second of its disks"
+	case slices.ContainsFunc(r.lies, func(a *acceptance) bool { return a.stream.Shard == shard && a.by.Server }):
+		return "a lie misled a replica, and a Byzantine server is caught, not masked"
+	}
+	for _, m := range r.honest(seats) {
+		switch v := m.replicas[shard].View(); {
+		case len(absent) == 0:
+		case !v.Peers[absent[0]].Vouched:
+			return "a restarted replica lacks a rogue's voucher (R14)"
+		case v.BelowFloor && m.lostDisk:
+			return "a replica lost its disk, and only a rogue holds its floor (R14)"
+		}
+	}
+	return ""
+}
+
+func (w *world) exposed(m *member) bool {
+	return slices.ContainsFunc(w.honest(w.servers), func(h *member) bool { return h.process.docket().State(m.ID) == witness.Exposed })
 }
 
 func (w *world) checkNobodyFramed(m *member) {
@@ -184,7 +265,7 @@ func (r *reckoning) checkTrust() {
 				if accused.rogue {
 					continue
 				}
-				if item.Audit == nil || item.Audit.Owed == nil || !accused.lostDisk {
+				if item.Audit == nil || item.Audit.Owed == nil || !r.hasLost(accused, &item.Audit.Owed.Authenticator) {
 					r.lacks(cleared, "%s still suspects %s, over %s", m, accused, r.describe(item))
 					continue
 				}
@@ -199,6 +280,45 @@ func (r *reckoning) checkTrust() {
 		}
 		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.docket().State(accused.ID) != witness.Suspected {
 			r.lacks(cleared, "an audit by %s still waits on %s", a.by.member, r.describe(a.Waiting))
+		}
+	}
+}
+
+// hasLost reports whether a position is missing from its server's disk for any
+// reason but truncation.
+func (r *reckoning) hasLost(m *member, a *chain.Authenticator) bool {
+	_, last, ok := r.log(m, a.Stream.Shard).Span(a.Stream.Incarnation)
+	return m.lostDisk && (!ok || last.Position < a.Position)
+}
+
+func (r *reckoning) log(m *member, shard charter.Shard) *storage.ShardLog {
+	if r.logs[m] == nil {
+		r.logs[m] = r.logsOf(m)
+	}
+	return r.logs[m][shard]
+}
+
+// checkRelease demands that honest servers have dropped the segments which they had
+// closed when the union recovered.
+func (r *reckoning) checkRelease(closed map[seat]uint64) {
+	for _, m := range r.honest(r.servers) {
+		for _, shard := range r.charter.ShardsOf(m.ID) {
+			at, checkpoints := seat{m.ID, shard}, r.log(m, shard).Checkpoints
+			if closed[at] == 0 {
+				closed[at] = checkpoints[len(checkpoints)-1].Position
+			}
+			witnesses := r.charter.Outside(shard)
+			for _, o := range r.seats(shard) {
+				witnesses = append(witnesses, o.ID)
+			}
+			witnesses = slices.DeleteFunc(witnesses, func(id charter.ID) bool { return id == m.ID || r.member(id).rogue })
+			switch {
+			case checkpoints[0].Position >= closed[at]:
+			case len(witnesses) < 2:
+				r.exceptions["history is kept: two rogue firms leave it one honest witness"] = true
+			default:
+				r.lacks(truncated, "%s still keeps shard %d from position %d, not %d", m, shard, checkpoints[0].Position, closed[at])
+			}
 		}
 	}
 }
@@ -220,7 +340,7 @@ func (r *reckoning) whyNotBorneOut(accused *member, shard charter.Shard) string 
 
 // checkReceipts demands that every honest resident has confirmed every receipt
 // that an honest server gave an honest client.
-func (r *reckoning) checkReceipts() {
+func (r *reckoning) checkReceipts(owed []int) {
 	for _, p := range r.seen.receipts {
 		server := r.member(p.stream.Server)
 		if server.rogue || len(p.confirmed) == 2 {
@@ -229,9 +349,10 @@ func (r *reckoning) checkReceipts() {
 		for _, m := range r.seats(p.stream.Shard) {
 			switch {
 			case m == server || m.rogue || slices.Contains(p.confirmed, m):
+			case owed[p.stream.Shard] > 0 && r.now-p.at < 6*sec: // one of a steady flow of refusals
 			case r.standing[seat{server.ID, p.stream.Shard}]:
 				r.exceptions["receipt unconfirmed: a challenge stands over a lost disk"] = true
-			case r.now-p.at > r.limits.Retention && p.at < r.healedAt+afterglow:
+			case r.now-p.at > r.limits.Retention && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
 				r.exceptions["receipt unconfirmed: its retention ended before the union had recovered"] = true
 			default:
 				r.lacks(compared, "%s has not confirmed position %d of %v, which %s got at %v", m, p.position, p.stream, p.client, p.at)
@@ -241,10 +362,16 @@ func (r *reckoning) checkReceipts() {
 }
 
 func (r *reckoning) checkHistory(shard charter.Shard) {
+	if r.liedOn(r.lies, shard) || r.seen.majorityLost[shard] {
+		return
+	}
+	r.count("histories checked")
+	// A rogue may keep a write that it has refused, or has signed, and log it later.
+	kept := slices.ContainsFunc(r.seats(shard), func(m *member) bool { return m.rogue })
 	var h history.History
 	for _, o := range r.load.operations {
 		if op := o.Operation; o.shard == shard {
-			if op.Outcome == history.Refused && o.repeated {
+			if op.Outcome == history.Refused && (o.repeated || kept || r.member(charter.ID(o.Client)).rogue) {
 				op.Outcome = history.Unknown
 			}
 			h.Operations = append(h.Operations, op)

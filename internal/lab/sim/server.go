@@ -31,6 +31,7 @@ func newMachine() machine { return machine{disk: storage.NewMemory()} }
 type driver struct {
 	*process
 	core              server.Core
+	node              *server.Node
 	sealing, auditing bool
 }
 
@@ -48,13 +49,19 @@ func startServer(p *process) {
 			return 0, transport.Tally{Data: spotScale * (w.net.dataSent[p.ID] - sentBefore)}
 		},
 	}
-	cfg.Step = d.step
-	node, err := server.NewNode(cfg)
+	var err error
+	if p.rogue {
+		err = d.startRogue(cfg)
+	} else {
+		cfg.Step = d.step
+		d.node, err = server.NewNode(cfg)
+		d.core = d.node
+	}
 	if err != nil {
-		d.failed(err)
+		w.breach("no error", "%s cannot start: %v", p.member, err)
 		return
 	}
-	d.core, p.docket = node, func() *witness.Docket { return node.Docket() }
+	p.docket = func() *witness.Docket { return d.node.Docket() }
 	p.handle, p.pump = d.core.Handle, d.drive
 	p.every(server.TickEvery, d.core.Tick)
 	d.drive()
@@ -63,14 +70,21 @@ func startServer(p *process) {
 // step runs the reference unchanged, and lets the observer look.
 func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	d.replicas[shard] = r
-	outputs, err := r.Step(state, in)
+	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
 	if err == nil {
 		d.w.stepped(d.member, shard, r, in, outputs)
 	}
 	return outputs, err
 }
 
-func (d *driver) failed(err error) { d.w.breach("no error", "%s stopped: %v", d.member, err) }
+func (d *driver) failed(err error) {
+	if d.rogue {
+		d.w.logf("%s has tripped itself up: %v", d.member, err)
+		d.w.crash(d.member, 0)
+	} else {
+		d.w.breach("no error", "%s stopped: %v", d.member, err)
+	}
+}
 
 func (d *driver) drive() {
 	if !d.sealing && !d.core.Idle() {
@@ -101,7 +115,10 @@ func (d *driver) seal() {
 		d.failed(err)
 		return
 	}
-	caughtUp := d.behind
+	if d.rogue {
+		d.watchRogue()
+	}
+	caughtUp := d.behind && !d.rogue
 	for _, r := range d.replicas {
 		v := r.View()
 		caughtUp = caughtUp && !v.Waiting && !v.BelowFloor

@@ -5,7 +5,9 @@
 // the network. The seed picks a union and its weather (plan.go). Clients work
 // (load.go) while things go wrong (faults.go). Then everything is healed and the
 // promises are demanded (promises.go), by an observer that sees every frame and
-// every disk and believes no witness (observer.go).
+// every disk and believes no witness (observer.go). In most seeds a firm or two
+// cheat (rogues.go, mischief.go), and an oracle that knows their every lie
+// (oracle.go) demands that each is caught (exposure.go).
 //
 // The same seed always gives the same run, on any machine.
 package sim
@@ -44,9 +46,8 @@ type Result struct {
 	// Counts says what happened. Exceptions lists the cases, each named by the
 	// design, in which a promise stopped short.
 	Counts, Exceptions map[string]int
-	// ProvenIn is the longest that a proof took to reach everyone, from the lie
-	// or from the healing, whichever was later.
-	ProvenIn time.Duration
+	// Recovery is how long after the healing every promise had come true.
+	Recovery time.Duration
 }
 
 // A Breach is a broken promise.
@@ -82,7 +83,11 @@ type world struct {
 	net      network
 	seen     observer
 	load     load
+	oracle   oracle
+	loot     loot
 	healedAt time.Duration // 0 until then
+	// troubledTo is when the last fault so far ends.
+	troubledTo time.Duration
 }
 
 // maxEvents is far beyond any run, so reaching it means that something spins.

@@ -17,7 +17,7 @@ type Survey struct {
 	Broken []Result // by ascending seed
 	// Counts adds up the runs' counts. Exceptions says in how many each arose.
 	Counts, Exceptions map[string]int
-	ProvenIn           time.Duration // the worst
+	Recovery           time.Duration // the worst
 	example            map[string]uint64
 }
 
@@ -48,7 +48,7 @@ func (s *Survey) add(r Result) {
 	if s.Runs++; r.Broken != nil {
 		s.Broken = append(s.Broken, r)
 	}
-	s.ProvenIn = max(s.ProvenIn, r.ProvenIn)
+	s.Recovery = max(s.Recovery, r.Recovery)
 	for what, n := range r.Counts {
 		s.Counts[what] += n
 	}
@@ -65,9 +65,7 @@ func (s *Survey) Print(out io.Writer) error {
 	for _, what := range slices.Sorted(maps.Keys(s.Counts)) {
 		text = fmt.Appendf(text, "%10d  %s\n", s.Counts[what], what)
 	}
-	if s.ProvenIn > 0 {
-		text = fmt.Appendf(text, "Every honest server held each proof within %.1f s of the lie or of the healing.\n", s.ProvenIn.Seconds())
-	}
+	text = fmt.Appendf(text, "The slowest recovery took %.0f s from the healing.\n", s.Recovery.Seconds())
 	if len(s.Exceptions) > 0 {
 		text = append(text, "Runs in which a promise stopped short, where the design says that it does:\n"...)
 	}

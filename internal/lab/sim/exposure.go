@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+)
+
+const (
+	caught = "P3: every accepted lie is proven, or a challenge stands"
+	spread = "P3: a proof reaches everyone"
+	silent = "R12: a server that does not answer is suspected"
+)
+
+// checkRogue demands that a rogue has got what it deserves.
+func (r *reckoning) checkRogue(m *member) {
+	var convinced, unaware []*member
+	challenged := false
+	for _, h := range r.honest(r.members) {
+		switch state := h.process.docket().State(m.ID); {
+		case state == witness.Exposed:
+			convinced = append(convinced, h)
+		case h.Server || h.watches():
+			unaware = append(unaware, h)
+			fallthrough
+		default:
+			challenged = challenged || state == witness.Suspected
+		}
+	}
+	if len(convinced) > 0 {
+		if len(unaware) > 0 {
+			r.lacks(spread, "%v hold a proof against %s, but not %v", convinced, m, unaware)
+		}
+		proof := convinced[0].process.docket().Proof(m.ID)
+		r.outcomes = append(r.outcomes, func() { r.verify(m, proof) })
+		return
+	}
+	if m.acting && (m.order.Name == "silent" || m.order.Name == "slow-feed") && !challenged && len(r.charter.ShardsOf(m.ID)) > 0 {
+		r.lacks(silent, "nobody suspects %s, which is %s", m, m.order.Name)
+	}
+	lied := false
+	for _, a := range r.lies {
+		if a.stream.Server != m.ID || a.by.rogue {
+			continue
+		}
+		if lied = true; challenged && m.withholds() {
+			r.outcomes = append(r.outcomes, func() { r.count("liars left under a standing challenge") })
+			return
+		}
+		if excuse := r.excuse(m, a); excuse != "" {
+			r.exceptions["lie unproven: "+excuse] = true
+		} else {
+			r.lacks(caught, "%s (%v, challenged: %t) signed, and %s accepted at %v, position %d of %v: %s",
+				m, m.struck, challenged, a.by.member, a.at, a.position, a.stream, replica.Describe(r.charter, a.stream.Shard, a.entry))
+		}
+	}
+	if !lied && len(m.struck) > 0 {
+		r.outcomes = append(r.outcomes, func() { r.count("rogues that struck, but had no lie accepted") })
+	}
+}
+
+// excuse names the limit of P3 that a lie is beyond, if there is one.
+func (r *reckoning) excuse(m *member, a *acceptance) string {
+	admitted := slices.ContainsFunc(r.honest(r.servers), func(h *member) bool {
+		return slices.ContainsFunc(h.process.docket().Files(), func(f witness.File) bool {
+			return f.Server == m.ID && f.Item.Kind() == evidence.KindLoss
+		})
+	})
+	switch {
+	case m.lostDisk && admitted && !r.oracle.misinforms(a):
+		return "it was no false reply, and an admission of loss settles it"
+	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at):
+		return "the receipt's retention ended before the union had recovered"
+	}
+	return ""
+}
+
+// verify has the standalone verifier judge a proof, from its file alone.
+func (w *world) verify(m *member, proof evidence.Item) {
+	verdict, err := evidence.Judge(w.charter, evidence.Encode(w.charter.Union(), proof), nil)
+	if err != nil || verdict.Guilt == nil || verdict.Server != m.ID {
+		w.breach(caught, "the verifier does not convict %s on the proof that members hold: %v", m, err)
+	}
+	w.count("liars proven by a " + proof.Kind().String())
+}
