@@ -1,0 +1,34 @@
+package replica
+
+// Bounds that tests press against.
+const (
+	MaxTail        = maxTail
+	MaxTable       = maxTable
+	MaxHeard       = maxHeard
+	MaxNumber      = maxNumber
+	SegmentEntries = segmentEntries
+)
+
+// EntryAt returns an entry of the Raft log, beyond its base.
+func (r *Replica) EntryAt(index uint64) LogEntry {
+	e := r.log.at(index).entry
+	return LogEntry{Term: e.GetTerm(), Write: e.Data}
+}
+
+// TermAt returns the term of an entry of the Raft log, or of its base.
+func (r *Replica) TermAt(index uint64) uint64 { return r.log.termAt(index) }
+
+// RecodeCheckpoint decodes a checkpoint and encodes it again.
+func RecodeCheckpoint(entry []byte) ([]byte, error) {
+	k, err := parseCheckpoint(entry)
+	if err != nil {
+		return nil, err
+	}
+	return k.append(nil), nil
+}
+
+// RecodeSessions decodes a table of sessions and encodes it again.
+func RecodeSessions(table []byte) ([]byte, error) {
+	t, err := parseSessions(table)
+	return t.encode(), err
+}
