@@ -1,0 +1,317 @@
+package frame
+
+import (
+	"bytes"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+var union = replicatest.NewUnion("test", 4)
+
+// A scene is a shard whose leader has replicated one write and answered one read.
+type scene struct {
+	*replicatest.Shard
+	leader, follower, client charter.ID
+	put, get                 replica.Request
+	append, reply            uint64 // positions in the leader's log
+}
+
+var value = []byte("a value")
+
+func newScene(t testing.TB) *scene {
+	h := union.Elected(t, 0)
+	s := &scene{Shard: h, leader: h.Servers[0].Member, follower: h.Servers[1].Member, client: h.Client(0)}
+	s.put, s.get = h.Put(h.Key(0, 0), string(value)), h.Get(h.Key(0, 0))
+	h.Servers[0].Serve(s.put)
+	s.append = h.Flight[slices.IndexFunc(h.Flight, func(e replicatest.Envelope) bool { return e.Message.Seat == 1 })].Position
+	h.Settle()
+	h.Servers[0].Serve(s.get)
+	h.Settle()
+	s.reply = h.Replies[len(h.Replies)-1].Position
+	return s
+}
+
+func (s *scene) item(position uint64, values ...[]byte) Item {
+	item := Item{Entry: s.Servers[0].Entries[position-1].Bytes, Values: values}
+	item.Message, _ = replica.ParseMessage(item.Entry)
+	return item
+}
+
+// parcel seals the items as the leader, along with another receiver's parcel.
+func (s *scene) parcel(feeds []Feed, items ...Item) *Parcel {
+	seal := &chain.Parcel{Server: s.leader}
+	for i, item := range items {
+		seal.Points = append(seal.Points, chain.Point{Position: uint64(100 + i), Prev: wire.Hash{1}, Digest: wire.Sum(item.Entry)})
+	}
+	if len(items) > 0 {
+		s.Signer(s.leader).Seal(s.Servers[0].Incarnation(), []*chain.Parcel{seal, {Points: []chain.Point{{Position: 1}}}})
+	}
+	return &Parcel{Feeds: feeds, Seal: seal, Items: items}
+}
+
+func (s *scene) challenge() *evidence.Challenge {
+	l := s.Servers[0]
+	ch := &evidence.Challenge{Accused: s.leader, Audit: &evidence.AuditDemand{Target: l.Authenticator(s.reply), Owed: l.Receipt(s.reply)}}
+	ch.Sign(s.Signer(s.client))
+	return ch
+}
+
+func (s *scene) loss() *evidence.Loss {
+	return evidence.Admit(s.Signer(s.leader), s.Servers[0].Authenticator(1).Stream, 0)
+}
+
+// frames returns a frame of every kind for the follower. All but Requests are from the leader.
+func (s *scene) frames() []Frame {
+	l, feeds := s.Servers[0], []Feed{{Shard: 0, Run: []byte("run")}, {Shard: 3, Run: []byte("another")}}
+	a, ch := l.Authenticator(s.reply), s.challenge()
+	summary := Summary{Servers: []Record{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
+	nextShard, nextServer := a.Stream, a.Stream
+	nextShard.Shard, nextServer.Server = 3, 5
+	return []Frame{
+		&Requests{Calls: []Call{{Request: s.put, Value: value}, {Request: s.get, Value: []byte{}}}},
+		s.parcel(feeds, s.item(s.append, value), Item{}, s.item(s.reply, value)),
+		s.parcel(feeds),
+		s.parcel(nil, Item{}),
+		&Ping{Incarnation: l.Incarnation(), Hears: true},
+		&StatusAsk{Round: 300},
+		&Status{Round: 1, Leads: 2, Waiting: 3, LogBytes: 4, AuditLag: time.Second, CPU: time.Hour, Sent: transport.Tally{Data: 5, Commitment: 6, Audit: 7, Ping: 8}, Summary: summary},
+		&Report{Salt: 1 << 63, Streams: []Sighting{
+			{Stream: a.Stream, Positions: []uint64{1, 2, 1000}, Digest: [8]byte{1}},
+			{Stream: nextShard, Positions: []uint64{chain.MaxPosition - 1}},
+			{Stream: nextServer, Positions: []uint64{7}},
+		}},
+		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Ahead, Differs, Exposed}},
+		&Receipts{Receipts: []evidence.Receipt{*l.Receipt(s.reply)}},
+		&Evidence{Item: l.Branch(s.reply, []byte("a lie")).Segment(2, s.reply+1)},
+		&Evidence{Item: ch},
+		&Evidence{Item: s.loss()},
+		&Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID(), Loss: s.loss()}},
+		&summary,
+		&Want{summary},
+		&Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.follower), a.Stream, 5)}},
+		&Tip{Why: ToRelease, Authenticator: a},
+		&HeadAsk{Server: 5, Shard: 3},
+		&SnapshotAsk{Shard: 3, Want: []byte("want")},
+		&SnapshotPart{Shard: 3, Part: []byte("part")},
+		&ValueAsk{Shard: 3, Revision: 300, Digest: wire.Sum(value)},
+		&Value{Value: value, Digest: wire.Sum(value)},
+	}
+}
+
+func (s *scene) decode(b []byte) (Frame, error) {
+	if len(b) > 0 && kind(b[0]) == kindRequests {
+		return Decode(s.Checker, s.client, s.follower, b)
+	}
+	return Decode(s.Checker, s.leader, s.follower, b)
+}
+
+func (s *scene) carry(f Frame) (Frame, error) {
+	b, _ := Encode(s.Checker, f)
+	return s.decode(b)
+}
+
+func TestRoundTrips(t *testing.T) {
+	s, seen := newScene(t), map[kind]bool{}
+	for _, f := range s.frames() {
+		seen[f.kind()] = true
+		b, tally := Encode(s.Checker, f)
+		got, err := s.decode(b)
+		if err != nil {
+			t.Fatalf("%T: %v", f, err)
+		}
+		if again, same := Encode(s.Checker, got); !bytes.Equal(again, b) || same != tally {
+			t.Errorf("%T changes on its way", f)
+		}
+		switch f.(type) {
+		case *Parcel, *Evidence: // decoding adds to these
+		default:
+			if !reflect.DeepEqual(got, f) {
+				t.Errorf("%+v arrives as %+v", f, got)
+			}
+		}
+		checkTally(t, f, b, tally)
+		for n := range b {
+			if _, err := s.decode(b[:n]); err == nil {
+				t.Errorf("%T decodes from %d of its %d bytes", f, n, len(b))
+			}
+		}
+		if _, err := s.decode(append(b, 0)); err == nil {
+			t.Errorf("%T decodes with a byte more", f)
+		}
+	}
+	if len(seen) != len(kinds) {
+		t.Errorf("only %d of %d kinds are tested", len(seen), len(kinds))
+	}
+}
+
+func checkTally(t *testing.T, f Frame, b []byte, tally transport.Tally) {
+	// The sum alone would also hold if one class had wrapped round.
+	if n := uint64(len(b)); tally.Total() != n || max(tally.Data, tally.Commitment, tally.Audit, tally.Ping) > n {
+		t.Errorf("the %d bytes of a %T count as %+v", n, f, tally)
+	}
+}
+
+// What each part adds to a frame is counted in that part's class and in no other.
+func TestClasses(t *testing.T) {
+	s := newScene(t)
+	count := func(f Frame) transport.Tally { _, tally := Encode(s.Checker, f); return tally }
+	item, signature := s.item(s.append, value), uint64(len(s.put.Signature))
+	plain := count(s.parcel(nil, item))
+	want := transport.Tally{
+		Data:       uint64(1+len(wire.AppendBytes(nil, item.Entry))+2+len(value)) - signature,
+		Commitment: 17 + 34 + 34 + 64 + signature, // incarnation and count, point, path, the seal's signature, the client's
+		Audit:      1,                             // an empty list of feeds
+	}
+	if plain != want {
+		t.Errorf("a message counts as %+v, want %+v", plain, want)
+	}
+	if want.Audit += 102; count(s.parcel([]Feed{{Run: make([]byte, 100)}}, item)) != want {
+		t.Error("a feed is not all audit")
+	}
+	if want.Audit = 1 + 67; count(s.parcel(nil, item, Item{})) != want {
+		t.Error("a mark is not all audit")
+	}
+	for _, f := range s.frames() {
+		tally, class := count(f), kinds[f.kind()].class
+		if p, ok := f.(*Parcel); ok && !p.carriesEntry() {
+			class = audit
+		}
+		if _, ok := f.(*Requests); ok && tally.Commitment != signature {
+			t.Errorf("requests count as %+v", tally)
+		}
+		if class == audit && tally.Audit != tally.Total() || class == ping && tally.Ping != tally.Total() {
+			t.Errorf("a %T counts as %+v", f, tally)
+		}
+	}
+}
+
+// Whoever handles a frame believes it, so decoding must refuse all of these.
+func TestRefusals(t *testing.T) {
+	s := newScene(t)
+	l, ch := s.Servers[0], s.challenge()
+	unsigned := l.Authenticator(3)
+	unsigned.Signature[0]++
+	forged, others, elsewhere := s.put, s.get, s.get
+	forged.Seq++
+	others.Client++
+	for shard := range charter.Shard(4) {
+		if _, holds := s.Charter.SeatOf(shard, s.follower); !holds {
+			elsewhere.Key = union.New(t, shard).Key(0, 0)
+		}
+	}
+	tampered, stolen := s.parcel(nil, s.item(s.reply, value)), s.parcel(nil, s.item(s.reply, value))
+	tampered.Items[0].Entry = s.item(s.append).Entry
+	s.Signer(s.Servers[2].Member).Seal(l.Incarnation(), []*chain.Parcel{stolen.Seal})
+	reversed, settled, disowned := s.challenge(), s.challenge(), s.loss()
+	reversed.Audit.From, settled.Audit.Owed = 1000, nil
+	reversed.Sign(s.Signer(s.client))
+	settled.Sign(s.Signer(s.client))
+	disowned.Kept++
+	sighting := func(stream chain.Stream, positions ...uint64) Frame {
+		return &Report{Streams: []Sighting{{Stream: stream, Positions: positions}}}
+	}
+
+	for name, f := range map[string]Frame{
+		"a wrong value":                 &Requests{Calls: []Call{{Request: s.put, Value: bytes.ToUpper(value)}}},
+		"a forged write":                &Requests{Calls: []Call{{Request: forged, Value: value}}},
+		"a read in another's name":      &Requests{Calls: []Call{{Request: others}}},
+		"a shard held elsewhere":        &Requests{Calls: []Call{{Request: elsewhere}}},
+		"an entry that was not sealed":  tampered,
+		"another server's seal":         stolen,
+		"a feed for no shard":           s.parcel([]Feed{{Shard: 4}}),
+		"an honest segment as a proof":  &Evidence{Item: l.Full(2, s.reply)},
+		"an invalid challenge":          &Evidence{Item: reversed},
+		"an unsigned loss":              &Evidence{Item: disowned},
+		"a plea with nothing owed":      &Plea{Challenge: settled, Answer: &evidence.Answer{Challenge: settled.ID(), Loss: s.loss()}},
+		"a plea with a segment":         &Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID(), Segment: l.Full(1, 2)}},
+		"a plea without a loss":         &Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID()}},
+		"a server's own release":        &Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.leader), unsigned.Stream, 5)}},
+		"an unsigned tip":               &Tip{Authenticator: unsigned},
+		"an unsigned receipt":           &Receipts{Receipts: []evidence.Receipt{{Authenticator: unsigned}}},
+		"a summary out of order":        &Summary{Servers: []Record{{Server: 2}, {Server: 2}}},
+		"a summary of a client":         &Summary{Servers: []Record{{Server: s.client}}},
+		"an unknown verdict":            &Verdicts{Verdicts: []Verdict{Exposed + 1}},
+		"a sighting of nothing":         sighting(unsigned.Stream),
+		"a sighting that goes back":     sighting(unsigned.Stream, 5, 4),
+		"a sighting beyond any log":     sighting(unsigned.Stream, 5, chain.MaxPosition),
+		"a value larger than any value": &Value{Value: make([]byte, replica.MaxValue+1)},
+	} {
+		if _, err := s.carry(f); err == nil {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+}
+
+// A signed entry that is no good cannot be logged, but keeps its authenticator (R7).
+func TestBadItemsKeepTheirAuthenticators(t *testing.T) {
+	s := newScene(t)
+	forged := s.put
+	forged.Seq++
+	m := *s.item(s.append).Message
+	m.Entries = []replica.LogEntry{{Write: forged.Append(nil)}}
+	f, err := s.carry(s.parcel(nil,
+		s.item(s.append, value), s.item(s.reply, value),
+		s.item(s.append), s.item(s.append, []byte("another")), s.item(s.append+1, value), s.item(s.reply), s.item(s.reply, []byte("another")),
+		Item{Entry: m.Append(nil), Values: [][]byte{value}}, Item{Entry: []byte{byte(replica.KindMessage)}}, Item{Entry: []byte{byte(replica.KindReply)}}, Item{},
+	))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := f.(*Parcel)
+	for i, item := range p.Items {
+		if a := p.Seal.Authenticator(i); a.Check(s.Checker) != nil || (item.Input != nil) != (i == 0) || item.Whole != (i == 1) {
+			t.Errorf("item %d arrives as %+v", i, item)
+		}
+	}
+	a := p.Seal.Authenticator(0)
+	if _, err := s.Gate(1).Sender(p.Items[0].Input, a.Path, a.Signature); err != nil {
+		t.Errorf("what the receiver would log cannot be shown: %v", err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	s := newScene(f)
+	for _, frame := range s.frames() {
+		b, _ := Encode(s.Checker, frame)
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		first, err := s.decode(b)
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(1<<20+1500*len(b)) {
+			t.Fatalf("decoding %d bytes allocates %d", len(b), after.TotalAlloc-before.TotalAlloc)
+		}
+		if err != nil {
+			return
+		}
+		again, tally := Encode(s.Checker, first)
+		checkTally(t, first, again, tally)
+		switch first.(type) {
+		case *Report, *Receipts:
+			// A report may name a server needlessly, and a receipt loses an entry that is not its own.
+			second, err := s.decode(again)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if p, ok := first.(*Report); ok && !reflect.DeepEqual(second, p) {
+				t.Fatalf("%+v arrives as %+v", first, second)
+			}
+			b, _ = Encode(s.Checker, second)
+		}
+		if !bytes.Equal(again, b) {
+			t.Fatalf("a %T has two encodings", first)
+		}
+	})
+}
