@@ -11,7 +11,7 @@ import (
 // rogue could restart from one that it made up: everything after would replay
 // cleanly. So a stream is founded only once its ancestors are audited up to each
 // handover. Until then this witness confirms none of its receipts, releases none
-// of it, and has its own replica give it no votes.
+// of it that could still be founded, and has its own replica give it no votes.
 
 const maxAncestors = 1 << 10
 
@@ -79,8 +79,13 @@ func (t *track) foundByAgreement() {
 	if t.parent == nil || t.shard == nil || t.replica == nil || t.head.Position != t.confirmed.position {
 		return
 	}
-	parent, handover := t.doubtfulAncestor()
-	if parent != nil && handover.Position <= max(parent.floor, parent.released) && t.replica.Within(t.w.Own(t.stream.Shard)) {
+	if t.beyondComparison() && t.replica.Within(t.w.Own(t.stream.Shard)) {
 		t.parent = nil
 	}
+}
+
+// beyondComparison reports whether the handover in doubt is at a released position.
+func (t *track) beyondComparison() bool {
+	parent, handover := t.doubtfulAncestor()
+	return parent != nil && handover.Position <= max(parent.floor, parent.released)
 }

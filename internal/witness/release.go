@@ -26,10 +26,11 @@ const releaseSteps = 8
 func (t *track) release(now time.Duration, batch *releaseBatch) {
 	limits := t.w.Checker.Charter.Limits()
 	wait := limits.Retention
-	if t.shard == nil {
+	// A stream that can never be founded by comparison must not be kept for ever either.
+	if t.shard == nil || t.parent != nil {
 		wait = limits.Grace
 	}
-	if t.parent != nil || len(t.disputed)+len(t.old)+len(t.owed) > 0 || t.refused != 0 {
+	if t.parent != nil && !t.beyondComparison() || len(t.disputed)+len(t.old)+len(t.owed) > 0 || t.refused != 0 {
 		return
 	}
 	last := auditedAt{position: t.released, at: now - limits.Retention}
