@@ -130,6 +130,11 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 			p.match = max(p.match, m.Index)
 		}
 		r.confirm(m.Answers)
+		if m.Type == AppendAck && m.Flag && m.Index <= p.match {
+			// It is late, or a rogue has made the two logs differ. Raft would resend
+			// at once, and be rejected again, for ever.
+			return
+		}
 	}
 	if m.Type == AppendAck || m.Flag || m.Term > r.term {
 		r.quiet = m.Type == AppendAck && !m.Flag
