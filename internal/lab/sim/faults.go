@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -22,8 +23,9 @@ var faults = []fault{
 	{"slow disk", func(w *world) { pick(w, w.servers...).slowUntil = w.now + w.spell() }},
 	{"crash", func(w *world) { w.crash(pick(w, w.servers...), w.spell()) }},
 	{"blackout", (*world).blackout},
-	{"old disk", func(w *world) { w.loseDisk(true) }},
-	{"empty disk", func(w *world) { w.loseDisk(false) }},
+	{"old disk", func(w *world) { w.loseDisk(pick(w, w.servers...), true, w.spell()) }},
+	{"empty disk", func(w *world) { w.loseDisk(pick(w, w.servers...), false, w.spell()) }},
+	{"ambush", (*world).ambush},
 	{"client crash", func(w *world) { w.crash(pick(w, w.clients...), w.spell()) }},
 }
 
@@ -63,10 +65,18 @@ func (w *world) partition(out, in bool) {
 			c.inside = append(c.inside, m)
 		}
 	}
-	w.logf("%v are cut off: out %t, in %t", c.inside, out, in)
+	w.sunder(c, w.spell())
+}
+
+func (w *world) sunder(c *cut, d time.Duration) {
+	if w.healedAt != 0 {
+		return
+	}
+	w.troubledTo = max(w.troubledTo, w.now+d)
+	w.logf("%v are cut off: out %t, in %t, only from %v", c.inside, c.out, c.in, c.only)
 	w.count("partitions")
 	w.net.cuts = append(w.net.cuts, c)
-	w.after(w.spell(), func() {
+	w.after(d, func() {
 		w.logf("%v are no longer cut off", c.inside)
 		w.net.cuts = slices.DeleteFunc(w.net.cuts, func(o *cut) bool { return o == c })
 	})
@@ -138,14 +148,13 @@ func (w *world) blackout() {
 
 // loseDisk takes a server's disk, unless that could be more than the minority
 // which P1 allows for.
-func (w *world) loseDisk(old bool) {
-	m := pick(w, w.servers...)
+func (w *world) loseDisk(m *member, old bool, down time.Duration) {
 	for _, shard := range w.charter.ShardsOf(m.ID) {
 		if slices.ContainsFunc(w.seats(shard), func(o *member) bool { return o != m && o.behind }) {
 			return
 		}
 	}
-	w.crash(m, w.spell())
+	w.crash(m, down)
 	m.disk, m.behind, m.lostDisk = storage.NewMemory(), true, true
 	if old && len(m.backups) > 0 {
 		i := w.rand.IntN(len(m.backups))
@@ -156,6 +165,25 @@ func (w *world) loseDisk(old bool) {
 		w.logf("%s gets an empty disk", m)
 		w.count("empty disks")
 	}
+}
+
+// ambush aims at the moment that R14 is for, which chance seldom hits. Two replicas
+// commit without the third, and one of them loses its disk. As soon as it has its
+// vouchers, the only replica that still holds those writes is cut off.
+func (w *world) ambush() {
+	shard := charter.Shard(w.rand.IntN(w.shards))
+	seats := w.seats(shard)
+	w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	victim, holder, laggard := seats[0], seats[1], seats[2]
+	apart := w.between(sec, 3*sec)
+	w.sunder(&cut{inside: []*member{laggard}, out: true, in: true}, apart)
+	w.sunder(&cut{inside: []*member{laggard}, only: holder, out: true, in: true}, apart+2*sec)
+	w.after(apart, func() {
+		if w.healedAt == 0 {
+			w.loseDisk(victim, w.chance(0.5), 0)
+			victim.onVouched[shard] = func() { w.sunder(&cut{inside: []*member{holder}, out: true, in: true}, w.between(2*sec, 6*sec)) }
+		}
+	})
 }
 
 // heal ends every fault.

@@ -40,13 +40,14 @@ type connection struct {
 // A cut loses what its inside sends out, what the outside sends in, or both.
 type cut struct {
 	inside  []*member
+	only    *member // if set, the rest of the outside is not affected
 	out, in bool
 }
 
 func (n *network) blocks(from, to *member) bool {
 	return slices.ContainsFunc(n.cuts, func(c *cut) bool {
 		a, b := slices.Contains(c.inside, from), slices.Contains(c.inside, to)
-		return a && !b && c.out || !a && b && c.in
+		return (a && !b && c.out || !a && b && c.in) && (c.only == nil || c.only == from || c.only == to)
 	})
 }
 

@@ -169,6 +169,10 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 		w.count("checkpoints")
 	}
 	v := r.View()
+	if spring := m.onVouched[shard]; spring != nil && !v.Waiting {
+		delete(m.onVouched, shard)
+		spring()
+	}
 	if v.RootIndex == 0 {
 		return
 	}

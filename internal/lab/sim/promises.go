@@ -222,8 +222,6 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "two of its three replicas are exposed or do not answer"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
-	case slices.ContainsFunc(r.lies, func(a *acceptance) bool { return a.stream.Shard == shard && a.by.Server }):
-		return "a lie misled a replica, and a Byzantine server is caught, not masked"
 	}
 	for _, m := range r.honest(seats) {
 		switch v := m.replicas[shard].View(); {
@@ -233,6 +231,9 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		case v.BelowFloor && m.lostDisk:
 			return "a replica lost its disk, and only a rogue holds its floor (R14)"
 		}
+	}
+	if slices.ContainsFunc(r.lies, func(a *acceptance) bool { return a.stream.Shard == shard && a.by.Server }) {
+		return "a lie misled a replica, and a Byzantine server is caught, not masked"
 	}
 	return ""
 }

@@ -23,9 +23,12 @@ type machine struct {
 	crashes   int
 	slowUntil time.Duration
 	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
+	onVouched map[charter.Shard]func()
 }
 
-func newMachine() machine { return machine{disk: storage.NewMemory()} }
+func newMachine() machine {
+	return machine{disk: storage.NewMemory(), onVouched: map[charter.Shard]func(){}}
+}
 
 // A driver does for a simulated server what server.Run does for a real one.
 type driver struct {

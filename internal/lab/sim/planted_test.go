@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A plant is a bug, put into one file for one build. The tree is never touched.
+type plant struct{ name, file, sound, buggy string }
+
+var plants = []plant{
+	{"no-quorum-round", "replica/serve.go", "r.reads = append(r.reads, pendingRead{reply: p, after: asked})\n\t\t\tr.readBytes += readSize(q)", "_ = asked\nr.reply(p)"},
+	{"no-floor", "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
+	{"writes-apply-twice", "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
+	{"witness-skips-comparison", "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
+	{"witness-confirms-any-report", "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
+	{"witness-bears-out-anything", "internal/witness/challenge.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
+	{"client-drops-receipts", "internal/session/session.go", "s.hold(f)", ""},
+	{"verifier-accepts-unsigned-tail", "evidence/segment.go", "if head.Hash != s.End.Hash() {", "if false {"},
+	{"challenge-may-reverse-range", "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
+	{"challenge-may-be-badly-signed", "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
+	{"loss-settles-without-a-word", "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},
+	{"one-firm-releases", "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
+	{"one-firm-answers-with-two-releases", "evidence/answer.go", "if c.Charter.Member(releases[0].Member).Firm ==", "if false && c.Charter.Member(releases[0].Member).Firm =="},
+	{"nobody-stands-in", "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
+	{"proofs-do-not-spread", "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
+
+	// These were real, and the simulator found them.
+	{"floor-on-one-disk", "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
+	{"old-segment-fetched-for-ever", "internal/witness/fetch.go", "onward.shown = true", ""},
+	{"one-handover-remembered", "internal/witness/ancestry.go", "append(t.handedOver, hash)", "append(t.handedOver[:0], hash)"},
+	{"senders-compared-again", "internal/witness/fetch.go", "> audited {", "> audited || true {"},
+	{"loss-is-never-regained", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
+	{"unfounded-stream-never-released", "internal/witness/release.go", " && !t.beyondComparison()", ""},
+}
+
+const moduleRoot = "../../.."
+
+func (p plant) source(t *testing.T) string {
+	source, err := os.ReadFile(filepath.Join(moduleRoot, p.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(source), p.sound); n != 1 {
+		t.Errorf("%s has %q %d times, not once: bring the plant %s up to date", p.file, p.sound, n, p.name)
+	}
+	return strings.Replace(string(source), p.sound, p.buggy, 1)
+}
+
+func TestPlantsFitTheSource(t *testing.T) {
+	for _, p := range plants {
+		p.source(t)
+	}
+}
+
+// TestPlantedBugsAreNoticed builds the lab once for each plant, and runs seeds
+// until one breaks a promise. It may take thousands, so it has a switch of its own.
+func TestPlantedBugsAreNoticed(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
+		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
+	}
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seeds", "10000")
+			out, err := lab.StdoutPipe()
+			if err == nil {
+				err = lab.Start()
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() {
+				stop()
+				_ = lab.Wait() // it was killed
+			}()
+			for lines := bufio.NewScanner(out); lines.Scan(); {
+				// The seed must keep its promises without the plant, or it shows nothing.
+				var seed uint64
+				if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && Run(seed, Options{}).Broken == nil {
+					t.Logf("%.240s", lines.Text())
+					return
+				}
+			}
+			t.Error("no seed noticed")
+		})
+	}
+}
+
+func (p plant) build(t *testing.T) (program string) {
+	dir := t.TempDir()
+	source, overlay, program := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lab")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{p.file: source}}) // strings always encode
+	for name, content := range map[string][]byte{source: []byte(p.source(t)), overlay: replace} {
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program, "./cmd/ledgerwatch-lab")
+	build.Dir = moduleRoot
+	if out, err := build.CombinedOutput(); err != nil || t.Failed() {
+		t.Fatalf("the plant does not build: %v\n%s", err, out)
+	}
+	return program
+}
