@@ -21,6 +21,7 @@ type Audit struct {
 
 	Segments, Entries int
 	Released          bool // older history was released by its witnesses, and dropped
+	Compared          bool // both resident witnesses found the receipt on the chain that they audited
 	Lost              bool // the server admits losing part of the log
 }
 
@@ -78,8 +79,9 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 	report := Audit{Server: c.charter.Member(server).Name, Shard: target.Stream.Shard}
 	var run *witness.Audit
 	var began time.Duration
+	var missed int
 	begin := func() {
-		if receipt != nil {
+		if missed = c.session.Missed(); receipt != nil {
 			c.session.Hold(receipt)
 		}
 		began = c.loop.Now() // after the receipt's arrival, or the verdict would not wait for it
@@ -99,8 +101,10 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 			report.Verdict, report.File = "proof", c.encode(proof)
 		case open != nil:
 			report.Verdict, report.File = "open", c.encode(open)
-		// A witness that is away does not hold up the verdict for ever.
-		case run.Done && (!c.session.Awaits(began) || c.loop.Now()-began > 2*c.charter.Limits().Patience):
+		case !run.Done:
+		case !c.session.Awaits(began):
+			report.Verdict, report.Compared = "clean", receipt != nil && c.session.Missed() == missed
+		case c.loop.Now()-began > 4*c.charter.Limits().Patience: // a witness may be away
 			report.Verdict = "clean"
 		}
 		return report.Verdict != ""

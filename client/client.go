@@ -57,6 +57,7 @@ type Client struct {
 
 	// These belong to the client's goroutine.
 	session *session.Session
+	missed  int // receipts given up, as far as Confirm has said
 	waiters []func() (done bool)
 }
 

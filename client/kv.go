@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -97,10 +98,28 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 	return c.CompareAndSwap(ctx, key, 0, value)
 }
 
+// ErrUnconfirmed says that some reply will never be confirmed: its server was
+// exposed, which [Client.Evidence] shows, or it was given up as too old.
+var ErrUnconfirmed = errors.New("some replies could not be confirmed by their witnesses: check for evidence, and do not rely on them")
+
 // Confirm waits until every receipt so far has been confirmed by both of its
-// witnesses, or its server has been exposed; [Client.Evidence] tells which. That
-// takes two or three seconds.
+// witnesses, which takes two or three seconds. It returns ErrUnconfirmed if any was
+// given up instead, since the last call that said so.
 func (c *Client) Confirm(ctx context.Context) error {
 	var began time.Duration
-	return c.await(ctx, func() { began = c.loop.Now() }, func() bool { return !c.session.Awaits(began) })
+	var verdict error
+	var missed int
+	err := c.await(ctx, func() { began, missed = c.loop.Now(), c.missed }, func() bool {
+		if c.session.Awaits(began) {
+			return false
+		}
+		if c.missed = c.session.Missed(); c.missed > missed {
+			verdict = ErrUnconfirmed
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return verdict
 }

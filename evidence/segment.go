@@ -222,7 +222,7 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		entry := s.Entries[i]
 		if len(p.Due) > 0 {
 			if !bytes.Equal(entry, p.Due[0].Entry) {
-				return deviate(i, describe(p.Due[0].Entry))
+				return deviate(i, describe(p.Due[0].Entry)+difference(entry, p.Due[0].Entry))
 			}
 			p.Due = p.Due[1:]
 			continue
@@ -259,6 +259,15 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		return deviate(len(s.Entries)-1, fmt.Sprintf("that only incarnation %s, which opened this stream, seal it", writer))
 	}
 	return nil
+}
+
+// difference points to where two entries part, as their descriptions leave out details.
+func difference(signed, required []byte) string {
+	at := 0
+	for at < min(len(signed), len(required)) && signed[at] == required[at] {
+		at++
+	}
+	return fmt.Sprintf(" (the two entries differ from byte %d)", at)
 }
 
 // checkFull checks what a clean full form must still hold.

@@ -85,7 +85,7 @@ func (k *kept) append(b []byte) []byte {
 		b = append(append(b, p.current[:]...), p.knowsUsAs[:]...)
 		b = wire.AppendList(b, p.displaced, func(i *chain.Incarnation, b []byte) []byte { return append(b, i[:]...) })
 		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendBool(b, p.vouched), p.barred), p.match), p.commit)
-		b = p.acked.append(b)
+		b = p.acked.append(wire.AppendBool(b, p.shunned))
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead))
@@ -119,6 +119,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		r.Fill(p.knowsUsAs[:])
 		p.displaced = wire.ReadList(r, maxDisplaced, func(i *chain.Incarnation, r *wire.Reader) { r.Fill(i[:]) })
 		p.vouched, p.barred, p.match, p.commit = r.Bool(), r.Bool(), r.Uint(), r.Uint()
+		p.shunned = r.Bool()
 		p.acked.read(r)
 	}
 	k.floor.read(r)

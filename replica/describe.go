@@ -39,12 +39,12 @@ var (
 	reasons = [...]string{
 		NotCurrent: "its sender is not the current incarnation", Misaddressed: "it is meant for another incarnation",
 		Unvouched: "a voucher is missing", Unasked: "it answers nothing in this stream",
-		BelowFloor: "the candidate is behind the floor", Barred: "the candidate is barred", Unsound: "Raft could not take it safely",
+		BelowFloor: "the candidate is behind the floor", Barred: "its sender is barred", Unsound: "Raft could not take it safely",
 	}
 	prompts = [...]string{
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rehail: "hail again", Checkpoint: "take a checkpoint",
-		Bar: "bar a candidate", Unbar: "lift a bar",
+		Bar: "bar a candidate", Unbar: "lift a bar", Shun: "shun a replica", Heed: "heed a replica again",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",

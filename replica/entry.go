@@ -50,6 +50,8 @@ const (
 	Rehail                       // ask a seat for its voucher again
 	Bar                          // give a seat no votes
 	Unbar                        // undo that
+	Shun                         // act on no Raft message from a seat
+	Heed                         // undo that
 	Checkpoint                   // close the segment early
 )
 
@@ -160,6 +162,6 @@ const (
 	Unvouched                      // the receiver still lacks a voucher
 	Unasked                        // it answers a position that this stream has not written
 	BelowFloor                     // the candidate's log is behind the receiver's floor
-	Barred                         // the receiver gives the candidate no votes
+	Barred                         // the receiver shuns the sender, or gives it no votes
 	Unsound                        // Raft could not take it safely
 )

@@ -18,6 +18,9 @@ func (r *Replica) EntryAt(index uint64) LogEntry {
 // TermAt returns the term of an entry of the Raft log, or of its base.
 func (r *Replica) TermAt(index uint64) uint64 { return r.log.termAt(index) }
 
+// Reaches reports whether r's log is at or beyond another replica's floor.
+func (r *Replica) Reaches(other *Replica) bool { return !other.belowFloor(r.log.last()) }
+
 // RecodeCheckpoint decodes a checkpoint and encodes it again.
 func RecodeCheckpoint(entry []byte) ([]byte, error) {
 	k, err := parseCheckpoint(entry)

@@ -275,3 +275,25 @@ func TestFloodOfSessions(t *testing.T) {
 		t.Fatalf("the replies are %+v and %+v", h.Replies[0].Reply, h.Replies[1].Reply)
 	}
 }
+
+// A rogue leader has the other two commit different entries. They can then never
+// agree, but must not go on trying at the speed of the network.
+func TestDivergedReplicasFallSilent(t *testing.T) {
+	h := union.Elected(t, 0)
+	for seat := range replica.Seat(2) {
+		term := 3 + uint64(seat)
+		h.Deliver(h.Forge(0, replica.Message{Type: replica.Append, Seat: 1 + seat, Term: 4, LogTerm: 2, Index: 1, Commit: 1 + uint64(seat), Entries: []replica.LogEntry{{Term: term}}}))
+	}
+	h.Deliver(h.Forge(0, replica.Message{Type: replica.TakeOver, Seat: 1, Term: 4}))
+	h.Deliver(h.Forge(0, replica.Message{Type: replica.VoteAck, Seat: 1, Term: 5}))
+	steps := 0
+	h.Observe = func(*replicatest.Server, *replica.Input, []replicatest.Entry) {
+		if steps++; steps > 200 {
+			t.Fatal("the replicas never stop talking")
+		}
+	}
+	for range 5 {
+		h.Servers[1].Serve(h.Put([]byte("a"), "one"))
+		h.Settle(0)
+	}
+}

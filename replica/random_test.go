@@ -245,6 +245,8 @@ func (w *weather) load(s *replicatest.Server) {
 // steer gives the prompts that a server would.
 func (w *weather) steer(s *replicatest.Server) {
 	switch v, other := s.View(), s.Seat.Others()[w.rand.IntN(2)]; {
+	case s.Shuns(other):
+		s.Prompt(replica.Heed, other)
 	case v.Waiting:
 		s.Prompt(replica.Rehail, other)
 	case v.Offer != nil:
@@ -276,8 +278,10 @@ func (w *weather) clear() {
 			return
 		}
 	}
-	if w.reckless && !slices.ContainsFunc(w.Servers[:], func(s *replicatest.Server) bool { return !s.View().BelowFloor }) {
-		return
+	for _, s := range w.Servers {
+		if w.reckless && !slices.ContainsFunc(w.Servers[:], func(o *replicatest.Server) bool { return o.Reaches(s.Replica) }) {
+			return // both disks that held a floor are gone, and to go on could lose a write
+		}
 	}
 	w.t.Fatalf("no progress after the faults ended:\n%+v\n%+v\n%+v", w.Servers[0].View(), w.Servers[1].View(), w.Servers[2].View())
 }

@@ -15,6 +15,8 @@ func (r *Replica) receive(in *Input) {
 		return
 	}
 	switch {
+	case r.peers[in.Seat].shunned:
+		r.refuse(Barred)
 	case in.Incarnation != r.peers[in.Seat].current:
 		r.refuse(NotCurrent)
 		r.sayCurrent(in)
@@ -186,6 +188,9 @@ func (r *Replica) forget() {
 func (r *Replica) prompt(p Prompt, seat Seat) {
 	if p == Rehail && seat != r.seat {
 		r.hail(seat)
+	}
+	if p == Shun || p == Heed {
+		r.peers[seat].shunned = p == Shun
 	}
 	if p == Bar || p == Unbar {
 		r.peers[seat].barred = p == Bar

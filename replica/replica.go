@@ -89,6 +89,7 @@ type peer struct {
 	knowsUsAs chain.Incarnation   // what our next Hail displaces
 	vouched   bool
 	barred    bool
+	shunned   bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
 
 	match, commit uint64 // as acknowledged in this term, while we lead

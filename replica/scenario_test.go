@@ -201,7 +201,7 @@ func (p *play) do(words []string) {
 var prompts = map[string]replica.Prompt{
 	"tick": replica.Tick, "campaign": replica.Campaign, "depose": replica.Depose, "forget": replica.Forget,
 	"transfer": replica.Transfer, "reoffer": replica.Reoffer, "install": replica.Install, "rehail": replica.Rehail,
-	"bar": replica.Bar, "unbar": replica.Unbar, "checkpoint": replica.Checkpoint,
+	"bar": replica.Bar, "unbar": replica.Unbar, "shun": replica.Shun, "heed": replica.Heed, "checkpoint": replica.Checkpoint,
 }
 
 func (p *play) act(s *replicatest.Server, verb string, args []string) {

@@ -51,6 +51,9 @@ func (r *Replica) View() View {
 // Incarnation returns the incarnation that wrote the last entry.
 func (r *Replica) Incarnation() chain.Incarnation { return r.incarnation }
 
+// Shuns reports whether the replica was prompted to shun a seat.
+func (r *Replica) Shuns(seat Seat) bool { return r.peers[seat].shunned }
+
 // Current returns the incarnation whose messages count for a seat.
 func (r *Replica) Current(seat Seat) chain.Incarnation { return r.peers[seat].current }
 

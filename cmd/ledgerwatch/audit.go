@@ -116,9 +116,10 @@ func reportAudit(cmd *cobra.Command, c *charter.Charter, charterPath string, a *
 		Entries  int           `json:"entries"`
 		Released bool          `json:"released"`
 		Lost     bool          `json:"lost"`
+		Compared bool          `json:"compared"` // both resident witnesses confirmed the receipt
 		File     string        `json:"file,omitempty"`
 		Text     string        `json:"text"`
-	}{Verdict: a.Verdict, Server: a.Server, Shard: a.Shard, Segments: a.Segments, Entries: a.Entries, Released: a.Released, Lost: a.Lost}
+	}{Verdict: a.Verdict, Server: a.Server, Shard: a.Shard, Segments: a.Segments, Entries: a.Entries, Released: a.Released, Lost: a.Lost, Compared: a.Compared}
 	if a.Verdict == "clean" {
 		r.Text = fmt.Sprintf("CLEAN: server %s followed the rules on shard %d, in the %d entries (%d segments) that were replayed.\n", a.Server, a.Shard, a.Entries, a.Segments)
 	} else {
@@ -131,6 +132,11 @@ func reportAudit(cmd *cobra.Command, c *charter.Charter, charterPath string, a *
 			return fmt.Errorf("the verifier refuses %s, which this audit made (%w): please report this bug", r.File, err)
 		}
 		r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s\n", v.Text, charterPath, r.File)
+	}
+	if a.Compared {
+		r.Text += "Both resident witnesses were shown the same history.\n"
+	} else if a.Verdict == "clean" {
+		r.Text += "That is the history which the server showed you; its witnesses have not confirmed it here.\n"
 	}
 	if a.Released {
 		r.Text += "Part of the history was not replayed: witnesses of two firms have released it.\n"

@@ -51,6 +51,8 @@ const (
 	kindSnapshotPart
 	kindValueAsk
 	kindValue
+	kindAgeAsk
+	kindAge
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -86,6 +88,8 @@ var kinds = [...]struct {
 	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
 	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
+	kindAgeAsk:       {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
+	kindAge:          {func() Frame { return new(Age) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -21,6 +21,8 @@ type Report struct {
 const (
 	MaxSightings = 4096
 	MaxPositions = 4096
+	// MaxReported bounds the positions of all a report's sightings together.
+	MaxReported = 1 << 16
 )
 
 // A Sighting is the part of a report about one stream.
@@ -69,6 +71,7 @@ func (f *Report) append(b []byte, _ *coder) []byte {
 
 func (f *Report) read(r *wire.Reader, _ *coder) {
 	var last chain.Stream
+	room := MaxReported
 	f.Salt = r.Uint()
 	f.Streams = wire.ReadList(r, MaxSightings, func(s *Sighting, r *wire.Reader) {
 		if shard := r.Uint32(); shard == 0 {
@@ -82,8 +85,8 @@ func (f *Report) read(r *wire.Reader, _ *coder) {
 			before += r.UintBelow(chain.MaxPosition - before)
 			*position = before
 		})
-		if len(s.Positions) == 0 {
-			r.Fail("a sighting of nothing")
+		if room -= len(s.Positions); len(s.Positions) == 0 || room < 0 {
+			r.Fail("a sighting of nothing, or of too much")
 		}
 		r.Fill(s.Digest[:])
 	})
@@ -97,6 +100,7 @@ const (
 	Confirmed Verdict = iota // all of it is on the audited chain
 	Ahead                    // not audited that far: show the last receipt, and ask again
 	Differs                  // hand over the receipts themselves
+	TooLate                  // some of it is released, and can no longer be compared (R15)
 	Exposed                  // the server is proven guilty already
 )
 
@@ -135,4 +139,28 @@ func (f *Receipts) read(r *wire.Reader, c *coder) {
 		}
 		must(r, func() error { return p.Authenticator.Check(c.checker) })
 	})
+}
+
+// An AgeAsk asks a resident witness for a stream's Age.
+type AgeAsk struct{ Stream chain.Stream }
+
+func (*AgeAsk) kind() kind                         { return kindAgeAsk }
+func (f *AgeAsk) append(b []byte, _ *coder) []byte { return f.Stream.Append(b) }
+func (f *AgeAsk) read(r *wire.Reader, _ *coder)    { f.Stream.Read(r) }
+
+// An Age says that a stream up to Old was audited at least half a retention ago,
+// and up to Released is beyond comparison.
+type Age struct {
+	Stream        chain.Stream
+	Old, Released uint64
+}
+
+func (*Age) kind() kind { return kindAge }
+func (f *Age) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(wire.AppendUint(f.Stream.Append(b), f.Old), f.Released)
+}
+
+func (f *Age) read(r *wire.Reader, _ *coder) {
+	f.Stream.Read(r)
+	f.Old, f.Released = r.Uint(), r.Uint()
 }

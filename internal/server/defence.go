@@ -54,6 +54,15 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 		return
 	}
 	d := &n.defence
+	if ch.Send != nil { // no dearer than the input itself, so it need not wait
+		id := ch.ID()
+		answer := n.recentAnswer(id)
+		if answer == nil {
+			answer = n.byShard[ch.Shard].logDemanded(ch.Send)
+		}
+		n.give(delivery{from, id, ch}, answer)
+		return
+	}
 	i := slices.IndexFunc(d.turns, func(c *challenger) bool { return c.member == from.Member })
 	if i < 0 {
 		i, d.turns = len(d.turns), append(d.turns, &challenger{member: from.Member})
@@ -90,19 +99,24 @@ func (n *Node) defend() {
 // served sends the answer to a challenger's first challenge, if there is one, and
 // sends the challenger to the back.
 func (n *Node) served(c *challenger, answer *evidence.Answer) {
-	d, first := &n.defence, c.queue[0]
-	if answer != nil {
-		if n.recentAnswer(first.id) == nil {
-			answer.Challenge = first.id
-			d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, n.Host.Now()})
-		}
-		n.send(first.from, &frame.Evidence{Item: n.recentAnswer(first.id)})
-	}
+	d := &n.defence
+	n.give(c.queue[0], answer)
 	d.answering--
 	d.turns = slices.DeleteFunc(d.turns, func(o *challenger) bool { return o == c })
 	if c.queue, c.served = c.queue[1:], false; len(c.queue) > 0 {
 		d.turns = append(d.turns, c)
 	}
+}
+
+func (n *Node) give(q delivery, answer *evidence.Answer) {
+	if answer == nil {
+		return
+	}
+	if d := &n.defence; n.recentAnswer(q.id) == nil {
+		answer.Challenge = q.id
+		d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, n.Host.Now()})
+	}
+	n.send(q.from, &frame.Evidence{Item: n.recentAnswer(q.id)})
 }
 
 func (n *Node) recentAnswer(id wire.Hash) *evidence.Answer {
@@ -118,15 +132,12 @@ func (d *defence) forget(now time.Duration) {
 	d.recent = slices.DeleteFunc(d.recent, func(r recentAnswer) bool { return now-r.at > recentFor })
 }
 
-// answer returns the answer to a valid challenge, or a function that will make it.
+// answer returns the answer to a valid audit challenge, or a function that will make it.
 func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*evidence.Answer))) {
 	if answer := n.recentAnswer(q.id); answer != nil {
 		return answer, nil
 	}
 	s := n.byShard[q.challenge.Shard]
-	if q.challenge.Send != nil {
-		return s.logDemanded(q.challenge.Send), nil
-	}
 	demand := q.challenge.Audit
 	stream := demand.Target.Stream
 	first, last, known := s.log.Span(stream.Incarnation)
@@ -156,8 +167,7 @@ func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
 	if demand.Sender != nil {
 		gate, _ := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
 		sender, _ := gate.Sender(in, demand.Sender.Path, demand.Sender.Signature)
-		s.n.witness.Compare(&sender)
-		s.prepare(in)
+		s.prepare(in, s.n.witness.Heeds(&sender))
 		beside = storage.BesideWhole(demand.Sender)
 	}
 	logged := s.stepWith(in, beside, demand.Values)

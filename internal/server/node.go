@@ -159,7 +159,8 @@ func (n *Node) openWitness(store *storage.Store) error {
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
 		Disk: n.Disk, Store: store, Docket: n.docket, Fail: n.fail,
-		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
+		Reachable: func(id charter.ID) bool { return n.byPeer[id].usable() },
+		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
 	})
 	if err == nil {
 		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
@@ -199,6 +200,9 @@ func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
 
 // Handle acts on a decoded frame.
 func (n *Node) Handle(from transport.Peer, f frame.Frame) {
+	if plea, ok := f.(*frame.Plea); ok {
+		n.witness.Remind(plea.Challenge.Audit.Owed)
+	}
 	if n.err != nil || n.docket.Handle(from, f) {
 		return
 	}
@@ -211,6 +215,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.pinged(from.Member, f)
 	case *frame.Report:
 		n.send(from, n.witness.Report(f))
+	case *frame.AgeAsk:
+		n.send(from, n.witness.Age(f.Stream))
 	case *frame.Receipts:
 		n.witness.Receipts(f.Receipts)
 	case *frame.Tip:
@@ -219,6 +225,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.challenged(from, f.Item)
 	case *frame.Releases:
 		n.released(f.Releases)
+		n.witness.Lodge(f.Releases)
 	case *frame.HeadAsk:
 		n.showHead(from, f)
 	case *frame.SnapshotAsk:

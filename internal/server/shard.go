@@ -238,14 +238,21 @@ func (n *Node) receive(p *frame.Parcel) {
 			continue
 		}
 		s := n.byShard[p.Seal.Points[i].Shard]
-		s.prepare(in)
+		s.prepare(in, true)
 		s.stepWith(in, s.log.Beside(p.Seal, i), p.Items[i].Values)
 	}
 }
 
-// prepare does what must come just before a message is stepped.
-func (s *shard) prepare(in *replica.Input) {
+// prepare does what must come just before a message is stepped. One that is not
+// to be heeded is normally dropped, but a challenge can force it into the log.
+func (s *shard) prepare(in *replica.Input, heed bool) {
 	m := in.Message
+	switch shuns := s.replica.Shuns(in.Seat); {
+	case heed && shuns:
+		s.prompt(replica.Heed, in.Seat)
+	case !heed && !shuns:
+		s.prompt(replica.Shun, in.Seat)
+	}
 	if m.Type == replica.PreVote || m.Type == replica.Vote {
 		s.vet(in)
 	}

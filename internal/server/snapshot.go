@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -16,7 +17,9 @@ const (
 )
 
 // snapshot is a replica's fetch of the state that it was offered. The offer is
-// logged at once, but is installed only when the state is stored whole (R15).
+// logged at once, but is installed only when the state is stored whole (R15), and
+// the offer itself is audited: a rogue could otherwise hand over invented records
+// and then admit losing the log that would prove it.
 type snapshot struct {
 	fetch *storage.Fetch
 	offer *replica.Input
@@ -43,10 +46,11 @@ func (s *shard) fetchSnapshot(offer *replica.Input, now time.Duration) {
 	if f.offer = offer; now < f.askAt {
 		return
 	}
+	from := s.fellow(offer.Seat).peer
 	if want := f.fetch.Want(); want != nil {
 		f.askAt = now + askAgainAfter
-		s.n.send(s.fellow(offer.Seat).peer.address(), &frame.SnapshotAsk{Shard: s.id, Want: want})
-	} else {
+		s.n.send(from.address(), &frame.SnapshotAsk{Shard: s.id, Want: want})
+	} else if s.n.witness.Audited(chain.Stream{Server: from.id, Incarnation: offer.Incarnation, Shard: s.id}, offer.Position) {
 		s.prompt(replica.Install, 0)
 		s.fetchSnapshot(nil, now)
 	}

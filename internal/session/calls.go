@@ -191,6 +191,9 @@ func (s *Session) replied(p *frame.Parcel, i int) {
 		}
 		return
 	}
+	if c.doubt = true; !s.vetted(p, i, c) {
+		return
+	}
 	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,

@@ -39,13 +39,15 @@ type Spool interface {
 type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
+	missed  int // receipts that were given up without both witnesses' word
 }
 
 type heldParcel struct {
-	seal   *chain.Parcel
-	at     time.Duration
-	ticket uint64
-	left   int // receipts that are not confirmed twice
+	seal    *chain.Parcel
+	at      time.Duration
+	ticket  uint64
+	earlier bool // from an earlier run
+	left    int  // receipts that are not confirmed twice
 }
 
 type held struct {
@@ -98,7 +100,7 @@ func (s *Session) hold(p *frame.Parcel) {
 		record, _ := frame.Encode(s.Checker, &bare)
 		ticket = s.Spool.Keep(append(wire.AppendUint(nil, p.Seal.Server), record...))
 	}
-	s.holdSpooled(p, ticket)
+	s.holdSpooled(p, ticket, false)
 }
 
 // Hold has a genuine receipt compared, whoever it was given to.
@@ -112,14 +114,14 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	from := charter.ID(r.Uint32())
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
 	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
-		s.holdSpooled(p, ticket)
+		s.holdSpooled(p, ticket, true)
 	} else {
 		s.Spool.Done(ticket)
 	}
 }
 
-func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64) {
-	parcel := &heldParcel{seal: p.Seal, at: s.Host.Now(), ticket: ticket, left: len(p.Items)}
+func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) {
+	parcel := &heldParcel{earlier: earlier, seal: p.Seal, at: s.Host.Now(), ticket: ticket, left: len(p.Items)}
 	all := make([]held, len(p.Items))
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
@@ -173,6 +175,42 @@ func (s *Session) strike(q *queue, gone func(*held) bool) {
 	})
 }
 
+// miss is strike for receipts that will never be compared.
+func (s *Session) miss(q *queue, gone func(*held) bool) {
+	s.strike(q, func(h *held) bool {
+		missed := gone(h)
+		if missed && !h.parcel.earlier {
+			s.ledger.missed++
+		}
+		return missed
+	})
+}
+
+// strikeReleased gives up the receipts that a witness can no longer compare.
+func (s *Session) strikeReleased(v *server, age *frame.Age) {
+	t := s.ledger.streams[age.Stream]
+	for i := 0; t != nil && i < len(t.queues); i++ {
+		if q, before := &t.queues[i], s.ledger.missed; q.witness == v {
+			if s.miss(q, func(h *held) bool { return h.position <= age.Released }); s.ledger.missed > before {
+				s.Logger.Warn("a witness says that receipts are for history which it has released",
+					"witness", s.charter.Member(v.id).Name, "stream", age.Stream.Describe(s.charter), "receipts", s.ledger.missed-before)
+			}
+		}
+	}
+}
+
+// Missed counts the receipts of this run that were given up unconfirmed.
+func (s *Session) Missed() int { return s.ledger.missed }
+
+// oldest returns when a queue's oldest receipt came. It need not be the first: a
+// server chooses its positions.
+func (q *queue) oldest(now time.Duration) time.Duration {
+	for _, h := range q.held {
+		now = min(now, h.parcel.at)
+	}
+	return now
+}
+
 func (s *Session) report(now time.Duration) {
 	for _, v := range s.servers {
 		if len(v.queues) > 0 && now >= v.reportAt {
@@ -189,12 +227,14 @@ func (s *Session) prune(v *server, now time.Duration) {
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		switch {
 		case len(q.held) == 0:
-		case s.exposed(v.id) || s.exposed(q.sighted.stream.Server):
+		case s.exposed(q.sighted.stream.Server) || s.exposed(q.sighted.queues[0].witness.id) && s.exposed(q.sighted.queues[1].witness.id):
+			s.miss(q, func(*held) bool { return true })
+		case s.exposed(v.id):
 			s.strike(q, func(*held) bool { return true })
-		case now-q.held[0].parcel.at > retention:
-			s.strike(q, func(h *held) bool { return now-h.parcel.at > retention })
+		case now-q.oldest(now) > retention:
+			s.miss(q, func(h *held) bool { return now-h.parcel.at > retention })
 		case s.ledger.count > maxHeld:
-			s.strike(q, func(h *held) bool {
+			s.miss(q, func(h *held) bool {
 				if h.left == 1 {
 					h.parcel.left++ // so that the spool keeps it
 				}
@@ -217,11 +257,8 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var report *frame.Report
 	var positions int
 	for _, q := range v.queues {
-		due := 0
-		for due < len(q.held) && now-q.held[due].parcel.at >= reportAfter {
-			due++
-		}
-		for chunk := range slices.Chunk(q.held[:due], frame.MaxPositions) {
+		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.parcel.at < reportAfter })
+		for chunk := range slices.Chunk(due, frame.MaxPositions) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
@@ -238,7 +275,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 			sighting.Digest = frame.DigestOf(report.Salt, prints)
 			report.Streams, positions = append(report.Streams, sighting), positions+len(chunk)
 			sent := &v.sent[len(v.sent)-1]
-			sent.sightings = append(sent.sightings, sentSighting{q, slices.Clone(chunk)})
+			sent.sightings = append(sent.sightings, sentSighting{q, chunk})
 		}
 	}
 }
@@ -270,6 +307,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			show = append(show, sent.held[len(sent.held)-1])
 		case frame.Differs:
 			show = append(show, sent.held...)
+		case frame.TooLate:
+			s.send(v.id, &frame.AgeAsk{Stream: sent.queue.sighted.stream})
 		case frame.Exposed:
 			claim := frame.Record{Server: sent.queue.sighted.stream.Server, Exposed: true}
 			s.docket.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Record{claim}})
@@ -291,7 +330,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
 			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.docket.State(q.sighted.stream.Server) == witness.Trusted {
-				oldest = max(oldest, now-q.held[0].parcel.at)
+				oldest = max(oldest, now-q.oldest(now))
 			}
 		}
 	}
@@ -302,7 +341,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 func (s *Session) Awaits(by time.Duration) bool {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
-			if len(q.held) > 0 && q.held[0].parcel.at <= by {
+			if q.oldest(by+1) <= by {
 				return true
 			}
 		}

@@ -53,6 +53,8 @@ type Session struct {
 	active []*call // in order of starting; finished ones are swept out by Tick
 	ready  []*call // to be sent by the next Flush
 	ledger ledger
+	ages   map[chain.Stream]*age
+	asking []*age // in order of asking
 	out    []frame.Outgoing
 
 	pollAt time.Duration
@@ -90,6 +92,7 @@ func New(cfg Config) (*Session, error) {
 	s := &Session{
 		Config: cfg, charter: c, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
+		ages:  map[chain.Stream]*age{},
 		heads: map[frame.HeadAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
@@ -149,6 +152,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		}
 	case *frame.Value:
 		s.supplied(f)
+	case *frame.Age:
+		s.aged(v, f)
 	case *frame.Verdicts:
 		s.judged(v, f)
 	case *frame.Status:
@@ -169,6 +174,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 // Tick retries, gives up, reports receipts and polls.
 func (s *Session) Tick() {
 	now := s.Host.Now()
+	s.tickAges(now)
 	s.tickCalls(now)
 	s.report(now)
 	s.docket.Tick()

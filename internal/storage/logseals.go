@@ -15,6 +15,10 @@ import (
 // checkpoint itself causes, have their signatures written out after all.
 const wholeSenders = 16
 
+// maxStoredLeaves bounds what one message can make a server store, and hash again
+// for each full form.
+const maxStoredLeaves = 256
+
 const (
 	besideWhole = iota
 	besidePointer
@@ -23,7 +27,7 @@ const (
 // Beside returns what to keep beside the entry that logs point i of a checked
 // parcel. It is valid until the log is next used.
 func (s *ShardLog) Beside(p *chain.Parcel, i int) []byte {
-	if s.received++; s.received <= wholeSenders {
+	if s.received++; s.received <= wholeSenders || len(p.Points) > maxStoredLeaves {
 		a := p.Authenticator(i)
 		return BesideWhole(&evidence.Sender{Path: a.Path, Signature: a.Signature})
 	}

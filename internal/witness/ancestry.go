@@ -1,10 +1,9 @@
 package witness
 
 import (
-	"slices"
-
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A stream that continues another starts from a checkpoint of that other, and a
@@ -14,6 +13,37 @@ import (
 // of it that could still be founded, and has its own replica give it no votes.
 
 const maxAncestors = 1 << 10
+
+// ancestry is how a track is tied to those before and after it.
+type ancestry struct {
+	// parent is the position that the stream continues from, while that is in doubt.
+	parent *chain.Authenticator
+	// If that was lost and the stream was founded by agreement, its replies up to
+	// agreedAt are still owed on doubted.
+	doubted  *chain.Authenticator
+	agreedAt uint64
+	// handovers holds what became of those from this stream. A server that goes back
+	// to old disks continues one stream several times.
+	handovers map[wire.Hash]handoverState
+}
+
+type handoverState byte
+
+const (
+	handoverPending handoverState = 1 + iota
+	handoverMet
+	handoverLost
+)
+
+// met notes that a claim, and so all that rides on it, is on the audited chain.
+func (t *track) met(c claim) {
+	if c.handover {
+		t.handovers[c.hash] = handoverMet
+	}
+	for _, rider := range c.riders {
+		t.met(rider)
+	}
+}
 
 // Founded reports whether this witness knows where a stream's state came from.
 func (w *Witness) Founded(stream chain.Stream) bool {
@@ -48,44 +78,62 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 // vouches reports whether a handover is on the audited chain, and sees to it that
 // it is compared if it still can be.
 func (t *track) vouches(handover *chain.Authenticator) bool {
-	position, hash := handover.Position, handover.Hash()
-	if t.lost && position > t.kept {
-		p, ok := t.printAt(position)
-		return ok && p == frame.PrintOf(hash)
+	c := claimOf(handover, nil, t.w.World.Now())
+	if c.handover = true; t.handovers == nil {
+		t.handovers = map[wire.Hash]handoverState{}
 	}
-	if !slices.Contains(t.handedOver, hash) && t.expect(claimOf(handover, nil, t.w.World.Now())) {
-		t.handedOver = append(t.handedOver, hash)
+	switch state := t.handovers[c.hash]; {
+	case state == handoverMet || state == handoverPending:
+	case t.lost && c.position > t.kept:
+		if p, ok := t.printAt(c.position); ok && p == frame.PrintOf(c.hash) {
+			return true
+		}
+		t.handovers[c.hash] = handoverLost
+	case state == 0 || c.position > t.confirmed.position: // or lost, and then regained
+		if t.handovers[c.hash] = handoverPending; !t.expect(c) {
+			delete(t.handovers, c.hash)
+		}
 	}
-	if mine, inMemory := t.hashAt(position); inMemory {
-		return mine == hash && position <= t.confirmed.position
-	}
-	return slices.Contains(t.handedOver, hash) && position > max(t.floor, t.released) && position <= t.confirmed.position && len(t.old) == 0
+	return t.handovers[c.hash] == handoverMet
 }
 
-// lostAncestor returns the ancestor whose server admits losing it before the
-// handover, if there is one, and that handover.
-func (t *track) lostAncestor() (*track, claim) {
-	if parent, handover := t.doubtfulAncestor(); parent != nil && parent.lost && handover.Position > parent.kept {
-		return parent, claimOf(handover, nil, t.w.World.Now())
+// lostAncestor returns the ancestor that the stream's entry at a position rests on,
+// if its server has admitted losing it, and the handover from it.
+func (t *track) lostAncestor(position uint64) (*track, claim) {
+	parent, handover := t.doubtfulAncestor()
+	if parent == nil && position <= t.agreedAt {
+		parent, handover = t.w.track(t.doubted.Stream), t.doubted
 	}
-	return nil, claim{}
+	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= max(parent.floor, parent.released) {
+		return nil, claim{}
+	}
+	return parent, claimOf(handover, nil, t.w.World.Now())
 }
 
-// foundByAgreement founds a stream that continues from a position so old that it
-// was released, as after a return to an old backup. Nothing is left to compare
-// that with; but once the replica has caught up, it can be seen to hold nothing
-// that this server's own does not.
+// foundedAt is founded for one of the stream's entries.
+func (t *track) foundedAt(position uint64) bool {
+	if position > t.agreedAt {
+		return t.founded()
+	}
+	ancestor, _ := t.lostAncestor(position)
+	return ancestor == nil && t.founded()
+}
+
+// foundByAgreement founds a stream whose handover can no longer be compared with
+// anything, as after a return to an old backup. Once the replica has caught up, it
+// can be seen to hold nothing that this server's own does not.
 func (t *track) foundByAgreement() {
 	if t.parent == nil || t.shard == nil || t.replica == nil || t.head.Position != t.confirmed.position {
 		return
 	}
 	if t.beyondComparison() && t.replica.Within(t.w.Own(t.stream.Shard)) {
-		t.parent = nil
+		_, t.doubted = t.doubtfulAncestor()
+		t.parent, t.agreedAt = nil, t.head.Position
 	}
 }
 
-// beyondComparison reports whether the handover in doubt is at a released position.
+// beyondComparison reports whether the handover in doubt is released or lost.
 func (t *track) beyondComparison() bool {
 	parent, handover := t.doubtfulAncestor()
-	return parent != nil && handover.Position <= max(parent.floor, parent.released)
+	return parent != nil && (handover.Position <= max(parent.floor, parent.released) || parent.handovers[handover.Hash()] == handoverLost)
 }

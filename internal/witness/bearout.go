@@ -128,12 +128,12 @@ func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 		return false
 	}
 	if p, ok := t.printAt(a.Position); ok {
-		return p == frame.PrintOf(a.Hash()) && t.founded()
+		return p == frame.PrintOf(a.Hash()) && t.foundedAt(a.Position)
 	}
-	if a.Position <= max(t.floor, t.released) {
+	if a.Position <= max(t.floor, t.released, t.lodgedTo()) {
 		return true // it comes too late (R15)
 	}
 	t.foresee()
 	_, foreseen := t.findForeseen(a.Digest)
-	return foreseen && a.Position > t.confirmed.position && t.founded()
+	return foreseen && a.Position > t.confirmed.position && t.foundedAt(a.Position)
 }

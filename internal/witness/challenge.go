@@ -23,8 +23,9 @@ const (
 	ownWindow = 4
 	// MaxDelivered is thus more than any honest member has before one server.
 	MaxDelivered = 64
-	// outsideRelays is how many outside witnesses are asked to relay a challenge.
-	outsideRelays = 2
+	// OutsideRelays is how many outside witnesses are asked to relay a challenge.
+	// They are also the ones with which a server lodges its releases.
+	OutsideRelays = 2
 	maxInterested = 16
 )
 
@@ -41,7 +42,7 @@ type pending struct {
 
 	waitingSince, retryAt, backoff time.Duration
 	relayed                        bool // this member has asked others to try too
-	overdue, hurried               bool
+	overdue                        bool
 	// parked: the accused has admitted a loss, and only a witness's word is missing.
 	parked bool
 }
@@ -71,13 +72,6 @@ func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evi
 	}
 	p.done = append(p.done, done)
 	d.dequeue(s)
-}
-
-// hurry cuts the wait for one of the member's own challenges to a fifth.
-func (d *Docket) hurry(ch *evidence.Challenge) {
-	if p := d.cases[ch.ID()]; p != nil {
-		p.hurried = true
-	}
 }
 
 // Overdue returns a challenge with the words of those who tried it, if this
@@ -126,7 +120,7 @@ func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
 	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter.Outside(ch.Shard)...), func(id charter.ID) bool {
 		return id == ch.Accused || id == d.Signer.Member || d.State(id) == Exposed
 	})
-	return all[:min(len(all), charter.Seats-1+outsideRelays)]
+	return all[:min(len(all), charter.Seats-1+OutsideRelays)]
 }
 
 // relay takes up another member's valid challenge.
@@ -189,9 +183,6 @@ func (d *Docket) Tick() {
 		for _, p := range s.open {
 			p.waitingSince = min(now, p.waitingSince+paused)
 			waited := now - p.waitingSince
-			if p.hurried {
-				waited *= 5
-			}
 			if p.own && waited > d.patience/2 && !slices.ContainsFunc(s.open, func(q *pending) bool { return q.relayed }) {
 				p.relayed, p.retryAt = true, now
 			}
@@ -310,7 +301,9 @@ func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
 func (d *Docket) plead(p *pending, answer *evidence.Answer) {
 	p.parked = true
 	d.dequeue(p.dossier)
-	d.toResidents(answer.Loss.Stream, &frame.Plea{Challenge: p.challenge, Answer: answer})
+	for _, id := range d.relays(p.challenge) {
+		d.World.Send(transport.Peer{Member: id}, &frame.Plea{Challenge: p.challenge, Answer: answer})
+	}
 }
 
 // close ends a challenge, with its answer or because its server is exposed.

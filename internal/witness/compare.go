@@ -12,18 +12,20 @@ import (
 
 // Every authenticator is compared, and none is sampled (R9).
 
-// expect takes on a claim, unless too many wait already.
+// expect takes on a claim, and reports whether it will be compared. One at a
+// released position cannot be (R15), nor can one too many.
 func (t *track) expect(c claim) bool {
 	if c.parcel != nil && t.shard != nil {
 		t.heard = c.at
 		t.enliven()
 	}
-	if c.position <= max(t.floor, t.released) && c.position != t.confirmed.position {
-		if _, inMemory := t.hashAt(c.position); !inMemory {
-			return true // too late: its segment may be gone (R15)
+	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= max(t.floor, t.released) {
+		return false
+	} else if !inMemory && c.position <= t.head.Position {
+		if limit := maxOld; len(t.old) >= 8*limit || len(t.old) >= limit && !c.weighty() {
+			return false
 		}
-	}
-	if len(t.claims)+len(t.disputed)+len(t.old) >= maxClaims {
+	} else if len(t.claims)+len(t.disputed) >= maxClaims {
 		return false
 	}
 	if c.position <= t.head.Position {
@@ -44,8 +46,12 @@ func (t *track) file(list *[]claim, c claim) {
 		*list = slices.Insert(*list, i, c)
 	} else if other := &(*list)[i]; other.hash != c.hash {
 		t.w.Docket.Accuse(&evidence.Fork{A: evidence.TrailOf(c.authenticator()), B: evidence.TrailOf(other.authenticator())})
-	} else if other.entry == nil {
-		other.entry, other.message = c.entry, c.message
+	} else {
+		if other.entry == nil {
+			other.entry, other.message = c.entry, c.message
+		}
+		other.shown, other.handover, c.entry, c.handover = other.shown || c.shown, other.handover || c.handover, nil, false
+		other.carry(c)
 	}
 }
 
@@ -69,9 +75,11 @@ func (t *track) compare(c claim) {
 	case !inMemory:
 		if p, ok := t.printAt(c.position); !ok || p != frame.PrintOf(c.hash) {
 			t.file(&t.old, c)
+		} else {
+			t.met(c)
 		}
 	case hash == c.hash:
-		if c.position > t.confirmed.position {
+		if t.met(c); c.position > t.confirmed.position {
 			t.confirm(c)
 		}
 	case c.position > t.confirmed.position:
@@ -91,7 +99,7 @@ func (t *track) compare(c claim) {
 
 // confirm records that the server signed the chain as replayed, up to c.
 func (t *track) confirm(c claim) {
-	c.entry, c.message = nil, nil
+	c.entry, c.message, c.riders = nil, nil, nil
 	t.confirmed, t.ahead = c, t.w.World.Now()
 	t.pieces[t.index(c.position)].seal = c
 	if n := findClaim(t.disputed, c.position+1); n > 0 {

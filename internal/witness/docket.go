@@ -67,6 +67,7 @@ type dossier struct {
 	// that wait for room among them.
 	open, queued []*pending
 	overdue      int
+	detained     int                            // streams whose audit it is dragging out: see deadline.go
 	relayAt      map[charter.Firm]time.Duration // when the next of a firm's challenges is taken up
 	wantAt       time.Duration
 }
@@ -135,7 +136,7 @@ func (d *Docket) State(server charter.ID) State {
 		return Trusted
 	case s.proof != nil:
 		return Exposed
-	case s.overdue > 0:
+	case s.overdue > 0 || s.detained > 0:
 		return Suspected
 	}
 	return Trusted

@@ -27,58 +27,71 @@ func (t *track) pursue(now time.Duration) {
 	if t.lost {
 		t.excuse()
 	}
-	if t.fetching || now < t.fetchAt {
+	if now < t.fetchAt {
+		return
+	}
+	if t.plead(); t.fetching {
 		return
 	}
 	from := max(t.confirmed.position, t.floor)
 	switch {
 	case len(t.disputed) > 0:
-		t.fetch(&t.disputed[0], from, nil)
+		t.fetch(&t.disputed[0], from)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
-		t.fetch(&t.confirmed, t.refused-1, nil)
+		t.fetch(&t.confirmed, t.refused-1)
 	case len(t.claims) > 0 && (t.replica == nil || now-t.claims[0].at > stuckFor):
 		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
-			t.fetch(&t.claims[len(t.claims)-1], from, nil)
+			t.fetch(&t.claims[len(t.claims)-1], from)
 		}
-	case len(t.old) > 0 && t.old[0].shown:
-		t.fetch(&t.confirmed, t.old[0].position, nil)
 	case len(t.old) > 0:
-		t.fetch(&t.old[0], t.old[0].position-1, nil)
-	case len(t.owed) > 0:
-		t.plead()
+		t.fetchOld(now)
 	}
 }
 
-func (t *track) fetch(target *claim, from uint64, owed *evidence.Receipt) {
-	t.fetching = t.fetching || owed == nil
+// fetchOld pursues an authenticator from before what is in memory. Anyone can bring
+// those by the thousand, so they go slowly unless something rests on them.
+func (t *track) fetchOld(now time.Duration) {
+	i := slices.IndexFunc(t.old, func(c claim) bool { return c.weighty() })
+	if i < 0 {
+		if i = 0; now < t.oldAt {
+			return
+		}
+		t.oldAt = now + stuckFor
+	}
+	if c := &t.old[i]; c.shown {
+		t.fetch(&t.confirmed, c.position)
+	} else {
+		t.fetch(c, c.position-1)
+	}
+}
+
+func (t *track) fetch(target *claim, from uint64) {
+	t.fetching = true
+	t.ask(target, from, nil, func(*evidence.Replay) { t.fetching = false })
+}
+
+// ask challenges the server. It acts on the answer, and passes done its segment, if any.
+func (t *track) ask(target *claim, from uint64, owed *evidence.Receipt, done func(*evidence.Replay)) {
 	demand := &evidence.AuditDemand{Target: target.authenticator(), From: min(from, target.position-1), Owed: owed}
 	ch := &evidence.Challenge{Accused: t.stream.Server, Shard: t.stream.Shard, Audit: demand}
 	t.w.Docket.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
-		if owed == nil {
-			t.fetching = false
-		} else if i := slices.IndexFunc(t.owed, func(o owedReply) bool { return o.receipt == owed }); i >= 0 {
-			t.owed[i].asked = false
+		if answer == nil {
+			done(nil)
+			return
 		}
-		if answer != nil {
-			before := t.progress()
-			t.answered(demand, answer, outcome.Replay)
-			if t.progress() == before {
-				t.fetchAt = t.w.World.Now() + stuckFor // whatever the reason, do not spin
-			}
-			t.pursue(t.w.World.Now())
+		before := t.progress()
+		t.answered(demand, answer, outcome.Replay)
+		if done(outcome.Replay); t.progress() == before {
+			t.fetchAt = t.w.World.Now() + stuckFor // whatever the reason, do not spin
 		}
+		t.pursue(t.w.World.Now())
 	})
-	// A server could hold the audit back for ever by answering each challenge just in
-	// time. Once far behind, the witness waits less, and such a server is suspected.
-	if now := t.w.World.Now(); now-t.uncheckedSince(now) > 4*t.w.Docket.patience {
-		t.w.Docket.hurry(ch)
-	}
 }
 
 func (t *track) progress() [4]uint64 {
 	p := [4]uint64{t.confirmed.position, t.floor, uint64(len(t.claims) + len(t.disputed) + len(t.old) + len(t.owed))}
-	if len(t.old) > 0 {
-		p[3] = t.old[0].position
+	for _, c := range t.old {
+		p[3] += c.position
 	}
 	return p
 }
@@ -104,30 +117,48 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 	}
 }
 
-// examine acts on a full form that replayed cleanly.
+// examine acts on a full form that replayed cleanly. Its first checkpoint is only
+// the server's word, so it clears nothing until it is joined to the audited chain.
 func (t *track) examine(replay *evidence.Replay) {
-	w, s, now, audited := t.w, replay.Segment, t.w.World.Now(), t.confirmed.position
+	s, audited := replay.Segment, t.confirmed.position
 	if t.forks(replay) {
 		return
 	}
-	t.regain(s.End.Position)
-	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
-		*list = slices.Delete(*list, findClaim(*list, s.First()), findClaim(*list, s.End.Position+1))
+	opens := audited == 0 && replay.Opened != 0
+	if !opens && s.First() > max(audited, t.floor) {
+		return
 	}
-	t.owed = slices.DeleteFunc(t.owed, func(o owedReply) bool { _, shown := replay.Hash(o.target.position); return shown })
+	t.regain(s.End.Position)
 
-	end := s.End // a copy, so that the track does not keep the segment alive
-	hash, replayed := t.hashAt(end.Position)
-	if end.Position > t.confirmed.position && (!replayed || hash != end.Hash()) {
+	// The segment's end stands for every claim that the segment agrees with. If it is
+	// behind what is in memory, it leads to the next segment, and so on until they
+	// are seen to meet the audited chain.
+	end := claimOf(new(s.End), nil, t.w.World.Now())
+	end.shown = true
+	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
+		from, to := findClaim(*list, s.First()), findClaim(*list, end.position+1)
+		for _, c := range (*list)[from:to] {
+			end.carry(c)
+		}
+		*list = slices.Delete(*list, from, to)
+	}
+	if hash, replayed := t.hashAt(end.position); end.position > audited && (!replayed || hash != end.hash) {
 		t.adopt(replay)
 	}
-	// If the segment is behind what is in memory, this leads to the next one, and so
-	// on until the segments are seen to join the chain that was audited.
-	onward := claimOf(&end, nil, now)
-	onward.shown = true
-	t.compare(onward)
+	t.compare(end)
 	t.compareReached()
+	if end.position > audited {
+		t.owed = slices.DeleteFunc(t.owed, func(o owedReply) bool {
+			_, shown := replay.Hash(o.receipt.Authenticator.Position)
+			return shown && o.receipt.Authenticator.Stream == t.stream
+		})
+	}
+	t.learnFrom(replay, audited, opens)
+}
 
+// learnFrom follows up what a joined segment says of other streams.
+func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
+	w, s := t.w, replay.Segment
 	// What was audited before names no sender that was not compared then. Comparing
 	// those again would fetch the senders' old segments, and theirs these, without end.
 	senders := replay.Senders
@@ -139,7 +170,7 @@ func (t *track) examine(replay *evidence.Replay) {
 			senders = senders[1:]
 		}
 	}
-	if handover := s.Full.Handover; handover != nil {
+	if handover := s.Full.Handover; handover != nil && opens {
 		if parent := w.byName[handover.Stream]; parent != nil {
 			parent.regain(handover.Position)
 		}
@@ -156,7 +187,9 @@ func (t *track) examine(replay *evidence.Replay) {
 func (t *track) forks(replay *evidence.Replay) bool {
 	held := slices.Concat(t.claims[:findClaim(t.claims, replay.Segment.End.Position+1)], t.disputed, t.old, []claim{t.confirmed})
 	for _, o := range t.owed {
-		held = append(held, o.target)
+		if held = append(held, o.target); o.receipt.Authenticator.Stream == t.stream {
+			held = append(held, claimOf(&o.receipt.Authenticator, nil, 0))
+		}
 	}
 	for i := range held {
 		if hash, shown := replay.Hash(held[i].position); shown && hash != held[i].hash {

@@ -33,6 +33,7 @@ type loss struct {
 // reply's own, or the handover by which its stream continued this one.
 type owedReply struct {
 	target  claim
+	from    uint64 // where the next challenge for it starts
 	receipt *evidence.Receipt
 	asked   bool // a challenge for it is open
 }
@@ -56,22 +57,34 @@ func (t *track) regain(position uint64) {
 // excuse stops waiting for the claims that the server can no longer answer for.
 func (t *track) excuse() {
 	t.contradicted = t.contradicted || findClaim(t.disputed, t.kept+1) < len(t.disputed)
-	// A log that ends where it was shown to can never be joined to the audited chain.
-	t.old = slices.DeleteFunc(t.old, func(c claim) bool { return c.shown && c.position == t.kept })
 	for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
-		from := findClaim(*list, t.kept+1)
-		gone := slices.Clone((*list)[from:])
-		*list = slices.Delete(*list, from, len(*list))
+		var gone []claim
+		*list = slices.DeleteFunc(*list, func(c claim) bool {
+			// A log that ends where it was shown to can never be joined to the audited chain.
+			lost := c.position > t.kept || c.shown && c.position == t.kept
+			if lost {
+				gone = append(append(gone, c.riders...), c)
+			}
+			return lost
+		})
 		for _, c := range gone {
-			if replica.KindOf(c.entry) != replica.KindReply {
-				continue
-			}
-			if receipt := (&evidence.Receipt{Authenticator: c.authenticator(), Entry: c.entry}); succeeded(receipt) {
-				t.owe(c, receipt)
-			} else {
-				t.markExcused(receipt)
-			}
+			t.forgo(c)
 		}
+	}
+}
+
+// forgo gives up comparing a claim, but not what rests on it.
+func (t *track) forgo(c claim) {
+	if c.handover {
+		t.handovers[c.hash] = handoverLost
+	}
+	if replica.KindOf(c.entry) != replica.KindReply {
+		return
+	}
+	if receipt := (&evidence.Receipt{Authenticator: c.authenticator(), Entry: c.entry}); succeeded(receipt) {
+		t.owe(c, receipt)
+	} else {
+		t.markExcused(receipt)
 	}
 }
 
@@ -80,10 +93,16 @@ func succeeded(receipt *evidence.Receipt) bool {
 	return err == nil && reply.Status.Succeeded()
 }
 
+// owe has a receipt borne out, or else a challenge stand for the part of the log
+// that would join target to the audited chain.
 func (t *track) owe(target claim, receipt *evidence.Receipt) {
+	from := target.position - 1
+	if target.position <= t.confirmed.position && t.kept < t.confirmed.position {
+		target, from = t.confirmed, t.kept
+	}
 	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == receipt.Authenticator.Hash() })
 	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
-		t.owed = append(t.owed, owedReply{target: target, receipt: receipt})
+		t.owed = append(t.owed, owedReply{target: target, from: from, receipt: receipt})
 	}
 }
 
@@ -98,9 +117,32 @@ func (t *track) plead() {
 			t.borneOut(o.receipt)
 		default:
 			o.asked = true
-			t.fetch(&o.target, max(t.confirmed.position, t.floor), o.receipt)
+			receipt := o.receipt
+			t.ask(&o.target, o.from, receipt, func(replay *evidence.Replay) { t.pleaded(receipt, replay) })
 		}
 	}
+}
+
+// pleaded moves on the challenge for a reply that is still owed. If the server
+// shows a segment after all, it is asked for the next one towards the audited chain.
+func (t *track) pleaded(receipt *evidence.Receipt, replay *evidence.Replay) {
+	if i := slices.IndexFunc(t.owed, func(o owedReply) bool { return o.receipt == receipt }); i >= 0 {
+		o := &t.owed[i]
+		if o.asked = false; replay != nil {
+			o.from = t.nextFrom(&o.target, replay.Segment)
+		}
+	}
+}
+
+// nextFrom returns where to ask next, given a segment between the audited chain and target.
+func (t *track) nextFrom(target *claim, s *evidence.Segment) uint64 {
+	switch {
+	case target.position <= t.confirmed.position:
+		return s.End.Position
+	case s.First() > max(t.confirmed.position, t.floor, 1):
+		return s.First() - 1
+	}
+	return target.position - 1
 }
 
 func (t *track) borneOut(receipt *evidence.Receipt) {

@@ -30,7 +30,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	if t.shard == nil || t.parent != nil {
 		wait = limits.Grace
 	}
-	if t.parent != nil && !t.beyondComparison() || len(t.disputed)+len(t.old)+len(t.owed) > 0 || t.refused != 0 {
+	if t.parent != nil && !t.beyondComparison() || len(t.disputed)+len(t.owed) > 0 || slices.ContainsFunc(t.old, func(c claim) bool { return c.weighty() }) || t.refused != 0 {
 		return
 	}
 	last := auditedAt{position: t.released, at: now - limits.Retention}
@@ -105,4 +105,35 @@ func (w *Witness) standIn(a *chain.Authenticator) {
 
 func (w *Witness) isOutside(id charter.Shard) bool {
 	return slices.Contains(w.Checker.Charter.Outside(id), w.Signer.Member)
+}
+
+// Lodge keeps two genuine releases of a stream. A server that has lost its disk has
+// lost its own copies, and could be challenged for a reply of any age; by then its
+// residents may have lost their memory of it too.
+func (w *Witness) Lodge(pair []evidence.Release) {
+	if len(pair) != 2 || pair[0].Stream != pair[1].Stream || pair[0].Member == pair[1].Member {
+		return
+	}
+	if id := pair[0].Stream.Shard; w.shards[id] == nil && !w.isOutside(id) {
+		return
+	}
+	if t := w.track(pair[0].Stream); t != nil && min(pair[0].Position, pair[1].Position) > t.lodgedTo() {
+		t.lodged = pair
+	}
+}
+
+func (t *track) lodgedTo() uint64 {
+	if len(t.lodged) < 2 {
+		return 0
+	}
+	return min(t.lodged[0].Position, t.lodged[1].Position)
+}
+
+// Remind sends a stream's residents the lodged releases that cover a reply which
+// they are asked to bear out.
+func (w *Witness) Remind(owed *evidence.Receipt) {
+	a := &owed.Authenticator
+	if t := w.byName[a.Stream]; t != nil && a.Position <= t.lodgedTo() {
+		w.Docket.toResidents(a.Stream, &frame.Releases{Releases: t.lodged})
+	}
 }

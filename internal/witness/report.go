@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 )
@@ -22,13 +23,12 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	if t == nil || t.shard == nil {
 		return frame.Ahead
 	}
-	last := s.Positions[len(s.Positions)-1]
-	if last <= max(t.floor, t.released) {
-		return frame.Confirmed // too late to matter (R15)
+	if s.Positions[0] <= max(t.floor, t.released) {
+		return frame.TooLate
 	}
 	// A receipt that matches the replay is not safe to forget until the server has
 	// signed that replay too, or has admitted that it never will.
-	founded := t.founded()
+	founded := t.foundedAt(s.Positions[0])
 	prints := make([]frame.Print, len(s.Positions))
 	for i, position := range s.Positions {
 		p, ok := t.excused[position]
@@ -49,7 +49,7 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 // lacking is the verdict when the track cannot speak for a position. Handing over
 // receipts is dear, so a witness that is merely catching up does not ask for them.
 func (t *track) lacking(position uint64, founded bool) frame.Verdict {
-	ancestor, _ := t.lostAncestor()
+	ancestor, _ := t.lostAncestor(position)
 	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == Suspected
 	// A feed that does not go on where the replay stopped hides an entry.
 	gap := t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
@@ -57,6 +57,22 @@ func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 		return frame.Differs
 	}
 	return frame.Ahead
+}
+
+// Age says how much of a stream this witness may release soon. No fresh reply is
+// there, and a lie put there would soon be beyond proof, so clients accept none.
+func (w *Witness) Age(stream chain.Stream) *frame.Age {
+	age := &frame.Age{Stream: stream}
+	if t := w.byName[stream]; t != nil {
+		age.Released = max(t.floor, t.released)
+		age.Old = age.Released
+		for _, a := range t.audited {
+			if w.World.Now()-a.at >= w.Checker.Charter.Limits().Retention/2 {
+				age.Old = max(age.Old, a.position)
+			}
+		}
+	}
+	return age
 }
 
 // Receipts compares the authenticators that a client hands over.
@@ -67,7 +83,7 @@ func (w *Witness) Receipts(receipts []evidence.Receipt) {
 		if t == nil {
 			continue
 		}
-		if ancestor, handover := t.lostAncestor(); ancestor == nil {
+		if ancestor, handover := t.lostAncestor(receipt.Authenticator.Position); ancestor == nil {
 			t.expect(claimOf(&receipt.Authenticator, receipt.Entry, w.World.Now()))
 		} else if succeeded(receipt) {
 			ancestor.owe(handover, receipt)

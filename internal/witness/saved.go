@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/wire"
@@ -63,30 +64,38 @@ func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
 		return frame.PrintOf(hash), true
 	}
 	if position > t.printed {
-		if i := searchPrints(t.prints, position); i < len(t.prints) && t.prints[i].position == position {
-			return t.prints[i].print, true
-		}
-		return found, false
+		return findPrint(t.prints, position)
 	}
-	err := t.w.Disk.Scan(t.printsRow(position), t.printsRow(chain.MaxPosition), func(_, row []byte) bool {
-		var at uint64
-		for r := wire.NewReader(row); len(r.Rest()) > 0 && at < position; ok = at == position {
-			at += r.Uint()
-			r.Fill(found[:])
+	w := t.w
+	if row := w.row; w.rowOf != t || len(row) == 0 || position < w.rowFrom || position > row[len(row)-1].position {
+		w.row, w.rowOf, w.rowFrom = nil, t, position
+		err := w.Disk.Scan(t.printsRow(position), t.printsRow(chain.MaxPosition), func(_, row []byte) bool {
+			var p print
+			for r := wire.NewReader(row); len(r.Rest()) > 0; w.row = append(w.row, p) {
+				p.position += r.Uint()
+				r.Fill(p.print[:])
+			}
+			return false
+		})
+		if err != nil {
+			w.Fail(err)
 		}
-		return false
-	})
-	if err != nil {
-		t.w.Fail(err)
 	}
-	return found, ok
+	return findPrint(w.row, position)
+}
+
+func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
+	if i := searchPrints(list, position); i < len(list) && list[i].position == position {
+		return list[i].print, true
+	}
+	return found, false
 }
 
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
-	confirmed, floor, released, printed, kept uint64
-	foreseen                                  int
-	lost, founded                             bool
+	confirmed, floor, released, printed, kept, lodged uint64
+	foreseen                                          int
+	lost, founded                                     bool
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -96,7 +105,7 @@ func (t *track) save() {
 	} else {
 		t.savePrints(t.confirmed.position)
 	}
-	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, len(t.foreseen), t.lost, t.founded()}
+	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedTo(), len(t.foreseen), t.lost, t.founded()}
 	if s == t.saved {
 		return
 	}
@@ -112,7 +121,7 @@ func (t *track) save() {
 		b = t.parent.Append(b)
 	}
 	b = wire.AppendList(b, t.foreseen, func(p *frame.Print, b []byte) []byte { return append(b, p[:]...) })
-	t.w.Disk.Set(t.row(storage.RowTrack), b)
+	t.w.Disk.Set(t.row(storage.RowTrack), wire.AppendList(b, t.lodged, (*evidence.Release).Append))
 }
 
 func (w *Witness) loadTrack(_, row []byte) error {
@@ -135,9 +144,10 @@ func (w *Witness) loadTrack(_, row []byte) error {
 		t.parent.Read(r)
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
+	t.lodged = wire.ReadList(r, 2, (*evidence.Release).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}
-	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, len(t.foreseen), t.lost, t.parent == nil}
+	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedTo(), len(t.foreseen), t.lost, t.parent == nil}
 	return nil
 }

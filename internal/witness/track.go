@@ -1,10 +1,12 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -13,6 +15,7 @@ import (
 const (
 	maxFed         = 1 << 14 // feed items that wait
 	maxClaims      = 1 << 15 // authenticators that wait
+	maxOld         = 1 << 10 // of those, the ones from before what is in memory
 	maxUnconfirmed = 12      // pieces replayed beyond the last authenticator
 )
 
@@ -44,13 +47,11 @@ type track struct {
 
 	fetching bool
 	fetchAt  time.Duration
+	oldAt    time.Duration
+	deadline
 	// floor is how far two witnesses have released the stream, as far as is known.
 	floor uint64
-	// parent is the position that the stream continues from, while that is not audited.
-	parent *chain.Authenticator
-	// handedOver holds the hashes of the handovers from this stream that were taken
-	// on. A server that goes back to old disks continues one stream several times.
-	handedOver []wire.Hash
+	ancestry
 	loss
 
 	prints  []print // of replies and checkpoints, not yet on disk
@@ -60,6 +61,7 @@ type track struct {
 
 	audited  []auditedAt // not yet released, oldest first
 	released uint64
+	lodged   []evidence.Release // two witnesses' releases, kept in case the server loses its own
 }
 
 // A claim is an authenticator that must be found to lie on the chain.
@@ -70,7 +72,12 @@ type claim struct {
 	entry    []byte           // if it came with one
 	message  *replica.Message // that entry, if it is a message
 
-	shown bool // it ends a full form, and only what follows is in question
+	shown    bool // it ends a full form, and only what follows is in question
+	handover bool // another stream continues from it
+	// riders are the receipts and handovers that earlier segments, which lead to
+	// this claim, agreed with. They are cleared when it is.
+	riders []claim
+
 	// Most are never shown to anyone, so they stay inside their parcel until then.
 	parcel *chain.Parcel
 	index  int
@@ -86,6 +93,19 @@ func (c *claim) authenticator() chain.Authenticator {
 		return *c.whole
 	}
 	return c.parcel.Authenticator(c.index)
+}
+
+// weighty reports whether a reply or another stream rests on the claim.
+func (c *claim) weighty() bool {
+	return c.handover || replica.KindOf(c.entry) == replica.KindReply || len(c.riders) > 0
+}
+
+// carry makes c stand for another claim too.
+func (c *claim) carry(other claim) {
+	c.riders, other.riders = append(c.riders, other.riders...), nil
+	if other.weighty() && !slices.ContainsFunc(c.riders, func(r claim) bool { return r.hash == other.hash && r.handover == other.handover }) {
+		c.riders = append(c.riders, other)
+	}
 }
 
 func (c *claim) prev() wire.Hash {
@@ -109,7 +129,7 @@ func findClaim(list []claim, position uint64) int {
 	return i
 }
 
-// enliven counts the track among its seat's replays, and ends the oldest of those
+// enliven counts the track among its seat's replays, and ends one of the others
 // if there are too many.
 func (t *track) enliven() {
 	live := &t.shard.live[t.gate.Seat]
@@ -118,8 +138,17 @@ func (t *track) enliven() {
 	}
 	*live = append(slices.DeleteFunc(*live, func(u *track) bool { return u == t }), t)
 	if len(*live) > maxLive {
-		(*live)[0].sleep()
+		// Not simply the oldest, or a rogue could shed its history by inventing a few.
+		slices.MinFunc((*live)[:maxLive], func(a, b *track) int { return cmp.Compare(a.audits(), b.audits()) }).sleep()
 	}
+}
+
+// audits returns how many entries of the stream are in memory.
+func (t *track) audits() uint64 {
+	if len(t.pieces) == 0 {
+		return 0
+	}
+	return t.head.Position - t.pieces[0].before.Position
 }
 
 // sleep frees the replay. The track can still be audited, from the full form.
@@ -141,6 +170,7 @@ func (t *track) sleep() {
 
 // abandon ends the audit of a server that is exposed.
 func (t *track) abandon() {
+	t.detain(false)
 	if t.replica != nil || len(t.pieces)+len(t.feed)+len(t.claims)+len(t.disputed)+len(t.old)+len(t.owed) > 0 {
 		t.claims, t.disputed, t.old, t.owed = nil, nil, nil, nil
 		t.sleep()

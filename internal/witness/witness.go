@@ -53,6 +53,8 @@ type Config struct {
 	Docket      *Docket
 	// Own returns this server's own replica of a shard.
 	Own func(charter.Shard) *replica.Replica
+	// Reachable reports whether a server that shares a shard is answering pings.
+	Reachable func(charter.ID) bool
 	// Fail is told of a disk error, after which the server must stop.
 	Fail func(error)
 }
@@ -68,6 +70,11 @@ type Witness struct {
 	past      []pastPiece // audited pieces that are still in memory, oldest first
 	pastLinks int
 	spot      spotCheck
+
+	// The row of prints that was last read, from a position on.
+	row     []print
+	rowOf   *track
+	rowFrom uint64
 }
 
 // shard is what a resident witness has of one shard beyond its tracks.
@@ -136,7 +143,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			continue
 		}
 		c := claim{position: point.Position, hash: point.Hash(), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
-		if !t.expect(c) || t.lost {
+		if !t.heeds(c) {
 			item.Input = nil
 		}
 	}
@@ -146,6 +153,19 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			t.hearFeed(feed.Run, now)
 		}
 	}
+}
+
+// Heeds is Hear for a message that came with its own genuine authenticator, and
+// reports whether the server may act on it.
+func (w *Witness) Heeds(a *chain.Authenticator) bool {
+	t := w.resident(a.Stream)
+	return t != nil && t.heeds(claimOf(a, nil, w.World.Now()))
+}
+
+// Audited reports whether a founded stream is audited up to a position.
+func (w *Witness) Audited(stream chain.Stream, position uint64) bool {
+	t := w.byName[stream]
+	return t != nil && position <= t.confirmed.position && len(t.disputed) == 0 && t.foundedAt(position)
 }
 
 // Sent tells the witness of a message that this server's own replica has logged,
@@ -224,6 +244,7 @@ func (w *Witness) Tick() {
 		if now >= t.saveAt {
 			t.saveAt = now + saveEvery
 			t.tidy(now)
+			t.watchDeadline(now)
 			t.release(now, &releases)
 			t.save()
 		}

@@ -1,0 +1,131 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// A server chooses the position at which it signs a reply. If it chose one that its
+// witnesses have released, nothing could ever be proven. So before a client accepts
+// a stream's replies it asks the witnesses how much of the stream is old. Their
+// word holds for a quarter of the retention, and is renewed in the background.
+
+const (
+	// ageWait is how long a reply is held for a witness's word. One that is away
+	// must not stop the shard; it reports TooLate when it is back.
+	ageWait = 250 * time.Millisecond
+	// renewals is in how many parts of the retention the word is asked for again.
+	renewals = 8
+	maxAges  = 1 << 16
+)
+
+// age is what a stream's witnesses have said of it.
+type age struct {
+	stream     chain.Stream
+	old        map[charter.ID]uint64
+	askedAt    time.Duration
+	validUntil time.Duration
+	awaited    []charter.ID
+	parked     []parkedReply
+}
+
+type parkedReply struct {
+	parcel *frame.Parcel
+	item   int
+}
+
+// vetted reports whether item i of a parcel may be accepted now. If it is too soon
+// to say, replied is called for it again later.
+func (s *Session) vetted(p *frame.Parcel, i int, c *call) bool {
+	stream, now := p.Seal.Stream(i), s.Host.Now()
+	a := s.ages[stream]
+	if a == nil {
+		if len(s.ages) == maxAges {
+			clear(s.ages)
+		}
+		a = &age{stream: stream, old: map[charter.ID]uint64{}}
+		s.ages[stream] = a
+	}
+	if a.askedAt == 0 || now-a.askedAt > s.renewEvery() {
+		s.askAge(a, now)
+	}
+	if now >= a.validUntil && len(a.awaited) > 0 {
+		a.parked = append(a.parked, parkedReply{p, i})
+		return false
+	}
+	// One witness's doubt does not outweigh the other's word, or a rogue follower
+	// could stop the shard.
+	for _, old := range a.old {
+		if p.Seal.Points[i].Position > old {
+			return true
+		}
+	}
+	if len(a.old) > 0 {
+		c.why = "the reply was signed at a position too old to audit"
+	}
+	return len(a.old) == 0
+}
+
+func (s *Session) renewEvery() time.Duration {
+	return max(s.charter.Limits().Retention/renewals, 2*ageWait)
+}
+
+func (s *Session) askAge(a *age, now time.Duration) {
+	if now >= a.validUntil {
+		clear(a.old)
+	}
+	a.askedAt, a.awaited = now, nil
+	for _, id := range s.charter.Seats(a.stream.Shard) {
+		if id == a.stream.Server || s.exposed(id) {
+			delete(a.old, id)
+			continue
+		}
+		if s.send(id, &frame.AgeAsk{Stream: a.stream}); !s.server(id).silent {
+			a.awaited = append(a.awaited, id)
+		}
+	}
+	s.asking = append(s.asking, a)
+}
+
+// aged acts on a witness's word.
+func (s *Session) aged(v *server, f *frame.Age) {
+	s.strikeReleased(v, f)
+	a := s.ages[f.Stream]
+	if a == nil {
+		return
+	}
+	if _, resident := s.charter.SeatOf(f.Stream.Shard, v.id); !resident || v.id == f.Stream.Server || s.exposed(v.id) {
+		return
+	}
+	a.old[v.id] = f.Old
+	if a.awaited = slices.DeleteFunc(a.awaited, func(id charter.ID) bool { return id == v.id }); len(a.awaited) == 0 {
+		s.unpark(a)
+	}
+}
+
+func (s *Session) unpark(a *age) {
+	parked := a.parked
+	a.parked, a.awaited, a.validUntil = nil, nil, a.askedAt+2*s.renewEvery()
+	for _, r := range parked {
+		s.replied(r.parcel, r.item)
+	}
+}
+
+// tickAges stops waiting for witnesses that have not answered.
+func (s *Session) tickAges(now time.Duration) {
+	for len(s.asking) > 0 && (len(s.asking[0].awaited) == 0 || now-s.asking[0].askedAt >= ageWait) {
+		a := s.asking[0]
+		s.asking[0], s.asking = nil, s.asking[1:]
+		for _, id := range a.awaited {
+			if v := s.server(id); v.heardAt < a.askedAt {
+				v.silent = true
+			}
+			delete(a.old, id)
+		}
+		s.unpark(a)
+	}
+}
