@@ -64,6 +64,9 @@ func (r *Replica) sound(m *Message) bool {
 	if m.Term < r.term {
 		return true // Raft looks no further
 	}
+	if m.Term == r.term && r.leads() && (m.Type == Round || m.Type == Append || m.Type == Offer) {
+		return false // a rogue voted twice, and neither leader may confirm the other's reads
+	}
 	switch m.Type {
 	case Round:
 		return m.Commit <= r.log.lastIndex()

@@ -83,7 +83,12 @@ func (t *track) vouches(handover *chain.Authenticator) bool {
 		t.handovers = map[wire.Hash]handoverState{}
 	}
 	switch state := t.handovers[c.hash]; {
-	case state == handoverMet || state == handoverPending:
+	case state == handoverMet:
+	case c.position <= t.floor && t.confirmed.position == 0:
+		// This witness never knew the stream, as after losing its own disk. It has the
+		// word of two others for where its own audit begins, here as anywhere.
+		return true
+	case state == handoverPending:
 	case t.lost && c.position > t.kept:
 		if p, ok := t.printAt(c.position); ok && p == frame.PrintOf(c.hash) {
 			return true

@@ -30,7 +30,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	if t.shard == nil || t.parent != nil {
 		wait = limits.Grace
 	}
-	if t.parent != nil && !t.beyondComparison() || len(t.disputed)+len(t.owed) > 0 || slices.ContainsFunc(t.old, func(c claim) bool { return c.weighty() }) || t.refused != 0 {
+	if t.parent != nil && !t.beyondComparison() || len(t.disputed) > 0 || slices.ContainsFunc(t.old, func(c claim) bool { return c.weighty() }) || t.refused != 0 {
 		return
 	}
 	last := auditedAt{position: t.released, at: now - limits.Retention}
@@ -40,6 +40,13 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	position := max(t.confirmed.position, t.floor)
 	if t.lost {
 		position = max(position, t.printed)
+	}
+	if len(t.owed) > 0 {
+		// A release would answer the challenge that stands for what was lost.
+		position = min(position, t.kept)
+		for i := range t.audited {
+			t.audited[i].position = max(t.released, min(t.audited[i].position, t.kept))
+		}
 	}
 	if position > last.position && now-last.at >= limits.Retention/releaseSteps {
 		t.audited = append(t.audited, auditedAt{position, now})

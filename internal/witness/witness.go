@@ -15,6 +15,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -24,6 +25,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A Host is time, chance and spare processors.
@@ -162,10 +164,17 @@ func (w *Witness) Heeds(a *chain.Authenticator) bool {
 	return t != nil && t.heeds(claimOf(a, nil, w.World.Now()))
 }
 
-// Audited reports whether a founded stream is audited up to a position.
-func (w *Witness) Audited(stream chain.Stream, position uint64) bool {
+// Backs reports whether a snapshot that a stream offered at a position is audited.
+// If the stream is not founded, the third replica must have the same root.
+func (w *Witness) Backs(stream chain.Stream, position uint64, root wire.Hash) bool {
 	t := w.byName[stream]
-	return t != nil && position <= t.confirmed.position && len(t.disputed) == 0 && t.foundedAt(position)
+	if t == nil || position > t.confirmed.position || len(t.disputed) > 0 {
+		return false
+	}
+	third := t.shard.live[replica.NoSeat-t.shard.seat-t.gate.Seat]
+	return t.foundedAt(position) || slices.ContainsFunc(third, func(u *track) bool {
+		return u.replica != nil && u.replica.View().Root == root && u.founded()
+	})
 }
 
 // Sent tells the witness of a message that this server's own replica has logged,
