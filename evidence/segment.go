@@ -222,7 +222,11 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		entry := s.Entries[i]
 		if len(p.Due) > 0 {
 			if !bytes.Equal(entry, p.Due[0].Entry) {
-				return deviate(i, describe(p.Due[0].Entry)+difference(entry, p.Due[0].Entry))
+				required := describe(p.Due[0].Entry)
+				if required == describe(entry) {
+					required += difference(entry, p.Due[0].Entry)
+				}
+				return deviate(i, required)
 			}
 			p.Due = p.Due[1:]
 			continue
