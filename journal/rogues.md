@@ -1,0 +1,90 @@
+# Rogues: how they cheat, and how fast they are caught
+
+P3 and P4 can only be tested against servers that really cheat. A rogue that reports itself, or that a test
+helps along, would show nothing.
+
+## How a rogue is built
+
+A rogue is the released server, with an owner who stands in three places: before `Handle`, in place of the
+reference's `Step`, and after `Seal`. It has the server's key. The alternative was a switch for each behaviour inside
+the server; it was not tried, because the released program would then link it.
+
+- **Forks.** Changing one message is no fork but a deviation, and the receiver proves it alone. So a rogue keeps a
+  second chain that differs from its log in one prompt, which does nothing in either. Both replay cleanly, and only
+  comparing hashes finds them. The test insists that these three behaviours, and no others, are proven by a fork.
+- **Twins.** A second incarnation that merely exists is no more guilty than a paused process. This one runs on a
+  copy of the disk, and answers a read without vouchers. It is proven because it answers the challenge that follows;
+  if it did not, it would stay suspected, like `lie-then-wipe`.
+- **Snapshots.** `bad-snapshot` does not wait for a follower to lag. It offers an old, genuine root as a newer one.
+
+## Figures
+
+    LEDGERWATCH_LONG=1 go test -count 1 -v -run TestLong ./internal/lab/roguetest | grep figures:
+
+The worst of three runs (commits 75a0a4a, afc8bd1 and 1031c7f; 181 to 194 s each), on a 32-core AMD EPYC virtual
+machine with 128 GiB and one virtual disk. Six unions run at once, and other work shared the machine: its load
+average was 90 to 130 as the runs ended. A union has 6 firms, 6 servers, 6 gateways, 12 shards, 4,800 keys beside the
+load's, and a patience of 5 s. Six clients each offer an operation every 6 ms. Times count from the strike: until
+`ledgerwatch-verify` has accepted the file from one gateway, and until every honest server and gateway holds a proof.
+
+| behaviour | proof | verified, s | everywhere, s | KiB |
+|---|---|---|---|---|
+| bad-checkpoint | deviation | 1.5 | 1.7 | 378 |
+| bad-snapshot | deviation | 1.1 | 1.4 | 391 |
+| double-vote | deviation | 1.5 | 1.7 | 317 |
+| false-absent | deviation | 1.4 | 1.4 | 384 |
+| false-voucher | deviation | 1.6 | 1.8 | 292 |
+| forged-write | deviation | 1.5 | 1.6 | 316 |
+| fork | fork | 0.9 | 1.0 | 3 |
+| fork-client | fork | 3.4 | 3.5 | 30 |
+| fork-offset | fork | 0.8 | 0.9 | 1 |
+| lie-then-silent | deviation | 2.8 | 2.9 | 299 |
+| mutate | deviation | 2.3 | 2.4 | 384 |
+| no-quorum-round | deviation | 2.4 | 2.5 | 406 |
+| replayed-write | deviation | 1.8 | 1.9 | 384 |
+| stale-read | deviation | 1.2 | 1.4 | 378 |
+| twin | deviation | 3.3 | 3.4 | 21 |
+| unreplicated-ack | deviation | 1.4 | 1.5 | 379 |
+| wrong-value | deviation | 1.0 | 1.1 | 390 |
+| fork-client, to one quiet client among 320 (clients, not servers) | fork | 3.4 | 3.7 | 63 |
+| wrong-value on a shard of 100,000 keys | deviation | 0.9 | 1.0 | 638 |
+| wrong-value, from the return of a server and a firm that were away | deviation | 0.6 | 1.2 | 386 |
+
+These sizes depend on where in its segment the lie falls; `TestLongLargestProof` builds the largest on purpose.
+
+| case | outcome | s |
+|---|---|---|
+| silent | suspected by every honest server and gateway | 12.1 |
+| ignore-firm | the same | 11.9 |
+| slow-feed | the same | 11.9 |
+| lie-then-wipe | the same, and good conduct does not clear it | 14.9 |
+| a firm cut off, and healed | everyone trusts everyone | 4.5 |
+| the same during challenge-flood | | 4.3 |
+| the same during frame | | 3.9 |
+
+Suspicion takes two patiences to reach everyone, since each member must wait for itself (R12).
+
+Truncation, with a retention of 2 s and a grace of 4 s. The peaks of two successive spans of 42 s, in MB; the disk is one server's:
+
+| rogue | log | all rows on disk | files | audit lag, s |
+|---|---|---|---|---|
+| none | 0.53, 0.56 | 3.5, 3.4 | 26, 42 | 0.88, 0.83 |
+| lazy-witness | 0.52, 0.57 | 3.4, 3.5 | 26, 42 | 0.84, 0.81 |
+| withhold-release | 1.62, 1.39 | 4.9, 4.1 | 26, 43 | 0.82, 0.81 |
+
+The files are not flat in so short a run, because Pebble's write buffers and first level are still filling. So the
+test weighs the rows, and the files were measured once over ten minutes (commit 22cc461), with `du -sm` every 5 s:
+
+    ledgerwatch-lab up --dir D --firms 6 --servers 6 --shards 12 --retention 2s --grace 4s --rogues s2 --procs 2
+    ledgerwatch-lab fault --dir D rogue s2 withhold-release
+    ledgerwatch-lab bench --dir D --rate 2000 --mix 50,0,50,0 --keys 2000 --duration 10m
+
+From the second minute on, each honest server's directory stayed between 136 and 174 MiB: at most 174 until the
+sixth minute, and 171 after it.
+
+## What went wrong
+
+- The first version struck shards that had taken no state root yet, so its proofs (under 80 kB) needed no openings.
+  The tests now fill every shard first.
+- `ledgerwatch audit` gave a clean bill to a receipt from a private branch, just before the witnesses exposed its
+  server. It meant to wait for their comparison, but looked only at receipts older than that one (fixed in 22cc461).
