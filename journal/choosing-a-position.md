@@ -1,0 +1,45 @@
+# The liar chooses where to sign
+
+## The problem
+
+We had assumed, without noticing, that a lie sits at the live end of its stream. An independent review of fdd72f1, by
+someone who had not written it, tried a whole rogue firm against it. It found no way to get a proof against an honest
+server. It found several ways to lie with no proof and no standing challenge, and confirmed most by test. Neither the
+lab's named rogues nor the simulator had found them, since all of those sign where an honest server would.
+
+| The attack | What it achieved | Now (bcd4f0d) |
+|---|---|---|
+| Sign a fresh lie at a position already released | Both witnesses confirmed it as "too late to matter" | The client does not accept it; replicas do not act on it |
+| Sign at position 2^60, and answer each challenge with a little more true log | Trusted and leading after 300 s | Suspected, and deposed |
+| Send the client marks at ever lower positions | The client's queue, sorted by position, always looked too fresh to report | Exposed |
+| Restart from an invented checkpoint, then admit losing what would join it to the truth | Elected; invented values confirmed | Gets no votes |
+| Offer the empty root from a throwaway incarnation, then admit a loss | The shard erased on the honest replicas | Not installed |
+| The same by send challenge, after exposure | The same | A logged refusal |
+| Open one stream twice | Skipped part of the audit (reasoned only) | Not joined, so the deadline runs |
+| One parcel of 65,536 points | An honest answer took 52.8 s | 58 ms |
+| Flood a witness with genuine old authenticators | A write took 1.72 s, not 30 ms | 30 ms |
+| Challenge with a long-released receipt, after two disks were replaced | An honest server suspected for good | Cleared, by releases lodged with outside witnesses |
+
+## A released position
+
+This one cannot be proven: the true history is gone, and nothing that a server signs about time can be held against it.
+
+- **Keep every reply's hash for ever.** 20 bytes a reply is 330 GB a day for each witness role at the customer's peak
+  (arithmetic), and shows only that the receipt differs, not that the server signed the other.
+- **Have each request commit to a recent authenticator.** A client has none for a stream that it meets for the first time.
+- **Detect it afterwards.** Kept, as the verdict `TooLate`, but by then the client has acted.
+- **Ask the witnesses first** (chosen; `internal/session/age.go`). It costs one round trip when a client first meets a
+  stream, and two small frames to each witness eight times a retention. One witness's word that the position is fresh
+  is enough, because otherwise a rogue follower could stop a shard with no evidence against it.
+
+## A position far ahead
+
+- **Wait less for each answer once the audit is behind** (507c4ca). The rogue simply answers quickly.
+- **A deadline for the authenticator itself** (chosen; `internal/witness/deadline.go`), longer by however long the
+  witness was away, so that an honest server is not suspected for its witness's absence. After it the witness asks for
+  the log backwards from the authenticator, which the server cannot make up afterwards.
+
+## What the fixes cost
+
+A follower now installs a snapshot only after auditing the offer. One that returns with an empty disk must therefore
+replay the leader's retained log before it takes part again, which lengthens the time on two copies.
