@@ -1,0 +1,30 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers and commits, and what we got wrong.
+A figure is measured unless it is marked as arithmetic.
+
+**Accountability**
+
+- [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
+- [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
+- [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
+- [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
+- [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
+
+**The store**
+
+- [vouchers.md](vouchers.md): restarts, old disks and floors.
+- [at-most-once.md](at-most-once.md): sessions for signed writes.
+- [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
+- [one-log.md](one-log.md): Pebble's log as the only one.
+- [placement.md](placement.md): which servers hold a shard.
+- [connections.md](connections.md): the transport.
+- [gateway.md](gateway.md): etcd's API and HTTP.
+
+**Checking and measuring**
+
+- [lab.md](lab.md): faults, load and histories on real processes.
+- [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
+- [simulator.md](simulator.md): the deterministic simulator, and what it found.
+- [baseline.md](baseline.md): the figures that later versions are measured against.
+- [when-to-seal.md](when-to-seal.md): spacing seals.
