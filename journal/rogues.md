@@ -88,3 +88,7 @@ sixth minute, and 171 after it.
   The tests now fill every shard first.
 - `ledgerwatch audit` gave a clean bill to a receipt from a private branch, just before the witnesses exposed its
   server. It meant to wait for their comparison, but looked only at receipts older than that one (fixed in 22cc461).
+- The truncation test first compared all rows. In a fourth run, which passed, they rose by a factor of 1.39 against a
+  limit of 1.4 while the log shrank: the samples had caught the log's journal, which fills and empties, at different
+  sizes. Now the journal has a fixed bound and the other rows keep the same limit. In one run they went from 1.15 to
+  1.16 MB with no rogue, 1.11 to 1.22 with `lazy-witness`, and 2.75 to 2.51 with `withhold-release`.
