@@ -28,10 +28,10 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	}
 	// A receipt that matches the replay is not safe to forget until the server has
 	// signed that replay too, or has admitted that it never will.
-	founded := t.foundedAt(s.Positions[0])
 	prints := make([]frame.Print, len(s.Positions))
 	for i, position := range s.Positions {
 		p, ok := t.excused[position]
+		founded := t.foundedAt(position)
 		if !ok && founded && (position <= t.confirmed.position || t.lost && position > t.kept) {
 			p, ok = t.printAt(position)
 		}
