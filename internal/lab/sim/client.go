@@ -10,10 +10,11 @@ import (
 
 // A desk is what a client has beyond its processes: its spool and its shelf.
 type desk struct {
-	spool   map[uint64][]byte
-	tickets uint64
-	files   shelf
-	session *session.Session // of the running process
+	spool      map[uint64][]byte
+	tickets    uint64
+	files      shelf
+	readsUntil time.Duration    // before which its workers write nothing
+	session    *session.Session // of the running process
 }
 
 func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: shelf{}} }
@@ -49,7 +50,7 @@ func startClient(p *process) {
 	}
 	s, err := session.New(cfg)
 	if err != nil {
-		w.breach("no error", "%s cannot start: %v", p.member, err)
+		w.breach(noError, "%s cannot start: %v", p.member, err)
 		return
 	}
 	for _, ticket := range slices.Sorted(maps.Keys(p.spool)) {

@@ -52,8 +52,8 @@ func (r *reckoning) checkRogue(m *member) {
 		if excuse := r.excuse(m, a); excuse != "" {
 			r.exceptions["lie unproven: "+excuse] = true
 		} else {
-			r.lacks(caught, "%s (%v, challenged: %t) signed, and %s accepted at %v, position %d of %v: %s",
-				m, m.struck, challenged, a.by.member, a.at, a.position, a.stream, replica.Describe(r.charter, a.stream.Shard, a.entry))
+			r.lacks(caught, "%s (challenged: %t) signed, and %s accepted at %v, position %d of %v: %s",
+				m, challenged, a.by.member, a.at, a.position, a.stream, replica.Describe(r.charter, a.stream.Shard, a.entry))
 		}
 	}
 	if !lied && len(m.struck) > 0 {

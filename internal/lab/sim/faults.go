@@ -26,6 +26,7 @@ var faults = []fault{
 	{"old disk", func(w *world) { w.loseDisk(pick(w, w.servers...), true, w.spell()) }},
 	{"empty disk", func(w *world) { w.loseDisk(pick(w, w.servers...), false, w.spell()) }},
 	{"ambush", (*world).ambush},
+	{"marooned leader", (*world).maroon},
 	{"client crash", func(w *world) { w.crash(pick(w, w.clients...), w.spell()) }},
 }
 
@@ -184,6 +185,20 @@ func (w *world) ambush() {
 			victim.onVouched[shard] = func() { w.sunder(&cut{inside: []*member{holder}, out: true, in: true}, w.between(2*sec, 6*sec)) }
 		}
 	})
+}
+
+// maroon cuts a leader off with one client, which only reads meanwhile. With no
+// write to fail, nothing but the quorum round tells it that it has been replaced.
+func (w *world) maroon() {
+	shard := charter.Shard(w.rand.IntN(w.shards))
+	for seat, m := range w.seats(shard) {
+		if r := m.replicas[shard]; r != nil && int(r.View().Lead) == seat {
+			reader, d := pick(w, w.clients...), w.between(3*sec, 7*sec)
+			reader.readsUntil = w.now + d
+			w.after(300*ms, func() { w.sunder(&cut{inside: []*member{m, reader}, out: true, in: true}, d) })
+			return
+		}
+	}
 }
 
 // heal ends every fault.

@@ -67,7 +67,7 @@ func (p *process) work() {
 	next = func(*session.Result) {
 		p.after(w.between(0, w.think), func() {
 			if w.now < w.storm+afterglow {
-				p.perform(w.drawOp(), pick(w, 300*ms, 3*sec, 10*sec, 10*sec), next)
+				p.perform(p.drawOp(), pick(w, 300*ms, 3*sec, 10*sec, 10*sec), next)
 			}
 		})
 	}
@@ -76,9 +76,13 @@ func (p *process) work() {
 	}
 }
 
-func (w *world) drawOp() session.Op {
+func (m *member) drawOp() session.Op {
+	w := m.w
 	key := pick(w, pick(w, w.load.hot...)...)
 	op := session.Op{Kind: pick(w, replica.Get, replica.Get, replica.Get, replica.Get, replica.Put, replica.Put, replica.Put, replica.Delete), Key: []byte(key)}
+	if w.now < m.readsUntil {
+		op.Kind = replica.Get
+	}
 	if op.Kind != replica.Get && w.chance(0.3) {
 		op.If, op.Expect = true, w.load.revisions[key]
 	}
@@ -131,7 +135,7 @@ func (p *process) audit(file []byte) {
 	w := p.w
 	item, err := evidence.Decode(w.charter.Union(), file)
 	if err != nil {
-		w.breach("no error", "%s cannot read its own receipt: %v", p.member, err)
+		w.breach(noError, "%s cannot read its own receipt: %v", p.member, err)
 		return
 	}
 	receipt := item.(*evidence.Receipt)

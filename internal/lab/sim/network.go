@@ -93,7 +93,8 @@ func (p *process) send(out frame.Outgoing) {
 	if c == nil {
 		return
 	}
-	arrive := func() { w.arrive(c, way, b) }
+	sentAt := w.now
+	arrive := func() { w.arrive(c, way, b, sentAt) }
 	if !w.datagrams || w.healedAt != 0 {
 		c.clearAt[way] = max(c.clearAt[way], w.now+w.between(w.latency/10, w.latency))
 		w.after(c.clearAt[way]-w.now, arrive)
@@ -115,7 +116,7 @@ func (p *process) send(out frame.Outgoing) {
 	}
 }
 
-func (w *world) arrive(c *connection, way int, b []byte) {
+func (w *world) arrive(c *connection, way int, b []byte, sentAt time.Duration) {
 	from, to, peer := c.dialler.member, c.server.process, transport.Peer{Member: c.dialler.ID, Conn: c.number}
 	if way == 1 {
 		from, to, peer = c.server, c.dialler, transport.Peer{Member: c.server.ID}
@@ -135,11 +136,11 @@ func (w *world) arrive(c *connection, way int, b []byte) {
 		f, err := frame.Decode(w.checker, from.ID, to.ID, slices.Clone(b))
 		if err != nil {
 			if !from.rogue {
-				w.breach("no error", "%s cannot decode what %s sent: %v", to.member, from, err)
+				w.breach(noError, "%s cannot decode what %s sent: %v", to.member, from, err)
 			}
 			return
 		}
-		w.delivered(from, to.member, f)
+		w.delivered(from, to.member, f, sentAt)
 		to.handle(peer, f)
 	})
 }

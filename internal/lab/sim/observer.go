@@ -54,7 +54,7 @@ type shardIndex struct {
 type receipt struct {
 	place
 	client    *member
-	at        time.Duration
+	at        time.Duration // when it was sent, which a stray frame is long before it arrives
 	confirmed []*member
 }
 
@@ -91,7 +91,7 @@ const maxShowings = 20
 
 func (w *world) shown(s showing) {
 	if w.seen.showings[s]++; w.seen.showings[s] > maxShowings && rogueFirms(w.result.Seed) == 0 {
-		w.breach("no spinning", "%s keeps fetching positions %d to %d of %v", w.member(s.to), s.first.position, s.last, s.first.stream)
+		w.breach(noSpinning, "%s keeps fetching positions %d to %d of %v", w.member(s.to), s.first.position, s.last, s.first.stream)
 	}
 }
 
@@ -109,7 +109,7 @@ func answerKind(a *evidence.Answer) string {
 	return "releases"
 }
 
-func (w *world) delivered(from, to *member, f frame.Frame) {
+func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration) {
 	if w.Frames {
 		w.logFrame(from, to, f)
 	}
@@ -119,11 +119,11 @@ func (w *world) delivered(from, to *member, f frame.Frame) {
 	switch f := f.(type) {
 	case *frame.Parcel:
 		if from.rogue && from.Server && !(to.rogue && to.Server) {
-			w.accept(to, f)
+			w.accept(to, f, sentAt)
 		}
 		for i := range f.Items {
 			if !to.Server && !to.rogue {
-				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: w.now}
+				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: sentAt}
 				w.seen.receipts, w.seen.byPlace[r.place] = append(w.seen.receipts, r), append(w.seen.byPlace[r.place], r)
 			}
 		}
@@ -227,7 +227,7 @@ func (w *world) checkTruncation(m *member) {
 				}
 			}
 			if dropped >= o.Position() && firms < 2 {
-				w.breach("R15: only released history is dropped", "%s is dropped up to %d, which %d firms released", stream.Describe(w.charter), dropped, firms)
+				w.breach(released, "%s is dropped up to %d, which %d firms released", stream.Describe(w.charter), dropped, firms)
 			}
 		}
 	}

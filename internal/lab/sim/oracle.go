@@ -23,14 +23,14 @@ type oracle struct {
 	// logged holds every link found on a rogue's disk, and says whether the reference
 	// gives the chain up to there.
 	logged map[link]bool
-	// replies holds the digests of the replies that the reference gives.
-	replies  map[wire.Hash]bool
+	// outputs holds the digests of the messages and replies that the reference gives.
+	outputs  map[wire.Hash]bool
 	accepted []*acceptance
 }
 
 func newOracle() oracle {
 	state, _ := trie.Open(nil) // there are no openings to be malformed
-	return oracle{state: state, logged: map[link]bool{}, replies: map[wire.Hash]bool{}}
+	return oracle{state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}}
 }
 
 type link struct {
@@ -45,17 +45,17 @@ type acceptance struct {
 	entry     []byte
 	succeeded bool // it is a reply that says something about its key
 	by        *process
-	at        time.Duration
+	at        time.Duration // when it was sent
 }
 
 func (a *acceptance) link() link { return link{seat{a.stream.Server, a.stream.Shard}, a.hash} }
 
-func (w *world) accept(by *member, p *frame.Parcel) {
+func (w *world) accept(by *member, p *frame.Parcel, sentAt time.Duration) {
 	for i, item := range p.Items {
 		if point := &p.Seal.Points[i]; item.Entry != nil {
 			w.oracle.accepted = append(w.oracle.accepted, &acceptance{
 				place: place{p.Seal.Stream(i), point.Position}, hash: point.Hash(), entry: item.Entry,
-				succeeded: item.Reply != nil && item.Reply.Status.Succeeded(), by: by.process, at: w.now,
+				succeeded: item.Reply != nil && item.Reply.Status.Succeeded(), by: by.process, at: sentAt,
 			})
 		}
 	}
@@ -87,7 +87,7 @@ func (w *world) lies() (lies []*acceptance) {
 
 // misinforms reports whether a client was told something about a key that the
 // reference never said.
-func (o *oracle) misinforms(a *acceptance) bool { return a.succeeded && !o.replies[wire.Sum(a.entry)] }
+func (o *oracle) misinforms(a *acceptance) bool { return a.succeeded && !o.outputs[wire.Sum(a.entry)] }
 
 // readLog judges whatever is new on a copy of a rogue's disk.
 func (w *world) readLog(m *member, disk *storage.Memory) {
@@ -108,7 +108,7 @@ func (w *world) readLog(m *member, disk *storage.Memory) {
 		}
 	}
 	if err != nil {
-		w.breach("no error", "the oracle cannot read the log of %s: %v", m, err)
+		w.breach(noError, "the oracle cannot read the log of %s: %v", m, err)
 	}
 }
 
@@ -133,9 +133,7 @@ func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
 			truthful = truthful && len(due) == 0 && gate.Input(in) == nil
 			due, err = r.Step(o.state, in)
 			for _, out := range due {
-				if out.Reply != nil {
-					o.replies[wire.Sum(out.Entry)] = true
-				}
+				o.outputs[wire.Sum(out.Entry)] = true
 			}
 		default:
 			truthful = truthful && len(due) > 0 && bytes.Equal(entry, due[0].Entry)

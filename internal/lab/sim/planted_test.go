@@ -13,32 +13,34 @@ import (
 )
 
 // A plant is a bug, put into one file for one build. The tree is never touched.
-type plant struct{ name, file, sound, buggy string }
+// It must break the promise that it names, or any if it names none.
+type plant struct{ name, breaks, file, sound, buggy string }
 
 var plants = []plant{
-	{"no-quorum-round", "replica/serve.go", "r.reads = append(r.reads, pendingRead{reply: p, after: asked})\n\t\t\tr.readBytes += readSize(q)", "_ = asked\nr.reply(p)"},
-	{"no-floor", "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
-	{"writes-apply-twice", "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
-	{"witness-skips-comparison", "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
-	{"witness-confirms-any-report", "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
-	{"witness-bears-out-anything", "internal/witness/challenge.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
-	{"client-drops-receipts", "internal/session/session.go", "s.hold(f)", ""},
-	{"verifier-accepts-unsigned-tail", "evidence/segment.go", "if head.Hash != s.End.Hash() {", "if false {"},
-	{"challenge-may-reverse-range", "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
-	{"challenge-may-be-badly-signed", "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
-	{"loss-settles-without-a-word", "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},
-	{"one-firm-releases", "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
-	{"one-firm-answers-with-two-releases", "evidence/answer.go", "if c.Charter.Member(releases[0].Member).Firm ==", "if false && c.Charter.Member(releases[0].Member).Firm =="},
-	{"nobody-stands-in", "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
-	{"proofs-do-not-spread", "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
+	{"no-quorum-round", linearizable, "replica/serve.go", "r.reads = append(r.reads, pendingRead{reply: p, after: asked})\n\t\t\tr.readBytes += readSize(q)", "_ = asked\nr.reply(p)"},
+	{"no-floor", linearizable, "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
+	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
+	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
+	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
+	{"witness-bears-out-anything", caught, "internal/witness/challenge.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
+	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", ""},
+	{"verifier-accepts-unsigned-tail", noFraming, "evidence/segment.go", "if head.Hash != s.End.Hash() {", "if false {"},
+	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
+	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
+	{"loss-settles-without-a-word", caught, "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},
+	{"one-firm-releases", released, "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
+	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if c.Charter.Member(releases[0].Member).Firm ==", "if false && c.Charter.Member(releases[0].Member).Firm =="},
+	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
+	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
 
 	// These were real, and the simulator found them.
-	{"floor-on-one-disk", "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
-	{"old-segment-fetched-for-ever", "internal/witness/fetch.go", "onward.shown = true", ""},
-	{"one-handover-remembered", "internal/witness/ancestry.go", "append(t.handedOver, hash)", "append(t.handedOver[:0], hash)"},
-	{"senders-compared-again", "internal/witness/fetch.go", "> audited {", "> audited || true {"},
-	{"loss-is-never-regained", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
-	{"unfounded-stream-never-released", "internal/witness/release.go", " && !t.beyondComparison()", ""},
+	{"floor-on-one-disk", progress, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
+	{"old-segment-fetched-for-ever", noSpinning, "internal/witness/fetch.go", "end.shown = true", ""},
+	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},
+	{"loss-is-never-regained", "", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
+	{"owed-reply-blocks-release", truncated, "internal/witness/release.go", "position = min(position, t.kept)", "position = 0"},
+	{"founded-by-first-position", compared, "internal/witness/report.go", "t.foundedAt(position)", "t.foundedAt(s.Positions[0])"},
+	{"unfounded-stream-never-released", truncated, "internal/witness/release.go", " && !t.beyondComparison()", ""},
 }
 
 const moduleRoot = "../../.."
@@ -84,7 +86,7 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 			for lines := bufio.NewScanner(out); lines.Scan(); {
 				// The seed must keep its promises without the plant, or it shows nothing.
 				var seed uint64
-				if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && Run(seed, Options{}).Broken == nil {
+				if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && strings.Contains(lines.Text(), p.breaks) && Run(seed, Options{}).Broken == nil {
 					t.Logf("%.240s", lines.Text())
 					return
 				}

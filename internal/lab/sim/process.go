@@ -134,7 +134,7 @@ func (l listener) Handle(_ context.Context, r slog.Record) error {
 	if !l.m.rogue {
 		w.count("logged: " + r.Message)
 		if r.Level >= slog.LevelError && !proof {
-			w.breach("no error", "%s logged: %s", l.m, text)
+			w.breach(noError, "%s logged: %s", l.m, text)
 		}
 	}
 	return nil

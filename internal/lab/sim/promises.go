@@ -18,11 +18,15 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // The promises, as a [Breach] names them.
 const (
 	linearizable = "P1, P2: no write is lost and no read is stale"
+	released     = "R15: only released history is dropped"
+	noError      = "no honest member meets an error"
+	noSpinning   = "nobody goes round in circles"
 	progress     = "every shard makes progress"
 	noFraming    = "P4: no proof against an honest server"
 	cleared      = "P4: an honest server clears itself"
@@ -83,6 +87,7 @@ func (w *world) demand() {
 		}
 		switch {
 		case r.unmet != nil && w.now > deadline:
+			r.checkHistories() // a lost write is the graver news, and often the cause
 			w.breach(r.unmet.Promise, "%s", r.unmet.Detail)
 			return
 		case r.unmet != nil:
@@ -124,9 +129,7 @@ func (r *reckoning) conclude() {
 	for _, m := range r.members {
 		r.ending(m)
 	}
-	for shard := range charter.Shard(r.shards) {
-		r.checkHistory(shard)
-	}
+	r.checkHistories()
 	for exception := range r.exceptions {
 		r.result.Exceptions[exception] = 1
 	}
@@ -194,7 +197,8 @@ func (r *reckoning) checkProgress(owed []int) {
 		for _, m := range r.honest(r.seats(shard)) {
 			v := m.replicas[shard].View()
 			commits = append(commits, v.Commit)
-			views = append(views, fmt.Sprintf("%s has term %d, leader %d, commit %d, last %d, waiting %t, below floor %t", m, v.Term, v.Lead, v.Commit, v.Last, v.Waiting, v.BelowFloor))
+			views = append(views, fmt.Sprintf("%s has term %d, leader %d, commit %d, last %d, waiting %t, below floor %t, bars an honest one %t",
+				m, v.Term, v.Lead, v.Commit, v.Last, v.Waiting, v.BelowFloor, r.barsHonest(m, shard)))
 		}
 		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
 		if owed[shard] == 0 && slices.Max(commits) <= slices.Min(commits)+1 {
@@ -228,14 +232,26 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		case len(absent) == 0:
 		case !v.Peers[absent[0]].Vouched:
 			return "a restarted replica lacks a rogue's voucher (R14)"
-		case v.BelowFloor && m.lostDisk:
+		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return o.lostDisk && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
 			return "a replica lost its disk, and only a rogue holds its floor (R14)"
 		}
 	}
-	if slices.ContainsFunc(r.lies, func(a *acceptance) bool { return a.stream.Shard == shard && a.by.Server }) {
-		return "a lie misled a replica, and a Byzantine server is caught, not masked"
+	for _, a := range r.lies {
+		if a.stream.Shard == shard && a.by.Server && replica.KindOf(a.entry) == replica.KindMessage && !r.oracle.outputs[wire.Sum(a.entry)] {
+			return "a false message misled a replica, and a Byzantine server is caught, not masked"
+		}
 	}
 	return ""
+}
+
+// barsHonest reports whether a replica refuses its vote to an honest one.
+func (w *world) barsHonest(m *member, shard charter.Shard) bool {
+	for seat, o := range w.seats(shard) {
+		if !o.rogue && m.replicas[shard].View().Peers[seat].Barred {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) exposed(m *member) bool {
@@ -255,6 +271,7 @@ func (w *world) checkNobodyFramed(m *member) {
 func (r *reckoning) checkTrust() {
 	for _, m := range r.honest(r.members) {
 		r.checkNobodyFramed(m)
+		challenged := map[*member]bool{}
 		for _, f := range m.process.docket().Files() {
 			accused := r.member(f.Server)
 			switch item := f.Item.(type) {
@@ -266,12 +283,18 @@ func (r *reckoning) checkTrust() {
 				if accused.rogue {
 					continue
 				}
-				if item.Audit == nil || item.Audit.Owed == nil || !r.hasLost(accused, &item.Audit.Owed.Authenticator) {
+				challenged[accused] = true
+				if why := r.mustStand(item); why == "" {
 					r.lacks(cleared, "%s still suspects %s, over %s", m, accused, r.describe(item))
-					continue
+				} else {
+					r.standing[seat{accused.ID, item.Shard}] = true
+					r.exceptions["suspected for good: it lost its disk, and no witness bears out "+why] = true
 				}
-				r.standing[seat{accused.ID, item.Shard}] = true
-				r.exceptions["suspected for good: it lost its disk, and no witness bears out a reply; "+r.whyNotBorneOut(accused, item.Shard)] = true
+			}
+		}
+		for _, s := range r.honest(r.servers) {
+			if m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
+				r.lacks(cleared, "%s still suspects %s, with no challenge overdue", m, s)
 			}
 		}
 	}
@@ -283,6 +306,18 @@ func (r *reckoning) checkTrust() {
 			r.lacks(cleared, "an audit by %s still waits on %s", a.by.member, r.describe(a.Waiting))
 		}
 	}
+}
+
+// mustStand says what an honest server owes, if the design lets a challenge to it stand.
+func (r *reckoning) mustStand(ch *evidence.Challenge) string {
+	switch accused := r.member(ch.Accused); {
+	case ch.Audit == nil || ch.Audit.Owed == nil:
+	case r.hasLost(accused, &ch.Audit.Owed.Authenticator):
+		return "a lost reply; " + r.whyNotBorneOut(accused, ch.Shard)
+	case r.hasLost(accused, &ch.Audit.Target) && ch.Audit.Owed.Authenticator.Stream != ch.Audit.Target.Stream:
+		return "a later reply, as none can compare the place that the old disk went on from"
+	}
+	return ""
 }
 
 // hasLost reports whether a position is missing from its server's disk for any
@@ -356,9 +391,15 @@ func (r *reckoning) checkReceipts(owed []int) {
 			case r.now-p.at > r.limits.Retention && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
 				r.exceptions["receipt unconfirmed: its retention ended before the union had recovered"] = true
 			default:
-				r.lacks(compared, "%s has not confirmed position %d of %v, which %s got at %v", m, p.position, p.stream, p.client, p.at)
+				r.lacks(compared, "%s has not confirmed position %d of %v, which %s was sent at %v", m, p.position, p.stream, p.client, p.at)
 			}
 		}
+	}
+}
+
+func (r *reckoning) checkHistories() {
+	for shard := range charter.Shard(r.shards) {
+		r.checkHistory(shard)
 	}
 }
 

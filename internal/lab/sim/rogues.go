@@ -55,7 +55,7 @@ func (m *member) command(b rogue.Behaviour) {
 	m.order, m.acting = b, false
 	if m.process != nil {
 		if err := m.core.Order(b.Name); err != nil {
-			m.w.breach("no error", "%v", err)
+			m.w.breach(noError, "%v", err)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func startServer(p *process) {
 		d.core = d.node
 	}
 	if err != nil {
-		w.breach("no error", "%s cannot start: %v", p.member, err)
+		w.breach(noError, "%s cannot start: %v", p.member, err)
 		return
 	}
 	p.docket = func() *witness.Docket { return d.node.Docket() }
@@ -85,7 +85,7 @@ func (d *driver) failed(err error) {
 		d.w.logf("%s has tripped itself up: %v", d.member, err)
 		d.w.crash(d.member, 0)
 	} else {
-		d.w.breach("no error", "%s stopped: %v", d.member, err)
+		d.w.breach(noError, "%s stopped: %v", d.member, err)
 	}
 }
 

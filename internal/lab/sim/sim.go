@@ -99,7 +99,7 @@ func Run(seed uint64, opts Options) (result Result) {
 	w.result = Result{Seed: seed, Counts: map[string]int{}, Exceptions: map[string]int{}}
 	defer func() {
 		if p := recover(); p != nil {
-			w.breach("no panic", "%v\n%s", p, debug.Stack())
+			w.breach(noError, "a panic: %v\n%s", p, debug.Stack())
 		}
 		w.result.Trace = w.trace.Sum64()
 		result = w.result
@@ -112,7 +112,7 @@ func Run(seed uint64, opts Options) (result Result) {
 		e := heap.Pop(&w.queue).(event)
 		w.now = e.at
 		if e.do(); events == maxEvents {
-			w.breach("no spinning", "the run has not ended after %d events", events)
+			w.breach(noSpinning, "the run has not ended after %d events", events)
 		}
 	}
 	w.result.Counts["simulated seconds"] = int(w.now / time.Second)
