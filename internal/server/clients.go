@@ -41,7 +41,7 @@ func (n *Node) serve() {
 				}
 				in.Requests, values = append(in.Requests, calls[0].Request), append(values, calls[0].Value)
 			}
-			s.stepWith(in, nil, values)
+			s.stepWith(in, arrival{}, values)
 		}
 		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
 			s.calls = nil

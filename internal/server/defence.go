@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
@@ -163,14 +162,14 @@ func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*e
 // logDemanded logs the input of a send challenge, again if it was logged before.
 func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
 	in, _ := replica.ParseInput(demand.Entry) // the challenge is valid
-	var beside []byte
+	var from arrival
 	if demand.Sender != nil {
 		gate, _ := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
 		sender, _ := gate.Sender(in, demand.Sender.Path, demand.Sender.Signature)
 		s.prepare(in, s.n.witness.Heeds(&sender))
-		beside = storage.BesideWhole(demand.Sender)
+		from = alone(demand.Sender)
 	}
-	logged := s.stepWith(in, beside, demand.Values)
+	logged := s.stepWith(in, from, demand.Values)
 	if s.n.err != nil {
 		return nil
 	}

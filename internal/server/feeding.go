@@ -27,14 +27,14 @@ type feeding struct {
 	markAt  time.Duration
 }
 
-func (f *fellow) feed(position uint64, in *replica.Input, current bool, outputs []replica.Output, now time.Duration) {
+func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {
 	if f.peer.shunned() {
 		return
 	}
 	if f.pending.Empty() {
 		f.flushAt = now + lazyFeed
 	}
-	f.pending.Add(f.seat, position, in, current, outputs)
+	f.pending.Add(f.seat, position, in, from, outputs)
 }
 
 func (f *feeding) take() []byte {

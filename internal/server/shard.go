@@ -8,9 +8,11 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -90,7 +92,7 @@ func (n *Node) openShard(id charter.Shard, store *storage.Store, log *storage.Sh
 	if err := s.recover(); err != nil {
 		return err
 	}
-	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, nil)
+	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, arrival{})
 	return nil
 }
 
@@ -128,27 +130,37 @@ func (s *shard) recover() error {
 }
 
 func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
-	s.step(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: seat}, nil)
+	s.step(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: seat}, arrival{})
 }
 
+// An arrival is the signature that a message came with. Other inputs have the zero one.
+type arrival struct {
+	beside []byte           // as the log keeps it
+	sender *evidence.Sender // as a feed spells it out, if it must
+}
+
+// alone returns the arrival of a message that the other witness has perhaps never
+// seen, or does not follow.
+func alone(sender *evidence.Sender) arrival { return arrival{storage.BesideWhole(sender), sender} }
+
 // stepWith is step for an input that has values beside its requests or writes.
-func (s *shard) stepWith(in *replica.Input, beside []byte, values [][]byte) chain.Point {
+func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain.Point {
 	if s.state.requests, s.state.values = in.Requests, values; in.Message != nil {
 		s.state.requests = in.Message.Writes()
 	}
-	logged := s.step(in, beside)
+	logged := s.step(in, from)
 	s.state = keeper{State: s.state.State}
 	return logged
 }
 
 // step logs an input that the gate admits, runs the reference on it, logs the
 // outputs and puts them in the outbox. It returns where the input is.
-func (s *shard) step(in *replica.Input, beside []byte) (logged chain.Point) {
+func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	n := s.n
 	if n.err != nil {
 		return logged
 	}
-	current := in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat)
+	source := witness.Source{Current: in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat), Sender: from.sender}
 	var outputs []replica.Output
 	var err error
 	if n.Step == nil {
@@ -164,13 +176,13 @@ func (s *shard) step(in *replica.Input, beside []byte) (logged chain.Point) {
 	if in.Kind == replica.KindOpen {
 		s.log.AppendOpening(n.scratch, in.Incarnation)
 	} else {
-		s.log.Append(n.scratch, beside)
+		s.log.Append(n.scratch, from.beside)
 	}
 	logged, n.wrote = s.log.Last, true
 
 	now := n.Host.Now()
 	for i := range s.fellows {
-		s.fellows[i].feed(logged.Position, in, current, outputs, now)
+		s.fellows[i].feed(logged.Position, in, source, outputs, now)
 	}
 	for i := range outputs {
 		out := &outputs[i]
@@ -239,7 +251,12 @@ func (n *Node) receive(p *frame.Parcel) {
 		}
 		s := n.byShard[p.Seal.Points[i].Shard]
 		s.prepare(in, true)
-		s.stepWith(in, s.log.Beside(p.Seal, i), p.Items[i].Values)
+		if from.shunned() {
+			a := p.Seal.Authenticator(i)
+			s.step(in, alone(&evidence.Sender{Path: a.Path, Signature: a.Signature}))
+		} else {
+			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i)}, p.Items[i].Values)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -25,9 +26,26 @@ const (
 	// Requests. The seat bits are their number, or 0 if that follows. A write is
 	// either spelt out, or a 0 and where to find it in an append to this witness.
 	formRequests
-	// Any other input, spelt out.
+	// Any input, spelt out. A message is followed by its sender's signature.
 	formLiteral
 )
+
+// maxLiteral bounds an input that is spelt out.
+const maxLiteral = 4 << 10
+
+// spellable reports whether a message may stand in a feed for itself. An
+// acknowledgement may not: see credible.
+func spellable(m *replica.Message) bool {
+	return m.Type != replica.RoundAck && m.Type != replica.AppendAck
+}
+
+// A Source says how the witness can come by a received message.
+type Source struct {
+	// Current says that it was from its seat's current incarnation before the step.
+	Current bool
+	// Sender is set if the witness is unlikely to have the message to point to.
+	Sender *evidence.Sender
+}
 
 // A Feed gathers a stream's inputs for one witness.
 type Feed struct {
@@ -46,10 +64,9 @@ func (f *Feed) Take() []byte {
 	return run
 }
 
-// Add adds the input at a position, for the witness in a seat. current says that a
-// received message was from its seat's current incarnation before the step, and
-// outputs are those of the step.
-func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, current bool, outputs []replica.Output) {
+// Add adds the input at a position, for the witness in a seat. outputs are those of
+// its step.
+func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, from Source, outputs []replica.Output) {
 	if f.Empty() {
 		f.last = position - 1
 		f.run = wire.AppendUint(make([]byte, 0, 64), f.last)
@@ -62,8 +79,15 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, cur
 		}
 		f.last = position
 	}
+	var literal []byte
+	if from.Sender != nil && spellable(in.Message) {
+		literal = in.Append(nil)
+	}
 	switch {
-	case in.Kind == replica.KindReceive && current && in.Position >= f.pointers[in.Seat]:
+	case len(literal) > 0 && len(literal) <= maxLiteral:
+		begin(formLiteral, 0)
+		f.run = from.Sender.Append(wire.AppendBytes(f.run, literal))
+	case in.Kind == replica.KindReceive && from.Current && in.Position >= f.pointers[in.Seat]:
 		begin(formPointer, byte(in.Seat))
 		f.run = wire.AppendUint(f.run, in.Position-f.pointers[in.Seat])
 		f.pointers[in.Seat] = in.Position
@@ -111,6 +135,7 @@ type fed struct {
 	form     byte
 	input    replica.Input // as far as the feed spells it out
 	writes   []writePointer
+	sender   *evidence.Sender // of a message that is spelt out, until it is checked
 }
 
 // A writePointer says that a request is an entry of the append at a position.
@@ -144,8 +169,12 @@ func parseRun(list []fed, run []byte, at time.Duration) []fed {
 		case formRequests:
 			item.readRequests(r, int(seat))
 		case formLiteral:
-			if literal, err := replica.ParseInput(r.Bytes(64)); err == nil && literal.Kind != replica.KindReceive {
+			if literal, err := replica.ParseInput(r.Bytes(maxLiteral)); err == nil {
 				*in = *literal
+			}
+			if in.Kind == replica.KindReceive {
+				item.sender = new(evidence.Sender)
+				item.sender.Read(r)
 			}
 		}
 		if r.Err() != nil || in.Kind == 0 || in.Seat == replica.NoSeat {

@@ -94,6 +94,16 @@ func (t *track) resolve(item *fed) bool {
 	if in.Kind != replica.KindReceive {
 		return true
 	}
+	if item.form == formLiteral {
+		if item.sender == nil || !spellable(in.Message) {
+			return false
+		}
+		a, err := t.gate.Sender(in, item.sender.Path, item.sender.Signature)
+		if item.sender = nil; err == nil {
+			t.w.Compare(&a)
+		}
+		return err == nil && t.gate.Input(in) == nil
+	}
 	if item.form == formPointer {
 		in.Incarnation = t.replica.Current(in.Seat)
 	}
