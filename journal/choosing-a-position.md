@@ -18,7 +18,20 @@ lab's named rogues nor the simulator had found them, since all of those sign whe
 | Open one stream twice | Skipped part of the audit (reasoned only) | Not joined, so the deadline runs |
 | One parcel of 65,536 points | An honest answer took 52.8 s | 58 ms |
 | Flood a witness with genuine old authenticators | A write took 1.72 s, not 30 ms | 30 ms |
-| Challenge with a long-released receipt, after two disks were replaced | An honest server suspected for good | Cleared, by releases lodged with outside witnesses |
+| Challenge with a long-released receipt, after two disks were replaced | An honest server suspected for good | Cleared, by releases that residents lodge with outside witnesses |
+
+A second reviewer then attacked those fixes (a9a359b), and confirmed eight variations by test. We had mended each
+attack, and not its kind. `internal/server/attacks_test.go` holds attacks from both rounds.
+
+| The variation | The gap | Now |
+|---|---|---|
+| The false offer, at an old audited position | Only its position was checked, not its hash | The hash must be on the chain |
+| A second stream of the same name, at old positions | Messages there were acted on, and had no deadline | Neither is so |
+| Keep answering the challenge for an owed reply with some segment | No deadline either | One deadline for all that is uncleared |
+| Spoil each report with one position too old, or too new (two attacks) | One verdict covered a whole sighting | A failed sighting takes in nothing new, and its receipts are handed over |
+| Be unreachable first, to lengthen the deadline | The first probe waited for it | A few probes do not |
+| Sign under a dead incarnation that a wiped witness never knew | The witness called the unknown fresh | Only the current incarnation is fresh |
+| Challenge for the last hour before a lost disk | Only the server lodged releases, and it had forgotten the stream | Residents lodge their own |
 
 ## A released position
 
@@ -37,7 +50,8 @@ This one cannot be proven: the true history is gone, and nothing that a server s
 - **Wait less for each answer once the audit is behind** (507c4ca). The rogue simply answers quickly.
 - **A deadline for the authenticator itself** (chosen; `internal/witness/deadline.go`), longer by however long the
   witness was away, so that an honest server is not suspected for its witness's absence. After it the witness asks for
-  the log backwards from the authenticator, which the server cannot make up afterwards.
+  the log backwards from the authenticator. A server with no such log is left with an open
+  challenge; one that prepared it is suspected by its residents only.
 
 ## What the fixes cost
 

@@ -49,6 +49,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		cmd.AddCommand(sub)
 		return sub
 	}
+	cmd.AddCommand(roguesCommand())
 	add("kill SERVER", "Crash a server with SIGKILL", cobra.ExactArgs(1))
 	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
 	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))

@@ -50,7 +50,7 @@ func (s *shard) fetchSnapshot(offer *replica.Input, now time.Duration) {
 	if want := f.fetch.Want(); want != nil {
 		f.askAt = now + askAgainAfter
 		s.n.send(from.address(), &frame.SnapshotAsk{Shard: s.id, Want: want})
-	} else if s.n.witness.Backs(chain.Stream{Server: from.id, Incarnation: offer.Incarnation, Shard: s.id}, offer.Position, offer.Message.Root) {
+	} else if s.n.witness.Backs(chain.Stream{Server: from.id, Incarnation: offer.Incarnation, Shard: s.id}, offer) {
 		s.prompt(replica.Install, 0)
 		s.fetchSnapshot(nil, now)
 	}

@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -121,7 +120,6 @@ func (s *shard) truncate(now time.Duration) {
 		drop++
 	}
 	if drop > 0 {
-		s.lodge()
 		s.log.DropSegments(drop)
 		s.closed = s.closed[max(0, len(s.closed)-len(s.log.Checkpoints)):]
 		s.reminded = 0
@@ -134,18 +132,6 @@ func (s *shard) truncate(now time.Duration) {
 		if now-oldest > retention*3/2+5*time.Second {
 			s.remindAt = now + remindEvery(s.n.charter.Limits())
 			s.remind()
-		}
-	}
-}
-
-// lodge leaves copies of the retained streams' releases with outside witnesses.
-func (s *shard) lodge() {
-	outside := s.n.charter.Outside(s.id)
-	for i, o := range s.log.Openings {
-		if pair := s.bestReleases(o.Incarnation); pair != nil && s.log.LastOf(i).Position >= s.log.Checkpoints[0].Position {
-			for _, id := range outside[:min(len(outside), witness.OutsideRelays)] {
-				s.n.send(transport.Peer{Member: id}, &frame.Releases{Releases: pair})
-			}
 		}
 	}
 }

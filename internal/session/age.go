@@ -31,6 +31,7 @@ type age struct {
 	validUntil time.Duration
 	awaited    []charter.ID
 	parked     []parkedReply
+	doubted    bool // a reply was refused, so the next has the witnesses asked again
 }
 
 type parkedReply struct {
@@ -50,6 +51,9 @@ func (s *Session) vetted(p *frame.Parcel, i int, c *call) bool {
 		a = &age{stream: stream, old: map[charter.ID]uint64{}}
 		s.ages[stream] = a
 	}
+	if a.doubted && now-a.askedAt > 2*ageWait {
+		a.askedAt, a.validUntil, a.doubted = 0, 0, false
+	}
 	if a.askedAt == 0 || now-a.askedAt > s.renewEvery() {
 		s.askAge(a, now)
 	}
@@ -65,7 +69,8 @@ func (s *Session) vetted(p *frame.Parcel, i int, c *call) bool {
 		}
 	}
 	if len(a.old) > 0 {
-		c.why = "the reply was signed at a position too old to audit"
+		// The witnesses may only have been slow to learn of a new incarnation.
+		c.why, a.doubted = "the reply was signed at a position too old to audit", true
 	}
 	return len(a.old) == 0
 }

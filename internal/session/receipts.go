@@ -24,6 +24,10 @@ const (
 	// Beyond maxHeld, receipts that one witness has confirmed wait on disk only, for
 	// the client's next start.
 	maxHeld = 1 << 20
+	// A receipt is handed over after so many rounds with no verdict on it, and then
+	// again every so many; but only maxShown in a round.
+	handOverAfter, handOverEvery = 4, 16
+	maxShown                     = 1 << 14
 	// reportPositions bounds one frame of a report.
 	reportPositions = 1 << 15
 )
@@ -51,12 +55,13 @@ type heldParcel struct {
 }
 
 type held struct {
-	parcel   *heldParcel
-	point    int
-	position uint64
-	print    frame.Print
-	entry    []byte
-	left     int // witnesses
+	parcel      *heldParcel
+	point       int
+	position    uint64
+	print       frame.Print
+	entry       []byte
+	left        int      // witnesses
+	unconfirmed [2]uint8 // verdicts, by witness
 }
 
 // sighted is the receipts of one stream that wait for each of its witnesses.
@@ -70,6 +75,8 @@ type queue struct {
 	witness *server
 	held    []*held // by ascending position
 	listed  bool
+	which   int    // of the two
+	cohort  uint64 // the last position of the oldest sighting that is not confirmed
 }
 
 // reports is a client's dealings with one witness.
@@ -142,7 +149,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 		t = &sighted{stream: stream}
 		seats := s.charter.Seats(stream.Shard)
 		for i, id := range slices.DeleteFunc(seats[:], func(id charter.ID) bool { return id == stream.Server }) {
-			t.queues[i] = queue{sighted: t, witness: s.server(id)}
+			t.queues[i] = queue{sighted: t, witness: s.server(id), which: i}
 		}
 		s.ledger.streams[stream] = t
 	}
@@ -258,7 +265,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var positions int
 	for _, q := range v.queues {
 		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.parcel.at < reportAfter })
-		for chunk := range slices.Chunk(due, frame.MaxPositions) {
+		for _, chunk := range q.sightings(due) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
@@ -280,6 +287,20 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	}
 }
 
+// sightings divides the receipts that are due. A sighting is confirmed whole or not
+// at all, so one that has failed takes in no newer receipts: under steady load, a
+// witness that is always a little behind would otherwise never confirm any.
+func (q *queue) sightings(due []*held) [][]*held {
+	old := 0
+	for old < len(due) && due[old].position <= q.cohort {
+		old++
+	}
+	if old == 0 && len(due) > 0 {
+		q.cohort = due[len(due)-1].position
+	}
+	return slices.AppendSeq(slices.Collect(slices.Chunk(due[:old], frame.MaxPositions)), slices.Chunk(due[old:], frame.MaxPositions))
+}
+
 // judged acts on a witness's verdicts.
 func (s *Session) judged(v *server, f *frame.Verdicts) {
 	i := slices.IndexFunc(v.sent, func(r sentReport) bool { return r.salt == f.Salt && len(r.sightings) == len(f.Verdicts) })
@@ -290,6 +311,18 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
 	var show []*held
 	for i, sent := range sightings {
+		// A server can spoil a sighting with one position that is always too old or too
+		// new. So a receipt that stays unconfirmed is handed over whatever the verdict.
+		if verdict := f.Verdicts[i]; verdict == frame.Ahead || verdict == frame.TooLate {
+			for _, h := range sent.held {
+				if count := &h.unconfirmed[sent.queue.which]; *count%handOverEvery != handOverAfter {
+					*count++
+				} else if len(show) < maxShown {
+					*count++
+					show = append(show, h)
+				}
+			}
+		}
 		switch f.Verdicts[i] {
 		case frame.Confirmed:
 			rest := sent.held

@@ -84,9 +84,9 @@ func (t *track) vouches(handover *chain.Authenticator) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case c.position <= t.floor && t.confirmed.position == 0:
-		// This witness never knew the stream, as after losing its own disk. It has the
-		// word of two others for where its own audit begins, here as anywhere.
+	case c.position <= t.floor && t.confirmed.position < c.position:
+		// This witness never knew the stream that far, as after losing its own disk. It
+		// has the word of two others for where its own audit begins, here as anywhere.
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:

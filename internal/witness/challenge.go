@@ -23,9 +23,9 @@ const (
 	ownWindow = 4
 	// MaxDelivered is thus more than any honest member has before one server.
 	MaxDelivered = 64
-	// OutsideRelays is how many outside witnesses are asked to relay a challenge.
-	// They are also the ones with which a server lodges its releases.
-	OutsideRelays = 2
+	// outsideRelays is how many outside witnesses are asked to relay a challenge.
+	// They are also the ones with which residents lodge their releases.
+	outsideRelays = 2
 	maxInterested = 16
 )
 
@@ -120,7 +120,7 @@ func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
 	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter.Outside(ch.Shard)...), func(id charter.ID) bool {
 		return id == ch.Accused || id == d.Signer.Member || d.State(id) == Exposed
 	})
-	return all[:min(len(all), charter.Seats-1+OutsideRelays)]
+	return all[:min(len(all), charter.Seats-1+outsideRelays)]
 }
 
 // relay takes up another member's valid challenge.

@@ -50,6 +50,9 @@ func (t *track) file(list *[]claim, c claim) {
 		if other.entry == nil {
 			other.entry, other.message = c.entry, c.message
 		}
+		if c.weighty() {
+			other.at = min(other.at, c.at)
+		}
 		other.shown, other.handover, c.entry, c.handover = other.shown || c.shown, other.handover || c.handover, nil, false
 		other.carry(c)
 	}

@@ -12,6 +12,8 @@ import (
 // witness suspects the server, and challenges for the log from the authenticator
 // backwards, which the server had to have before it signed.
 
+const earlyProbes = 4
+
 // deadline is a track's watch on its oldest authenticator.
 type deadline struct {
 	caughtUp  time.Duration // when nothing was last overdue from a reachable server; 0 if never
@@ -20,6 +22,9 @@ type deadline struct {
 	probing   bool
 	probed    uint64 // the position of the claim that probeFrom is for
 	probeFrom uint64
+	probedAt  time.Duration // since when that claim has been the oldest
+	probes    int
+	unjoined  *evidence.Trail
 }
 
 // heeds takes on a message's claim, and reports whether to act on the message. An
@@ -27,7 +32,8 @@ type deadline struct {
 func (t *track) heeds(c claim) bool {
 	n := len(t.claims)
 	falls := n > 0 && c.position < t.claims[n-1].position && c.at-t.claims[n-1].at > 2*stuckFor
-	return t.expect(c) && !t.lost && !falls
+	_, inMemory := t.hashAt(c.position)
+	return t.expect(c) && !t.lost && !falls && (inMemory || c.position > t.head.Position)
 }
 
 func (t *track) watchDeadline(now time.Duration) {
@@ -47,24 +53,47 @@ func (t *track) watchDeadline(now time.Duration) {
 			t.upAt = now
 		}
 		if now-t.upAt >= 2*saveEvery { // time for the marks that follow a return
-			t.caughtUp = now
+			t.caughtUp, t.shard.caughtUp[t.gate.Seat] = now, now
 		}
 	} else {
 		t.upAt = 0
 	}
-	if oldest == nil {
-		t.detain(false)
-		return
-	}
+
 	// A witness that was away has that much more to fetch.
+	limit, since := 4*t.w.Docket.patience, t.waitingSince(now)
 	away := t.w.Checker.Charter.Limits().Retention
 	if t.caughtUp != 0 {
-		away = min(away, oldest.at-t.caughtUp)
+		away = min(away, max(0, since-t.caughtUp))
 	}
-	waited, patience := now-oldest.at, t.w.Docket.patience
-	if t.detain(waited > 4*patience+away); t.detained || t.caughtUp == 0 && waited > 4*patience {
-		t.probe(oldest)
+	t.detain(now-since > limit+away)
+
+	// An honest server can answer a probe too, so a few need not wait for the deadline.
+	if oldest == nil || oldest.position != t.probed {
+		if t.probedAt, t.probes, t.probed = now, 0, 0; oldest != nil {
+			t.probed, t.probeFrom = oldest.position, oldest.position-1
+		}
 	}
+	if oldest != nil && !t.probing && (t.detained || now-t.probedAt > limit && t.probes < earlyProbes) {
+		t.probe(*oldest)
+	}
+}
+
+// waitingSince returns when the oldest thing came that the server has yet to clear.
+func (t *track) waitingSince(now time.Duration) time.Duration {
+	for _, list := range [...][]claim{t.claims, t.disputed} {
+		for i := range list {
+			now = min(now, list[i].at)
+		}
+	}
+	for _, c := range t.old {
+		if c.weighty() {
+			now = min(now, c.at)
+		}
+	}
+	for _, o := range t.owed {
+		now = min(now, o.at)
+	}
+	return now
 }
 
 func (t *track) detain(detained bool) {
@@ -80,18 +109,28 @@ func (t *track) detain(detained bool) {
 }
 
 // probe challenges for the next segment back from a claim.
-func (t *track) probe(c *claim) {
-	if t.probing {
-		return
-	}
-	if t.probed != c.position {
-		t.probed, t.probeFrom = c.position, c.position-1
-	}
+func (t *track) probe(target claim) {
 	t.probing = true
-	target := *c
+	t.probes++
 	t.ask(&target, t.probeFrom, nil, func(replay *evidence.Replay) {
-		if t.probing = false; replay != nil {
+		if t.probing = false; replay != nil && t.probed == target.position {
 			t.probeFrom = t.nextFrom(&target, replay.Segment)
 		}
 	})
+}
+
+// linkBack exposes the server if a segment does not end where the last one that was
+// not joined began, and remembers where this one begins unless it is joined itself.
+func (t *track) linkBack(replay *evidence.Replay, joined bool) {
+	s := replay.Segment
+	if last := t.unjoined; last != nil {
+		if hash, shown := replay.Hash(last.From.Position); shown && hash != last.From.Hash {
+			t.w.Docket.Accuse(&evidence.Fork{A: *last, B: replay.Trail(last.From.Position)})
+		}
+	}
+	if !joined {
+		t.unjoined = new(replay.Trail(s.First()))
+	} else if t.unjoined != nil && t.unjoined.From.Position <= s.End.Position {
+		t.unjoined = nil
+	}
 }

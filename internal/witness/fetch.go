@@ -125,7 +125,8 @@ func (t *track) examine(replay *evidence.Replay) {
 		return
 	}
 	opens := audited == 0 && replay.Opened != 0
-	if !opens && s.First() > max(audited, t.floor) {
+	joined := opens || s.First() <= max(audited, t.floor)
+	if t.linkBack(replay, joined); !joined {
 		return
 	}
 	t.regain(s.End.Position)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -35,6 +36,7 @@ type owedReply struct {
 	target  claim
 	from    uint64 // where the next challenge for it starts
 	receipt *evidence.Receipt
+	at      time.Duration
 	asked   bool // a challenge for it is open
 }
 
@@ -102,7 +104,7 @@ func (t *track) owe(target claim, receipt *evidence.Receipt) {
 	}
 	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == receipt.Authenticator.Hash() })
 	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
-		t.owed = append(t.owed, owedReply{target: target, from: from, receipt: receipt})
+		t.owed = append(t.owed, owedReply{target: target, from: from, receipt: receipt, at: t.w.World.Now()})
 	}
 }
 

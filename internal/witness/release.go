@@ -57,7 +57,13 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	}
 	if t.released > before {
 		t.dropPrints(before)
-		batch.add(evidence.NewRelease(t.w.Signer, t.stream, t.released))
+		release := evidence.NewRelease(t.w.Signer, t.stream, t.released)
+		if batch.add(t.stream.Server, release); t.shard != nil {
+			outside := t.w.Checker.Charter.Outside(t.stream.Shard)
+			for _, id := range outside[:min(len(outside), outsideRelays)] {
+				batch.add(id, release)
+			}
+		}
 	}
 }
 
@@ -77,10 +83,10 @@ type releaseBatch struct {
 	frames  []*frame.Releases
 }
 
-func (b *releaseBatch) add(release evidence.Release) {
-	i := slices.Index(b.servers, release.Stream.Server)
+func (b *releaseBatch) add(to charter.ID, release evidence.Release) {
+	i := slices.Index(b.servers, to)
 	if i < 0 || len(b.frames[i].Releases) == frame.MaxReleases {
-		i, b.servers, b.frames = len(b.servers), append(b.servers, release.Stream.Server), append(b.frames, new(frame.Releases))
+		i, b.servers, b.frames = len(b.servers), append(b.servers, to), append(b.frames, new(frame.Releases))
 	}
 	b.frames[i].Releases = append(b.frames[i].Releases, release)
 }
@@ -114,33 +120,51 @@ func (w *Witness) isOutside(id charter.Shard) bool {
 	return slices.Contains(w.Checker.Charter.Outside(id), w.Signer.Member)
 }
 
-// Lodge keeps two genuine releases of a stream. A server that has lost its disk has
-// lost its own copies, and could be challenged for a reply of any age; by then its
-// residents may have lost their memory of it too.
-func (w *Witness) Lodge(pair []evidence.Release) {
-	if len(pair) != 2 || pair[0].Stream != pair[1].Stream || pair[0].Member == pair[1].Member {
-		return
-	}
-	if id := pair[0].Stream.Shard; w.shards[id] == nil && !w.isOutside(id) {
-		return
-	}
-	if t := w.track(pair[0].Stream); t != nil && min(pair[0].Position, pair[1].Position) > t.lodgedTo() {
-		t.lodged = pair
+// A server that has lost its disk has lost its releases, and can be challenged for a
+// reply of any age; by then a resident may have lost its own disk too. So residents
+// lodge their releases with outside witnesses, who hand them back when asked.
+
+// Lodge keeps the furthest genuine release of each of a stream's residents.
+func (w *Witness) Lodge(releases []evidence.Release) {
+	for _, release := range releases {
+		id := release.Stream.Shard
+		if _, resident := w.Checker.Charter.SeatOf(id, release.Member); !resident {
+			continue
+		}
+		if release.Member != w.Signer.Member && (w.shards[id] != nil || !w.isOutside(id)) {
+			continue
+		}
+		if t := w.track(release.Stream); t != nil && release.Position > t.lodgedBy(release.Member) {
+			others := slices.DeleteFunc(slices.Clone(t.lodged), func(l evidence.Release) bool { return l.Member == release.Member })
+			t.lodged = append(others, release)
+		}
 	}
 }
 
-func (t *track) lodgedTo() uint64 {
-	if len(t.lodged) < 2 {
-		return 0
+func (t *track) lodgedBy(member charter.ID) uint64 {
+	for _, release := range t.lodged {
+		if release.Member == member {
+			return release.Position
+		}
 	}
-	return min(t.lodged[0].Position, t.lodged[1].Position)
+	return 0
 }
 
-// Remind sends a stream's residents the lodged releases that cover a reply which
-// they are asked to bear out.
+// lodgedSum changes whenever what is lodged does.
+func (t *track) lodgedSum() (sum uint64) {
+	for _, release := range t.lodged {
+		sum += release.Position
+	}
+	return sum
+}
+
+// Remind hands back the releases that cover a reply which is to be borne out.
 func (w *Witness) Remind(owed *evidence.Receipt) {
-	a := &owed.Authenticator
-	if t := w.byName[a.Stream]; t != nil && a.Position <= t.lodgedTo() {
-		w.Docket.toResidents(a.Stream, &frame.Releases{Releases: t.lodged})
+	if t := w.byName[owed.Authenticator.Stream]; t != nil && t.shard == nil {
+		for _, release := range t.lodged {
+			if owed.Authenticator.Position <= release.Position {
+				w.World.Send(transport.Peer{Member: release.Member}, &frame.Releases{Releases: []evidence.Release{release}})
+			}
+		}
 	}
 }

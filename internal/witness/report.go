@@ -62,14 +62,19 @@ func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 // Age says how much of a stream this witness may release soon. No fresh reply is
 // there, and a lie put there would soon be beyond proof, so clients accept none.
 func (w *Witness) Age(stream chain.Stream) *frame.Age {
-	age := &frame.Age{Stream: stream}
-	if t := w.byName[stream]; t != nil {
-		age.Released = max(t.floor, t.released)
-		age.Old = age.Released
-		for _, a := range t.audited {
-			if w.World.Now()-a.at >= w.Checker.Charter.Limits().Retention/2 {
-				age.Old = max(age.Old, a.position)
-			}
+	age := &frame.Age{Stream: stream, Old: chain.MaxPosition}
+	t := w.byName[stream]
+	if t == nil || t.shard == nil {
+		return age
+	}
+	// A fresh reply is from the incarnation that this server has vouched for.
+	if age.Released = max(t.floor, t.released); w.Own(stream.Shard).Current(t.gate.Seat) != stream.Incarnation || t.confirmed.position == 0 {
+		return age
+	}
+	age.Old = age.Released
+	for _, a := range t.audited {
+		if w.World.Now()-a.at >= w.Checker.Charter.Limits().Retention/2 {
+			age.Old = max(age.Old, a.position)
 		}
 	}
 	return age

@@ -105,7 +105,7 @@ func (t *track) save() {
 	} else {
 		t.savePrints(t.confirmed.position)
 	}
-	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedTo(), len(t.foreseen), t.lost, t.founded()}
+	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), len(t.foreseen), t.lost, t.founded()}
 	if s == t.saved {
 		return
 	}
@@ -148,6 +148,6 @@ func (w *Witness) loadTrack(_, row []byte) error {
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}
-	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedTo(), len(t.foreseen), t.lost, t.parent == nil}
+	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), len(t.foreseen), t.lost, t.parent == nil}
 	return nil
 }

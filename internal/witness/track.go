@@ -61,7 +61,7 @@ type track struct {
 
 	audited  []auditedAt // not yet released, oldest first
 	released uint64
-	lodged   []evidence.Release // two witnesses' releases, kept in case the server loses its own
+	lodged   []evidence.Release // see Lodge
 }
 
 // A claim is an authenticator that must be found to lie on the chain.
@@ -102,6 +102,9 @@ func (c *claim) weighty() bool {
 
 // carry makes c stand for another claim too.
 func (c *claim) carry(other claim) {
+	if other.weighty() {
+		c.at = min(c.at, other.at)
+	}
 	c.riders, other.riders = append(c.riders, other.riders...), nil
 	if other.weighty() && !slices.ContainsFunc(c.riders, func(r claim) bool { return r.hash == other.hash && r.handover == other.handover }) {
 		c.riders = append(c.riders, other)

@@ -87,6 +87,8 @@ type shard struct {
 	// live holds each other seat's tracks that have a replay, the most recently
 	// heard last. There is more than one around a restart.
 	live [charter.Seats][]*track
+	// caughtUp is when any of each seat's tracks last was; a new one starts from there.
+	caughtUp [charter.Seats]time.Duration
 }
 
 // maxLive bounds the replays of one seat, however many incarnations it invents.
@@ -119,6 +121,9 @@ func (w *Witness) track(stream chain.Stream) *track {
 			return nil
 		}
 		t = &track{w: w, stream: stream, gate: gate, shard: w.shards[stream.Shard]}
+		if t.shard != nil {
+			t.caughtUp = t.shard.caughtUp[gate.Seat]
+		}
 		// Spread the tracks' writes to disk over time.
 		t.saveAt = w.World.Now() + time.Duration(w.World.Random()%uint64(saveEvery))
 		w.byName[stream], w.tracks = t, append(w.tracks, t)
@@ -164,11 +169,14 @@ func (w *Witness) Heeds(a *chain.Authenticator) bool {
 	return t != nil && t.heeds(claimOf(a, nil, w.World.Now()))
 }
 
-// Backs reports whether a snapshot that a stream offered at a position is audited.
+// Backs reports whether the offer of a snapshot is on the audited chain.
 // If the stream is not founded, the third replica must have the same root.
-func (w *Witness) Backs(stream chain.Stream, position uint64, root wire.Hash) bool {
-	t := w.byName[stream]
+func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
+	t, position, root := w.byName[stream], offer.Position, offer.Message.Root
 	if t == nil || position > t.confirmed.position || len(t.disputed) > 0 {
+		return false
+	}
+	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
 		return false
 	}
 	third := t.shard.live[replica.NoSeat-t.shard.seat-t.gate.Seat]
