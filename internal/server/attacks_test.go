@@ -1,0 +1,416 @@
+package server
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The attacks of journal/choosing-a-position.md. First the lies, which seat 0 tells.
+// Each test's name says how its lie ends: proven, suspected, or not accepted.
+
+func TestLieAtAnAuditedPositionIsProven(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	if u.lieAt(60) != falsehood {
+		t.Fatal("the client refuses even a plain lie, so the other tests of lies show nothing")
+	}
+	u.expectProof()
+}
+
+func TestLieAtAReleasedPositionIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	const position = 30
+	u := newUnion(t, shortRetention)
+	u.await(5*shortRetention, "the position is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > position })
+	if got := u.lieAt(position); got != truth {
+		t.Fatalf("the client read %q", got)
+	}
+	u.await(promised, "the receipt is given up, and not confirmed", func() bool { return u.session.Missed() > 0 })
+}
+
+func TestLieFarAheadIsSuspectedThoughEveryChallengeIsAnswered(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lieAt(1 << 60)
+
+	// The rogue ends a segment before each answer, so it always has a little more to show.
+	var held []func()
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, hold := f.(*frame.Evidence)
+		if hold = hold && to == u.seats[0]; hold {
+			held = append(held, func() { u.deliver(from, to, f) })
+		}
+		if e, ok := f.(*frame.Evidence); ok && from == u.seats[0] {
+			answer, ok := e.Item.(*evidence.Answer)
+			return ok && answer.Loss != nil
+		}
+		return hold
+	}
+	u.everyMoment = func() {
+		if u.now%(400*time.Millisecond) == 0 && len(held) > 0 {
+			u.shard(0).prompt(replica.Checkpoint, 0)
+			for _, deliver := range held {
+				deliver()
+			}
+			held = nil
+		}
+	}
+	u.expectSuspicion()
+}
+
+func TestLieHiddenBehindFallingMarksIsProven(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	position := u.head(0).Position
+	u.lieAt(position)
+	lied := u.now
+
+	// The lowest position that the client holds is always too fresh to report.
+	u.everyMoment = func() {
+		if u.now%(500*time.Millisecond) == 0 {
+			position--
+			u.deliver(u.seats[0], u.client, u.forge(0, u.node(0).incarnation, position, frame.Item{}))
+		}
+		if !u.session.Awaits(lied) && !u.distrusted(0) {
+			t.Fatal("the client no longer waits for the lie to be confirmed")
+		}
+	}
+	u.expectProof()
+}
+
+// inventedDisk returns a disk for seat 0 on which theKey holds the falsehood, in a
+// later term than the true one. The seed decides the incarnation that wrote it. A
+// union of the rogue's own makes it up; only its last checkpoint is ever shown.
+func inventedDisk(t *testing.T, seed uint64, reads int) *storage.Memory {
+	u := bootUnion(t, longRetention, [...]uint64{seed, 2, 2})
+	u.put(theKey, falsehood)
+	for i := range 12 {
+		u.put(fmt.Sprint("other ", i), "v")
+	}
+	for range 3 {
+		u.shard(0).prompt(replica.Transfer, 1)
+		u.run(6 * time.Second)
+	}
+	u.readOften(reads)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.step()
+	return u.backup(0)
+}
+
+// campaignEagerly has seat 0 campaign whenever it knows of no leader.
+func (u *union) campaignEagerly() {
+	u.everyMoment = func() {
+		if u.now%TickEvery == 0 && u.view(0).Lead == replica.NoSeat {
+			u.shard(0).prompt(replica.Campaign, 0)
+		}
+	}
+}
+
+func TestRestartFromAnInventedCheckpointIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.readOften(40)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.run(70 * time.Second) // the witnesses drop that segment from memory
+	end := u.head(0).Position
+	if u.start(u.seats[0], inventedDisk(t, firstBoot, 0), 7); u.head(0).Position >= end {
+		t.Fatal("the invented checkpoint must lie within the audited chain")
+	}
+
+	// The rogue has its new stream audited, and admits a loss, before it hails anyone.
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		return parcel && from == u.seats[0]
+	}
+	for _, id := range u.seats[1:] {
+		u.deliver(u.seats[0], id, &frame.Tip{Authenticator: u.head(0)})
+	}
+	u.run(900 * time.Millisecond)
+	u.intercept = nil
+	u.campaignEagerly()
+
+	for end := u.now + promised; u.now < end; u.step() {
+		for _, seat := range replica.Seat(0).Others() {
+			if u.node(seat).witness.Founded(u.head(0).Stream) || u.view(0).Lead == 0 {
+				t.Fatalf("the invented stream is founded, or leads\n%s", u)
+			}
+		}
+	}
+	u.expectTruth()
+}
+
+func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	audited := u.head(0)
+	// The same incarnation opens again, far ahead, on invented state.
+	u.start(u.seats[0], inventedDisk(t, 3, 100), firstBoot)
+	if again := u.head(0); again.Stream != audited.Stream || again.Position < audited.Position+100 {
+		t.Fatal("the stream must open again beyond its audited part")
+	}
+	u.campaignEagerly()
+	u.await(promised, "the rogue leads, or is suspected", func() bool { return u.view(0).Lead == 0 || u.distrusted(0) })
+	u.everyMoment = nil
+	u.get()
+	u.expectSuspicion()
+	if got := u.node(1).witness.Latest(u.seats[0], 0); got.Position > audited.Position {
+		t.Fatalf("position %d counts as audited, though nothing joins it to %d", got.Position, audited.Position)
+	}
+}
+
+// emptyOffer is a snapshot that would erase the shard on a seat.
+func (u *union) emptyOffer(to replica.Seat) *replica.Message {
+	return &replica.Message{Type: replica.Offer, Seat: to, To: u.node(to).incarnation, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Sessions: []byte{0}}
+}
+
+// expectNoSnapshot checks that the honest seats did not install emptyOffer.
+func (u *union) expectNoSnapshot() {
+	u.t.Helper()
+	for _, seat := range replica.Seat(0).Others() {
+		if u.view(seat).Commit >= u.emptyOffer(seat).Index {
+			u.t.Fatalf("seat %d installed the false snapshot\n%s", seat, u)
+		}
+	}
+	u.expectTruth()
+}
+
+func TestSnapshotFromAThrowawayIncarnationIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	for _, seat := range replica.Seat(0).Others() {
+		for i, m := range []*replica.Message{{Type: replica.Hail, Seat: seat, Other: u.node(0).incarnation}, u.emptyOffer(seat)} {
+			u.deliver(u.seats[0], u.seats[seat], u.forge(0, chain.Incarnation{7}, 10*uint64(seat)+uint64(i), frame.Item{Entry: m.Append(nil)}))
+		}
+		if u.view(seat).Offer == nil {
+			t.Fatalf("seat %d never considered the offer", seat)
+		}
+	}
+	u.run(2 * time.Second) // challenged for that incarnation, the rogue admits losing it
+	u.start(u.seats[0], u.backup(0), 7)
+	u.run(10 * time.Second)
+	u.expectNoSnapshot()
+}
+
+func TestMessageForcedInByAnExposedServerIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lieAt(60)
+	u.expectProof()
+	rogue := u.node(0)
+	for _, seat := range replica.Seat(0).Others() {
+		in := replica.Input{Kind: replica.KindReceive, Incarnation: rogue.incarnation, Position: 99999, Message: u.emptyOffer(seat)}
+		a := rogue.signer.Authenticate(u.head(0).Stream, in.Position, wire.Hash{}, wire.Sum(in.Message.Append(nil)))
+		before := u.head(seat).Position
+		u.challenge(0, u.seats[seat], &evidence.Challenge{
+			Accused: u.seats[seat], Send: &evidence.SendDemand{Entry: in.Append(nil), Sender: &evidence.Sender{Signature: a.Signature}},
+		})
+		if u.head(seat).Position == before || u.view(seat).Term >= in.Message.Term {
+			t.Fatalf("seat %d must log the message and refuse it\n%s", seat, u)
+		}
+	}
+	u.run(10 * time.Second)
+	u.expectNoSnapshot()
+}
+
+// Then the attempts to frame or hinder honest servers.
+
+// This test counts what the whole process allocates, so it must run alone.
+func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
+	u := newUnion(t, longRetention)
+	var ack frame.Item
+	var point chain.Point
+	answered := false
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && from == u.seats[1] && to == u.seats[0] && len(p.Items) > 0 && p.Items[0].Message != nil {
+			ack, point = p.Items[0], p.Seal.Points[0]
+		}
+		if e, ok := f.(*frame.Evidence); ok && from == u.seats[0] {
+			answer, ok := e.Item.(*evidence.Answer)
+			answered = answered || ok && answer.Segment != nil && len(answer.Segment.Entries) > 1000
+		}
+		return false
+	}
+	u.get()
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	from := u.head(0).Position
+
+	// Seat 1 repeats a genuine message, in a parcel that it pads with marks.
+	const repeats = 1000
+	p := &frame.Parcel{Seal: new(chain.Parcel), Items: make([]frame.Item, chain.MaxPoints)}
+	for i := range p.Items {
+		if p.Seal.Points = append(p.Seal.Points, point); i < repeats {
+			p.Items[i] = ack
+		}
+	}
+	u.node(1).signer.Seal(u.node(1).incarnation, []*chain.Parcel{p.Seal})
+	u.deliver(u.seats[1], u.seats[0], p)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	u.challenge(1, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{From: from, Target: u.head(0)}})
+	u.await(patience, "the challenge is answered", func() bool { return answered })
+	runtime.ReadMemStats(&after)
+	const tree = 2 * chain.MaxPoints * uint64(len(wire.Hash{}))
+	if used := after.TotalAlloc - before.TotalAlloc; used > repeats/10*tree {
+		t.Fatalf("the answer allocated %d MiB: is the parcel's tree built once for each entry?", used>>20)
+	}
+}
+
+func TestFloodOfOldAuthenticatorsDoesNotPartTheHonestReplicas(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	// Seat 2 collects more of the leader's authenticators than a witness lets wait.
+	var tips []*frame.Tip
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && from == u.seats[0] && to == u.seats[2] {
+			for i := range p.Items {
+				tips = append(tips, &frame.Tip{Authenticator: p.Seal.Authenticator(i)})
+			}
+		}
+		return false
+	}
+	read := &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}}
+	for len(tips) < 36000 {
+		for range 50 {
+			u.node(0).request(transport.Peer{Member: u.client, Conn: 1}, read)
+			u.node(0).serve() // a round for each read
+			clear(u.shard(0).routes)
+		}
+		u.step()
+	}
+	u.run(70 * time.Second) // the witness drops them from memory
+
+	// It stops acknowledging, so that a write needs seat 1, which it floods.
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if e, ok := f.(*frame.Evidence); ok && from == u.seats[0] && to == u.seats[1] {
+			if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Send != nil && ch.Accused == to {
+				t.Fatal("the leader needed a challenge to be heard by its honest follower")
+			}
+		}
+		_, parcel := f.(*frame.Parcel)
+		return parcel && from == u.seats[2]
+	}
+	u.everyMoment = func() {
+		for _, tip := range tips {
+			u.node(1).Handle(transport.Peer{Member: u.seats[2]}, tip)
+		}
+	}
+	u.put(theKey, truth)
+}
+
+func TestReleasedReceiptCannotKeepAServerSuspected(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	item, err := evidence.Decode(u.charter.Union(), u.get().Receipt())
+	u.must(err)
+	receipt := item.(*evidence.Receipt)
+	u.run(4 * shortRetention)
+	for _, id := range u.seats[:2] { // both honest seats replace their disks, one at a time
+		u.start(id, storage.NewMemory(), 7)
+		u.expectHealth()
+	}
+
+	// Seat 2, the only resident that remembers the reply, challenges for it and will not bear it out.
+	pleaded := false
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, plea := f.(*frame.Plea)
+		_, file := f.(*frame.Evidence)
+		pleaded = pleaded || plea
+		return (plea || file) && to == u.seats[2]
+	}
+	u.challenge(2, u.seats[1], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: receipt.Authenticator, Owed: receipt}})
+	if u.run(promised); !pleaded || u.distrusted(0) {
+		t.Fatalf("the challenge must be taken up (%v), and then settled\n%s", pleaded, u)
+	}
+}
+
+// Last, the honest faults that look most like those attacks.
+
+func TestWipedFollowerCatchesUpBySnapshot(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string]func(*union){
+		"of a leader that has its whole log": func(*union) {},
+		"of a leader that restarted before its retained log": func(u *union) {
+			u.start(u.seats[0], u.backup(0), 7)
+			opened := u.head(0).Position
+			u.expectHealth()
+			u.writeMuch()
+			u.await(10*shortRetention, "the restart is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > opened })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			u.writeMuch()
+			if history(u); u.view(0).Base == 0 {
+				t.Fatal("the leader still has every entry, so it would send no snapshot")
+			}
+			u.start(u.seats[2], storage.NewMemory(), 8)
+			u.expectHealth()
+
+			// With seat 1 cut off, the follower serves the truth from its own copy.
+			u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] || to == u.seats[1] }
+			u.shard(0).prompt(replica.Transfer, 2)
+			u.await(patience, "the follower leads", func() bool { return u.view(2).Lead == 2 })
+			u.expectTruth()
+		})
+	}
+}
+
+func TestServerRestoredFromABackupLeadsAgain(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"recent": 2 * time.Second, "older than retention": 5 * shortRetention} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			u.put(theKey, "outdated")
+			backup := u.backup(0)
+			u.writeMuch()
+			u.put(theKey, truth)
+			u.run(age)
+			u.expectTruth() // a reply that is lost with the disk
+			u.start(u.seats[0], backup, 7)
+			u.expectHealth()
+		})
+	}
+}
+
+func TestWitnessCutOffUnderLoadCatchesUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.everyMoment = func() {
+		op := session.Op{Kind: replica.Get, Key: []byte(theKey)}
+		if u.now%(200*time.Millisecond) == 0 {
+			op = session.Op{Kind: replica.Put, Key: fmt.Append(nil, "other ", u.now), Value: []byte("v")}
+		}
+		if u.now%(50*time.Millisecond) == 0 {
+			u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err) })
+		}
+	}
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[2] || to == u.seats[2] }
+	u.run(2 * time.Minute)
+	u.intercept = nil
+
+	// Challenges that went unanswered during the cut need a moment. After that nobody is suspected.
+	u.await(patience, "all are trusted", u.allTrusted)
+	for end := u.now + promised/2; u.now < end; u.step() {
+		if !u.heldAs(0, witness.Trusted) || !u.heldAs(1, witness.Trusted) || !u.heldAs(2, witness.Trusted) {
+			t.Fatalf("a server is suspected while the witness catches up\n%s", u)
+		}
+	}
+	u.everyMoment = nil
+	u.expectHealth()
+}
