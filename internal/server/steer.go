@@ -19,9 +19,9 @@ const (
 	maxWait       = 1500 * time.Millisecond
 	steadyFor     = 2 * time.Second // before a returned server is handed leadership
 	transferEvery = 4 * time.Second
-	transferFor   = 1300 * time.Millisecond // Raft gives up after ten ticks
-	deposeAfter   = 3 * time.Second         // time for a returned server to clear itself
-	desperate     = 5 * time.Second         // without a leader; then even a suspect will do
+	deposeAfter   = 3 * time.Second // time for a returned server to clear itself
+	maxDeposeWait = 5 * time.Minute
+	desperate     = 5 * time.Second // without a leader; then even a suspect will do
 )
 
 type steering struct {
@@ -31,12 +31,12 @@ type steering struct {
 	leaderlessSince, campaignAt, campaignWait time.Duration
 	term                                      uint64
 
-	deposeAt time.Duration
+	deposeAt, deposeWait time.Duration
 
 	// While this replica leads.
-	owed                      uint64
-	tickAt                    time.Duration
-	transferAt, transferUntil time.Duration
+	owed       uint64
+	tickAt     time.Duration
+	transferAt time.Duration
 }
 
 // lagging is a leader's watch on a follower that lacks something.
@@ -87,7 +87,7 @@ func (s *shard) followed(v *replica.View, i int) bool {
 }
 
 func (s *shard) lead(v *replica.View, now time.Duration) {
-	if v.Owed == 0 && now >= s.transferUntil || v.Owed != s.owed {
+	if v.Owed == 0 && !v.Transferring || v.Owed != s.owed {
 		s.owed, s.tickAt = v.Owed, now+2*heartbeatGap
 	}
 	tick := now >= s.tickAt
@@ -113,7 +113,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	first, match := s.fellow(0), v.Peers[0].Match
 	if s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && first.peer.trusted() &&
 		match > 0 && match+replica.MaxRequests >= v.Last && s.founded(first, s.replica.Current(0)) {
-		s.transferAt, s.transferUntil = now+transferEvery, now+transferFor
+		s.transferAt = now + transferEvery
 		s.prompt(replica.Transfer, 0)
 	}
 }
@@ -121,19 +121,20 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.seat - f.seat) }
 
 func (s *shard) follow(leader *fellow, now time.Duration) {
-	s.transferUntil = 0
 	third := s.third(leader).peer
 	switch {
 	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
 		s.prompt(replica.Forget, 0)
 	case leader.peer.usable() && (leader.peer.trusted() || !third.usable() || !third.trusted()):
-		s.deposeAt = 0
+		s.deposeAt, s.deposeWait = 0, 0
 	case s.deposeAt == 0:
 		s.deposeAt = max(now, leader.peer.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
 	case now < s.deposeAt:
 	case leader.peer.usable():
-		// A suspect loses leadership, and nothing else (R12).
-		s.deposeAt = now + deposeAfter
+		// A suspect loses leadership, and nothing else (R12). But two replicas that
+		// suspect each other for good must not hold elections for good.
+		s.deposeWait = min(max(deposeAfter, 2*s.deposeWait), maxDeposeWait)
+		s.deposeAt = now + s.deposeWait
 		s.prompt(replica.Depose, 0)
 	default: // it speaks, but does not hear
 		s.deposeAt = 0
