@@ -224,6 +224,8 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 	switch {
 	case len(absent) > 1:
 		return "two of its three replicas are exposed or do not answer"
+	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
+		return "one rogue has restarted, and needs the voucher of another (R14)"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
 	}
