@@ -49,7 +49,9 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 		cmd.AddCommand(sub)
 		return sub
 	}
-	cmd.AddCommand(roguesCommand())
+	list := roguesCommand()
+	list.Flags().String("dir", "", "not needed") // hides the flag that faults require
+	cmd.AddCommand(list)
 	add("kill SERVER", "Crash a server with SIGKILL", cobra.ExactArgs(1))
 	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
 	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))

@@ -37,20 +37,25 @@ type tail struct {
 	// leansOn is the last message of the third replica that the tail rests on.
 	leansOn      *track
 	leansAt      uint64
-	contradicted bool // the server signed something else, and then lost it
+	leansFor     uint64 // the furthest position of this stream that those messages answer
+	contradicted bool   // the server signed something else, and then lost it
 }
 
 // credible reports whether the replay beyond the last authenticator may bear out a
 // reply. A false feed could put a read before an old acknowledgement. It would then
 // differ from the message that was acknowledged, whose authenticator this witness
-// either holds itself or meets when it has audited the third replica that far.
+// either holds itself or meets when it has audited the third replica that far. It
+// need not wait for that if the server has signed the replay as far as was
+// acknowledged, since any difference is then a fork.
 func (t *track) credible() bool {
-	return len(t.disputed) == 0 && t.refused == 0 && !t.contradicted && (t.leansOn == nil || t.leansOn.confirmed.position >= t.leansAt)
+	sure := t.leansFor <= t.confirmed.position || t.leansOn.confirmed.position >= t.leansAt
+	return sure && len(t.disputed) == 0 && t.refused == 0 && !t.contradicted
 }
 
-func (t *track) lean(third *track, position uint64) {
-	if third != t.leansOn || position > t.leansAt {
-		t.leansOn, t.leansAt = third, position
+func (t *track) lean(third *track, out output) {
+	t.leansFor = max(t.leansFor, out.message.Answers)
+	if third != t.leansOn || out.position > t.leansAt {
+		t.leansOn, t.leansAt = third, out.position
 	}
 }
 
@@ -69,7 +74,7 @@ func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, t
 		if last := slot.Message; t.stream.Incarnation == m.To && (last == nil || m.Term > last.Term || m.Index >= last.Index && m.Answers >= last.Answers) {
 			*slot = replica.Input{Kind: replica.KindReceive, Seat: from, Incarnation: incarnation, Position: out.position, Prev: out.prev, Message: m}
 			if t.ackCount++; third != nil {
-				t.lean(third, out.position)
+				t.lean(third, out)
 			}
 		}
 	}
