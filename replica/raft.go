@@ -126,7 +126,9 @@ func (r *Replica) send(msg *pb.Message) {
 		m.Type, m.Flag = Round, true
 	case pb.MsgAppResp:
 		m.Type, m.Answers, m.Hint, m.Commit = AppendAck, r.answering, msg.GetRejectHint(), r.commit
-		if p := &r.peers[to]; !m.Flag && m.Index > r.commit {
+		// Only an entry of the leader's own term commits by being acknowledged. An older
+		// one can be on two disks and still be overwritten on both.
+		if p := &r.peers[to]; !m.Flag && m.Index > r.commit && r.log.termAt(m.Index) == r.term {
 			p.acked = p.acked.orLater(r.log.point(m.Index))
 		}
 	case pb.MsgPreVote:

@@ -168,13 +168,20 @@ func (s *shard) founded(f *fellow, incarnation chain.Incarnation) bool {
 	return s.n.witness.Founded(chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id})
 }
 
+// lastResort reports whether to elect a candidate that is not founded. It can be
+// founded only by agreeing with this replica, which cannot catch up with no leader.
+func (s *shard) lastResort(f *fellow, incarnation chain.Incarnation) bool {
+	return s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > 2*desperate &&
+		s.n.witness.Liable(chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id})
+}
+
 // vet decides whether a candidate may have this replica's vote. The decision is a
 // logged prompt, since a challenge can force any message into the log.
 func (s *shard) vet(ballot *replica.Input) {
 	f := s.fellow(ballot.Seat)
 	third := s.third(f).peer
 	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
-	bar := f.peer.shunned() || !f.peer.trusted() && !noChoice || !s.founded(f, ballot.Incarnation)
+	bar := f.peer.shunned() || !f.peer.trusted() && !noChoice || !s.founded(f, ballot.Incarnation) && !s.lastResort(f, ballot.Incarnation)
 	switch barred := s.replica.View().Peers[f.seat].Barred; {
 	case bar && !barred:
 		s.prompt(replica.Bar, f.seat)

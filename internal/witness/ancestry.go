@@ -51,6 +51,17 @@ func (w *Witness) Founded(stream chain.Stream) bool {
 	return t != nil && t.confirmed.position > 0 && t.founded()
 }
 
+// Liable reports whether a stream that is not founded rests on an admitted loss, so
+// that a challenge will stand for any successful reply that it gives meanwhile.
+func (w *Witness) Liable(stream chain.Stream) bool {
+	t := w.byName[stream]
+	if t == nil {
+		return false
+	}
+	ancestor, _ := t.lostAncestor(chain.MaxPosition)
+	return ancestor != nil
+}
+
 func (t *track) founded() bool {
 	parent, _ := t.doubtfulAncestor()
 	if parent == nil {

@@ -39,13 +39,19 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.disputed[0], from)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1)
-	case len(t.claims) > 0 && (t.replica == nil || now-t.claims[0].at > stuckFor):
+	case len(t.claims) > 0 && (t.replica == nil || t.gap() || now-t.claims[0].at > stuckFor):
 		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
 			t.fetch(&t.claims[len(t.claims)-1], from)
 		}
 	case len(t.old) > 0:
 		t.fetchOld(now)
 	}
+}
+
+// gap reports whether the feed does not go on where the replay stopped. No waiting
+// mends that: a part was lost with its connection, or hides an entry.
+func (t *track) gap() bool {
+	return t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring

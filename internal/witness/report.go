@@ -51,9 +51,7 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 	ancestor, _ := t.lostAncestor(position)
 	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == Suspected
-	// A feed that does not go on where the replay stopped hides an entry.
-	gap := t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
-	if troubled || gap || founded && position <= t.confirmed.position {
+	if troubled || t.gap() || founded && position <= t.confirmed.position {
 		return frame.Differs
 	}
 	return frame.Ahead
