@@ -122,7 +122,7 @@ func (t *track) resolve(item *fed) bool {
 	}
 	out, ok := source.find(t.gate.Seat, in.Position)
 	if in.Prev, in.Message = out.prev, out.message; ok && third != nil {
-		t.lean(third, in.Position)
+		t.lean(third, out)
 	}
 	return ok
 }
