@@ -19,7 +19,7 @@ const stopPatience = 10 * time.Second
 // A process is one run of a server or gateway.
 type process struct {
 	cmd    *exec.Cmd
-	doomed atomic.Bool   // the lab has told it to end
+	doomed atomic.Bool // the lab has told it to end
 	reaped atomic.Bool
 	ended  chan struct{} // closed once its end has been recorded too
 }

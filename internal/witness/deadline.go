@@ -10,7 +10,7 @@ import (
 // challenge promptly with a little more log, for ever. So an authenticator has a
 // deadline of its own, however many answers come meanwhile. Once that passes, the
 // witness suspects the server, and challenges for the log from the authenticator
-// backwards, which the server had to have before it signed.
+// backwards, which a server that has prepared no false log cannot give.
 
 const earlyProbes = 4
 

@@ -15,7 +15,7 @@ import (
 const (
 	maxFed         = 1 << 14 // feed items that wait
 	maxClaims      = 1 << 15 // authenticators that wait
-	maxOld         = 1 << 10 // of those, the ones from before what is in memory
+	maxOld         = 1 << 10 // and those from before what is in memory
 	maxUnconfirmed = 12      // pieces replayed beyond the last authenticator
 )
 

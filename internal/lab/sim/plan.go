@@ -47,7 +47,7 @@ func (w *world) drawPlan() {
 	p.shards = pick(w, 1, 1, 2, 2, 3, 4)
 	// A long retention leaves no excuse for a late receipt; a short one truncates.
 	p.limits = charter.Limits{Retention: pick(w, 6*sec, 8*sec, 12*sec, time.Hour, time.Hour), Patience: pick(w, 2*sec, 3*sec, 5*sec)}
-	p.limits.Grace = p.limits.Retention * pick[time.Duration](w, 2, 3)
+	p.limits.Grace = p.limits.Retention * time.Duration(pick(w, 2, 3))
 
 	p.storm, p.faultGap = w.between(10*sec, 35*sec), pick(w, 700*ms, 2*sec, 4*sec, 8*sec)
 	for _, f := range faults {
