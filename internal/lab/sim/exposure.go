@@ -68,7 +68,10 @@ func (r *reckoning) excuse(m *member, a *acceptance) string {
 			return f.Server == m.ID && f.Item.Kind() == evidence.KindLoss
 		})
 	})
+	_, logged := r.oracle.logged[a.link()]
 	switch {
+	case !logged && a.by.Server && a.by.lostAt > a.at:
+		return "the one replica that was shown a second history lost its disk"
 	case m.lostDisk && admitted && !r.oracle.misinforms(a):
 		return "it was no false reply, and an admission of loss settles it"
 	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at):

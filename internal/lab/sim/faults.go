@@ -156,7 +156,7 @@ func (w *world) loseDisk(m *member, old bool, down time.Duration) {
 		}
 	}
 	w.crash(m, down)
-	m.disk, m.behind, m.lostDisk = storage.NewMemory(), true, true
+	m.disk, m.behind, m.lostDisk, m.lostAt = storage.NewMemory(), true, true, w.now
 	if old && len(m.backups) > 0 {
 		i := w.rand.IntN(len(m.backups))
 		m.disk = m.backups[i].Clone()

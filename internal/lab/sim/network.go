@@ -11,11 +11,12 @@ import (
 )
 
 type network struct {
-	dialled  map[route]*connection
-	numbered map[uint64]*connection // those of clients, which servers answer on
-	all      []*connection          // in order of dialling
-	cuts     []*cut
-	dataSent map[charter.ID]uint64
+	dialled    map[route]*connection
+	numbered   map[uint64]*connection // those of clients, which servers answer on
+	all        []*connection          // in order of dialling
+	cuts       []*cut
+	dataSent   map[charter.ID]uint64
+	strayUntil time.Duration // when the last of the late frames arrives
 }
 
 func newNetwork() network {
@@ -109,7 +110,9 @@ func (p *process) send(out frame.Outgoing) {
 	}
 	for range copies {
 		if w.chance(w.stray) {
-			w.after(w.between(0, pick(w, 300*ms, 3*sec, 15*sec)), arrive)
+			late := w.between(0, pick(w, 300*ms, 3*sec, 15*sec))
+			w.net.strayUntil = max(w.net.strayUntil, w.now+late)
+			w.after(late, arrive)
 		} else {
 			w.after(w.between(w.latency/10, w.latency), arrive)
 		}

@@ -34,8 +34,12 @@ const (
 	compared     = "R9: every receipt is compared"
 )
 
-// recovery is how long after the healing the promises may take to come true.
-const recovery = 60 * sec
+const (
+	// recovery is how long after the healing the promises may take to come true.
+	recovery = 60 * sec
+	// stillFor is how long a shard that may wait is watched, in case it moves after all.
+	stillFor = 20 * sec
+)
 
 // A reckoning is one look at the promises that take time to come true.
 type reckoning struct {
@@ -90,7 +94,7 @@ func (w *world) demand() {
 			r.checkHistories() // a lost write is the graver news, and often the cause
 			w.breach(r.unmet.Promise, "%s", r.unmet.Detail)
 			return
-		case r.unmet != nil:
+		case r.unmet != nil || w.now < w.net.strayUntil:
 			heldSince = 0
 		case heldSince == 0:
 			heldSince = w.now
@@ -204,7 +208,7 @@ func (r *reckoning) checkProgress(owed []int) {
 		if owed[shard] == 0 && slices.Max(commits) <= slices.Min(commits)+1 {
 			continue
 		}
-		if why := r.mustWait(shard); why != "" && r.now > r.healedAt+recovery/3 {
+		if why := r.mustWait(shard); why != "" && r.now > r.healedAt+stillFor {
 			r.exceptions["shard waits: "+why] = true
 		} else {
 			r.lacks(progress, "shard %d owes %d operations: %s", shard, owed[shard], strings.Join(views, "; "))
@@ -387,7 +391,9 @@ func (r *reckoning) checkReceipts(owed []int) {
 		for _, m := range r.seats(p.stream.Shard) {
 			switch {
 			case m == server || m.rogue || slices.Contains(p.confirmed, m):
-			case owed[p.stream.Shard] > 0 && r.now-p.at < 6*sec: // one of a steady flow of refusals
+			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
+			case owed[p.stream.Shard] > 0 && r.now-p.at > r.limits.Retention && r.mustWait(p.stream.Shard) != "":
+				r.exceptions["receipt unconfirmed: its retention ended while its shard waits"] = true
 			case r.standing[seat{server.ID, p.stream.Shard}]:
 				r.exceptions["receipt unconfirmed: a challenge stands over a lost disk"] = true
 			case r.now-p.at > r.limits.Retention && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):

@@ -20,6 +20,7 @@ type machine struct {
 	// all that it may have acknowledged.
 	behind    bool
 	lostDisk  bool
+	lostAt    time.Duration // the last time
 	crashes   int
 	slowUntil time.Duration
 	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
