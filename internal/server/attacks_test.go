@@ -41,23 +41,36 @@ func TestLieAtAReleasedPositionIsNotAccepted(t *testing.T) {
 	u.await(promised, "the receipt is given up, and not confirmed", func() bool { return u.session.Missed() > 0 })
 }
 
-func TestLieFarAheadIsSuspectedThoughEveryChallengeIsAnswered(t *testing.T) {
+func TestLieInADeadStreamIsNotAcceptedOnTheWordOfAWipedWitness(t *testing.T) {
 	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.lieAt(1 << 60)
+	u := newUnion(t, shortRetention)
+	dead := u.node(0).incarnation
+	u.start(u.seats[0], u.backup(0), 7)
+	u.expectHealth()
+	u.writeMuch()
+	u.run(5 * shortRetention)
+	u.start(u.seats[2], storage.NewMemory(), 8)
+	u.expectHealth()
+	if got := u.lieAs(dead, 30); got != truth {
+		t.Fatalf("the client read %q", got)
+	}
+}
 
-	// The rogue ends a segment before each answer, so it always has a little more to show.
+// dragAuditOut has seat 0 end a segment before each answer, so that it always has
+// a little more to show, and never admit a loss.
+func (u *union) dragAuditOut() {
 	var held []func()
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
-		_, hold := f.(*frame.Evidence)
-		if hold = hold && to == u.seats[0]; hold {
+		e, ok := f.(*frame.Evidence)
+		if ok && to == u.seats[0] {
 			held = append(held, func() { u.deliver(from, to, f) })
+			return true
 		}
-		if e, ok := f.(*frame.Evidence); ok && from == u.seats[0] {
+		if ok && from == u.seats[0] {
 			answer, ok := e.Item.(*evidence.Answer)
 			return ok && answer.Loss != nil
 		}
-		return hold
+		return false
 	}
 	u.everyMoment = func() {
 		if u.now%(400*time.Millisecond) == 0 && len(held) > 0 {
@@ -68,7 +81,26 @@ func TestLieFarAheadIsSuspectedThoughEveryChallengeIsAnswered(t *testing.T) {
 			held = nil
 		}
 	}
-	u.expectSuspicion()
+}
+
+func TestLieFarAheadIsSuspectedThoughEveryChallengeIsAnswered(t *testing.T) {
+	t.Parallel()
+	for name, deaf := range map[string]time.Duration{"at once": 0, "after feigning absence": 5 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+				if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] {
+					ping.Hears = false
+				}
+				return false
+			}
+			u.run(deaf)
+			u.lieAt(1 << 60)
+			u.dragAuditOut()
+			u.expectSuspicion()
+		})
+	}
 }
 
 func TestLieHiddenBehindFallingMarksIsProven(t *testing.T) {
@@ -86,6 +118,48 @@ func TestLieHiddenBehindFallingMarksIsProven(t *testing.T) {
 		}
 		if !u.session.Awaits(lied) && !u.distrusted(0) {
 			t.Fatal("the client no longer waits for the lie to be confirmed")
+		}
+	}
+	u.expectProof()
+}
+
+func TestLieReportedWithReleasedMarksIsProven(t *testing.T) {
+	t.Parallel()
+	const retention = 2 * time.Minute
+	u := newUnion(t, retention)
+	u.run(retention * 3 / 2)
+	position := u.receipt().Authenticator.Position
+	u.run(4 * time.Second)
+	u.lieAt(position)
+	// Every report would be too late.
+	u.everyMoment = func() {
+		if u.now%(300*time.Millisecond) == 0 {
+			u.deliver(u.seats[0], u.client, u.forge(0, u.node(0).incarnation, 3, frame.Item{}))
+		}
+	}
+	u.expectProof()
+}
+
+func TestLieReportedWithUnauditedMarksIsProven(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	position := u.receipt().Authenticator.Position
+	u.run(4 * time.Second)
+	// The client is always shown more of the true log than the witnesses are.
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		return parcel && from == u.seats[0] && to != u.client
+	}
+	mark := func() {
+		s := u.shard(0)
+		s.prompt(replica.Checkpoint, 0)
+		s.n.outbox.add(transport.Peer{Member: u.client, Conn: 1}, &s.log.Checkpoints[len(s.log.Checkpoints)-1].Point, frame.Item{})
+	}
+	mark()
+	u.lieAt(position)
+	u.everyMoment = func() {
+		if u.now%(500*time.Millisecond) == 0 {
+			mark()
 		}
 	}
 	u.expectProof()
@@ -124,7 +198,7 @@ func TestRestartFromAnInventedCheckpointIsNotAccepted(t *testing.T) {
 	u := newUnion(t, longRetention)
 	u.readOften(40)
 	u.shard(0).prompt(replica.Checkpoint, 0)
-	u.run(70 * time.Second) // the witnesses drop that segment from memory
+	u.run(forgotten)
 	end := u.head(0).Position
 	if u.start(u.seats[0], inventedDisk(t, firstBoot, 0), 7); u.head(0).Position >= end {
 		t.Fatal("the invented checkpoint must lie within the audited chain")
@@ -171,6 +245,60 @@ func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {
 	}
 }
 
+func TestLieAfterASecondOpeningIsSuspectedThoughTheLogIsThenLost(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	genuine := u.backup(0)
+	u.start(u.seats[0], inventedDisk(t, 3, 100), firstBoot)
+	u.campaignEagerly()
+	u.await(promised, "the rogue leads", func() bool { return u.view(0).Lead == 0 })
+	if string(u.get().Value) != falsehood {
+		t.Fatal("the rogue has told no lie")
+	}
+
+	// It goes back to its true log and admits losing the rest, but still shows the
+	// invented segment to every challenge for the reply.
+	liar := u.node(0)
+	u.start(u.seats[0], genuine, 9)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if e, ok := f.(*frame.Evidence); ok && to == u.seats[0] {
+			if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil && ch.Audit.Owed != nil {
+				liar.Handle(transport.Peer{Member: from}, f)
+				return true
+			}
+		}
+		return false
+	}
+	u.everyMoment = func() {
+		batch, err := liar.Seal()
+		u.must(err)
+		u.must(batch.Synced())
+		for _, out := range batch.Frames {
+			if _, answer := out.Frame.(*frame.Evidence); answer {
+				u.deliver(u.seats[0], out.To.Member, out.Frame)
+			}
+		}
+	}
+	u.expectSuspicion()
+}
+
+func TestSecondOpeningInForgottenHistoryIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lengthen(func() bool { return u.head(0).Position > 10000 })
+	u.run(forgotten)
+	u.start(u.seats[0], inventedDisk(t, 3, 0), firstBoot)
+	u.dragAuditOut()
+	for end := u.now + promised/2; u.now < end; u.step() {
+		if u.now%TickEvery == 0 {
+			u.shard(0).prompt(replica.Campaign, 0)
+		}
+		if u.view(0).Lead == 0 {
+			t.Fatalf("the invented stream leads\n%s", u)
+		}
+	}
+}
+
 // emptyOffer is a snapshot that would erase the shard on a seat.
 func (u *union) emptyOffer(to replica.Seat) *replica.Message {
 	return &replica.Message{Type: replica.Offer, Seat: to, To: u.node(to).incarnation, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Sessions: []byte{0}}
@@ -200,6 +328,26 @@ func TestSnapshotFromAThrowawayIncarnationIsNotAccepted(t *testing.T) {
 	}
 	u.run(2 * time.Second) // challenged for that incarnation, the rogue admits losing it
 	u.start(u.seats[0], u.backup(0), 7)
+	u.run(10 * time.Second)
+	u.expectNoSnapshot()
+}
+
+func TestSnapshotOfferedInForgottenHistoryIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.readOften(3)
+	u.run(forgotten)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, file := f.(*frame.Evidence)
+		return file && to == u.seats[0]
+	}
+	for _, seat := range replica.Seat(0).Others() {
+		u.deliver(u.seats[0], u.seats[seat], u.forge(0, u.node(0).incarnation, 30+uint64(seat), frame.Item{Entry: u.emptyOffer(seat).Append(nil)}))
+	}
+	u.run(time.Second)
+	u.intercept = nil
+	u.start(u.seats[0], storage.NewMemory(), 7) // so that nothing can be proven
 	u.run(10 * time.Second)
 	u.expectNoSnapshot()
 }
@@ -282,16 +430,8 @@ func TestFloodOfOldAuthenticatorsDoesNotPartTheHonestReplicas(t *testing.T) {
 		}
 		return false
 	}
-	read := &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}}
-	for len(tips) < 36000 {
-		for range 50 {
-			u.node(0).request(transport.Peer{Member: u.client, Conn: 1}, read)
-			u.node(0).serve() // a round for each read
-			clear(u.shard(0).routes)
-		}
-		u.step()
-	}
-	u.run(70 * time.Second) // the witness drops them from memory
+	u.lengthen(func() bool { return len(tips) >= 36000 })
+	u.run(forgotten)
 
 	// It stops acknowledging, so that a write needs seat 1, which it floods.
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
@@ -313,27 +453,31 @@ func TestFloodOfOldAuthenticatorsDoesNotPartTheHonestReplicas(t *testing.T) {
 
 func TestReleasedReceiptCannotKeepAServerSuspected(t *testing.T) {
 	t.Parallel()
-	u := newUnion(t, shortRetention)
-	item, err := evidence.Decode(u.charter.Union(), u.get().Receipt())
-	u.must(err)
-	receipt := item.(*evidence.Receipt)
-	u.run(4 * shortRetention)
-	for _, id := range u.seats[:2] { // both honest seats replace their disks, one at a time
-		u.start(id, storage.NewMemory(), 7)
-		u.expectHealth()
-	}
+	for name, age := range map[string]time.Duration{"before its disk was lost": 4 * shortRetention, "afterwards": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			receipt := u.receipt()
+			u.run(age)
+			for _, id := range u.seats[:2] { // both honest seats replace their disks, one at a time
+				u.start(id, storage.NewMemory(), 7)
+				u.expectHealth()
+				u.run(2 * shortRetention)
+			}
 
-	// Seat 2, the only resident that remembers the reply, challenges for it and will not bear it out.
-	pleaded := false
-	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
-		_, plea := f.(*frame.Plea)
-		_, file := f.(*frame.Evidence)
-		pleaded = pleaded || plea
-		return (plea || file) && to == u.seats[2]
-	}
-	u.challenge(2, u.seats[1], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: receipt.Authenticator, Owed: receipt}})
-	if u.run(promised); !pleaded || u.distrusted(0) {
-		t.Fatalf("the challenge must be taken up (%v), and then settled\n%s", pleaded, u)
+			// Seat 2, the only resident that remembers the reply, challenges for it and will not bear it out.
+			pleaded := false
+			u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+				_, plea := f.(*frame.Plea)
+				_, file := f.(*frame.Evidence)
+				pleaded = pleaded || plea
+				return (plea || file) && to == u.seats[2]
+			}
+			u.challenge(2, u.seats[1], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: receipt.Authenticator, Owed: receipt}})
+			if u.run(promised); !pleaded || u.distrusted(0) {
+				t.Fatalf("the challenge must be taken up (%v), and then settled\n%s", pleaded, u)
+			}
+		})
 	}
 }
 

@@ -28,6 +28,9 @@ const (
 	// promised is the time within which P3 promises a proof or suspicion.
 	promised = time.Minute
 
+	// forgotten is when a witness has dropped an audited segment from memory.
+	forgotten = 70 * time.Second
+
 	longRetention  = time.Hour // nothing is released within a test
 	shortRetention = 20 * time.Second
 
@@ -241,6 +244,27 @@ func (u *union) get() *session.Result {
 	return u.do(session.Op{Kind: replica.Get, Key: []byte(theKey)})
 }
 
+// receipt reads, and returns the reply's receipt.
+func (u *union) receipt() *evidence.Receipt {
+	u.t.Helper()
+	item, err := evidence.Decode(u.charter.Union(), u.get().Receipt())
+	u.must(err)
+	return item.(*evidence.Receipt)
+}
+
+// lengthen has the leader run a round for each of many reads that no client awaits.
+func (u *union) lengthen(until func() bool) {
+	read := &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}}
+	for !until() {
+		for range 50 {
+			u.node(0).request(transport.Peer{Member: u.client, Conn: 1}, read)
+			u.node(0).serve()
+			clear(u.shard(0).routes)
+		}
+		u.step()
+	}
+}
+
 // readOften lengthens the streams, and lets the witnesses audit them.
 func (u *union) readOften(times int) {
 	for range times {
@@ -274,6 +298,12 @@ func (u *union) forge(seat replica.Seat, incarnation chain.Incarnation, position
 // choice. It returns the value with which the client's read ends.
 func (u *union) lieAt(position uint64) string {
 	u.t.Helper()
+	return u.lieAs(u.node(0).incarnation, position)
+}
+
+// lieAs is lieAt in any incarnation's stream.
+func (u *union) lieAs(incarnation chain.Incarnation, position uint64) string {
+	u.t.Helper()
 	before, told := u.intercept, false
 	defer func() { u.intercept = before }()
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
@@ -282,7 +312,7 @@ func (u *union) lieAt(position uint64) string {
 			return before != nil && before(from, to, f)
 		}
 		reply := replica.Reply{Request: requests.Calls[0].Request, Status: replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(falsehood))}}
-		u.deliver(u.seats[0], u.client, u.forge(0, u.node(0).incarnation, position, frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}))
+		u.deliver(u.seats[0], u.client, u.forge(0, incarnation, position, frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}))
 		told = true
 		return true
 	}
