@@ -39,3 +39,26 @@ An issuer that went back in time may believe in a dead incarnation of its peer. 
 again, naming the dead one. We first meant it to stop and collect both vouchers anew, and dropped that on paper: any
 replica could then halt a shard by saying so and falling silent. So it carries on, and instead an issuer never readmits
 an incarnation that it has itself displaced.
+
+## What the model checker said
+
+The rule was then written in Promela (`model/`, run by `model/check`). No search with one disk lost at a time found two
+leaders or a lost entry, and the checker finds each of six planted faults. But
+"every such point was on two disks, so one lost disk cannot put it out of reach" was wrong twice.
+
+1. **Two disks are not enough for an entry of an earlier term.** Two seats lead in turn, each alone. One sends the third
+   a batch that is cut before its own term's entry, restarts on a good disk, and is given that acknowledgement as its
+   floor. The other wins again, overwrites the entry on both disks with a cut batch of older ones, and loses its disk.
+   Nobody can reach the floor. It takes five terms, and the replica did the same when driven through those steps with
+   1 MiB values. Since d83005f `acked` takes only entries of the leader's own term, the only ones that an acknowledgement
+   can commit. The old rule stays in the model as `acked-any-term`.
+2. **A voucher can outlive its disk.** If it arrives after its issuer was wiped and vouched for, its floor may be on one
+   disk only, and a second loss before any election wedges the shard (`hasty-second-loss`). The rule is unchanged: a seat
+   has recovered when it has heard from a leader, not when it has its vouchers.
+
+Both were suspected while writing the model, and needed searches aimed at them; the general ones are too shallow.
+With two disks lost at once every property fails, and a committed entry can vanish without the shard waiting.
+
+The first model queued hails and rejections, and passed 3 million states unfinished with two terms, one entry, one
+restart and one delayed message. Letting any incarnation hail at any time, and leaving out doomed elections, brought that
+to 450,770; erasing what can no longer matter, and not losing vouchers that could as well be sent later, to 135,296.
