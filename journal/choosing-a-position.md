@@ -33,6 +33,16 @@ attack, and not its kind. `internal/server/attacks_test.go` holds attacks from b
 | Sign under a dead incarnation that a wiped witness never knew | The witness called the unknown fresh | Only the current incarnation is fresh |
 | Challenge for the last hour before a lost disk | Only the server lodged releases, and it had forgotten the stream | Residents lodge their own |
 
+Its second pass (829f6a1) found six more. Junk could use up the client's budget for handing receipts over, which now
+goes only to replies that it acted on. A stream that was never founded could be elected as a last resort, or by a
+witness that had never been shown its parent, and then serve: an unfounded stream is now never called fresh, and has a
+deadline once it serves. A position counts as old after seconds, no longer after half a retention. An offer from before
+a stream's opening is not installed. And a rogue witness's doubt no longer outlasts the honest one's late word.
+
+Each round found less, but none found nothing. **This is where we would look for the next escape.** The root is that a
+server names its own position and history; a design in which acknowledgements and requests bind hashes, and not
+positions, might remove the class, at 32 bytes a message.
+
 ## A released position
 
 This one cannot be proven: the true history is gone, and nothing that a server signs about time can be held against it.
@@ -41,7 +51,8 @@ This one cannot be proven: the true history is gone, and nothing that a server s
   (arithmetic), and shows only that the receipt differs, not that the server signed the other.
 - **Have each request commit to a recent authenticator.** A client has none for a stream that it meets for the first time.
 - **Detect it afterwards.** Kept, as the verdict `TooLate`, but by then the client has acted.
-- **Ask the witnesses first** (chosen; `internal/session/age.go`). It costs one round trip when a client first meets a
+- **Ask the witnesses first** (chosen; `internal/session/age.go`). Only a position that one has not yet
+  audited, or only just, of the current and founded incarnation, is fresh. It costs one round trip when a client first meets a
   stream, and two small frames to each witness eight times a retention. One witness's word that the position is fresh
   is enough, because otherwise a rogue follower could stop a shard with no evidence against it.
 

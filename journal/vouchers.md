@@ -31,7 +31,7 @@ is that a shard with one replica down and another restarted waits for the first.
    issuer acknowledged *to that seat*, which each replica now remembers. The issuer's own floor covers what it has
    itself forgotten. Every such point was on two disks, so one lost disk cannot put it out of reach.
 
-The three seeds then passed. The argument is in `floorFor`; it has been simulated but not model-checked.
+The three seeds then passed. The argument is in `floorFor`. The model checker then corrected it once more (below).
 
 ## An issuer with an old disk
 

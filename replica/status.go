@@ -72,3 +72,8 @@ func (r *Replica) Within(other *Replica) bool {
 	}
 	return true
 }
+
+// WouldOffer reports whether an Offer is of the replica's own newest snapshot.
+func (r *Replica) WouldOffer(m *Message) bool {
+	return r.log.point(r.rootIndex) == logPoint{m.LogTerm, m.Index} && r.root == m.Root && bytes.Equal(r.rootSessions, m.Sessions)
+}

@@ -148,7 +148,7 @@ func (*AgeAsk) kind() kind                         { return kindAgeAsk }
 func (f *AgeAsk) append(b []byte, _ *coder) []byte { return f.Stream.Append(b) }
 func (f *AgeAsk) read(r *wire.Reader, _ *coder)    { f.Stream.Read(r) }
 
-// An Age says that a stream up to Old was audited at least half a retention ago,
+// An Age says that a stream up to Old holds no fresh reply,
 // and up to Released is beyond comparison.
 type Age struct {
 	Stream        chain.Stream

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // age is what a stream's witnesses have said of it.
 type age struct {
 	stream     chain.Stream
-	old        map[charter.ID]uint64
+	words      map[charter.ID]word
 	askedAt    time.Duration
 	validUntil time.Duration
 	awaited    []charter.ID
@@ -34,21 +35,26 @@ type age struct {
 	doubted    bool // a reply was refused, so the next has the witnesses asked again
 }
 
-type parkedReply struct {
-	parcel *frame.Parcel
-	item   int
+type word struct {
+	old uint64
+	at  time.Duration
 }
 
-// vetted reports whether item i of a parcel may be accepted now. If it is too soon
+type parkedReply struct {
+	parcel  *frame.Parcel
+	receipt *held
+}
+
+// vetted reports whether a reply in a parcel may be accepted now. If it is too soon
 // to say, replied is called for it again later.
-func (s *Session) vetted(p *frame.Parcel, i int, c *call) bool {
-	stream, now := p.Seal.Stream(i), s.Host.Now()
+func (s *Session) vetted(p *frame.Parcel, h *held, c *call) bool {
+	stream, now := p.Seal.Stream(h.point), s.Host.Now()
 	a := s.ages[stream]
 	if a == nil {
 		if len(s.ages) == maxAges {
 			clear(s.ages)
 		}
-		a = &age{stream: stream, old: map[charter.ID]uint64{}}
+		a = &age{stream: stream, words: map[charter.ID]word{}}
 		s.ages[stream] = a
 	}
 	if a.doubted && now-a.askedAt > 2*ageWait {
@@ -58,21 +64,22 @@ func (s *Session) vetted(p *frame.Parcel, i int, c *call) bool {
 		s.askAge(a, now)
 	}
 	if now >= a.validUntil && len(a.awaited) > 0 {
-		a.parked = append(a.parked, parkedReply{p, i})
+		a.parked = append(a.parked, parkedReply{p, h})
 		return false
 	}
 	// One witness's doubt does not outweigh the other's word, or a rogue follower
 	// could stop the shard.
-	for _, old := range a.old {
-		if p.Seal.Points[i].Position > old {
+	maps.DeleteFunc(a.words, func(id charter.ID, w word) bool { return now-w.at > 2*s.renewEvery() || s.exposed(id) })
+	for _, w := range a.words {
+		if h.position > w.old {
 			return true
 		}
 	}
-	if len(a.old) > 0 {
+	if len(a.words) > 0 {
 		// The witnesses may only have been slow to learn of a new incarnation.
 		c.why, a.doubted = "the reply was signed at a position too old to audit", true
 	}
-	return len(a.old) == 0
+	return len(a.words) == 0
 }
 
 func (s *Session) renewEvery() time.Duration {
@@ -80,13 +87,9 @@ func (s *Session) renewEvery() time.Duration {
 }
 
 func (s *Session) askAge(a *age, now time.Duration) {
-	if now >= a.validUntil {
-		clear(a.old)
-	}
 	a.askedAt, a.awaited = now, nil
 	for _, id := range s.charter.Seats(a.stream.Shard) {
 		if id == a.stream.Server || s.exposed(id) {
-			delete(a.old, id)
 			continue
 		}
 		if s.send(id, &frame.AgeAsk{Stream: a.stream}); !s.server(id).silent {
@@ -106,7 +109,7 @@ func (s *Session) aged(v *server, f *frame.Age) {
 	if _, resident := s.charter.SeatOf(f.Stream.Shard, v.id); !resident || v.id == f.Stream.Server || s.exposed(v.id) {
 		return
 	}
-	a.old[v.id] = f.Old
+	a.words[v.id] = word{f.Old, s.Host.Now()}
 	if a.awaited = slices.DeleteFunc(a.awaited, func(id charter.ID) bool { return id == v.id }); len(a.awaited) == 0 {
 		s.unpark(a)
 	}
@@ -116,7 +119,7 @@ func (s *Session) unpark(a *age) {
 	parked := a.parked
 	a.parked, a.awaited, a.validUntil = nil, nil, a.askedAt+2*s.renewEvery()
 	for _, r := range parked {
-		s.replied(r.parcel, r.item)
+		s.replied(r.parcel, r.receipt)
 	}
 }
 
@@ -129,7 +132,6 @@ func (s *Session) tickAges(now time.Duration) {
 			if v := s.server(id); v.heardAt < a.askedAt {
 				v.silent = true
 			}
-			delete(a.old, id)
 		}
 		s.unpark(a)
 	}

@@ -172,8 +172,9 @@ func (h *shard) moveOnFrom(v *server) {
 	h.leader = (slices.Index(h.seats[:], v.id) + 1) % len(h.seats)
 }
 
-// replied acts on item i of a parcel.
-func (s *Session) replied(p *frame.Parcel, i int) {
+// replied acts on one item of a parcel.
+func (s *Session) replied(p *frame.Parcel, h *held) {
+	i := h.point
 	item, v := &p.Items[i], s.server(p.Seal.Server)
 	reply := item.Reply
 	if reply == nil {
@@ -191,9 +192,10 @@ func (s *Session) replied(p *frame.Parcel, i int) {
 		}
 		return
 	}
-	if c.doubt = true; !s.vetted(p, i, c) {
+	if c.doubt = true; !s.vetted(p, h, c) {
 		return
 	}
+	h.accepted = true
 	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,

@@ -61,6 +61,7 @@ type held struct {
 	print       frame.Print
 	entry       []byte
 	left        int      // witnesses
+	accepted    bool     // the client acted on it
 	unconfirmed [2]uint8 // verdicts, by witness
 }
 
@@ -97,7 +98,7 @@ type sentSighting struct {
 	held  []*held
 }
 
-func (s *Session) hold(p *frame.Parcel) {
+func (s *Session) hold(p *frame.Parcel) []held {
 	var ticket uint64
 	if s.Spool != nil {
 		bare := frame.Parcel{Seal: p.Seal, Items: make([]frame.Item, len(p.Items))}
@@ -107,12 +108,12 @@ func (s *Session) hold(p *frame.Parcel) {
 		record, _ := frame.Encode(s.Checker, &bare)
 		ticket = s.Spool.Keep(append(wire.AppendUint(nil, p.Seal.Server), record...))
 	}
-	s.holdSpooled(p, ticket, false)
+	return s.holdSpooled(p, ticket, false)
 }
 
 // Hold has a genuine receipt compared, whoever it was given to.
 func (s *Session) Hold(receipt *evidence.Receipt) {
-	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}})
+	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}})[0].accepted = true
 }
 
 // Recover holds again the receipts in a record that an earlier run spooled.
@@ -127,12 +128,12 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	}
 }
 
-func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) {
+func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []held {
 	parcel := &heldParcel{earlier: earlier, seal: p.Seal, at: s.Host.Now(), ticket: ticket, left: len(p.Items)}
 	all := make([]held, len(p.Items))
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = held{parcel: parcel, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2}
+		*h = held{parcel: parcel, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2, accepted: earlier}
 		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
 			h.entry = entry
 		}
@@ -141,6 +142,7 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) {
 		sighted.queues[0].add(h)
 		sighted.queues[1].add(h)
 	}
+	return all
 }
 
 func (s *Session) sighted(stream chain.Stream) *sighted {
@@ -310,14 +312,18 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	sightings := v.sent[i].sightings
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
 	var show []*held
+	var overdue int
 	for i, sent := range sightings {
 		// A server can spoil a sighting with one position that is always too old or too
-		// new. So a receipt that stays unconfirmed is handed over whatever the verdict.
+		// new. So an accepted reply that stays unconfirmed is handed over whatever the verdict.
 		if verdict := f.Verdicts[i]; verdict == frame.Ahead || verdict == frame.TooLate {
 			for _, h := range sent.held {
+				if !h.accepted {
+					continue // or junk could crowd out what matters
+				}
 				if count := &h.unconfirmed[sent.queue.which]; *count%handOverEvery != handOverAfter {
 					*count++
-				} else if len(show) < maxShown {
+				} else if overdue++; overdue <= maxShown {
 					*count++
 					show = append(show, h)
 				}

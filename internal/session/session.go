@@ -145,9 +145,9 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	switch f := f.(type) {
 	case *frame.Parcel:
 		if len(f.Items) > 0 && !s.exposed(v.id) {
-			s.hold(f)
-			for i := range f.Items {
-				s.replied(f, i)
+			receipts := s.hold(f)
+			for i := range receipts {
+				s.replied(f, &receipts[i])
 			}
 		}
 	case *frame.Value:

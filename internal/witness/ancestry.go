@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/wire"
@@ -16,6 +18,12 @@ const maxAncestors = 1 << 10
 
 // ancestry is how a track is tied to those before and after it.
 type ancestry struct {
+	opened uint64 // the position of the opening, if that came in full form
+	// predates says that the stream, or one that continues it, was the first of its
+	// seat that this run of the witness heard from.
+	predates bool
+	// servedAt is when a successful reply was shown while the stream was in doubt.
+	servedAt time.Duration
 	// parent is the position that the stream continues from, while that is in doubt.
 	parent *chain.Authenticator
 	// If that was lost and the stream was founded by agreement, its replies up to
@@ -65,7 +73,7 @@ func (w *Witness) Liable(stream chain.Stream) bool {
 func (t *track) founded() bool {
 	parent, _ := t.doubtfulAncestor()
 	if parent == nil {
-		t.parent = nil
+		t.parent, t.servedAt = nil, 0
 	}
 	return parent == nil
 }
@@ -78,7 +86,7 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 		if parent == nil {
 			return u, u.parent // the server is exposed
 		}
-		if depth == maxAncestors || !parent.vouches(u.parent) {
+		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.vouches(u.parent, u.predates) {
 			return parent, u.parent
 		}
 		u = parent
@@ -88,14 +96,14 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 
 // vouches reports whether a handover is on the audited chain, and sees to it that
 // it is compared if it still can be.
-func (t *track) vouches(handover *chain.Authenticator) bool {
+func (t *track) vouches(handover *chain.Authenticator, predates bool) bool {
 	c := claimOf(handover, nil, t.w.World.Now())
 	if c.handover = true; t.handovers == nil {
 		t.handovers = map[wire.Hash]handoverState{}
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case c.position <= t.floor && t.confirmed.position < c.position:
+	case predates && c.position <= t.floor && t.confirmed.position < c.position:
 		// This witness never knew the stream that far, as after losing its own disk. It
 		// has the word of two others for where its own audit begins, here as anywhere.
 		return true
@@ -144,7 +152,7 @@ func (t *track) foundByAgreement() {
 	}
 	if t.beyondComparison() && t.replica.Within(t.w.Own(t.stream.Shard)) {
 		_, t.doubted = t.doubtfulAncestor()
-		t.parent, t.agreedAt = nil, t.head.Position
+		t.parent, t.agreedAt, t.servedAt = nil, t.head.Position, 0
 	}
 }
 

@@ -33,7 +33,7 @@ func (t *track) heeds(c claim) bool {
 	n := len(t.claims)
 	falls := n > 0 && c.position < t.claims[n-1].position && c.at-t.claims[n-1].at > 2*stuckFor
 	_, inMemory := t.hashAt(c.position)
-	return t.expect(c) && !t.lost && !falls && (inMemory || c.position > t.head.Position)
+	return t.expect(c) && !t.lost && !falls && c.position > t.opened && (inMemory || c.position > t.head.Position)
 }
 
 func (t *track) watchDeadline(now time.Duration) {
@@ -89,6 +89,9 @@ func (t *track) waitingSince(now time.Duration) time.Duration {
 		if c.weighty() {
 			now = min(now, c.at)
 		}
+	}
+	if t.servedAt != 0 && !t.founded() {
+		now = min(now, t.servedAt)
 	}
 	for _, o := range t.owed {
 		now = min(now, o.at)

@@ -214,7 +214,7 @@ func (t *track) adopt(replay *evidence.Replay) {
 	t.outputs.dropFrom(s.First())
 	t.dropPrintsFrom(s.First())
 	// Entries before the opening are another stream's, and are audited as such.
-	t.printed = max(t.printed, replay.Opened)
+	t.printed, t.opened = max(t.printed, replay.Opened), max(t.opened, replay.Opened)
 	for _, entry := range s.Entries {
 		if t.shard != nil && replica.KindOf(entry) == replica.KindMessage && t.head.Position >= replay.Opened {
 			m, _ := replica.ParseMessage(slices.Clone(entry))

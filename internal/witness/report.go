@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"time"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -57,8 +59,8 @@ func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 	return frame.Ahead
 }
 
-// Age says how much of a stream this witness may release soon. No fresh reply is
-// there, and a lie put there would soon be beyond proof, so clients accept none.
+// Age says how much of a stream holds no fresh reply. A lie put there might soon be
+// released and beyond proof, so clients accept none.
 func (w *Witness) Age(stream chain.Stream) *frame.Age {
 	age := &frame.Age{Stream: stream, Old: chain.MaxPosition}
 	t := w.byName[stream]
@@ -66,16 +68,22 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 		return age
 	}
 	// A fresh reply is from the incarnation that this server has vouched for.
-	if age.Released = max(t.floor, t.released); w.Own(stream.Shard).Current(t.gate.Seat) != stream.Incarnation || t.confirmed.position == 0 {
-		return age
-	}
-	age.Old = age.Released
-	for _, a := range t.audited {
-		if w.World.Now()-a.at >= w.Checker.Charter.Limits().Retention/2 {
-			age.Old = max(age.Old, a.position)
-		}
+	age.Released = max(t.floor, t.released)
+	if w.Own(stream.Shard).Current(t.gate.Seat) == stream.Incarnation && w.Founded(stream) {
+		age.Old = max(age.Released, t.lately[0].position)
 	}
 	return age
+}
+
+// agesAfter is how long after its audit a position counts as old, at the least.
+func (w *Witness) agesAfter() time.Duration {
+	return min(w.Docket.patience, w.Checker.Charter.Limits().Retention/4)
+}
+
+func (t *track) age(now time.Duration) {
+	if now-t.lately[1].at >= t.w.agesAfter() {
+		t.lately = [2]auditedAt{t.lately[1], {t.confirmed.position, now}}
+	}
 }
 
 // Receipts compares the authenticators that a client hands over.
@@ -88,6 +96,9 @@ func (w *Witness) Receipts(receipts []evidence.Receipt) {
 		}
 		if ancestor, handover := t.lostAncestor(receipt.Authenticator.Position); ancestor == nil {
 			t.expect(claimOf(&receipt.Authenticator, receipt.Entry, w.World.Now()))
+			if t.servedAt == 0 && !t.founded() && succeeded(receipt) {
+				t.servedAt = w.World.Now()
+			}
 		} else if succeeded(receipt) {
 			ancestor.owe(handover, receipt)
 		} else {

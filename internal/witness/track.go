@@ -59,7 +59,8 @@ type track struct {
 	saved   savedTrack
 	saveAt  time.Duration
 
-	audited  []auditedAt // not yet released, oldest first
+	lately   [2]auditedAt // how far the audit was a little while ago, and a while before that
+	audited  []auditedAt  // not yet released, oldest first
 	released uint64
 	lodged   []evidence.Release // see Lodge
 }

@@ -89,6 +89,7 @@ type shard struct {
 	live [charter.Seats][]*track
 	// caughtUp is when any of each seat's tracks last was; a new one starts from there.
 	caughtUp [charter.Seats]time.Duration
+	heard    [charter.Seats]bool
 }
 
 // maxLive bounds the replays of one seat, however many incarnations it invents.
@@ -149,6 +150,9 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if t == nil {
 			continue
 		}
+		if seat := t.gate.Seat; !t.shard.heard[seat] {
+			t.shard.heard[seat], t.predates = true, true
+		}
 		c := claim{position: point.Position, hash: point.Hash(), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
 		if !t.heeds(c) {
 			item.Input = nil
@@ -170,10 +174,10 @@ func (w *Witness) Heeds(a *chain.Authenticator) bool {
 }
 
 // Backs reports whether the offer of a snapshot is on the audited chain.
-// If the stream is not founded, the third replica must have the same root.
+// If the stream is not founded, the third replica must have the same snapshot.
 func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
-	t, position, root := w.byName[stream], offer.Position, offer.Message.Root
-	if t == nil || position > t.confirmed.position || len(t.disputed) > 0 {
+	t, position := w.byName[stream], offer.Position
+	if t == nil || position <= t.opened || position > t.confirmed.position || len(t.disputed) > 0 {
 		return false
 	}
 	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
@@ -181,7 +185,7 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	}
 	third := t.shard.live[replica.NoSeat-t.shard.seat-t.gate.Seat]
 	return t.foundedAt(position) || slices.ContainsFunc(third, func(u *track) bool {
-		return u.replica != nil && u.replica.View().Root == root && u.founded()
+		return u.replica != nil && u.replica.WouldOffer(offer.Message) && u.founded()
 	})
 }
 
@@ -262,6 +266,7 @@ func (w *Witness) Tick() {
 			t.saveAt = now + saveEvery
 			t.tidy(now)
 			t.watchDeadline(now)
+			t.age(now)
 			t.release(now, &releases)
 			t.save()
 		}
