@@ -240,6 +240,9 @@ func (p *play) write(verb string, args []string) replica.Request {
 	q := replica.Request{Op: replica.Delete, Client: p.Client(0), Key: []byte(args[0]), Session: 1, Seq: uint64(len(p.writes) + 1)}
 	if args = args[1:]; verb == "put" {
 		q.Op, q.Value, q.Size, args = replica.Put, wire.Sum([]byte(args[0])), uint32(len(args[0])), args[1:]
+		if string(q.Key) == "big" {
+			q.Size = replica.MaxValue
+		}
 	}
 	for option := range slices.Chunk(args, 2) {
 		switch n := p.number(option[1]); option[0] {

@@ -56,6 +56,36 @@ func TestLieInADeadStreamIsNotAcceptedOnTheWordOfAWipedWitness(t *testing.T) {
 	}
 }
 
+func TestLieAtAReleasedPositionIsNotAcceptedOnTheWordOfAWitnessThatAuditedItLate(t *testing.T) {
+	t.Parallel()
+	const retention = 4 * time.Minute
+	u := newUnion(t, retention)
+	// The rogue keeps history that is released, so that a wiped witness audits it afresh.
+	var held []func()
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, releases := f.(*frame.Releases)
+		if releases = releases && to == u.seats[0]; releases {
+			held = append(held, func() { u.deliver(from, to, f) })
+		}
+		return releases
+	}
+	u.writeMuch()
+	u.readOften(5)
+	u.run(retention * 3 / 2)
+	u.start(u.seats[2], storage.NewMemory(), 8)
+	if u.run(forgotten + 10*time.Second); len(held) == 0 {
+		t.Fatal("nothing was released")
+	}
+	for _, deliver := range held {
+		deliver()
+	}
+	u.run(2 * time.Second)
+	u.startClient(5)
+	if got := u.lieAt(30); got != truth {
+		t.Fatalf("the client read %q", got)
+	}
+}
+
 // dragAuditOut has seat 0 end a segment before each answer, so that it always has
 // a little more to show, and never admit a loss.
 func (u *union) dragAuditOut() {
@@ -140,6 +170,35 @@ func TestLieReportedWithReleasedMarksIsProven(t *testing.T) {
 	u.expectProof()
 }
 
+func TestLieBuriedUnderJunkReceiptsIsProven(t *testing.T) {
+	t.Parallel()
+	const retention = 2 * time.Minute
+	u := newUnion(t, retention)
+	u.run(retention * 3 / 2)
+	position := u.receipt().Authenticator.Position
+	u.run(8 * time.Second)
+
+	// Marks that nobody will ever confirm, and more than the client hands over at once.
+	junk := &frame.Parcel{Seal: new(chain.Parcel), Items: make([]frame.Item, 1<<14)}
+	for i := range junk.Items {
+		junk.Seal.Points = append(junk.Seal.Points, chain.Point{Position: uint64(i + 1)})
+	}
+	u.node(0).signer.Seal(chain.Incarnation{7}, []*chain.Parcel{junk.Seal})
+	u.deliver(u.seats[0], u.client, junk)
+	u.run(5 * time.Second)
+
+	if u.lieAt(position) != falsehood {
+		t.Fatal("the rogue has told no lie")
+	}
+	// Every report would be too late, so only the receipt itself can show the lie.
+	u.everyMoment = func() {
+		if u.now%(300*time.Millisecond) == 0 {
+			u.deliver(u.seats[0], u.client, u.forge(0, u.node(0).incarnation, 3, frame.Item{}))
+		}
+	}
+	u.expectProof()
+}
+
 func TestLieReportedWithUnauditedMarksIsProven(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
@@ -168,8 +227,8 @@ func TestLieReportedWithUnauditedMarksIsProven(t *testing.T) {
 // inventedDisk returns a disk for seat 0 on which theKey holds the falsehood, in a
 // later term than the true one. The seed decides the incarnation that wrote it. A
 // union of the rogue's own makes it up; only its last checkpoint is ever shown.
-func inventedDisk(t *testing.T, seed uint64, reads int) *storage.Memory {
-	u := bootUnion(t, longRetention, [...]uint64{seed, 2, 2})
+func inventedDisk(like *union, seed uint64, reads int) *storage.Memory {
+	u := bootUnion(like.t, like.charter.Limits().Retention, [...]uint64{seed, 2, 2})
 	u.put(theKey, falsehood)
 	for i := range 12 {
 		u.put(fmt.Sprint("other ", i), "v")
@@ -200,30 +259,142 @@ func TestRestartFromAnInventedCheckpointIsNotAccepted(t *testing.T) {
 	u.shard(0).prompt(replica.Checkpoint, 0)
 	u.run(forgotten)
 	end := u.head(0).Position
-	if u.start(u.seats[0], inventedDisk(t, firstBoot, 0), 7); u.head(0).Position >= end {
+	if u.start(u.seats[0], inventedDisk(u, firstBoot, 0), 7); u.head(0).Position >= end {
 		t.Fatal("the invented checkpoint must lie within the audited chain")
 	}
 
-	// The rogue has its new stream audited, and admits a loss, before it hails anyone.
-	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+	u.showBeforeHailing() // it admits a loss meanwhile
+	u.campaignEagerly()
+	u.expectUnfounded()
+}
+
+// showBeforeHailing has seat 0's new stream audited before its hails arrive.
+func (u *union) showBeforeHailing() {
+	before := u.intercept
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		_, parcel := f.(*frame.Parcel)
-		return parcel && from == u.seats[0]
+		return parcel && from == u.seats[0] || before != nil && before(from, to, f)
 	}
 	for _, id := range u.seats[1:] {
 		u.deliver(u.seats[0], id, &frame.Tip{Authenticator: u.head(0)})
 	}
 	u.run(900 * time.Millisecond)
-	u.intercept = nil
-	u.campaignEagerly()
+	u.intercept = before
+}
 
+// expectUnfounded checks that seat 0's stream is neither founded nor elected.
+func (u *union) expectUnfounded() {
+	u.t.Helper()
 	for end := u.now + promised; u.now < end; u.step() {
 		for _, seat := range replica.Seat(0).Others() {
 			if u.node(seat).witness.Founded(u.head(0).Stream) || u.view(0).Lead == 0 {
-				t.Fatalf("the invented stream is founded, or leads\n%s", u)
+				u.t.Fatalf("the invented stream is founded, or leads\n%s", u)
 			}
 		}
 	}
 	u.expectTruth()
+}
+
+func TestRestartFromAReleasedThrowawayIncarnationIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	const throwawaySeed = 3
+	u := newUnion(t, shortRetention)
+	invented := inventedDisk(u, throwawaySeed, 0)
+
+	// Beside its true stream the rogue runs a clean, empty one that hails nobody. It has
+	// the name of the invented disk's stream, and is longer.
+	genuine := u.node(0)
+	u.start(u.seats[0], invented.Clone(), 7)
+	handover := u.head(0).Position
+	u.start(u.seats[0], storage.NewMemory(), throwawaySeed)
+	for u.head(0).Position < handover+50 {
+		u.shard(0).prompt(replica.Forget, 0)
+	}
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).prompt(replica.Forget, 0)
+	throwaway, end := u.node(0), u.head(0)
+	u.nodes[u.seats[0]] = genuine
+
+	// It shows that stream until two witnesses have released it, and then only their releases.
+	var releases []evidence.Release
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		switch f := f.(type) {
+		case *frame.Releases:
+			for _, l := range f.Releases {
+				if to == u.seats[0] && l.Stream == end.Stream && l.Position >= end.Position && (len(releases) == 0 || releases[0].Member != l.Member) {
+					releases = append(releases, l)
+				}
+			}
+		case *frame.Evidence:
+			ch, ok := f.Item.(*evidence.Challenge)
+			if !ok || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != end.Stream {
+				return false
+			}
+			if len(releases) < 2 {
+				throwaway.Handle(transport.Peer{Member: from}, f)
+			} else {
+				u.jobs = append(u.jobs, func() func() {
+					return func() {
+						u.deliver(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Releases: releases[:2]}})
+					}
+				})
+			}
+			return true
+		}
+		return false
+	}
+	u.everyMoment = func() { u.answerFrom(throwaway) }
+	for _, id := range []charter.ID{u.seats[2], u.charter.Outside(0)[0]} {
+		u.deliver(u.seats[0], id, &frame.Tip{Why: frame.ToRelease, Authenticator: end})
+	}
+	u.await(10*shortRetention, "the throwaway stream is released", func() bool { return len(releases) >= 2 })
+	u.run(forgotten)
+
+	// Seat 1 never audited the stream that the invented disk continues.
+	u.start(u.seats[0], invented, 7)
+	u.campaignEagerly()
+	u.showBeforeHailing()
+	u.expectUnfounded()
+}
+
+// answerFrom delivers the answers of a second process with seat 0's key, and nothing else of it.
+func (u *union) answerFrom(n *Node) {
+	batch, err := n.Seal()
+	u.must(err)
+	u.must(batch.Synced())
+	for _, out := range batch.Frames {
+		if _, answer := out.Frame.(*frame.Evidence); answer {
+			u.deliver(u.seats[0], out.To.Member, out.Frame)
+		}
+	}
+}
+
+func TestLieOfALeaderOfLastResortIsNotAcceptedOnceItsHandoverIsReleased(t *testing.T) {
+	t.Parallel()
+	const retention = 3 * time.Minute
+	u := newUnion(t, retention)
+	u.readOften(40)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.run(forgotten)
+	u.start(u.seats[0], inventedDisk(u, firstBoot, 0), 7)
+
+	// The honest seats are parted until, for want of a leader, they elect the rogue.
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
+		return from == u.seats[1] && to == u.seats[2] || from == u.seats[2] && to == u.seats[1]
+	}
+	u.campaignEagerly()
+	u.await(promised, "the rogue leads", func() bool { return u.view(0).Lead == 0 })
+	u.intercept = nil
+
+	// It serves nobody until no challenge could stand for a reply.
+	u.await(2*retention, "the handover is released", func() bool {
+		return !u.node(1).witness.Liable(u.head(0).Stream) && !u.node(2).witness.Liable(u.head(0).Stream)
+	})
+	if u.view(0).Lead != 0 {
+		t.Fatalf("the rogue no longer leads, so it tells no lie\n%s", u)
+	}
+	u.expectTruth()
+	u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
 }
 
 func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {
@@ -231,7 +402,7 @@ func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {
 	u := newUnion(t, longRetention)
 	audited := u.head(0)
 	// The same incarnation opens again, far ahead, on invented state.
-	u.start(u.seats[0], inventedDisk(t, 3, 100), firstBoot)
+	u.start(u.seats[0], inventedDisk(u, 3, 100), firstBoot)
 	if again := u.head(0); again.Stream != audited.Stream || again.Position < audited.Position+100 {
 		t.Fatal("the stream must open again beyond its audited part")
 	}
@@ -249,7 +420,7 @@ func TestLieAfterASecondOpeningIsSuspectedThoughTheLogIsThenLost(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	genuine := u.backup(0)
-	u.start(u.seats[0], inventedDisk(t, 3, 100), firstBoot)
+	u.start(u.seats[0], inventedDisk(u, 3, 100), firstBoot)
 	u.campaignEagerly()
 	u.await(promised, "the rogue leads", func() bool { return u.view(0).Lead == 0 })
 	if string(u.get().Value) != falsehood {
@@ -269,16 +440,7 @@ func TestLieAfterASecondOpeningIsSuspectedThoughTheLogIsThenLost(t *testing.T) {
 		}
 		return false
 	}
-	u.everyMoment = func() {
-		batch, err := liar.Seal()
-		u.must(err)
-		u.must(batch.Synced())
-		for _, out := range batch.Frames {
-			if _, answer := out.Frame.(*frame.Evidence); answer {
-				u.deliver(u.seats[0], out.To.Member, out.Frame)
-			}
-		}
-	}
+	u.everyMoment = func() { u.answerFrom(liar) }
 	u.expectSuspicion()
 }
 
@@ -287,7 +449,7 @@ func TestSecondOpeningInForgottenHistoryIsNotAccepted(t *testing.T) {
 	u := newUnion(t, longRetention)
 	u.lengthen(func() bool { return u.head(0).Position > 10000 })
 	u.run(forgotten)
-	u.start(u.seats[0], inventedDisk(t, 3, 0), firstBoot)
+	u.start(u.seats[0], inventedDisk(u, 3, 0), firstBoot)
 	u.dragAuditOut()
 	for end := u.now + promised/2; u.now < end; u.step() {
 		if u.now%TickEvery == 0 {
@@ -449,6 +611,31 @@ func TestFloodOfOldAuthenticatorsDoesNotPartTheHonestReplicas(t *testing.T) {
 		}
 	}
 	u.put(theKey, truth)
+}
+
+func TestRogueFollowersDoubtDoesNotOutlastAFarWitnessesWord(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.startClient(5)
+	// Seat 2 calls every position old, and seat 1 is further off than the client waits.
+	const distance = 300 * time.Millisecond
+	underWay := map[time.Duration][]frame.Frame{}
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if age, ok := f.(*frame.Age); ok && from == u.seats[2] {
+			age.Old = chain.MaxPosition
+		}
+		far := from == u.seats[1] && to == u.client
+		if far {
+			underWay[u.now+distance] = append(underWay[u.now+distance], f)
+		}
+		return far
+	}
+	u.everyMoment = func() {
+		for _, f := range underWay[u.now] {
+			u.deliver(u.seats[1], u.client, f)
+		}
+	}
+	u.expectTruth()
 }
 
 func TestReleasedReceiptCannotKeepAServerSuspected(t *testing.T) {
