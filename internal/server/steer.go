@@ -170,9 +170,13 @@ func (s *shard) founded(f *fellow, incarnation chain.Incarnation) bool {
 
 // lastResort reports whether to elect a candidate that is not founded. It can be
 // founded only by agreeing with this replica, which cannot catch up with no leader.
+// Clients accept none of its replies meanwhile.
 func (s *shard) lastResort(f *fellow, incarnation chain.Incarnation) bool {
-	return s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > 2*desperate &&
-		s.n.witness.Liable(chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id})
+	stream, wait := chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id}, 4*desperate
+	if s.n.witness.Liable(stream) {
+		wait /= 2
+	}
+	return s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > wait && s.n.witness.NeedsAgreement(stream)
 }
 
 // vet decides whether a candidate may have this replica's vote. The decision is a

@@ -70,6 +70,12 @@ func (w *Witness) Liable(stream chain.Stream) bool {
 	return ancestor != nil
 }
 
+// NeedsAgreement reports whether no further audit of its ancestors can found a stream.
+func (w *Witness) NeedsAgreement(stream chain.Stream) bool {
+	t := w.byName[stream]
+	return t != nil && t.beyondComparison()
+}
+
 func (t *track) founded() bool {
 	parent, _ := t.doubtfulAncestor()
 	if parent == nil {

@@ -90,7 +90,8 @@ func (t *track) waitingSince(now time.Duration) time.Duration {
 			now = min(now, c.at)
 		}
 	}
-	if t.servedAt != 0 && !t.founded() {
+	// A stream that has ended can serve no more, and can never be founded by agreement.
+	if t.servedAt != 0 && !t.founded() && t.w.Own(t.stream.Shard).Current(t.gate.Seat) == t.stream.Incarnation {
 		now = min(now, t.servedAt)
 	}
 	for _, o := range t.owed {

@@ -185,7 +185,7 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	}
 	third := t.shard.live[replica.NoSeat-t.shard.seat-t.gate.Seat]
 	return t.foundedAt(position) || slices.ContainsFunc(third, func(u *track) bool {
-		return u.replica != nil && u.replica.WouldOffer(offer.Message) && u.founded()
+		return u.replica != nil && u.replica.WouldOffer(offer.Message)
 	})
 }
 
