@@ -149,6 +149,7 @@ type weather struct {
 	rand     *rand.Rand
 	keySize  int
 	reckless bool // a disk may be lost before the last loss is made good
+	lostTwo  bool // and one was
 	away     replica.Seat
 	late     []replicatest.Envelope
 	writes   []replica.Request
@@ -192,6 +193,9 @@ func (w *weather) next() {
 			if v := w.Servers[seat].View(); v.Waiting || v.BelowFloor && !w.reckless {
 				return
 			}
+		}
+		for _, seat := range s.Seat.Others() {
+			w.lostTwo = w.lostTwo || w.Servers[seat].View().BelowFloor
 		}
 		s.RestartFrom([]replicatest.Log{w.backups[s.Seat], {}}[n%2])
 	}
@@ -279,7 +283,7 @@ func (w *weather) clear() {
 		}
 	}
 	for _, s := range w.Servers {
-		if w.reckless && !slices.ContainsFunc(w.Servers[:], func(o *replicatest.Server) bool { return o.Reaches(s.Replica) }) {
+		if w.lostTwo && !slices.ContainsFunc(w.Servers[:], func(o *replicatest.Server) bool { return o.Reaches(s.Replica) }) {
 			return // both disks that held a floor are gone, and to go on could lose a write
 		}
 	}
