@@ -30,3 +30,17 @@ Three runs of 5a79cfa, which differs only in code for lost logs, were taken in t
 safely within it: about **2,100 operations a second for each server core**.
 
 That is a fifth of the customer's peak, and dearer than etcd. Nothing has been tuned.
+
+## Since then
+
+6da4a30 has everything that the reviews and the simulator led to, including a question to the witnesses before a client
+accepts a stream's replies. Three more runs of each, taken in turn, show that it cost nothing at this load.
+
+| | 507c4ca | 6da4a30 |
+|---|---|---|
+| `server_cpu_us_per_op` | 485, 482, 484 | 477, 479, 481 |
+| `read_p99_ms` | 131.8, 43.5, 39.1 | 42.9, 42.3, 43.3 |
+| `audit_ratio` | 0.071, 0.072, 0.072 | 0.071, 0.071, 0.071 |
+
+That ratio is for a healthy union. While witnesses catch up in full form after a fault, or an exposed server goes on
+challenging, audit traffic has been seen at two to five times the data.
