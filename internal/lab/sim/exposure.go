@@ -17,18 +17,15 @@ const (
 // checkRogue demands that a rogue has got what it deserves.
 func (r *reckoning) checkRogue(m *member) {
 	var convinced, unaware []*member
-	challenged := false
 	for _, h := range r.honest(r.members) {
-		switch state := h.process.docket().State(m.ID); {
-		case state == witness.Exposed:
+		if h.process.docket().State(m.ID) == witness.Exposed {
 			convinced = append(convinced, h)
-		case h.Server || h.watches():
+		} else if h.Server || h.watches() {
 			unaware = append(unaware, h)
-			fallthrough
-		default:
-			challenged = challenged || state == witness.Suspected
 		}
 	}
+	// Suspicion is not enough: there must be a file to show to others.
+	challenged := r.onFile(m, evidence.KindChallenge)
 	if len(convinced) > 0 {
 		if len(unaware) > 0 {
 			r.lacks(spread, "%v hold a proof against %s, but not %v", convinced, m, unaware)
@@ -61,18 +58,20 @@ func (r *reckoning) checkRogue(m *member) {
 	}
 }
 
+// onFile reports whether an honest member holds evidence of a kind about a server.
+func (w *world) onFile(m *member, kind evidence.Kind) bool {
+	return slices.ContainsFunc(w.honest(w.members), func(h *member) bool {
+		return slices.ContainsFunc(h.process.docket().Files(), func(f witness.File) bool { return f.Server == m.ID && f.Item.Kind() == kind })
+	})
+}
+
 // excuse names the limit of P3 that a lie is beyond, if there is one.
 func (r *reckoning) excuse(m *member, a *acceptance) string {
-	admitted := slices.ContainsFunc(r.honest(r.servers), func(h *member) bool {
-		return slices.ContainsFunc(h.process.docket().Files(), func(f witness.File) bool {
-			return f.Server == m.ID && f.Item.Kind() == evidence.KindLoss
-		})
-	})
 	_, logged := r.oracle.logged[a.link()]
 	switch {
 	case !logged && a.by.Server && a.by.lostAt > a.at:
 		return "the one replica that was shown a second history lost its disk"
-	case m.lostDisk && admitted && !r.oracle.misinforms(a):
+	case m.lostDisk && r.onFile(m, evidence.KindLoss) && !r.oracle.misinforms(a):
 		return "it was no false reply, and an admission of loss settles it"
 	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at):
 		return "the receipt's retention ended before the union had recovered"

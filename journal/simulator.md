@@ -1,0 +1,122 @@
+# The simulator
+
+## The problem
+
+P3 and P4 are about every order in which crashes, lost disks and lies can meet. Tests on real processes try a few
+orders a minute and repeat none. So the servers, witnesses and clients take time, chance and their disk as arguments,
+and `internal/lab/sim` runs a whole union of them in one goroutine, from a seed, in real frames.
+
+    go run ./cmd/ledgerwatch-lab sim --seeds 10000          # a summary, and the seeds that failed
+    go run ./cmd/ledgerwatch-lab sim --seed 186 --frames    # one run, frame by frame
+
+A run has 4 to 8 firms, 1 to 4 shards and 10 to 35 s of faults. Two seeds in five are honest, two have a rogue firm
+and one has two. Then everything is healed, and the promises must come true within 60 s and stay true for twice the
+patience. A seed repeats on one commit only, since any change to what is sent moves everything after it.
+
+## Who judges
+
+The members cannot be asked whether they did well, so the simulator keeps its own books.
+
+- **Lies.** We could have believed the rogue when it says that it struck, but a lie that dies unsent needs no proof,
+  and a rogue's own bug would go unseen. Instead an oracle reads the rogue's disk, runs the unmodified reference over
+  the inputs there, and compares the result with every signed entry that an honest member was given.
+- **Receipts** are followed on the wire, from the reply to each witness's verdict. The client's own count would not do:
+  it also falls when a receipt expires.
+- **Truncation** is read off the disks and compared with the releases that were delivered.
+- **P1 and P2** go to Porcupine, for every shard on which no lie was accepted, after a read of every key ever written.
+  A refused write counts as unknown if the network repeated it or its refusal, or if a rogue could have kept it.
+
+Retention is either a few seconds or an hour. The short one truncates; the long one leaves no excuse for lateness.
+
+## What it found
+
+No run of the real code has given a proof against an honest server, a lost write or a stale read. All of these stop
+progress, auditing or truncation, most of them for ever.
+
+| symptom | cause | mended in |
+|---|---|---|
+| No leader ever again, with one disk lost (4 of the first 300 seeds) | A floor named an uncommitted entry that only the lost disk held. See [vouchers.md](vouchers.md). | 5855d39 |
+| Receipts never confirmed after a return to a backup | An old segment that did not reach the audited chain was fetched again, not followed | d2b76db |
+| The same, after two returns | One handover was remembered per stream, and two children undid each other | 760600e |
+| A witness 35 s behind after a plain restart | Old segments' senders were compared again, so two tracks fetched each other's past | 74ef7bd |
+| Endless challenges | A server that had admitted a loss went back to a later backup, and had the log after all | 5a1f3b1 |
+| Owed replies not settled in a minute | They were pursued one at a time | c06e5ce |
+| A log never truncated | A stream that could no longer be founded was never released | afc8bd1 |
+| The same | A challenge standing over a lost tail held back what was kept | 2937c2d |
+| Two honest leaders in one term, after a double vote | Each answered the other's rounds | 2937c2d |
+| Receipts never confirmed | A report was judged by the founding of its first position | 76ce5f6 |
+| The same, under steady load | New receipts kept joining a sighting, which is confirmed whole or not at all | 7adc07a |
+| Every write refused as busy | A failed hand-over was ticked for a fixed time, too short for the ten ticks that end it | 3cde99c |
+| An election every second or two | Two replicas that suspect each other for good kept deposing each other | 3cde99c |
+| Honest replicas that bar each other, or refuse each other's snapshot | Founding by agreement needs a leader, and a leader needs founding. It came back in four forms. | 2937c2d, 7adc07a, d83005f, 6da4a30 |
+
+## 10,000 seeds
+
+At 85b0ab4, on 16 cores of a busy 32-core AMD EPYC virtual machine: 11 min 24 s, and 160 min of processor time, for
+118 simulated hours, 9.0 million answered operations, 73,195 crashes and 18,507 lost disks. 6,113 liars were proven and
+190 left under a standing challenge. The slowest recovery took 39 s.
+
+**Nine runs broke a promise**, all of them progress, and all by the last row above: seeds 1148, 1568, 4066, 4174, 4744,
+6100, 7288, 9613 and 9884. At 6da4a30, which mends that, seeds 1 to 1,000 break none.
+
+Where a promise has a limit, the run is counted rather than passed in silence:
+
+| runs | limit |
+|---:|---|
+| 607 (sum of five kinds) | An honest server lost its disk and stays suspected, as no witness bears out a lost reply. A witness was a rogue in 277, had lost its disk too in 156, had crashed in 114, missed frames in 43, and in 17 both stayed up. |
+| 3 | The same, for a later reply that rests on a lost handover |
+| 18 | A lie is unproven: it was no false reply, and an admission of loss settles it |
+| 4 | A lie is unproven: the receipt's retention ended first |
+| 2 | A fork is unproven: the one replica that saw the other side lost its disk |
+| 3,115 | A receipt is unconfirmed: a retention of seconds ended during the faults or the recovery |
+| 509, 66 | A receipt is unconfirmed: a challenge stands over a lost disk; its shard waits |
+| 843 | A shard waits: two of its replicas are exposed or do not answer |
+| 93, 93, 36 | A shard waits under R14: for a rogue's voucher; for a floor that only a rogue holds; one rogue for another |
+| 3 | A shard waits: a false message misled a replica |
+| 82 | History is kept: two rogue firms leave a stream one honest witness |
+
+The first row is the one to improve. We had expected a witness to bear out every honest reply, but it acknowledges
+messages while its replay is stuck, so in 17 runs it failed with both witnesses up and frames in order.
+
+## Planted bugs
+
+`planted_test.go` lists substitutions in the source. Each is built with `go build -overlay` and run until a seed breaks
+the promise that the bug is about, and that seed must pass without it.
+
+    LEDGERWATCH_PLANTS=1 go test -v -timeout 2h -run Planted ./internal/lab/sim
+
+| plant | noticed by seed | | plant | noticed by seed |
+|---|---:|---|---|---:|
+| no quorum round | 71 | | challenge may reverse its range | 5 |
+| no floor | 49 | | challenge may be badly signed | 65 |
+| writes apply twice | 16 | | loss settles without a word | 398 |
+| witness skips comparison | 24 | | one firm releases | 2 |
+| witness confirms any report | 19 | | one firm answers with two releases | 324 |
+| witness bears out anything | 398 | | nobody stands in | 87 |
+| client drops receipts | 12 | | proofs do not spread | 13 |
+| verifier accepts an unsigned tail | 28 | | | |
+
+That is at 85b0ab4, but for the loss, which is at 6da4a30 with the stricter check below. Since seeds drift, eight of the
+real bugs are kept as plants too. Six were noticed again, by seed 841 at the latest. The two that stop truncation were not,
+in the 75 and 130 s that we gave them, so nothing yet shows that their return would be seen.
+
+## What we got wrong
+
+- The first plants showed two holes in the simulator. Nothing noticed a missing quorum round, because a leader that is
+  cut off soon fails a write and steps down; hence the fault that maroons it with a client that only reads. And a loss
+  that settles without a word passed, because we took a witness's private suspicion for a standing challenge. It now
+  takes a file.
+- Any breach used to count as noticing a plant, and one was "noticed" by way of an unrelated real bug.
+- An excuse that was too wide hid the deadlock of barred replicas as a wait under R14. No shard may now wait for a floor
+  while one honest replica bars another.
+- Some first failures were the checks' own. A receipt is dated from its sending, not from the arrival of a frame that
+  strayed for 15 s. Receipts may expire while the union recovers, so each client reads again afterwards, and those
+  receipts have no excuse. A shard that waits refuses without end, so only its first 20 s of refusals are followed. The
+  waits of one rogue for another, the fork that one replica saw, and the reply that rests on a lost handover were
+  breaches until we had read them and found them to be limits.
+
+## What it does not try
+
+The transport, Pebble, the client's files and the loop in `server.Run` are replaced, so their bugs are for the tests on
+real processes. Values are a few bytes. The rogues mutate outputs, not the positions at which they sign; those attacks
+are in [choosing-a-position.md](choosing-a-position.md).
