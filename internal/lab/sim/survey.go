@@ -67,7 +67,7 @@ func (s *Survey) Print(out io.Writer) error {
 	}
 	text = fmt.Appendf(text, "The slowest recovery took %.0f s from the healing.\n", s.Recovery.Seconds())
 	if len(s.Exceptions) > 0 {
-		text = append(text, "Runs in which a promise stopped short, where the design says that it does:\n"...)
+		text = append(text, "Runs in which a promise stopped short, within a limit that docs/threat-model.md states:\n"...)
 	}
 	for _, what := range slices.Sorted(maps.Keys(s.Exceptions)) {
 		text = fmt.Appendf(text, "%10d  %s (as in seed %d)\n", s.Exceptions[what], what, s.example[what])
