@@ -48,35 +48,38 @@ progress, auditing or truncation, most of them for ever.
 | The same, under steady load | New receipts kept joining a sighting, which is confirmed whole or not at all | 7adc07a |
 | Every write refused as busy | A failed hand-over was ticked for a fixed time, too short for the ten ticks that end it | 3cde99c |
 | An election every second or two | Two replicas that suspect each other for good kept deposing each other | 3cde99c |
-| Honest replicas that bar each other, or refuse each other's snapshot | Founding by agreement needs a leader, and a leader needs founding. It came back in four forms. | 2937c2d, 7adc07a, d83005f, 6da4a30 |
+| Honest replicas that bar each other, or refuse each other's snapshot | Founding by agreement needs a leader, and a leader needs founding. It came back in four forms. | 2937c2d, 7adc07a, d83005f, 479f6e5 |
 
 ## 10,000 seeds
 
-At 85b0ab4, on 16 cores of a busy 32-core AMD EPYC virtual machine: 11 min 24 s, and 160 min of processor time, for
-118 simulated hours, 9.0 million answered operations, 73,195 crashes and 18,507 lost disks. 6,113 liars were proven and
-190 left under a standing challenge. The slowest recovery took 39 s.
+The first full run, at 85b0ab4, had nine runs that broke a promise, all of them progress, and all by the last row above
+(seeds 1148, 1568, 4066, 4174, 4744, 6100, 7288, 9613 and 9884). 479f6e5 mends that.
 
-**Nine runs broke a promise**, all of them progress, and all by the last row above: seeds 1148, 1568, 4066, 4174, 4744,
-6100, 7288, 9613 and 9884. At 6da4a30, which mends that, seeds 1 to 1,000 break none.
+At 0971749, on a busy 32-core AMD EPYC virtual machine: 10 min, and 183 min of processor time, for 118 simulated hours,
+9.0 million answered operations, 73,208 crashes and 18,517 lost disks. **No run broke a promise** outside the limits
+below. 6,118 liars were proven and 194 left under a standing challenge. The slowest recovery took 39 s.
 
 Where a promise has a limit, the run is counted rather than passed in silence:
 
 | runs | limit |
 |---:|---|
-| 607 (sum of five kinds) | An honest server lost its disk and stays suspected, as no witness bears out a lost reply. A witness was a rogue in 277, had lost its disk too in 156, had crashed in 114, missed frames in 43, and in 17 both stayed up. |
-| 3 | The same, for a later reply that rests on a lost handover |
+| 614 (sum of five kinds) | An honest server lost its disk and stays suspected, as no witness bears out a lost reply. A witness was a rogue in 290, had lost its disk too in 151, had crashed in 112, missed frames in 44, and in 17 both stayed up. |
+| 5 | The same, for a later reply that rests on a lost handover |
 | 18 | A lie is unproven: it was no false reply, and an admission of loss settles it |
-| 4 | A lie is unproven: the receipt's retention ended first |
-| 2 | A fork is unproven: the one replica that saw the other side lost its disk |
-| 3,115 | A receipt is unconfirmed: a retention of seconds ended during the faults or the recovery |
-| 509, 66 | A receipt is unconfirmed: a challenge stands over a lost disk; its shard waits |
-| 843 | A shard waits: two of its replicas are exposed or do not answer |
-| 93, 93, 36 | A shard waits under R14: for a rogue's voucher; for a floor that only a rogue holds; one rogue for another |
-| 3 | A shard waits: a false message misled a replica |
-| 82 | History is kept: two rogue firms leave a stream one honest witness |
+| 3 | A lie is unproven: the receipt's retention ended first |
+| 3 | A fork is unproven: the one replica that saw the other side lost its disk |
+| 3,118 | A receipt is unconfirmed: a retention of seconds ended during the faults or the recovery |
+| 511, 68 | A receipt is unconfirmed: a challenge stands over a lost disk; its shard waits |
+| 842 | A shard waits: two of its replicas are exposed or do not answer |
+| 95, 96, 36 | A shard waits under R14: for a rogue's voucher; for a floor that only a rogue holds; one rogue for another |
+| 1 | A shard waits: a false message misled a replica |
+| 81 | History is kept: two rogue firms leave a stream one honest witness |
 
 The first row is the one to improve. We had expected a witness to bear out every honest reply, but it acknowledges
-messages while its replay is stuck, so in 17 runs it failed with both witnesses up and frames in order.
+messages while its replay is stuck, so in 17 runs it failed with both witnesses up and frames in order. Fetching at once
+after a gap in the feed (d83005f) took seeds 20,001 to 20,300 from 27 such cases to 19. Next would be to have the leader
+spell out the third replica's acknowledgements for a witness that cannot hear it, and then to let a follower acknowledge
+only what it has replayed, at some cost in availability.
 
 ## Planted bugs
 
@@ -114,6 +117,11 @@ in the 75 and 130 s that we gave them, so nothing yet shows that their return wo
   receipts have no excuse. A shard that waits refuses without end, so only its first 20 s of refusals are followed. The
   waits of one rogue for another, the fork that one replica saw, and the reply that rests on a lost handover were
   breaches until we had read them and found them to be limits.
+- Independent reviews of these excuses found some still too wide. Any lost reply that nobody bears out is excused,
+  whatever the reason. A late receipt is excused without checking that its segment was dropped. And a shard escapes the
+  linearizability check even if only a rogue client accepted the lie (8 of 660 shards; all 8 pass when checked).
+- The replica's own random test also had an excuse widened, in bcd4f0d: it allows a stop when some floor is out of
+  everyone's reach, not only when all three are below theirs. Since 6da4a30 a second disk must really have been lost early.
 
 ## What it does not try
 

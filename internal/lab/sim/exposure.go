@@ -25,7 +25,7 @@ func (r *reckoning) checkRogue(m *member) {
 		}
 	}
 	// Suspicion is not enough: there must be a file to show to others.
-	challenged := r.onFile(m, evidence.KindChallenge)
+	challenged := r.onFile(r.members, m, evidence.KindChallenge)
 	if len(convinced) > 0 {
 		if len(unaware) > 0 {
 			r.lacks(spread, "%v hold a proof against %s, but not %v", convinced, m, unaware)
@@ -58,9 +58,9 @@ func (r *reckoning) checkRogue(m *member) {
 	}
 }
 
-// onFile reports whether an honest member holds evidence of a kind about a server.
-func (w *world) onFile(m *member, kind evidence.Kind) bool {
-	return slices.ContainsFunc(w.honest(w.members), func(h *member) bool {
+// onFile reports whether an honest one of holders has evidence of a kind about a server.
+func (w *world) onFile(holders []*member, m *member, kind evidence.Kind) bool {
+	return slices.ContainsFunc(w.honest(holders), func(h *member) bool {
 		return slices.ContainsFunc(h.process.docket().Files(), func(f witness.File) bool { return f.Server == m.ID && f.Item.Kind() == kind })
 	})
 }
@@ -71,7 +71,7 @@ func (r *reckoning) excuse(m *member, a *acceptance) string {
 	switch {
 	case !logged && a.by.Server && a.by.lostAt > a.at:
 		return "the one replica that was shown a second history lost its disk"
-	case m.lostDisk && r.onFile(m, evidence.KindLoss) && !r.oracle.misinforms(a):
+	case m.lostDisk && r.onFile(r.servers, m, evidence.KindLoss) && !r.oracle.misinforms(a):
 		return "it was no false reply, and an admission of loss settles it"
 	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at):
 		return "the receipt's retention ended before the union had recovered"
