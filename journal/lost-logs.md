@@ -23,6 +23,8 @@ version (877a837):
    saved once a stream has been quiet for half a second (8dd97aa).
 3. With the third replica's acknowledgements, a false feed could put a stale read *before* an old round. The witness
    now bears out nothing until it has audited the third replica that far, and nothing after a contradiction (507c4ca).
+   Since b2fb339 it need not wait if the server has itself signed the replay as far as was acknowledged. We expected that
+   to help much when the third replica is a rogue; it took 300 simulated runs from 18 such cases only to 17.
 
 Witnesses also keep 20 bytes on disk for each reply until it is released. Without that, a rogue client could produce a
 receipt half an hour after an honest server's disk was lost, and nobody could bear it out.
@@ -44,7 +46,9 @@ honest server restored from an old backup looks just the same.
 - **Make such a server discard its disk.** Needs both witnesses' say, or one rogue could order it; and two old
   backups restored together would then wait for each other.
 - **Give it no votes until its state is seen to be within the witness's own** (chosen; `ancestry.go`). An honest
-  replica gets there by catching up. A rogue that never leads cannot serve what it invented.
+  replica gets there by catching up. A rogue that never leads cannot serve what it invented. Taken strictly this
+  deadlocked honest replicas, since catching up needs a leader. So after 10 to 20 s with none such a candidate is
+  elected (d83005f, 479f6e5), and clients refuse its replies until a witness has founded it (455ee94).
 
 Dropping such a candidate's requests would not do, because a send challenge forces any message into the log. So the
 bar is a logged prompt and the refusal is the reference's. The same bar keeps suspects from leading.

@@ -21,6 +21,11 @@ The cost is bytes and processor time after a fault: a witness that was away audi
 one that is cut off from the third replica for as long as that lasts. A third replica that is simply down costs
 nothing, since nothing points to it.
 
+One cause is avoided and not remedied. A message that came in a challenge, or from an exposed server, is one that the
+other witness cannot point to, so the feed spells it out (5c1b82f). We did that to cut the audit traffic after an
+exposure, and had the main cause wrong: the exposed server, which gets no feed, keeps challenging for full forms, and
+must be answered. At 2,000 operations a second on 8 servers that still leaves audit at 70 to 125% of data.
+
 A witness has up to four such challenges before one server, and not one, so that catching up on hundreds of shards is
 not bound by round trips. Only one of them at a time is relayed.
 

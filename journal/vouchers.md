@@ -33,6 +33,12 @@ is that a shard with one replica down and another restarted waits for the first.
 
 The three seeds then passed. The argument is in `floorFor`. The model checker then corrected it once more (below).
 
+## No waiver
+
+A proof against an issuer could stand in for its voucher. It is not built: the gate would have to judge that proof, so
+segments would hold proofs that hold segments. An exposed server's vouchers are still accepted instead, and if it stays
+silent a restarted replica waits, until seats can be refilled.
+
 ## An issuer with an old disk
 
 An issuer that went back in time may believe in a dead incarnation of its peer. The live peer is told so, and asks
