@@ -187,7 +187,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	for i := range outputs {
 		out := &outputs[i]
 		if replica.KindOf(out.Entry) == replica.KindCheckpoint {
-			s.log.AppendCheckpoint(out.Entry, s.replica.View().RootIndex)
+			s.log.AppendCheckpoint(out.Entry, s.state.Ordinal(s.replica.View().RootIndex))
 			s.checkpointed(now)
 			continue
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // Garbage is listed when it is made, so collecting it needs no search. Places
-// are listed under the index of the last root that needs them, and revisions
+// are listed under the ordinal of the last root that needs them, and revisions
 // under the index of the first root that does not.
 const (
 	nodeGarbage  = 'n'
@@ -28,15 +28,15 @@ type backlog struct {
 	next, due uint64 // lists at indexes below next are gone, and those below due may go
 }
 
-// Release gives up the roots kept at indexes below index, except the latest,
+// Release gives up the roots below a [State.Ordinal], except the latest,
 // and deletes the nodes that only they need. If those are very many, later calls
 // of Release, Sweep and Keep delete the rest.
-func (s *State) Release(index uint64) error {
-	if index = min(index, s.latest.index); index > s.staleNodes.due {
-		if err := s.releaseRoots(s.staleNodes.due, index); err != nil {
+func (s *State) Release(ordinal uint64) error {
+	if ordinal = min(ordinal, s.latest.ordinal); ordinal > s.staleNodes.due {
+		if err := s.releaseRoots(s.staleNodes.due, ordinal); err != nil {
 			return err
 		}
-		s.staleNodes.due = index
+		s.staleNodes.due = ordinal
 	}
 	return s.collect()
 }
@@ -49,7 +49,7 @@ func (s *State) releaseRoots(from, below uint64) error {
 		if newest, failed = findRoot(s.disk, s.shard, k.Hash); failed != nil {
 			return false
 		}
-		if newest.index == k.index {
+		if newest.ordinal == k.ordinal {
 			s.disk.Delete(hashKey(s.shard, k.Hash))
 		}
 		s.disk.Delete(key)
@@ -58,7 +58,7 @@ func (s *State) releaseRoots(from, below uint64) error {
 	if err = cmp.Or(err, failed); err != nil {
 		return err
 	}
-	s.recent = slices.DeleteFunc(s.recent, func(r recentRoot) bool { return r.index < below })
+	s.recent = slices.DeleteFunc(s.recent, func(r recentRoot) bool { return r.ordinal < below })
 	return s.pruneSteps()
 }
 
@@ -71,7 +71,7 @@ func (s *State) Sweep(index uint64) error {
 }
 
 func (s *State) collect() error {
-	return cmp.Or(s.work(&s.staleNodes, s.store.deleteNode), s.work(&s.staleValues, s.deleteValue))
+	return cmp.Or(s.work(&s.staleNodes, s.store.deleteNode), s.work(&s.staleValues, s.deleteValue), s.collectTries())
 }
 
 func (s *State) work(b *backlog, remove func(uint64)) error {

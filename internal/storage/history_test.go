@@ -171,12 +171,12 @@ func (r *holder) checkValues(t failer, p point) {
 // the latest root's nodes and values, the given tail of the log, and no more.
 func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	t.Helper()
-	for more := true; more; more = r.staleNodes.next < r.staleNodes.due || r.staleValues.next < r.staleValues.due {
+	for more := true; more; more = r.staleNodes.next < r.staleNodes.due || r.staleValues.next < r.staleValues.due || r.staleTries {
 		orPanic(errors.Join(r.Release(1<<64-1), r.Sweep(1<<64-1)))
 	}
 	want := map[string]bool{}
-	for _, key := range [][]byte{placesKey, latestKey(testShard), rootKey(testShard, r.latest.index), hashKey(testShard, r.latest.Hash)} {
-		want[string(key)] = r.latest.index > 0
+	for _, key := range [][]byte{placesKey, latestKey(testShard), rootKey(testShard, r.latest.ordinal), hashKey(testShard, r.latest.Hash)} {
+		want[string(key)] = r.latest.ordinal > 0
 	}
 	for index := range tail {
 		want[string(slotKey(testShard, index))] = true

@@ -13,8 +13,9 @@ import (
 //
 //	'n' place                   a node, then the places of its children
 //	'v' shard revision          a value; this key is the revision's slot
-//	'r' shard index             the root kept at that index
-//	'g' shard kind index part   garbage: places or revisions, to delete after that index
+//	'r' shard ordinal           the root kept with that ordinal
+//	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
+//	'g' shard 'w' ordinal place garbage: a whole subtree, left by a Reset
 //	'x'                         the first place not yet given out
 //	'x' shard 'l'               the latest kept root
 //	'x' shard 'h' hash          the latest kept root with that hash
@@ -46,7 +47,9 @@ func slotKey(shard charter.Shard, revision uint64) []byte {
 	return numbered(shardKey('v', shard), revision)
 }
 
-func rootKey(shard charter.Shard, index uint64) []byte { return numbered(shardKey('r', shard), index) }
+func rootKey(shard charter.Shard, ordinal uint64) []byte {
+	return numbered(shardKey('r', shard), ordinal)
+}
 
 func latestKey(shard charter.Shard) []byte { return shardKey('x', shard, 'l') }
 
@@ -77,15 +80,17 @@ func decode(d Reader, key []byte, read func(*wire.Reader)) (found bool, err erro
 
 // A keptRoot is a root that the shard's own replica reached.
 type keptRoot struct {
-	index uint64
+	index, ordinal uint64
 	trie.Ref
 }
 
 func (k *keptRoot) append(b []byte) []byte {
-	return wire.AppendUint(append(wire.AppendUint(b, k.index), k.Hash[:]...), k.Place)
+	return wire.AppendUint(append(wire.AppendUint(wire.AppendUint(b, k.index), k.ordinal), k.Hash[:]...), k.Place)
 }
 
-func (k *keptRoot) read(r *wire.Reader) { k.index, k.Hash, k.Place = r.Uint(), r.Hash(), r.Uint() }
+func (k *keptRoot) read(r *wire.Reader) {
+	k.index, k.ordinal, k.Hash, k.Place = r.Uint(), r.Uint(), r.Hash(), r.Uint()
+}
 
 // findRoot returns the kept root with a hash.
 func findRoot(d Reader, shard charter.Shard, root wire.Hash) (k keptRoot, err error) {

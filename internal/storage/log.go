@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -38,8 +39,9 @@ const journalBytes = 3 << 20
 // which only recovery reads, and every so often each shard's records are written
 // again as one piece, and the journal is dropped.
 type Log struct {
-	disk   Disk
-	shards []*ShardLog
+	disk    Disk
+	shards  []*ShardLog
+	byShard map[charter.Shard]*ShardLog
 
 	batch     uint64 // the number of the batch being built
 	touched   []*ShardLog
@@ -70,7 +72,7 @@ func rowNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-
 // OpenLog returns the log of those shards as the disk has it, and each shard's
 // part of it.
 func OpenLog(disk Disk, shards []charter.Shard) (*Log, []*ShardLog, error) {
-	l := &Log{disk: disk}
+	l := &Log{disk: disk, byShard: map[charter.Shard]*ShardLog{}}
 	next, err := disk.Get([]byte{rowBatch})
 	if err != nil {
 		return nil, nil, err
@@ -78,13 +80,19 @@ func OpenLog(disk Disk, shards []charter.Shard) (*Log, []*ShardLog, error) {
 	if len(next) == 8 {
 		l.batch = rowNumber(next)
 	}
-	byShard := map[charter.Shard]*ShardLog{}
-	for _, shard := range shards {
-		s := &ShardLog{log: l, shard: shard}
-		if err := s.load(); err != nil {
-			return nil, nil, fmt.Errorf("the log of shard %d: %w", shard, err)
+	logs := make([]*ShardLog, len(shards))
+	for i, shard := range shards {
+		if logs[i], err = l.Add(shard); err != nil {
+			return nil, nil, err
 		}
-		l.shards, byShard[shard] = append(l.shards, s), s
+	}
+	// A chain that nobody asked for still has records in the journal, and needs its seals.
+	err = Each(disk, rowOpening, func(key, _ []byte) error {
+		_, err := l.Add(charter.Shard(binary.BigEndian.Uint32(key[1:])))
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 
 	err = each(disk, []byte{rowJournal}, []byte{rowJournal + 1}, func(key, row []byte) error {
@@ -92,9 +100,9 @@ func OpenLog(disk Disk, shards []charter.Shard) (*Log, []*ShardLog, error) {
 		journal, err := s2.Decode(nil, row)
 		r := wire.NewReader(journal)
 		for err == nil && len(r.Rest()) > 0 {
-			s, first, records := byShard[charter.Shard(r.Uint32())], r.Uint(), r.Bytes(len(journal))
+			s, first, records := l.byShard[charter.Shard(r.Uint32())], r.Uint(), r.Bytes(len(journal))
 			if err = r.Err(); err == nil && s == nil {
-				err = fmt.Errorf("%w: it holds a shard that the charter does not give this server", errDamaged)
+				err = fmt.Errorf("%w: it holds a shard that was never opened", errDamaged)
 			} else if err == nil {
 				err = s.recover(first, records, true)
 			}
@@ -105,7 +113,32 @@ func OpenLog(disk Disk, shards []charter.Shard) (*Log, []*ShardLog, error) {
 		return nil, nil, fmt.Errorf("the log's journal: %w", err)
 	}
 	l.sort()
-	return l, l.shards, nil
+	return l, logs, nil
+}
+
+// Add returns a shard's part of the log, the same one each time. It is empty if
+// the server has never held the shard.
+func (l *Log) Add(shard charter.Shard) (*ShardLog, error) {
+	if s := l.byShard[shard]; s != nil {
+		return s, nil
+	}
+	s := &ShardLog{log: l, shard: shard}
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("the log of shard %d: %w", shard, err)
+	}
+	l.shards, l.byShard[shard] = append(l.shards, s), s
+	return s, nil
+}
+
+// Shards returns the shards whose chains have an entry, ascending.
+func (l *Log) Shards() (list []charter.Shard) {
+	for _, s := range l.shards {
+		if s.Head.Position > 0 {
+			list = append(list, s.shard)
+		}
+	}
+	slices.Sort(list)
+	return list
 }
 
 // each is Scan for a function that can fail.

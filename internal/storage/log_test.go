@@ -276,8 +276,15 @@ func TestLogNoticesMissingRows(t *testing.T) {
 		log.EndBatch()
 	}
 	flush(disk)
-	if _, _, err := OpenLog(disk.Clone(), logShards[1:]); !errors.Is(err, errDamaged) {
-		t.Errorf("under another charter: %v", err)
+	if other, _, err := OpenLog(disk.Clone(), logShards[1:]); err != nil {
+		t.Fatalf("with other seats: %v", err)
+	} else if !slices.Equal(other.Shards(), logShards[:1]) || got(other.Add(0)).Last != s.Last {
+		t.Errorf("with other seats, the chain of the former one is not whole")
+	}
+	unopened := disk.Clone()
+	unopened.Delete(positionRow(rowOpening, 0, 1))
+	if _, _, err := OpenLog(unopened, logShards[1:]); !errors.Is(err, errDamaged) {
+		t.Errorf("with records of a shard that was never opened: %v", err)
 	}
 
 	holed := disk.Clone()

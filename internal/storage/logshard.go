@@ -36,7 +36,7 @@ type ShardLog struct {
 // counts as one.
 type Checkpoint struct {
 	chain.Point
-	RootIndex uint64 // the oldest root that the segment reads
+	RootIndex uint64 // the [State.Ordinal] of the oldest root that the segment reads
 	batch     uint64
 	bytes     uint64
 }

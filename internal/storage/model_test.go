@@ -17,12 +17,15 @@ import (
 
 // A model is what a holder's disk must be able to answer.
 type model struct {
-	kept  []int             // points that are not released
-	swept int               // values are whole from this point on
-	tail  map[uint64][]byte // the log beyond the latest kept root
+	kept   []int             // points that are not released
+	former []int             // those from before a Reset
+	swept  int               // values are whole from this point on
+	tail   map[uint64][]byte // the log beyond the latest kept root
 }
 
-func (m model) clone() model { return model{slices.Clone(m.kept), m.swept, maps.Clone(m.tail)} }
+func (m model) clone() model {
+	return model{slices.Clone(m.kept), slices.Clone(m.former), m.swept, maps.Clone(m.tail)}
+}
 
 // A machine drives one holder through a history in every order allowed, with a
 // sender of snapshots that stays ahead of it.
@@ -82,7 +85,8 @@ func (m *machine) Witness(t *rapid.T) {
 
 func (m *machine) Release(t *rapid.T) {
 	n := rapid.IntRange(0, len(m.kept)-1).Draw(t, "released")
-	orPanic(m.r.Release(m.r.h.at(m.kept[n]).index))
+	orPanic(m.r.Release(m.r.Ordinal(m.r.h.at(m.kept[n]).index)))
+	m.former = nil
 	m.kept = m.kept[n:]
 }
 
@@ -138,6 +142,14 @@ func (m *machine) Abandon(*rapid.T) {
 	}
 }
 
+func (m *machine) Reset(t *rapid.T) {
+	if rapid.IntRange(0, 2).Draw(t, "reset") > 0 {
+		t.Skip("or no history would get far")
+	}
+	orPanic(m.r.Reset())
+	m.model, m.fetch = model{kept: []int{0}, former: append(m.former, m.kept...), tail: map[uint64][]byte{}}, nil
+}
+
 func (m *machine) Crash(t *rapid.T) {
 	if rapid.IntRange(0, 3).Draw(t, "loss") < 3 {
 		m.Commit(t)
@@ -158,6 +170,11 @@ func (m *machine) Check(t *rapid.T) {
 		if i >= m.swept {
 			m.r.checkValues(t, m.r.h.at(i))
 		}
+	}
+	if len(m.former) > 0 {
+		p := m.r.h.at(rapid.SampledFrom(m.former).Draw(t, "former"))
+		m.r.checkRecords(t, m.r, p)
+		m.r.checkRecords(t, got(Recorder(m.r.disk, testShard)), p)
 	}
 	for index, want := range m.tail {
 		if value := got(m.r.Value(index)); !bytes.Equal(value, want) {

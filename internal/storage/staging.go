@@ -247,12 +247,12 @@ func (g *staging) install(index uint64) error {
 			return true
 		})
 	}
-	if err := cmp.Or(moveList(valueGarbage, index, live), moveList(nodeGarbage, s.latest.index, nil)); err != nil {
+	if err := cmp.Or(moveList(valueGarbage, index, live), moveList(nodeGarbage, s.latest.ordinal, nil)); err != nil {
 		return err
 	}
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
 	s.high = max(s.high, index)
-	s.setLatest(keptRoot{index, g.root}, nil)
+	s.setLatest(keptRoot{index, s.Ordinal(index), g.root}, nil)
 	return nil
 }
 

@@ -31,6 +31,7 @@ type State struct {
 	clock uint64                // counts uses of steps
 
 	staleNodes, staleValues backlog
+	staleTries              bool // a Reset may have left subtrees to collect
 	fetch                   *Fetch
 }
 
@@ -42,7 +43,7 @@ type recentRoot struct {
 var _ trie.State = (*State)(nil)
 
 func loadState(store *Store, shard charter.Shard) (*State, error) {
-	s := &State{store: store, disk: store.disk, shard: shard, fresh: map[uint64]*trie.Node{}}
+	s := &State{store: store, disk: store.disk, shard: shard, fresh: map[uint64]*trie.Node{}, staleTries: true}
 	s.staleNodes.kind, s.staleValues.kind = nodeGarbage, valueGarbage
 	if _, err := decode(s.disk, latestKey(shard), s.latest.read); err != nil {
 		return nil, err
@@ -175,10 +176,10 @@ func (s *State) keepStep(index uint64, root wire.Hash) error {
 		}
 	}
 	s.store.savePlaces()
-	s.addGarbage(nodeGarbage, s.latest.index, 0, st.stale)
+	s.addGarbage(nodeGarbage, s.latest.ordinal, 0, st.stale)
 	s.addGarbage(valueGarbage, index, 0, garbage)
 	before := s.latest.Ref
-	s.setLatest(keptRoot{index, st.root}, st.stale)
+	s.setLatest(keptRoot{index, s.Ordinal(index), st.root}, st.stale)
 	s.promote(st)
 	if s.fetch == nil {
 		return nil
@@ -191,7 +192,7 @@ func (s *State) keepStep(index uint64, root wire.Hash) error {
 
 func (s *State) setLatest(k keptRoot, stale []uint64) {
 	b := k.append(nil)
-	s.disk.Set(rootKey(s.shard, k.index), b)
+	s.disk.Set(rootKey(s.shard, k.ordinal), b)
 	s.disk.Set(hashKey(s.shard, k.Hash), b)
 	s.disk.Set(latestKey(s.shard), b)
 	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, stale})

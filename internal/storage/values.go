@@ -7,8 +7,11 @@ import "quayside.example/ledgerwatch/charter"
 // and never moves.
 type slot struct {
 	shard    charter.Shard
+	life     uint64 // differs after a Reset
 	revision uint64
 }
+
+func (s *State) slot(revision uint64) slot { return slot{s.shard, s.Ordinal(0), revision} }
 
 // PutValue stores the value of a write that has entered the Raft log, and
 // replaces any earlier one at that index. A value put at an index that has been
@@ -21,13 +24,13 @@ func (s *State) PutValue(index uint64, value []byte) {
 		s.fetch.staged.save()
 	}
 	s.disk.Set(slotKey(s.shard, index), value)
-	s.store.values.put(slot{s.shard, index}, owned(value), len(value))
+	s.store.values.put(s.slot(index), owned(value), len(value))
 }
 
 // Value returns the value at an index, or nil if there is none. The caller
 // checks it against its digest, and must not change it.
 func (s *State) Value(index uint64) ([]byte, error) {
-	if value, ok := s.store.values.get(slot{s.shard, index}); ok {
+	if value, ok := s.store.values.get(s.slot(index)); ok {
 		return value, nil
 	}
 	if index > s.high {
@@ -35,14 +38,14 @@ func (s *State) Value(index uint64) ([]byte, error) {
 	}
 	value, err := s.disk.Get(slotKey(s.shard, index))
 	if value != nil {
-		s.store.values.put(slot{s.shard, index}, value, len(value))
+		s.store.values.put(s.slot(index), value, len(value))
 	}
 	return value, err
 }
 
 func (s *State) deleteValue(revision uint64) {
 	s.disk.Delete(slotKey(s.shard, revision))
-	s.store.values.remove(slot{s.shard, revision})
+	s.store.values.remove(s.slot(revision))
 }
 
 // claimSlots makes the slots up to index the replica's own. It can fail only

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// trieGarbage lists whole subtrees, under the ordinal of the last root that needs them.
+const trieGarbage = 'w'
+
+// Ordinal returns the number by which [State.Release] knows the root at a Raft
+// index of the present history. Unlike indexes, ordinals go on rising after a Reset.
+func (s *State) Ordinal(rootIndex uint64) uint64 {
+	return s.latest.ordinal - s.latest.index + rootIndex
+}
+
+// Reset starts the shard again from the empty root at index 0, with no values,
+// and abandons its Fetch. The roots kept so far can be read until they are
+// released, as by Release(Ordinal(0)).
+func (s *State) Reset() error {
+	if s.latest.ordinal >= 1<<63 {
+		return fmt.Errorf("shard %d has used up its ordinals; restart with an empty directory", s.shard)
+	}
+	if s.fetch != nil {
+		s.fetch.Abandon()
+	}
+	for _, prefix := range [...][]byte{shardKey('v', s.shard), shardKey('g', s.shard, valueGarbage)} {
+		s.disk.DeleteRange(prefix, beyond(prefix))
+	}
+	s.high, s.staleValues = 0, backlog{kind: valueGarbage}
+	s.addSubtree(s.latest.ordinal, s.latest.Ref)
+	s.setLatest(keptRoot{ordinal: s.latest.ordinal + 1}, nil)
+	return s.pruneSteps()
+}
+
+func (s *State) addSubtree(ordinal uint64, ref trie.Ref) {
+	if !ref.IsEmpty() {
+		s.disk.Set(numbered(s.garbageKey(trieGarbage, ordinal), ref.Place), ref.Hash[:])
+		s.staleTries = true
+	}
+}
+
+// maxFelled bounds the nodes that one call reads in order to delete them.
+const maxFelled = 1024
+
+// collectTries deletes the top of a released subtree, and lists what is left of it.
+func (s *State) collectTries() error {
+	if !s.staleTries {
+		return nil
+	}
+	var failed error
+	budget, prefix := maxFelled, shardKey('g', s.shard, trieGarbage)
+	s.staleTries = false
+	err := s.disk.Scan(prefix, beyond(prefix), func(key, hash []byte) bool {
+		ordinal := lastNumber(key[:len(key)-8])
+		if budget == 0 || ordinal >= s.staleNodes.due {
+			s.staleTries = true
+			return false
+		}
+		s.disk.Delete(key)
+		todo := []trie.Ref{{Hash: wire.NewReader(hash).Hash(), Place: lastNumber(key)}}
+		for ; len(todo) > 0 && budget > 0; budget-- {
+			ref := todo[len(todo)-1]
+			todo = todo[:len(todo)-1]
+			var n *trie.Node
+			if n, failed = readNode(s.disk, ref); failed != nil {
+				return false
+			}
+			s.store.deleteNode(ref.Place)
+			for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+				if child := n.Children[i]; child.Count > trie.LeafSize {
+					todo = append(todo, child)
+				} else if !child.IsEmpty() {
+					s.store.deleteNode(child.Place)
+				}
+			}
+		}
+		for _, ref := range todo {
+			s.addSubtree(ordinal, ref)
+		}
+		return true
+	})
+	return cmp.Or(err, failed)
+}
