@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 )
@@ -22,6 +26,7 @@ type Status struct {
 // ServerStatus describes one server. Its State is this client's own finding; the
 // figures are the server's word.
 type ServerStatus struct {
+	ID         charter.ID
 	Name, Firm string
 	State      string // "trusted", "suspected" or "exposed"
 	Reachable  bool
@@ -31,10 +36,17 @@ type ServerStatus struct {
 	AuditLag, CPU time.Duration
 	Sent          Traffic
 	LogBytes      uint64
+	// Served counts the operations that it has answered since it started.
+	Served             uint64
+	DiskFree, DiskSize uint64 // in bytes; zero if unknown
+	// Waits says whose vouchers it lacks. A long list is cut short.
+	Waits []Wait
+	// Age is how long ago it gave these figures.
+	Age time.Duration
 }
 
-// statusFor is how long a server's last status is believed.
-const statusFor = 3 * time.Second
+// A Wait names a Shard, and the server that it waits For.
+type Wait = frame.Wait
 
 // Status returns the union as last polled. See [Config.Watch].
 func (c *Client) Status() (status Status) {
@@ -42,12 +54,24 @@ func (c *Client) Status() (status Status) {
 	return status
 }
 
+// Refresh returns the union as it was at most three seconds ago, asking only the
+// servers that were not asked lately. It waits a second at most.
+func (c *Client) Refresh(ctx context.Context) Status {
+	fresh := true
+	if c.call(func() { c.session.Refresh(); fresh = c.session.Refreshed() }); !fresh {
+		ctx, cancel := context.WithTimeout(ctx, time.Second+2*session.TickEvery)
+		defer cancel()
+		_ = c.await(ctx, func() {}, c.session.Refreshed) // whoever has not answered is unreachable
+	}
+	return c.Status()
+}
+
 // Poll asks every server now, and returns when all have answered or ctx ends.
 func (c *Client) Poll(ctx context.Context) (status Status) {
 	var round uint64
 	_ = c.await(ctx, func() { round = c.session.Poll() }, func() bool {
 		for _, id := range c.charter.Servers() {
-			if s, _ := c.session.StatusOf(id); s == nil || s.Round < round {
+			if s, _, _ := c.session.StatusOf(id); s == nil || s.Round < round {
 				return false
 			}
 		}
@@ -61,14 +85,15 @@ func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
 	for _, id := range c.charter.Servers() {
 		m, state := c.charter.Member(id), c.session.Docket().State(id)
-		server := ServerStatus{Name: m.Name, Firm: c.charter.FirmName(m.Firm), State: state.String()}
-		s, age := c.session.StatusOf(id)
+		server := ServerStatus{ID: id, Name: m.Name, Firm: c.charter.FirmName(m.Firm), State: state.String()}
+		s, age, reachable := c.session.StatusOf(id)
 		if s != nil {
 			server.CPU, server.Sent, server.LogBytes = s.CPU, s.Sent, s.LogBytes
-			server.Reachable = s.Round >= round && (round > 0 || age < statusFor)
+			server.Served, server.DiskFree, server.DiskSize, server.Age = s.Served, s.DiskFree, s.DiskSize, age
+			server.Reachable = s.Round >= round && (round > 0 || reachable)
 		}
 		if server.Reachable && state != witness.Exposed {
-			server.Leads, server.Waiting, server.AuditLag = int(s.Leads), int(s.Waiting), s.AuditLag
+			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
 			status.AuditLag = max(status.AuditLag, s.AuditLag)
 		}
 		status.Servers = append(status.Servers, server)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -41,13 +42,28 @@ type Status struct {
 	Leads, Waiting, LogBytes uint64
 	AuditLag, CPU            time.Duration
 	Sent                     transport.Tally
+	Served                   uint64 // successful replies, in this incarnation
+	DiskFree, DiskSize       uint64
+	Waits                    []Wait // the first MaxWaits
 	Summary                  Summary
 }
+
+// A Wait says that a server's replica of a shard lacks another server's voucher.
+type Wait struct {
+	Shard charter.Shard
+	For   charter.ID
+}
+
+// MaxWaits bounds the waits in a Status.
+const MaxWaits = 512
 
 func (*Status) kind() kind { return kindStatus }
 
 func (f *Status) numbers() []*uint64 {
-	return []*uint64{&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping}
+	return []*uint64{
+		&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping,
+		&f.Served, &f.DiskFree, &f.DiskSize,
+	}
 }
 
 func (f *Status) append(b []byte, c *coder) []byte {
@@ -55,6 +71,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		b = wire.AppendUint(b, *v)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
+	b = wire.AppendList(b, f.Waits, func(w *Wait, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, w.Shard), w.For) })
 	return f.Summary.append(b, c)
 }
 
@@ -63,5 +80,6 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*v = r.Uint()
 	}
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
+	f.Waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), readServer(r, c)} })
 	f.Summary.read(r, c)
 }

@@ -25,7 +25,7 @@ func (g *Gateway) httpServer() *http.Server {
 	// Health is the gateway's own. Whether the union serves is in the status.
 	routes.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) })
 	routes.Handle("/metrics", g.metrics.handler)
-	routes.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.status()) })
+	routes.HandleFunc("/v1/status", func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) })
 	routes.HandleFunc("/v1/evidence", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.evidence()) })
 	routes.Handle("/v1/evidence/{id}", serveFile("evidence", g.client.EvidenceFile, "no evidence has that id: GET /v1/evidence lists what there is"))
 	routes.Handle("/v1/evidence/{id}/answer", serveFile("answer", g.client.AnswerFile, "no challenge with that id has been answered: `ledgerwatch evidence retry` delivers one again"))

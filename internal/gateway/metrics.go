@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -60,7 +61,7 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
 	flag := map[bool]float64{true: 1}
 
-	status := v.status()
+	status := v.status(context.Background())
 	gauge("shards", "Shards in the charter.", float64(status.Shards))
 	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
 	gauge("audit_lag_seconds", "The worst audit lag of any server.", status.AuditLag)

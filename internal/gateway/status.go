@@ -1,6 +1,10 @@
 package gateway
 
-import "quayside.example/ledgerwatch/client"
+import (
+	"context"
+
+	"quayside.example/ledgerwatch/client"
+)
 
 // Status is the body of /v1/status: the union as one firm sees it. A server's
 // state is this gateway's own judgement; its other figures are its own word.
@@ -48,8 +52,8 @@ type Evidence struct {
 	Server string `json:"server"`
 }
 
-func (g *Gateway) status() Status {
-	c, polled := g.cfg.Charter, g.client.Status()
+func (g *Gateway) status(ctx context.Context) Status {
+	c, polled := g.cfg.Charter, g.client.Refresh(ctx)
 	status := Status{
 		Name: c.Name(), Union: c.Union().String(), Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),

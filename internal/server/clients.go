@@ -59,6 +59,9 @@ func (s *shard) reply(out *replica.Output) {
 		return // it came in a challenge, or twice
 	}
 	delete(s.routes, route)
+	if out.Reply.Status.Succeeded() {
+		s.n.replies++
+	}
 	item := frame.Item{Entry: out.Entry, Reply: out.Reply}
 	if out.Reply.Found() {
 		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}

@@ -43,6 +43,8 @@ type NodeConfig struct {
 	Logger     *slog.Logger
 	// Usage returns the processor time and the bytes that the server has used.
 	Usage func() (time.Duration, transport.Tally)
+	// Space, if set, returns the free and the total bytes of the disk.
+	Space func() (free, size uint64)
 	// Step runs the reference. It is nil in the released program; the lab puts its
 	// rogues' deviations here. A Node that has one also shows a log that deviates.
 	Step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)
@@ -85,6 +87,7 @@ type Node struct {
 	outbox      outbox
 	afterCommit []func()
 	scratch     []byte
+	replies     uint64 // that succeeded
 
 	lastTick, choresAt time.Duration
 	wrote              bool // something other than frames awaits a Seal
@@ -300,12 +303,20 @@ func (n *Node) Audit() (more bool) { return n.err == nil && n.witness.Replay(aud
 
 // Status returns the server's account of itself.
 func (n *Node) Status(round uint64) *frame.Status {
-	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Summary: n.docket.Summary()}
+	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Summary: n.docket.Summary()}
 	status.CPU, status.Sent = n.Usage()
+	if n.Space != nil {
+		status.DiskFree, status.DiskSize = n.Space()
+	}
 	status.AuditLag = n.witness.Lag(func(id charter.ID) bool { return n.byPeer[id].usable() })
 	for _, s := range n.shards {
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
+			for i := range s.fellows {
+				if f := &s.fellows[i]; !v.Peers[f.seat].Vouched && len(status.Waits) < frame.MaxWaits {
+					status.Waits = append(status.Waits, frame.Wait{Shard: s.id, For: f.peer.id})
+				}
+			}
 		} else if v.Lead == s.seat && (s.followed(&v, 0) || s.followed(&v, 1)) {
 			status.Leads++
 		}

@@ -59,6 +59,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	core, err := cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return processorTime(), l.Sent() },
+		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})
 	if err != nil {
 		return err

@@ -313,6 +313,7 @@ func (s *Session) tickCalls(now time.Duration) {
 // Closed tells the session that its connection to a server broke.
 func (s *Session) Closed(id charter.ID) {
 	v := s.server(id)
+	v.disconnected(s.Host.Now())
 	for _, c := range s.active {
 		if c.done != nil && c.at == v {
 			s.unanswered(c, true)

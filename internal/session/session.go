@@ -29,7 +29,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// Started is the wall-clock time. A wrong one costs a round trip, nothing more.
 	Started time.Time
-	// Watch makes the Session poll every server for its status and evidence.
+	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
 
 	// Spool and Shelf keep receipts and evidence across restarts, and may be nil.
@@ -57,9 +57,8 @@ type Session struct {
 	asking []*age // in order of asking
 	out    []frame.Outgoing
 
-	pollAt time.Duration
-	round  uint64
-	heads  map[frame.HeadAsk]*chain.Authenticator // nil while asked for
+	watching
+	heads map[frame.HeadAsk]*chain.Authenticator // nil while asked for
 	// OnStatus, if set, is called after each server's answer to a Poll.
 	OnStatus func()
 }
@@ -74,8 +73,7 @@ type server struct {
 	batch      *frame.Requests
 	batchBytes int
 
-	status   *frame.Status
-	statusAt time.Duration
+	polled
 	reports
 }
 
@@ -157,9 +155,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Verdicts:
 		s.judged(v, f)
 	case *frame.Status:
-		if v.status == nil || f.Round >= v.status.Round {
-			v.status, v.statusAt = f, v.heardAt
-		}
+		v.answered(f, v.heardAt)
 		if s.docket.Consider(from, &f.Summary); s.OnStatus != nil {
 			s.OnStatus()
 		}
@@ -178,10 +174,7 @@ func (s *Session) Tick() {
 	s.tickCalls(now)
 	s.report(now)
 	s.docket.Tick()
-	if s.Watch && now >= s.pollAt {
-		s.pollAt = now + time.Second
-		s.Poll()
-	}
+	s.watch(now)
 }
 
 // Idle reports whether a Flush would have nothing to do.
@@ -193,21 +186,6 @@ func (s *Session) Flush() []frame.Outgoing {
 	out := s.out
 	s.out = nil
 	return out
-}
-
-// Poll asks every server for its status, and returns the round's number.
-func (s *Session) Poll() uint64 {
-	s.round++
-	for _, v := range s.servers {
-		s.send(v.id, &frame.StatusAsk{Round: s.round})
-	}
-	return s.round
-}
-
-// StatusOf returns a server's last status and its age, or nil.
-func (s *Session) StatusOf(id charter.ID) (*frame.Status, time.Duration) {
-	v := s.server(id)
-	return v.status, s.Host.Now() - v.statusAt
 }
 
 // AskHead asks a member of a shard for the latest authenticator of a server's.
