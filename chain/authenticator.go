@@ -44,7 +44,7 @@ func (a *Authenticator) Read(r *wire.Reader) {
 
 // Check reports whether the authenticator is signed by a server of its shard.
 func (a *Authenticator) Check(c *Checker) error {
-	if _, ok := c.Charter.SeatOf(a.Stream.Shard, a.Stream.Server); !ok {
+	if _, ok := c.Charter().SeatOf(a.Stream.Shard, a.Stream.Server); !ok {
 		return errors.New("an authenticator names a server that does not hold the shard")
 	}
 	root := a.Path.Root(PositionLeaf(a.Stream.Shard, a.Position, a.Hash()))

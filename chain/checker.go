@@ -2,6 +2,7 @@ package chain
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
@@ -11,11 +12,12 @@ import (
 // remembered is the size of each of a Checker's two generations.
 const remembered = 1 << 15
 
-// A Checker verifies members' signatures under one charter. One signature covers
-// many entries, so it remembers recent good ones; that never changes an answer.
-// It is safe for concurrent use.
+// A Checker verifies members' signatures under the newest charter that its owner
+// knows. One signature covers many entries, so it remembers recent good ones; that
+// never changes an answer, as a member has one key for ever. It is safe for
+// concurrent use.
 type Checker struct {
-	Charter *charter.Charter
+	charter atomic.Pointer[charter.Charter]
 
 	mu           sync.Mutex
 	young, older map[wire.Hash]struct{}
@@ -23,12 +25,20 @@ type Checker struct {
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	return &Checker{Charter: c, young: map[wire.Hash]struct{}{}}
+	checker := &Checker{young: map[wire.Hash]struct{}{}}
+	checker.Learn(c)
+	return checker
 }
+
+// Charter returns the newest charter.
+func (c *Checker) Charter() *charter.Charter { return c.charter.Load() }
+
+// Learn replaces the charter by one that holds all that it did, and more.
+func (c *Checker) Learn(newer *charter.Charter) { c.charter.Store(newer) }
 
 // Signed reports whether member signed digest for that purpose.
 func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Hash, sig keys.Signature) bool {
-	m := c.Charter.Member(member)
+	m := c.Charter().Member(member)
 	if m == nil {
 		return false
 	}
@@ -46,7 +56,7 @@ func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Ha
 	if known {
 		return true
 	}
-	if !m.Key.Verify(purpose, c.Charter.Union(), digest, sig) {
+	if !m.Key.Verify(purpose, c.Charter().Union(), digest, sig) {
 		return false
 	}
 	c.mu.Lock()

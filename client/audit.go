@@ -41,12 +41,12 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 
 // AuditShard audits all that a server retains of a shard.
 func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Shard, progress func(Audit)) (*Audit, error) {
-	m := c.charter.Named(server)
+	m := c.Charter().Named(server)
 	if m == nil || !m.Server {
 		return nil, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, server)
 	}
-	if _, holds := c.charter.SeatOf(shard, m.ID); !holds {
-		held := c.charter.ShardsOf(m.ID)
+	if _, holds := c.Charter().SeatOf(shard, m.ID); !holds {
+		held := c.Charter().ShardsOf(m.ID)
 		return nil, fmt.Errorf("%w: %s does not hold shard %d; it holds %d shards, such as %v", ErrInvalid, server, shard, len(held), held[:min(len(held), 8)])
 	}
 	head, err := c.head(ctx, m.ID, shard)
@@ -62,7 +62,7 @@ func (c *Client) head(ctx context.Context, server charter.ID, shard charter.Shar
 	var askAt time.Duration
 	err := c.await(ctx, func() {}, func() bool {
 		if head = c.session.TakeHead(server, shard); head == nil && c.loop.Now() >= askAt {
-			for _, id := range c.charter.Seats(shard) {
+			for _, id := range c.Charter().Seats(shard) {
 				if id == server || askAt != 0 {
 					c.session.AskHead(id, server, shard)
 				}
@@ -76,7 +76,7 @@ func (c *Client) head(ctx context.Context, server charter.ID, shard charter.Shar
 
 func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
-	report := Audit{Server: c.charter.Member(server).Name, Shard: target.Stream.Shard}
+	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}
 	var run *witness.Audit
 	var began time.Duration
 	var missed int
@@ -104,7 +104,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 		case !run.Done:
 		case !c.session.Awaits(began):
 			report.Verdict, report.Compared = "clean", receipt != nil && c.session.Missed() == missed
-		case c.loop.Now()-began > 4*c.charter.Limits().Patience: // a witness may be away
+		case c.loop.Now()-began > 4*c.Charter().Limits().Patience: // a witness may be away
 			report.Verdict = "clean"
 		}
 		return report.Verdict != ""

@@ -44,9 +44,8 @@ type Config struct {
 
 // A Client is a connection to a union. It is safe for concurrent use.
 type Client struct {
-	charter *charter.Charter
-	loop    *loop.Loop
-	dir     *dir
+	loop *loop.Loop
+	dir  *dir
 
 	mu      sync.Mutex
 	started []started // operations that the client's goroutine has not taken yet
@@ -86,7 +85,7 @@ func Open(cfg Config) (*Client, error) {
 	if m := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); m == nil || m.Server {
 		return nil, session.ErrNotClient
 	}
-	c := &Client{charter: cfg.Charter, wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
+	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
 	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {
@@ -113,6 +112,10 @@ func Open(cfg Config) (*Client, error) {
 	go c.run()
 	return c, nil
 }
+
+// Charter returns the charter with every amendment and move that the client has
+// heard of. A client that is opened with newer amendments spreads them.
+func (c *Client) Charter() *charter.Charter { return c.loop.Checker.Charter() }
 
 // Close fails the operations that are under way, and disconnects.
 func (c *Client) Close() error {

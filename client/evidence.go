@@ -20,7 +20,7 @@ type Evidence struct {
 func (c *Client) Evidence() (list []Evidence) {
 	c.call(func() {
 		for _, f := range c.session.Docket().Files() {
-			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.charter.Member(f.Server).Name})
+			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name})
 		}
 	})
 	return list
@@ -47,12 +47,12 @@ func (c *Client) encode(item evidence.Item) []byte {
 	if item == nil {
 		return nil
 	}
-	return evidence.Encode(c.charter.Union(), item)
+	return evidence.Encode(c.Charter().Union(), item)
 }
 
 // decode returns the item of type T in a file.
 func decode[T evidence.Item](c *Client, file []byte) (item T, err error) {
-	found, err := evidence.Decode(c.charter.Union(), file)
+	found, err := evidence.Decode(c.Charter().Union(), file)
 	if err != nil {
 		return item, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

@@ -70,7 +70,7 @@ func (c *Client) Refresh(ctx context.Context) Status {
 func (c *Client) Poll(ctx context.Context) (status Status) {
 	var round uint64
 	_ = c.await(ctx, func() { round = c.session.Poll() }, func() bool {
-		for _, id := range c.charter.Servers() {
+		for _, id := range c.Charter().Servers() {
 			if s, _, _ := c.session.StatusOf(id); s == nil || s.Round < round {
 				return false
 			}
@@ -83,9 +83,9 @@ func (c *Client) Poll(ctx context.Context) (status Status) {
 
 func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
-	for _, id := range c.charter.Servers() {
-		m, state := c.charter.Member(id), c.session.Docket().State(id)
-		server := ServerStatus{ID: id, Name: m.Name, Firm: c.charter.FirmName(m.Firm), State: state.String()}
+	for _, id := range c.Charter().Servers() {
+		m, state := c.Charter().Member(id), c.session.Docket().State(id)
+		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}
 		s, age, reachable := c.session.StatusOf(id)
 		if s != nil {
 			server.CPU, server.Sent, server.LogBytes = s.CPU, s.Sent, s.LogBytes

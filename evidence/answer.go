@@ -91,7 +91,7 @@ func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) er
 			return errors.New("a release does not cover what the challenge asks for")
 		}
 	}
-	if c.Charter.Member(releases[0].Member).Firm == c.Charter.Member(releases[1].Member).Firm {
+	if c.Charter().Member(releases[0].Member).Firm == c.Charter().Member(releases[1].Member).Firm {
 		return errors.New("both releases are from one firm")
 	}
 	return nil
@@ -135,7 +135,7 @@ func (a *Answer) settleByLoss(c *chain.Checker, demand *AuditDemand) (Outcome, e
 		return Outcome{Settled: demand.Owed == nil}, nil
 	}
 	stream, w := demand.Target.Stream, a.BorneOut
-	_, resident := c.Charter.SeatOf(stream.Shard, w.Member)
+	_, resident := c.Charter().SeatOf(stream.Shard, w.Member)
 	if demand.Owed == nil || !resident || w.Member == stream.Server || !c.Signed(w.Member, keys.ForBorneOut, owedDigest(demand.Owed), w.Signature) {
 		return Outcome{}, errors.New("the word that bears out the reply is not a resident witness's")
 	}

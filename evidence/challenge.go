@@ -174,7 +174,7 @@ func (ch *Challenge) checkSend(gate replica.Gate) error {
 	switch {
 	case in.Kind == replica.KindRequests && s.Sender == nil && len(in.Requests) == 1 && in.Requests[0].Client == ch.Origin:
 		requests = in.Requests // the origin's signature on the challenge signs even a read
-	case in.Kind == replica.KindReceive && s.Sender != nil && gate.Checker.Charter.Seats(ch.Shard)[in.Seat] == ch.Origin:
+	case in.Kind == replica.KindReceive && s.Sender != nil && gate.Checker.Charter().Seats(ch.Shard)[in.Seat] == ch.Origin:
 		if _, err := gate.Sender(in, s.Sender.Path, s.Sender.Signature); err != nil {
 			return err
 		}

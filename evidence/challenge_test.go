@@ -58,7 +58,7 @@ func settle(ch *evidence.Challenge, a *evidence.Answer) (*evidence.Verdict, erro
 	if a.Challenge == (wire.Hash{}) {
 		a.Challenge = ch.ID()
 	}
-	return evidence.Judge(union.Charter, encode(union, ch), encode(union, a))
+	return evidence.Judge(union.Charter(), encode(union, ch), encode(union, a))
 }
 
 func TestValidChallengesStandOpen(t *testing.T) {
@@ -87,7 +87,7 @@ func TestImpossibleChallenges(t *testing.T) {
 		"an empty range":           {h.audit(h.reply, h.reply), nil, "ends before it begins"},
 		"a position never signed":  {h.audit(h.reply, 0), func(ch *challenge) { ch.Audit.Target.Position += 1000 }, "signature is wrong"},
 		"another's authenticator":  {h.audit(h.reply, 0), func(ch *challenge) { ch.Audit.Target = h.Servers[1].Authenticator(3) }, "another server's"},
-		"another shard":            {h.audit(h.reply, 0), func(ch *challenge) { ch.Shard = union.Charter.ShardsOf(ch.Accused)[1] }, "another shard's"},
+		"another shard":            {h.audit(h.reply, 0), func(ch *challenge) { ch.Shard = union.Charter().ShardsOf(ch.Accused)[1] }, "another shard's"},
 		"no such shard":            {h.audit(h.reply, 0), func(ch *challenge) { ch.Shard = 99 }, "does not hold"},
 		"a client accused":         {h.sendWrite(), func(ch *challenge) { ch.Accused = h.Client(1) }, "does not hold"},
 		"no demand":                {h.audit(h.reply, 0), func(ch *challenge) { ch.Audit = nil }, "either an audit or a send"},
@@ -152,7 +152,7 @@ func TestEveryAuditHasAnAnswer(t *testing.T) {
 func TestAnswers(t *testing.T) {
 	h := newHistory(t, union, 0)
 	type answer = evidence.Answer
-	accused, second, third, outside := h.log.Member, h.Servers[1].Member, h.Servers[2].Member, union.Charter.Outside(0)[0]
+	accused, second, third, outside := h.log.Member, h.Servers[1].Member, h.Servers[2].Member, union.Charter().Outside(0)[0]
 	audit, owed := h.audit(h.reply, h.start), h.owed()
 	rest := h.challenge(owed.Origin, &evidence.AuditDemand{Target: owed.Audit.Target, From: h.read, Owed: owed.Audit.Owed}, nil)
 	reopened := h.audit(h.opening+1, 0)
@@ -237,10 +237,10 @@ func TestAnswers(t *testing.T) {
 		}
 	}
 
-	if _, err := evidence.Judge(union.Charter, encode(union, audit), encode(union, whole)); err == nil {
+	if _, err := evidence.Judge(union.Charter(), encode(union, audit), encode(union, whole)); err == nil {
 		t.Error("a deviation passes for an answer")
 	}
-	if _, err := evidence.Judge(union.Charter, encode(union, h.loss(0)), encode(union, &answer{})); err == nil {
+	if _, err := evidence.Judge(union.Charter(), encode(union, h.loss(0)), encode(union, &answer{})); err == nil {
 		t.Error("a loss has an answer")
 	}
 	invalid(t, "an answer alone", &answer{}, "give the challenge's file first")

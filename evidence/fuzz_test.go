@@ -20,7 +20,7 @@ import (
 func frugally(t *testing.T, file, answer []byte) (*evidence.Verdict, error) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	v, err := evidence.Judge(union.Charter, file, answer)
+	v, err := evidence.Judge(union.Charter(), file, answer)
 	runtime.ReadMemStats(&after)
 	if size, used := len(file)+len(answer), after.TotalAlloc-before.TotalAlloc; used > uint64(1<<20+1500*size) {
 		t.Fatalf("judging %d bytes allocates %d", size, used)
@@ -76,7 +76,7 @@ func (c *choices) below(n int) (v int) {
 func pick[T any](c *choices, list []T) T { return list[c.below(len(list))] }
 
 func (d *hoard) segment(c *choices) *evidence.Segment {
-	return must(evidence.Decode(union.Charter.Union(), bytes.Clone(pick(c, d.segments)))).(*evidence.Segment)
+	return must(evidence.Decode(union.Charter().Union(), bytes.Clone(pick(c, d.segments)))).(*evidence.Segment)
 }
 
 // doctor changes a segment in one way, with genuine parts wherever it can.
@@ -209,7 +209,7 @@ func FuzzJudge(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, file, answer []byte) {
 		for _, b := range [][]byte{file, answer} {
-			if item, err := evidence.Decode(union.Charter.Union(), b); err == nil && !bytes.Equal(encode(union, item), b) {
+			if item, err := evidence.Decode(union.Charter().Union(), b); err == nil && !bytes.Equal(encode(union, item), b) {
 				t.Fatalf("a %s has two encodings", item.Kind())
 			}
 		}

@@ -26,16 +26,16 @@ func must[T any](v T, err error) T {
 }
 
 func encode(u *replicatest.Union, item evidence.Item) []byte {
-	return evidence.Encode(u.Charter.Union(), item)
+	return evidence.Encode(u.Charter().Union(), item)
 }
 
 func judge(item evidence.Item) (*evidence.Verdict, error) {
-	return evidence.Judge(union.Charter, encode(union, item), nil)
+	return evidence.Judge(union.Charter(), encode(union, item), nil)
 }
 
 func convicts(t *testing.T, u *replicatest.Union, proof evidence.Proof, server charter.ID) string {
 	t.Helper()
-	v, err := evidence.Judge(u.Charter, encode(u, proof), nil)
+	v, err := evidence.Judge(u.Charter(), encode(u, proof), nil)
 	if err != nil || v.Guilt == nil || v.Server != server || v.Guilt.Stream.Server != server || v.Kind != proof.Kind() {
 		t.Fatalf("member %d is not convicted: %+v, %v", server, v, err)
 	}
@@ -188,20 +188,20 @@ func TestCorruptProofs(t *testing.T) {
 	proofs := h.proofs()
 	for _, name := range []string{": absent", "an authenticator's signature", "two histories", "one history"} {
 		file := encode(union, proofs[name])
-		want := must(evidence.Judge(union.Charter, file, nil))
+		want := must(evidence.Judge(union.Charter(), file, nil))
 		for i := range file {
-			if _, err := evidence.Judge(union.Charter, file[:i], nil); err == nil {
+			if _, err := evidence.Judge(union.Charter(), file[:i], nil); err == nil {
 				t.Fatalf("%q is valid when cut to %d bytes", name, i)
 			}
 			for _, flip := range []byte{1, 0x80} {
 				file[i] ^= flip
-				if v, err := evidence.Judge(union.Charter, file, nil); err == nil && (v.Guilt == nil || *v.Guilt != *want.Guilt) {
+				if v, err := evidence.Judge(union.Charter(), file, nil); err == nil && (v.Guilt == nil || *v.Guilt != *want.Guilt) {
 					t.Fatalf("%q with byte %d changed gives %+v", name, i, v)
 				}
 				file[i] ^= flip
 			}
 		}
-		if _, err := evidence.Judge(union.Charter, append(file, 0), nil); err == nil {
+		if _, err := evidence.Judge(union.Charter(), append(file, 0), nil); err == nil {
 			t.Fatalf("%q is valid with a byte more", name)
 		}
 	}
@@ -262,7 +262,7 @@ func TestDoctoredProofs(t *testing.T) {
 
 	other := newHistory(t, replicatest.NewUnion("other", 4), 0)
 	invalid(t, "another union's proof", other.lie(other.reply, other.wrongValue()), "signature is wrong")
-	if _, err := evidence.Judge(other.Charter, encode(union, h.lie(h.reply, untrue)), nil); err == nil || !strings.Contains(err.Error(), "is from union") {
+	if _, err := evidence.Judge(other.Charter(), encode(union, h.lie(h.reply, untrue)), nil); err == nil || !strings.Contains(err.Error(), "is from union") {
 		t.Errorf("under another charter: %v", err)
 	}
 }
@@ -299,7 +299,7 @@ func TestFalseForks(t *testing.T) {
 	}
 	// One incarnation of a server writes a stream for each of its shards.
 	a := h.log.Authenticator(h.put)
-	a.Stream.Shard = union.Charter.ShardsOf(h.log.Member)[1]
+	a.Stream.Shard = union.Charter().ShardsOf(h.log.Member)[1]
 	a = union.Signer(h.log.Member).Authenticate(a.Stream, a.Position, wire.Hash{}, a.Digest)
 	invalid(t, "another shard", &evidence.Fork{A: at(h.log, h.put), B: evidence.TrailOf(a)}, "not about one position")
 }

@@ -36,11 +36,11 @@ func (l *Release) Read(r *wire.Reader) {
 
 // Check reports whether one of the stream's witnesses signed the release.
 func (l *Release) Check(c *chain.Checker) error {
-	if _, holds := c.Charter.SeatOf(l.Stream.Shard, l.Stream.Server); !holds {
+	if _, holds := c.Charter().SeatOf(l.Stream.Shard, l.Stream.Server); !holds {
 		return errors.New("a release names a server that does not hold the shard")
 	}
-	_, resident := c.Charter.SeatOf(l.Stream.Shard, l.Member)
-	witness := resident && l.Member != l.Stream.Server || slices.Contains(c.Charter.Outside(l.Stream.Shard), l.Member)
+	_, resident := c.Charter().SeatOf(l.Stream.Shard, l.Member)
+	witness := resident && l.Member != l.Stream.Server || slices.Contains(c.Charter().Outside(l.Stream.Shard), l.Member)
 	if !witness || !c.Signed(l.Member, keys.ForRelease, positionDigest(l.Stream, l.Position), l.Signature) {
 		return errors.New("a release is not signed by a witness of its stream")
 	}

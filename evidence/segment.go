@@ -209,7 +209,7 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		next = 1
 	}
 
-	describe := func(entry []byte) string { return replica.Describe(gate.Checker.Charter, gate.Shard, entry) }
+	describe := func(entry []byte) string { return replica.Describe(gate.Checker.Charter(), gate.Shard, entry) }
 	var cause []byte
 	deviate := func(i int, required string) error {
 		p.Guilt = &Guilt{Stream: s.End.Stream, Position: s.First() + uint64(i), Signed: describe(s.Entries[i]), Required: required}

@@ -65,8 +65,8 @@ func Judge(c *charter.Charter, file, answer []byte) (*Verdict, error) {
 type judge struct{ *chain.Checker }
 
 func (j judge) name(id charter.ID) string {
-	m := j.Charter.Member(id)
-	return fmt.Sprintf("%s of firm %s", m.Name, j.Charter.FirmName(m.Firm))
+	m := j.Charter().Member(id)
+	return fmt.Sprintf("%s of firm %s", m.Name, j.Charter().FirmName(m.Firm))
 }
 
 func (j judge) proof(p Proof) (*Verdict, error) {
@@ -74,7 +74,7 @@ func (j judge) proof(p Proof) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	text := fmt.Sprintf("GUILTY: server %s, by a %s.\nAt position %d of %s,\n", j.name(g.Stream.Server), p.Kind(), g.Position, g.Stream.Describe(j.Charter))
+	text := fmt.Sprintf("GUILTY: server %s, by a %s.\nAt position %d of %s,\n", j.name(g.Stream.Server), p.Kind(), g.Position, g.Stream.Describe(j.Charter()))
 	if g.After != "" {
 		text += "  after:              " + g.After + "\n"
 	}
@@ -89,7 +89,7 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 	a := &p.Authenticator
 	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Text: fmt.Sprintf(
 		"A genuine receipt, which proves no guilt.\nServer %s signed, at position %d of %s,\n  %s", j.name(a.Stream.Server),
-		a.Position, a.Stream.Describe(j.Charter), replica.Describe(j.Charter, a.Stream.Shard, p.Entry))}, nil
+		a.Position, a.Stream.Describe(j.Charter()), replica.Describe(j.Charter(), a.Stream.Shard, p.Entry))}, nil
 }
 
 func (j judge) loss(l *Loss) (*Verdict, error) {
@@ -98,7 +98,7 @@ func (j judge) loss(l *Loss) (*Verdict, error) {
 	}
 	return &Verdict{Kind: KindLoss, Server: l.Stream.Server, Text: fmt.Sprintf(
 		"A genuine admission of loss, which is a fault but proves no guilt.\nServer %s has nothing beyond position %d of %s.",
-		j.name(l.Stream.Server), l.Kept, l.Stream.Describe(j.Charter))}, nil
+		j.name(l.Stream.Server), l.Kept, l.Stream.Describe(j.Charter()))}, nil
 }
 
 func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
@@ -110,7 +110,7 @@ func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
 		v.Text = "OPEN: a valid challenge with no answer. Silence proves no guilt.\n" + j.demand(ch)
 		return v, nil
 	}
-	item, err := Decode(j.Charter.Union(), answerFile)
+	item, err := Decode(j.Charter().Union(), answerFile)
 	if err != nil {
 		return nil, fmt.Errorf("the answer: %w", err)
 	}
@@ -138,10 +138,10 @@ func (j judge) demand(ch *Challenge) string {
 	if a := ch.Audit; a != nil {
 		text += fmt.Sprintf("  to show its log after position %d, on the way to its own seal on position %d", a.From, a.Target.Position)
 		if a.Owed != nil {
-			text += ",\n  on which rests " + replica.Describe(j.Charter, ch.Shard, a.Owed.Entry)
+			text += ",\n  on which rests " + replica.Describe(j.Charter(), ch.Shard, a.Owed.Entry)
 		}
 	} else {
-		text += "  to log " + replica.Describe(j.Charter, ch.Shard, ch.Send.Entry)
+		text += "  to log " + replica.Describe(j.Charter(), ch.Shard, ch.Send.Entry)
 	}
 	var tried []string
 	for _, w := range ch.Tried {

@@ -51,7 +51,7 @@ func FuzzDecoders(f *testing.F) {
 			same("table", again)
 		}
 		_ = replica.CheckRules(b)
-		if text := replica.Describe(h.Charter, 0, b); text == "" || bytes.ContainsAny([]byte(text), "\n\r\x1b") {
+		if text := replica.Describe(h.Charter(), 0, b); text == "" || bytes.ContainsAny([]byte(text), "\n\r\x1b") {
 			t.Fatalf("%x is described as %q, which could pass for more of a verdict", b, text)
 		}
 	})

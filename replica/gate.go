@@ -22,7 +22,7 @@ type Gate struct {
 
 // NewGate returns the gate of a server's streams for a shard.
 func NewGate(c *chain.Checker, shard charter.Shard, server charter.ID) (Gate, error) {
-	seat, ok := c.Charter.SeatOf(shard, server)
+	seat, ok := c.Charter().SeatOf(shard, server)
 	if !ok {
 		return Gate{}, fmt.Errorf("member %d does not hold shard %d", server, shard)
 	}
@@ -75,7 +75,7 @@ func (g Gate) requests(requests []Request) error {
 
 // Request checks a decoded request.
 func (g Gate) Request(q *Request) error {
-	c := g.Checker.Charter
+	c := g.Checker.Charter()
 	client := c.Member(q.Client)
 	if client == nil || client.Server {
 		return fmt.Errorf("a request for key %q names no client of the union", q.Key)
@@ -101,7 +101,7 @@ func (g Gate) Request(q *Request) error {
 // and signature kept beside it, and checks it.
 func (g Gate) Sender(in *Input, path chain.Path, signature keys.Signature) (chain.Authenticator, error) {
 	a := chain.Authenticator{
-		Stream:   chain.Stream{Server: g.Checker.Charter.Seats(g.Shard)[in.Seat], Incarnation: in.Incarnation, Shard: g.Shard},
+		Stream:   chain.Stream{Server: g.Checker.Charter().Seats(g.Shard)[in.Seat], Incarnation: in.Incarnation, Shard: g.Shard},
 		Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil)),
 		Path: path, Signature: signature,
 	}

@@ -90,7 +90,7 @@ func newPlay(t *testing.T) *play {
 	p := &play{Shard: union.New(t, 0), t: t, backups: map[replica.Seat]replicatest.Log{}}
 	p.Observe = func(s *replicatest.Server, _ *replica.Input, logged []replicatest.Entry) {
 		for i, e := range logged {
-			text := s.Name() + ": " + replica.Describe(p.Charter, 0, e.Bytes)
+			text := s.Name() + ": " + replica.Describe(p.Charter(), 0, e.Bytes)
 			p.said = append(p.said, text)
 			// An arrival repeats what its sender logged.
 			if kind := replica.KindOf(e.Bytes); !p.quiet && kind != replica.KindReceive {

@@ -20,13 +20,13 @@ type Evidence struct {
 func (*Evidence) kind() kind { return kindEvidence }
 
 func (f *Evidence) append(b []byte, c *coder) []byte {
-	return append(b, evidence.Encode(c.checker.Charter.Union(), f.Item)...)
+	return append(b, evidence.Encode(c.checker.Charter().Union(), f.Item)...)
 }
 
 func (f *Evidence) read(r *wire.Reader, c *coder) {
 	file := r.Fixed(len(r.Rest()))
 	must(r, func() (err error) {
-		if f.Item, err = evidence.Decode(c.checker.Charter.Union(), file); err != nil {
+		if f.Item, err = evidence.Decode(c.checker.Charter().Union(), file); err != nil {
 			return err
 		}
 		switch item := f.Item.(type) {
@@ -91,7 +91,7 @@ func (f *Summary) append(b []byte, _ *coder) []byte {
 
 func (f *Summary) read(r *wire.Reader, c *coder) {
 	var last charter.ID
-	f.Servers = wire.ReadList(r, len(c.checker.Charter.Servers()), func(rec *Record, r *wire.Reader) {
+	f.Servers = wire.ReadList(r, len(c.checker.Charter().Servers()), func(rec *Record, r *wire.Reader) {
 		*rec = Record{Server: readServer(r, c), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
 		if rec.Server <= last {
 			r.Fail("servers out of order")

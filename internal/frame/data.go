@@ -49,7 +49,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 			if q.Client != c.from || !q.Carries(call.Value) {
 				return errors.New("a request in another's name, or with the wrong value")
 			}
-			call.Shard = c.checker.Charter.ShardOf(wire.Sum(q.Key))
+			call.Shard = c.checker.Charter().ShardOf(wire.Sum(q.Key))
 			gate, err := replica.NewGate(c.checker, call.Shard, c.self)
 			if err != nil {
 				return err

@@ -140,12 +140,12 @@ func Decode(checker *chain.Checker, from, self charter.ID, b []byte) (Frame, err
 }
 
 func readShard(r *wire.Reader, c *coder) charter.Shard {
-	return charter.Shard(r.UintBelow(uint64(c.checker.Charter.Shards())))
+	return charter.Shard(r.UintBelow(uint64(c.checker.Charter().Shards())))
 }
 
 func readServer(r *wire.Reader, c *coder) charter.ID {
 	id := charter.ID(r.Uint32())
-	if m := c.checker.Charter.Member(id); m == nil || !m.Server {
+	if m := c.checker.Charter().Member(id); m == nil || !m.Server {
 		r.Fail("no such server")
 	}
 	return id

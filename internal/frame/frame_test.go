@@ -209,7 +209,7 @@ func TestRefusals(t *testing.T) {
 	forged.Seq++
 	others.Client++
 	for shard := range charter.Shard(4) {
-		if _, holds := s.Charter.SeatOf(shard, s.follower); !holds {
+		if _, holds := s.Charter().SeatOf(shard, s.follower); !holds {
 			elsewhere.Key = union.New(t, shard).Key(0, 0)
 		}
 	}

@@ -102,7 +102,7 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 }
 
 func (f *Parcel) read(r *wire.Reader, c *coder) {
-	f.Feeds = wire.ReadList(r, c.checker.Charter.Shards(), func(feed *Feed, r *wire.Reader) {
+	f.Feeds = wire.ReadList(r, c.checker.Charter().Shards(), func(feed *Feed, r *wire.Reader) {
 		// Feeds and entries outlive the frame, and must not keep its values alive.
 		feed.Shard, feed.Run = readShard(r, c), slices.Clone(r.Bytes(transport.MaxFrame))
 	})
@@ -146,7 +146,7 @@ func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 	if item.Message == nil || err != nil {
 		return
 	}
-	seat, _ := c.checker.Charter.SeatOf(point.Shard, seal.Server)
+	seat, _ := c.checker.Charter().SeatOf(point.Shard, seal.Server)
 	in := &replica.Input{
 		Kind: replica.KindReceive, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
 		Position: point.Position, Prev: point.Prev, Message: item.Message,

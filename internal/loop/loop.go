@@ -65,12 +65,12 @@ func Open(cfg Config) (*Loop, error) {
 	}
 	var complaints rateLimit
 	net := transport.Config{
-		Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
+		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
 		Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
 			if f, err := frame.Decode(l.Checker, from.Member, self, b); err == nil {
 				l.Post(Event{From: from, Frame: f})
 			} else if complaints.allow() {
-				cfg.Logger.Warn("dropping a bad frame", "from", cfg.Charter.Member(from.Member).Name, "error", err)
+				cfg.Logger.Warn("dropping a bad frame", "from", l.Checker.Charter().Member(from.Member).Name, "error", err)
 			}
 		},
 	}

@@ -70,7 +70,6 @@ type Batch struct {
 // A Node is one incarnation of a server.
 type Node struct {
 	NodeConfig
-	charter     *charter.Charter
 	signer      chain.Signer
 	incarnation chain.Incarnation
 
@@ -98,13 +97,13 @@ var errNotServer = errors.New("the key is not that of a server in the charter: c
 
 // NewNode recovers what the disk holds, and opens a new incarnation on it.
 func NewNode(cfg NodeConfig) (*Node, error) {
-	c := cfg.Checker.Charter
+	c := cfg.Checker.Charter()
 	self := c.WithKey(cfg.Key.Public().Bytes())
 	if self == nil || !self.Server {
 		return nil, errNotServer
 	}
 	n := &Node{
-		NodeConfig: cfg, charter: c, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
+		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
@@ -135,10 +134,12 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	return n, n.err
 }
 
+func (n *Node) charter() *charter.Charter { return n.Checker.Charter() }
+
 // claimDisk refuses a disk that belongs to another server or another union.
 func (n *Node) claimDisk() error {
 	row := []byte{storage.RowOwner}
-	owner := fmt.Sprintf("%s of union %s", n.charter.Member(n.signer.Member).Name, n.charter.Union())
+	owner := fmt.Sprintf("%s of union %s", n.charter().Member(n.signer.Member).Name, n.charter().Union())
 	found, err := n.Disk.Get(row)
 	if err == nil && found != nil && string(found) != owner {
 		return fmt.Errorf("the data directory belongs to server %s, not to %s: check --data, --key and --charter", found, owner)

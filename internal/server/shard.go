@@ -83,10 +83,10 @@ func (n *Node) openShard(id charter.Shard, store *storage.Store, log *storage.Sh
 	if err != nil {
 		return err
 	}
-	seat, _ := n.charter.SeatOf(id, n.signer.Member)
+	seat, _ := n.charter().SeatOf(id, n.signer.Member)
 	s := &shard{n: n, id: id, seat: replica.Seat(seat), log: log, state: keeper{State: state}, routes: map[route]transport.Peer{}}
 	for i, other := range s.seat.Others() {
-		s.fellows[i] = fellow{seat: other, peer: n.peer(n.charter.Seats(id)[other])}
+		s.fellows[i] = fellow{seat: other, peer: n.peer(n.charter().Seats(id)[other])}
 	}
 	n.shards, n.byShard[id] = append(n.shards, s), s
 	if err := s.recover(); err != nil {

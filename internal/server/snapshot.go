@@ -75,7 +75,7 @@ func (n *Node) fetched(part *frame.SnapshotPart) {
 // supply sends a fellow replica a part of a snapshot.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	p := n.byPeer[to.Member]
-	if _, fellow := n.charter.SeatOf(ask.Shard, to.Member); !fellow || n.byShard[ask.Shard] == nil || p == nil || p.shunned() {
+	if _, fellow := n.charter().SeatOf(ask.Shard, to.Member); !fellow || n.byShard[ask.Shard] == nil || p == nil || p.shunned() {
 		return
 	}
 	if len(p.asks) < len(n.shards) {

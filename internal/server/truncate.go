@@ -109,7 +109,7 @@ func (s *shard) held(i int, position uint64) bool {
 }
 
 func (s *shard) truncate(now time.Duration) {
-	retention := s.n.charter.Limits().Retention
+	retention := s.n.charter().Limits().Retention
 	if s.log.Refers() && now-s.closed[len(s.closed)-1] > retention/4 {
 		s.prompt(replica.Checkpoint, 0) // or a quiet shard would never be released
 	}
@@ -130,7 +130,7 @@ func (s *shard) truncate(now time.Duration) {
 	if len(s.log.Checkpoints) > 1 && now >= s.remindAt {
 		oldest := s.closed[max(0, len(s.closed)-len(s.log.Checkpoints)+1)]
 		if now-oldest > retention*3/2+5*time.Second {
-			s.remindAt = now + remindEvery(s.n.charter.Limits())
+			s.remindAt = now + remindEvery(s.n.charter().Limits())
 			s.remind()
 		}
 	}
@@ -141,7 +141,7 @@ func remindEvery(limits charter.Limits) time.Duration { return limits.Retention/
 // remind asks for overdue releases: first of the residents, and then of outside
 // witnesses too, more of them the longer it takes.
 func (s *shard) remind() {
-	c := s.n.charter
+	c := s.n.charter()
 	outside := c.Outside(s.id)
 	perGrace := int(c.Limits().Grace/remindEvery(c.Limits())) + 2
 	asked := append(outside[:min(len(outside), (s.reminded+perGrace-1)/perGrace)], s.fellows[0].peer.id, s.fellows[1].peer.id)

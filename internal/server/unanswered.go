@@ -34,7 +34,7 @@ func (s *shard) watchSent(now time.Duration) {
 	for i := range s.fellows {
 		f := &s.fellows[i]
 		// A seal is made at the end of its moment, which a paused server may not have reached.
-		if w := f.sent; w.position != 0 && now-w.at > s.n.charter.Limits().Patience/3 && w.seal.Server != 0 && !f.peer.challenged {
+		if w := f.sent; w.position != 0 && now-w.at > s.n.charter().Limits().Patience/3 && w.seal.Server != 0 && !f.peer.challenged {
 			f.sent = watched{}
 			s.challenge(f.peer, w.posted)
 		}

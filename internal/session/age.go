@@ -83,12 +83,12 @@ func (s *Session) vetted(p *frame.Parcel, h *held, c *call) bool {
 }
 
 func (s *Session) renewEvery() time.Duration {
-	return max(s.charter.Limits().Retention/renewals, 2*ageWait)
+	return max(s.charter().Limits().Retention/renewals, 2*ageWait)
 }
 
 func (s *Session) askAge(a *age, now time.Duration) {
 	a.askedAt, a.awaited = now, nil
-	for _, id := range s.charter.Seats(a.stream.Shard) {
+	for _, id := range s.charter().Seats(a.stream.Shard) {
 		if id == a.stream.Server || s.exposed(id) {
 			continue
 		}
@@ -106,7 +106,7 @@ func (s *Session) aged(v *server, f *frame.Age) {
 	if a == nil {
 		return
 	}
-	if _, resident := s.charter.SeatOf(f.Stream.Shard, v.id); !resident || v.id == f.Stream.Server || s.exposed(v.id) {
+	if _, resident := s.charter().SeatOf(f.Stream.Shard, v.id); !resident || v.id == f.Stream.Server || s.exposed(v.id) {
 		return
 	}
 	a.words[v.id] = word{f.Old, s.Host.Now()}

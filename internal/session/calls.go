@@ -68,9 +68,9 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, fmt.Errorf("%w: too many operations are under way; send fewer", ErrRefused))
 		return
 	}
-	id := s.charter.ShardOf(wire.Sum(op.Key))
+	id := s.charter().ShardOf(wire.Sum(op.Key))
 	if s.shards[id] == nil {
-		s.shards[id] = &shard{id: id, seats: s.charter.Seats(id), session: s.first}
+		s.shards[id] = &shard{id: id, seats: s.charter().Seats(id), session: s.first}
 	}
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
@@ -227,7 +227,7 @@ func (s *Session) supplied(f *frame.Value) {
 
 func (s *Session) refused(c *call, reply *replica.Reply) {
 	h, v := c.shard, c.at
-	c.at, c.why = nil, s.charter.Member(v.id).Name+" answered: "+reply.Status.String()
+	c.at, c.why = nil, s.charter().Member(v.id).Name+" answered: "+reply.Status.String()
 	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
 	c.refusals++
 	switch reply.Status {
@@ -326,7 +326,7 @@ func (s *Session) Closed(id charter.ID) {
 // unanswered ends an attempt, and challenges the server to log the request (R11).
 func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
-	c.at, c.doubt, c.why = nil, true, s.charter.Member(v.id).Name+" did not answer"
+	c.at, c.doubt, c.why = nil, true, s.charter().Member(v.id).Name+" did not answer"
 	c.shard.moveOnFrom(v)
 	if v.silent = v.silent || silent; v.challenged {
 		return

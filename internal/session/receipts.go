@@ -149,7 +149,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	t := s.ledger.streams[stream]
 	if t == nil {
 		t = &sighted{stream: stream}
-		seats := s.charter.Seats(stream.Shard)
+		seats := s.charter().Seats(stream.Shard)
 		for i, id := range slices.DeleteFunc(seats[:], func(id charter.ID) bool { return id == stream.Server }) {
 			t.queues[i] = queue{sighted: t, witness: s.server(id), which: i}
 		}
@@ -202,7 +202,7 @@ func (s *Session) strikeReleased(v *server, age *frame.Age) {
 		if q, before := &t.queues[i], s.ledger.missed; q.witness == v {
 			if s.miss(q, func(h *held) bool { return h.position <= age.Released }); s.ledger.missed > before {
 				s.Logger.Warn("a witness says that receipts are for history which it has released",
-					"witness", s.charter.Member(v.id).Name, "stream", age.Stream.Describe(s.charter), "receipts", s.ledger.missed-before)
+					"witness", s.charter().Member(v.id).Name, "stream", age.Stream.Describe(s.charter()), "receipts", s.ledger.missed-before)
 			}
 		}
 	}
@@ -232,7 +232,7 @@ func (s *Session) report(now time.Duration) {
 
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
-	retention := s.charter.Limits().Retention
+	retention := s.charter().Limits().Retention
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		switch {
 		case len(q.held) == 0:

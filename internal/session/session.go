@@ -42,7 +42,6 @@ type Config struct {
 // A Session is one run of a client.
 type Session struct {
 	Config
-	charter *charter.Charter
 	signer  chain.Signer
 	docket  *witness.Docket
 	servers []*server // by ID, from 1
@@ -82,13 +81,13 @@ var ErrNotClient = errors.New("the key is not that of a client in the charter: c
 
 // New returns a client's session.
 func New(cfg Config) (*Session, error) {
-	c := cfg.Checker.Charter
+	c := cfg.Checker.Charter()
 	self := c.WithKey(cfg.Key.Public().Bytes())
 	if self == nil || self.Server {
 		return nil, ErrNotClient
 	}
 	s := &Session{
-		Config: cfg, charter: c, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
+		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		ages:  map[chain.Stream]*age{},
 		heads: map[frame.HeadAsk]*chain.Authenticator{},
@@ -124,6 +123,8 @@ func (s *Session) send(to charter.ID, f frame.Frame) {
 }
 
 func (s *Session) server(id charter.ID) *server { return s.servers[id-1] }
+
+func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 
 func (s *Session) exposed(id charter.ID) bool { return s.docket.State(id) == witness.Exposed }
 

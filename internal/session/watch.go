@@ -62,7 +62,7 @@ func (s *Session) watch(now time.Duration) {
 		return
 	}
 	s.pollAt, s.round, s.turn = now+pollEvery, s.round+1, s.turn+1
-	servers := s.charter.Servers()
+	servers := s.charter().Servers()
 	turns := (len(servers) + pollAtOnce - 1) / pollAtOnce
 	for i, id := range servers {
 		v := s.server(id)
@@ -76,7 +76,7 @@ func (s *Session) watch(now time.Duration) {
 func (s *Session) Poll() uint64 {
 	s.round++
 	now := s.Host.Now()
-	for _, id := range s.charter.Servers() {
+	for _, id := range s.charter().Servers() {
 		s.ask(s.server(id), now)
 	}
 	return s.round
@@ -85,7 +85,7 @@ func (s *Session) Poll() uint64 {
 // Refresh asks every server that was not asked lately.
 func (s *Session) Refresh() {
 	now := s.Host.Now()
-	for _, id := range s.charter.Servers() {
+	for _, id := range s.charter().Servers() {
 		if v := s.server(id); v.askedAt == 0 || now-v.askedAt > pollEvery+2*TickEvery {
 			s.ask(v, now)
 		}
@@ -95,7 +95,7 @@ func (s *Session) Refresh() {
 // Refreshed reports whether, after a Refresh, all that is known of the servers is fresh.
 func (s *Session) Refreshed() bool {
 	now := s.Host.Now()
-	for _, id := range s.charter.Servers() {
+	for _, id := range s.charter().Servers() {
 		if now < s.server(id).awaitedUntil {
 			return false
 		}

@@ -47,7 +47,7 @@ func (t *Transport) tlsConfig(protocols []string, want *charter.Member) *tls.Con
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			got, _, err := t.identify(state)
-			if err == nil && want != nil && got != want {
+			if err == nil && want != nil && got.ID != want.ID {
 				return fmt.Errorf("reached %s instead of %s: check the addresses in the charter and the routes", got.Name, want.Name)
 			}
 			return err
@@ -62,7 +62,7 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 		return nil, 0, errors.New("the peer does not speak for this union: check that both have the same charter")
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-		if m := t.cfg.Charter.WithKey([ed25519.PublicKeySize]byte(key)); m != nil {
+		if m := t.charter().WithKey([ed25519.PublicKeySize]byte(key)); m != nil {
 			return m, Lane(lane), nil
 		}
 	}

@@ -41,7 +41,7 @@ func (t *Transport) startLink(to charter.ID, lane Lane) *link {
 	defer t.starting.Unlock()
 	l := t.links[to][lane].Load()
 	if l == nil && t.ctx.Err() == nil {
-		l = &link{t: t, to: t.cfg.Charter.Member(to), lane: lane, retry: make(chan struct{}, 1)}
+		l = &link{t: t, to: t.charter().Member(to), lane: lane, retry: make(chan struct{}, 1)}
 		l.queue = newQueue(&l.account)
 		t.links[to][lane].Store(l)
 		t.running.Go(l.run)

@@ -49,6 +49,8 @@ const (
 // Config says who a transport is and where its frames go.
 type Config struct {
 	Charter *charter.Charter
+	// Amended, if set, returns the charter as amended since, which may have more members.
+	Amended func() *charter.Charter
 	// Key is that of a member. A server listens and a client does not.
 	Key *keys.Private
 	// Listen defaults to the server's address in the charter.
@@ -113,7 +115,7 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	t := &Transport{
 		cfg: cfg, timing: timing, self: self, cert: cert,
 		log:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		links: make([][lanes]atomic.Pointer[link], 1+len(cfg.Charter.Servers())),
+		links: make([][lanes]atomic.Pointer[link], 1+charter.MaxServers+charter.MaxClients),
 	}
 	if self.Server {
 		address := cmp.Or(cfg.Listen, self.Address)
@@ -132,6 +134,13 @@ func open(cfg Config, timing timing) (*Transport, error) {
 		t.running.Go(t.accept)
 	}
 	return t, nil
+}
+
+func (t *Transport) charter() *charter.Charter {
+	if t.cfg.Amended != nil {
+		return t.cfg.Amended()
+	}
+	return t.cfg.Charter
 }
 
 // Addr returns the address on which a server listens, or nil for a client.
@@ -153,7 +162,7 @@ func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
 		q, ok := t.inbound.replies.Load(to)
 		return ok && q.(*queue).push(frame, tally)
 	}
-	if to.Member == 0 || uint64(to.Member) >= uint64(len(t.links)) {
+	if m := t.charter().Member(to.Member); m == nil || !m.Server {
 		return false
 	}
 	l := t.links[to.Member][lane].Load()

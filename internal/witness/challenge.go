@@ -116,8 +116,8 @@ func (d *Docket) deliver(p *pending) {
 
 // relays returns the witnesses that are asked to try a challenge too.
 func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
-	seats := d.Checker.Charter.Seats(ch.Shard)
-	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter.Outside(ch.Shard)...), func(id charter.ID) bool {
+	seats := d.Checker.Charter().Seats(ch.Shard)
+	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter().Outside(ch.Shard)...), func(id charter.ID) bool {
 		return id == ch.Accused || id == d.Signer.Member || d.State(id) == Exposed
 	})
 	return all[:min(len(all), charter.Seats-1+outsideRelays)]
@@ -135,9 +135,9 @@ func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 			d.send(from, d.cleared[i].answer)
 			return
 		}
-		firm := d.Checker.Charter.Member(ch.Origin).Firm
+		firm := d.Checker.Charter().Member(ch.Origin).Firm
 		taken := slices.ContainsFunc(s.open, func(p *pending) bool {
-			return !p.own && d.Checker.Charter.Member(p.challenge.Origin).Firm == firm
+			return !p.own && d.Checker.Charter().Member(p.challenge.Origin).Firm == firm
 		})
 		if taken || d.World.Now() < s.relayAt[firm] {
 			return
@@ -158,7 +158,7 @@ func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 
 // addWords adds to a challenge the word of members who tried it, one for each firm.
 func (d *Docket) addWords(p *pending, words ...evidence.Word) {
-	firm := func(w evidence.Word) charter.Firm { return d.Checker.Charter.Member(w.Member).Firm }
+	firm := func(w evidence.Word) charter.Firm { return d.Checker.Charter().Member(w.Member).Firm }
 	ch := *p.challenge
 	ch.Tried = slices.Clip(ch.Tried)
 	for _, w := range words {
@@ -276,7 +276,7 @@ func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Ou
 // compare has an authenticator compared, by the stream's residents if this member
 // is not one.
 func (d *Docket) compare(a *chain.Authenticator) {
-	if _, resident := d.Checker.Charter.SeatOf(a.Stream.Shard, d.Signer.Member); resident {
+	if _, resident := d.Checker.Charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
 		d.Compare(a)
 	} else {
 		d.toResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
@@ -284,7 +284,7 @@ func (d *Docket) compare(a *chain.Authenticator) {
 }
 
 func (d *Docket) toResidents(stream chain.Stream, f frame.Frame) {
-	for _, id := range d.Checker.Charter.Seats(stream.Shard) {
+	for _, id := range d.Checker.Charter().Seats(stream.Shard) {
 		if id != stream.Server && id != d.Signer.Member {
 			d.World.Send(transport.Peer{Member: id}, f)
 		}

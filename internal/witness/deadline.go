@@ -61,7 +61,7 @@ func (t *track) watchDeadline(now time.Duration) {
 
 	// A witness that was away has that much more to fetch.
 	limit, since := 4*t.w.Docket.patience, t.waitingSince(now)
-	away := t.w.Checker.Charter.Limits().Retention
+	away := t.w.Checker.Charter().Limits().Retention
 	if t.caughtUp != 0 {
 		away = min(away, max(0, since-t.caughtUp))
 	}

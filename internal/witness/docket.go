@@ -94,7 +94,7 @@ func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
 // NewDocket returns a docket that holds the files which its shelf had kept.
 func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
 	d := &Docket{
-		DocketConfig: cfg, patience: cfg.Checker.Charter.Limits().Patience,
+		DocketConfig: cfg, patience: cfg.Checker.Charter().Limits().Patience,
 		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{},
 	}
 	for _, file := range files {
@@ -187,7 +187,7 @@ func (d *Docket) recordLoss(loss *evidence.Loss) {
 	}
 }
 
-func (d *Docket) name(id charter.ID) string { return d.Checker.Charter.Member(id).Name }
+func (d *Docket) name(id charter.ID) string { return d.Checker.Charter().Member(id).Name }
 
 // Handle acts on a frame that is for the docket, and reports whether it was. A
 // challenge to the member itself is not.

@@ -46,7 +46,7 @@ func (d *Docket) gossip(now time.Duration) {
 // list, and one at random. That reaches everyone in a few hops, and no firm or
 // two can stand in the way for long.
 func (d *Docket) neighbours() []charter.ID {
-	servers := d.Checker.Charter.Servers()
+	servers := d.Checker.Charter().Servers()
 	list := []charter.ID{servers[d.World.Random()%uint64(len(servers))]}
 	for step := 1; step < len(servers); step += max(1, step/3*3) {
 		list = append(list, servers[(int(d.Signer.Member)-1+step)%len(servers)])

@@ -24,7 +24,7 @@ const releaseSteps = 8
 // release releases what was audited long enough ago: retention for a resident
 // witness, and grace for an outside one that stands in.
 func (t *track) release(now time.Duration, batch *releaseBatch) {
-	limits := t.w.Checker.Charter.Limits()
+	limits := t.w.Checker.Charter().Limits()
 	wait := limits.Retention
 	// A stream that can never be founded by comparison must not be kept for ever either.
 	if t.shard == nil || t.parent != nil {
@@ -59,7 +59,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 		t.dropPrints(before)
 		release := evidence.NewRelease(t.w.Signer, t.stream, t.released)
 		if batch.add(t.stream.Server, release); t.shard != nil {
-			outside := t.w.Checker.Charter.Outside(t.stream.Shard)
+			outside := t.w.Checker.Charter().Outside(t.stream.Shard)
 			for _, id := range outside[:min(len(outside), outsideRelays)] {
 				batch.add(id, release)
 			}
@@ -117,7 +117,7 @@ func (w *Witness) standIn(a *chain.Authenticator) {
 }
 
 func (w *Witness) isOutside(id charter.Shard) bool {
-	return slices.Contains(w.Checker.Charter.Outside(id), w.Signer.Member)
+	return slices.Contains(w.Checker.Charter().Outside(id), w.Signer.Member)
 }
 
 // A server that has lost its disk has lost its releases, and can be challenged for a
@@ -128,7 +128,7 @@ func (w *Witness) isOutside(id charter.Shard) bool {
 func (w *Witness) Lodge(releases []evidence.Release) {
 	for _, release := range releases {
 		id := release.Stream.Shard
-		if _, resident := w.Checker.Charter.SeatOf(id, release.Member); !resident {
+		if _, resident := w.Checker.Charter().SeatOf(id, release.Member); !resident {
 			continue
 		}
 		if release.Member != w.Signer.Member && (w.shards[id] != nil || !w.isOutside(id)) {

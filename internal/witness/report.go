@@ -77,7 +77,7 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 
 // agesAfter is how long after its audit a position counts as old, at the least.
 func (w *Witness) agesAfter() time.Duration {
-	return min(w.Docket.patience, w.Checker.Charter.Limits().Retention/4)
+	return min(w.Docket.patience, w.Checker.Charter().Limits().Retention/4)
 }
 
 func (t *track) age(now time.Duration) {

@@ -30,7 +30,7 @@ func (w *Witness) Spot(dataSent uint64) {
 	}
 	w.spot.paid = dataSent
 	if t := w.tracks[w.World.Random()%uint64(len(w.tracks))]; t.shard != nil && t.confirmed.position > t.released {
-		outside := w.Checker.Charter.Outside(t.stream.Shard)
+		outside := w.Checker.Charter().Outside(t.stream.Shard)
 		to := outside[w.World.Random()%uint64(len(outside))]
 		w.World.Send(transport.Peer{Member: to}, &frame.Tip{Why: frame.ToSpot, Authenticator: t.confirmed.authenticator()})
 	}
@@ -40,7 +40,7 @@ func (w *Witness) Spot(dataSent uint64) {
 // comes of it goes to the docket by itself.
 func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	accused, now := a.Stream.Server, w.World.Now()
-	if _, resident := w.Checker.Charter.SeatOf(a.Stream.Shard, from); !resident || !w.isOutside(a.Stream.Shard) || w.spot.busy[accused] || now < w.spot.next[from] {
+	if _, resident := w.Checker.Charter().SeatOf(a.Stream.Shard, from); !resident || !w.isOutside(a.Stream.Shard) || w.spot.busy[accused] || now < w.spot.next[from] {
 		return
 	}
 	if w.spot.busy == nil {

@@ -98,12 +98,12 @@ const maxLive = 3
 // New returns a server's witness, as far along as its disk says.
 func New(cfg Config) (*Witness, error) {
 	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}}
-	for _, id := range w.Checker.Charter.ShardsOf(w.Signer.Member) {
+	for _, id := range w.Checker.Charter().ShardsOf(w.Signer.Member) {
 		state, err := w.Store.State(id)
 		if err != nil {
 			return nil, err
 		}
-		seat, _ := w.Checker.Charter.SeatOf(id, w.Signer.Member)
+		seat, _ := w.Checker.Charter().SeatOf(id, w.Signer.Member)
 		w.shards[id] = &shard{seat: replica.Seat(seat), state: state}
 	}
 	return w, storage.Each(w.Disk, storage.RowTrack, w.loadTrack)

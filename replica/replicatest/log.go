@@ -46,7 +46,7 @@ func (l *Log) add(e Entry) {
 }
 
 func (l Log) describe(entry []byte) string {
-	return replica.Describe(l.shard.Charter, l.shard.ID, entry)
+	return replica.Describe(l.shard.Charter(), l.shard.ID, entry)
 }
 
 // Branch returns the chain of a rogue that logged other entries after a position.
@@ -85,7 +85,7 @@ func (l Log) Receipt(position uint64) *evidence.Receipt {
 // Sender returns the signature that belongs beside a received message. It follows
 // package chain's description of a seal and not its code.
 func (h *Shard) Sender(e Envelope) evidence.Sender {
-	member := h.Charter.Seats(h.ID)[e.Seat]
+	member := h.Charter().Seats(h.ID)[e.Seat]
 	path := chain.Path{Siblings: make([]wire.Hash, e.Depth), Lefts: 1<<e.Depth - 1}
 	root := path.Root(chain.PositionLeaf(h.ID, e.Position, chain.Link(e.Prev, e.Position, wire.Sum(e.Message.Append(nil)))))
 	signed := wire.Sum(slices.Concat(wire.AppendUint(nil, member), e.Incarnation[:], root[:]))
@@ -128,8 +128,8 @@ func (l Log) Audit() (largest int) {
 	h.t.Helper()
 	bounds := append(l.Starts(), l.Head().Position)
 	for i, first := range bounds[:len(bounds)-1] {
-		file := evidence.Encode(h.Charter.Union(), l.Full(first, bounds[i+1]))
-		item, err := evidence.Decode(h.Charter.Union(), file)
+		file := evidence.Encode(h.Charter().Union(), l.Full(first, bounds[i+1]))
+		item, err := evidence.Decode(h.Charter().Union(), file)
 		var replay *evidence.Replay
 		if err == nil {
 			replay, err = item.(*evidence.Segment).Replay(h.Checker)

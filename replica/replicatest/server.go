@@ -16,7 +16,7 @@ type Server struct {
 }
 
 // Name returns the server's name in the charter.
-func (s *Server) Name() string { return s.shard.Charter.Member(s.Member).Name }
+func (s *Server) Name() string { return s.shard.Charter().Member(s.Member).Name }
 
 // Prompt logs a prompt.
 func (s *Server) Prompt(p replica.Prompt, seat replica.Seat) {

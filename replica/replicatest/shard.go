@@ -43,11 +43,11 @@ func NewUnion(name string, shards int) *Union {
 
 // Signer returns a member's signer.
 func (u *Union) Signer(id charter.ID) chain.Signer {
-	return chain.Signer{Member: id, Union: u.Charter.Union(), Key: u.keys[id]}
+	return chain.Signer{Member: id, Union: u.Charter().Union(), Key: u.keys[id]}
 }
 
 // Client returns the i-th client.
-func (u *Union) Client(i int) charter.ID { return u.Charter.Clients()[i] }
+func (u *Union) Client(i int) charter.ID { return u.Charter().Clients()[i] }
 
 // Sign returns the write with its client's signature.
 func (u *Union) Sign(q replica.Request) replica.Request {
@@ -92,7 +92,7 @@ type Reply struct {
 func (u *Union) New(t testing.TB, id charter.Shard) *Shard {
 	state, _ := trie.Open(nil)
 	h := &Shard{Union: u, ID: id, State: state, t: t}
-	for seat, member := range u.Charter.Seats(id) {
+	for seat, member := range u.Charter().Seats(id) {
 		h.Servers[seat] = &Server{Seat: replica.Seat(seat), Log: Log{shard: h, Member: member}}
 		h.Servers[seat].Restart()
 	}
@@ -152,7 +152,7 @@ func (h *Shard) Forge(from replica.Seat, m replica.Message) Envelope {
 func (h *Shard) Key(i, size int) []byte {
 	for salt := 0; ; salt++ {
 		key := fmt.Appendf(nil, "k%d.%d", i, salt)
-		if key = append(key, make([]byte, max(0, size-len(key)))...); h.Charter.ShardOf(wire.Sum(key)) == h.ID {
+		if key = append(key, make([]byte, max(0, size-len(key)))...); h.Charter().ShardOf(wire.Sum(key)) == h.ID {
 			return key
 		}
 	}

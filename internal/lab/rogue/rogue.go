@@ -58,7 +58,7 @@ type Rogue struct {
 // it refuses a disk whose last segment does not replay, which a rogue's does not
 // between a deviation and its next Tick.
 func New(cfg server.NodeConfig) (*Rogue, error) {
-	r := &Rogue{cfg: cfg, charter: cfg.Checker.Charter, askedAt: map[charter.ID]time.Duration{}}
+	r := &Rogue{cfg: cfg, charter: cfg.Checker.Charter(), askedAt: map[charter.ID]time.Duration{}}
 	if self := r.charter.WithKey(cfg.Key.Public().Bytes()); self != nil {
 		r.signer = chain.Signer{Member: self.ID, Union: r.charter.Union(), Key: cfg.Key}
 	}
