@@ -44,6 +44,9 @@ func (p *Parcel) build() wire.Hash {
 
 // Seal signs one or more parcels of one incarnation with a single signature.
 func (s Signer) Seal(incarnation Incarnation, parcels []*Parcel) {
+	if !Accountable {
+		return
+	}
 	roots := make([]wire.Hash, len(parcels))
 	for i, p := range parcels {
 		roots[i] = p.build()
@@ -72,7 +75,7 @@ func (p *Parcel) Check(c *Checker) error {
 			return errors.New("a parcel names a shard that its server does not hold")
 		}
 	}
-	if !c.Signed(p.Server, keys.ForSeal, sealed(p.Server, p.Incarnation, p.Path.Root(p.build())), p.Signature) {
+	if Accountable && !c.Signed(p.Server, keys.ForSeal, sealed(p.Server, p.Incarnation, p.Path.Root(p.build())), p.Signature) {
 		return errors.New("a parcel's signature is wrong")
 	}
 	return nil

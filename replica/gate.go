@@ -83,7 +83,7 @@ func (g Gate) Request(q *Request) error {
 	if c.ShardOf(wire.Sum(q.Key)) != g.Shard {
 		return fmt.Errorf("key %q belongs to another shard", q.Key)
 	}
-	if q.Op == Get {
+	if q.Op == Get || !chain.Accountable {
 		return nil
 	}
 	var path chain.Path

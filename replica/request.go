@@ -112,7 +112,7 @@ func (q *Request) Carries(value []byte) bool {
 	if q.Op != Put {
 		return len(value) == 0
 	}
-	return len(value) == int(q.Size) && wire.Sum(value) == q.Value
+	return len(value) == int(q.Size) && (!chain.Accountable || wire.Sum(value) == q.Value)
 }
 
 func (q *Request) leaf() wire.Hash {
@@ -123,7 +123,7 @@ func (q *Request) leaf() wire.Hash {
 // SignWrites gives each write its signature, at one Ed25519 operation for every
 // few hundred.
 func SignWrites(s chain.Signer, writes []*Request) {
-	for len(writes) > 0 {
+	for chain.Accountable && len(writes) > 0 {
 		batch := writes[:min(len(writes), 1<<writePath)]
 		writes = writes[len(batch):]
 		leaves := make([]wire.Hash, len(batch))

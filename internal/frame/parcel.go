@@ -79,7 +79,9 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 	count(&c.tally.Commitment)
 	for i := range f.Items {
 		item, point := &f.Items[i], &f.Seal.Points[i]
-		b = append(wire.AppendUint(wire.AppendUint(b, point.Shard), point.Position), point.Prev[:]...)
+		if b = wire.AppendUint(wire.AppendUint(b, point.Shard), point.Position); chain.Accountable {
+			b = append(b, point.Prev[:]...)
+		}
 		if item.Entry == nil {
 			b = append(append(b, 0), point.Digest[:]...)
 			count(&c.tally.Audit)
@@ -94,7 +96,7 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 			}
 		}
 	}
-	if len(f.Items) > 0 {
+	if len(f.Items) > 0 && chain.Accountable {
 		b = append(f.Seal.Path.Append(b), f.Seal.Signature[:]...)
 		count(&c.tally.Commitment)
 	}
@@ -109,11 +111,16 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	f.Seal = &chain.Parcel{Server: c.from}
 	r.Fill(f.Seal.Incarnation[:])
 	f.Items = wire.ReadList(r, chain.MaxPoints, func(item *Item, r *wire.Reader) {
-		point := chain.Point{Shard: readShard(r, c), Position: chain.ReadPosition(r), Prev: r.Hash()}
+		point := chain.Point{Shard: readShard(r, c), Position: chain.ReadPosition(r)}
+		if chain.Accountable {
+			point.Prev = r.Hash()
+		}
 		if entry := r.Bytes(replica.MaxEntry / 2); len(entry) == 0 {
 			point.Digest = r.Hash()
 		} else {
-			item.Entry, point.Digest = slices.Clone(entry), wire.Sum(entry)
+			if item.Entry = slices.Clone(entry); chain.Accountable {
+				point.Digest = wire.Sum(entry)
+			}
 			item.Values = r.Strings(replica.MaxRequests, replica.MaxValue)
 		}
 		f.Seal.Points = append(f.Seal.Points, point)
@@ -121,8 +128,10 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	if len(f.Items) == 0 {
 		return
 	}
-	f.Seal.Path.Read(r)
-	r.Fill(f.Seal.Signature[:])
+	if chain.Accountable {
+		f.Seal.Path.Read(r)
+		r.Fill(f.Seal.Signature[:])
+	}
 	if must(r, func() error { return f.Seal.Check(c.checker) }); r.Err() != nil {
 		return
 	}
@@ -134,7 +143,7 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 			item.admit(f.Seal, &f.Seal.Points[i], c)
 		case replica.KindReply:
 			if item.Reply, _ = replica.ParseReply(item.Entry); item.Reply != nil {
-				item.Whole = !item.Reply.Found() || len(item.Values) == 1 && wire.Sum(item.Values[0]) == item.Reply.Record.Value
+				item.Whole = !item.Reply.Found() || len(item.Values) == 1 && (!chain.Accountable || wire.Sum(item.Values[0]) == item.Reply.Record.Value)
 			}
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"quayside.example/ledgerwatch/chain"
 )
 
 const commands = "quayside.example/ledgerwatch/cmd/"
@@ -21,27 +23,41 @@ var built sync.Map
 // ledgerwatch-lab: the one beside the running program, or else one that it
 // builds from source and puts in the directory.
 func (d *Directory) Program(ctx context.Context, name string) (string, error) {
+	if !chain.Accountable {
+		return d.Unaccountable(ctx, name)
+	}
 	if self, err := os.Executable(); err == nil {
 		if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), name)); err == nil {
 			return path, nil
 		}
 	}
 	path := filepath.Join(d.Path, "bin", name)
-	if err := build(ctx, name, path); err != nil {
+	if err := build(ctx, name, "", path); err != nil {
 		return "", fmt.Errorf("%s is not beside this program and cannot be built: put it there with `go build -o DIR ./cmd/...`, or run from the source tree\n%w", name, err)
+	}
+	return path, nil
+}
+
+// Unaccountable builds a program with accountability off (see [chain.Accountable]),
+// puts it in the directory and returns its path. A lab that is itself built so
+// runs no other kind.
+func (d *Directory) Unaccountable(ctx context.Context, name string) (string, error) {
+	path := filepath.Join(d.Path, "bin", name+"-unaccountable")
+	if err := build(ctx, name, "unaccountable", path); err != nil {
+		return "", fmt.Errorf("cannot build %s without accountability: run from the source tree, with Go installed\n%w", name, err)
 	}
 	return path, nil
 }
 
 // build links a program once for all unions, in the user's cache, and gives
 // each its own copy, so that a later build cannot change a server that restarts.
-func build(ctx context.Context, name, path string) error {
+func build(ctx context.Context, name, tags, path string) error {
 	source := sourceDir()
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		cache = filepath.Dir(path)
 	}
-	tree := sha256.Sum256([]byte(source + os.Getenv("GOFLAGS")))
+	tree := sha256.Sum256([]byte(source + tags + os.Getenv("GOFLAGS")))
 	cache = filepath.Join(cache, "ledgerwatch-lab", fmt.Sprintf("%x", tree[:8]))
 	held, err := lock(cache, true)
 	if err != nil {
@@ -50,7 +66,11 @@ func build(ctx context.Context, name, path string) error {
 	defer held.Close()
 	cached := filepath.Join(cache, name)
 	if _, done := built.Load(cached); !done {
-		cmd := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", cached, commands+name)
+		args := []string{"build", "-buildvcs=false", "-o", cached}
+		if tags != "" {
+			args = append(args, "-tags", tags)
+		}
+		cmd := exec.CommandContext(ctx, "go", append(args, commands+name)...)
 		cmd.Dir = source
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("go build: %w\n%s", err, out)

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
@@ -28,7 +29,7 @@ type feeding struct {
 }
 
 func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {
-	if f.peer.shunned() {
+	if !chain.Accountable || f.peer.shunned() {
 		return
 	}
 	if f.pending.Empty() {
@@ -58,7 +59,7 @@ func (s *shard) flushFeeds(now time.Duration) {
 			s.urge(f)
 		}
 		switch {
-		case f.shown == s.log.Head.Position || !f.peer.usable():
+		case f.shown == s.log.Head.Position || !f.peer.usable() || !chain.Accountable:
 		case f.markAt == 0:
 			f.markAt = now + markAfter
 		case now >= f.markAt:

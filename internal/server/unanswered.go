@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -18,7 +19,7 @@ type watched struct {
 func (w *watched) watch(p posted, now time.Duration) {
 	switch p.item.Message.Type {
 	case replica.Round, replica.Append, replica.PreVote, replica.Vote, replica.Hail:
-		if w.position == 0 {
+		if w.position == 0 && chain.Accountable {
 			*w = watched{posted: p, position: p.seal.Points[p.index].Position, at: now}
 		}
 	}

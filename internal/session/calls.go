@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -192,7 +193,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 		}
 		return
 	}
-	if c.doubt = true; !s.vetted(p, h, c) {
+	if c.doubt = true; chain.Accountable && !s.vetted(p, h, c) {
 		return
 	}
 	h.accepted = true
@@ -328,7 +329,7 @@ func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
 	c.at, c.doubt, c.why = nil, true, s.charter().Member(v.id).Name+" did not answer"
 	c.shard.moveOnFrom(v)
-	if v.silent = v.silent || silent; v.challenged {
+	if v.silent = v.silent || silent; v.challenged || !chain.Accountable {
 		return
 	}
 	q, value := c.request, c.value

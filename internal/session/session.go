@@ -143,7 +143,11 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	}
 	switch f := f.(type) {
 	case *frame.Parcel:
-		if len(f.Items) > 0 && !s.exposed(v.id) {
+		if !chain.Accountable {
+			for i := range f.Items {
+				s.replied(f, &held{point: i})
+			}
+		} else if len(f.Items) > 0 && !s.exposed(v.id) {
 			receipts := s.hold(f)
 			for i := range receipts {
 				s.replied(f, &receipts[i])

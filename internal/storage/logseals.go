@@ -27,6 +27,9 @@ const (
 // Beside returns what to keep beside the entry that logs point i of a checked
 // parcel. It is valid until the log is next used.
 func (s *ShardLog) Beside(p *chain.Parcel, i int) []byte {
+	if !chain.Accountable {
+		return nil
+	}
 	if s.received++; s.received <= wholeSenders || len(p.Points) > maxStoredLeaves {
 		a := p.Authenticator(i)
 		return BesideWhole(&evidence.Sender{Path: a.Path, Signature: a.Signature})

@@ -116,6 +116,11 @@ func (s *ShardLog) record(entry, beside []byte) {
 }
 
 func (s *ShardLog) extend(entry []byte) {
+	if !chain.Accountable {
+		s.Head.Position++
+		s.Last = chain.Point{Shard: s.shard, Position: s.Head.Position}
+		return
+	}
 	s.Last = chain.Point{Shard: s.shard, Position: s.Head.Position + 1, Prev: s.Head.Hash, Digest: wire.Sum(entry)}
 	s.Head = s.Head.Next(s.Last.Digest)
 }

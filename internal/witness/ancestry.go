@@ -56,7 +56,7 @@ func (t *track) met(c claim) {
 // Founded reports whether this witness knows where a stream's state came from.
 func (w *Witness) Founded(stream chain.Stream) bool {
 	t := w.byName[stream]
-	return t != nil && t.confirmed.position > 0 && t.founded()
+	return !chain.Accountable || t != nil && t.confirmed.position > 0 && t.founded()
 }
 
 // Liable reports whether a stream that is not founded rests on an admitted loss, so

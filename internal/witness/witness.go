@@ -112,7 +112,7 @@ func New(cfg Config) (*Witness, error) {
 // track returns the track of a stream that a genuine authenticator names, or nil
 // if there is no call to audit it.
 func (w *Witness) track(stream chain.Stream) *track {
-	if stream.Server == w.Signer.Member || w.Docket.State(stream.Server) == Exposed {
+	if !chain.Accountable || stream.Server == w.Signer.Member || w.Docket.State(stream.Server) == Exposed {
 		return nil
 	}
 	t := w.byName[stream]
@@ -176,6 +176,9 @@ func (w *Witness) Heeds(a *chain.Authenticator) bool {
 // Backs reports whether the offer of a snapshot is on the audited chain.
 // If the stream is not founded, the third replica must have the same snapshot.
 func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
+	if !chain.Accountable {
+		return true
+	}
 	t, position := w.byName[stream], offer.Position
 	if t == nil || position <= t.opened || position > t.confirmed.position || len(t.disputed) > 0 {
 		return false
@@ -192,6 +195,9 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 // Sent tells the witness of a message that this server's own replica has logged,
 // which other streams' feeds will point to.
 func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
+	if !chain.Accountable {
+		return
+	}
 	s := w.shards[point.Shard]
 	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
 	s.own.add(out)
