@@ -9,10 +9,16 @@
 //	list of servers  (name, firm's number, key, address)
 //	list of clients  (name, firm's number, key)
 //	shards scatter retention grace patience
+//	absence, list of rules (prefix, list of readers, list of writers)
 //
-// Keys are fixed fields, times are in nanoseconds, and defaults are filled in.
+// Keys are fixed fields, times are in nanoseconds, and defaults are filled in. The
+// last line is left out if absence is the default and there are no rules.
 // That hash names the union, however the file is laid out and whichever firms
 // signed it. The 1 also stands for the rule that places shards.
+//
+// Two things happen to a union afterwards. Its firms sign an [Amendment], which
+// changes its members or access rules and so where shards belong; and a shard's
+// replicas certify a [Move], which changes who holds it now.
 package charter
 
 import (
@@ -25,7 +31,8 @@ import (
 )
 
 // An ID names a member. Members are numbered from 1 in the order listed,
-// servers first; 0 is nobody.
+// servers first, and then in the order that amendments add them; 0 is nobody. An
+// ID has one key for ever.
 type ID uint32
 
 // A Firm is numbered from 0 in the order listed.
@@ -37,14 +44,28 @@ type Shard uint32
 // Seats is the number of replicas of a shard.
 const Seats = 3
 
+// A Standing is what the amendments have made of a member.
+type Standing uint8
+
+// The standings. Nobody becomes Active again.
+const (
+	Active   Standing = iota
+	Draining          // a server that serves until its seats have moved
+	Evicted           // a server that is no longer listened to
+	Revoked           // a client that may do nothing
+)
+
+func (s Standing) String() string { return [...]string{"active", "draining", "evicted", "revoked"}[s] }
+
 // A Member is a server or a client.
 type Member struct {
-	ID      ID
-	Name    string
-	Firm    Firm
-	Server  bool
-	Key     *keys.Public
-	Address string // a server's host:port
+	ID       ID
+	Name     string
+	Firm     Firm
+	Server   bool
+	Key      *keys.Public
+	Address  string // a server's host:port
+	Standing Standing
 }
 
 // Limits are the times that a union has agreed on.
@@ -52,20 +73,26 @@ type Limits struct {
 	Retention time.Duration // how long after auditing a segment a resident witness releases it
 	Grace     time.Duration // how long before an outside witness may release in a resident's stead
 	Patience  time.Duration // how long a challenger waits before it suspects
+	Absence   time.Duration // how long a server may be unheard before its seats move
 }
 
-// A Charter is a valid, signed charter. It never changes, and is safe for
-// concurrent use; callers must not modify the members and slices it returns.
+// A Charter is a valid, signed charter. It never changes: learning of an amendment
+// or a move returns another. It is safe for concurrent use; callers must not
+// modify the members and slices it returns.
 type Charter struct {
 	terms
 	servers, clients []ID
-	seats            [][Seats]ID
-	shardsOf         [][]Shard // by ID
-	nearest          [][]ID    // by ID: the next server of each other firm
+	founding         []byte     // the signed terms as a file
+	past             []*Charter // by version, without this one
+	hash             wire.Hash
+	signed           []byte // the last amendment
+	closed           map[incarnation]bool
+	layout           *layout // shared by versions that do not differ in it
+	rosters
 }
 
 // Parse returns the charter in file, if its terms are valid and a quorum of
-// its firms has signed them.
+// its firms has signed them, and its amendments and moves are valid too.
 func Parse(file []byte) (*Charter, error) {
 	d, err := ParseDraft(file)
 	if err != nil {
@@ -75,7 +102,7 @@ func Parse(file []byte) (*Charter, error) {
 }
 
 func newCharter(t *terms) *Charter {
-	c := &Charter{terms: *t}
+	c := &Charter{terms: *t, hash: t.union}
 	staff := make([][]ID, len(t.firms))
 	for _, m := range t.members {
 		if m.Server {
@@ -86,15 +113,10 @@ func newCharter(t *terms) *Charter {
 		}
 	}
 	rings := makeRings(staff, t.shards, t.scatter)
-	c.seats = deal(rings, len(staff), t.shards)
-	orderSeats(c.seats, len(c.servers))
-	c.nearest = rings[0].nearest(len(staff))
-	c.shardsOf = make([][]Shard, len(c.servers)+1)
-	for s, seats := range c.seats {
-		for _, id := range seats {
-			c.shardsOf[id] = append(c.shardsOf[id], Shard(s))
-		}
-	}
+	home := deal(rings, len(staff), t.shards)
+	orderSeats(home, len(c.servers))
+	c.layout = &layout{home: home, ring: rings[0], nearest: rings[0].nearest(len(staff))}
+	c.rosters = foundingRosters(home, len(c.servers))
 	return c
 }
 
@@ -112,16 +134,17 @@ func (c *Charter) Member(id ID) *Member {
 	return &c.members[id-1]
 }
 
-// Named returns the member with that name, or nil.
+// Named returns the member with that name, or nil. If its key has been
+// rotated, that is the newest.
 func (c *Charter) Named(name string) *Member { return c.Member(c.named[name]) }
 
 // WithKey returns the member with that public key, or nil.
 func (c *Charter) WithKey(key [32]byte) *Member { return c.Member(c.withKey[key]) }
 
-// Servers returns every server, in order.
+// Servers returns every server ever enrolled, in order.
 func (c *Charter) Servers() []ID { return slices.Clip(c.servers) }
 
-// Clients returns every client, in order.
+// Clients returns every client ever enrolled, in order.
 func (c *Charter) Clients() []ID { return slices.Clip(c.clients) }
 
 // Firms returns the number of firms.
@@ -145,41 +168,4 @@ func (c *Charter) Shards() int { return c.shards }
 // last bytes, so that the first, which a shard's trie branches on, stay uniform.
 func (c *Charter) ShardOf(keyHash wire.Hash) Shard {
 	return Shard(binary.BigEndian.Uint64(keyHash[len(keyHash)-8:]) % uint64(c.shards))
-}
-
-// Seats returns the servers, of three different firms, that hold a shard. Seat 0
-// is the preferred leader. Nobody holds a shard that is out of range.
-func (c *Charter) Seats(s Shard) [Seats]ID {
-	if uint64(s) >= uint64(c.shards) {
-		return [Seats]ID{}
-	}
-	return c.seats[s]
-}
-
-// SeatOf returns the seat that a member has in a shard, if it has one.
-func (c *Charter) SeatOf(s Shard, id ID) (seat int, ok bool) {
-	for seat, holder := range c.Seats(s) {
-		if holder == id && id != 0 {
-			return seat, true
-		}
-	}
-	return 0, false
-}
-
-// Outside returns a shard's outside witnesses in the order in which they are
-// called on: one server of each firm that has no seat in it.
-func (c *Charter) Outside(s Shard) []ID {
-	seats := c.Seats(s)
-	return slices.DeleteFunc(slices.Clone(c.nearest[seats[0]]), func(id ID) bool {
-		firm := c.Member(id).Firm
-		return firm == c.Member(seats[1]).Firm || firm == c.Member(seats[2]).Firm
-	})
-}
-
-// ShardsOf returns the shards in which a member has a seat, in order.
-func (c *Charter) ShardsOf(id ID) []Shard {
-	if uint64(id) >= uint64(len(c.shardsOf)) {
-		return nil
-	}
-	return slices.Clip(c.shardsOf[id])
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +26,13 @@ type Draft struct {
 	// in steps of up to four, and 0 means DefaultScatter.
 	Scatter    int               `json:"scatter,omitzero"`
 	Limits     DraftLimits       `json:"limits,omitzero"`
+	Access     []Rule            `json:"access,omitempty"`
 	Signatures map[string]string `json:"signatures,omitempty"` // by firm's name
+
+	Amendments []Amendment `json:"amendments,omitempty"`
+	// Pending is the next amendment, while it collects signatures. It has no effect.
+	Pending *Amendment `json:"pending,omitempty"`
+	Moves   []string   `json:"moves,omitempty"` // each a [Move]'s encoding in hexadecimal
 }
 
 // A DraftFirm is a firm and the key with which it signs charters.
@@ -47,6 +54,7 @@ type DraftLimits struct {
 	Retention Duration `json:"retention,omitzero"`
 	Grace     Duration `json:"grace,omitzero"`
 	Patience  Duration `json:"patience,omitzero"`
+	Absence   Duration `json:"absence,omitzero"`
 }
 
 // A Duration is written like "1h30m".
@@ -136,7 +144,9 @@ func (d *Draft) Union() (wire.Hash, error) {
 }
 
 // Quorum returns how many firms must sign: more than two thirds.
-func (d *Draft) Quorum() int { return 2*len(d.Firms)/3 + 1 }
+func (d *Draft) Quorum() int { return quorum(len(d.Firms)) }
+
+func quorum(firms int) int { return 2*firms/3 + 1 }
 
 // Sign adds the signatures of the firms that hold the given keys. Changing the
 // terms afterwards voids them.
@@ -149,45 +159,105 @@ func (d *Draft) Sign(firmKeys ...*keys.Private) error {
 		public := key.Public().String()
 		i := slices.IndexFunc(d.Firms, func(f DraftFirm) bool { return f.Key == public })
 		if i < 0 {
-			return fmt.Errorf("no firm in the charter has the key %s: sign with your firm's key, not a server's or client's", public)
+			return noFirm(key)
 		}
-		if d.Signatures == nil {
-			d.Signatures = map[string]string{}
-		}
-		sig := key.Sign(keys.ForCharter, wire.Hash{}, union)
-		d.Signatures[d.Firms[i].Name] = hex.EncodeToString(sig[:])
+		d.Signatures = withSignature(d.Signatures, d.Firms[i].Name, key.Sign(keys.ForCharter, wire.Hash{}, union))
 	}
 	return nil
 }
 
+func noFirm(key *keys.Private) error {
+	return fmt.Errorf("no firm in the charter has the key %s: sign with your firm's key, not a server's or client's", key.Public())
+}
+
+func withSignature(signatures map[string]string, firm string, sig keys.Signature) map[string]string {
+	with := map[string]string{}
+	maps.Copy(with, signatures)
+	with[firm] = hex.EncodeToString(sig[:])
+	return with
+}
+
+// unsigned returns the firms that have not signed, if every signature is genuine.
+func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) ([]string, error) {
+	var missing []string
+	for _, f := range t.firms {
+		var sig keys.Signature
+		if text, signed := signatures[f.name]; !signed {
+			missing = append(missing, f.name)
+		} else if !unhex(sig[:], text) || !f.key.Verify(purpose, union, digest, sig) {
+			return nil, fmt.Errorf("the signature of firm %s is not on these terms: if they were changed, remove it and have the firm sign again", f.name)
+		}
+	}
+	if len(missing)+len(signatures) != len(t.firms) {
+		return nil, fmt.Errorf("the %s has a signature under a name that is not one of its firms: remove it", purpose)
+	}
+	return missing, nil
+}
+
+// agreed checks that every signature is genuine and that there is a quorum of them.
+func (t *terms) agreed(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) error {
+	missing, err := t.unsigned(signatures, purpose, union, digest)
+	if need := quorum(len(t.firms)); err == nil && len(signatures) < need {
+		return fmt.Errorf("the %s has %d of the %d signatures that it needs: have more of %v sign it with `ledgerwatch charter`", purpose, len(signatures), need, missing)
+	}
+	return err
+}
+
 // Charter returns the charter, if the terms are valid, every signature is
-// genuine and there is a quorum of them.
+// genuine and there is a quorum of them, and so for every amendment and move.
 func (d *Draft) Charter() (*Charter, error) {
 	t, err := d.terms()
 	if err != nil {
 		return nil, err
 	}
-	var missing []string
-	for _, f := range t.firms {
-		text, signed := d.Signatures[f.name]
-		if !signed {
-			missing = append(missing, f.name)
-			continue
+	if err := t.agreed(d.Signatures, keys.ForCharter, wire.Hash{}, t.union); err != nil {
+		return nil, err
+	}
+	c, founding := newCharter(t), *d
+	founding.Amendments, founding.Pending, founding.Moves = nil, nil, nil
+	c.founding = founding.Encode()
+	for i := range d.Amendments {
+		if d.Amendments[i].Number != i+1 {
+			return nil, errors.New("the amendments are not numbered 1, 2, 3 and so on: get a whole copy with `ledgerwatch charter fetch`")
 		}
-		var sig keys.Signature
-		if !unhex(sig[:], text) || !f.key.Verify(keys.ForCharter, wire.Hash{}, t.union, sig) {
-			return nil, fmt.Errorf("the signature of firm %s is not on these terms: if they were changed, remove it and have the firm sign again", f.name)
+		if c, err = c.Adopt(&d.Amendments[i]); err != nil {
+			return nil, err
 		}
 	}
-	signed := len(t.firms) - len(missing)
-	if signed != len(d.Signatures) {
-		return nil, errors.New("the charter has a signature under a name that is not one of its firms: remove it")
+	moves := make([]Move, len(d.Moves))
+	for i, text := range d.Moves {
+		b := make([]byte, len(text)/2)
+		r, spelt := wire.NewReader(b), unhex(b, text)
+		if moves[i].Read(r); !spelt || r.Done() != nil {
+			return nil, fmt.Errorf("move %d in the charter is damaged: get a whole copy with `ledgerwatch charter fetch`", i+1)
+		}
 	}
-	if signed < d.Quorum() {
-		return nil, fmt.Errorf("the charter has %d of the %d signatures that it needs: have more of %v sign it with `ledgerwatch charter`", signed, d.Quorum(), missing)
+	if c, err = c.Moved(moves...); err != nil {
+		return nil, err
 	}
-	return newCharter(t), nil
+	return c, nil
 }
+
+// Draft returns the content of the charter's file.
+func (c *Charter) Draft() *Draft {
+	d := new(Draft)
+	if err := json.Unmarshal(c.founding, d); err != nil {
+		panic(err) // Encode wrote it
+	}
+	d.Amendments = make([]Amendment, c.Version())
+	for i, signed := range c.Amendments(0) {
+		d.Amendments[i].read(wire.NewReader(signed))
+	}
+	for _, s := range c.MovedShards() {
+		for _, m := range c.Moves(s) {
+			d.Moves = append(d.Moves, hex.EncodeToString(m.Append(nil)))
+		}
+	}
+	return d
+}
+
+// File returns the charter with all its amendments and moves, for [Parse].
+func (c *Charter) File() []byte { return c.Draft().Encode() }
 
 // unhex fills dst from text, which must be exactly its lower-case hexadecimal.
 func unhex(dst []byte, text string) bool {

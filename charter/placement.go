@@ -164,11 +164,15 @@ func deal(rings []ring, firms, shards int) [][Seats]ID {
 // nearest returns, by ID, the next server of each other firm round the ring.
 // Neighbours get nearly the same list, so a server has few outside witnesses.
 func (r ring) nearest(firms int) [][]ID {
-	lists := make([][]ID, len(r)+1)
+	last, present := ID(0), map[int]bool{}
+	for _, p := range r {
+		last, present[p.firm] = max(last, p.id), true
+	}
+	lists := make([][]ID, last+1)
 	for i, from := range r {
 		seen := make([]bool, firms)
 		seen[from.firm] = true
-		for j := i + 1; len(lists[from.id]) < firms-1; j++ {
+		for j := i + 1; len(lists[from.id]) < len(present)-1; j++ {
 			if p := r[j%len(r)]; !seen[p.firm] {
 				seen[p.firm] = true
 				lists[from.id] = append(lists[from.id], p.id)

@@ -32,6 +32,7 @@ const (
 	DefaultRetention = time.Hour
 	DefaultGrace     = 24 * time.Hour
 	DefaultPatience  = 5 * time.Second
+	DefaultAbsence   = 10 * time.Minute
 )
 
 var (
@@ -50,6 +51,7 @@ type terms struct {
 	withKey         map[[32]byte]ID
 	shards, scatter int
 	limits          Limits
+	access          access
 }
 
 type firm struct {
@@ -68,9 +70,9 @@ func (d *Draft) terms() (*terms, error) {
 			Retention: cmp.Or(time.Duration(d.Limits.Retention), DefaultRetention),
 			Grace:     cmp.Or(time.Duration(d.Limits.Grace), DefaultGrace),
 			Patience:  cmp.Or(time.Duration(d.Limits.Patience), DefaultPatience),
+			Absence:   cmp.Or(time.Duration(d.Limits.Absence), DefaultAbsence),
 		},
 	}
-	unprintable := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
 	switch {
 	case d.Name == "" || len(d.Name) > 128 || strings.ContainsFunc(d.Name, unprintable):
 		return nil, errors.New("give the union a name of 1 to 128 bytes of printable text")
@@ -82,7 +84,7 @@ func (d *Draft) terms() (*terms, error) {
 		return nil, fmt.Errorf("the union has %d shards: choose from 1 to %d", t.shards, MaxShards)
 	case t.scatter < 0 || t.scatter > MaxServers:
 		return nil, fmt.Errorf("scatter is %d: choose from 1 to %d, or leave it out", t.scatter, MaxServers)
-	case t.limits.Retention < 0 || t.limits.Grace < 0 || t.limits.Patience < 0:
+	case t.limits.Retention < 0 || t.limits.Grace < 0 || t.limits.Patience < 0 || t.limits.Absence < 0:
 		return nil, errors.New("a time limit is negative: make it positive, or leave it out")
 	case t.limits.Grace < t.limits.Retention:
 		return nil, fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", t.limits.Grace, t.limits.Retention)
@@ -90,9 +92,14 @@ func (d *Draft) terms() (*terms, error) {
 	if err := t.enrol(d); err != nil {
 		return nil, err
 	}
+	if err := t.setAccess(d.Access); err != nil {
+		return nil, err
+	}
 	t.union = wire.Sum(t.encode(len(d.Servers)))
 	return t, nil
 }
+
+func unprintable(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
 
 // enrol fills in the firms and members.
 func (t *terms) enrol(d *Draft) error {
@@ -193,6 +200,9 @@ func (t *terms) encode(servers int) []byte {
 	b = wire.AppendCount(wire.AppendCount(b, t.shards), t.scatter)
 	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Grace, t.limits.Patience} {
 		b = wire.AppendUint(b, uint64(limit))
+	}
+	if t.limits.Absence != DefaultAbsence || len(t.access.list) > 0 {
+		b = wire.AppendList(wire.AppendUint(b, uint64(t.limits.Absence)), t.access.list, (*Rule).append)
 	}
 	return b
 }

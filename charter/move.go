@@ -1,0 +1,146 @@
+package charter
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// ErrUnknownRoster reports a move that follows one, or a waiver, not yet learnt.
+var ErrUnknownRoster = errors.New("it starts from an unknown roster: get the newest charter with `ledgerwatch charter fetch`")
+
+// A Move gives one seat of a shard to another server, on the word of the two
+// replicas that stay.
+type Move struct {
+	Shard Shard
+	From  Roster
+	Seat  int
+	To    ID
+	// Consents are the stayers' signatures on the digest, in seat order, for
+	// [keys.ForConsent].
+	Consents [2]keys.Signature
+	// Certificate is one stayer's signature on it for [keys.ForMoved]. Both fields
+	// are zero until the move is done.
+	Certifier   ID
+	Certificate keys.Signature
+}
+
+func (m *Move) appendTerms(b []byte) []byte {
+	return wire.AppendUint(wire.AppendCount(m.From.Append(wire.AppendUint(b, m.Shard)), m.Seat), m.To)
+}
+
+// Append appends the move's encoding: its fields in order.
+func (m *Move) Append(b []byte) []byte {
+	b = append(append(m.appendTerms(b), m.Consents[0][:]...), m.Consents[1][:]...)
+	return append(wire.AppendUint(b, m.Certifier), m.Certificate[:]...)
+}
+
+// Read decodes a move.
+func (m *Move) Read(r *wire.Reader) {
+	m.Shard = Shard(r.UintBelow(MaxShards))
+	m.From.Read(r)
+	m.Seat, m.To = int(r.UintBelow(Seats)), ID(r.Uint32())
+	r.Fill(m.Consents[0][:])
+	r.Fill(m.Consents[1][:])
+	m.Certifier = ID(r.Uint32())
+	r.Fill(m.Certificate[:])
+}
+
+// Digest returns the hash of the encoding of Shard, From, Seat and To.
+func (m *Move) Digest() wire.Hash { return wire.Sum(m.appendTerms(nil)) }
+
+// Stayers returns the holders of the other two seats, in seat order.
+func (m *Move) Stayers() [2]ID { return others(m.From.Seats, m.Seat) }
+
+// Next returns the roster after the move.
+func (m *Move) Next() Roster {
+	next := Roster{m.From.Number + 1, m.From.Seats}
+	next.Seats[m.Seat] = m.To
+	return next
+}
+
+// CheckConsents checks that a move keeps three firms and that both stayers agreed
+// to it. It looks at neither rosters nor standings, on which members may differ.
+func (c *Charter) CheckConsents(m *Move) error {
+	if !c.has(m.Shard) || m.Seat < 0 || m.Seat >= Seats {
+		return errors.New("the move is of no seat in this union")
+	}
+	if !c.diverse(m.From.Seats) || !c.diverse(m.Next().Seats) || m.To == m.From.Seats[m.Seat] {
+		return errors.New("the move is not between two rosters of known servers of three firms")
+	}
+	for i, id := range m.Stayers() {
+		if !c.Member(id).Key.Verify(keys.ForConsent, c.union, m.Digest(), m.Consents[i]) {
+			return fmt.Errorf("the move lacks the consent of %s", c.Member(id).Name)
+		}
+	}
+	return nil
+}
+
+func (c *Charter) checkMove(m *Move) error {
+	if !c.Knows(m.Shard, m.From) {
+		return ErrUnknownRoster
+	}
+	if err := c.CheckConsents(m); err != nil {
+		return err
+	}
+	if stay := m.Stayers(); !slices.Contains(stay[:], m.Certifier) || !c.Member(m.Certifier).Key.Verify(keys.ForMoved, c.union, m.Digest(), m.Certificate) {
+		return errors.New("no replica that stays has certified the move")
+	}
+	return nil
+}
+
+// Moved learns certified moves, in order. It passes over those from a roster
+// number whose next is known. It returns the charter with all that it could
+// learn, which is c if that is nothing, and the first error.
+func (c *Charter) Moved(moves ...Move) (*Charter, error) {
+	next, first := c, error(nil)
+	for _, m := range moves {
+		if next.left(m.Shard, m.From.Number) {
+			continue
+		}
+		if err := next.checkMove(&m); err != nil {
+			first = cmp.Or(first, fmt.Errorf("shard %d, move from roster %d: %w", m.Shard, m.From.Number, err))
+			continue
+		}
+		if next == c {
+			next = new(*c)
+			next.rosters = c.rosters.clone(len(c.members))
+		}
+		next.record(m.Shard, m.Next(), &m)
+		digest := m.Digest()
+		next.moved += binary.BigEndian.Uint64(digest[:])
+	}
+	return next, first
+}
+
+// Moves returns a shard's known moves, in an order that [Charter.Moved] accepts.
+func (c *Charter) Moves(s Shard) []Move {
+	var moves []Move
+	for _, e := range c.history[s] {
+		if e.move != nil {
+			moves = append(moves, *e.move)
+		}
+	}
+	return moves
+}
+
+// MovedShards returns the shards with any known move, in order.
+func (c *Charter) MovedShards() []Shard {
+	var shards []Shard
+	for s, eras := range c.history {
+		if slices.ContainsFunc(eras, func(e era) bool { return e.move != nil }) {
+			shards = append(shards, s)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// Digest is equal, but for chance, only for charters that know the same
+// amendments and moves.
+func (c *Charter) Digest() uint64 { return binary.BigEndian.Uint64(c.hash[:]) + c.moved }

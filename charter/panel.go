@@ -1,0 +1,91 @@
+package charter
+
+import "slices"
+
+// panel returns one active server of each firm that has any: those of a shard's
+// home, and then the nearest of the other firms.
+func (c *Charter) panel(s Shard) []ID {
+	if !c.has(s) {
+		return nil
+	}
+	home := c.layout.home[s]
+	panel := append(make([]ID, 0, len(c.firms)), home[:]...)
+	for _, id := range c.layout.nearest[home[0]] {
+		if c.fits(id, others(home, 0)) {
+			panel = append(panel, id)
+		}
+	}
+	return panel
+}
+
+// Residents returns, in seat order, who now holds the two seats of a shard other
+// than the one that a server has or had last; or nobody, if it never had one.
+func (c *Charter) Residents(s Shard, server ID) [2]ID {
+	seat, ok := c.Held(s, server)
+	if !ok {
+		return [2]ID{}
+	}
+	return others(c.Seats(s), seat)
+}
+
+// Outside returns a shard's outside witnesses in the order in which they are
+// called on: one active server of each firm that has no seat in it now.
+func (c *Charter) Outside(s Shard) []ID {
+	seats := c.Seats(s)
+	return slices.DeleteFunc(c.panel(s), func(id ID) bool {
+		return !c.fits(id, others(seats, 0)) || !c.fits(id, others(seats, 1))
+	})
+}
+
+// MayRelease reports whether a server has ever been, or could have been, a
+// witness of a shard. What a charter learns never makes that false again, so a
+// release that one member accepts is accepted by all who know more.
+func (c *Charter) MayRelease(s Shard, id ID) bool {
+	if _, held := c.Held(s, id); held {
+		return true
+	}
+	var seen *layout
+	for v := c.Version(); v >= 0; v-- {
+		then := c.At(v)
+		if then.layout != seen && slices.Contains(then.panel(s), id) {
+			return true
+		}
+		seen = then.layout
+	}
+	return false
+}
+
+// Line returns who may take a seat of a shard, in order: its holder at home, the
+// shard's panel, and if those are fewer than three, all others round the ring,
+// first those of the leaver's firm. All are active, have no seat in the shard,
+// and are of neither stayer's firm.
+func (c *Charter) Line(s Shard, seat int) []ID {
+	if !c.has(s) || seat < 0 || seat >= Seats {
+		return nil
+	}
+	seats, home := c.Seats(s), c.Home(s)
+	var line []ID
+	queued := map[ID]bool{seats[seat]: true}
+	queue := func(id ID) {
+		if !queued[id] && c.fits(id, others(seats, seat)) {
+			line, queued[id] = append(line, id), true
+		}
+	}
+	queue(home[seat])
+	for _, id := range c.panel(s) {
+		queue(id)
+	}
+	if len(line) >= Seats {
+		return line
+	}
+	r := c.layout.ring
+	from := slices.IndexFunc(r, func(p place) bool { return p.id == home[0] })
+	for _, own := range []bool{true, false} {
+		for i := range r {
+			if p := r[(from+i)%len(r)]; own == (Firm(p.firm) == c.Member(seats[seat]).Firm) {
+				queue(p.id)
+			}
+		}
+	}
+	return line
+}
