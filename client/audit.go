@@ -36,45 +36,67 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 	if _, err := receipt.Check(c.loop.Checker); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return c.audit(ctx, receipt.Authenticator, receipt, progress)
+	return c.audit(ctx, receipt.Authenticator, receipt, nil, progress)
 }
 
 // AuditShard audits all that a server retains of a shard.
 func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Shard, progress func(Audit)) (*Audit, error) {
+	id, err := c.holder(server, shard)
+	if err != nil {
+		return nil, err
+	}
+	head, _, err := c.heads(ctx, id, shard)
+	if err != nil {
+		return nil, err
+	}
+	return c.audit(ctx, head, nil, nil, progress)
+}
+
+// holder returns the server of that name, if it holds the shard.
+func (c *Client) holder(server string, shard charter.Shard) (charter.ID, error) {
 	m := c.Charter().Named(server)
 	if m == nil || !m.Server {
-		return nil, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, server)
+		return 0, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, server)
 	}
 	if _, holds := c.Charter().SeatOf(shard, m.ID); !holds {
 		held := c.Charter().ShardsOf(m.ID)
-		return nil, fmt.Errorf("%w: %s does not hold shard %d; it holds %d shards, such as %v", ErrInvalid, server, shard, len(held), held[:min(len(held), 8)])
+		return 0, fmt.Errorf("%w: %s does not hold shard %d; it holds %d shards, such as %v", ErrInvalid, server, shard, len(held), held[:min(len(held), 8)])
 	}
-	head, err := c.head(ctx, m.ID, shard)
-	if err != nil {
-		return nil, fmt.Errorf("neither %s nor its witnesses gave an authenticator to start from: %w", server, err)
-	}
-	return c.audit(ctx, *head, nil, progress)
+	return m.ID, nil
 }
 
-// head asks a server for its latest authenticator, and its witnesses if it is silent.
-func (c *Client) head(ctx context.Context, server charter.ID, shard charter.Shard) (*chain.Authenticator, error) {
-	var head *chain.Authenticator
+// heads asks a shard's seats for a server's latest authenticator, and gives those
+// that are silent a second. It returns the server's own or else a witness's, and
+// also what each seat showed.
+func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Shard) (chain.Authenticator, map[charter.ID]chain.Authenticator, error) {
+	var head chain.Authenticator
 	var askAt time.Duration
+	shown := map[charter.ID]chain.Authenticator{}
 	err := c.await(ctx, func() {}, func() bool {
-		if head = c.session.TakeHead(server, shard); head == nil && c.loop.Now() >= askAt {
-			for _, id := range c.Charter().Seats(shard) {
-				if id == server || askAt != 0 {
-					c.session.AskHead(id, server, shard)
+		seats := c.Charter().Seats(shard)
+		for _, id := range seats {
+			if a := c.session.TakeHead(id, server, shard); a != nil {
+				if shown[id] = *a; id == server || len(shown) == 1 {
+					head = *a
 				}
 			}
-			askAt = c.loop.Now() + time.Second
 		}
-		return head != nil
+		if c.loop.Now() < askAt || len(shown) > 0 {
+			return len(shown) == len(seats) || c.loop.Now() >= askAt
+		}
+		for _, id := range seats {
+			c.session.AskHead(id, server, shard)
+		}
+		askAt = c.loop.Now() + time.Second
+		return false
 	})
-	return head, err
+	if err != nil {
+		return head, nil, fmt.Errorf("neither %s nor its witnesses gave an authenticator to start from: %w", c.Charter().Member(server).Name, err)
+	}
+	return head, shown, nil
 }
 
-func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, progress func(Audit)) (*Audit, error) {
+func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, inspect func(*evidence.Replay) evidence.Proof, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
 	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}
 	var run *witness.Audit
@@ -93,6 +115,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 				progress(report)
 			}
 		})
+		run.Inspect = inspect
 	}
 	err := c.await(ctx, begin, func() bool {
 		docket := c.session.Docket()
@@ -102,7 +125,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 		case open != nil:
 			report.Verdict, report.File = "open", c.encode(open)
 		case !run.Done:
-		case !c.session.Awaits(began):
+		case receipt == nil || !c.session.Awaits(began):
 			report.Verdict, report.Compared = "clean", receipt != nil && c.session.Missed() == missed
 		case c.loop.Now()-began > 4*c.Charter().Limits().Patience: // a witness may be away
 			report.Verdict = "clean"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/witness"
 )
 
 // Evidence describes a file that the client holds.
@@ -17,9 +18,15 @@ type Evidence struct {
 
 // Evidence lists the proofs, the admissions of loss, and the challenges that are
 // overdue and unanswered.
-func (c *Client) Evidence() (list []Evidence) {
+func (c *Client) Evidence() []Evidence { return c.list((*witness.Docket).Files) }
+
+// Cleared lists the last few challenges that were overdue and are now answered.
+// [Client.AnswerFile] returns their answers.
+func (c *Client) Cleared() []Evidence { return c.list((*witness.Docket).Cleared) }
+
+func (c *Client) list(files func(*witness.Docket) []witness.File) (list []Evidence) {
 	c.call(func() {
-		for _, f := range c.session.Docket().Files() {
+		for _, f := range files(c.session.Docket()) {
 			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name})
 		}
 	})

@@ -100,7 +100,8 @@ type Link struct{ Digest, Hash wire.Hash }
 type Replay struct {
 	Segment *Segment
 	Links   []Link // one for each entry
-	// Guilt is set if the segment deviates, and then nothing below is.
+	// Guilt is set if the segment deviates, and then of what follows only Due is:
+	// the outputs that the rules required from the guilty position on.
 	Guilt *Guilt
 
 	Replica *replica.Replica      // as it is after the last input
@@ -161,7 +162,7 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 		return nil, err
 	}
 	if p.Guilt != nil {
-		return &Replay{Segment: s, Links: p.Links, Guilt: p.Guilt}, nil
+		return &Replay{Segment: s, Links: p.Links, Guilt: p.Guilt, Due: p.Due}, nil
 	}
 	if s.Full != nil {
 		if err := p.checkFull(c); err != nil {

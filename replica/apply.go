@@ -11,6 +11,14 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// An Onlooker is the State of a replay that wants to know what became of writes.
+type Onlooker interface {
+	// Decided says that the entry at a Raft index was applied, by a position of the
+	// stream, and what a leader would reply. An empty entry has no Op. A checkpoint
+	// applies the entries since its root again.
+	Decided(position, index uint64, outcome Reply)
+}
+
 // Lookup returns the key's record as of the applied index, changing nothing.
 func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 	if record, ok := r.overlay[key]; ok {
@@ -31,11 +39,15 @@ func (r *Replica) get(key wire.Hash) trie.Record {
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
 	r.commit = index
-	if q := &r.log.at(index).write; q.Op != 0 {
-		res := r.sessions.once(q, func() result { return r.write(index, q) })
+	q, res := &r.log.at(index).write, result{}
+	if q.Op != 0 {
+		res = r.sessions.once(q, func() result { return r.write(index, q) })
 		if len(r.writes) > 0 && r.writes[0].index == index {
 			r.reply(&Reply{Request: r.takeWrite(), Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
 		}
+	}
+	if o, ok := r.state.(Onlooker); ok {
+		o.Decided(r.position, index, Reply{Request: *q, Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
 	}
 	if index%RootEvery == 0 && r.err == nil {
 		changes := slices.SortedFunc(maps.Values(r.overlay), func(a, b trie.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })

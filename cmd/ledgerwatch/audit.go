@@ -54,7 +54,16 @@ server leaves open. The proof or challenge is saved as a file.`,
 		if err != nil {
 			return err
 		}
-		return reportAudit(cmd, c, m.charter, audit, *out)
+		r, err := concludeAudit(c, m.charter, audit, *out)
+		if err != nil {
+			return err
+		}
+		if r.Compared {
+			r.Text += "Both resident witnesses were shown the same history.\n"
+		} else if r.Verdict == "clean" {
+			r.Text += "That is the history which the server showed you; its witnesses have not confirmed it here.\n"
+		}
+		return cmp.Or(report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd
 }
@@ -107,36 +116,34 @@ func progress(cmd *cobra.Command) func(client.Audit) {
 	}
 }
 
-func reportAudit(cmd *cobra.Command, c *charter.Charter, charterPath string, a *client.Audit, out string) error {
-	r := struct {
-		Verdict  string        `json:"verdict"` // clean, proof or open
-		Server   string        `json:"server"`
-		Shard    charter.Shard `json:"shard"`
-		Segments int           `json:"segments"`
-		Entries  int           `json:"entries"`
-		Released bool          `json:"released"`
-		Lost     bool          `json:"lost"`
-		Compared bool          `json:"compared"` // both resident witnesses confirmed the receipt
-		File     string        `json:"file,omitempty"`
-		Text     string        `json:"text"`
-	}{Verdict: a.Verdict, Server: a.Server, Shard: a.Shard, Segments: a.Segments, Entries: a.Entries, Released: a.Released, Lost: a.Lost, Compared: a.Compared}
+type auditReport struct {
+	Verdict  string        `json:"verdict"` // clean, proof or open
+	Server   string        `json:"server"`
+	Shard    charter.Shard `json:"shard"`
+	Segments int           `json:"segments"`
+	Entries  int           `json:"entries"`
+	Released bool          `json:"released"`
+	Lost     bool          `json:"lost"`
+	Compared bool          `json:"compared"` // both resident witnesses confirmed the receipt
+	File     string        `json:"file,omitempty"`
+	Text     string        `json:"text"`
+}
+
+// concludeAudit saves an audit's proof or open challenge, and words its result.
+func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out string) (*auditReport, error) {
+	r := &auditReport{Verdict: a.Verdict, Server: a.Server, Shard: a.Shard, Segments: a.Segments, Entries: a.Entries, Released: a.Released, Lost: a.Lost, Compared: a.Compared}
 	if a.Verdict == "clean" {
 		r.Text = fmt.Sprintf("CLEAN: server %s followed the rules on shard %d, in the %d entries (%d segments) that were replayed.\n", a.Server, a.Shard, a.Entries, a.Segments)
 	} else {
 		r.File = cmp.Or(out, fmt.Sprintf("%s-%s.evidence", a.Server, wire.Sum(a.File).Short()))
 		if err := writeFile(r.File, a.File); err != nil {
-			return fmt.Errorf("the verdict is %q, but its file is not saved: %w", a.Verdict, err)
+			return nil, fmt.Errorf("the verdict is %q, but its file is not saved: %w", a.Verdict, err)
 		}
 		v, err := evidence.Judge(c, a.File, nil)
 		if err != nil {
-			return fmt.Errorf("the verifier refuses %s, which this audit made (%w): please report this bug", r.File, err)
+			return nil, fmt.Errorf("the verifier refuses %s, which this audit made (%w): please report this bug", r.File, err)
 		}
 		r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s\n", v.Text, charterPath, r.File)
-	}
-	if a.Compared {
-		r.Text += "Both resident witnesses were shown the same history.\n"
-	} else if a.Verdict == "clean" {
-		r.Text += "That is the history which the server showed you; its witnesses have not confirmed it here.\n"
 	}
 	if a.Released {
 		r.Text += "Part of the history was not replayed: witnesses of two firms have released it.\n"
@@ -144,5 +151,5 @@ func reportAudit(cmd *cobra.Command, c *charter.Charter, charterPath string, a *
 	if a.Lost {
 		r.Text += "Part of the history was not replayed: the server admits that it lost it.\n"
 	}
-	return cmp.Or(report(cmd, r, r.Text), findings[a.Verdict])
+	return r, nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/keyfile"
@@ -35,14 +36,46 @@ func TestAudits(t *testing.T) {
 	sh.want(0, "audit --shard 0 --server "+server.Name+as, "CLEAN")
 	sh.want(exitError, "evidence retry receipt"+as, "not a challenge")
 
-	// A silent one leaves a challenge open, which anyone can retry once it is back.
+	// A trace shows every write that was committed, from the leader's log or another's.
+	sh.want(exitConflict, "put trade/17 again --if-absent", "")
+	sh.ok("put trade/18 other")
+	sh.ok("delete trade/17")
+	sh.ok("put trade/17 settled")
+	var traced traceReport
+	sh.until("trace trade/17 --json"+as, func(out string) bool {
+		traced = decode[traceReport](sh, out)
+		return len(traced.Writes[len(traced.Writes)-1].AuditedBy) == 2
+	})
+	// Whether the gateway had to repeat a write is up to chance.
+	writes := slices.DeleteFunc(traced.Writes, func(w client.Write) bool { return strings.Contains(w.Outcome, "retry") })
+	if len(writes) != 4 || writes[0].Revision != got.Revision || writes[0].Digest != wire.Sum([]byte("settled")).String() || writes[1].Applied ||
+		writes[2].Op != "delete" || writes[3].Revision != traced.Now.Revision || writes[3].Client != "c1" || !writes[3].Signed {
+		t.Errorf("the trace is %+v", traced)
+	}
+	sh.want(0, "trace trade/17 --limit 1 --server "+traced.Replicas[2]+as, "Only the newest 1")
+	sh.want(0, "trace never"+as, "A read finds it absent")
+	sh.want(exitError, "trace never --server s9"+as, "choose from [s")
+
+	// A silent server leaves a challenge open, which anyone can retry once it is back.
 	stop[server.Name]()
 	sh.want(exitOpen, "audit receipt -o challenge"+as, "OPEN")
 	sh.want(exitOpen, "evidence retry challenge --timeout 200ms --json"+as, `"verdict":"open"`)
+	sh.want(exitOpen, "evidence show challenge --charter union.json", "OPEN")
+	sh.want(0, "trace trade/17"+as, "c1 of f1")
+	var open []gateway.Evidence
+	sh.until("evidence --json", func(out string) bool { open = decode[[]gateway.Evidence](sh, out); return len(open) > 0 })
 	sh.background("serve --charter union.json --key %s.key --data %[1]s", server.Name)
 	sh.want(0, "evidence retry challenge --timeout 1m --charter union.json --key c3.key", "CLEARED")
 	if v, err := evidence.Judge(c, sh.read("challenge"), sh.read("challenge.answer")); err != nil || v.Open || v.Guilt != nil {
 		t.Fatalf("the saved answer: %v, %v", v, err)
+	}
+
+	// A gateway that suspected it keeps the answer.
+	sh.until("evidence --cleared", func(out string) bool { return strings.Contains(out, open[0].ID) })
+	sh.want(0, "evidence show --charter union.json "+open[0].ID, "CLEARED")
+	sh.ok("evidence answer %s -o kept", open[0].ID)
+	if v, err := evidence.Judge(c, sh.read("kept.evidence"), sh.read("kept.answer")); err != nil || v.Open || v.Guilt != nil {
+		t.Fatalf("the gateway's answer: %v, %v", v, err)
 	}
 
 	// One whose key signed another reply at that position is convicted.
@@ -68,6 +101,7 @@ func TestAudits(t *testing.T) {
 		return i >= 0
 	})
 	sh.until("status", func(out string) bool { return strings.Contains(out, "exposed") })
+	sh.want(exitProof, "evidence show --charter union.json "+id, "Any key of shard 0")
 	sh.ok("evidence get %s", id)
 	for _, file := range [][]byte{sh.read("proof"), sh.read(id + ".evidence"), []byte(sh.ok("evidence get %s -o -", id))} {
 		if v, err := evidence.Judge(c, file, nil); err != nil || v.Guilt == nil || v.Server != server.ID {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"time"
@@ -15,43 +16,45 @@ import (
 
 func evidenceCommand() *cobra.Command {
 	cmd := listCommand("evidence")
-	cmd.Short = "List, fetch and retry proofs and challenges"
-	cmd.AddCommand(
-		listCommand("list"),
-		fetchCommand("get", "Save an evidence file", "", ".evidence"),
-		fetchCommand("answer", "Save the answer that cleared a challenge", "/answer", ".answer"),
-		retryCommand(),
-	)
+	cmd.Short = "List, explain, fetch and answer proofs and challenges"
+	cmd.AddCommand(listCommand("list"), showEvidenceCommand(), saveCommand(), answerCommand(), retryCommand())
 	return cmd
 }
 
 func listCommand(name string) *cobra.Command {
 	cmd := reporting(&cobra.Command{Use: name, Short: "List the evidence that the gateway holds", Args: cobra.NoArgs})
 	r := remoteFlags(cmd)
+	cleared := cmd.Flags().Bool("cleared", false, "list instead the last challenges that were overdue and are now answered")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		path, none, next := "/v1/evidence", "There is no evidence against any server. --cleared lists challenges that were answered late.\n",
+			"`ledgerwatch evidence show --charter FILE ID` explains one, and `ledgerwatch evidence get ID` saves it.\n"
+		if *cleared {
+			path, none, next = "/v1/cleared", "This gateway has seen no overdue challenge answered. Given its file, `ledgerwatch evidence retry` fetches the answer to any.\n",
+				"`ledgerwatch evidence answer ID` saves one with its answer.\n"
+		}
 		var list []gateway.Evidence
-		if err := r.fetchJSON(cmd.Context(), "/v1/evidence", &list); err != nil {
+		if err := r.fetchJSON(cmd.Context(), path, &list); err != nil {
 			return err
 		}
 		if len(list) == 0 {
-			return report(cmd, list, "There is no evidence against any server.\n")
+			return report(cmd, list, none)
 		}
 		rows := []string{"ID\tKIND\tSERVER"}
 		for _, e := range list {
 			rows = append(rows, e.ID+"\t"+e.Kind+"\t"+e.Server)
 		}
-		return report(cmd, list, table(rows)+"\nSave one with `ledgerwatch evidence get ID`, and check it with ledgerwatch-verify.\n")
+		return report(cmd, list, table(rows)+"\n"+next)
 	}
 	return cmd
 }
 
-func fetchCommand(name, short, suffix, extension string) *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: name + " ID", Short: short, Args: cobra.ExactArgs(1)})
+func saveCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{Use: "get ID", Short: "Save an evidence file", Args: cobra.ExactArgs(1)})
 	r := remoteFlags(cmd)
-	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write, or - for standard output (default ID"+extension+")")
+	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write, or - for standard output (default ID.evidence)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id := url.PathEscape(args[0])
-		file, err := r.fetch(cmd.Context(), "/v1/evidence/"+id+suffix)
+		file, err := r.fetch(cmd.Context(), "/v1/evidence/"+id)
 		if err != nil {
 			return err
 		}
@@ -59,11 +62,41 @@ func fetchCommand(name, short, suffix, extension string) *cobra.Command {
 			_, err := cmd.OutOrStdout().Write(file)
 			return err
 		}
-		path := cmp.Or(*out, id+extension)
+		path := cmp.Or(*out, id+".evidence")
 		if err := writeFile(path, file); err != nil {
 			return err
 		}
-		return report(cmd, map[string]any{"file": path, "bytes": len(file)}, fmt.Sprintf("Saved %s (%d bytes).\n", path, len(file)))
+		return report(cmd, map[string]any{"file": path, "bytes": len(file)},
+			fmt.Sprintf("Saved %s (%d bytes).\nAnyone can check it with: ledgerwatch-verify --charter FILE %[1]s\n", path, len(file)))
+	}
+	return cmd
+}
+
+func answerCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "answer ID", Short: "Save a challenge that was cleared, with its answer", Args: cobra.ExactArgs(1),
+		Long: `Save the two files that clear a server offline: the challenge and its answer.
+"ledgerwatch evidence --cleared" lists those that the gateway holds, until it stops.
+For any other challenge, give its file to "ledgerwatch evidence retry".`,
+	})
+	r := remoteFlags(cmd)
+	out := cmd.Flags().StringP("out", "o", "", "write `NAME`.evidence and NAME.answer (default the ID)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id := url.PathEscape(args[0])
+		answer, err := r.fetch(cmd.Context(), "/v1/evidence/"+id+"/answer")
+		if err != nil {
+			return err
+		}
+		challenge, err := r.fetch(cmd.Context(), "/v1/evidence/"+id)
+		if err != nil {
+			return err
+		}
+		challengePath, answerPath := cmp.Or(*out, id)+".evidence", cmp.Or(*out, id)+".answer"
+		if err := errors.Join(writeFile(challengePath, challenge), writeFile(answerPath, answer)); err != nil {
+			return err
+		}
+		return report(cmd, map[string]any{"challenge": challengePath, "file": answerPath, "bytes": len(answer)},
+			fmt.Sprintf("Saved %s and %s.\nAnyone can check them with: ledgerwatch-verify --charter FILE %[1]s %[2]s\n", challengePath, answerPath))
 	}
 	return cmd
 }
@@ -72,7 +105,9 @@ func retryCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{
 		Use: "retry --charter FILE --key FILE CHALLENGE", Short: "Deliver anyone's challenge again, and save the answer", Args: cobra.ExactArgs(1),
 		Long: `Deliver a challenge to its server yourself, so that you need not take anyone's
-word that the server is silent. This needs a client key, but no gateway.
+word that the server is silent. This is also how an accused firm answers a challenge
+that it was handed as a file: the saved answer clears its server offline. It needs
+any client key, but no gateway.
 
 Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 8 if the challenge stays open.`,
@@ -102,7 +137,7 @@ Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 			Server  string `json:"server"`
 			File    string `json:"file,omitempty"`
 			Text    string `json:"text"`
-		}{Verdict: "cleared", Server: c.Member(v.Server).Name}
+		}{Server: c.Member(v.Server).Name}
 		answer, err := cl.Retry(ctx, challenge)
 		if cmd.Context().Err() != nil {
 			return context.Cause(cmd.Context())
@@ -118,11 +153,7 @@ Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 			}
 			r.Text = fmt.Sprintf("%s\nAnyone can check this with: ledgerwatch-verify --charter %s %s %s\n", v.Text, m.charter, args[0], r.File)
 		}
-		if v.Guilt != nil {
-			r.Verdict = "proof"
-		} else if v.Open {
-			r.Verdict = "open"
-		}
+		r.Verdict = verdictOf(v)
 		return cmp.Or(report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 )
 
@@ -33,6 +34,18 @@ func readAll(what string, r io.Reader, limit int) ([]byte, error) {
 		return nil, fmt.Errorf("%s is too large: the limit is %d bytes", what, limit)
 	}
 	return b, nil
+}
+
+func readCharter(path string) (*charter.Charter, error) {
+	file, err := readFile("the charter", path, maxCharter)
+	if err != nil {
+		return nil, err
+	}
+	c, err := charter.Parse(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
 }
 
 // readEvidence also takes base64, in which HTTP gives receipts.

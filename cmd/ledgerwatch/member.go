@@ -27,13 +27,9 @@ func memberFlags(cmd *cobra.Command, role string) *member {
 }
 
 func (m *member) load() (*charter.Charter, *keys.Private, error) {
-	file, err := readFile("the charter", m.charter, maxCharter)
+	c, err := readCharter(m.charter)
 	if err != nil {
 		return nil, nil, err
-	}
-	c, err := charter.Parse(file)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", m.charter, err)
 	}
 	key, err := keyfile.Read(m.key)
 	if err != nil {

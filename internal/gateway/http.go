@@ -27,6 +27,7 @@ func (g *Gateway) httpServer() *http.Server {
 	routes.Handle("/metrics", g.metrics.handler)
 	routes.HandleFunc("/v1/status", func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) })
 	routes.HandleFunc("/v1/evidence", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.evidence()) })
+	routes.HandleFunc("/v1/cleared", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Cleared())) })
 	routes.Handle("/v1/evidence/{id}", serveFile("evidence", g.client.EvidenceFile, "no evidence has that id: GET /v1/evidence lists what there is"))
 	routes.Handle("/v1/evidence/{id}/answer", serveFile("answer", g.client.AnswerFile, "no challenge with that id has been answered: `ledgerwatch evidence retry` delivers one again"))
 	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {

@@ -80,9 +80,11 @@ func serving(status client.Status, shards int) int {
 	return min(n, shards)
 }
 
-func (g *Gateway) evidence() []Evidence {
+func (g *Gateway) evidence() []Evidence { return listed(g.client.Evidence()) }
+
+func listed(files []client.Evidence) []Evidence {
 	list := []Evidence{} // none is [], not null
-	for _, e := range g.client.Evidence() {
+	for _, e := range files {
 		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: e.Server})
 	}
 	return list

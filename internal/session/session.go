@@ -57,7 +57,7 @@ type Session struct {
 	out    []frame.Outgoing
 
 	watching
-	heads map[frame.HeadAsk]*chain.Authenticator // nil while asked for
+	heads map[headAsk]*chain.Authenticator // nil while asked for
 	// OnStatus, if set, is called after each server's answer to a Poll.
 	OnStatus func()
 }
@@ -90,7 +90,7 @@ func New(cfg Config) (*Session, error) {
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		ages:  map[chain.Stream]*age{},
-		heads: map[frame.HeadAsk]*chain.Authenticator{},
+		heads: map[headAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -165,7 +165,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 			s.OnStatus()
 		}
 	case *frame.Tip:
-		ask := frame.HeadAsk{Server: f.Authenticator.Stream.Server, Shard: f.Authenticator.Stream.Shard}
+		ask := headAsk{from.Member, f.Authenticator.Stream.Server, f.Authenticator.Stream.Shard}
 		if _, asked := s.heads[ask]; asked {
 			s.heads[ask] = &f.Authenticator
 		}
@@ -193,16 +193,21 @@ func (s *Session) Flush() []frame.Outgoing {
 	return out
 }
 
-// AskHead asks a member of a shard for the latest authenticator of a server's.
+type headAsk struct {
+	member, server charter.ID
+	shard          charter.Shard
+}
+
+// AskHead asks a member of a shard for the latest authenticator of a server's. A
+// witness gives the latest that it has audited.
 func (s *Session) AskHead(member, server charter.ID, shard charter.Shard) {
-	ask := frame.HeadAsk{Server: server, Shard: shard}
-	s.heads[ask] = nil
-	s.send(member, &ask)
+	s.heads[headAsk{member, server, shard}] = nil
+	s.send(member, &frame.HeadAsk{Server: server, Shard: shard})
 }
 
 // TakeHead returns the answer to AskHead, once, or nil if there is none yet.
-func (s *Session) TakeHead(server charter.ID, shard charter.Shard) *chain.Authenticator {
-	ask := frame.HeadAsk{Server: server, Shard: shard}
+func (s *Session) TakeHead(member, server charter.ID, shard charter.Shard) *chain.Authenticator {
+	ask := headAsk{member, server, shard}
 	head := s.heads[ask]
 	if head != nil {
 		delete(s.heads, ask)

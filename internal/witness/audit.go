@@ -16,6 +16,9 @@ type Audit struct {
 	// then holds a proof. Until then Waiting is the challenge that it waits on.
 	Done    bool
 	Waiting *evidence.Challenge
+	// Inspect, if set, is shown each clean segment, aside and one at a time. It may
+	// return a proof.
+	Inspect func(*evidence.Replay) evidence.Proof
 
 	docket   *Docket
 	progress func()
@@ -48,10 +51,22 @@ func (a *Audit) ask(from uint64) {
 		Audit: &evidence.AuditDemand{Target: a.target, From: from, Owed: a.owed},
 	}
 	a.docket.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
-		if !a.stopped {
-			a.answered(answer, outcome.Replay)
-			a.progress()
+		carryOn := func() {
+			if !a.stopped {
+				a.answered(answer, outcome.Replay)
+				a.progress()
+			}
 		}
+		if a.Inspect == nil || outcome.Replay == nil {
+			carryOn()
+			return
+		}
+		a.docket.World.Go(func() func() {
+			if proof := a.Inspect(outcome.Replay); proof != nil {
+				return func() { a.docket.Accuse(proof) }
+			}
+			return carryOn
+		})
 	})
 }
 

@@ -245,6 +245,14 @@ func (d *Docket) Files() (files []File) {
 	return files
 }
 
+// Cleared lists the last few challenges that were overdue and are now answered.
+func (d *Docket) Cleared() (files []File) {
+	for _, c := range d.cleared {
+		files = append(files, c.File)
+	}
+	return files
+}
+
 // Find returns a listed file or a challenge that was cleared lately, and for such
 // a challenge its answer. Both are nil if there is none.
 func (d *Docket) Find(id string) (evidence.Item, *evidence.Answer) {

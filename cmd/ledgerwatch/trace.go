@@ -1,0 +1,143 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/wire"
+)
+
+func traceCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "trace --charter FILE --key FILE KEY", Short: "Show who wrote what to a key, from a replica's signed log", Args: cobra.ExactArgs(1),
+		Long: `Fetch the log that one replica retains for the key's shard, replay it, and list
+the writes to that key. This needs a client key, but no gateway.
+
+VALUE is the start of the value's SHA-256; --json gives all of it. SIGNED BY is the
+client whose signature was checked here. AUDITED BY names the other replicas that
+say they have audited the same log beyond that write, which takes a second or two.
+Logs are dropped after the charter's retention, and older writes with them.
+
+Exit status: 0 if the log replays cleanly, 7 for a proof, and 8 for a challenge that
+the server leaves open. Then trace the key on another replica, with --server.`,
+	})
+	m, flags, options := memberFlags(cmd, "client"), cmd.Flags(), client.TraceOptions{}
+	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask (default the shard's leader)")
+	flags.IntVar(&options.Limit, "limit", client.DefaultTraceLimit, "show only the newest `N` writes")
+	out := flags.StringP("out", "o", "", "the `FILE` for a proof or open challenge (default SERVER-HASH.evidence)")
+	timeout := flags.Duration("timeout", time.Hour, "how long the whole trace may take")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, cl, err := m.openClient(cmd)
+		if err != nil {
+			return err
+		}
+		defer cl.Close()
+		key := []byte(args[0])
+		if options.Server != "" {
+			if err := checkSeat(c, options.Server, c.ShardOf(wire.Sum(key))); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		options.Progress = progress(cmd)
+		t, err := cl.Trace(ctx, key, options)
+		if err != nil {
+			return err
+		}
+		r := traceReport{Key: key, Writes: t.Writes, Count: t.Count, Seen: t.Seen, Now: currentOf(c, t.Now)}
+		for _, id := range c.Seats(t.Shard) {
+			r.Replicas = append(r.Replicas, c.Member(id).Name)
+		}
+		if r.Audit, err = concludeAudit(c, m.charter, &t.Audit, *out); err != nil {
+			return err
+		}
+		return cmp.Or(report(cmd, r, r.String()), findings[t.Verdict])
+	}
+	return cmd
+}
+
+type traceReport struct {
+	Key      []byte         `json:"key_base64"`
+	Replicas []string       `json:"replicas"`
+	Now      *current       `json:"now,omitempty"`
+	Writes   []client.Write `json:"writes"`
+	Count    int            `json:"writes_found"`
+	Seen     []client.Span  `json:"revisions_searched"`
+	Audit    *auditReport   `json:"audit"`
+}
+
+// current is what a read says of the key, whose last write may be long dropped.
+type current struct {
+	Revision uint64 `json:"revision"` // 0 if it is absent
+	Digest   string `json:"value_sha256,omitempty"`
+	Writer   string `json:"writer,omitempty"`
+}
+
+func currentOf(c *charter.Charter, read *client.Result) *current {
+	if read == nil {
+		return nil
+	}
+	now := &current{Revision: read.Revision}
+	if read.Found {
+		now.Digest, now.Writer = wire.Sum(read.Value).String(), fmt.Sprint("unknown member ", read.Writer)
+		if m := c.Member(read.Writer); m != nil {
+			now.Writer = m.Name
+		}
+	}
+	return now
+}
+
+func (r *traceReport) String() string {
+	text := fmt.Sprintf("Key %q is on shard %d, held by %s. This is from the log of %s.\n", r.Key, r.Audit.Shard, strings.Join(r.Replicas, ", "), r.Audit.Server)
+	if r.Now != nil && r.Now.Revision == 0 {
+		text += "A read finds it absent.\n"
+	} else if r.Now != nil {
+		text += fmt.Sprintf("A read finds revision %d, value %.16s, written by %s.\n", r.Now.Revision, r.Now.Digest, r.Now.Writer)
+	}
+	if len(r.Writes) > 0 {
+		rows := []string{"REVISION\tOPERATION\tVALUE\tSIGNED BY\tAUDITED BY\tAPPLIED"}
+		for _, w := range r.Writes {
+			rows = append(rows, writeRow(w))
+		}
+		text += "\n" + table(rows)
+	}
+	var spans []string
+	for _, s := range r.Seen {
+		spans = append(spans, fmt.Sprintf("%d to %d", s.First, s.Last))
+	}
+	text += fmt.Sprintf("\nRevisions of the shard that were searched: %s. Writes to the key among them: %d.\n", cmp.Or(strings.Join(spans, ", "), "none"), r.Count)
+	if r.Count > len(r.Writes) {
+		text += fmt.Sprintf("Only the newest %d are shown: raise --limit for more.\n", len(r.Writes))
+	}
+	if len(r.Seen) > 1 || r.Audit.Lost || r.Audit.Verdict != "clean" {
+		text += "Another replica may show what this one does not: choose it with --server.\n"
+	}
+	return text + r.Audit.Text
+}
+
+func writeRow(w client.Write) string {
+	op, value, signer, applied := w.Op, "-", fmt.Sprintf("%s of %s", w.Client, w.Firm), "yes"
+	if w.If != nil && *w.If == 0 {
+		op += " if absent"
+	} else if w.If != nil {
+		op += fmt.Sprint(" if at ", *w.If)
+	}
+	if w.Digest != "" {
+		value = fmt.Sprintf("%.16s (%d B)", w.Digest, w.Size)
+	}
+	if !w.Signed {
+		signer = "NOBODY: it names " + w.Client
+	}
+	if !w.Applied {
+		applied = "no: " + w.Outcome
+	}
+	return fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%s", w.Revision, op, value, signer, cmp.Or(strings.Join(w.AuditedBy, ", "), "not yet"), applied)
+}
