@@ -27,6 +27,7 @@ const (
 	SetAccess Kind = "set-access" // Rules, which replace all others
 	// WaiveVoucher (Shard, Seats) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
+	// It may keep a draining server, which could have the only copy.
 	WaiveVoucher   Kind = "waive-voucher"
 	CloseChallenge Kind = "close-challenge" // Name, Incarnation, and Key as for DrainServer
 )
@@ -156,6 +157,9 @@ func (r *revision) add(ch Change, server bool) error {
 		return fmt.Errorf("there is no firm %q: name one of the union's", ch.Firm)
 	}
 	key, err := r.taken.identity(ch.Name, ch.Key)
+	if err == nil && server {
+		err = claims{}.address(ch.Name, ch.Address) // whether it is free is known only at the end
+	}
 	if err != nil {
 		return err
 	}
@@ -255,8 +259,8 @@ func (r *revision) check() error {
 	}
 	for _, s := range slices.Sorted(maps.Keys(r.waived)) {
 		for _, id := range r.waived[s] {
-			if m := r.Member(id); m.Standing != Active {
-				return fmt.Errorf("it seats %s, which is %s, in shard %d: choose an active server", m.Name, m.Standing, s)
+			if m := r.Member(id); m.Standing == Evicted {
+				return fmt.Errorf("it seats %s, which is evicted, in shard %d: choose another server", m.Name, s)
 			}
 		}
 	}

@@ -125,6 +125,8 @@ func TestSignaturesBindEveryTerm(t *testing.T) {
 		func(d *draft) { d.Limits.Retention = 1 },
 		func(d *draft) { d.Limits.Grace = charter.Duration(time.Hour) },
 		func(d *draft) { d.Limits.Patience = 1 },
+		func(d *draft) { d.Limits.Absence = 1 },
+		func(d *draft) { d.Access = []charter.Rule{{Prefix: "a"}} },
 		func(d *draft) { d.Firms[3].Key = other },
 		func(d *draft) { d.Servers[4].Name = "x" },
 		func(d *draft) { d.Servers[4].Firm = "f2" },
@@ -183,8 +185,13 @@ func FuzzParse(f *testing.F) {
 	d := signed(f, chartertest.Draft(4, 4, 1, 8))
 	want, _ := d.Union()
 	f.Add(d.Encode())
+	c, _ := d.Charter()
+	c = chartertest.Amended(c, chartertest.AddServer("s5", "f1"))
+	c = chartertest.Moved(c, 0, 0, c.Line(0, 0)[0])
+	f.Add(c.File())
+	signed := []uint64{c.Digest(), c.At(0).Digest(), chartertest.Amended(c.At(0), chartertest.AddServer("s5", "f1")).Digest()}
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if c, err := charter.Parse(file); err == nil && c.Union() != want {
+		if c, err := charter.Parse(file); err == nil && (c.Union() != want || !slices.Contains(signed, c.Digest())) {
 			t.Error("accepted terms that nobody signed")
 		}
 	})

@@ -37,6 +37,10 @@ func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*stranger
 func (r *revision) place() *layout {
 	active := r.active()
 	m := &mover{revision: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
+	for s, seats := range r.waived {
+		m.home[s] = seats
+	}
+	was := slices.Clone(m.home)
 	for s := range m.home {
 		for seat, id := range m.home[s] {
 			id = r.heir(id)
@@ -44,7 +48,7 @@ func (r *revision) place() *layout {
 			m.load[id]++
 		}
 	}
-	m.refill(active)
+	m.refill(was, active)
 
 	var circle ring
 	for _, p := range r.layout.ring {
@@ -57,9 +61,6 @@ func (r *revision) place() *layout {
 			m.share(id)
 			circle = circle.with(place{id, int(r.Member(id).Firm)})
 		}
-	}
-	for s, seats := range r.waived {
-		m.home[s] = seats
 	}
 	return &layout{home: m.home, ring: circle, nearest: circle.nearest(len(r.firms))}
 }
@@ -77,7 +78,7 @@ func (r *revision) heir(id ID) ID {
 
 // refill gives each empty seat to a lightly loaded server, and among equals to
 // one of the firm that had it.
-func (m *mover) refill(active []ID) {
+func (m *mover) refill(was [][Seats]ID, active []ID) {
 	peers := map[[2]ID]bool{}
 	meet := func(seats [Seats]ID) {
 		for i, a := range seats {
@@ -94,7 +95,7 @@ func (m *mover) refill(active []ID) {
 			if seats[seat] != 0 {
 				continue
 			}
-			stay, firm, least := others(*seats, seat), m.Member(m.layout.home[s][seat]).Firm, math.MaxInt
+			stay, firm, least := others(*seats, seat), m.Member(was[s][seat]).Firm, math.MaxInt
 			for _, id := range active {
 				strangers := count(stay[0] != 0 && !peers[[2]ID{id, stay[0]}], stay[1] != 0 && !peers[[2]ID{id, stay[1]}])
 				if cost := 2*m.cost(m.load[id], strangers) + count(m.Member(id).Firm != firm); cost < least && m.fits(id, stay) {

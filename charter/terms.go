@@ -167,7 +167,7 @@ func (c claims) identity(name, hexKey string) (*keys.Public, error) {
 }
 
 func (c claims) address(name, address string) error {
-	if ip, err := netip.ParseAddrPort(address); err == nil && ip.Port() != 0 {
+	if ip, err := netip.ParseAddrPort(address); err == nil && ip.Port() != 0 && (ip.Addr().Zone() == "" || plainName.MatchString(ip.Addr().Zone())) {
 		return c.claim(name, "address", ip.String())
 	}
 	if parts := hostPort.FindStringSubmatch(address); parts != nil {

@@ -1,0 +1,144 @@
+package charter_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
+)
+
+type seats = [charter.Seats]charter.ID
+
+// oneShard is held by servers 1, 2 and 3. Servers n and n+5 are of one firm.
+func oneShard(t testing.TB) *charter.Charter {
+	c, _ := chartertest.New(5, 10, 1, 1)
+	if c.Seats(0) != (seats{1, 2, 3}) {
+		t.Fatal(c.Seats(0))
+	}
+	return c
+}
+
+func TestMovesFormALine(t *testing.T) {
+	c0 := oneShard(t)
+	c1 := chartertest.Moved(c0, 0, 0, 4)
+	c2 := chartertest.Moved(c1, 0, 2, 1)
+	moves := c2.Moves(0)
+	if c0.Seats(0) != (seats{1, 2, 3}) || c2.Roster(0) != (charter.Roster{Number: 2, Seats: seats{4, 2, 1}}) || c2.Home(0) != c0.Home(0) {
+		t.Errorf("from %v to %v", c0.Roster(0), c2.Roster(0))
+	}
+	if c1.Residents(0, 1) != [2]charter.ID{2, 3} || c2.Residents(0, 1) != [2]charter.ID{4, 2} || c2.Residents(0, 3) != [2]charter.ID{4, 2} || c2.Residents(0, 5) != [2]charter.ID{} {
+		t.Error("wrong residents")
+	}
+	if !c2.Knows(0, c1.Roster(0)) || c1.Knows(0, c2.Roster(0)) || c2.Knows(0, charter.Roster{Number: 1, Seats: seats{5, 2, 3}}) || c2.Knows(1, charter.Roster{}) {
+		t.Error("wrong about what it knows")
+	}
+	if !slices.Equal(c2.Outside(0), []charter.ID{3, 5}) || c2.MayRelease(0, 9) || !slices.Equal(c2.MovedShards(), []charter.Shard{0}) {
+		t.Errorf("outside %v", c2.Outside(0))
+	}
+
+	got, err := c0.Moved(moves[1], moves[0])
+	if !errors.Is(err, charter.ErrUnknownRoster) || got.Digest() != c1.Digest() || got.Digest() == c0.Digest() {
+		t.Errorf("out of order: %v, %v", got.Roster(0), err)
+	}
+	if got, err := c2.Moved(moves[0], moves[1], chartertest.Move(c0, 0, 1, 5)); got != c2 || err != nil {
+		t.Errorf("known and conflicting moves: %v", err)
+	}
+	other := moves[0]
+	other.Certifier, other.Certificate = 3, chartertest.KeyOf(c0, 3).Sign(keys.ForMoved, c0.Union(), other.Digest())
+	if got, err := c0.Moved(other, moves[1]); err != nil || got.Digest() != c2.Digest() {
+		t.Errorf("the other stayer's certificate: %v", err)
+	}
+}
+
+func TestWaiverSupersedesALineInEitherOrder(t *testing.T) {
+	c0 := oneShard(t)
+	old, waiver := chartertest.Move(c0, 0, 0, 6), chartertest.Amend(c0, chartertest.Waive(c0, 0, seats{1, 4, 5}))
+	waived, _ := c0.Amend(waiver)
+	if waived.Roster(0) != (charter.Roster{Number: 1 << 32, Seats: seats{1, 4, 5}}) || waived.Home(0) != waived.Seats(0) || waived.MovedShards() != nil {
+		t.Fatalf("the waiver gives %v", waived.Roster(0))
+	}
+	after := chartertest.Move(waived, 0, 1, 9)
+	a, _ := waived.Moved(after, old)
+	b, err := c0.Moved(old, after)
+	if !errors.Is(err, charter.ErrUnknownRoster) {
+		t.Errorf("a move before its waiver: %v", err)
+	}
+	b, _ = b.Amend(waiver)
+	b, _ = b.Moved(after)
+	for _, c := range []*charter.Charter{a, b} {
+		if _, held := c.Held(0, 6); !held || c.Roster(0) != after.Next() || len(c.ShardsOf(6)) != 0 || len(c.EverHeld(6)) != 1 || len(c.ShardsOf(1)) != 1 {
+			t.Errorf("the roster is %v", c.Roster(0))
+		}
+	}
+	if a.Digest() != b.Digest() || !bytes.Equal(a.File(), b.File()) {
+		t.Error("the order of learning shows")
+	}
+}
+
+func TestWaiverMayKeepADrainingServer(t *testing.T) {
+	c := chartertest.Amended(oneShard(t), drain("s1"))
+	c = chartertest.Amended(c, chartertest.Waive(c, 0, seats{1, 4, 5}))
+	if wellPlaced(t, c); c.Seats(0) != (seats{1, 4, 5}) || c.Home(0) != (seats{6, 4, 5}) {
+		t.Errorf("seats %v, home %v", c.Seats(0), c.Home(0))
+	}
+}
+
+func TestInvalidMoves(t *testing.T) {
+	c := oneShard(t)
+	bent := func(edit func(*charter.Move)) charter.Move {
+		m := chartertest.Move(c, 0, 0, 4)
+		edit(&m)
+		return m
+	}
+	certify := func(id charter.ID) charter.Move {
+		return bent(func(m *charter.Move) {
+			m.Certifier, m.Certificate = id, chartertest.KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest())
+		})
+	}
+	for i, m := range []charter.Move{
+		chartertest.Move(c, 0, 0, 0), chartertest.Move(c, 0, 0, 1), chartertest.Move(c, 0, 0, 2), chartertest.Move(c, 0, 0, 8),
+		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12), certify(1), certify(4),
+		bent(func(m *charter.Move) { m.Certificate = m.Consents[0] }),
+		bent(func(m *charter.Move) { m.Consents[1] = m.Consents[0] }),
+		bent(func(m *charter.Move) { m.Seat = -1 }),
+		bent(func(m *charter.Move) { m.From.Number = math.MaxUint64 }),
+	} {
+		if got, err := c.Moved(m); err == nil || got != c {
+			t.Errorf("move %d is accepted", i)
+		}
+	}
+	good := chartertest.Move(c, 0, 0, 4)
+	encoded := good.Append(nil)
+	for i := range encoded {
+		b := slices.Clone(encoded)
+		b[i] ^= 1
+		var m charter.Move
+		m.Read(wire.NewReader(b))
+		if got, _ := c.Moved(m); got != c {
+			t.Errorf("accepted with byte %d changed", i)
+		}
+	}
+}
+
+func FuzzMove(f *testing.F) {
+	c := oneShard(f)
+	good := chartertest.Move(c, 0, 0, 4)
+	f.Add(good.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var m charter.Move
+		r := wire.NewReader(b)
+		if m.Read(r); r.Done() != nil {
+			return
+		}
+		next, _ := c.Moved(m)
+		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckConsents(&m) == nil) && m.Digest() != good.Digest() {
+			t.Error("accepted what nobody signed, or another spelling")
+		}
+	})
+}
