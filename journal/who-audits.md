@@ -47,3 +47,7 @@ Each was broken by a counterexample before any code existed.
 | The accused limits challenges by firm | A flood spread over honest relays makes each of them suspect | R12 |
 
 Those about restarts are in [vouchers.md](vouchers.md).
+
+One more lasted until spot checks got a test: that residents can choose what outside witnesses check. A spot check is
+for the case that both residents collude, and then neither tips. An outside witness that asks the server for a position
+would do no better, as silence before any authenticator cannot be challenged. So clients tip too, with a receipt.

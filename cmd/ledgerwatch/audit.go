@@ -107,7 +107,7 @@ func checkSeat(c *charter.Charter, server string, shard charter.Shard) error {
 
 // progress prints how far an audit has come, at most once a second.
 func progress(cmd *cobra.Command) func(client.Audit) {
-	var last time.Time
+	last := time.Now()
 	return func(a client.Audit) {
 		if time.Since(last) >= time.Second {
 			last = time.Now()

@@ -136,7 +136,7 @@ type Why byte
 // The reasons for a tip.
 const (
 	ToCompare Why = iota // to a resident witness; also the answer to a HeadAsk
-	ToSpot               // from a resident to an outside witness: check this segment
+	ToSpot               // from a resident or a client to an outside witness: check this segment
 	ToRelease            // from the stream's server: its release is overdue
 )
 

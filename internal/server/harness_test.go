@@ -55,6 +55,7 @@ type union struct {
 
 	now  time.Duration
 	jobs []func() func()
+	sent map[charter.ID]transport.Tally // what each server is told that it has sent
 
 	// intercept, if set, sees each frame that a member sends, and swallows it by
 	// returning true. everyMoment, if set, is called as time passes.
@@ -106,7 +107,7 @@ func (u *union) host(id charter.ID, seed uint64) host {
 func (u *union) start(id charter.ID, disk *storage.Memory, seed uint64) {
 	n, err := NewNode(NodeConfig{
 		Checker: u.checker, Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
-		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
+		Usage: func() (time.Duration, transport.Tally) { return 0, u.sent[id] },
 	})
 	u.must(err)
 	u.nodes[id] = n

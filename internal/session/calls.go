@@ -197,6 +197,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 		return
 	}
 	h.accepted = true
+	s.spot(p, i)
 	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,

@@ -52,6 +52,7 @@ type Session struct {
 	active []*call // in order of starting; finished ones are swept out by Tick
 	ready  []*call // to be sent by the next Flush
 	ledger ledger
+	toSpot int // bytes of data until the next tip
 	ages   map[chain.Stream]*age
 	asking []*age // in order of asking
 	out    []frame.Outgoing
@@ -94,6 +95,7 @@ func New(cfg Config) (*Session, error) {
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
+	s.drawSpot()
 	for _, id := range c.Servers() {
 		s.servers = append(s.servers, &server{id: id})
 	}

@@ -10,10 +10,12 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Outside witnesses check a segment now and then, so that a server which counts on
-// both of its residents to look away still runs a risk. A full form is a megabyte
-// or two, so one for every spotEvery bytes of data stays well within 1% of it.
-const spotEvery = 512 << 20
+// SpotEvery is how many bytes of data pay for one spot check, in which an outside
+// witness audits one segment. A resident's tips show that a server can still give
+// its full forms. A client's make a server that counts on both of its residents to
+// look away still run a risk. A full form is a megabyte or two, so the two together
+// stay within 1% of the data.
+const SpotEvery = 512 << 20
 
 type spotCheck struct {
 	paid uint64 // the count of data bytes at the last tip
@@ -25,7 +27,7 @@ type spotCheck struct {
 // Spot tips off an outside witness about a random stream, if this server has sent
 // enough data since it last did.
 func (w *Witness) Spot(dataSent uint64) {
-	if dataSent < w.spot.paid+spotEvery || len(w.tracks) == 0 {
+	if dataSent < w.spot.paid+SpotEvery || len(w.tracks) == 0 {
 		return
 	}
 	w.spot.paid = dataSent
@@ -40,7 +42,8 @@ func (w *Witness) Spot(dataSent uint64) {
 // comes of it goes to the docket by itself.
 func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	accused, now := a.Stream.Server, w.World.Now()
-	if _, resident := w.Checker.Charter().SeatOf(a.Stream.Shard, from); !resident || !w.isOutside(a.Stream.Shard) || w.spot.busy[accused] || now < w.spot.next[from] {
+	c := w.Checker.Charter()
+	if _, resident := c.SeatOf(a.Stream.Shard, from); !resident && c.Member(from).Server || !w.isOutside(a.Stream.Shard) || w.spot.busy[accused] || now < w.spot.next[from] {
 		return
 	}
 	if w.spot.busy == nil {
