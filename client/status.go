@@ -32,6 +32,10 @@ type ServerStatus struct {
 	Reachable  bool
 	Leads      int // shards that it leads and can serve
 	Waiting    int // shards on which it lacks a voucher
+	// Recovering counts the shards on which it has not caught up with a leader since
+	// it started. If it lost its disk, no other disk of those shards may be lost yet.
+	Recovering int
+	Suspects   []string // the servers that it suspects
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
 	Sent          Traffic
@@ -94,7 +98,12 @@ func (c *Client) status(round uint64) (status Status) {
 		}
 		if server.Reachable && state != witness.Exposed {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
-			status.AuditLag = max(status.AuditLag, s.AuditLag)
+			status.AuditLag, server.Recovering = max(status.AuditLag, s.AuditLag), int(s.Recovering)
+			for _, record := range s.Summary.Servers {
+				if record.Suspected {
+					server.Suspects = append(server.Suspects, c.Charter().Member(record.Server).Name)
+				}
+			}
 		}
 		status.Servers = append(status.Servers, server)
 	}

@@ -16,6 +16,7 @@ type View struct {
 	Root                          wire.Hash
 	Waiting                       bool   // for a voucher
 	BelowFloor                    bool   // so it may not campaign
+	CaughtUp                      bool   // it is at its floor, and has committed an entry of its leader's own term
 	Transferring                  bool   // it leads, but takes no writes until enough ticks end the hand-over
 	Owed                          uint64 // identifies the oldest unanswered requests; 0 if none
 	Offer                         *Input // a snapshot that waits for Install, or nil
@@ -34,6 +35,7 @@ func (r *Replica) View() View {
 		Term: r.term, Lead: r.lead, Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(),
 		Root: r.root, Waiting: r.waiting(), BelowFloor: r.belowFloor(r.log.last()),
 	}
+	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term
 	v.Transferring = r.leads() && r.node.BasicStatus().LeadTransferee != 0
 	if len(r.reads) > 0 {
 		v.Owed += r.reads[0].after

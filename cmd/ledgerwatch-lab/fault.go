@@ -17,6 +17,7 @@ func faultCommand() *cobra.Command {
 		Short: "Make a fault in a running union, and return once it is in force",
 		Long: `Make a fault in a running union, and return once it is in force.
 
+A gateway, named like gateway-f1, can be given in place of a server.
 To wipe or restore a disk: kill the server, change the "data" directory that
 lab.json names, and start it. With several hosts, partition and heal on each.`,
 		Args: cobra.NoArgs,
@@ -53,6 +54,7 @@ lab.json names, and start it. With several hosts, partition and heal on each.`,
 	list.Flags().String("dir", "", "not needed") // hides the flag that faults require
 	cmd.AddCommand(list)
 	add("kill SERVER", "Crash a server with SIGKILL", cobra.ExactArgs(1))
+	add("stop SERVER", "Stop a server gracefully, with SIGTERM", cobra.ExactArgs(1))
 	add("start SERVER", "Start a server that is down", cobra.ExactArgs(1))
 	add("pause SERVER", "Freeze a server with SIGSTOP", cobra.ExactArgs(1))
 	add("resume SERVER", "Wake a paused server", cobra.ExactArgs(1))

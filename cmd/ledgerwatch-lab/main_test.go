@@ -126,6 +126,16 @@ func TestCommands(t *testing.T) {
 	if s := manifest().Servers[1]; s.State != "running" || s.PID == m.Servers[1].PID {
 		t.Errorf("after a start: %+v", s)
 	}
+	for _, name := range []string{"s4", "gateway-f1"} {
+		run("fault stop " + name)
+		if now := manifest(); (now.Servers[3].State == "down") == (now.Gateways[0].State == "down") {
+			t.Errorf("after stopping %s: %+v", name, now)
+		}
+		run("fault start " + name)
+	}
+	if report := run("chaos --no-faults --duration 1s --rate 200"); !strings.Contains(report, "passed") {
+		t.Errorf("the recorder alone said: %s", report)
+	}
 	run("fault partition --one-way f1,s2")
 	run("fault pause s3")
 	if err := errors.Join(first.Process.Signal(os.Interrupt), first.Wait(), gone(m)); err != nil {
@@ -145,5 +155,10 @@ func TestCommands(t *testing.T) {
 	if err := second.Process.Signal(ending); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, func() error { return gone(m) })
+	eventually(t, func() error {
+		if _, err := d.ReadManifest(); err == nil {
+			return errors.New("lab.json outlives the lab")
+		}
+		return gone(m)
+	})
 }

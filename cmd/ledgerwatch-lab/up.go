@@ -27,6 +27,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {
 	f.StringSliceVar(&t.Hosts, "hosts", nil, "machines to deal the servers to (default this one, on loopback)")
+	f.IntVar(&t.Port, "port", 0, "the port of each host's first server; the others follow it (default any that are free here)")
 }
 
 // unionFlags are those that up and bench share.

@@ -40,6 +40,7 @@ func (f *StatusAsk) read(r *wire.Reader, _ *coder)    { f.Round = r.Uint() }
 type Status struct {
 	Round                    uint64
 	Leads, Waiting, LogBytes uint64
+	Recovering               uint64
 	AuditLag, CPU            time.Duration
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
@@ -62,7 +63,7 @@ func (*Status) kind() kind { return kindStatus }
 func (f *Status) numbers() []*uint64 {
 	return []*uint64{
 		&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping,
-		&f.Served, &f.DiskFree, &f.DiskSize,
+		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering,
 	}
 }
 

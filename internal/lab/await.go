@@ -46,29 +46,32 @@ func (u *Union) Await(ctx context.Context, check func() error) error {
 	}
 }
 
-// AwaitServing returns once every shard has a leader that serves, and every
-// server that is not exposed answers and has all its vouchers.
+// AwaitServing returns once the union is [Directory.Serving].
 func (u *Union) AwaitServing(ctx context.Context) error {
-	return u.Await(ctx, func() error {
-		leads := 0
-		for _, s := range u.Status(ctx).Servers {
-			switch {
-			case s.State == "exposed":
-			case !s.Reachable:
-				return fmt.Errorf("%s does not answer", s.Name)
-			case s.Waiting > 0:
-				return fmt.Errorf("%s lacks vouchers for %d shards", s.Name, s.Waiting)
-			default:
-				leads += s.Leads
-			}
-		}
-		return u.allLed(leads)
-	})
+	return u.Await(ctx, func() error { return u.Serving(u.Status(ctx)) })
 }
 
-func (u *Union) allLed(leads int) error {
-	if leads != u.Charter.Shards() {
-		return fmt.Errorf("there are %d leaders for %d shards", leads, u.Charter.Shards())
+// Serving returns nil if every shard has a leader that serves, and every server
+// that is not exposed answers and has all its vouchers.
+func (d *Directory) Serving(status client.Status) error {
+	leads := 0
+	for _, s := range status.Servers {
+		switch {
+		case s.State == "exposed":
+		case !s.Reachable:
+			return fmt.Errorf("%s does not answer", s.Name)
+		case s.Waiting > 0:
+			return fmt.Errorf("%s lacks vouchers for %d shards", s.Name, s.Waiting)
+		default:
+			leads += s.Leads
+		}
+	}
+	return d.allLed(leads)
+}
+
+func (d *Directory) allLed(leads int) error {
+	if leads != d.Charter.Shards() {
+		return fmt.Errorf("there are %d leaders for %d shards", leads, d.Charter.Shards())
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 
 // A Fault is an order from another process to a running lab.
 type Fault struct {
-	Action    string   // kill, start, pause, resume, partition, heal or rogue
+	Action    string   // kill, stop, start, pause, resume, partition, heal or rogue
 	Server    string   // for all but partition and heal
 	Names     []string // for partition
 	OneWay    bool     // for partition
@@ -93,6 +93,8 @@ func (u *Union) obey(f Fault) error {
 	switch f.Action {
 	case "kill":
 		return u.Kill(f.Server)
+	case "stop":
+		return u.Stop(f.Server)
 	case "start":
 		return u.Start(f.Server)
 	case "pause":
@@ -100,7 +102,7 @@ func (u *Union) obey(f Fault) error {
 	case "resume":
 		return u.Resume(f.Server)
 	case "partition":
-		return u.partition(f.Names, f.OneWay)
+		return u.SetCuts(Cut{f.Names, f.OneWay})
 	case "heal":
 		return u.Heal()
 	case "rogue":

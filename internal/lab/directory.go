@@ -23,6 +23,9 @@ const (
 	Observer = "observer"
 )
 
+// GatewayOf returns the name of a firm's gateway.
+func GatewayOf(firm string) string { return gatewayPrefix + firm }
+
 // A Directory holds everything about one union. Until the union first runs it
 // holds only the charter and the keys, and may be copied to other hosts.
 type Directory struct {

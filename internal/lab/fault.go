@@ -17,7 +17,7 @@ const (
 
 var errClosed = errors.New("the union has stopped: start it again with `ledgerwatch-lab up`")
 
-// Kill crashes a server with SIGKILL, and returns once it is gone. Its disk may
+// Kill crashes a server or gateway with SIGKILL, and returns once it is gone. Its disk may
 // then be wiped or restored with ordinary file commands.
 func (u *Union) Kill(server string) error {
 	return u.faultOn(server, func(n *node) error {
@@ -26,7 +26,15 @@ func (u *Union) Kill(server string) error {
 	})
 }
 
-// Start starts a server unless it is running, and returns once it listens.
+// Stop stops a server or gateway as an operator would, and returns once it is gone.
+func (u *Union) Stop(server string) error {
+	return u.faultOn(server, func(n *node) error {
+		n.run.stop()
+		return u.setPaused(n, false)
+	})
+}
+
+// Start starts a server or gateway unless it is running, and returns once it listens.
 func (u *Union) Start(server string) error {
 	return u.faultOn(server, func(n *node) error {
 		switch n.state() {
@@ -41,7 +49,7 @@ func (u *Union) Start(server string) error {
 	})
 }
 
-// Pause freezes a server with SIGSTOP. Its connections stay open.
+// Pause freezes a server or gateway with SIGSTOP. Its connections stay open.
 func (u *Union) Pause(server string) error { return u.freeze(server, true) }
 
 // Resume undoes Pause.
@@ -69,25 +77,35 @@ func (u *Union) setPaused(n *node, paused bool) error {
 	return u.publish()
 }
 
-// Partition cuts the named servers, clients and firms off from the rest, in
-// place of any earlier partition. A firm takes its gateway and its load clients
-// with it. With several hosts, it cuts only what this host's members dial.
-func (u *Union) Partition(names ...string) error { return u.partition(names, false) }
+// A Cut cuts the named servers, clients and firms off from the rest. A firm takes
+// its gateway and its load clients with it.
+type Cut struct {
+	Names  []string
+	OneWay bool // the named servers still hear the other servers: only what they send is lost
+}
 
-// PartitionOneWay is like Partition, but the named servers still hear the other
-// servers: only what they send is lost.
-func (u *Union) PartitionOneWay(names ...string) error { return u.partition(names, true) }
+// Partition makes one cut, in place of any earlier ones.
+func (u *Union) Partition(names ...string) error { return u.SetCuts(Cut{Names: names}) }
 
-// Heal ends the partition.
-func (u *Union) Heal() error { return u.partition(nil, false) }
+// PartitionOneWay is like Partition, but the cut is one-way.
+func (u *Union) PartitionOneWay(names ...string) error { return u.SetCuts(Cut{names, true}) }
 
-func (u *Union) partition(names []string, oneWay bool) error {
-	c, err := newCut(u.Directory, names, oneWay)
-	if err != nil {
-		return err
+// Heal ends every partition.
+func (u *Union) Heal() error { return u.SetCuts() }
+
+// SetCuts puts these cuts in force together, in place of any earlier ones. With
+// several hosts, they cut only what this host's members dial.
+func (u *Union) SetCuts(wanted ...Cut) error {
+	var cuts []cut
+	for _, w := range wanted {
+		c, err := newCut(u.Directory, w.Names, w.OneWay)
+		if err != nil {
+			return err
+		}
+		cuts = append(cuts, c)
 	}
 	return u.fault(func() error {
-		if err := u.network.apply(c); err != nil {
+		if err := u.network.apply(cuts...); err != nil {
 			return err
 		}
 		return sleep(u.ctx, routesSettle)
@@ -120,10 +138,10 @@ func (d *Directory) Struck(server, behaviour string) (at time.Time, ok bool) {
 	return time.Time{}, false
 }
 
-// fault makes one fault at a time, and none once Close has begun.
+// fault makes a fault, unless Close has begun.
 func (u *Union) fault(do func() error) error {
-	u.faults.Lock()
-	defer u.faults.Unlock()
+	u.faults.RLock()
+	defer u.faults.RUnlock()
 	if u.ctx.Err() != nil {
 		return errClosed
 	}
@@ -131,12 +149,15 @@ func (u *Union) fault(do func() error) error {
 }
 
 func (u *Union) faultOn(server string, do func(*node) error) error {
-	i := slices.IndexFunc(u.servers, func(n *node) bool { return n.name == server })
-	if i >= 0 {
-		return u.fault(func() error { return do(u.servers[i]) })
+	for _, n := range slices.Concat(u.servers, u.gateways) {
+		if n.name == server {
+			n.fault.Lock()
+			defer n.fault.Unlock()
+			return u.fault(func() error { return do(n) })
+		}
 	}
 	if m := u.Charter.Named(server); m != nil && m.Server {
 		return fmt.Errorf("%s runs on %s: give the command there", server, hostOf(m.Address))
 	}
-	return fmt.Errorf("the union has no server %q: choose from s1 to s%d", server, len(u.Charter.Servers()))
+	return fmt.Errorf("nothing named %q runs here: choose from s1 to s%d, or a gateway such as gateway-f1", server, len(u.Charter.Servers()))
 }

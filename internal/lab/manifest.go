@@ -2,11 +2,15 @@ package lab
 
 import (
 	"encoding/json"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 )
 
 // A Manifest is the content of lab.json: what runs on this host. The file
-// appears once every shard serves, and goes when the lab stops.
+// appears once every shard serves, and goes when the lab ends, even by SIGKILL.
+// After a power cut it stays until the next lab starts.
 type Manifest struct {
 	Charter  string    `json:"charter"`
 	Servers  []Server  `json:"servers"`
@@ -40,6 +44,30 @@ type Gateway struct {
 
 // ManifestFile returns the path of lab.json.
 func (d *Directory) ManifestFile() string { return filepath.Join(d.Path, "lab.json") }
+
+// ReadManifest returns the content of lab.json.
+func (d *Directory) ReadManifest() (m Manifest, err error) {
+	file, err := os.ReadFile(d.ManifestFile())
+	if err == nil {
+		err = json.Unmarshal(file, &m)
+	}
+	return m, err
+}
+
+// sweepAfterDeath starts a shell that removes lab.json if the lab is killed
+// outright, which closes the shell's input. dismiss ends it.
+func (d *Directory) sweepAfterDeath() (dismiss func(), err error) {
+	cmd := exec.Command("/bin/sh", "-c", `read -r _ || rm -f -- "$@"`, "ledgerwatch-lab", d.ManifestFile(), d.controlFile())
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // it must outlive the lab's group
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	return func() {
+		_, _ = input.Write([]byte("\n")) // if that fails it has ended already
+		_ = cmd.Wait()
+	}, err
+}
 
 // Manifest returns what runs now.
 func (u *Union) Manifest() Manifest {

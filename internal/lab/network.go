@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -17,12 +19,13 @@ const routesSettle = 350 * time.Millisecond
 // A network decides where each member dials each server: the server itself, a
 // relay that delays, or a black hole.
 type network struct {
-	dir    *Directory
-	hole   string
-	relays map[charter.ID]string // empty if there is no delay
+	dir     *Directory
+	hole    string
+	relays  map[charter.ID]string // empty if there is no delay
+	writing sync.Mutex
 }
 
-// A cut is a partition. The zero value cuts nothing.
+// A cut is a [Cut] with its names looked up.
 type cut struct {
 	inside map[charter.ID]bool
 	oneWay bool // what the rest send still gets in
@@ -41,7 +44,7 @@ func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *netw
 			}
 		}
 	}
-	return n, n.apply(cut{})
+	return n, n.apply()
 }
 
 // newCut puts the named members inside, and every member of the named firms.
@@ -72,14 +75,17 @@ func (c cut) severs(from, to *charter.Member) bool {
 }
 
 // apply rewrites every member's routes.
-func (n *network) apply(c cut) error {
+func (n *network) apply(cuts ...cut) error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
 	for _, from := range n.dir.members() {
 		if from.Name == Observer {
 			continue
 		}
 		routes := map[string]string{}
 		for _, id := range n.dir.Charter.Servers() {
-			if to := n.dir.Charter.Member(id); c.severs(from, to) {
+			to := n.dir.Charter.Member(id)
+			if slices.ContainsFunc(cuts, func(c cut) bool { return c.severs(from, to) }) {
 				routes[to.Name] = n.hole
 			} else if from.Firm != to.Firm && n.relays[id] != "" {
 				routes[to.Name] = n.relays[id]

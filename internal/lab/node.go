@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"quayside.example/ledgerwatch/charter"
 )
@@ -30,7 +31,8 @@ type node struct {
 	command    []string
 	procs      int
 
-	// Changed only with both of the union's locks held.
+	fault sync.Mutex // held while a fault is made on it
+	// Changed only with that lock and the union's mu held.
 	run    *process // the latest
 	paused bool
 }
@@ -62,6 +64,7 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 			return err
 		}
 	}
+	var firms []string // whose gateways are here
 	for i, id := range u.Charter.Servers() {
 		m := u.Charter.Member(id)
 		if hostOf(m.Address) != host {
@@ -75,9 +78,13 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 			return err
 		}
 		if i < u.Charter.Firms() { // a gateway lives beside its firm's first server
-			if err := u.planGateway(u.Charter.Named(gatewayPrefix+u.Charter.FirmName(m.Firm)), program); err != nil {
-				return err
-			}
+			firms = append(firms, u.Charter.FirmName(m.Firm))
+		}
+	}
+	// Only now, or a gateway could pick a port that the charter gives to a server.
+	for _, firm := range firms {
+		if err := u.planGateway(u.Charter.Named(GatewayOf(firm)), program); err != nil {
+			return err
 		}
 	}
 	// Go's scheduler spins on idle processors, so many processes that each think

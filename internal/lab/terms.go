@@ -33,6 +33,9 @@ type Terms struct {
 	// Hosts are the machines to which servers are dealt in turn. The default is
 	// this one, on loopback.
 	Hosts []string
+	// Port is that of each host's first server, and the others follow it. The default
+	// is to pick ports that are free on this machine.
+	Port int
 }
 
 // Prepare writes keys and a signed charter into a directory, and starts nothing.
@@ -100,9 +103,11 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 		signers = append(signers, private[name])
 	}
 	for i := range t.Servers {
-		port, err := reserved.pick()
-		if err != nil {
-			return err
+		port, err := t.Port+i/len(t.Hosts), error(nil)
+		if t.Port == 0 {
+			if port, err = reserved.pick(); err != nil {
+				return err
+			}
 		}
 		server := member(fmt.Sprint("s", i+1), i)
 		server.Address = net.JoinHostPort(t.Hosts[i%len(t.Hosts)], strconv.Itoa(port))
@@ -125,7 +130,20 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 			return err
 		}
 	}
-	return replaceFile(d.CharterFile(), draft.Encode(), 0o644)
+	if err := replaceFile(d.CharterFile(), draft.Encode(), 0o644); err != nil {
+		return err
+	}
+	// Disks that survive a power cut are no use without the charter.
+	for _, path := range []string{d.CharterFile(), filepath.Dir(d.KeyFile(Observer)), d.Path} {
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // agreeWith refuses terms that an existing charter contradicts: ignoring them
@@ -145,6 +163,9 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("grace", t.Grace, cmp.Or(time.Duration(d.Limits.Grace), charter.DefaultGrace)),
 		agree("patience", t.Patience, cmp.Or(time.Duration(d.Limits.Patience), charter.DefaultPatience)),
 	)
+	_, port, _ := net.SplitHostPort(d.Servers[0].Address)
+	first, _ := strconv.Atoi(port) // the charter has checked it
+	err = cmp.Or(err, agree("port", t.Port, first))
 	for i := 0; i < len(d.Servers) && len(t.Hosts) > 0; i++ {
 		err = cmp.Or(err, agree("hosts", t.Hosts[i%len(t.Hosts)], hostOf(d.Servers[i].Address)))
 	}

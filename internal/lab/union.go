@@ -49,11 +49,12 @@ type Union struct {
 	servers  []*node // this host's
 	gateways []*node
 
-	ctx    context.Context // ends when Close begins
-	cancel context.CancelFunc
-	closed func() error
+	ctx            context.Context // ends when Close begins
+	cancel         context.CancelFunc
+	closed         func() error
+	dismissSweeper func()
 
-	faults sync.Mutex // held while a fault is made, and while closing
+	faults sync.RWMutex // shared while a fault is made, and held alone while closing
 
 	mu        sync.Mutex // guards what follows, and the nodes' runs
 	published bool       // lab.json exists
@@ -67,7 +68,7 @@ func Up(ctx context.Context, cfg Config) (*Union, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Union{held: held, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	u := &Union{held: held, dismissSweeper: func() {}, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	u.closed = sync.OnceValue(u.close)
 	if err := u.up(ctx, cfg); err != nil {
@@ -106,6 +107,11 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	if err := u.acceptFaults(); err != nil {
 		return err
 	}
+	if dismiss, err := u.sweepAfterDeath(); err == nil {
+		u.dismissSweeper = dismiss
+	} else {
+		u.log.Warn("lab.json will stay behind if the lab is killed", "why", err)
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.published = true
@@ -138,6 +144,7 @@ func (u *Union) close() error {
 	if u.Directory != nil {
 		u.removeRunningFiles()
 	}
+	u.dismissSweeper()
 	u.ports.release()
 	return errors.Join(u.Crashes(), u.held.Close())
 }

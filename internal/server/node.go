@@ -311,6 +311,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 	}
 	status.AuditLag = n.witness.Lag(func(id charter.ID) bool { return n.byPeer[id].usable() })
 	for _, s := range n.shards {
+		if !s.recovered {
+			status.Recovering++
+		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
 			for i := range s.fellows {

@@ -26,6 +26,7 @@ const (
 
 type steering struct {
 	hailAt, hailWait time.Duration
+	recovered        bool // this incarnation has caught up once, so another disk may go
 
 	// While there is no leader.
 	leaderlessSince, campaignAt, campaignWait time.Duration
@@ -53,7 +54,7 @@ func (s *shard) backOff(wait *time.Duration, least time.Duration) time.Duration 
 
 func (s *shard) steer(now time.Duration) {
 	v := s.replica.View()
-	if v.Lead != replica.NoSeat {
+	if s.recovered = s.recovered || v.CaughtUp; v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
 	switch {

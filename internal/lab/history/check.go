@@ -61,6 +61,11 @@ func (h History) save(dir string, model porcupine.Model, info porcupine.Lineariz
 	for _, n := range h.Notes {
 		info.AddAnnotations([]porcupine.Annotation{{Tag: "faults", Start: int64(n.At), Description: n.Text}})
 	}
+	return errors.Join(h.Save(dir), porcupine.VisualizePath(model, info, filepath.Join(dir, "history.html")))
+}
+
+// Save writes history.json into a directory.
+func (h History) Save(dir string) error {
 	file, _ := json.MarshalIndent(h, "", " ") // strings and numbers always encode
-	return errors.Join(os.WriteFile(filepath.Join(dir, "history.json"), file, 0o644), porcupine.VisualizePath(model, info, filepath.Join(dir, "history.html")))
+	return os.WriteFile(filepath.Join(dir, "history.json"), file, 0o644)
 }

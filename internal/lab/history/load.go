@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -11,21 +12,35 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// A Door is a way into the union: a [client.Client], or a gateway.
+type Door interface {
+	Start(op client.Op, timeout time.Duration, done func(*client.Result, error))
+}
+
+// maxRivals bounds the clients that share a key, and with it the search.
+const maxRivals = 8
+
 // A Workload has clients contend for a few fresh keys on every shard with gets,
 // puts, swaps, creates and deletes.
 type Workload struct {
 	Charter      *charter.Charter
 	Clients      []*client.Client
+	Doors        []Door // further clients, such as gateways
 	KeysPerShard int
-	Every        time.Duration // between one client's calls
-	Timeout      time.Duration // of an operation
-	Seed         uint64
+	// Inserts is the percentage of calls that instead create a key which nothing else
+	// writes, so that no later write can hide its loss.
+	Inserts int
+	Every   time.Duration // between one client's calls
+	Timeout time.Duration // of an operation
+	Seed    uint64
+	Prefix  string // of every key
 }
 
 // A Load is a workload that is running and being recorded.
 type Load struct {
 	*Recorder
 	workload Workload
+	doors    []Door
 	keys     []string // key i is on shard i / KeysPerShard
 	stopping chan struct{}
 	running  sync.WaitGroup
@@ -50,14 +65,18 @@ type lane struct {
 func (w Workload) Start() *Load {
 	l := &Load{Recorder: NewRecorder(), workload: w, stopping: make(chan struct{}), keys: make([]string, w.Charter.Shards()*w.KeysPerShard)}
 	for i, n := 0, 0; i < len(l.keys); n++ {
-		key := fmt.Sprintf("%x/%d", w.Seed, n)
+		key := fmt.Sprintf("%s%x/%d", w.Prefix, w.Seed, n)
 		if int(w.Charter.ShardOf(wire.Sum([]byte(key)))) == i/w.KeysPerShard {
 			l.keys[i] = key
 			i++
 		}
 	}
+	for _, c := range w.Clients {
+		l.doors = append(l.doors, c)
+	}
+	l.doors = append(l.doors, w.Doors...)
 	l.Mark()
-	for number := range w.Clients {
+	for number := range l.doors {
 		l.running.Go(func() { l.drive(number) })
 	}
 	return l
@@ -107,7 +126,15 @@ func (l *Load) drive(number int) {
 		case <-l.stopping:
 			return
 		}
+		if w.Inserts > 0 && rng.IntN(100) < w.Inserts {
+			key := fmt.Appendf(nil, "%s%x/%s%d.%d", w.Prefix, w.Seed, insertMark, number, n)
+			l.send(number, client.Op{Kind: client.Put, Key: key, Value: bytes.Repeat(key, 1+rng.IntN(32)), If: true}, new(lane), new(int))
+			continue
+		}
 		key := rng.IntN(len(l.keys))
+		for tries := 0; (key+number)%len(l.doors) >= maxRivals && tries < 100; tries++ {
+			key = rng.IntN(len(l.keys))
+		}
 		op := client.Op{Kind: client.Put, Key: []byte(l.keys[key]), Value: fmt.Appendf(nil, "%d.%d", number, n)}
 		l.mu.Lock()
 		own, seen := &lanes[key].writes, max(lanes[key].reads.seen, lanes[key].writes.seen)
@@ -137,7 +164,7 @@ func (l *Load) drive(number int) {
 func (l *Load) send(number int, op client.Op, own *lane, count *int) {
 	end := l.Begin(number, op)
 	l.running.Add(1)
-	l.workload.Clients[number].Start(op, l.workload.Timeout, func(r *client.Result, err error) {
+	l.doors[number].Start(op, l.workload.Timeout, func(r *client.Result, err error) {
 		defer l.running.Done()
 		end(r, err)
 		l.mu.Lock()

@@ -1,0 +1,275 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/history"
+)
+
+// What a trial does when its Load does not say.
+const (
+	DefaultRate = 600
+	// DefaultRecovery is the time that P3 and P4 allow, from connectivity.
+	DefaultRecovery = time.Minute
+)
+
+const (
+	keysPerShard   = 4
+	insertPercent  = 15
+	pollEvery      = 500 * time.Millisecond
+	pollPatience   = 2 * time.Second
+	searchPatience = 2 * time.Minute // for each key
+)
+
+// Load describes what clients do in a trial.
+type Load struct {
+	Seed uint64
+	Rate int // calls a second; fewer while earlier ones on the same keys hang
+	// Recovery is how long the union gets to be whole again when the faults are over.
+	Recovery time.Duration
+}
+
+// A Trial is a recorded load on a running union, through every load client and
+// every gateway on this host. Whoever holds it makes the faults.
+type Trial struct {
+	*history.Load
+	dir      *lab.Directory
+	cfg      Load
+	observer *client.Client
+	clients  map[string]*client.Client
+	gateways []lab.Gateway
+	disks    string
+	// Excused are servers that need not answer or be trusted at the end, and against
+	// which there may be a proof.
+	Excused []string
+}
+
+// Begin starts a trial. The caller closes it.
+func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
+	cfg.Rate, cfg.Recovery = cmp.Or(cfg.Rate, DefaultRate), cmp.Or(cfg.Recovery, DefaultRecovery)
+	t := &Trial{dir: dir, cfg: cfg, clients: map[string]*client.Client{}}
+	defer func() {
+		if err != nil {
+			t.Close()
+		}
+	}()
+	if t.disks, err = os.MkdirTemp(dir.Path, "clients-"); err != nil {
+		return nil, err
+	}
+	if t.observer, err = dir.OpenClient(lab.Observer); err != nil {
+		return nil, err
+	}
+	var doors []history.Door
+	for _, name := range dir.LoadClients() {
+		clientCfg, err := dir.ClientConfig(name)
+		if err != nil {
+			return nil, err
+		}
+		clientCfg.Dir = filepath.Join(t.disks, name)
+		c, err := client.Open(clientCfg)
+		if err != nil {
+			return nil, err
+		}
+		t.clients[name], doors = c, append(doors, c)
+	}
+	manifest, _ := dir.ReadManifest() // a host that runs no share has none
+	t.gateways = manifest.Gateways
+	for _, g := range t.gateways {
+		doors = append(doors, lab.Door{Gateway: g, Union: dir.Charter.Union()})
+	}
+	t.Load = history.Workload{
+		Charter: dir.Charter, Doors: doors, KeysPerShard: keysPerShard, Inserts: insertPercent, Seed: cfg.Seed,
+		Prefix: fmt.Sprintf("%08x/", rand.Uint32()), // the union may hold an earlier trial of this seed
+		Every:  max(time.Second*time.Duration(len(doors))/time.Duration(cfg.Rate), 1), Timeout: client.DefaultTimeout,
+	}.Start()
+	return t, nil
+}
+
+// Close stops the load and its clients.
+func (t *Trial) Close() {
+	if t.Load != nil {
+		t.Stop()
+	}
+	for _, c := range t.clients {
+		_ = c.Close() // their disks go next
+	}
+	if t.observer != nil {
+		_ = t.observer.Close()
+	}
+	_ = os.RemoveAll(t.disks) // it is litter at worst
+}
+
+// Judge waits, still under load, for the union to be whole again. Then it stops the
+// load, reads back all that was written, and checks the record against each promise.
+// If one is broken, it leaves the history and the evidence in the union's directory.
+func (t *Trial) Judge(ctx context.Context) *Report {
+	r, healed := &Report{Seed: t.cfg.Seed}, time.Now()
+	recovery, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
+	defer cancel()
+	t.Note("the faults are over")
+	t.Mark()
+	r.fail("service", t.await(recovery, func() error { return cmp.Or(t.serving(ctx), t.Served(1)) }))
+	r.ServingAfter = time.Since(healed)
+	r.fail("P4", t.await(recovery, func() error { return t.trusting(ctx) }))
+	r.TrustedAfter = time.Since(healed)
+	r.count(t.Stop())
+
+	last, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
+	defer cancel()
+	r.fail("P1", t.ReadBack(last))
+	r.fail("P3", t.confirmed(last))
+	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
+		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
+	}
+	h := t.History()
+	var err error
+	r.Acknowledged, err = h.Kept()
+	r.fail("P1", err)
+	r.fail("P2", h.Check(t.dir.Path, searchPatience))
+	r.fail("P4", t.innocent(ctx, r))
+	if len(r.Failures) > 0 {
+		r.fail("the lab", h.Save(t.dir.Path))
+	}
+	return r
+}
+
+// await returns nil once check does, or its last complaint.
+func (t *Trial) await(ctx context.Context, check func() error) error {
+	for {
+		if err := check(); err == nil || !sleep(ctx, pollEvery) {
+			return err
+		}
+	}
+}
+
+// poll returns a client's view of the servers that are not excused.
+func (t *Trial) poll(ctx context.Context, c *client.Client) client.Status {
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	status := c.Poll(ctx)
+	status.Servers = slices.DeleteFunc(status.Servers, func(s client.ServerStatus) bool { return t.excused(s.Name) })
+	return status
+}
+
+func (t *Trial) excused(server string) bool { return slices.Contains(t.Excused, server) }
+
+func (t *Trial) serving(ctx context.Context) error {
+	status := t.poll(ctx, t.observer)
+	for _, s := range status.Servers {
+		if s.Recovering > 0 {
+			return fmt.Errorf("%s has not caught up on %d shards", s.Name, s.Recovering)
+		}
+	}
+	return t.dir.Serving(status)
+}
+
+// trusting returns nil if every server, client and gateway trusts every server.
+func (t *Trial) trusting(ctx context.Context) error {
+	for _, s := range t.poll(ctx, t.observer).Servers {
+		if suspects := slices.DeleteFunc(s.Suspects, t.excused); len(suspects) > 0 {
+			return fmt.Errorf("%s suspects %v", s.Name, suspects)
+		} else if s.State != "trusted" {
+			return fmt.Errorf("%s is %s", s.Name, s.State)
+		}
+	}
+	for name, c := range t.clients {
+		for _, s := range c.Status().Servers {
+			if s.State != "trusted" && !t.excused(s.Name) {
+				return fmt.Errorf("%s is %s at %s", s.Name, s.State, name)
+			}
+		}
+	}
+	return t.views(ctx, func(v lab.View) error {
+		for _, s := range v.Servers {
+			if s.State != "trusted" && !t.excused(s.Name) {
+				return fmt.Errorf("%s is %s", s.Name, s.State)
+			}
+		}
+		return nil
+	})
+}
+
+func (t *Trial) views(ctx context.Context, check func(lab.View) error) error {
+	for _, g := range t.gateways {
+		v, err := g.View(ctx)
+		if err == nil {
+			err = check(v)
+		}
+		if err != nil {
+			return fmt.Errorf("at the gateway of %s: %w", g.Firm, err)
+		}
+	}
+	return nil
+}
+
+// confirmed returns nil once witnesses have compared every receipt. One that escaped
+// them could as well have been a lie that nobody would ever prove.
+func (t *Trial) confirmed(ctx context.Context) error {
+	errs := make(chan error, len(t.clients))
+	var waiting sync.WaitGroup
+	for name, c := range t.clients {
+		waiting.Go(func() {
+			// The receipts of a server that is exposed or gone for good are given up.
+			if err := c.Confirm(ctx); err != nil && (len(t.Excused) == 0 || !errors.Is(err, client.ErrUnconfirmed)) {
+				errs <- fmt.Errorf("the receipts of %s, of which %d wait: %w", name, c.Status().Receipts, err)
+			}
+		})
+	}
+	err := t.await(ctx, func() error {
+		return t.views(context.WithoutCancel(ctx), func(v lab.View) error {
+			if v.Receipts > 0 {
+				return fmt.Errorf("%d receipts are unconfirmed", v.Receipts)
+			}
+			return nil
+		})
+	})
+	waiting.Wait()
+	close(errs)
+	return cmp.Or(<-errs, err)
+}
+
+// innocent returns nil if nobody holds a proof. It saves proofs and open challenges.
+func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
+	seen := map[string]bool{}
+	weigh := func(e client.Evidence, file func() []byte) {
+		if seen[e.ID] || t.excused(e.Server) {
+			return
+		}
+		if seen[e.ID] = true; e.Kind == "loss" {
+			r.Losses++
+			return
+		}
+		path := filepath.Join(t.dir.Path, fmt.Sprintf("%s-%s.%s", e.Server, e.ID, e.Kind))
+		if verdict = errors.Join(verdict, os.WriteFile(path, file(), 0o644)); e.Kind != "challenge" {
+			verdict = errors.Join(verdict, fmt.Errorf("there is a proof against %s, which is honest: %s", e.Server, path))
+		}
+	}
+	for _, c := range append(slices.Collect(maps.Values(t.clients)), t.observer) {
+		for _, e := range c.Evidence() {
+			weigh(e, func() []byte { return c.EvidenceFile(e.ID) })
+		}
+	}
+	for _, g := range t.gateways {
+		list, err := g.Evidence(ctx)
+		verdict = errors.Join(verdict, err)
+		for _, e := range list {
+			weigh(e, func() []byte {
+				file, _ := g.Call(ctx, "GET", "/v1/evidence/"+e.ID, nil) // the verdict does not need it
+				return file
+			})
+		}
+	}
+	return verdict
+}
