@@ -19,7 +19,8 @@ import (
 func benchCommand() *cobra.Command {
 	union, load := lab.Config{Logger: logger()}, bench.Config{Logger: logger()}
 	ownUnion := unionFlags(&union)
-	var mix, profile string
+	var mix, profile, share string
+	var startAt int64
 	var onlyJSON bool
 	cmd := &cobra.Command{
 		Use:   "bench [--dir DIR] --rate N",
@@ -34,6 +35,12 @@ The last line printed is JSON. The exit status is 1 if any answer was wrong.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if load.Mix, err = bench.ParseMix(mix); err != nil {
 				return err
+			}
+			if _, err := fmt.Sscanf(share, "%d/%d", &load.Share, &load.Shares); err != nil {
+				return fmt.Errorf("%q is not a share: write it like 2/4", share)
+			}
+			if startAt != 0 {
+				load.StartAt = time.Unix(startAt, 0)
 			}
 			ownUnion.VisitAll(func(f *pflag.Flag) {
 				if f.Changed && union.Dir != "" {
@@ -71,6 +78,10 @@ The last line printed is JSON. The exit status is 1 if any answer was wrong.`,
 	f.BoolVar(&load.Uniform, "uniform", false, "choose keys evenly, and not by Zipf 0.99")
 	f.IntVar(&load.ValueSize, "value-size", bench.DefaultValueSize, "mean bytes in a value; sizes vary by half either way")
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
+	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails a third of the way through, and stays so")
+	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop or pause")
+	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
+	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
 	f.StringVar(&profile, "cpuprofile", "", "write a profile of the clients and the generator to this file")
 	f.BoolVar(&onlyJSON, "json", false, "print only the JSON")
 	f.AddFlagSet(ownUnion)

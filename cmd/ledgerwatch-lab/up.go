@@ -23,6 +23,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.DurationVar(&t.Retention, "retention", 0, usage("how long audited history is kept", charter.DefaultRetention))
 	f.DurationVar(&t.Grace, "grace", 0, usage("how long before an outside witness may release history", charter.DefaultGrace))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
+	f.DurationVar(&t.Absence, "absence", 0, usage("how long a server may be unheard before its seats move", charter.DefaultAbsence))
 }
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {

@@ -27,9 +27,9 @@ const (
 // Terms are what goes into a union's charter. A zero field means the default
 // in a new directory, and whatever the charter says in an old one.
 type Terms struct {
-	Firms, Servers, Shards, Scatter int
-	Clients                         int // identities for load, beside the gateways'
-	Retention, Grace, Patience      time.Duration
+	Firms, Servers, Shards, Scatter     int
+	Clients                             int // identities for load, beside the gateways'
+	Retention, Grace, Patience, Absence time.Duration
 	// Hosts are the machines to which servers are dealt in turn. The default is
 	// this one, on loopback.
 	Hosts []string
@@ -91,6 +91,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 	}
 	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Limits: charter.DraftLimits{
 		Retention: charter.Duration(t.Retention), Grace: charter.Duration(t.Grace), Patience: charter.Duration(t.Patience),
+		Absence: charter.Duration(t.Absence),
 	}}
 	member := func(name string, turn int) charter.DraftMember {
 		return charter.DraftMember{Name: name, Firm: draft.Firms[turn%t.Firms].Name, Key: enrol(name)}
@@ -162,6 +163,7 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("retention", t.Retention, cmp.Or(time.Duration(d.Limits.Retention), charter.DefaultRetention)),
 		agree("grace", t.Grace, cmp.Or(time.Duration(d.Limits.Grace), charter.DefaultGrace)),
 		agree("patience", t.Patience, cmp.Or(time.Duration(d.Limits.Patience), charter.DefaultPatience)),
+		agree("absence", t.Absence, cmp.Or(time.Duration(d.Limits.Absence), charter.DefaultAbsence)),
 	)
 	_, port, _ := net.SplitHostPort(d.Servers[0].Address)
 	first, _ := strconv.Atoi(port) // the charter has checked it

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/replica"
@@ -46,7 +47,14 @@ type Config struct {
 	Uniform   bool // choose keys evenly, and not by Zipf's law
 	ValueSize int  // the mean
 	Timeout   time.Duration
-	Logger    *slog.Logger
+	// Victim, if set, is a server or a firm on this host. A third of the way through
+	// the run it suffers the Fault, which is kill unless it is stop or pause.
+	Victim, Fault string
+	// With several hosts loading one union, this one is Share of Shares, from 1. It
+	// takes that part of the load clients, and is charged that part of the servers' costs.
+	Share, Shares int
+	StartAt       time.Time // so that their runs coincide
+	Logger        *slog.Logger
 }
 
 func (c *Config) operations() int { return int(float64(c.Rate) * c.Duration.Seconds()) }
@@ -58,11 +66,16 @@ func (c *Config) Check() error {
 	c.ValueSize = cmp.Or(c.ValueSize, DefaultValueSize)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Fault, c.Share, c.Shares = cmp.Or(c.Fault, "kill"), cmp.Or(c.Share, 1), cmp.Or(c.Shares, 1)
 	switch maxMean := replica.MaxValue * 2 / 3; {
 	case c.Rate < 1 || c.operations() < 1 || c.operations() > maxOperations:
 		return fmt.Errorf("cannot run %d operations a second for %v: choose a rate and a duration that make from 1 to %d operations", c.Rate, c.Duration, maxOperations)
 	case c.Keys < 1 || c.Keys > maxOperations || c.Timeout < 0:
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
+	case c.Share < 1 || c.Share > c.Shares:
+		return fmt.Errorf("there is no share %d of %d: number them from 1", c.Share, c.Shares)
+	case c.Fault != "kill" && c.Fault != "stop" && c.Fault != "pause":
+		return fmt.Errorf("a run cannot make the fault %q: choose kill, stop or pause", c.Fault)
 	case c.ValueSize < MinValue || c.ValueSize > maxMean:
 		return fmt.Errorf("values cannot average %d bytes: choose from %d to %d, as they vary by half either way", c.ValueSize, MinValue, maxMean)
 	}
@@ -76,6 +89,10 @@ type run struct {
 	popular func(*rand.Rand) uint64
 	keys    atomic.Uint64 // in use, inserted ones included
 	drivers []*driver
+	dir     *lab.Directory
+	start   time.Time
+	victims []*charter.Member
+	outage  *outage // nil without a victim
 }
 
 // Run loads the running union in a directory, through all its load clients.
@@ -83,9 +100,21 @@ func Run(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: cfg, popular: popularity(cfg.Keys, cfg.Uniform)}
+	r := &run{Config: cfg, dir: dir, popular: popularity(cfg.Keys, cfg.Uniform)}
 	r.checker = newChecker(records{salt: rand.Uint64(), meanSize: cfg.ValueSize}, cfg.Keys+cfg.operations())
 	r.keys.Store(uint64(cfg.Keys))
+
+	if cfg.Victim != "" {
+		var err error
+		if r.victims, err = victims(dir.Charter, cfg.Victim); err != nil {
+			return nil, err
+		}
+		r.outage = newOutage(dir.Charter, r.victims)
+	}
+	names := dir.LoadClients()
+	if len(names) < cfg.Shares {
+		return nil, fmt.Errorf("%d load clients cannot be dealt to %d shares: prepare the union with more --clients", len(names), cfg.Shares)
+	}
 
 	// Each run has its own disks, so that several can run at once.
 	disks, err := os.MkdirTemp(dir.Path, "bench-")
@@ -93,7 +122,7 @@ func Run(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(disks)
-	for _, name := range dir.LoadClients() {
+	for _, name := range names[(cfg.Share-1)*len(names)/cfg.Shares : cfg.Share*len(names)/cfg.Shares] {
 		clientCfg, err := dir.ClientConfig(name)
 		if err != nil {
 			return nil, err
@@ -114,6 +143,13 @@ func Run(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
 
 	if err := r.preload(ctx); err != nil {
 		return nil, fmt.Errorf("%w; check that `ledgerwatch-lab up --dir %s` is running", err, dir.Path)
+	}
+	if !cfg.StartAt.IsZero() && time.Until(cfg.StartAt) < 0 {
+		cfg.Logger.Warn("storing the keys took until after the time to start", "late", time.Since(cfg.StartAt))
+	}
+	select {
+	case <-time.After(time.Until(cfg.StartAt)):
+	case <-ctx.Done():
 	}
 	report := r.measure(ctx, &meter{observer: observer, drivers: r.drivers, latest: map[string]client.ServerStatus{}})
 	if err := ctx.Err(); err != nil {
@@ -193,14 +229,20 @@ func (r *run) measure(ctx context.Context, m *meter) *Report {
 	m.worstLag = 0
 	sentBefore, cpuBefore := r.clientsSent(), ownCPU()
 	stop := m.watch(ctx)
-	start := time.Now()
-	r.each(func(turn int, d *driver) { d.follow(ctx, start, turn) })
+	r.start = time.Now()
+	struck := make(chan error, 1)
+	if r.outage != nil {
+		time.AfterFunc(r.Duration/3, func() { struck <- r.outage.strike(ctx, r.dir, r.Fault, r.victims) })
+	}
+	r.each(func(turn int, d *driver) { d.follow(ctx, turn) })
 	stop()
 	finalLag := m.sample(ctx).AuditLag
 	stop = m.watch(ctx)
 	confirmed := r.confirm(ctx)
 	stop()
 	status := m.sample(ctx)
+	shares := uint64(r.Shares)
+	m.cpu, m.sent = m.cpu/time.Duration(shares), client.Traffic{Data: m.sent.Data / shares, Commitment: m.sent.Commitment / shares, Audit: m.sent.Audit / shares}
 	m.sent.Add(since(sentBefore, r.clientsSent()))
 
 	all := newOutcomes()
@@ -208,7 +250,7 @@ func (r *run) measure(ctx context.Context, m *meter) *Report {
 		all.add(&d.outcomes)
 	}
 	report := &Report{
-		OpsPerSecond: ratio(all.done, max(r.Duration, all.last.Sub(start)).Seconds()),
+		OpsPerSecond: ratio(all.done, max(r.Duration, all.last.Sub(r.start)).Seconds()),
 		Failed:       all.failed, Conflicts: all.conflicts, Keys: r.Keys,
 		ReadP50: percentileMillis(all.reads, 50), ReadP99: percentileMillis(all.reads, 99),
 		WriteP50: percentileMillis(all.writes, 50), WriteP99: percentileMillis(all.writes, 99),
@@ -217,6 +259,15 @@ func (r *run) measure(ctx context.Context, m *meter) *Report {
 		AuditRatio: ratio(m.sent.Audit, m.sent.Data), CommitmentRatio: ratio(m.sent.Commitment, m.sent.Data),
 		DataBytes: ratio(m.sent.Data, all.done),
 		AuditLag:  ratio(micros(m.worstLag), 1e6), FinalAuditLag: ratio(micros(finalLag), 1e6),
+	}
+	if report.Slowest = all.slowest; len(all.slowest) > 0 {
+		report.Worst = ratio(micros(all.slowest[0].Wait), 1000)
+	}
+	if r.outage != nil && ctx.Err() == nil {
+		if err := <-struck; err != nil {
+			report.Notes = append(report.Notes, "the fault was not made: "+err.Error())
+		}
+		r.outage.report(report)
 	}
 	if all.failure != nil {
 		report.Notes = append(report.Notes, "the first failure: "+all.failure.Error())

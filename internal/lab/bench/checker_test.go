@@ -119,7 +119,7 @@ func TestWorkloadIsAsDefined(t *testing.T) {
 
 func TestARefusalCountsAsSlow(t *testing.T) {
 	d := &driver{run: &run{Config: Config{Timeout: time.Second}}, outcomes: newOutcomes()}
-	d.count(get, time.Now(), nil, client.ErrRefused)
+	d.count(get, 0, time.Now(), nil, client.ErrRefused)
 	if d.failed != 1 || d.done != 0 || percentileMillis(d.reads, 99) < 1000 {
 		t.Errorf("%d failed, %d done, in %v ms", d.failed, d.done, percentileMillis(d.reads, 99))
 	}

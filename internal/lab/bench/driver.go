@@ -10,7 +10,9 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // maxInFlight bounds one driver's unanswered operations, and so its memory.
@@ -35,20 +37,20 @@ type outcomes struct {
 	done, failed, conflicts int
 	last                    time.Time // of the last answer
 	failure                 error     // the first
+	slowest                 []Slow
 }
 
 const longestWait = time.Hour
 
-func newOutcomes() outcomes {
-	waits := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestWait.Microseconds(), 3) }
-	return outcomes{reads: waits(), writes: waits()}
-}
+func newWaits() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestWait.Microseconds(), 3) }
+
+func newOutcomes() outcomes { return outcomes{reads: newWaits(), writes: newWaits()} }
 
 func (o *outcomes) add(other *outcomes) {
 	o.reads.Merge(other.reads)
 	o.writes.Merge(other.writes)
 	o.done, o.failed, o.conflicts = o.done+other.done, o.failed+other.failed, o.conflicts+other.conflicts
-	if other.last.After(o.last) {
+	if o.slowest = slower(o.slowest, other.slowest...); other.last.After(o.last) {
 		o.last = other.last
 	}
 	if o.failure == nil {
@@ -81,30 +83,31 @@ func (d *driver) drain(to int64) {
 // follow sends every operation of the schedule whose number is turn modulo the
 // number of drivers. A driver that falls behind catches up and skips nothing,
 // and its lateness counts as wait.
-func (d *driver) follow(ctx context.Context, start time.Time, turn int) {
+func (d *driver) follow(ctx context.Context, turn int) {
 	rng := rand.New(rand.NewPCG(d.checker.salt, uint64(turn)))
 	for n := turn; n < d.operations() && ctx.Err() == nil; n += len(d.drivers) {
-		due := start.Add(time.Duration(float64(n) / float64(d.Rate) * float64(time.Second)))
+		due := d.start.Add(time.Duration(float64(n) / float64(d.Rate) * float64(time.Second)))
 		time.Sleep(time.Until(due))
 		k := d.Mix.draw(rng)
-		if d.inFlight.Load() >= maxInFlight {
-			d.mu.Lock()
-			d.count(k, due, nil, errOverrun)
-			d.mu.Unlock()
-			continue
-		}
 		var key uint64
 		if k == insert {
 			key = d.keys.Add(1) - 1
 		} else {
 			key = d.popular(rng)
 		}
-		d.send(k, key, func(r *client.Result, err error) { d.count(k, due, r, err) })
+		shard := d.dir.Charter.ShardOf(wire.Sum(d.checker.key(key)))
+		if d.inFlight.Load() >= maxInFlight {
+			d.mu.Lock()
+			d.count(k, shard, due, nil, errOverrun)
+			d.mu.Unlock()
+			continue
+		}
+		d.send(k, key, func(r *client.Result, err error) { d.count(k, shard, due, r, err) })
 	}
 	d.drain(0)
 }
 
-func (d *driver) count(k kind, due time.Time, r *client.Result, err error) {
+func (d *driver) count(k kind, shard charter.Shard, due time.Time, r *client.Result, err error) {
 	now := time.Now()
 	wait := now.Sub(due)
 	if err != nil {
@@ -124,4 +127,10 @@ func (d *driver) count(k kind, due time.Time, r *client.Result, err error) {
 		waits = d.reads
 	}
 	_ = waits.RecordValue(min(wait, longestWait).Microseconds()) // always in range
+	if len(d.slowest) < slowestKept || wait > d.slowest[slowestKept-1].Wait {
+		d.slowest = slower(d.slowest, Slow{Wait: wait, Due: due.Sub(d.start), Shard: shard, Write: k != get, Failed: err != nil})
+	}
+	if d.outage != nil {
+		d.outage.count(shard, due, wait, err == nil)
+	}
 }

@@ -32,6 +32,13 @@ type Report struct {
 	DataBytes     float64 `json:"data_bytes_per_op"`
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
+	Worst         float64 `json:"worst_ms"`
+	Slowest       []Slow  `json:"-"`
+
+	// After a fault: how soon the last of the shards that its victims led answered a
+	// new call, and the p99 of the other shards' calls over the next three seconds.
+	Failover  float64 `json:"failover_s,omitzero"`
+	OthersP99 float64 `json:"other_shards_p99_ms,omitzero"`
 
 	// Notes says what went wrong, if anything did.
 	Notes []string `json:"-"`
@@ -43,6 +50,12 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "answered     %.0f operations/s; %d failed, %d wrong, %d swaps lost\n", r.OpsPerSecond, r.Failed, r.Wrong, r.Conflicts)
 	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
+	for _, s := range r.Slowest {
+		fmt.Fprintf(&b, "slowest      %v\n", s)
+	}
+	if r.Failover > 0 {
+		fmt.Fprintf(&b, "the fault    its shards answered within %.2f s; 99%% of the others' calls within %.1f ms\n", r.Failover, r.OthersP99)
+	}
 	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.ClientCPU)
 	fmt.Fprintf(&b, "traffic      data %.0f bytes an operation; audit adds %.1f%%, commitment %.1f%%\n", r.DataBytes, 100*r.AuditRatio, 100*r.CommitmentRatio)
 	fmt.Fprintf(&b, "audit lag    worst %.2f s, at the end %.2f s", r.AuditLag, r.FinalAuditLag)

@@ -1,0 +1,73 @@
+package chaos_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/chaos"
+	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+func long(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run this")
+	}
+}
+
+func TestASeedFixesTheSchedule(t *testing.T) {
+	d, err := lab.Prepare(t.TempDir(), lab.Terms{Servers: 24})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const duration = 20 * time.Minute
+	schedule := chaos.Schedule(d.Charter, 1, duration)
+	if !reflect.DeepEqual(schedule, chaos.Schedule(d.Charter, 1, duration)) || reflect.DeepEqual(schedule, chaos.Schedule(d.Charter, 2, duration)) {
+		t.Error("the schedule does not follow from the seed")
+	}
+	kinds := map[chaos.Kind]bool{}
+	for _, f := range schedule {
+		if kinds[f.Kind] = true; f.At < 0 || f.At+f.For > duration {
+			t.Errorf("%v starts at %v", f, f.At)
+		}
+	}
+	if len(kinds) != 12 {
+		t.Errorf("it draws only %v", kinds)
+	}
+}
+
+// A trial must be able to fail. Losing every disk at once is outside P1, and loses writes.
+func TestSeenToFailWhenWritesAreLost(t *testing.T) {
+	u := labtest.Up(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 4, Clients: 2}})
+	trial, err := chaos.Begin(u.Directory, chaos.Load{Seed: 1, Rate: 300, Recovery: 5 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer trial.Close()
+	serve := func() {
+		if trial.Mark(); err == nil {
+			err = u.Await(labtest.Context(t), func() error { return trial.Served(25) })
+		}
+	}
+	serve()
+	for _, s := range u.Manifest().Servers {
+		err = errors.Join(err, u.Kill(s.Name), os.RemoveAll(s.Data))
+	}
+	for _, s := range u.Manifest().Servers {
+		err = errors.Join(err, u.Start(s.Name))
+	}
+	if serve(); err != nil {
+		t.Fatal(err)
+	}
+	if report := trial.Judge(t.Context()); !errors.Is(report.Err(), history.ErrNotLinearizable) || !errors.Is(report.Err(), history.ErrLost) {
+		t.Errorf("every disk was wiped, yet %v", report)
+	}
+	if _, err := os.Stat(filepath.Join(u.Path, "history.json")); err != nil {
+		t.Error(err)
+	}
+}
