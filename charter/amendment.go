@@ -158,7 +158,7 @@ func (c *Charter) hashOf(next *Amendment) wire.Hash {
 // for a firm to look at before it signs, and has no authority.
 func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 	if a.Number != c.Version()+1 {
-		return nil, fmt.Errorf("the amendment has number %d, but the next is %d: propose it again", a.Number, c.Version()+1)
+		return nil, fmt.Errorf("the next amendment is number %d, not %d: withdraw this one and propose it again", c.Version()+1, a.Number)
 	}
 	if _, err := c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.hashOf(a)); err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ type Change struct {
 	Incarnation string   `json:"incarnation,omitempty"`
 	Rules       []Rule   `json:"rules,omitempty"`
 	Shard       Shard    `json:"shard,omitzero"`
-	Seats       []string `json:"seats,omitempty"` // servers' names
+	Seats       []string `json:"seats,omitempty"` // servers' names, or keys
 }
 
 func (ch *Change) texts() []*string {
@@ -62,6 +62,19 @@ func (ch *Change) read(r *wire.Reader) {
 		readText(s, r)
 	}
 	ch.Rules, ch.Shard, ch.Seats = wire.ReadList(r, MaxRules, (*Rule).read), Shard(r.Uint32()), readTexts(r)
+}
+
+// Waiver returns the change that reseats a shard with those servers.
+func (c *Charter) Waiver(s Shard, seats [Seats]ID) Change {
+	ch := Change{Kind: WaiveVoucher, Shard: s}
+	for _, id := range seats {
+		if m := c.Member(id); c.Named(m.Name) == m {
+			ch.Seats = append(ch.Seats, m.Name)
+		} else {
+			ch.Seats = append(ch.Seats, m.Key.String())
+		}
+	}
+	return ch
 }
 
 type incarnation struct {
@@ -219,7 +232,10 @@ func (r *revision) rotate(ch Change) error {
 func (r *revision) waive(ch Change) error {
 	var seats [Seats]ID
 	for i := range min(Seats, len(ch.Seats)) {
-		seats[i] = r.named[ch.Seats[i]]
+		var key [32]byte
+		if seats[i] = r.named[ch.Seats[i]]; unhex(key[:], ch.Seats[i]) { // no name is that long
+			seats[i] = r.withKey[key]
+		}
 	}
 	if _, twice := r.waived[ch.Shard]; twice || !r.has(ch.Shard) || len(ch.Seats) != Seats || !r.diverse(seats) {
 		return fmt.Errorf("name a shard below %d, once, and three servers of different firms", r.shards)

@@ -82,7 +82,8 @@ func TestWaiverSupersedesALineInEitherOrder(t *testing.T) {
 }
 
 func TestWaiverMayKeepADrainingServer(t *testing.T) {
-	c := chartertest.Amended(oneShard(t), drain("s1"))
+	c := oneShard(t)
+	c = chartertest.Amended(c, chartertest.RotateKey(c, "s1"))
 	c = chartertest.Amended(c, chartertest.Waive(c, 0, seats{1, 4, 5}))
 	if wellPlaced(t, c); c.Seats(0) != (seats{1, 4, 5}) || c.Home(0) != (seats{6, 4, 5}) {
 		t.Errorf("seats %v, home %v", c.Seats(0), c.Home(0))

@@ -39,11 +39,7 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 
 // Waive returns the change that reseats a shard.
 func Waive(c *charter.Charter, s charter.Shard, seats [charter.Seats]charter.ID) charter.Change {
-	ch := charter.Change{Kind: charter.WaiveVoucher, Shard: s}
-	for _, id := range seats {
-		ch.Seats = append(ch.Seats, c.Member(id).Name)
-	}
-	return ch
+	return c.Waiver(s, seats)
 }
 
 // Close returns the change that closes the challenges about an incarnation.

@@ -1,9 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -16,23 +16,26 @@ import (
 
 func charterCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "charter", Short: "Draft, sign and check a union's founding file", Args: cobra.NoArgs,
+		Use: "charter", Short: "Draft, sign, amend and check a union's charter", Args: cobra.NoArgs,
 		Long: `A charter lists a union's firms, servers and clients, and is in force once more
 than two thirds of the firms have signed it. It holds public keys only.
 
 Anyone drafts it, from the public keys that "ledgerwatch keygen" printed at each
 firm. Each firm then reads it and signs it on its own machine: either in turn, or
-each on a copy, and the copies are merged.`,
+each on a copy, and the copies are merged. Amendments are signed in the same way.`,
 		Example: `  ledgerwatch charter draft union.json --name "Quayside Clearing Union" --shards 2000
   ledgerwatch charter add-firm union.json acme PUBLIC_KEY
   ledgerwatch charter add-server union.json acme-1 PUBLIC_KEY --firm acme --address 10.0.0.1:7400
   ledgerwatch charter add-client union.json acme-gateway PUBLIC_KEY --firm acme
   ledgerwatch charter show union.json
   ledgerwatch charter sign union.json --key acme.key
-  ledgerwatch charter check union.json`,
+  ledgerwatch charter check union.json
+
+  ledgerwatch charter amend union.json drain-server acme-1`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("client"), signCommand(), mergeCommand(), showCommand(), checkCommand())
+	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("client"), setAccessCommand(),
+		amendCommand(), signCommand(), mergeCommand(), showCommand(), checkCommand())
 	return cmd
 }
 
@@ -48,6 +51,19 @@ func readDraft(path string) (*charter.Draft, error) {
 	return d, nil
 }
 
+// readInForce reads a charter that must be in force.
+func readInForce(path string) (*charter.Draft, *charter.Charter, error) {
+	d, err := readDraft(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := d.Charter()
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, c, nil
+}
+
 func draftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "draft FILE --name NAME", Short: "Begin a charter in a new file", Args: cobra.ExactArgs(1)}
 	d, flags := &charter.Draft{Firms: []charter.DraftFirm{}, Servers: []charter.DraftMember{}}, cmd.Flags()
@@ -57,6 +73,7 @@ func draftCommand() *cobra.Command {
 	flags.DurationVar((*time.Duration)(&d.Limits.Retention), "retention", charter.DefaultRetention, "how long audited history is kept")
 	flags.DurationVar((*time.Duration)(&d.Limits.Grace), "grace", charter.DefaultGrace, "how long before an outside witness may release history")
 	flags.DurationVar((*time.Duration)(&d.Limits.Patience), "patience", charter.DefaultPatience, "how long a challenger waits before it suspects")
+	flags.DurationVar((*time.Duration)(&d.Limits.Absence), "absence", charter.DefaultAbsence, "how long a server may be unheard before its seats move")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if _, err := os.Lstat(args[0]); err == nil {
 			return fmt.Errorf("%s exists: a charter is never overwritten, so choose another path", args[0])
@@ -75,16 +92,8 @@ func addCommand(role string) *cobra.Command {
 	if role == "server" {
 		required(cmd, &m.Address, "address", "the `HOST:PORT` at which the other firms reach it")
 	}
-	unsign := cmd.Flags().Bool("drop-signatures", false, "change a charter that firms have signed")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		d, err := readDraft(args[0])
-		if err != nil {
-			return err
-		}
-		if len(d.Signatures) > 0 && !*unsign {
-			return errors.New("firms have signed this charter, and other terms found another union, which cannot use this one's data: if you mean that, give --drop-signatures and have them sign again")
-		}
-		d.Signatures, m.Name, m.Key = nil, args[1], args[2]
+	return editing(cmd, func(d *charter.Draft, args []string) error {
+		m.Name, m.Key = args[0], args[1]
 		switch role {
 		case "firm":
 			d.Firms = append(d.Firms, charter.DraftFirm{Name: m.Name, Key: m.Key})
@@ -92,6 +101,54 @@ func addCommand(role string) *cobra.Command {
 			d.Servers = append(d.Servers, m)
 		default:
 			d.Clients = append(d.Clients, m)
+		}
+		return nil
+	})
+}
+
+const aboutRules = `RULES is a JSON file that names clients, firms, or * for everyone:
+
+  [{"prefix": "acme/", "read": ["*"], "write": ["acme"]},
+   {"prefix": "", "read": ["*"]}]
+
+The longest prefix that a key starts with decides. A key that matches no rule is
+open to every client.`
+
+func setAccessCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "set-access FILE RULES", Short: "Say in a draft who may read and write which keys", Long: aboutRules, Args: cobra.ExactArgs(2)}
+	return editing(cmd, func(d *charter.Draft, args []string) (err error) {
+		d.Access, err = readRules(args[0])
+		return err
+	})
+}
+
+func readRules(path string) ([]charter.Rule, error) {
+	file, err := readFile("the access rules", path, maxCharter)
+	if err != nil {
+		return nil, err
+	}
+	// A misspelt "prefix" would make a rule for every key, so be as strict as for a charter.
+	d, err := charter.ParseDraft(fmt.Appendf(nil, `{"access": %s}`, file))
+	if err != nil || !json.Valid(file) {
+		return nil, fmt.Errorf(`%s is not a list of rules: write it like [{"prefix": "acme/", "read": ["*"], "write": ["acme"]}]`, path)
+	}
+	return d.Access, nil
+}
+
+// editing makes a command change the founding terms in the file that it names first.
+func editing(cmd *cobra.Command, edit func(d *charter.Draft, args []string) error) *cobra.Command {
+	unsign := cmd.Flags().Bool("drop-signatures", false, "change a charter that firms have signed")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		d, err := readDraft(args[0])
+		if err != nil {
+			return err
+		}
+		if len(d.Signatures) > 0 && !*unsign {
+			return errors.New("firms have signed this charter: change a running union with `ledgerwatch charter amend`; or, to found another that cannot use this one's data, give --drop-signatures and have them sign again")
+		}
+		d.Signatures, d.Amendments, d.Pending, d.Moves = nil, nil, nil, nil
+		if err := edit(d, args[1:]); err != nil {
+			return err
 		}
 		return saveUnfinished(args[0], d)
 	}
@@ -122,71 +179,4 @@ func saveUnfinished(path string, d *charter.Draft) error {
 		return err
 	}
 	return writeFile(path, d.Encode())
-}
-
-func signCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{Use: "sign FILE --key FILE", Short: "Sign a charter as one firm", Args: cobra.ExactArgs(1)})
-	var keyPath string
-	required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
-	expect := cmd.Flags().String("union", "", "sign only if the terms have this `HASH`, as show printed it when you read them")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		d, err := readDraft(args[0])
-		if err != nil {
-			return err
-		}
-		key, err := keyfile.Read(keyPath)
-		if err != nil {
-			return err
-		}
-		if err := d.Sign(key); err != nil {
-			return err
-		}
-		s := standingOf(d)
-		if cmd.Flags().Changed("union") && s.Union != *expect {
-			return fmt.Errorf("these terms have the hash %s, not the one you gave: read them again before you sign", s.Union)
-		}
-		if err := writeFile(args[0], d.Encode()); err != nil {
-			return err
-		}
-		return report(cmd, s, s.String())
-	}
-	return cmd
-}
-
-func mergeCommand() *cobra.Command {
-	return reporting(&cobra.Command{
-		Use: "merge FILE COPY...", Short: "Gather into FILE the signatures on copies of it", Args: cobra.MinimumNArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := readDraft(args[0])
-			if err != nil {
-				return err
-			}
-			union, err := d.Union()
-			if err != nil {
-				return err
-			}
-			for _, path := range args[1:] {
-				signed, err := readDraft(path)
-				if err != nil {
-					return err
-				}
-				if other, _ := signed.Union(); other != union {
-					return fmt.Errorf("%s has other terms than %s: have that firm sign a fresh copy", path, args[0])
-				}
-				// A bad signature must not displace a good one.
-				if s := standingOf(signed); len(s.Signed) != len(signed.Signatures) {
-					return fmt.Errorf("%s: %s", path, s.Problem)
-				}
-				if d.Signatures == nil {
-					d.Signatures = map[string]string{}
-				}
-				maps.Copy(d.Signatures, signed.Signatures)
-			}
-			if err := writeFile(args[0], d.Encode()); err != nil {
-				return err
-			}
-			s := standingOf(d)
-			return report(cmd, s, s.String())
-		},
-	})
 }

@@ -82,6 +82,7 @@ type daemon struct {
 
 func daemonFlags(cmd *cobra.Command) *daemon {
 	d := new(daemon)
+	configurable(cmd)
 	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
 	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
 	return d

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +22,50 @@ type standing struct {
 	Problem string         `json:"problem,omitempty"`
 	Signed  []string       `json:"signed"` // the firms whose signatures are genuine
 	Quorum  int            `json:"quorum"`
+	Version int            `json:"version"`        // the number of amendments in force
+	Hash    string         `json:"hash,omitempty"` // of that version
+	Pending *pending       `json:"pending,omitempty"`
 	Terms   *charter.Draft `json:"terms,omitempty"`
+
+	now, proposed *charter.Charter // if in force; if the pending amendment is valid
+}
+
+// pending is the standing of an amendment that is not yet in force.
+type pending struct {
+	Number  int      `json:"number"`
+	Hash    string   `json:"hash,omitempty"` // if it is valid
+	Signed  []string `json:"signed,omitempty"`
+	Problem string   `json:"problem"`
+}
+
+func (s *standing) consider(a *charter.Amendment) {
+	var err error
+	s.Pending = &pending{Number: a.Number, Problem: "it has all the signatures that it needs: put it in force with `ledgerwatch charter merge FILE FILE`"}
+	if s.proposed, err = s.now.Preview(a); err == nil {
+		s.Pending.Hash, s.Pending.Signed = s.proposed.Hash().String(), slices.Sorted(maps.Keys(a.Signatures))
+		_, err = s.now.Adopt(a)
+	}
+	if err != nil {
+		s.Pending.Problem = strings.TrimPrefix(err.Error(), fmt.Sprintf("amendment %d: ", a.Number))
+	}
+}
+
+// save writes a charter's file and reports its standing.
+func save(cmd *cobra.Command, path string, d *charter.Draft) error {
+	if err := writeFile(path, d.Encode()); err != nil {
+		return err
+	}
+	s := standingOf(d)
+	return report(cmd, s, s.String())
 }
 
 func standingOf(d *charter.Draft) standing {
 	s := standing{InForce: true, Signed: []string{}, Quorum: d.Quorum()}
-	if _, err := d.Charter(); err != nil {
+	var err error
+	if s.now, err = d.Charter(); err != nil {
 		s.InForce, s.Problem = false, err.Error()
+	} else if s.Version, s.Hash = s.now.Version(), s.now.Hash().String(); d.Pending != nil {
+		s.consider(d.Pending)
 	}
 	union, err := d.Union()
 	if err != nil {
@@ -55,64 +91,34 @@ func (s standing) String() string {
 	if !s.InForce {
 		return text + "Not in force: " + s.Problem + ".\n"
 	}
-	return text + "In force.\n"
+	if s.Version == 0 {
+		text += "In force.\n"
+	} else {
+		text += fmt.Sprintf("In force, up to amendment %d (%.16s).\n", s.Version, s.Hash)
+	}
+	switch p := s.Pending; {
+	case p == nil:
+		return text
+	case p.Hash == "":
+		return fmt.Sprintf("%s\nAmendment %d is not ready to sign: %s.\n", text, p.Number, p.Problem)
+	default:
+		return fmt.Sprintf("%s\nAmendment %d %s\nSigned by: %s\nPending: %s.\n", text, p.Number, p.Hash, cmp.Or(strings.Join(p.Signed, ", "), "nobody"), p.Problem)
+	}
 }
 
 func checkCommand() *cobra.Command {
 	return reporting(&cobra.Command{
-		Use: "check FILE", Short: "Exit with 0 only if a charter is in force", Args: cobra.ExactArgs(1),
+		Use: "check FILE", Short: "Exit with 0 only if a charter is in force, and no amendment is pending", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := readDraft(args[0])
 			if err != nil {
 				return err
 			}
 			s := standingOf(d)
-			if err := report(cmd, s, s.String()); err != nil || s.InForce {
+			if err := report(cmd, s, s.String()); err != nil || s.InForce && s.Pending == nil {
 				return err
 			}
 			return finding(exitError)
 		},
 	})
-}
-
-func showCommand() *cobra.Command {
-	return reporting(&cobra.Command{
-		Use: "show FILE", Short: "Print a charter's terms, and who has signed them", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := readDraft(args[0])
-			if err != nil {
-				return err
-			}
-			s := standingOf(d)
-			s.Terms = d
-			return report(cmd, s, describeTerms(d)+"\n"+s.String())
-		},
-	})
-}
-
-func describeTerms(d *charter.Draft) string {
-	// The draft is another firm's work and may be invalid, so it must not be able
-	// to move the cursor over what a signer reads.
-	row := func(cells ...string) string {
-		for i, cell := range cells {
-			if strings.ContainsFunc(cell, func(r rune) bool { return !unicode.IsPrint(r) }) {
-				cells[i] = fmt.Sprintf("%q", cell)
-			}
-		}
-		return strings.Join(cells, "\t")
-	}
-	rows := []string{row("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
-	for _, f := range d.Firms {
-		rows = append(rows, row("firm", f.Name, "", "", f.Key))
-	}
-	for i, m := range slices.Concat(d.Servers, d.Clients) {
-		role := "client"
-		if i < len(d.Servers) {
-			role = "server"
-		}
-		rows = append(rows, row(role, m.Name, m.Firm, m.Address, m.Key))
-	}
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v\n\n%s", row(d.Name), d.Shards,
-		cmp.Or(d.Scatter, charter.DefaultScatter), cmp.Or(time.Duration(d.Limits.Retention), charter.DefaultRetention),
-		cmp.Or(time.Duration(d.Limits.Grace), charter.DefaultGrace), cmp.Or(time.Duration(d.Limits.Patience), charter.DefaultPatience), table(rows))
 }

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+)
+
+const aboutAmend = `Add a change to the charter's pending amendment. It takes effect once more than two
+thirds of the firms, including that of any member given a key, have signed it with
+"charter sign", and it has been sent to the servers with "charter publish". Begin
+from the newest charter: "charter fetch".
+
+  add-server NAME PUBLIC_KEY --firm FIRM --address HOST:PORT
+  drain-server NAME               move its seats away while it still serves
+  evict-server NAME               move them without its help
+  add-client NAME PUBLIC_KEY --firm FIRM
+  revoke-client NAME
+  rotate-key NAME PUBLIC_KEY [--address HOST:PORT]
+                                  a server starts afresh, and its old self is drained
+  set-access RULES                replace all rules; see "charter set-access --help"
+  waive-voucher SHARD,... SERVER --accept-possible-loss
+                                  restart shards that wait for a server that is gone
+                                  for good, with the next in line in its seat
+  close-challenge CHALLENGE       excuse the log that this evidence file demands
+  withdraw                        drop the pending amendment`
+
+const withdraw charter.Kind = "withdraw"
+
+// forms gives each change's number of arguments, and the flags that it takes.
+var forms = map[charter.Kind]struct {
+	args  int
+	flags string
+}{
+	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
+	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
+	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.CloseChallenge: {1, ""}, withdraw: {0, ""},
+}
+
+func amendCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "amend FILE CHANGE [ARGUMENT...]", Short: "Propose a change to a union", Long: aboutAmend, Args: cobra.MinimumNArgs(2),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) (kinds []string, _ cobra.ShellCompDirective) {
+			if len(args) != 1 {
+				return nil, cobra.ShellCompDirectiveDefault
+			}
+			for _, kind := range slices.Sorted(maps.Keys(forms)) {
+				kinds = append(kinds, string(kind))
+			}
+			return kinds, cobra.ShellCompDirectiveNoFileComp
+		},
+	})
+	var ch charter.Change
+	flags := cmd.Flags()
+	flags.StringVar(&ch.Firm, "firm", "", "the `NAME` of the new member's firm")
+	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
+	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
+	flags.StringSliceVar(&ch.Seats, "seats", nil, "the three `SERVERS` that a waiver seats, if not as described above")
+	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver loses any acknowledged write that only its server kept")
+	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ch.Kind = charter.Kind(args[1])
+		form, known := forms[ch.Kind]
+		if !known || len(args) != 2+form.args {
+			return usageError(fmt.Sprintf("%q is not a change with its arguments", strings.Join(args[1:], " ")))
+		}
+		for _, flag := range []string{"firm", "address", "old-key", "seats", "accept-possible-loss"} {
+			if flags.Changed(flag) && !slices.Contains(strings.Fields(form.flags), flag) {
+				return usageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
+			}
+		}
+		if ch.Kind == charter.WaiveVoucher && !*accepted {
+			return usageError("a waiver loses any acknowledged write that only that server still has: bring the server back if you can, or give --accept-possible-loss")
+		}
+		d, c, err := readInForce(args[0])
+		if err != nil {
+			return err
+		}
+		if d.Pending == nil {
+			d.Pending = &charter.Amendment{Number: c.Version() + 1}
+		}
+		if ch.Kind == withdraw {
+			d.Pending = nil
+			return save(cmd, args[0], d)
+		}
+		if len(d.Pending.Signatures) > 0 && !*unsign {
+			return errors.New("firms have signed the pending amendment: put it in force first, or give --drop-signatures and have them sign again")
+		}
+		changes, err := complete(c, ch, args[2:])
+		if err != nil {
+			return err
+		}
+		d.Pending.Signatures, d.Pending.Changes = nil, append(d.Pending.Changes, changes...)
+		s := standingOf(d)
+		if s.proposed == nil {
+			return errors.New(s.Pending.Problem)
+		}
+		if err := writeFile(args[0], d.Encode()); err != nil {
+			return err
+		}
+		return report(cmd, s, describePending(s, d.Pending)+"\n"+s.String())
+	}
+	return cmd
+}
+
+// complete fills in a change from its arguments.
+func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter.Change, err error) {
+	switch ch.Kind {
+	case charter.AddServer, charter.AddClient, charter.RotateKey:
+		ch.Name, ch.Key = args[0], args[1]
+	case charter.SetAccess:
+		ch.Rules, err = readRules(args[0])
+	case charter.CloseChallenge:
+		ch, err = closing(c, args[0])
+	case charter.WaiveVoucher:
+		var changes []charter.Change
+		for shard := range strings.SplitSeq(args[0], ",") {
+			waiver, err := waiving(c, shard, args[1], ch.Seats)
+			if err != nil {
+				return nil, err
+			}
+			changes = append(changes, waiver)
+		}
+		return changes, nil
+	default:
+		ch.Name = args[0]
+	}
+	return []charter.Change{ch}, err
+}
+
+func waiving(c *charter.Charter, shard, server string, chosen []string) (charter.Change, error) {
+	number, err := strconv.ParseUint(shard, 10, 32)
+	if err != nil || number >= uint64(c.Shards()) {
+		return charter.Change{}, fmt.Errorf("there is no shard %q: choose from 0 to %d", shard, c.Shards()-1)
+	}
+	ch := charter.Change{Kind: charter.WaiveVoucher, Shard: charter.Shard(number)}
+	seats := c.Seats(ch.Shard)
+	for _, id := range seats {
+		ch.Seats = append(ch.Seats, c.Member(id).Name)
+	}
+	seat := slices.Index(ch.Seats, server)
+	if seat < 0 {
+		return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
+	}
+	seats[seat] = c.Line(ch.Shard, seat)[0] // four firms have active servers, so there is one
+	if ch.Seats = c.Waiver(ch.Shard, seats).Seats; chosen != nil {
+		ch.Seats = chosen
+	}
+	return ch, nil
+}
+
+func closing(c *charter.Charter, path string) (ch charter.Change, err error) {
+	file, err := readEvidence("the challenge", path)
+	if err != nil {
+		return ch, err
+	}
+	if _, err := judge(c, path, file, evidence.KindChallenge); err != nil {
+		return ch, err
+	}
+	item, _ := evidence.Decode(c.Union(), file) // it has been judged
+	audit := item.(*evidence.Challenge).Audit
+	if audit == nil {
+		return ch, fmt.Errorf("%s demands no log, only that the server takes a message, which it can whenever it runs: start the server, or evict it", path)
+	}
+	stream := audit.Target.Stream
+	m := c.Member(stream.Server)
+	return charter.Change{Kind: charter.CloseChallenge, Name: m.Name, Key: m.Key.String(), Incarnation: hex.EncodeToString(stream.Incarnation[:])}, nil
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// agree has three firms sign the pending amendment in turn, and returns the charter.
+func (sh shell) agree() *charter.Charter {
+	sh.Helper()
+	for i := 1; i <= 3; i++ {
+		sh.ok("charter sign union.json --key f%d.key", i)
+	}
+	sh.ok("charter check union.json")
+	c, err := readCharter("union.json")
+	if err != nil {
+		sh.Fatal(err)
+	}
+	return c
+}
+
+func TestEveryChange(t *testing.T) {
+	sh := newShell(t)
+	founded, file := sh.found(), string(sh.read("union.json"))
+	sh.write("rules.json", []byte(`[{"prefix": "f1/", "read": ["*"], "write": ["f1"]}]`))
+	sh.write("misspelt.json", []byte(`[{"prefx": "f1/"}]`))
+	for line, says := range map[string]string{
+		"drain-server s1":                                         "leaves 3 firms",
+		"revoke-client s1":                                        "not such a member",
+		"set-access misspelt.json":                                "not a list of rules",
+		"waive-voucher 1 s1 --accept-possible-loss":               "choose from 0 to 0",
+		"waive-voucher 0 s4 --accept-possible-loss":               "is held by",
+		"waive-voucher 0 s1 --accept-possible-loss --seats s2,s3": "three servers",
+	} {
+		sh.want(exitError, "charter amend union.json "+line, says)
+	}
+	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-voucher 0 s1"} {
+		sh.want(exitUsage, "charter amend union.json "+line, "--help")
+	}
+	if string(sh.read("union.json")) != file {
+		t.Fatal("a refused command changed the charter")
+	}
+
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address s5.example:7400", sh.ok("keygen s5.key"))
+	sh.want(0, "charter amend union.json drain-server s1", "1 of the 3 seats would move")
+	sh.ok("charter amend union.json add-client c5 %s --firm f2", sh.ok("keygen c5.key"))
+	sh.ok("charter amend union.json revoke-client c4")
+	sh.ok("charter amend union.json rotate-key s2 %s", sh.ok("keygen s2-next.key"))
+	sh.ok("charter amend union.json set-access rules.json")
+	sh.want(exitError, "charter check union.json", "0 of the 3 signatures")
+	c := sh.agree()
+	if c.Home(0) != [3]charter.ID{c.Named("s5").ID, c.Named("s2").ID, 3} || c.May(c.Named("c5").ID, true, []byte("f1/a")) || c.Named("c4").Standing != charter.Revoked {
+		t.Errorf("the amendment gave %s", c.File())
+	}
+	sh.want(exitError, "charter sign union.json --key f4.key", "nothing to sign")
+
+	sh.want(0, "charter amend union.json waive-voucher 0 s1 --accept-possible-loss", "MAY BE LOST")
+	if c = sh.agree(); c.Seats(0) != [3]charter.ID{c.Named("s5").ID, 2, 3} {
+		t.Errorf("the waiver seats %v", c.Seats(0))
+	}
+	sh.ok("charter amend union.json evict-server s2 --old-key %s", founded.Named("s2").Key)
+	if c = sh.agree(); c.Member(2).Standing != charter.Evicted || c.Named("s2").Standing != charter.Active {
+		t.Error("the wrong s2 is evicted")
+	}
+	sh.want(0, "charter show union.json", "Amendment 3:\n  Evict server s2 of firm f2 with the key")
+}
+
+func TestFirmsSignAnAmendmentApart(t *testing.T) {
+	sh := newShell(t)
+	union, founded := sh.found().Union(), sh.read("union.json")
+	hash := decode[standing](sh, sh.ok("charter amend union.json add-client c5 %s --firm f4 --json", sh.ok("keygen c5.key"))).Pending.Hash
+	sh.want(0, "charter show union.json --pending", hash)
+	sh.want(exitError, "charter sign union.json --key f1.key --amendment 00", "read it again")
+	sh.want(exitError, fmt.Sprint("charter sign union.json --key f1.key --union ", union), "read it again")
+	sh.want(exitError, "charter sign union.json --key s1.key", "your firm's key")
+	for i := 1; i <= 4; i++ {
+		sh.write(fmt.Sprintf("f%d.json", i), sh.read("union.json"))
+		sh.ok("charter sign f%d.json --key f%d.key --amendment %s", i, i, hash)
+	}
+	sh.ok("charter sign f1.json --key f1.key")
+	sh.want(exitError, "charter amend f1.json revoke-client c1", "--drop-signatures")
+	sh.write("forged.json", []byte(strings.Replace(string(sh.read("f4.json")), `"f4": "`, `"f1": "`, 1)))
+	sh.want(exitError, "charter merge union.json forged.json", "signature of firm f1")
+
+	// A firm is shown another amendment under the same number.
+	sh.write("rival.json", founded)
+	sh.ok("charter amend rival.json revoke-client c1")
+	if err := os.Symlink("f1.key", "link.key"); err != nil {
+		t.Fatal(err)
+	}
+	sh.want(exitError, "charter sign rival.json --key link.key", "--instead-of "+hash)
+	sh.want(exitError, "charter check rival.json", "0 of the 3")
+	sh.ok("charter sign rival.json --key f1.key --instead-of %s", hash)
+	sh.want(exitError, "charter sign union.json --key f1.key", "signed another amendment 1")
+	sh.want(exitError, "charter merge union.json rival.json", "agree on one")
+
+	sh.want(0, "charter merge union.json f1.json f2.json f3.json", "firm f4 must sign it too")
+	sh.want(0, "charter merge union.json f4.json f1.json", "up to amendment 1")
+	sh.want(exitError, "charter merge union.json rival.json", "another amendment 1")
+	sh.ok("charter merge f2.json union.json")
+	sh.want(0, "charter check f2.json", "up to amendment 1")
+	sh.want(0, "charter merge rival.json union.json", "withdraw this one")
+	sh.ok("charter amend rival.json withdraw")
+	sh.want(0, "charter check rival.json", "up to amendment 1")
+}
+
+func TestConfiguration(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	for conf, says := range map[string]string{
+		"chartr = union.json": "line 1: write NAME = VALUE",
+		"data":                "line 1: write NAME = VALUE",
+		"data = a\ndata = b":  "line 2: write NAME = VALUE",
+		"cache-mib = lots":    "line 1: invalid argument",
+		"data = s1":           `"charter", "key" not set`,
+	} {
+		sh.write("conf", []byte(conf))
+		sh.want(exitUsage, "serve --config conf", says)
+	}
+	sh.write("conf", []byte("# a comment\n\ncharter = union.json\r\nkey=c1.key\ndata = s1\n"))
+	sh.want(exitError, "serve --config conf", "the key in c1.key")
+	sh.want(exitError, "serve --config conf --key c2.key", "the key in c2.key")
+	sh.want(0, "completion bash", "__start_ledgerwatch")
+	sh.want(0, "__complete charter amend union.json r", "rotate-key")
+}

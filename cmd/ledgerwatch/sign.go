@@ -1,0 +1,117 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/keyfile"
+)
+
+func signCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "sign FILE --key FILE", Short: "Sign a charter, or its pending amendment, as one firm", Args: cobra.ExactArgs(1),
+		Long: `Sign the pending amendment if the charter has one, and otherwise its founding terms.
+
+Two different amendments in force under one number would split the union, and that
+takes firms that sign both. So each amendment that you sign is recorded beside your
+key, in a file whose name ends in .signed. Keep the two together.`,
+	})
+	var keyPath string
+	required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
+	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
+	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
+	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := readDraft(args[0])
+		if err != nil {
+			return err
+		}
+		key, err := keyfile.Read(keyPath)
+		if err != nil {
+			return err
+		}
+		s, expects := standingOf(d), cmd.Flags().Changed
+		switch {
+		case expects("union") && s.Union != "" && s.Union != *union:
+			return fmt.Errorf("these terms have the hash %s, not the one you gave: read them again before you sign", s.Union)
+		case d.Pending == nil && (s.Version > 0 || expects("amendment")):
+			return fmt.Errorf("no amendment is pending, and %d are in force: there is nothing to sign", s.Version)
+		case d.Pending == nil:
+			if err := d.Sign(key); err != nil {
+				return err
+			}
+			return save(cmd, args[0], d)
+		case !s.InForce:
+			return errors.New(s.Problem)
+		case s.proposed == nil:
+			return errors.New(s.Pending.Problem)
+		// Whoever says that it has read the founding terms has not agreed to more.
+		case (expects("amendment") || expects("union")) && s.Pending.Hash != *amendment:
+			return fmt.Errorf("the pending amendment has the hash %s, which you did not give with --amendment: read it again before you sign", s.Pending.Hash)
+		}
+		if err := s.now.Sign(d.Pending, key); err != nil {
+			return err
+		}
+		if err := recordSigning(keyPath, s.proposed, *insteadOf); err != nil {
+			return err
+		}
+		return save(cmd, args[0], settled(s.now, d.Pending))
+	}
+	return cmd
+}
+
+// recordSigning durably notes that a firm signs the last amendment of next,
+// unless its last under that number was another. Each line of the record is a
+// union, a number and a hash.
+func recordSigning(keyPath string, next *charter.Charter, insteadOf string) error {
+	keyPath, err := filepath.EvalSymlinks(keyPath) // one key has one record, whatever it is called
+	if err != nil {
+		return err
+	}
+	path := keyPath + ".signed"
+	record, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot read the record of what you have signed: %w", err)
+	}
+	slot, hash, earlier := fmt.Sprintf("%s %d ", next.Union(), next.Version()), next.Hash().String(), ""
+	for line := range strings.Lines(string(record)) {
+		if rest, ok := strings.CutPrefix(strings.TrimSpace(line), slot); ok {
+			earlier = rest
+		}
+	}
+	if earlier == hash {
+		return nil
+	}
+	if earlier != "" && earlier != insteadOf {
+		return fmt.Errorf("you have signed another amendment %d, says %s, and that signature cannot be taken back: if all firms agree that it will never be put in force, give --instead-of %s",
+			next.Version(), path, earlier)
+	}
+	if err := writeFile(path, fmt.Appendf(record, "%s%s\n", slot, hash)); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// settled returns the file of c with a pending amendment, which may be nil, in
+// force if it can be.
+func settled(c *charter.Charter, pending *charter.Amendment) *charter.Draft {
+	if pending != nil {
+		if next, err := c.Adopt(pending); err == nil {
+			return next.Draft()
+		}
+	}
+	d := c.Draft()
+	d.Pending = pending
+	return d
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+func showCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{Use: "show FILE", Short: "Print a charter's terms and amendments, and who has signed them", Args: cobra.ExactArgs(1)})
+	onlyPending := cmd.Flags().Bool("pending", false, "leave out what is already in force")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := readDraft(args[0])
+		if err != nil {
+			return err
+		}
+		s := standingOf(d)
+		s.Terms = d
+		var parts []string
+		if !*onlyPending || !s.InForce {
+			parts = append(parts, describeTerms(d))
+		}
+		if !*onlyPending && s.InForce && len(d.Amendments)+len(d.Moves) > 0 {
+			for i, a := range d.Amendments {
+				parts = append(parts, fmt.Sprintf("Amendment %d:\n%s", a.Number, describeChanges(s.now.At(i), a.Changes)))
+			}
+			parts = append(parts, describeServers(s.now))
+		}
+		if s.proposed != nil {
+			parts = append(parts, describePending(s, d.Pending))
+		}
+		return report(cmd, s, strings.Join(append(parts, s.String()), "\n"))
+	}
+	return cmd
+}
+
+// plainRow joins cells for [table]. A draft is another firm's work and may be
+// invalid, so it must not be able to move the cursor over what a signer reads.
+func plainRow(cells ...string) string {
+	for i, cell := range cells {
+		if strings.ContainsFunc(cell, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			cells[i] = fmt.Sprintf("%q", cell)
+		}
+	}
+	return strings.Join(cells, "\t")
+}
+
+func describeTerms(d *charter.Draft) string {
+	rows := []string{plainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
+	for _, f := range d.Firms {
+		rows = append(rows, plainRow("firm", f.Name, "", "", f.Key))
+	}
+	for i, m := range slices.Concat(d.Servers, d.Clients) {
+		role := "client"
+		if i < len(d.Servers) {
+			role = "server"
+		}
+		rows = append(rows, plainRow(role, m.Name, m.Firm, m.Address, m.Key))
+	}
+	limit := func(set charter.Duration, otherwise time.Duration) time.Duration {
+		return cmp.Or(time.Duration(set), otherwise)
+	}
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
+		cmp.Or(d.Scatter, charter.DefaultScatter), limit(d.Limits.Retention, charter.DefaultRetention), limit(d.Limits.Grace, charter.DefaultGrace),
+		limit(d.Limits.Patience, charter.DefaultPatience), limit(d.Limits.Absence, charter.DefaultAbsence), table(rows), describeRules("", d.Access))
+}
+
+func describeRules(indent string, rules []charter.Rule) string {
+	if len(rules) == 0 {
+		return indent + "Every client may read and write every key.\n"
+	}
+	names := func(list []string) string { return cmp.Or(strings.Join(list, " "), "(nobody)") }
+	rows := []string{indent + "PREFIX\tREAD\tWRITE"}
+	for _, r := range rules {
+		rows = append(rows, indent+plainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
+	}
+	if !slices.ContainsFunc(rules, func(r charter.Rule) bool { return r.Prefix == "" }) {
+		rows = append(rows, indent+"(any other)\t*\t*")
+	}
+	return table(rows)
+}
+
+// describeChanges says in words what valid changes do to c.
+func describeChanges(c *charter.Charter, changes []charter.Change) string {
+	var b strings.Builder
+	for _, ch := range changes {
+		who := ch.Name
+		if m := c.Named(ch.Name); m != nil {
+			who += " of firm " + c.FirmName(m.Firm)
+		}
+		withKey := who
+		if ch.Key != "" {
+			withKey += " with the key " + ch.Key
+		}
+		switch ch.Kind {
+		case charter.AddServer:
+			fmt.Fprintf(&b, "  Add server %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
+		case charter.AddClient:
+			fmt.Fprintf(&b, "  Add client %s of firm %s, with the key %s.\n", ch.Name, ch.Firm, ch.Key)
+		case charter.DrainServer:
+			fmt.Fprintf(&b, "  Drain server %s: it serves until its seats have moved.\n", withKey)
+		case charter.EvictServer:
+			fmt.Fprintf(&b, "  Evict server %s: its seats move without its help.\n", withKey)
+		case charter.RevokeClient:
+			fmt.Fprintf(&b, "  Revoke client %s.\n", withKey)
+		case charter.RotateKey:
+			if ch.Address != "" {
+				who += " the address " + ch.Address + " and"
+			}
+			fmt.Fprintf(&b, "  Give %s the new key %s.\n", who, ch.Key)
+		case charter.SetAccess:
+			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
+		case charter.WaiveVoucher:
+			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for its vouchers. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
+		case charter.CloseChallenge:
+			fmt.Fprintf(&b, "  Excuse %s from every challenge about its incarnation %s. A LIE IN THAT LOG MAY GO UNPROVEN.\n", withKey, ch.Incarnation)
+		}
+	}
+	return b.String()
+}
+
+func describePending(s standing, a *charter.Amendment) string {
+	moving := 0
+	for shard := range charter.Shard(s.now.Shards()) {
+		for seat, id := range s.proposed.Home(shard) {
+			if id != s.now.Home(shard)[seat] {
+				moving++
+			}
+		}
+	}
+	return fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n", a.Number, describeChanges(s.now, a.Changes), moving, charter.Seats*s.now.Shards())
+}
+
+func describeServers(c *charter.Charter) string {
+	due := map[charter.ID]int{}
+	for s := range charter.Shard(c.Shards()) {
+		for _, id := range c.Home(s) {
+			due[id]++
+		}
+	}
+	rows := []string{"SERVER\tFIRM\tSTANDING\tSEATS\tDUE\tADDRESS\tPUBLIC KEY"}
+	for _, id := range c.Servers() {
+		m := c.Member(id)
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, len(c.ShardsOf(id)), due[id], m.Address, m.Key))
+	}
+	return "The servers now, by the moves in this file:\n" + table(rows)
+}
