@@ -18,6 +18,7 @@ A figure is measured unless it is marked as arithmetic.
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
 - [one-log.md](one-log.md): Pebble's log as the only one.
 - [placement.md](placement.md): which servers hold a shard.
+- [amendments.md](amendments.md): changing members, keys and homes without a master.
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
 

@@ -55,5 +55,5 @@ EPYC virtual machine (`go test ./charter -run '^$' -bench Parse`).
 - A firm with more than a third of the servers can still hold only a third of the seats. The other firms' servers
   then carry more, and have more peers than `scatter` asks for: the last row.
 - `scatter` moves in steps of up to four, and any value up to 5 means one ring.
-- Adding a server would move most shards. An amendment must therefore name the seats that it changes, and not
-  run this rule again.
+- Adding a server would move most shards. An amendment therefore does not run this rule again; see
+  [amendments.md](amendments.md).
