@@ -1,5 +1,6 @@
 // Package gateway is a firm's own door to the union. It offers etcd's KV API and
-// HTTP to the firm's applications, and speaks for them with one client key.
+// HTTP to the firm's applications, and speaks for them with one client key. To
+// the firm's operators it offers the console, metrics, and the evidence it holds.
 //
 // Whoever reaches a gateway acts as that client. So it listens on loopback only,
 // unless its callers must show a certificate.
@@ -14,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,8 +55,12 @@ type Gateway struct {
 	client     *client.Client
 	metrics    *metrics
 	etcd, http net.Listener
-	reachable  atomic.Pointer[map[charter.ID]bool] // as of the last look
+	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
+	history    *history
+	judging    sync.Mutex // a verdict can take a core and megabytes
 }
+
+func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
 
 // Open claims the gateway's addresses and its directory. [Gateway.Run] must
 // follow, and gives them back.
@@ -86,7 +92,8 @@ func Open(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, errors.Join(err, g.etcd.Close(), g.http.Close())
 	}
-	g.metrics = newMetrics(g)
+	g.metrics, g.history = newMetrics(g), newHistory()
+	g.seen.Store(new(map[charter.ID]sight))
 	return g, nil
 }
 

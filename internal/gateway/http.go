@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/gateway/console"
 )
 
 const (
@@ -16,22 +18,46 @@ const (
 	maxHeader       = 64 << 10
 )
 
-//go:embed page.html
-var page []byte
+//go:embed openapi.yaml
+var openAPI []byte
+
+// routes returns all that openapi.yaml describes, apart from keys.
+func (g *Gateway) routes() map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"GET /{$}":            console.Serve,
+		"GET /console/{file}": console.Serve,
+		// Health is the gateway's own. Whether the union serves is in the status.
+		"GET /healthz":                  func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
+		"GET /metrics":                  g.metrics.handler.ServeHTTP,
+		"GET /v1/openapi.yaml":          func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
+		"GET /v1/status":                func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
+		"GET /v1/charter":               func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
+		"GET /v1/history":               g.history.serve,
+		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Evidence())) },
+		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Cleared())) },
+		"GET /v1/evidence/{id}":         serveFile("evidence", g.client.EvidenceFile, noEvidence),
+		"GET /v1/evidence/{id}/answer":  serveFile("answer", g.client.AnswerFile, noAnswer),
+		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
+	}
+}
+
+// policy lets a page load the console's own files and nothing else, and forbids
+// scripts every way of turning text into markup.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 func (g *Gateway) httpServer() *http.Server {
 	routes := http.NewServeMux()
-	routes.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { send(w, "text/html; charset=utf-8", page) })
-	// Health is the gateway's own. Whether the union serves is in the status.
-	routes.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) })
-	routes.Handle("/metrics", g.metrics.handler)
-	routes.HandleFunc("/v1/status", func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) })
-	routes.HandleFunc("/v1/evidence", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.evidence()) })
-	routes.HandleFunc("/v1/cleared", func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Cleared())) })
-	routes.Handle("/v1/evidence/{id}", serveFile("evidence", g.client.EvidenceFile, "no evidence has that id: GET /v1/evidence lists what there is"))
-	routes.Handle("/v1/evidence/{id}/answer", serveFile("answer", g.client.AnswerFile, "no challenge with that id has been answered: `ledgerwatch evidence retry` delivers one again"))
-	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		fail(w, http.StatusNotFound, Invalid, "there is no such path: use /v1/kv/{key}, /v1/status, /v1/evidence, /metrics or /healthz")
+	for pattern, serve := range g.routes() {
+		routes.Handle(pattern, serve)
+	}
+	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			fail(w, http.StatusNotFound, Invalid, "there is no such path: /v1/openapi.yaml describes those that there are")
+			return
+		}
+		w.Header().Set("Allow", "GET, HEAD")
+		fail(w, http.StatusMethodNotAllowed, Invalid, "that cannot be written: use PUT or DELETE on /v1/kv/{key}")
 	})
 
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -41,15 +67,12 @@ func (g *Gateway) httpServer() *http.Server {
 		h.Set("Cache-Control", "no-store")
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
-		h.Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; frame-ancestors 'none'")
+		h.Set("Content-Security-Policy", policy)
 		// Keys go round the router, which would tidy away their slashes and dots.
 		if key, ok := strings.CutPrefix(r.URL.Path, KeyPath); ok {
 			g.serveKey(w, r, key)
-		} else if r.Method == http.MethodGet || r.Method == http.MethodHead {
-			routes.ServeHTTP(w, r)
 		} else {
-			h.Set("Allow", "GET, HEAD")
-			fail(w, http.StatusMethodNotAllowed, Invalid, "only keys can be written: use PUT or DELETE on /v1/kv/{key}")
+			routes.ServeHTTP(w, r)
 		}
 	})
 	if g.cfg.TLS == nil {
@@ -63,19 +86,6 @@ func (g *Gateway) httpServer() *http.Server {
 		ReadTimeout:       transferTimeout + g.cfg.Timeout,
 		WriteTimeout:      2*transferTimeout + g.cfg.Timeout,
 		ErrorLog:          slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelWarn),
-	}
-}
-
-func serveFile(suffix string, find func(id string) []byte, otherwise string) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		id := r.PathValue("id")
-		file := find(id)
-		if file == nil {
-			fail(w, http.StatusNotFound, Absent, otherwise)
-			return
-		}
-		w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", id+"."+suffix))
-		send(w, "application/octet-stream", file)
 	}
 }
 

@@ -42,7 +42,9 @@ func (d door) send(method, path string, body io.Reader, headers ...string) respo
 		d.Fatal(err)
 	}
 	defer got.Body.Close()
-	return response{got.StatusCode, got.Header, string(must(io.ReadAll(got.Body)))}
+	r := response{got.StatusCode, got.Header, string(must(io.ReadAll(got.Body)))}
+	d.conform(request, r)
+	return r
 }
 
 func (d door) want(code int, method, path, body string, headers ...string) response {
@@ -69,9 +71,12 @@ func TestHTTP(t *testing.T) {
 		d := door{t, g}
 		const k = "/v1/kv/trade/17"
 		absent := d.want(404, "GET", k, "")
+		d.want(404, "GET", k, "", "If-None-Match", "*")
 		d.want(412, "PUT", k, "zero", "If-Match", `"1"`)
 		made := d.want(200, "PUT", k, "one", "If-None-Match", "*")
 		first := made.header.Get("ETag")
+		d.want(412, "GET", k, "", "If-None-Match", "*")
+		d.want(200, "GET", k, "", "If-None-Match", first)
 		conflict := d.want(412, "PUT", k, "again", "If-None-Match", "*")
 		got := d.want(200, "GET", k, "", "If-Match", first)
 		if got.body != "one" || got.header.Get("ETag") != first || conflict.header.Get("ETag") != first || got.header.Get(gateway.WriterHeader) != "c1" {

@@ -62,29 +62,46 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	flag := map[bool]float64{true: 1}
 
 	status := v.status(context.Background())
+	gauge("charter_version", "Amendments to the charter that this gateway knows.", float64(status.Version))
 	gauge("shards", "Shards in the charter.", float64(status.Shards))
 	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
-	gauge("audit_lag_seconds", "The worst audit lag of any server.", status.AuditLag)
+	for condition, n := range status.Ailing {
+		gauge("shards_ailing", "Shards that are down, waiting for a voucher, short of a replica, or moving.", float64(n), "condition", string(condition))
+	}
+	for _, t := range status.Troubles {
+		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))
+	}
+	gauge("audit_lag_seconds", "The worst audit lag of any server, or of this gateway's receipts.", status.AuditLag)
 	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))
 	for class, n := range status.Sent.byClass() {
 		counter("sent_bytes_total", "Bytes that this gateway sent to servers.", float64(n), "class", class)
 	}
 	for _, s := range status.Servers {
+		of := func(more ...string) []string { return append(more, "server", s.Name, "firm", s.Firm) }
 		for _, state := range []string{"trusted", "suspected", "exposed"} {
-			gauge("server_state", "1 for the state that a server is in.", flag[s.State == state], "server", s.Name, "firm", s.Firm, "state", state)
+			gauge("server_state", "1 for the state that a server is in.", flag[s.State == state], of("state", state)...)
 		}
-		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], "server", s.Name)
-		gauge("server_leads", "Shards that the server leads.", float64(s.Leads), "server", s.Name)
-		gauge("server_waiting", "Shards in which the server lacks a voucher.", float64(s.Waiting), "server", s.Name)
-		gauge("server_audit_lag_seconds", "The audit lag that the server reports.", s.AuditLag, "server", s.Name)
-		gauge("server_log_bytes", "The size of the server's log.", float64(s.LogBytes), "server", s.Name)
-		counter("server_cpu_seconds_total", "Processor time that the server has used.", s.CPU, "server", s.Name)
+		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], of()...)
+		gauge("server_seats", "Shards in which the server has a seat.", float64(s.Seats), of()...)
+		if !s.Reachable || s.State == "exposed" {
+			continue // the rest is its word, which would be old or worthless
+		}
+		gauge("server_leads", "Shards that the server leads.", float64(s.Leads), of()...)
+		gauge("server_waiting", "Shards in which the server lacks a voucher.", float64(s.Waiting), of()...)
+		gauge("server_audit_lag_seconds", "The audit lag of the streams that the server witnesses.", s.AuditLag, of()...)
+		gauge("server_log_bytes", "The size of the server's log.", float64(s.LogBytes), of()...)
+		if s.DiskSize > 0 {
+			gauge("server_disk_free_bytes", "Free space on the server's disk.", float64(s.DiskFree), of()...)
+			gauge("server_disk_size_bytes", "The size of the server's disk.", float64(s.DiskSize), of()...)
+		}
+		counter("server_operations_total", "Operations that the server has answered.", float64(s.Served), of()...)
+		counter("server_cpu_seconds_total", "Processor time that the server has used.", s.CPU, of()...)
 		for class, n := range s.Sent.byClass() {
-			counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), "server", s.Name, "class", class)
+			counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), of("class", class)...)
 		}
 	}
 	held := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}
-	for _, e := range v.evidence() {
+	for _, e := range v.client.Evidence() {
 		held[e.Kind]++
 	}
 	for kind, n := range held {

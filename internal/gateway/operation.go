@@ -65,7 +65,9 @@ func (g *Gateway) do(ctx context.Context, door string, op client.Op) (*client.Re
 			problem = explain(op, err)
 		}
 	}
-	g.metrics.observe(door, op.Kind, outcomeOf(op, result, problem), time.Since(start))
+	took := time.Since(start)
+	g.metrics.observe(door, op.Kind, outcomeOf(op, result, problem), took)
+	g.history.observe(op.Kind, problem, took)
 	return result, problem
 }
 

@@ -2,23 +2,11 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/wire"
 )
-
-const lookEvery = time.Second // as often as the client polls
-
-// look notes which servers answer, so that writes need not ask the client.
-func (g *Gateway) look() {
-	reachable := map[charter.ID]bool{}
-	for _, s := range g.client.Status().Servers {
-		reachable[g.cfg.Charter.Named(s.Name).ID] = s.Reachable
-	}
-	g.reachable.Store(&reachable)
-}
 
 // probe holds a write back until its key can be read, if its shard seems to lack
 // a quorum. A write that is sent into an outage stays in doubt, but one that was
@@ -27,9 +15,9 @@ func (g *Gateway) probe(ctx context.Context, op client.Op) *Problem {
 	if op.Kind == client.Get {
 		return nil
 	}
-	c, reachable, answering := g.cfg.Charter, *g.reachable.Load(), 0
+	c, seen, answering := g.charter(), *g.seen.Load(), 0
 	for _, id := range c.Seats(c.ShardOf(wire.Sum(op.Key))) {
-		if reachable[id] {
+		if seen[id].reachable {
 			answering++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,7 +71,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	case op.Kind != client.Get:
 		h.Set("ETag", ETag(result.Index))
 	default:
-		if writer := g.cfg.Charter.Member(result.Writer); writer != nil {
+		if writer := g.charter().Member(result.Writer); writer != nil {
 			h.Set(WriterHeader, writer.Name)
 		}
 		send(w, "application/octet-stream", result.Value)
@@ -100,9 +101,9 @@ func parseOp(r *http.Request, key string) (client.Op, *Problem) {
 	}
 
 	// A condition that is ignored would overwrite a record, so none ever is. On a
-	// get If-None-Match only offers to save bytes, and the offer is declined.
+	// get If-None-Match with a tag only offers to save bytes, and the offer is declined.
 	match, noneMatch := r.Header.Values("If-Match"), r.Header.Values("If-None-Match")
-	if op.Kind == client.Get {
+	if op.Kind == client.Get && !slices.Contains(noneMatch, "*") {
 		noneMatch = nil
 	}
 	if conditions := len(match) + len(noneMatch); conditions > 0 {

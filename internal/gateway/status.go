@@ -2,22 +2,28 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 )
 
 // Status is the body of /v1/status: the union as one firm sees it. A server's
 // state is this gateway's own judgement; its other figures are its own word.
 type Status struct {
-	Name   string `json:"name"`  // the union's
-	Union  string `json:"union"` // the hash of its charter
-	Firm   string `json:"firm"`  // the gateway's
-	Client string `json:"client"`
-	Shards int    `json:"shards"`
+	Name    string `json:"name"`            // the union's
+	Union   string `json:"union"`           // the hash of its charter
+	Version int    `json:"charter_version"` // the number of amendments
+	Firm    string `json:"firm"`            // the gateway's
+	Client  string `json:"client"`
+	Shards  int    `json:"shards"`
 	// Serving is how many shards the reachable servers say that they lead.
-	Serving  int            `json:"serving"`
-	Servers  []ServerStatus `json:"servers"`
-	AuditLag float64        `json:"audit_lag_s"` // the worst
+	Serving int `json:"serving"`
+	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
+	Ailing   map[Condition]int `json:"ailing"`
+	Troubles []Trouble         `json:"troubles"`
+	Servers  []ServerStatus    `json:"servers"`
+	AuditLag float64           `json:"audit_lag_s"` // the worst
 	// Receipts is how many of the gateway's receipts still await a witness.
 	Receipts int     `json:"unconfirmed_receipts"`
 	Sent     Traffic `json:"sent_bytes"` // by the gateway
@@ -27,13 +33,19 @@ type Status struct {
 type ServerStatus struct {
 	Name      string  `json:"name"`
 	Firm      string  `json:"firm"`
-	State     string  `json:"state"` // trusted, suspected or exposed
+	State     string  `json:"state"`    // trusted, suspected or exposed
+	Standing  string  `json:"standing"` // active, draining or evicted
 	Reachable bool    `json:"reachable"`
+	Seats     int     `json:"seats"`
 	Leads     int     `json:"leads"`
 	Waiting   int     `json:"waiting"` // shards that lack a voucher
 	AuditLag  float64 `json:"audit_lag_s"`
+	Served    uint64  `json:"served"` // operations, since it started
+	Rate      float64 `json:"ops_s"`
 	CPU       float64 `json:"cpu_s"`
 	LogBytes  uint64  `json:"log_bytes"`
+	DiskFree  uint64  `json:"disk_free_bytes"`
+	DiskSize  uint64  `json:"disk_size_bytes"`
 	Sent      Traffic `json:"sent_bytes"`
 }
 
@@ -45,27 +57,38 @@ type Traffic struct {
 	Ping       uint64 `json:"ping"`
 }
 
-// Evidence is one item in the body of /v1/evidence.
-type Evidence struct {
-	ID     string `json:"id"`
-	Kind   string `json:"kind"` // fork, deviation, challenge or loss
-	Server string `json:"server"`
-}
-
 func (g *Gateway) status(ctx context.Context) Status {
-	c, polled := g.cfg.Charter, g.client.Refresh(ctx)
+	polled := g.client.Refresh(ctx)
+	c, seen := g.charter(), *g.seen.Load()
 	status := Status{
-		Name: c.Name(), Union: c.Union().String(), Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
+		Name: c.Name(), Union: c.Union().String(), Version: c.Version(),
+		Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
 	}
 	for _, s := range polled.Servers {
+		m := c.Member(s.ID)
+		if m.Standing != charter.Active && len(c.ShardsOf(s.ID)) == 0 && s.State != "exposed" {
+			continue // it has retired
+		}
 		status.Servers = append(status.Servers, ServerStatus{
-			Name: s.Name, Firm: s.Firm, State: s.State, Reachable: s.Reachable, Leads: s.Leads, Waiting: s.Waiting,
-			AuditLag: s.AuditLag.Seconds(), CPU: s.CPU.Seconds(), LogBytes: s.LogBytes, Sent: Traffic(s.Sent),
+			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: m.Standing.String(), Reachable: s.Reachable,
+			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, AuditLag: s.AuditLag.Seconds(),
+			Served: s.Served, Rate: seen[s.ID].pace.served, CPU: s.CPU.Seconds(),
+			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})
 	}
 	status.Serving = serving(polled, c.Shards())
+	status.Ailing, status.Troubles = diagnose(c, polled.Servers)
 	return status
+}
+
+// label tells a server whose key was rotated from the successor that has its name.
+func label(c *charter.Charter, id charter.ID) string {
+	name := c.Member(id).Name
+	if c.Named(name).ID != id {
+		return fmt.Sprint(name, "#", id)
+	}
+	return name
 }
 
 // serving is capped because two servers may each claim a shard, when one was
@@ -78,14 +101,4 @@ func serving(status client.Status, shards int) int {
 		}
 	}
 	return min(n, shards)
-}
-
-func (g *Gateway) evidence() []Evidence { return listed(g.client.Evidence()) }
-
-func listed(files []client.Evidence) []Evidence {
-	list := []Evidence{} // none is [], not null
-	for _, e := range files {
-		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: e.Server})
-	}
-	return list
 }

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+)
+
+const lookEvery = 2 * time.Second
+
+// A sight is what the gateway has noted of one server, so that operations need
+// not ask the client.
+type sight struct {
+	reachable bool
+	pace      pace
+	// The figures from which the next pace is reckoned, and when the server gave them.
+	served uint64
+	sent   client.Traffic
+	at     time.Time
+}
+
+// A pace is operations and bytes a second.
+type pace struct{ served, data, audit float64 }
+
+// look notes what the client knows by now, and adds a sample to the history. It
+// asks no server anything.
+func (g *Gateway) look() {
+	status, now := g.client.Status(), time.Now()
+	before, seen := *g.seen.Load(), make(map[charter.ID]sight, len(status.Servers))
+	var union pace
+	for i := range status.Servers {
+		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
+		seen[status.Servers[i].ID] = s
+		union = pace{union.served + s.pace.served, union.data + s.pace.data, union.audit + s.pace.audit}
+	}
+	g.seen.Store(&seen)
+	if failed, last := g.history.sample(now, union, status.AuditLag); failed > 0 {
+		g.cfg.Logger.Warn("operations failed", "count", failed, "last_outcome", last.Outcome, "last_error", last.Reason)
+	}
+}
+
+// update reckons a pace between two of the server's own reports. Servers are
+// polled at different times, and some seldom, so paces add up and counts do not.
+func (s sight) update(server *client.ServerStatus, now time.Time) sight {
+	next := sight{reachable: server.Reachable, served: server.Served, sent: server.Sent, at: now.Add(-server.Age)}
+	elapsed := next.at.Sub(s.at).Seconds()
+	switch restarted := next.served < s.served || next.sent.Data < s.sent.Data || next.sent.Audit < s.sent.Audit; {
+	case !server.Reachable || !s.reachable || restarted || server.State == "exposed":
+	case elapsed < 0.5: // the same report, or too short a time to go by
+		return s
+	default:
+		rate := func(from, to uint64) float64 { return float64(to-from) / elapsed }
+		next.pace = pace{rate(s.served, next.served), rate(s.sent.Data, next.sent.Data), rate(s.sent.Audit, next.sent.Audit)}
+	}
+	return next
+}

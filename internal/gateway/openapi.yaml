@@ -1,0 +1,394 @@
+openapi: 3.0.3
+info:
+  title: Ledgerwatch gateway
+  version: "1"
+  description: |
+    A gateway is one firm's door to a union. Whoever reaches it acts as its client, so it
+    listens on loopback, or else demands a TLS client certificate. Without TLS it answers
+    403 to any `Host` but a loopback name. Whatever takes GET takes HEAD too.
+
+    Fields may be added to any object: ignore those that you do not know.
+  license: {name: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:8080
+tags:
+  - {name: records, description: "Keys and values, one key at a time."}
+  - {name: union, description: The union as this firm sees it.}
+  - {name: evidence, description: "Proofs, challenges and admissions of loss."}
+  - {name: gateway, description: The gateway itself.}
+
+paths:
+  /v1/kv/{key}:
+    parameters:
+      - name: key
+        in: path
+        required: true
+        description: 1 to 1,024 bytes of any kind, percent-encoded. Slashes and dots mean nothing. There must be no query.
+        schema: {type: string, minLength: 1}
+      - name: If-Match
+        in: header
+        description: Only if the key is at this one revision.
+        schema: {type: string, example: '"17"'}
+      - name: If-None-Match
+        in: header
+        description: Only if the key is absent. Give one condition at most.
+        schema: {type: string, enum: ["*"]}
+    get:
+      operationId: get
+      tags: [records]
+      summary: Read a key. The answer is never stale.
+      responses:
+        "200":
+          description: The value.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+            Ledgerwatch-Writer: {description: The client that signed the value., schema: {type: string}}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "404": {$ref: "#/components/responses/Absent"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: put
+      tags: [records]
+      summary: Write a key.
+      requestBody:
+        description: The value, of up to 1 MiB.
+        content: {"*/*": {schema: {type: string, format: binary, maxLength: 1048576}}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+    delete:
+      operationId: delete
+      tags: [records]
+      summary: Delete a key.
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "404": {$ref: "#/components/responses/Absent"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+
+  /v1/status:
+    get:
+      operationId: status
+      tags: [union]
+      summary: Servers and shards, as of three seconds ago at most.
+      description: The gateway first polls whoever it has not asked lately, which takes up to a second.
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/history:
+    get:
+      operationId: history
+      tags: [union]
+      summary: A sample for every two seconds of the last hour that the gateway has run.
+      parameters:
+        - name: from
+          in: query
+          description: Leave out samples from before this time, in milliseconds since 1970. The newest is always given.
+          schema: {type: integer, format: int64}
+      responses:
+        "200":
+          description: The samples, oldest first.
+          content: {application/json: {schema: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Sample"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+  /v1/charter:
+    get:
+      operationId: charter
+      tags: [union]
+      summary: The charter, with every amendment and move that the gateway knows.
+      responses:
+        "200":
+          description: The file that `--charter` takes.
+          content: {application/json: {schema: {type: object}}}
+
+  /v1/evidence:
+    get:
+      operationId: listEvidence
+      tags: [evidence]
+      summary: Proofs, admissions of loss, and challenges that are overdue.
+      responses:
+        "200": {$ref: "#/components/responses/EvidenceList"}
+  /v1/cleared:
+    get:
+      operationId: listCleared
+      tags: [evidence]
+      summary: The last few challenges that were overdue and are now answered.
+      responses:
+        "200": {$ref: "#/components/responses/EvidenceList"}
+  /v1/evidence/{id}:
+    parameters: [{$ref: "#/components/parameters/EvidenceID"}]
+    get:
+      operationId: evidenceFile
+      tags: [evidence]
+      summary: A file, for `ledgerwatch-verify`.
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        "404": {$ref: "#/components/responses/Absent"}
+  /v1/evidence/{id}/answer:
+    parameters: [{$ref: "#/components/parameters/EvidenceID"}]
+    get:
+      operationId: answerFile
+      tags: [evidence]
+      summary: The answer that cleared a challenge.
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        "404": {$ref: "#/components/responses/Absent"}
+  /v1/evidence/{id}/verdict:
+    parameters: [{$ref: "#/components/parameters/EvidenceID"}]
+    get:
+      operationId: verdict
+      tags: [evidence]
+      summary: What the verifier says of a file, and of its answer if it has one.
+      responses:
+        "200":
+          description: The verdict. Its texts quote keys that other firms chose, so escape them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        "404": {$ref: "#/components/responses/Absent"}
+        "500": {$ref: "#/components/responses/Invalid"}
+
+  /healthz:
+    get:
+      operationId: health
+      tags: [gateway]
+      summary: Whether the gateway runs. Whether the union serves is in the status.
+      responses:
+        "200": {description: It runs., content: {text/plain: {}}}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [gateway]
+      summary: The gateway's metrics, and every server's, for Prometheus.
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+  /v1/openapi.yaml:
+    get:
+      operationId: openAPI
+      tags: [gateway]
+      summary: This file.
+      responses:
+        "200": {description: The file., content: {application/yaml: {}}}
+  /:
+    get:
+      operationId: console
+      tags: [gateway]
+      summary: The console.
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      tags: [gateway]
+      summary: One of the console's scripts, styles or pictures.
+      parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The file., content: {"*/*": {}}}
+        "404": {description: There is no such file., content: {text/plain: {}}}
+
+components:
+  parameters:
+    EvidenceID: {name: id, in: path, required: true, schema: {type: string}}
+
+  headers:
+    ETag:
+      description: The key's revision. Revisions are per shard, and a key's only ever rise.
+      required: true
+      schema: {type: string, pattern: '^"[0-9]+"$'}
+    Receipt:
+      description: The server's signed reply, as an evidence file in base64.
+      required: true
+      schema: {type: string, format: byte}
+
+  responses:
+    Written:
+      description: The write is on a majority of its shard's replicas. The ETag is the revision that it wrote.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+        Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+    Absent:
+      description: There is no such key or file. An absent key has a receipt too.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Conflict:
+      description: The condition did not hold, and nothing was changed. If the key exists, the ETag is its revision.
+      headers:
+        Ledgerwatch-Receipt: {$ref: "#/components/headers/Receipt"}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Invalid:
+      description: Sending it again will not help. The error says what will.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Denied:
+      description: The charter's access rules do not let this gateway's client do that, or the `Host` is not served.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Refused:
+      description: It had no effect, and may be sent again.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unknown:
+      description: The write may have taken effect, or may yet. Repeat it only with a condition.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    File:
+      description: An evidence file.
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    EvidenceList:
+      description: The list.
+      content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Evidence"}}}}
+
+  schemas:
+    Problem:
+      type: object
+      required: [outcome, error]
+      properties:
+        outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
+        error: {type: string, description: "What happened, and what to do."}
+
+    Status:
+      type: object
+      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, servers, audit_lag_s, unconfirmed_receipts, sent_bytes]
+      properties:
+        name: {type: string, description: The union's.}
+        union: {type: string, description: The hash of the founding charter.}
+        charter_version: {type: integer, description: The number of amendments.}
+        firm: {type: string, description: The gateway's.}
+        client: {type: string, description: The client as which the gateway speaks.}
+        shards: {type: integer}
+        serving: {type: integer, description: Shards that reachable servers say they lead.}
+        ailing:
+          type: object
+          description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
+          required: [down, waiting, short, moving]
+          properties:
+            down: {type: integer, description: Two or three seats are missing.}
+            waiting: {type: integer, description: "A replica has restarted, and lacks a voucher."}
+            short: {type: integer, description: One seat is missing.}
+            moving: {type: integer, description: A seat is due to go to its home.}
+        troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
+        servers:
+          type: array
+          description: Those that have retired and hold no seat are left out, unless they are exposed.
+          items: {$ref: "#/components/schemas/Server"}
+        audit_lag_s: {type: number, description: "The worst of any server, or of this gateway's receipts."}
+        unconfirmed_receipts: {type: integer, description: This gateway's receipts that still await a witness.}
+        sent_bytes: {$ref: "#/components/schemas/Traffic"}
+    Trouble:
+      type: object
+      description: The shards that are in one condition because of one server.
+      required: [condition, server, shards]
+      properties:
+        condition: {type: string, enum: [down, waiting, short, moving]}
+        server: {type: string, description: "The one that is missing, whose voucher is awaited, or that is to take a seat."}
+        shards: {type: array, items: {type: integer}}
+    Server:
+      type: object
+      description: The state is this gateway's own finding. From `leads` on, the figures are the server's word.
+      required: [name, firm, state, standing, reachable, seats, leads, waiting, audit_lag_s, served, ops_s, cpu_s, log_bytes, disk_free_bytes, disk_size_bytes, sent_bytes]
+      properties:
+        name: {type: string, description: "Once its key is rotated, the old server is NAME#ID."}
+        firm: {type: string}
+        state: {type: string, enum: [trusted, suspected, exposed]}
+        standing: {type: string, enum: [active, draining, evicted]}
+        reachable: {type: boolean, description: It answers this gateway.}
+        seats: {type: integer}
+        leads: {type: integer}
+        waiting: {type: integer, description: Shards in which it lacks a voucher.}
+        audit_lag_s: {type: number, description: Of the streams that it witnesses.}
+        served: {type: integer, description: Operations since it started.}
+        ops_s: {type: number}
+        cpu_s: {type: number}
+        log_bytes: {type: integer}
+        disk_free_bytes: {type: integer}
+        disk_size_bytes: {type: integer, description: 0 if unknown.}
+        sent_bytes: {$ref: "#/components/schemas/Traffic"}
+    Traffic:
+      type: object
+      required: [data, commitment, audit, ping]
+      properties:
+        data: {type: integer, description: "Requests, replies and replication."}
+        commitment: {type: integer, description: The authenticators and clients' signatures on those.}
+        audit: {type: integer, description: "Feeds, reports, challenges, answers, releases and evidence."}
+        ping: {type: integer}
+    Sample:
+      type: object
+      description: |
+        A figure is absent if there was nothing to measure. While nobody asks for the status, 16 servers
+        are polled a second, so in a large union the union's figures are averages over a longer time.
+      required: [unix_ms, ops_s, audit_lag_s, gateway_ops_s]
+      properties:
+        unix_ms: {type: integer, format: int64}
+        ops_s: {type: number, description: The whole union's.}
+        audit_lag_s: {type: number}
+        audit_ratio: {type: number, description: "Audit ÷ data, of the bytes that servers send."}
+        gateway_ops_s: {type: number}
+        read_p99_ms: {type: number, description: "At this gateway, failures included."}
+        write_p99_ms: {type: number}
+
+    Evidence:
+      type: object
+      required: [id, kind, server]
+      properties:
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        server: {type: string}
+    Kind: {type: string, enum: [fork, deviation, challenge, loss]}
+    Verdict:
+      type: object
+      required: [id, kind, server, firm, finding, text, bytes, answered]
+      properties:
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        server: {type: string}
+        firm: {type: string}
+        finding: {type: string, enum: [guilty, open, cleared, loss]}
+        text: {type: string, description: What `ledgerwatch-verify` prints.}
+        bytes: {type: integer, description: The size of the file.}
+        answered: {type: boolean, description: There is an answer to download.}
+        guilt: {$ref: "#/components/schemas/Guilt"}
+    Guilt:
+      type: object
+      required: [shard, incarnation, position, signed, required]
+      properties:
+        shard: {type: integer}
+        incarnation: {type: string}
+        position: {type: integer}
+        before: {type: array, description: The entries just before a deviation., items: {$ref: "#/components/schemas/Entry"}}
+        signed: {type: string, description: What the server signed.}
+        required: {type: string, description: What the rules required.}
+        touched: {$ref: "#/components/schemas/Damage"}
+    Entry:
+      type: object
+      required: [position, input, text]
+      properties:
+        position: {type: integer}
+        input: {type: boolean}
+        text: {type: string}
+    Damage:
+      type: object
+      description: The least that was touched, as a proof holds only one deviation.
+      required: [touches, clients, whole_shard]
+      properties:
+        touches: {type: array, nullable: true, items: {$ref: "#/components/schemas/Touch"}}
+        clients: {type: array, nullable: true, items: {type: string}}
+        whole_shard: {type: boolean, description: Any key of the shard may be affected.}
+    Touch:
+      type: object
+      required: [key_base64, client, firm, op, place]
+      properties:
+        key_base64: {type: string, format: byte}
+        client: {type: string}
+        firm: {type: string}
+        op: {type: string, enum: [get, put, delete]}
+        place: {type: string, enum: [signed, required, cause, later]}

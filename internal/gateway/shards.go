@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+)
+
+// A Condition is a way in which a shard can ail. It can be in several at once.
+type Condition string
+
+// The conditions. A seat is missing if its server is exposed or evicted, or does
+// not answer this gateway.
+const (
+	Down    Condition = "down"    // two or three seats are missing
+	Waiting Condition = "waiting" // a replica has restarted, and lacks a voucher
+	Short   Condition = "short"   // one seat is missing
+	Moving  Condition = "moving"  // a seat is due to go to its home
+)
+
+var conditions = []Condition{Down, Waiting, Short, Moving} // worst first
+
+// A Trouble lists the shards that are in one condition because of one server: the
+// one that is missing, whose voucher is awaited, or that is to take a seat.
+type Trouble struct {
+	Condition Condition       `json:"condition"`
+	Server    string          `json:"server"`
+	Shards    []charter.Shard `json:"shards"`
+}
+
+// diagnose counts the shards in each condition, and lists the troubles, worst first.
+func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]int, []Trouble) {
+	type cause struct {
+		condition Condition
+		server    charter.ID
+	}
+	found := map[cause][]charter.Shard{}
+	note := func(condition Condition, server charter.ID, shard charter.Shard) {
+		found[cause{condition, server}] = append(found[cause{condition, server}], shard)
+	}
+	usable, missing := map[charter.ID]bool{}, map[charter.Shard][]charter.ID{}
+	for _, s := range servers {
+		if usable[s.ID] = s.Reachable && s.State != "exposed" && c.Member(s.ID).Standing != charter.Evicted; !usable[s.ID] {
+			for _, shard := range c.ShardsOf(s.ID) {
+				missing[shard] = append(missing[shard], s.ID)
+			}
+		}
+		for _, wait := range s.Waits {
+			// A server is believed only about its own shards.
+			_, holds := c.SeatOf(wait.Shard, s.ID)
+			if _, fellow := c.SeatOf(wait.Shard, wait.For); holds && fellow {
+				note(Waiting, wait.For, wait.Shard)
+			}
+		}
+	}
+	for shard, ids := range missing {
+		for _, id := range ids {
+			if len(ids) == 1 {
+				note(Short, id, shard)
+			} else {
+				note(Down, id, shard)
+			}
+		}
+	}
+	for shard := range charter.Shard(c.Shards()) {
+		seats := c.Seats(shard)
+		for _, home := range c.Home(shard) {
+			if !slices.Contains(seats[:], home) && usable[home] {
+				note(Moving, home, shard)
+			}
+		}
+	}
+
+	counts, troubles := map[Condition]int{}, []Trouble{}
+	causes := slices.SortedFunc(maps.Keys(found), func(a, b cause) int { return cmp.Compare(a.server, b.server) })
+	for _, condition := range conditions {
+		var all []charter.Shard
+		for _, cause := range causes {
+			if cause.condition == condition {
+				troubles = append(troubles, Trouble{condition, label(c, cause.server), distinct(found[cause])})
+				all = append(all, troubles[len(troubles)-1].Shards...)
+			}
+		}
+		counts[condition] = len(distinct(all))
+	}
+	return counts, troubles
+}
+
+func distinct(shards []charter.Shard) []charter.Shard {
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
