@@ -17,6 +17,9 @@ const remembered = 1 << 15
 // never changes an answer, as a member has one key for ever. It is safe for
 // concurrent use.
 type Checker struct {
+	// Verify may be replaced, before the first use, by a quicker way to the same answers.
+	Verify func(key *keys.Public, purpose keys.Purpose, union, digest wire.Hash, sig keys.Signature) bool
+
 	charter atomic.Pointer[charter.Charter]
 
 	mu           sync.Mutex
@@ -25,7 +28,7 @@ type Checker struct {
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	checker := &Checker{young: map[wire.Hash]struct{}{}}
+	checker := &Checker{Verify: (*keys.Public).Verify, young: map[wire.Hash]struct{}{}}
 	checker.Learn(c)
 	return checker
 }
@@ -56,7 +59,7 @@ func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Ha
 	if known {
 		return true
 	}
-	if !m.Key.Verify(purpose, c.Charter().Union(), digest, sig) {
+	if !c.Verify(m.Key, purpose, c.Charter().Union(), digest, sig) {
 		return false
 	}
 	c.mu.Lock()
