@@ -12,8 +12,8 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// routesSettle is how long members get to notice new routes. They look every
-// 100 ms, and a change of route ends the connections that took the old one.
+// routesSettle is how long members get to notice new routes. They send by none
+// older than 100 ms, and a change of route ends the connections that took the old one.
 const routesSettle = 350 * time.Millisecond
 
 // A network decides where each member dials each server: the server itself, a

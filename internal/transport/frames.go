@@ -44,7 +44,9 @@ type conn struct {
 func (c *conn) exchange(q *queue, idle time.Duration) error {
 	var reader sync.WaitGroup
 	reader.Go(func() { c.end(c.read()) })
+	q.writeTo(c)
 	c.end(c.write(q, idle))
+	q.writeTo(nil)
 	reader.Wait()
 	return context.Cause(c.ctx)
 }
@@ -57,7 +59,6 @@ func (c *conn) write(q *queue, idle time.Duration) error {
 		defer ticker.Stop()
 		look = ticker.C
 	}
-	var spare []outgoing
 	for unused := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -73,22 +74,31 @@ func (c *conn) write(q *queue, idle time.Duration) error {
 				signal(q.wake) // the frames are for the next connection
 				return nil
 			}
-			batch := q.take(spare)
-			err := c.writeBatch(batch)
-			spare, unused = q.done(batch), 0
-			if err != nil {
-				return err
-			}
-			c.used.Store(true)
+			q.writing.Lock()
+			batch := q.take(q.spare)
+			c.wrote(q, batch, c.writeBatch(batch))
+			q.writing.Unlock()
 		}
+	}
+}
+
+// wrote finishes with a batch, and with the connection if it failed.
+func (c *conn) wrote(q *queue, batch []outgoing, err error) {
+	q.spare = q.done(batch)
+	if c.used.Store(true); err != nil {
+		c.end(err)
 	}
 }
 
 // writeBatch packs frames into full records, and those into few system calls.
 func (c *conn) writeBatch(batch []outgoing) error {
+	c.socket.cork()
+	return errors.Join(c.pack(batch), c.socket.uncork())
+}
+
+func (c *conn) pack(batch []outgoing) error {
 	w := records.Get().(*bufio.Writer)
 	w.Reset(c.tls)
-	c.socket.cork()
 	var sum Tally
 	var prefix [binary.MaxVarintLen64]byte
 	for i := range batch {
@@ -104,7 +114,7 @@ func (c *conn) writeBatch(batch []outgoing) error {
 		sum.Add(out.tally)
 	}
 	c.t.sent.add(sum)
-	err := errors.Join(w.Flush(), c.socket.uncork())
+	err := w.Flush()
 	w.Reset(nil)
 	records.Put(w)
 	return err

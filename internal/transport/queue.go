@@ -32,11 +32,15 @@ type outgoing struct {
 	tally Tally
 }
 
-// A queue holds the frames that wait for one connection. Any goroutine may push;
-// one takes.
+// A queue holds the frames that wait for one connection. Any goroutine may push.
 type queue struct {
 	account *account
 	wake    chan struct{} // signalled when the queue stops being empty
+
+	// Whoever takes frames and writes them holds writing.
+	writing sync.Mutex
+	conn    *conn // nil unless one is open
+	spare   []outgoing
 
 	mu     sync.Mutex
 	frames []outgoing
@@ -46,21 +50,17 @@ type queue struct {
 
 func newQueue(a *account) *queue { return &queue{account: a, wake: make(chan struct{}, 1)} }
 
-func (q *queue) push(frame []byte, tally Tally) bool {
+// push reports whether the frame is the first, and so calls for a signal or a Flush.
+func (q *queue) push(frame []byte, tally Tally) (first, ok bool) {
 	size := len(frame) + frameOverhead
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	if q.closed || q.bytes+size > maxQueued || !q.account.reserve(size) {
-		q.mu.Unlock()
-		return false
+		return false, false
 	}
 	q.bytes += size
 	q.frames = append(q.frames, outgoing{frame, tally})
-	first := len(q.frames) == 1
-	q.mu.Unlock()
-	if first {
-		signal(q.wake)
-	}
-	return true
+	return len(q.frames) == 1, true
 }
 
 // take returns all the frames, and fills spare next. They count against the

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 )
 
-const routesPoll = 100 * time.Millisecond
+// No frame is sent by routes older than routesFresh. The file is looked at when
+// one is sent, and only seldom otherwise, so that an idle member can sleep.
+const routesFresh, routesPoll = 100 * time.Millisecond, 2 * time.Second
 
 // route returns where to dial a server. A wrong route can only lose frames:
 // whoever answers must still hold the server's key.
@@ -21,8 +24,11 @@ func (t *Transport) route(to *charter.Member) string {
 
 // A routesFile keeps a transport's routes equal to those in its file.
 type routesFile struct {
-	t    *Transport
-	seen fs.FileInfo // nil while the file is missing
+	t *Transport
+
+	mu       sync.Mutex
+	polledAt time.Time
+	seen     fs.FileInfo // nil while the file is missing
 	// settled is set once the file has been read twice unchanged. Timestamps are
 	// coarse, so a write just after the first read may leave no other trace.
 	settled bool
@@ -34,10 +40,23 @@ func (f *routesFile) run() {
 	for {
 		select {
 		case <-ticker.C:
-			f.poll()
+			f.refresh()
 		case <-f.t.ctx.Done():
 			return
 		}
+	}
+}
+
+// refresh polls the file, if there is one and that is due.
+func (f *routesFile) refresh() {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.polledAt) >= routesFresh {
+		f.polledAt = time.Now()
+		f.poll()
 	}
 }
 

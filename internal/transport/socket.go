@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -17,6 +18,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // and moves many records with each.
 type socket struct {
 	net.Conn
+	raw   syscall.RawConn // nil if there is none
 	stall time.Duration
 
 	// Owned by whoever reads.
@@ -33,8 +35,12 @@ type socket struct {
 func newSocket(c net.Conn, stall time.Duration) *socket {
 	// Go has already set TCP_NODELAY, and keep-alives that end idle connections
 	// to dead peers.
-	boundUnacknowledged(c, stall)
-	return &socket{Conn: c, stall: stall}
+	s := &socket{Conn: c, stall: stall}
+	if tcp, ok := c.(*net.TCPConn); ok {
+		s.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
+	}
+	boundUnacknowledged(s.raw, stall)
+	return s
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -64,7 +70,34 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.out == nil {
+		s.out = buffers.Get().(*[bufferSize]byte)
+	}
+}
+
+// tryCork is cork if the whole buffer is free, and nothing is being written.
+func (s *socket) tryCork() bool {
+	if !s.mu.TryLock() {
+		return false
+	}
+	defer s.mu.Unlock()
+	if s.out != nil {
+		return false
+	}
 	s.out = buffers.Get().(*[bufferSize]byte)
+	return true
+}
+
+// tryUncork is uncork if that needs no waiting. What it cannot send stays corked.
+func (s *socket) tryUncork() (done bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sent := writeNow(s.raw, s.out[:s.pending])
+	if s.pending = copy(s.out[:], s.out[sent:s.pending]); s.pending == 0 {
+		buffers.Put(s.out)
+		s.out = nil
+	}
+	return s.out == nil
 }
 
 func (s *socket) uncork() error {

@@ -3,9 +3,11 @@
 package transport
 
 import (
-	"net"
+	"syscall"
 	"time"
 )
 
 // boundUnacknowledged leaves a black hole to be found when the send buffer fills.
-func boundUnacknowledged(net.Conn, time.Duration) {}
+func boundUnacknowledged(syscall.RawConn, time.Duration) {}
+
+func writeNow(syscall.RawConn, []byte) int { return 0 }

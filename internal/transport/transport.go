@@ -80,16 +80,17 @@ var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, b
 
 // A Transport is one member's connections. It is safe for concurrent use.
 type Transport struct {
-	cfg      Config
-	timing   timing
-	self     *charter.Member
-	log      *slog.Logger
-	cert     tls.Certificate
-	listener net.Listener
-	routes   atomic.Pointer[map[string]string]
-	links    [][lanes]atomic.Pointer[link] // by server's ID, made on first use
-	inbound  inbound
-	sent     counters
+	cfg        Config
+	timing     timing
+	self       *charter.Member
+	log        *slog.Logger
+	cert       tls.Certificate
+	listener   net.Listener
+	routes     atomic.Pointer[map[string]string]
+	routesFile *routesFile                   // or nil
+	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
+	inbound    inbound
+	sent       counters
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -126,9 +127,9 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.routes.Store(new(map[string]string))
 	if cfg.Routes != "" {
-		watch := &routesFile{t: t}
-		watch.poll()
-		t.running.Go(watch.run)
+		t.routesFile = &routesFile{t: t}
+		t.routesFile.refresh()
+		t.running.Go(t.routesFile.run)
 	}
 	if self.Server {
 		t.running.Go(t.accept)
@@ -155,21 +156,43 @@ func (t *Transport) Addr() net.Addr {
 // blocks. The frame is not copied, so the caller must not change it afterwards.
 // A frame to a client takes the lane of its connection.
 func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
-	if len(frame) > MaxFrame || lane >= lanes {
-		return false
+	q, first := t.push(to, lane, frame, tally)
+	if first {
+		signal(q.wake)
 	}
+	return q != nil
+}
+
+// push returns the queue that took a frame, or nil, and whether it was empty.
+func (t *Transport) push(to Peer, lane Lane, frame []byte, tally Tally) (q *queue, first bool) {
+	if len(frame) > MaxFrame || lane >= lanes {
+		return nil, false
+	}
+	if q = t.queue(to, lane); q != nil {
+		if first, ok := q.push(frame, tally); ok {
+			return q, first
+		}
+	}
+	return nil, false
+}
+
+func (t *Transport) queue(to Peer, lane Lane) *queue {
 	if to.Conn != 0 {
-		q, ok := t.inbound.replies.Load(to)
-		return ok && q.(*queue).push(frame, tally)
+		found, _ := t.inbound.replies.Load(to)
+		q, _ := found.(*queue)
+		return q
 	}
 	if m := t.charter().Member(to.Member); m == nil || !m.Server {
-		return false
+		return nil
 	}
+	t.routesFile.refresh()
 	l := t.links[to.Member][lane].Load()
 	if l == nil {
-		l = t.startLink(to.Member, lane)
+		if l = t.startLink(to.Member, lane); l == nil {
+			return nil
+		}
 	}
-	return l != nil && l.queue.push(frame, tally)
+	return l.queue
 }
 
 // Sent returns the bytes written to connections so far. A frame's length prefix

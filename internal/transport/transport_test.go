@@ -202,6 +202,41 @@ func TestFramesArriveInOrderAndAreCounted(t *testing.T) {
 	}
 }
 
+// The receiver reads nothing until all is sent, which is far more than the kernel holds.
+func TestBurstsKeepTheirOrderAndNeverWait(t *testing.T) {
+	u := newUnion(t)
+	u.timing.stall = patience
+	got := make(chan []byte)
+	u.start(s2, func(cfg *Config) {
+		cfg.Receive = func(_ Peer, _ Lane, frame []byte) {
+			select {
+			case got <- frame:
+			case <-t.Context().Done():
+			}
+		}
+	})
+	a := u.start(s1)
+	a.say(s2, Fast, "connected")
+	next(t, got)
+	numbered := func(i int) []byte { return bytes.Repeat([]byte{byte(i), byte(i >> 8)}, 1+i*7919%(20<<10)) }
+	const frames = 2000
+	var burst Burst
+	for i := range frames {
+		if !a.Add(&burst, Peer{Member: s2}, Fast, numbered(i), Tally{}) {
+			t.Fatal("dropped")
+		}
+		if i%3 != 0 {
+			burst.Flush()
+		}
+	}
+	burst.Flush()
+	for i := range frames {
+		if !bytes.Equal(next(t, got), numbered(i)) {
+			t.Fatalf("frame %d is wrong", i)
+		}
+	}
+}
+
 type countedWrites struct {
 	net.Conn
 	writes, bytes int
