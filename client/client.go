@@ -145,20 +145,14 @@ func (c *Client) run() {
 			timed = true
 		default:
 			spare, woken = c.take(spare), false
-			for _, out := range c.session.Flush() {
-				c.loop.Send(out.To, out.Frame)
-			}
+			c.loop.SendAll(c.session.Flush())
 			flushAt = c.loop.Now() + min(maxFlushGap, time.Duration(len(spare))*flushGapPerOp)
 		}
 		select {
 		case <-c.wake:
 			woken = true
 		case e := <-c.loop.Events:
-			if e.Call != nil {
-				e.Call()
-			} else {
-				c.session.Handle(e.From, e.Frame)
-			}
+			e.Run(c.session.Handle)
 		case <-timer.C:
 			timed = false
 		case <-ticker.C:

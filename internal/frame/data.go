@@ -11,7 +11,10 @@ import (
 
 // Requests is a client's batch for one server. Once decoded, every call is the
 // sender's own, has passed the gate and has its value.
-type Requests struct{ Calls []Call }
+type Requests struct {
+	Batch uint64 // the client's name for it
+	Calls []Call
+}
 
 // MaxCalls bounds a batch of requests.
 const MaxCalls = 4096
@@ -34,13 +37,14 @@ func (f *Requests) size() (n int) {
 }
 
 func (f *Requests) append(b []byte, c *coder) []byte {
-	return wire.AppendList(b, f.Calls, func(call *Call, b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(b, f.Batch), f.Calls, func(call *Call, b []byte) []byte {
 		c.tally.Commitment += uint64(len(call.Request.Signature))
 		return append(call.Request.Append(b), call.Value...)
 	})
 }
 
 func (f *Requests) read(r *wire.Reader, c *coder) {
+	f.Batch = r.Uint()
 	f.Calls = wire.ReadList(r, MaxCalls, func(call *Call, r *wire.Reader) {
 		q := &call.Request
 		q.Read(r)
@@ -58,6 +62,24 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 		})
 	})
 }
+
+// PeekRequests reports whether a frame claims to be Requests, and if so its Batch
+// and its number of calls.
+func PeekRequests(b []byte) (batch uint64, calls int, ok bool) {
+	if len(b) == 0 || kind(b[0]) != kindRequests {
+		return 0, 0, false
+	}
+	r := wire.NewReader(b[1:])
+	return r.Uint(), r.Count(MaxCalls), true
+}
+
+// Busy says that a server turned a batch of requests away unread. It is neither
+// logged nor signed, so a client that keeps getting it must challenge (R11).
+type Busy struct{ Batch uint64 }
+
+func (*Busy) kind() kind                         { return kindBusy }
+func (f *Busy) append(b []byte, _ *coder) []byte { return wire.AppendUint(b, f.Batch) }
+func (f *Busy) read(r *wire.Reader, _ *coder)    { f.Batch = r.Uint() }
 
 // A SnapshotAsk asks a fellow replica for the next part of a snapshot.
 type SnapshotAsk struct {

@@ -53,6 +53,7 @@ const (
 	kindValue
 	kindAgeAsk
 	kindAge
+	kindBusy
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -89,6 +90,7 @@ var kinds = [...]struct {
 	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
 	kindAgeAsk:       {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
+	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
 	kindAge:          {func() Frame { return new(Age) }, audit, transport.Fast},
 }
 

@@ -84,6 +84,8 @@ func (s *scene) frames() []Frame {
 		s.parcel(feeds),
 		s.parcel(nil, Item{}),
 		&Ping{Incarnation: l.Incarnation(), Hears: true},
+		&Ping{Behind: true},
+		&Busy{Batch: 300},
 		&StatusAsk{Round: 300},
 		&Status{Round: 1, Leads: 2, Waiting: 3, LogBytes: 4, AuditLag: time.Second, CPU: time.Hour, Sent: transport.Tally{Data: 5, Commitment: 6, Audit: 7, Ping: 8}, Summary: summary},
 		&Status{Served: 9, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5}}, Summary: summary},

@@ -15,17 +15,18 @@ import (
 type Ping struct {
 	Incarnation chain.Incarnation
 	Hears       bool // the sender hears the receiver, so the link works both ways
+	Behind      bool // the sender cannot keep up with what it is sent
 }
 
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
-	return wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears)
+	return wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
 }
 
 func (f *Ping) read(r *wire.Reader, _ *coder) {
 	r.Fill(f.Incarnation[:])
-	f.Hears = r.Bool()
+	f.Hears, f.Behind = r.Bool(), r.Bool()
 }
 
 // A StatusAsk asks a server for its Status.

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/quick"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -22,10 +23,40 @@ type Event struct {
 	From  transport.Peer
 	Frame frame.Frame
 	Call  func()
+
+	places chan struct{} // of which it holds one
 }
 
-// queued bounds the events that wait. When it is reached, connections stop being read.
-const queued = 256
+// A Handler acts on a frame.
+type Handler func(from transport.Peer, f frame.Frame)
+
+// Run calls the event's function, or has its frame handled. A server's owner must
+// run every event that it takes.
+func (e Event) Run(handle Handler) {
+	if e.places != nil {
+		<-e.places
+	}
+	if e.Call != nil {
+		e.Call()
+	} else {
+		handle(e.From, e.Frame)
+	}
+}
+
+const (
+	// queued bounds the events that wait. When it is reached, connections stop being read.
+	queued = 256
+	// At a server, one source may hold only so many of those places.
+	placesEach = 16
+	// turnAwayPause bounds what a connection that ignores Busy can make a server read.
+	turnAwayPause = time.Millisecond
+)
+
+// A source is a firm's servers, or its clients.
+type source struct {
+	firm    charter.Firm
+	servers bool
+}
 
 // A Loop feeds one owning goroutine, which reads Events. It is a witness.Host.
 type Loop struct {
@@ -33,6 +64,12 @@ type Loop struct {
 	Checker *chain.Checker
 
 	net     *transport.Transport
+	opened  chan struct{} // closed once net is set
+	self    *charter.Member
+	logger  *slog.Logger
+	door    door
+	places  sync.Map // a source to its chan struct{}
+	bad     rateLimit
 	start   time.Time
 	random  *rand.ChaCha8
 	workers chan struct{}
@@ -58,28 +95,73 @@ func Open(cfg Config) (*Loop, error) {
 		Events: make(chan Event, queued), Checker: chain.NewChecker(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
+		opened: make(chan struct{}), self: cfg.Charter.WithKey(cfg.Key.Public().Bytes()), logger: cfg.Logger,
+		door: door{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
 	}
-	var self charter.ID
-	if m := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); m != nil {
-		self = m.ID
-	}
-	var complaints rateLimit
+	l.Checker.Verify = new(quick.Verifier).Verify
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
-		Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
-			if f, err := frame.Decode(l.Checker, from.Member, self, b); err == nil {
-				l.Post(Event{From: from, Frame: f})
-			} else if complaints.allow() {
-				cfg.Logger.Warn("dropping a bad frame", "from", l.Checker.Charter().Member(from.Member).Name, "error", err)
-			}
-		},
+		Receive: l.receive,
 	}
 	if cfg.Closed != nil {
 		net.Closed = func(peer transport.Peer) { l.Post(Event{Call: func() { cfg.Closed(peer) }}) }
 	}
 	var err error
 	l.net, err = transport.Open(net)
+	close(l.opened)
 	return l, err
+}
+
+// receive runs on a connection's goroutine, and holds the sender back while it waits.
+func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
+	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
+	if l.self.Server {
+		if batch, calls, ok := frame.PeekRequests(b); ok {
+			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
+			return
+		}
+		e.places = l.placesOf(source{sender.Firm, sender.Server})
+		select {
+		case e.places <- struct{}{}:
+		case <-l.stop:
+			return
+		}
+	}
+	if e.Frame = l.decode(sender, b); e.Frame != nil {
+		l.Post(e)
+	} else if e.places != nil {
+		<-e.places
+	}
+}
+
+func (l *Loop) placesOf(s source) chan struct{} {
+	places, ok := l.places.Load(s)
+	if !ok {
+		places, _ = l.places.LoadOrStore(s, make(chan struct{}, placesEach))
+	}
+	return places.(chan struct{})
+}
+
+// request puts a batch of requests in its firm's line, or turns it away before any
+// of its signatures or digests is checked.
+func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
+	if line := l.door.reserve(sender.Firm, w.weight, w.since); line != nil {
+		w.Frame = l.decode(sender, b)
+		l.door.join(line, w)
+		return
+	}
+	<-l.opened
+	l.Send(w.From, &frame.Busy{Batch: batch})
+	time.Sleep(turnAwayPause)
+}
+
+// decode returns nil for a bad frame.
+func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
+	f, err := frame.Decode(l.Checker, sender.ID, l.self.ID, b)
+	if err != nil && l.bad.allow() {
+		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
+	}
+	return f
 }
 
 // Post hands the owner an event, from any other goroutine. It reports whether the
@@ -114,6 +196,16 @@ func (l *Loop) Go(job func() func()) {
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 	b, tally := frame.Encode(l.Checker, f)
 	l.net.Send(to, frame.Lane(f), b, tally)
+}
+
+// SendAll encodes and sends frames, from any goroutine.
+func (l *Loop) SendAll(frames []frame.Outgoing) {
+	var burst transport.Burst
+	for _, out := range frames {
+		b, tally := frame.Encode(l.Checker, out.Frame)
+		l.net.Add(&burst, out.To, frame.Lane(out.Frame), b, tally)
+	}
+	burst.Flush()
 }
 
 // Sent returns the bytes written so far, by class.

@@ -45,6 +45,8 @@ type NodeConfig struct {
 	Usage func() (time.Duration, transport.Tally)
 	// Space, if set, returns the free and the total bytes of the disk.
 	Space func() (free, size uint64)
+	// Pace, if set, is told at the end of each Tick how the Node wants to be driven.
+	Pace func(Pace)
 	// Step runs the reference. It is nil in the released program; the lab puts its
 	// rogues' deviations here. A Node that has one also shows a log that deviates.
 	Step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)
@@ -88,6 +90,7 @@ type Node struct {
 	scratch     []byte
 	replies     uint64 // that succeeded
 
+	pacing
 	lastTick, choresAt time.Duration
 	wrote              bool // something other than frames awaits a Seal
 	err                error
@@ -267,6 +270,7 @@ func (n *Node) Tick() {
 		_, sent := n.Usage()
 		n.witness.Spot(sent.Data)
 	}
+	n.setPace(now)
 	n.lastTick = now
 }
 
@@ -300,7 +304,12 @@ func (n *Node) Seal() (Batch, error) {
 const auditBudget = 256
 
 // Audit replays some of the feeds that have arrived, and reports whether more wait.
-func (n *Node) Audit() (more bool) { return n.err == nil && n.witness.Replay(auditBudget) }
+func (n *Node) Audit() (more bool) {
+	if more = n.err == nil && n.witness.Replay(auditBudget); !more {
+		n.caughtUpAt = n.Host.Now()
+	}
+	return more
+}
 
 // Status returns the server's account of itself.
 func (n *Node) Status(round uint64) *frame.Status {

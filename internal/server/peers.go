@@ -13,7 +13,9 @@ import (
 // Liveness is per pair of servers, not per shard, so an idle shard logs nothing.
 const (
 	pingEvery = 200 * time.Millisecond
-	deadAfter = 1100 * time.Millisecond
+	// quietPingEvery is for a server with nothing else to wake up for.
+	quietPingEvery = 400 * time.Millisecond
+	deadAfter      = 1100 * time.Millisecond
 )
 
 // A peer is a server that shares a shard with this one.
@@ -24,6 +26,8 @@ type peer struct {
 	heardAt     time.Duration
 	pingAt      time.Duration
 	upSince     time.Duration // 0 unless each hears the other
+
+	complaints
 
 	challenged bool // with a message that it left unanswered
 	asks       []*frame.SnapshotAsk
@@ -52,7 +56,7 @@ func (p *peer) heard(now time.Duration) bool { return p.heardAt != 0 && now-p.he
 func (n *Node) ping(now time.Duration) {
 	for _, p := range n.peers {
 		// If this server was itself held up, its peers' pings are still in a queue.
-		if gap := now - n.lastTick; gap > 4*TickEvery && p.heard(n.lastTick) {
+		if gap := now - n.lastTick; gap > max(n.tickIn, TickEvery)+3*TickEvery && p.heard(n.lastTick) {
 			p.heardAt = min(now, p.heardAt+gap)
 		}
 		if !p.heard(now) {
@@ -60,7 +64,7 @@ func (n *Node) ping(now time.Duration) {
 		}
 		if now >= p.pingAt {
 			p.pingAt = now + pingEvery - TickEvery/2
-			n.send(p.address(), &frame.Ping{Incarnation: n.incarnation, Hears: p.heard(now)})
+			n.send(p.address(), &frame.Ping{Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now)})
 		}
 	}
 }
@@ -71,9 +75,9 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 		return
 	}
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
-		p.upSince, p.pingAt = 0, 0
+		p.upSince, p.pingAt, n.activeAt = 0, 0, now
 	}
-	p.heardAt, p.incarnation = now, ping.Incarnation
+	p.heardAt, p.incarnation, p.behind = now, ping.Incarnation, ping.Behind
 	if !ping.Hears {
 		p.upSince = 0
 	} else if p.upSince == 0 {

@@ -28,14 +28,6 @@ type Config struct {
 	NewCore func(NodeConfig) (Core, error)
 }
 
-// A seal costs a signature and a sync here, and a verification at every receiver,
-// however little it covers. So the more frames the last one answered, the longer
-// the next one waits: a lone client is served at once, and a crowd in batches.
-const (
-	sealGapPerFrame = 400 * time.Microsecond
-	maxSealGap      = 5 * time.Millisecond
-)
-
 // Run serves until ctx ends, or until the server must not go on.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
@@ -56,9 +48,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
-	core, err := cfg.NewCore(NodeConfig{
+	d := newDriver(l)
+	d.core, err = cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return processorTime(), l.Sent() },
+		Pace:  d.pace,
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})
 	if err != nil {
@@ -66,88 +60,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.WithKey(cfg.Key.Public().Bytes()).Name)
 
-	batches, synced := make(chan Batch), make(chan error, 1)
-	go dispatch(l, batches, synced)
-	defer func() {
-		close(batches)
-		for range synced { // until dispatch has left the disk alone
-		}
-	}()
-	if err := drive(ctx, core, l, batches, synced); err != nil {
+	if err := d.drive(ctx); err != nil {
 		return fmt.Errorf("the server has stopped signing: %w", err)
 	}
 	return nil
-}
-
-// dispatch sends each batch's frames once it is on disk (R5).
-func dispatch(l *loop.Loop, batches <-chan Batch, synced chan<- error) {
-	defer close(synced)
-	for batch := range batches {
-		err := batch.Synced()
-		if err == nil {
-			for _, out := range batch.Frames {
-				l.Send(out.To, out.Frame)
-			}
-		}
-		synced <- err
-	}
-}
-
-// maxHandled bounds a batch. If the disk stalls, the server stops reading.
-const maxHandled = 4096
-
-// drive is the server's one goroutine. It builds the next batch while the last
-// one syncs, so the slower the disk, the more each sync covers.
-func drive(ctx context.Context, core Core, l *loop.Loop, batches chan<- Batch, synced <-chan error) error {
-	ticker, timer := time.NewTicker(TickEvery), time.NewTimer(0)
-	defer ticker.Stop()
-	always := make(chan struct{})
-	close(always)
-	var sealAt time.Duration
-	var syncing, timed, unaudited bool
-	for handled := 0; ; {
-		if !syncing && !timed && !core.Idle() {
-			if wait := sealAt - l.Now(); wait > 0 {
-				timer.Reset(wait)
-				timed = true
-			} else {
-				batch, err := core.Seal()
-				if err != nil {
-					return err
-				}
-				batches <- batch
-				sealAt = l.Now() + min(maxSealGap, time.Duration(handled)*sealGapPerFrame)
-				syncing, handled, unaudited = true, 0, true
-			}
-		}
-		events, audit := l.Events, always
-		if handled >= maxHandled && !core.Idle() {
-			events = nil
-		}
-		if !unaudited {
-			audit = nil
-		}
-		select {
-		case e := <-events:
-			if handled++; e.Call != nil {
-				e.Call()
-			} else {
-				core.Handle(e.From, e.Frame)
-			}
-			unaudited = unaudited || core.Idle()
-		case <-audit:
-			unaudited = core.Audit()
-		case err := <-synced:
-			if syncing = false; err != nil {
-				return err
-			}
-		case <-timer.C:
-			timed = false
-		case <-ticker.C:
-			core.Tick()
-			unaudited = true
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }

@@ -181,6 +181,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	logged, n.wrote = s.log.Last, true
 
 	now := n.Host.Now()
+	n.activeAt = now
 	for i := range s.fellows {
 		s.fellows[i].feed(logged.Position, in, source, outputs, now)
 	}

@@ -19,7 +19,6 @@ const (
 	firstWait  = 700 * time.Millisecond // for a reply, before trying elsewhere; it grows
 	maxPause   = 200 * time.Millisecond // after a refusal
 	probeEvery = 200 * time.Millisecond
-	batchBytes = 4 << 20
 )
 
 // shard is a client's knowledge of one shard.
@@ -30,7 +29,8 @@ type shard struct {
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
-	waiting       []*call // for room in the window
+	waiting       []*call // for a number
+	backlog       []*call // for room in a server's window
 }
 
 type callKey struct {
@@ -46,14 +46,18 @@ type call struct {
 	shard    *shard
 	done     func(*Result, error) // nil once it is called
 	deadline time.Duration
+	shedAt   time.Duration // half way there
+	queued   bool          // in its shard's backlog
 
-	at       *server       // where the attempt in flight went, or nil
-	sentAt   time.Duration // and when
-	actAt    time.Duration // when that attempt times out or the next begins; 0 if neither is due
-	refusals int
-	timeouts int
-	why      string // the last reason for not being done
-	doubt    bool   // some copy of this write may be in a log
+	at         *server       // where the attempt in flight went, or nil
+	sentAt     time.Duration // and when
+	actAt      time.Duration // when that attempt times out or the next begins; 0 if neither is due
+	batch      uint64        // that it went in
+	turnedAway int
+	refusals   int
+	timeouts   int
+	why        string // the last reason for not being done
+	doubt      bool   // some copy of this write may be in a log
 
 	partial *Result // a reply whose value is being fetched
 	digest  wire.Hash
@@ -73,9 +77,14 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	if s.shards[id] == nil {
 		s.shards[id] = &shard{id: id, seats: s.charter().Seats(id), session: s.first}
 	}
+	if h := s.shards[id]; len(h.waiting)+len(h.backlog) >= maxBacklog {
+		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, id))
+		return
+	}
+	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
-		value:   op.Value, shard: s.shards[id], done: done, deadline: s.Host.Now() + timeout, why: "no server answered",
+		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, why: "no server answered",
 	}
 	s.active = append(s.active, c)
 	if op.If {
@@ -93,7 +102,10 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	}
 }
 
-func (s *Session) launch(c *call) { s.calls[c.key()], s.ready = c, append(s.ready, c) }
+func (s *Session) launch(c *call) {
+	s.calls[c.key()] = c
+	s.enqueue(c)
+}
 
 // number names as many of a shard's waiting writes as its window allows.
 func (s *Session) number(h *shard) {
@@ -110,38 +122,6 @@ func (s *Session) number(h *shard) {
 		h.next, h.numbered = h.next+1, append(h.numbered, c)
 		s.launch(c)
 	}
-}
-
-// dispatch signs and batches the calls that are ready.
-func (s *Session) dispatch() {
-	var unsigned []*replica.Request
-	for _, c := range s.ready {
-		if c.request.Op != replica.Get && c.request.Signature == nil {
-			unsigned = append(unsigned, &c.request)
-		}
-	}
-	replica.SignWrites(s.signer, unsigned)
-
-	now := s.Host.Now()
-	var used []*server
-	for _, c := range s.ready {
-		if c.done == nil || c.at != nil {
-			continue
-		}
-		v := s.route(c.shard, now)
-		c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
-		if v.batch == nil || len(v.batch.Calls) == frame.MaxCalls || v.batchBytes > batchBytes {
-			v.batch, v.batchBytes, used = new(frame.Requests), 0, append(used, v)
-			s.send(v.id, v.batch)
-		}
-		v.batch.Calls = append(v.batch.Calls, frame.Call{Request: c.request, Value: c.value, Shard: c.shard.id})
-		v.batchBytes += len(c.value) + len(c.request.Key)
-	}
-	for _, v := range used {
-		v.batch = nil
-	}
-	clear(s.ready)
-	s.ready = s.ready[:0]
 }
 
 // route returns the likely leader, or the next seat if that one is no use.
@@ -198,6 +178,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	h.accepted = true
 	s.spot(p, i)
+	v.grow()
 	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
@@ -229,7 +210,8 @@ func (s *Session) supplied(f *frame.Value) {
 
 func (s *Session) refused(c *call, reply *replica.Reply) {
 	h, v := c.shard, c.at
-	c.at, c.why = nil, s.charter().Member(v.id).Name+" answered: "+reply.Status.String()
+	s.land(c)
+	c.why = s.charter().Member(v.id).Name + " answered: " + reply.Status.String()
 	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
 	c.refusals++
 	switch reply.Status {
@@ -237,7 +219,11 @@ func (s *Session) refused(c *call, reply *replica.Reply) {
 		if hint := reply.Index; reply.Status == replica.Waiting || hint == 0 || hint > charter.Seats {
 			h.moveOnFrom(v)
 		} else if h.leader = int(hint - 1); c.refusals <= 2 {
-			c.actAt, s.ready = 0, append(s.ready, c)
+			s.enqueue(c)
+		}
+	case replica.Busy:
+		if c.refusals > 1 { // a new leader says it once
+			v.shrink(c.sentAt, s.Host.Now())
 		}
 	case replica.Unknown:
 		c.doubt = true
@@ -267,6 +253,7 @@ func (s *Session) expired(c *call, closed uint64) {
 
 func (s *Session) finish(c *call, result *Result, err error) {
 	done := c.done
+	s.land(c)
 	if s.calls[c.key()] == c {
 		delete(s.calls, c.key())
 	}
@@ -299,17 +286,24 @@ func (s *Session) tickCalls(now time.Duration) {
 	for _, c := range s.active {
 		switch {
 		case c.done == nil:
-		case now >= c.deadline:
+		case s.turnedAway(c, now):
+			s.enqueue(c)
+		case now >= c.deadline || s.shed(c, now):
 			s.giveUp(c)
 		case c.actAt == 0 || now < c.actAt:
 		case c.at != nil:
 			c.timeouts++
+			c.at.shrink(c.sentAt, now)
 			s.unanswered(c, c.at.heardAt <= c.sentAt)
 			fallthrough
 		default:
-			c.actAt, s.ready = 0, append(s.ready, c)
+			s.enqueue(c)
 		}
 	}
+	for _, v := range s.servers {
+		v.busy = v.busy[:0]
+	}
+	s.sendable = len(s.backlogged) > 0 // a pause may be over, or a route better
 }
 
 // Closed tells the session that its connection to a server broke.
@@ -325,14 +319,22 @@ func (s *Session) Closed(id charter.ID) {
 	}
 }
 
-// unanswered ends an attempt, and challenges the server to log the request (R11).
+// unanswered ends an attempt with a challenge (R11).
 func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
-	c.at, c.doubt, c.why = nil, true, s.charter().Member(v.id).Name+" did not answer"
+	s.land(c)
+	c.doubt, c.why = true, s.charter().Member(v.id).Name+" did not answer"
 	c.shard.moveOnFrom(v)
-	if v.silent = v.silent || silent; v.challenged || !chain.Accountable {
+	v.silent = v.silent || silent
+	s.challenge(v, c, silent)
+}
+
+// challenge has a server log a call, unless it owes this client an answer already.
+func (s *Session) challenge(v *server, c *call, silent bool) {
+	if v.challenged || !chain.Accountable {
 		return
 	}
+	c.doubt = true
 	q, value := c.request, c.value
 	if silent && q.Op != replica.Get {
 		// A challenge travels far with its value. For mere silence a read does as well.

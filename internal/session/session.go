@@ -50,13 +50,13 @@ type Session struct {
 
 	calls  map[callKey]*call
 	active []*call // in order of starting; finished ones are swept out by Tick
-	ready  []*call // to be sent by the next Flush
 	ledger ledger
 	toSpot int // bytes of data until the next tip
 	ages   map[chain.Stream]*age
 	asking []*age // in order of asking
 	out    []frame.Outgoing
 
+	backlogs
 	watching
 	heads map[headAsk]*chain.Authenticator // nil while asked for
 	// OnStatus, if set, is called after each server's answer to a Poll.
@@ -70,9 +70,8 @@ type server struct {
 	silent     bool // it let a request time out, and has said nothing since
 	probeAt    time.Duration
 	challenged bool
-	batch      *frame.Requests
-	batchBytes int
 
+	window
 	polled
 	reports
 }
@@ -155,6 +154,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 				s.replied(f, &receipts[i])
 			}
 		}
+	case *frame.Busy:
+		v.heardBusy(f.Batch, v.heardAt)
 	case *frame.Value:
 		s.supplied(f)
 	case *frame.Age:
@@ -185,7 +186,7 @@ func (s *Session) Tick() {
 }
 
 // Idle reports whether a Flush would have nothing to do.
-func (s *Session) Idle() bool { return len(s.ready)+len(s.out) == 0 }
+func (s *Session) Idle() bool { return !s.sendable && len(s.out) == 0 }
 
 // Flush signs the waiting writes with one signature, and returns all that is to be sent.
 func (s *Session) Flush() []frame.Outgoing {

@@ -1,0 +1,60 @@
+package loop
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+func newDoor() *Loop {
+	return &Loop{door: door{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}}}
+}
+
+// fill has a firm's batches join its line until one is turned away.
+func fill(l *Loop, firm charter.Firm, calls int) (joined int) {
+	for ; ; joined++ {
+		line := l.door.reserve(firm, calls, 0)
+		if line == nil {
+			return joined
+		}
+		from := transport.Peer{Member: charter.ID(firm)}
+		l.door.join(line, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
+	}
+}
+
+func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
+	l, sizes := newDoor(), []int{1, 50, frame.MaxCalls}
+	var served [3]int
+	for range 2000 {
+		for firm, calls := range sizes {
+			fill(l, charter.Firm(firm), calls)
+		}
+		l.Admit(100, func(from transport.Peer, f frame.Frame) { served[from.Member] += int(f.(*frame.Requests).Batch) })
+	}
+	for _, n := range served {
+		if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+share {
+			t.Fatalf("served %v", served)
+		}
+	}
+}
+
+func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
+	l := newDoor()
+	if joined := fill(l, 0, 64); joined != maxLineWeight/64 {
+		t.Errorf("%d batches joined", joined)
+	}
+	line := l.door.reserve(1, 1, 0)
+	if line == nil {
+		t.Fatal("another firm was turned away")
+	}
+	l.door.join(line, waiter{weight: 1}) // a bad frame
+	if l.door.reserve(1, 1, 2*maxLineWait) != nil {
+		t.Error("a batch joined a line that is not moving")
+	}
+	l.Admit(2*maxLineWeight, func(transport.Peer, frame.Frame) {})
+	if l.Waiting() || l.door.reserve(0, 1, 2*maxLineWait) == nil || l.door.reserve(1, 1, 2*maxLineWait) == nil {
+		t.Error("the lines did not empty")
+	}
+}

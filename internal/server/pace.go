@@ -1,0 +1,84 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// A Pace is how a Node wants to be driven. Nothing but speed depends on it.
+type Pace struct {
+	// TickIn is when the next Tick is needed, unless a frame other than a ping or a
+	// question about status comes first. It is at least TickEvery.
+	TickIn time.Duration
+	// Strained says to take in fewer requests, because an audit is falling behind.
+	Strained bool
+}
+
+const (
+	// quietAfter a step, all that follows from it by the clock has been done.
+	quietAfter = 3 * time.Second
+	// A server is behind when it has had feeds to replay for so long without a break.
+	behindAfter = 100 * time.Millisecond
+	// One firm's word that it is behind may be a lie, or a feeble machine's. It is
+	// heeded for heedFor at a stretch, and for one part in heedShare of the time.
+	heedFor   = 2 * time.Second
+	heedShare = 5
+)
+
+type pacing struct {
+	tickIn     time.Duration
+	activeAt   time.Duration // the last step, or the last return of a peer
+	caughtUpAt time.Duration // when Audit last found nothing left
+}
+
+// complaints is what a peer has said of its own backlog.
+type complaints struct {
+	behind bool
+	heeded time.Duration // lately
+}
+
+func (n *Node) behind(now time.Duration) bool {
+	// Audit follows every Tick, so a quiet server was last caught up that long ago.
+	return n.caughtUpAt != 0 && now-n.caughtUpAt > n.tickIn+behindAfter
+}
+
+func (n *Node) setPace(now time.Duration) {
+	if n.Pace != nil {
+		strained := n.witnessesBehind(now-n.lastTick) || n.behind(now)
+		n.tickIn = n.nextTick(now)
+		n.Pace(Pace{TickIn: n.tickIn, Strained: strained})
+	}
+}
+
+// witnessesBehind reports whether to slow down for other servers' sake.
+func (n *Node) witnessesBehind(elapsed time.Duration) (slow bool) {
+	var last *charter.Member
+	for _, p := range n.peers {
+		p.heeded = max(0, p.heeded-elapsed/heedShare)
+		if !p.behind || !p.usable() {
+			continue
+		}
+		m := n.charter().Member(p.id)
+		if p.heeded < heedFor {
+			p.heeded, slow = p.heeded+elapsed, true
+		}
+		slow, last = slow || last != nil && last.Firm != m.Firm, m
+	}
+	return slow
+}
+
+// nextTick lets a quiet server sleep until it must ping, or a peer may be dead.
+func (n *Node) nextTick(now time.Duration) time.Duration {
+	if now-n.activeAt < quietAfter {
+		return TickEvery
+	}
+	// The docket takes a fifth of its patience without a Tick for a pause.
+	wait := min(quietPingEvery, n.charter().Limits().Patience/10)
+	for _, p := range n.peers {
+		if p.heard(now) {
+			wait = min(wait, p.heardAt+deadAfter-now)
+		}
+	}
+	return max(wait, TickEvery)
+}
