@@ -1,17 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
+	"os/exec"
 	"runtime/pprof"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
@@ -19,9 +23,10 @@ import (
 func benchCommand() *cobra.Command {
 	union, load := lab.Config{Logger: logger()}, bench.Config{Logger: logger()}
 	ownUnion := unionFlags(&union)
-	var mix, profile, share string
+	var mix, share, accountability string
 	var startAt int64
-	var onlyJSON bool
+	var out benchOutput
+	var sweep bool
 	cmd := &cobra.Command{
 		Use:   "bench [--dir DIR] --rate N",
 		Short: "Load a union on a fixed schedule, check every answer, and report the cost",
@@ -29,9 +34,19 @@ func benchCommand() *cobra.Command {
 
 With --dir it loads the union that "up" runs there. Without, it starts one from
 the same flags as "up" takes, in the temporary directory, and removes it afterwards.
-The last line printed is JSON. The exit status is 1 if any answer was wrong.`,
-		Example: "  ledgerwatch-lab bench --servers 24 --shards 2000 --rate 50000 --duration 30s",
-		Args:    cobra.NoArgs,
+The last line printed is JSON. The exit status is 1 if any answer was wrong.
+
+With --sweep it runs again and again on the same union, starting at --rate, to find
+the highest rate at which 99% of reads and of writes take under 50 ms and the audit
+lags under 10 s. It prints each run, and then the best one again.
+
+With --accountability=off it builds itself and the servers from source without
+signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
+		Example: `  ledgerwatch-lab bench --servers 24 --shards 2000 --rate 50000 --duration 30s
+  ledgerwatch-lab bench --rate 20000 --duration 15s --sweep --json
+  ledgerwatch-lab bench --rate 10000 --hot-rate 30000
+  ledgerwatch-lab bench --rate 10000 --victim f1 --fault-at 10s --timeline seconds.jsonl`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if load.Mix, err = bench.ParseMix(mix); err != nil {
 				return err
@@ -53,20 +68,18 @@ The last line printed is JSON. The exit status is 1 if any answer was wrong.`,
 			if err := load.Check(); err != nil {
 				return err
 			}
-			report, err := measure(cmd.Context(), union, load, profile)
-			if err != nil {
-				return err
+			switch {
+			case sweep && load.Victim != "":
+				return errors.New("a sweep runs many times on one union: name a victim in a single run")
+			case accountability != "on" && accountability != "off":
+				return errors.New("write --accountability=on or --accountability=off")
+			case accountability == "off" && union.Dir != "":
+				return errors.New("a running union cannot have its accountability turned off: leave out --dir")
+			case accountability == "off" && chain.Accountable:
+				return rerunUnaccountable(cmd.Context())
 			}
-			for _, note := range report.Notes {
-				cmd.PrintErrln("note:", note)
-			}
-			if !onlyJSON {
-				cmd.Println(report)
-			}
-			if err := json.NewEncoder(cmd.OutOrStdout()).Encode(report); err != nil || report.Wrong == 0 {
-				return err
-			}
-			return errReported
+			out.cmd = cmd
+			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error { return measure(cmd.Context(), dir, load, sweep, &out) })
 		},
 	}
 	f := cmd.Flags()
@@ -78,51 +91,130 @@ The last line printed is JSON. The exit status is 1 if any answer was wrong.`,
 	f.BoolVar(&load.Uniform, "uniform", false, "choose keys evenly, and not by Zipf 0.99")
 	f.IntVar(&load.ValueSize, "value-size", bench.DefaultValueSize, "mean bytes in a value; sizes vary by half either way")
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
-	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails a third of the way through, and stays so")
+	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
+	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails during the run")
 	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop or pause")
+	f.DurationVar(&load.FaultAt, "fault-at", 0, "when it fails (default a third of the way)")
+	f.DurationVar(&load.RestartAfter, "restart-after", 0, "how long after that to start or resume it (default never)")
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
-	f.StringVar(&profile, "cpuprofile", "", "write a profile of the clients and the generator to this file")
-	f.BoolVar(&onlyJSON, "json", false, "print only the JSON")
+	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
+	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
+	f.StringVar(&out.timeline, "timeline", "", "write a line of JSON for each second to this file")
+	f.StringVar(&out.profile, "cpuprofile", "", "write a profile of the clients and the generator to this file")
+	f.BoolVar(&out.onlyJSON, "json", false, "print only the JSON")
 	f.AddFlagSet(ownUnion)
 	return cmd
 }
 
-func measure(ctx context.Context, union lab.Config, load bench.Config, profile string) (report *bench.Report, err error) {
-	if os.Getenv("GOGC") == "" {
-		// The clients' heap is small and all churn, and they share the servers' cores.
-		debug.SetGCPercent(400)
+// rerunUnaccountable gives this command line to the lab's other build, since the
+// clients in this process are part of what is measured.
+func rerunUnaccountable(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "ledgerwatch-unaccountable-")
+	if err != nil {
+		return err
 	}
+	defer os.RemoveAll(dir)
+	program, err := (&lab.Directory{Path: dir}).Unaccountable(ctx, "ledgerwatch-lab")
+	if err != nil {
+		return err
+	}
+	other := exec.CommandContext(ctx, program, os.Args[1:]...)
+	// An interrupt from the terminal must reach it once: a second would leave its files behind.
+	other.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	other.Stdout, other.Stderr, other.Cancel = os.Stdout, os.Stderr, func() error { return other.Process.Signal(os.Interrupt) }
+	if err = other.Run(); errors.As(err, new(*exec.ExitError)) {
+		return errReported
+	}
+	return err
+}
+
+// inUnion calls use with the running union in the configured directory, or else
+// with a new one that lasts as long as the call.
+func inUnion(ctx context.Context, union lab.Config, use func(*lab.Directory) error) error {
 	if union.Dir == "" {
-		if union.Dir, err = os.MkdirTemp("", "ledgerwatch-bench-"); err != nil {
-			return nil, err
-		}
-		defer os.RemoveAll(union.Dir)
-		union.Logger.Info("starting a union", "dir", union.Dir)
-		var u *lab.Union
-		if u, err = lab.Up(ctx, union); err != nil {
-			return nil, err
-		}
-		defer func() {
-			if crashes := u.Close(); crashes != nil {
-				report, err = nil, crashes
-			}
-		}()
+		return inNewUnion(ctx, union, func(u *lab.Union) error { return use(u.Directory) })
 	}
 	dir, err := lab.OpenDirectory(union.Dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if profile != "" {
-		f, err := os.Create(profile)
+	return use(dir)
+}
+
+func inNewUnion(ctx context.Context, union lab.Config, use func(*lab.Union) error) (err error) {
+	if union.Dir, err = os.MkdirTemp("", "ledgerwatch-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(union.Dir)
+	union.Logger.Info("starting a union", "dir", union.Dir)
+	u, err := lab.Up(ctx, union)
+	if err != nil {
+		return err
+	}
+	err = use(u)
+	return cmp.Or(u.Close(), err) // a crash explains whatever else went wrong
+}
+
+func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep bool, out *benchOutput) error {
+	bench.SpareTheCollector()
+	b, err := bench.Open(ctx, dir, load)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	if out.profile != "" {
+		f, err := os.Create(out.profile)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer f.Close()
 		if err := pprof.StartCPUProfile(f); err != nil {
-			return nil, err
+			return err
 		}
 		defer pprof.StopCPUProfile()
 	}
-	return bench.Run(ctx, dir, load)
+	at := func(rate int) (*bench.Report, error) {
+		b.Rate = rate
+		report, err := b.Measure(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return report, out.print(report)
+	}
+	var report *bench.Report
+	if !sweep {
+		report, err = at(load.Rate)
+	} else if report, err = bench.Sweep(load.Rate, at); err == nil {
+		err = out.print(report)
+	}
+	if err == nil && report.Wrong > 0 {
+		return errReported
+	}
+	return err
+}
+
+// benchOutput is where a run's results go.
+type benchOutput struct {
+	cmd               *cobra.Command
+	onlyJSON          bool
+	timeline, profile string
+}
+
+func (o *benchOutput) print(report *bench.Report) error {
+	for _, note := range report.Notes {
+		o.cmd.PrintErrln("note:", note)
+	}
+	if !o.onlyJSON {
+		o.cmd.Println(report)
+	}
+	if err := json.NewEncoder(o.cmd.OutOrStdout()).Encode(report); err != nil || o.timeline == "" {
+		return err
+	}
+	var lines []byte
+	for _, second := range report.Timeline {
+		line, _ := json.Marshal(second) // finite numbers always encode
+		lines = append(append(lines, line...), '\n')
+	}
+	return os.WriteFile(o.timeline, lines, 0o644)
 }

@@ -162,3 +162,31 @@ func TestCommands(t *testing.T) {
 		return gone(m)
 	})
 }
+
+// lastLine runs the program, and returns the figures that it prints last.
+func lastLine(t *testing.T, line string) (figures map[string]float64) {
+	t.Helper()
+	program, err := (&lab.Directory{Path: labtest.Dir(t)}).Program(t.Context(), "ledgerwatch-lab")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), program, strings.Fields(line)...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
+	if err = errors.Join(err, json.Unmarshal([]byte(lines[len(lines)-1]), &figures)); err != nil {
+		t.Fatalf("%s: %v\n%s", line, err, out)
+	}
+	return figures
+}
+
+// TestLongWithoutAccountability keeps the build for comparison working, and free
+// of audit work. It kills a leader, as elections and restarts ask the witness too.
+func TestLongWithoutAccountability(t *testing.T) {
+	labtest.Long(t)
+	r := lastLine(t, "bench --accountability=off --servers 4 --shards 8 --rate 500 --duration 5s --victim s1 --fault-at 1s --restart-after 2s")
+	// An empty list of feeds takes a byte.
+	if r["failed"] != 0 || r["failover_s"] == 0 || r["restart_s"] == 0 || r["audit_lag_s"] != 0 || r["audit_ratio"] > 0.01 {
+		t.Errorf("got %v", r)
+	}
+}

@@ -2,11 +2,9 @@ package bench
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,9 +14,13 @@ import (
 // A checker checks every answer as it arrives, without a lock or a search.
 // Revisions order a key's writes, so it is enough to remember the revision of
 // each write, and the newest that any finished operation has shown for each key.
-// The workload deletes nothing. A checker is safe for concurrent use.
+// The workload deletes nothing. That takes 24 bytes for a write, 8 for a key and
+// none for a read. A checker is safe for concurrent use.
 type checker struct {
 	records
+	// blind says that the answer to a put does not tell what it replaced, which
+	// etcd's API does only at a price.
+	blind  bool
 	newest table[atomic.Uint64] // by key
 	writes table[write]
 	issued atomic.Uint64 // writes
@@ -38,8 +40,7 @@ type write struct {
 	// revision is set by the write's answer or by a read of its value, whichever
 	// comes first, and the other must agree.
 	revision atomic.Uint64
-	answered bool
-	before   uint64 // the key's revision, according to the answer
+	found    uint64 // one more than the key's revision according to the answer, or 0
 }
 
 func (w *write) settle(revision uint64) bool {
@@ -118,6 +119,10 @@ func (c *checker) judgeWrite(began call, r *client.Result) string {
 	if r.Conflict {
 		wrote = never
 	}
+	if c.blind && began.kind == put {
+		// All that is known is that it replaced nothing older than this.
+		r = &client.Result{Conflict: r.Conflict, Found: began.floor != 0, Revision: began.floor}
+	}
 	switch {
 	case r.Revision < began.floor:
 		return "a write found a stale record"
@@ -128,7 +133,9 @@ func (c *checker) judgeWrite(began call, r *client.Result) string {
 	case !w.settle(wrote):
 		return "a write's value was read under a revision that it did not write"
 	}
-	w.answered, w.before = true, r.Revision
+	if !c.blind || began.kind != put {
+		w.found = r.Revision + 1
+	}
 	if r.Conflict {
 		c.raise(began.key, r.Revision)
 	} else {
@@ -141,48 +148,6 @@ func (c *checker) raise(key, revision uint64) {
 	newest := c.newest.at(key)
 	for old := newest.Load(); old < revision && !newest.CompareAndSwap(old, revision); {
 		old = newest.Load()
-	}
-}
-
-// checkChains runs once nothing is in flight. Each of a key's writes must have
-// found the one before it, which is what catches two swaps that both won, or a
-// write lost among concurrent ones. A revision that no known write made must be
-// owed to a write whose outcome is unknown.
-func (c *checker) checkChains() {
-	type link struct {
-		key, revision, before uint64
-		answered              bool
-	}
-	links := make([]link, c.issued.Load())
-	for i := range links {
-		w := c.writes.at(uint64(i))
-		links[i] = link{w.key, w.revision.Load(), w.before, w.answered}
-	}
-	// Within a key: the unknown, then the effective in order, then the ineffective.
-	slices.SortFunc(links, func(a, b link) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.revision, b.revision)) })
-	var unknown int
-	var made []uint64
-	unexplained := map[uint64]bool{}
-	for i, l := range links {
-		if i == 0 || l.key != links[i-1].key {
-			unknown, made = 0, append(made[:0], 0)
-			clear(unexplained)
-		}
-		if l.revision == 0 {
-			unknown++
-			continue
-		}
-		if _, known := slices.BinarySearch(made, l.before); l.answered && !known && !unexplained[l.before] {
-			if unexplained[l.before] = true; len(unexplained) > unknown {
-				c.report("key %x: a write found revision %d, which no write made", c.key(l.key), l.before)
-			}
-		}
-		if l.revision != never {
-			if last := made[len(made)-1]; l.revision == last || l.answered && l.before < last {
-				c.report("key %x: the write at revision %d found revision %d, and so lost the write at %d", c.key(l.key), l.revision, l.before, last)
-			}
-			made = append(made, l.revision)
-		}
 	}
 }
 

@@ -75,6 +75,7 @@ func TestChecker(t *testing.T) {
 		"a condition ignored":     {false, func(s script) { w := s.start(swap, 0); s.start(put, 0).wrote(5, 6); w.wrote(6, 7) }},
 		"two swaps that win":      {false, func(s script) { w := s.start(swap, 0); s.start(swap, 0).wrote(5, 6); w.wrote(5, 7) }},
 		"an insert applied twice": {false, func(s script) { s.start(insert, 1).lostTo(6) }},
+		"two inserts that win":    {false, func(s script) { w := s.start(insert, 1); s.start(insert, 1).wrote(0, 6); w.wrote(0, 7) }},
 		"a write from nowhere":    {false, func(s script) { s.start(put, 0).wrote(7, 8) }},
 	} {
 		s := script{checker: newChecker(records{salt: 1, meanSize: 100}, 10)}
@@ -82,6 +83,42 @@ func TestChecker(t *testing.T) {
 		c.play(s)
 		if s.checkChains(); (s.wrong == 0) != c.right {
 			t.Errorf("%s: found %d wrong: %v", name, s.wrong, s.examples)
+		}
+	}
+}
+
+func TestABlindCheckerStillOrdersPuts(t *testing.T) {
+	for name, c := range map[string]struct {
+		right bool
+		play  func(s script)
+	}{
+		"puts that overlap":      {true, func(s script) { w := s.start(put, 0); s.start(put, 0).wrote(0, 7); w.wrote(0, 6) }},
+		"a put back in time":     {false, func(s script) { s.start(put, 0).wrote(0, 7); s.start(put, 0).wrote(0, 6) }},
+		"one revision for two":   {false, func(s script) { w := s.start(put, 0); s.start(put, 0).wrote(0, 6); w.wrote(0, 6) }},
+		"a swap that missed one": {false, func(s script) { w := s.start(swap, 0); s.start(put, 0).wrote(0, 6); w.wrote(5, 7) }},
+	} {
+		s := script{checker: newChecker(records{salt: 1, meanSize: 100}, 10)}
+		s.blind = true
+		s.start(insert, 0).wrote(0, 5)
+		c.play(s)
+		if s.checkChains(); (s.wrong == 0) != c.right {
+			t.Errorf("%s: found %d wrong: %v", name, s.wrong, s.examples)
+		}
+	}
+}
+
+func TestSweepFindsTheKnee(t *testing.T) {
+	for _, first := range []int{1000, 40_000, 900_000} {
+		const knee = 52_000
+		best, err := Sweep(first, func(rate int) (*Report, error) {
+			r := &Report{Rate: rate, OpsPerSecond: float64(rate)}
+			if rate > knee {
+				r.WriteP99 = 51
+			}
+			return r, nil
+		})
+		if err != nil || best.Rate > knee || best.Rate < knee*94/100 {
+			t.Errorf("from %d: %+v, %v", first, best, err)
 		}
 	}
 }
@@ -118,9 +155,9 @@ func TestWorkloadIsAsDefined(t *testing.T) {
 }
 
 func TestARefusalCountsAsSlow(t *testing.T) {
-	d := &driver{run: &run{Config: Config{Timeout: time.Second}}, outcomes: newOutcomes()}
-	d.count(get, 0, time.Now(), nil, client.ErrRefused)
-	if d.failed != 1 || d.done != 0 || percentileMillis(d.reads, 99) < 1000 {
+	o := newOutcomes(time.Now(), time.Second)
+	o.count(request{kind: get}, nil, client.ErrRefused)
+	if d := o.all; d.failed != 1 || d.done != 0 || percentileMillis(d.reads, 99) < 1000 {
 		t.Errorf("%d failed, %d done, in %v ms", d.failed, d.done, percentileMillis(d.reads, 99))
 	}
 }

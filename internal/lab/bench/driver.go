@@ -8,54 +8,27 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
-
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/wire"
 )
 
-// maxInFlight bounds one driver's unanswered operations, and so its memory.
-const maxInFlight = 1 << 16
+const (
+	// maxInFlight bounds one driver's unanswered operations, and so its memory.
+	maxInFlight = 1 << 16
+	// Waking for every operation would cost more than making it. So a driver sleeps
+	// at least this long, and the operations that fall due meanwhile count it as wait.
+	leastSleep = 500 * time.Microsecond
+)
 
 var errOverrun = errors.New("not sent, because too many operations were unanswered")
 
 // A driver sends one client's share of the load.
 type driver struct {
-	*run
-	client   *client.Client
+	*Load
+	door     Door
 	inFlight atomic.Int64
 
 	mu      sync.Mutex
 	scratch []byte
-	outcomes
-}
-
-// outcomes counts what became of the operations on the schedule.
-type outcomes struct {
-	reads, writes           *hdrhistogram.Histogram // waits in microseconds, failures included
-	done, failed, conflicts int
-	last                    time.Time // of the last answer
-	failure                 error     // the first
-	slowest                 []Slow
-}
-
-const longestWait = time.Hour
-
-func newWaits() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestWait.Microseconds(), 3) }
-
-func newOutcomes() outcomes { return outcomes{reads: newWaits(), writes: newWaits()} }
-
-func (o *outcomes) add(other *outcomes) {
-	o.reads.Merge(other.reads)
-	o.writes.Merge(other.writes)
-	o.done, o.failed, o.conflicts = o.done+other.done, o.failed+other.failed, o.conflicts+other.conflicts
-	if o.slowest = slower(o.slowest, other.slowest...); other.last.After(o.last) {
-		o.last = other.last
-	}
-	if o.failure == nil {
-		o.failure = other.failure
-	}
 }
 
 // send starts an operation, and calls then, under the driver's lock, once its
@@ -63,7 +36,7 @@ func (o *outcomes) add(other *outcomes) {
 func (d *driver) send(k kind, key uint64, then func(*client.Result, error)) {
 	began, op := d.checker.begin(k, key)
 	d.inFlight.Add(1)
-	d.client.Start(op, d.Timeout, func(r *client.Result, err error) {
+	d.door.Start(op, d.Timeout, func(r *client.Result, err error) {
 		d.mu.Lock()
 		d.checker.finish(began, r, err, d.scratch)
 		then(r, err)
@@ -72,7 +45,7 @@ func (d *driver) send(k kind, key uint64, then func(*client.Result, error)) {
 	})
 }
 
-// drain waits until at most so many operations are in flight. The client ends
+// drain waits until at most so many operations are in flight. The door ends
 // each by its time-out.
 func (d *driver) drain(to int64) {
 	for d.inFlight.Load() > to {
@@ -81,56 +54,54 @@ func (d *driver) drain(to int64) {
 }
 
 // follow sends every operation of the schedule whose number is turn modulo the
-// number of drivers. A driver that falls behind catches up and skips nothing,
-// and its lateness counts as wait.
-func (d *driver) follow(ctx context.Context, turn int) {
-	rng := rand.New(rand.NewPCG(d.checker.salt, uint64(turn)))
-	for n := turn; n < d.operations() && ctx.Err() == nil; n += len(d.drivers) {
-		due := d.start.Add(time.Duration(float64(n) / float64(d.Rate) * float64(time.Second)))
-		time.Sleep(time.Until(due))
-		k := d.Mix.draw(rng)
-		var key uint64
-		if k == insert {
-			key = d.keys.Add(1) - 1
-		} else {
-			key = d.popular(rng)
+// number of drivers, and returns how far into the schedule it came. A driver that
+// falls behind catches up and skips nothing, and its lateness counts as wait.
+func (d *driver) follow(ctx context.Context, o *outcomes, turn int) (reached time.Duration) {
+	defer d.drain(0)
+	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	gap := float64(time.Second) / float64(d.totalRate())
+	var now time.Duration
+	for n, end := turn, d.operations(); n < end; n += len(d.drivers) {
+		due := time.Duration(float64(n) * gap)
+		if due > now {
+			if now = time.Since(o.start); due > now {
+				time.Sleep(max(due-now, leastSleep))
+				now = time.Since(o.start)
+			}
+			select {
+			case <-ctx.Done():
+				return due
+			case <-d.Stop:
+				return due
+			default:
+			}
 		}
-		shard := d.dir.Charter.ShardOf(wire.Sum(d.checker.key(key)))
-		if d.inFlight.Load() >= maxInFlight {
-			d.mu.Lock()
-			d.count(k, shard, due, nil, errOverrun)
-			d.mu.Unlock()
+		q := d.draw(rng, due)
+		if d.inFlight.Load() < maxInFlight {
+			d.send(q.kind, q.key, func(r *client.Result, err error) { o.count(q, r, err) })
 			continue
 		}
-		d.send(k, key, func(r *client.Result, err error) { d.count(k, shard, due, r, err) })
+		d.mu.Lock()
+		o.count(q, nil, errOverrun)
+		d.mu.Unlock()
 	}
-	d.drain(0)
+	return d.Duration
 }
 
-func (d *driver) count(k kind, shard charter.Shard, due time.Time, r *client.Result, err error) {
-	now := time.Now()
-	wait := now.Sub(due)
-	if err != nil {
-		// Otherwise a union could shorten its waits by refusing quickly.
-		wait = max(wait, d.Timeout)
-		if d.failed++; d.failure == nil {
-			d.failure = err
+func (d *driver) draw(rng *rand.Rand, due time.Duration) request {
+	q := request{kind: d.Mix.draw(rng), due: due}
+	switch {
+	case d.HotRate > 0 && rng.IntN(d.totalRate()) < d.HotRate:
+		if q.key = d.hotKey(); q.kind == insert {
+			q.kind = put
 		}
-	} else {
-		d.done, d.last = d.done+1, now
-		if r.Conflict {
-			d.conflicts++
-		}
+	case q.kind == insert:
+		q.key = d.keys.Add(1) - 1
+	default:
+		q.key = d.popular(rng)
 	}
-	waits := d.writes
-	if k == get {
-		waits = d.reads
+	if d.groupOf != nil {
+		q.group = d.groupOf(q)
 	}
-	_ = waits.RecordValue(min(wait, longestWait).Microseconds()) // always in range
-	if len(d.slowest) < slowestKept || wait > d.slowest[slowestKept-1].Wait {
-		d.slowest = slower(d.slowest, Slow{Wait: wait, Due: due.Sub(d.start), Shard: shard, Write: k != get, Failed: err != nil})
-	}
-	if d.outage != nil {
-		d.outage.count(shard, due, wait, err == nil)
-	}
+	return q
 }

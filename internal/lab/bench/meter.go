@@ -2,14 +2,16 @@ package bench
 
 import (
 	"context"
-	"syscall"
+	"encoding/json"
+	"os"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
 )
 
 const (
-	sampleEvery  = 500 * time.Millisecond
+	sampleEvery  = time.Second
 	pollPatience = 2 * time.Second
 )
 
@@ -17,23 +19,52 @@ const (
 // a server that restarts counts from zero again.
 type meter struct {
 	observer *client.Client
-	drivers  []*driver
+	clients  []*client.Client
+	dir      *lab.Directory
 	latest   map[string]client.ServerStatus
 	cpu      time.Duration
 	sent     client.Traffic
 	worstLag time.Duration
+
+	processes Processes // this host's servers
+	samples   []sample
+}
+
+// A sample is the union at one moment.
+type sample struct {
+	at     time.Time
+	lag    time.Duration
+	memory uint64 // of the largest server
 }
 
 func (m *meter) sample(ctx context.Context) client.Status {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
 	status := m.observer.Poll(ctx)
-	for _, d := range m.drivers {
+	for _, c := range m.clients {
 		// Only a client knows of receipts that it has not had compared yet.
-		status.AuditLag = max(status.AuditLag, d.client.Status().AuditLag)
+		status.AuditLag = max(status.AuditLag, c.Status().AuditLag)
 	}
 	m.add(status)
+	m.processes.Sample(m.serverPIDs())
+	m.samples = append(m.samples, sample{time.Now(), status.AuditLag, m.processes.Memory})
 	return status
+}
+
+// serverPIDs returns nothing unless every server is on this host, since the
+// figures of some would pass for those of all.
+func (m *meter) serverPIDs() (pids []int) {
+	var manifest lab.Manifest
+	file, err := os.ReadFile(m.dir.ManifestFile())
+	if err != nil || json.Unmarshal(file, &manifest) != nil || len(m.dir.Hosts()) > 1 {
+		return nil
+	}
+	for _, s := range manifest.Servers {
+		if s.State != "down" {
+			pids = append(pids, s.PID)
+		}
+	}
+	return pids
 }
 
 func (m *meter) add(status client.Status) {
@@ -77,9 +108,24 @@ func since(before, now client.Traffic) client.Traffic {
 	return client.Traffic{Data: now.Data - before.Data, Commitment: now.Commitment - before.Commitment, Audit: now.Audit - before.Audit}
 }
 
-// ownCPU returns the processor time that this process has used.
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// divide leaves one share of what the servers have used.
+func (m *meter) divide(shares int) {
+	n := uint64(shares)
+	m.cpu, m.sent = m.cpu/time.Duration(n), client.Traffic{Data: m.sent.Data / n, Commitment: m.sent.Commitment / n, Audit: m.sent.Audit / n}
+	m.processes.Written, m.processes.Read = m.processes.Written/n, m.processes.Read/n
+}
+
+// report adds the meter's figures to those of a run that began at start.
+func (m *meter) report(r *Report, start time.Time, shares int) {
+	r.Charge(m.cpu, &m.processes)
+	r.AuditRatio, r.CommitmentRatio = ratio(m.sent.Audit, m.sent.Data), ratio(m.sent.Commitment, m.sent.Data)
+	r.DataBytes, r.AuditBytes = ratio(m.sent.Data, r.answered), ratio(m.sent.Audit, r.Seconds*float64(r.Servers)/float64(shares))
+	r.AuditLag = seconds(m.worstLag)
+	samples := m.samples
+	for i := range r.Timeline {
+		for len(samples) > 1 && samples[1].at.Sub(start) <= time.Duration(i+1)*time.Second {
+			samples = samples[1:]
+		}
+		r.Timeline[i].AuditLag, r.Timeline[i].ServerMemory = seconds(samples[0].lag), mebibytes(samples[0].memory)
+	}
 }

@@ -32,16 +32,54 @@ type Report struct {
 	DataBytes     float64 `json:"data_bytes_per_op"`
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
-	Worst         float64 `json:"worst_ms"`
-	Slowest       []Slow  `json:"-"`
 
-	// After a fault: how soon the last of the shards that its victims led answered a
-	// new call, and the p99 of the other shards' calls over the next three seconds.
-	Failover  float64 `json:"failover_s,omitzero"`
-	OthersP99 float64 `json:"other_shards_p99_ms,omitzero"`
+	// The run.
+	Rate    int     `json:"rate"` // without the hot key's
+	Seconds float64 `json:"duration_s"`
+	Servers int     `json:"servers"`
+	Shards  int     `json:"shards,omitempty"`
+
+	Worst      float64 `json:"worst_ms"`
+	AuditBytes float64 `json:"audit_bytes_s_per_server"` // what clients send included
+	// These are the kernel's figures, and are missing where it does not give them.
+	DiskWritten  float64 `json:"disk_bytes_per_op,omitempty"`
+	DiskRead     float64 `json:"disk_read_bytes_per_op,omitempty"`
+	ServerMemory float64 `json:"server_rss_mib,omitempty"` // the most that any was seen to hold
+	ClientMemory float64 `json:"client_rss_mib,omitempty"` // when the load ended
+
+	// With a hot key: all operations on its shard.
+	HotOpsPerSecond float64 `json:"hot_ops_s,omitempty"`
+	HotReadP99      float64 `json:"hot_read_p99_ms,omitempty"`
+	HotWriteP99     float64 `json:"hot_write_p99_ms,omitempty"`
+	// OthersP99 is that of reads or of writes, whichever is worse: with a hot key, on
+	// every other shard; with a fault, on those that its victims did not lead, during
+	// the next three seconds.
+	OthersP99 float64 `json:"other_shards_p99_ms,omitempty"`
+	// Failover is from a fault until every client has read from every shard that its
+	// victims led. Restart is from their start until they have all their vouchers.
+	Failover float64 `json:"failover_s,omitempty"`
+	Restart  float64 `json:"restart_s,omitempty"`
 
 	// Notes says what went wrong, if anything did.
-	Notes []string `json:"-"`
+	Notes    []string `json:"-"`
+	Timeline []Second `json:"-"`
+	// Stragglers describes the slowest requests, the slowest first.
+	Stragglers []string `json:"-"`
+
+	answered int
+}
+
+// A Second describes the operations that were due within one second of a run. Its
+// percentiles may be up to 6% too high.
+type Second struct {
+	At           int     `json:"at_s"`
+	Answered     int     `json:"answered"`
+	Failed       int     `json:"failed"`
+	ReadP99      float64 `json:"read_p99_ms"`
+	WriteP99     float64 `json:"write_p99_ms"`
+	Worst        float64 `json:"worst_ms"`
+	AuditLag     float64 `json:"audit_lag_s"`
+	ServerMemory float64 `json:"server_rss_mib"`
 }
 
 // String returns the report for people.
@@ -50,17 +88,38 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "answered     %.0f operations/s; %d failed, %d wrong, %d swaps lost\n", r.OpsPerSecond, r.Failed, r.Wrong, r.Conflicts)
 	fmt.Fprintf(&b, "reads        median %.1f ms, 99%% within %.1f ms\n", r.ReadP50, r.ReadP99)
 	fmt.Fprintf(&b, "writes       median %.1f ms, 99%% within %.1f ms\n", r.WriteP50, r.WriteP99)
-	for _, s := range r.Slowest {
-		fmt.Fprintf(&b, "slowest      %v\n", s)
-	}
-	if r.Failover > 0 {
-		fmt.Fprintf(&b, "the fault    its shards answered within %.2f s; 99%% of the others' calls within %.1f ms\n", r.Failover, r.OthersP99)
-	}
 	fmt.Fprintf(&b, "processors   servers %.1f µs an operation (%.0f operations/s a core), clients %.1f µs\n", r.ServerCPU, r.OpsPerCore, r.ClientCPU)
 	fmt.Fprintf(&b, "traffic      data %.0f bytes an operation; audit adds %.1f%%, commitment %.1f%%\n", r.DataBytes, 100*r.AuditRatio, 100*r.CommitmentRatio)
+	if r.ServerMemory > 0 {
+		fmt.Fprintf(&b, "disk         %.0f bytes written and %.0f read an operation\n", r.DiskWritten, r.DiskRead)
+		fmt.Fprintf(&b, "memory       the largest server %.0f MiB, the clients %.0f MiB\n", r.ServerMemory, r.ClientMemory)
+	}
+	if r.HotOpsPerSecond > 0 {
+		fmt.Fprintf(&b, "hot shard    %.0f operations/s; 99%% of reads within %.1f ms, of writes %.1f ms\n", r.HotOpsPerSecond, r.HotReadP99, r.HotWriteP99)
+	}
+	if r.Failover > 0 {
+		fmt.Fprintf(&b, "the fault    its shards answered again after %.2f s\n", r.Failover)
+	}
+	if r.Restart > 0 {
+		fmt.Fprintf(&b, "restart      served after %.2f s\n", r.Restart)
+	}
+	if r.OthersP99 > 0 {
+		fmt.Fprintf(&b, "other shards 99%% of reads and of writes within %.1f ms\n", r.OthersP99)
+	}
+	fmt.Fprintf(&b, "slowest      %s\n", strings.Join(r.Stragglers, "\n             "))
 	fmt.Fprintf(&b, "audit lag    worst %.2f s, at the end %.2f s", r.AuditLag, r.FinalAuditLag)
 	return b.String()
 }
+
+// Charge records what the servers used to answer the run's operations.
+func (r *Report) Charge(cpu time.Duration, p *Processes) {
+	r.ServerCPU, r.OpsPerCore = ratio(micros(cpu), r.answered), ratio(r.answered, cpu.Seconds())
+	r.DiskWritten, r.DiskRead, r.ServerMemory = ratio(p.Written, r.answered), ratio(p.Read, r.answered), mebibytes(p.PeakMemory)
+}
+
+func mebibytes(n uint64) float64 { return float64(n >> 20) }
+
+func seconds(d time.Duration) float64 { return ratio(d.Seconds(), 1) }
 
 // ratio is rounded for reading, and is 0 rather than a number that JSON lacks.
 func ratio[A, B int | uint64 | float64](a A, b B) float64 {

@@ -26,6 +26,8 @@ const (
 	swap
 )
 
+func (k kind) String() string { return [...]string{"get", "insert", "put", "swap"}[k] }
+
 // A Mix is the percentage of gets, inserts, puts and compare-and-swaps.
 type Mix [4]int
 
@@ -55,19 +57,26 @@ func (m Mix) draw(rng *rand.Rand) kind {
 }
 
 // popularity returns a way to draw one of n keys. The standard library's Zipf
-// needs a skew above 1, so this inverts the exact distribution.
+// needs a skew above 1. This is exact and needs no table: it picks a point in the
+// area under the continuous curve, and keeps it if it lies in the part of a rank's
+// strip that is as large as that rank's weight (Hörmann and Derflinger, 1996).
 func popularity(n int, uniform bool) func(*rand.Rand) uint64 {
 	if uniform {
 		return func(rng *rand.Rand) uint64 { return rng.Uint64N(uint64(n)) }
 	}
-	cumulative, sum := make([]float64, n), 0.0
-	for i := range cumulative {
-		sum += math.Pow(float64(i+1), -zipfSkew)
-		cumulative[i] = sum
-	}
+	const power = 1 - zipfSkew
+	area := func(x float64) float64 { return math.Expm1(power*math.Log(x)) / power }
+	low, high := area(1.5)-1, area(float64(n)+0.5)
 	return func(rng *rand.Rand) uint64 {
-		i, _ := slices.BinarySearch(cumulative, rng.Float64()*sum)
-		return uint64(i)
+		for { // nearly always once
+			a := low + rng.Float64()*(high-low)
+			x := math.Exp(math.Log1p(a*power) / power)
+			rank := min(max(math.Round(x), 1), float64(n))
+			// No strip rejects any of its upper half.
+			if x >= rank || a >= area(rank+0.5)-math.Pow(rank, -zipfSkew) {
+				return uint64(rank) - 1
+			}
+		}
 	}
 }
 

@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+)
+
+const (
+	// aftermath is how long the other shards are watched, so that a calm run
+	// around a fault does not hide what it did to them.
+	aftermath       = 3 * time.Second
+	restartPatience = 2 * time.Minute
+	restartPoll     = 100 * time.Millisecond
+)
+
+var undo = map[string]string{"kill": "start", "stop": "start", "pause": "resume"}
+
+// A fault takes servers away in the middle of a run.
+type fault struct {
+	*Bench
+	victims []string
+	probes  []uint64 // a stored key of each shard that the victims lead
+
+	failover, restart time.Duration
+	notes             []string
+}
+
+// victims returns the server of that name, or all those of the firm.
+func victims(c *charter.Charter, name string) (names []string) {
+	for _, id := range c.Servers() {
+		if m := c.Member(id); m.Name == name || c.FirmName(m.Firm) == name {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// planFault takes it that seat 0 leads, as it does in a union that has been calm
+// for a few seconds.
+func (b *Bench) planFault() *fault {
+	c := b.dir.Charter
+	f := &fault{Bench: b, victims: victims(c, b.Victim)}
+	led, unprobed := make([]bool, c.Shards()), map[charter.Shard]bool{}
+	for shard := range charter.Shard(c.Shards()) {
+		if led[shard] = slices.Contains(f.victims, c.Member(c.Seats(shard)[0]).Name); led[shard] {
+			unprobed[shard] = true
+		}
+	}
+	for key := uint64(0); key < b.hotKey() && len(unprobed) > 0; key++ {
+		if shard := b.shardOf(key); unprobed[shard] {
+			delete(unprobed, shard)
+			f.probes = append(f.probes, key)
+		}
+	}
+	if len(unprobed) > 0 {
+		f.notes = append(f.notes, fmt.Sprintf("%d shards of %s hold no stored key, and were not timed: store more keys", len(unprobed), b.Victim))
+	}
+	b.groupOf = func(q request) group {
+		if q.due < b.FaultAt || q.due >= b.FaultAt+aftermath || led[b.shardOf(q.key)] {
+			return noGroup
+		}
+		return otherShards
+	}
+	return f
+}
+
+// run does nothing for a nil fault.
+func (f *fault) run(ctx context.Context, start time.Time) error {
+	if f == nil || !sleepUntil(ctx, start.Add(f.FaultAt)) {
+		return nil
+	}
+	f.Logger.Info("making a fault", "fault", f.Fault, "servers", f.victims)
+	struck := time.Now()
+	if err := f.inflict(ctx, f.Fault); err != nil {
+		return err
+	}
+	var probing sync.WaitGroup
+	var unanswered, unready bool
+	probing.Go(func() { unanswered, f.failover = !f.probe(), time.Since(struck) })
+	var err error
+	if f.RestartAfter > 0 && sleepUntil(ctx, struck.Add(f.RestartAfter)) {
+		started := time.Now()
+		if err = f.inflict(ctx, undo[f.Fault]); err == nil {
+			unready, f.restart = !f.awaitVouchers(ctx), time.Since(started)
+		}
+	}
+	if probing.Wait(); unanswered {
+		f.notes = append(f.notes, "some shard of "+f.Victim+" did not answer within the time-out, so failover_s is only a lower bound")
+	}
+	if unready {
+		f.notes = append(f.notes, f.Victim+" never had all its vouchers, so restart_s is only a lower bound")
+	}
+	return err
+}
+
+// inflict acts on all the victims at once.
+func (f *fault) inflict(ctx context.Context, action string) (err error) {
+	errs := make(chan error)
+	for _, name := range f.victims {
+		go func() { errs <- f.dir.Inflict(ctx, lab.Fault{Action: action, Server: name}) }()
+	}
+	for range f.victims {
+		err = cmp.Or(err, <-errs)
+	}
+	return err
+}
+
+// probe reads from every shard that lost its leader, as every client, since each
+// must find the new leader for itself.
+func (f *fault) probe() (answered bool) {
+	var waiting sync.WaitGroup
+	var failed atomic.Bool
+	for _, d := range f.drivers {
+		for _, key := range f.probes {
+			waiting.Add(1)
+			d.send(get, key, func(_ *client.Result, err error) {
+				if err != nil {
+					failed.Store(true)
+				}
+				waiting.Done()
+			})
+		}
+	}
+	waiting.Wait()
+	return !failed.Load()
+}
+
+func (f *fault) awaitVouchers(ctx context.Context) bool {
+	for deadline := time.Now().Add(restartPatience); time.Now().Before(deadline) && sleepUntil(ctx, time.Now().Add(restartPoll)); {
+		poll, cancel := context.WithTimeout(ctx, 5*restartPoll)
+		servers := f.observer.Poll(poll).Servers
+		cancel()
+		if !slices.ContainsFunc(servers, func(s client.ServerStatus) bool {
+			return slices.Contains(f.victims, s.Name) && (!s.Reachable || s.Waiting > 0)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// sleepUntil reports whether the time came before ctx ended.
+func sleepUntil(ctx context.Context, at time.Time) bool {
+	select {
+	case <-time.After(time.Until(at)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
