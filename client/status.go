@@ -36,6 +36,7 @@ type ServerStatus struct {
 	// it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
 	Suspects   []string // the servers that it suspects
+	Proofs     int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
 	Sent          Traffic
@@ -100,6 +101,9 @@ func (c *Client) status(round uint64) (status Status) {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
 			status.AuditLag, server.Recovering = max(status.AuditLag, s.AuditLag), int(s.Recovering)
 			for _, record := range s.Summary.Servers {
+				if record.Exposed {
+					server.Proofs++
+				}
 				if record.Suspected {
 					server.Suspects = append(server.Suspects, c.Charter().Member(record.Server).Name)
 				}

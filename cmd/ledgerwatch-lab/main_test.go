@@ -163,6 +163,13 @@ func TestCommands(t *testing.T) {
 	})
 }
 
+func long(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run this")
+	}
+	t.Parallel()
+}
+
 // lastLine runs the program, and returns the figures that it prints last.
 func lastLine(t *testing.T, line string) (figures map[string]float64) {
 	t.Helper()
@@ -183,10 +190,18 @@ func lastLine(t *testing.T, line string) (figures map[string]float64) {
 // TestLongWithoutAccountability keeps the build for comparison working, and free
 // of audit work. It kills a leader, as elections and restarts ask the witness too.
 func TestLongWithoutAccountability(t *testing.T) {
-	labtest.Long(t)
+	long(t)
 	r := lastLine(t, "bench --accountability=off --servers 4 --shards 8 --rate 500 --duration 5s --victim s1 --fault-at 1s --restart-after 2s")
 	// An empty list of feeds takes a byte.
 	if r["failed"] != 0 || r["failover_s"] == 0 || r["restart_s"] == 0 || r["audit_lag_s"] != 0 || r["audit_ratio"] > 0.01 {
+		t.Errorf("got %v", r)
+	}
+}
+
+// TestLongOutage relies on the command's own verdict, which is its exit status.
+func TestLongOutage(t *testing.T) {
+	long(t)
+	if r := lastLine(t, "outage --servers 16 --shards 32 --down 5 --patience 2s --duration 1s --for 8s"); r["suspicions"] == 0 || r["proof_s"] == 0 {
 		t.Errorf("got %v", r)
 	}
 }

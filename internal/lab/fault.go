@@ -49,6 +49,34 @@ func (u *Union) Start(server string) error {
 	})
 }
 
+// KillAll is Kill for many servers.
+func (u *Union) KillAll(servers []string) error { return each(servers, u.Kill) }
+
+// StartAll is Start for many servers, which load their disks at the same time.
+func (u *Union) StartAll(servers []string) error {
+	err := each(servers, func(server string) error {
+		return u.faultOn(server, func(n *node) error {
+			if n.run.alive() {
+				return nil
+			}
+			return u.launch(n)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return each(servers, u.Start)
+}
+
+func each(servers []string, do func(server string) error) error {
+	for _, server := range servers {
+		if err := do(server); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Pause freezes a server or gateway with SIGSTOP. Its connections stay open.
 func (u *Union) Pause(server string) error { return u.freeze(server, true) }
 

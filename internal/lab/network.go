@@ -16,11 +16,14 @@ import (
 // older than 100 ms, and a change of route ends the connections that took the old one.
 const routesSettle = 350 * time.Millisecond
 
+// serversPerHole keeps the dials to one address fewer than a kernel has ports for.
+const serversPerHole = 8
+
 // A network decides where each member dials each server: the server itself, a
 // relay that delays, or a black hole.
 type network struct {
 	dir     *Directory
-	hole    string
+	holes   []string
 	relays  map[charter.ID]string // empty if there is no delay
 	writing sync.Mutex
 }
@@ -33,8 +36,12 @@ type cut struct {
 
 func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *network, err error) {
 	n = &network{dir: dir, relays: map[charter.ID]string{}}
-	if n.hole, err = listen(ctx, swallow); err != nil {
-		return nil, err
+	for range len(dir.Charter.Servers())/serversPerHole + 1 {
+		hole, err := blackHole(ctx)
+		if err != nil {
+			return nil, err
+		}
+		n.holes = append(n.holes, hole)
 	}
 	if rtt > 0 {
 		for _, id := range dir.Charter.Servers() {
@@ -46,6 +53,8 @@ func newNetwork(ctx context.Context, dir *Directory, rtt time.Duration) (n *netw
 	}
 	return n, n.apply()
 }
+
+func (n *network) hole(server charter.ID) string { return n.holes[int(server)%len(n.holes)] }
 
 // newCut puts the named members inside, and every member of the named firms.
 func newCut(dir *Directory, names []string, oneWay bool) (cut, error) {
@@ -86,7 +95,7 @@ func (n *network) apply(cuts ...cut) error {
 		for _, id := range n.dir.Charter.Servers() {
 			to := n.dir.Charter.Member(id)
 			if slices.ContainsFunc(cuts, func(c cut) bool { return c.severs(from, to) }) {
-				routes[to.Name] = n.hole
+				routes[to.Name] = n.hole(id)
 			} else if from.Firm != to.Firm && n.relays[id] != "" {
 				routes[to.Name] = n.relays[id]
 			}

@@ -45,7 +45,7 @@ func TestRoutes(t *testing.T) {
 			var routes map[string]string
 			file, _ := os.ReadFile(dir.RoutesFile(pair[0]))
 			_ = json.Unmarshal(file, &routes) // no file means no routes
-			if address := map[string]string{"hole": n.hole, "relay": n.relays[dir.Charter.Named(pair[1]).ID]}[want]; routes[pair[1]] != address {
+			if address := map[string]string{"hole": n.hole(dir.Charter.Named(pair[1]).ID), "relay": n.relays[dir.Charter.Named(pair[1]).ID]}[want]; routes[pair[1]] != address {
 				t.Errorf("with %v cut off, the route from %s to %s should be %s, but is %q", c.names, pair[0], pair[1], want, routes[pair[1]])
 			}
 		}

@@ -3,8 +3,8 @@ package lab
 import (
 	"bytes"
 	"context"
-	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -36,9 +36,22 @@ func listen(ctx context.Context, handle func(net.Conn)) (address string, err err
 	return l.Addr().String(), nil
 }
 
-// swallow is a black hole. Unlike a closed port, it does not tell the caller
-// that anything is wrong.
-func swallow(c net.Conn) { _, _ = io.Copy(io.Discard, c) }
+// blackHole returns a loopback address that stays silent until ctx ends. Unlike a
+// closed port, it does not tell the caller that anything is wrong. It accepts
+// nothing, so the kernel drops calls once a short queue is full, and any number of
+// them cost the lab no files.
+func blackHole(ctx context.Context) (address string, err error) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback)})
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { _ = l.Close() })
+	raw, err := l.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { _ = syscall.Listen(int(fd), 1) }) // a longer queue only takes memory
+	}
+	return l.Addr().String(), err
+}
 
 // relay joins a connection to a server, and adds at least rtt to a round trip.
 func relay(near net.Conn, server string, rtt time.Duration) {

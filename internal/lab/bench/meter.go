@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
-	"os"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -54,9 +52,8 @@ func (m *meter) sample(ctx context.Context) client.Status {
 // serverPIDs returns nothing unless every server is on this host, since the
 // figures of some would pass for those of all.
 func (m *meter) serverPIDs() (pids []int) {
-	var manifest lab.Manifest
-	file, err := os.ReadFile(m.dir.ManifestFile())
-	if err != nil || json.Unmarshal(file, &manifest) != nil || len(m.dir.Hosts()) > 1 {
+	manifest, err := m.dir.ReadManifest()
+	if err != nil || len(m.dir.Hosts()) > 1 {
 		return nil
 	}
 	for _, s := range manifest.Servers {

@@ -1,0 +1,144 @@
+// Package outage takes a large part of a union away under load, has a rogue fork
+// meanwhile, and measures how the union finds its way back to trust.
+package outage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/bench"
+)
+
+// Rogue is the server that forks. The union must list it among its rogues.
+const Rogue = "s1"
+
+const behaviour = "fork"
+
+// Config describes an outage.
+type Config struct {
+	// Load is measured on the calm union for its Duration, and then runs again from
+	// the start of the outage until all is clear.
+	Load  bench.Config
+	Down  int
+	Crash bool          // kill the servers, and do not just cut them off
+	For   time.Duration // the fork is ordered half way
+	// Patience is how long the union gets to clear, after the servers return.
+	Patience time.Duration
+	Seed     uint64 // chooses the servers
+}
+
+// A Report is what an outage came to. Times are in seconds.
+type Report struct {
+	Servers int    `json:"servers"`
+	Shards  int    `json:"shards"`
+	Down    int    `json:"down"`
+	Rate    int    `json:"rate"`
+	Seed    uint64 `json:"seed"`
+
+	// When the outage ended: the most servers that a gateway suspected, and how many
+	// pairs of servers there were of which one suspected the other.
+	Suspected  int `json:"suspected"`
+	Suspicions int `json:"suspicions"`
+	// Clear is from the return until every honest server had all its vouchers, and
+	// no server or gateway suspected any.
+	Clear  float64 `json:"all_clear_s"`
+	Framed int     `json:"framed"` // honest servers that were exposed
+	// Proof is from the fork until a gateway held its proof, and Spread until every
+	// gateway and every server that was never away did.
+	Proof  float64 `json:"proof_s"`
+	Spread float64 `json:"proof_everywhere_s"`
+	Wrong  int     `json:"wrong"`
+
+	// In the calm union.
+	ServerCPU  float64 `json:"server_cpu_us_per_op"`
+	AuditBytes float64 `json:"audit_bytes_s_per_server"`
+	AuditRatio float64 `json:"audit_ratio"`
+	ReadP99    float64 `json:"read_p99_ms"`
+	WriteP99   float64 `json:"write_p99_ms"`
+	// From the outage until all is clear. Operations fail on shards that lose two seats.
+	OutageCPU        float64 `json:"outage_server_cpu_us_per_op"`
+	OutageAuditBytes float64 `json:"outage_audit_bytes_s_per_server"`
+	OutageAuditRatio float64 `json:"outage_audit_ratio"`
+	OutageFailed     int     `json:"outage_failed"`
+	ServerMemory     float64 `json:"server_rss_mib"`
+
+	// Broken says which promises were not kept, if any.
+	Broken error `json:"-"`
+}
+
+// String returns the report for people.
+func (r *Report) String() string {
+	return fmt.Sprintf(`outage       %d of %d servers; a gateway suspected %d, and servers held %d suspicions
+return       all clear after %.1f s; %d honest servers exposed, %d wrong answers
+fork         proven after %.1f s, and known everywhere after %.1f s
+calm         %.0f µs an operation; audit %.0f bytes/s a server, adding %.1f%%
+meanwhile    %.0f µs an operation; audit %.0f bytes/s a server, adding %.1f%%; %d operations failed`,
+		r.Down, r.Servers, r.Suspected, r.Suspicions, r.Clear, r.Framed, r.Wrong, r.Proof, r.Spread,
+		r.ServerCPU, r.AuditBytes, 100*r.AuditRatio, r.OutageCPU, r.OutageAuditBytes, 100*r.OutageAuditRatio, r.OutageFailed)
+}
+
+// Run measures an outage of a running union.
+func Run(ctx context.Context, u *lab.Union, cfg Config) (*Report, error) {
+	down, err := choose(u.Charter, cfg.Down, cfg.Seed)
+	if err != nil {
+		return nil, err
+	}
+	b, err := bench.Open(ctx, u.Directory, cfg.Load)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	calm, err := b.Measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &Report{
+		Servers: calm.Servers, Shards: calm.Shards, Down: len(down), Rate: calm.Rate, Seed: cfg.Seed,
+		ServerCPU: calm.ServerCPU, AuditBytes: calm.AuditBytes, AuditRatio: calm.AuditRatio, ReadP99: calm.ReadP99, WriteP99: calm.WriteP99,
+	}
+
+	w := &watch{Union: u, Config: cfg, Report: r, log: b.Logger, down: down, framed: map[string]bool{}}
+	over, watched := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer close(over)
+		watched <- w.run(ctx)
+	}()
+	b.Duration, b.Stop = 2*(cfg.For+cfg.Patience), over
+	meanwhile, err := b.Measure(ctx)
+	if err = cmp.Or(<-watched, err); err != nil {
+		return nil, err
+	}
+	r.OutageCPU, r.OutageAuditBytes, r.OutageAuditRatio = meanwhile.ServerCPU, meanwhile.AuditBytes, meanwhile.AuditRatio
+	r.OutageFailed, r.ServerMemory = meanwhile.Failed, meanwhile.ServerMemory
+	if r.Wrong = meanwhile.Wrong; r.Wrong > 0 {
+		r.Broken = errors.Join(r.Broken, fmt.Errorf("%d answers were wrong: %q", r.Wrong, meanwhile.Notes))
+	}
+	return r, nil
+}
+
+// choose draws the servers that go. It spares the rogue's fellow replicas, as a
+// fork that is shown to nobody is no deviation that anybody can observe.
+func choose(c *charter.Charter, n int, seed uint64) (names []string, err error) {
+	var spared []charter.ID
+	for _, shard := range c.ShardsOf(c.Named(Rogue).ID) {
+		seats := c.Seats(shard)
+		spared = append(spared, seats[:]...)
+	}
+	for _, id := range c.Servers() {
+		if !slices.Contains(spared, id) {
+			names = append(names, c.Member(id).Name)
+		}
+	}
+	if len(spared) == 0 || n < 1 || n > len(names) {
+		return nil, fmt.Errorf("cannot take away %d servers and leave the rogue a shard and its fellows: choose from 1 to %d, and have a shard for each server", n, len(names))
+	}
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:n], nil
+}
