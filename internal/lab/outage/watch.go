@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -154,13 +156,19 @@ func (w *watch) lookAtServers(ctx context.Context) (unclear string, suspicions i
 }
 
 func (w *watch) lookAtGateways(ctx context.Context) (mostSuspected int, unclear string) {
-	for _, g := range w.Manifest().Gateways {
-		view, err := g.View(ctx)
-		if err != nil {
-			unclear = err.Error()
-		}
+	gateways := w.Manifest().Gateways
+	views, errs := make([]lab.View, len(gateways)), make([]error, len(gateways))
+	var asking sync.WaitGroup // each waits a while for the servers that are away
+	for i, g := range gateways {
+		asking.Go(func() { views[i], errs[i] = g.View(ctx) })
+	}
+	asking.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		unclear = err.Error()
+	}
+	for i, g := range gateways {
 		suspected := 0
-		for _, s := range view.Servers {
+		for _, s := range views[i].Servers {
 			switch {
 			case s.State == "suspected":
 				suspected, unclear = suspected+1, fmt.Sprintf("the gateway of %s suspects %s", g.Firm, s.Name)
