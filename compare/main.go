@@ -1,0 +1,72 @@
+// Command compare gives the same load, through the same etcd-API client, to a
+// three-member etcd and to a Ledgerwatch union with its gateways, in turn. It is a
+// module of its own, so that nothing else depends on etcd's server.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdmain"
+
+	"quayside.example/ledgerwatch/internal/lab/bench"
+)
+
+type options struct {
+	load               bench.Config
+	sweep, leaderOnly  bool
+	connections, procs int
+	servers, shards    int
+}
+
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == memberCommand {
+		etcdmain.Main(os.Args[1:])
+		return
+	}
+	o := options{load: bench.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}}
+	names := flag.String("systems", "etcd,ledgerwatch", "what to measure, in this order")
+	flag.IntVar(&o.load.Rate, "rate", 30_000, "operations a second, in the peak mix")
+	flag.DurationVar(&o.load.Duration, "duration", 30*time.Second, "how long to keep that up")
+	flag.IntVar(&o.load.Keys, "keys", bench.DefaultKeys, "fresh keys stored beforehand")
+	flag.BoolVar(&o.sweep, "sweep", false, "start at the rate, find the highest with 99% of waits under 50 ms, and print its run again last")
+	flag.IntVar(&o.connections, "connections", 8, "gRPC connections, dealt to etcd's members or to the gateways in turn")
+	flag.BoolVar(&o.leaderOnly, "leader-only", false, "connect only to etcd's leader, which spares it the forwarding")
+	flag.IntVar(&o.procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
+	flag.IntVar(&o.servers, "servers", 8, "Ledgerwatch's servers")
+	flag.IntVar(&o.shards, "shards", 64, "Ledgerwatch's shards")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	bench.SpareTheCollector()
+	for name := range strings.SplitSeq(*names, ",") {
+		if err := compare(ctx, name, o); err != nil {
+			fmt.Fprintf(os.Stderr, "compare: %s: %v\n", name, err)
+			os.Exit(1)
+		}
+	}
+}
+
+// show prints a run: a line for people on standard error, and one of JSON with the
+// fields of `ledgerwatch-lab bench` that can be known of both systems.
+func show(name string, r *bench.Report) error {
+	for _, note := range r.Notes {
+		fmt.Fprintln(os.Stderr, "note:", note)
+	}
+	fmt.Fprintf(os.Stderr, "%-11s %.0f of %d operations/s, %d failed, %d wrong; p99 %.1f ms for reads, %.1f ms for writes; %.0f µs of server-side CPU each\n",
+		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP99, r.WriteP99, r.ServerCPU)
+	return json.NewEncoder(os.Stdout).Encode(map[string]any{
+		"system": name, "servers": r.Servers, "rate": r.Rate, "duration_s": r.Seconds, "ops_s": r.OpsPerSecond, "failed": r.Failed, "wrong": r.Wrong,
+		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "slowest_ms": r.Slowest,
+		"server_cpu_us_per_op": r.ServerCPU, "client_cpu_us_per_op": r.ClientCPU, "disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag,
+	})
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/lab/bench"
+)
+
+// settle is how long the servers are still charged after the last answer. Audits
+// take two or three seconds, and etcd's writes to its tree less.
+const settle = 3 * time.Second
+
+// A system is a running store.
+type system struct {
+	servers   int
+	endpoints []string
+	pids      []int // of everything on the servers' side of the API
+	auditLag  func(context.Context) time.Duration
+	close     func() error
+}
+
+var starters = map[string]func(ctx context.Context, dir string, o options) (*system, error){
+	"etcd": startEtcd, "ledgerwatch": startUnion,
+}
+
+// compare starts a system on an empty disk, measures it and removes it.
+func compare(ctx context.Context, name string, o options) (err error) {
+	start := starters[name]
+	if start == nil || o.connections < 1 {
+		return errors.New("name etcd, ledgerwatch or both, and ask for at least one connection")
+	}
+	dir, err := os.MkdirTemp("", "ledgerwatch-compare-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	s, err := start(ctx, dir, o)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(s.close(), err) }()
+
+	var doors []bench.Door
+	for i := range o.connections {
+		d, err := dial(s.endpoints[i%len(s.endpoints)])
+		if err != nil {
+			return err
+		}
+		defer d.Close()
+		doors = append(doors, d)
+	}
+	load, err := bench.NewLoad(o.load, doors, true)
+	if err != nil {
+		return err
+	}
+	if err := load.Preload(ctx); err != nil {
+		return err
+	}
+	time.Sleep(settle)
+
+	at := func(rate int) (*bench.Report, error) {
+		load.Rate = rate
+		r, err := s.measure(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		return r, show(name, r)
+	}
+	var r *bench.Report
+	if !o.sweep {
+		r, err = at(o.load.Rate)
+	} else if r, err = bench.Sweep(o.load.Rate, at); err == nil {
+		err = show(name, r)
+	}
+	if err == nil && r.Wrong > 0 {
+		return errors.New("some answers were wrong")
+	}
+	return err
+}
+
+func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, error) {
+	var used bench.Processes
+	used.Sample(s.pids)
+	running, stop := context.WithCancel(ctx)
+	lag := make(chan time.Duration)
+	go func() { lag <- s.worstLag(running) }()
+	r, err := load.Run(ctx, time.Now())
+	stop()
+	worst := <-lag
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(settle)
+	used.Sample(s.pids)
+	if used.CPU == 0 {
+		r.Notes = append(r.Notes, "processor time is read from /proc, which only Linux has")
+	}
+	r.Charge(used.CPU, &used)
+	r.Servers, r.AuditLag = s.servers, worst.Round(time.Millisecond).Seconds()
+	load.Verify(r)
+	return r, nil
+}
+
+func (s *system) worstLag(ctx context.Context) (worst time.Duration) {
+	for s.auditLag != nil {
+		select {
+		case <-time.After(time.Second):
+			worst = max(worst, s.auditLag(ctx))
+		case <-ctx.Done():
+			return worst
+		}
+	}
+	return 0
+}
