@@ -24,9 +24,10 @@ const maxOperations = 1 << 32
 type Config struct {
 	Rate     int // operations a second, over all clients
 	Duration time.Duration
-	// Stop, if it is closed, ends the schedule early.
-	Stop <-chan struct{}
-	Mix  Mix
+	// Began, if set, is called as the schedule starts. Closing Stop ends it early.
+	Began func()
+	Stop  <-chan struct{}
+	Mix   Mix
 	// Keys is how many fresh keys are stored beforehand, for gets, puts and swaps
 	// to choose from. The default is DefaultKeys, or one for each operation of a
 	// run that has fewer.

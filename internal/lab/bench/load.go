@@ -109,6 +109,9 @@ func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
 		return nil, fmt.Errorf("more than %d writes have been checked: start afresh", maxOperations/2)
 	}
 	l.Logger.Info("running", "rate", l.Rate, "duration", l.Duration, "mix", l.Mix, "clients", len(l.drivers))
+	if l.Began != nil {
+		l.Began()
+	}
 	cpuBefore, total := ownCPU(), newOutcomes(start, l.Timeout)
 	var adding sync.Mutex
 	var length time.Duration

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -105,14 +106,19 @@ func Run(ctx context.Context, u *lab.Union, cfg Config) (*Report, error) {
 	}
 
 	w := &watch{Union: u, Config: cfg, Report: r, log: b.Logger, down: down, framed: map[string]bool{}}
-	over, watched := make(chan struct{}), make(chan error, 1)
-	go func() {
-		defer close(over)
-		watched <- w.run(ctx)
-	}()
+	var watching sync.WaitGroup
+	var failure error
+	over := make(chan struct{})
 	b.Duration, b.Stop = 2*(cfg.For+cfg.Patience), over
+	b.Began = func() {
+		watching.Go(func() {
+			defer close(over)
+			failure = w.run(ctx)
+		})
+	}
 	meanwhile, err := b.Measure(ctx)
-	if err = cmp.Or(<-watched, err); err != nil {
+	watching.Wait()
+	if err = cmp.Or(failure, err); err != nil {
 		return nil, err
 	}
 	r.OutageCPU, r.OutageAuditBytes, r.OutageAuditRatio = meanwhile.ServerCPU, meanwhile.AuditBytes, meanwhile.AuditRatio
