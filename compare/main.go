@@ -66,7 +66,7 @@ func show(name string, r *bench.Report) error {
 		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP99, r.WriteP99, r.ServerCPU)
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{
 		"system": name, "servers": r.Servers, "rate": r.Rate, "duration_s": r.Seconds, "ops_s": r.OpsPerSecond, "failed": r.Failed, "wrong": r.Wrong,
-		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "slowest_ms": r.Slowest,
+		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "worst_ms": r.Worst,
 		"server_cpu_us_per_op": r.ServerCPU, "client_cpu_us_per_op": r.ClientCPU, "disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag,
 	})
 }
