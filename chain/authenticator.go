@@ -42,11 +42,17 @@ func (a *Authenticator) Read(r *wire.Reader) {
 	r.Fill(a.Signature[:])
 }
 
-// Check reports whether the authenticator is signed by a server of its shard.
+// Check reports whether the authenticator is signed by a server that holds or has
+// held its shard.
 func (a *Authenticator) Check(c *Checker) error {
-	if _, ok := c.Charter().SeatOf(a.Stream.Shard, a.Stream.Server); !ok {
-		return errors.New("an authenticator names a server that does not hold the shard")
+	if _, ok := c.Charter().Held(a.Stream.Shard, a.Stream.Server); !ok {
+		return errors.New("an authenticator names a server that has never held the shard")
 	}
+	return a.CheckSignature(c)
+}
+
+// CheckSignature is the part of Check that no move of a seat bears on.
+func (a *Authenticator) CheckSignature(c *Checker) error {
 	root := a.Path.Root(PositionLeaf(a.Stream.Shard, a.Position, a.Hash()))
 	if !c.Signed(a.Stream.Server, keys.ForSeal, sealed(a.Stream.Server, a.Stream.Incarnation, root), a.Signature) {
 		return errors.New("an authenticator's signature is wrong")

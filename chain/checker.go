@@ -21,15 +21,24 @@ type Checker struct {
 	Verify func(key *keys.Public, purpose keys.Purpose, union, digest wire.Hash, sig keys.Signature) bool
 
 	charter atomic.Pointer[charter.Charter]
+	*memory
+}
 
+type memory struct {
 	mu           sync.Mutex
 	young, older map[wire.Hash]struct{}
 }
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	checker := &Checker{Verify: (*keys.Public).Verify, young: map[wire.Hash]struct{}{}}
-	checker.Learn(c)
+	return (&Checker{memory: &memory{young: map[wire.Hash]struct{}{}}}).Beside(c)
+}
+
+// Beside returns a Checker that shares c's memory, and goes by an older or a newer
+// copy of the same charter.
+func (c *Checker) Beside(other *charter.Charter) *Checker {
+	checker := &Checker{Verify: (*keys.Public).Verify, memory: c.memory}
+	checker.Learn(other)
 	return checker
 }
 

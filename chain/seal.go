@@ -71,8 +71,8 @@ func (p *Parcel) Check(c *Checker) error {
 		if position := p.Points[i].Position; position == 0 || position >= MaxPosition {
 			return errors.New("a parcel names a position that no entry can have")
 		}
-		if _, ok := c.Charter().SeatOf(p.Points[i].Shard, p.Server); !ok {
-			return errors.New("a parcel names a shard that its server does not hold")
+		if _, ok := c.Charter().Held(p.Points[i].Shard, p.Server); !ok {
+			return errors.New("a parcel names a shard that its server has never held")
 		}
 	}
 	if Accountable && !c.Signed(p.Server, keys.ForSeal, sealed(p.Server, p.Incarnation, p.Path.Root(p.build())), p.Signature) {

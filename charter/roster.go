@@ -15,6 +15,9 @@ type Roster struct {
 	Seats  [Seats]ID
 }
 
+// Waiver returns the version of the last waiver that the roster comes of, or 0.
+func (r Roster) Waiver() uint64 { return r.Number >> 32 }
+
 // Append appends the roster's encoding: four numbers.
 func (r Roster) Append(b []byte) []byte {
 	b = wire.AppendUint(b, r.Number)
@@ -118,12 +121,18 @@ func (c *Charter) Roster(s Shard) Roster {
 	return c.newest[s]
 }
 
+// Numbered returns a shard's roster of that number, if it is known.
+func (c *Charter) Numbered(s Shard, number uint64) (Roster, bool) {
+	if i, found := find(c.history[s], number); found {
+		return c.history[s][i].Roster, true
+	}
+	return c.Roster(s), c.has(s) && c.newest[s].Number == number
+}
+
 // Knows reports whether a roster is or was a shard's.
 func (c *Charter) Knows(s Shard, r Roster) bool {
-	if i, found := find(c.history[s], r.Number); found {
-		return c.history[s][i].Roster == r
-	}
-	return c.has(s) && c.newest[s] == r
+	known, ok := c.Numbered(s, r.Number)
+	return ok && known == r
 }
 
 // Seats returns the servers, of three different firms, that hold a shard now.

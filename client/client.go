@@ -117,6 +117,18 @@ func Open(cfg Config) (*Client, error) {
 // heard of. A client that is opened with newer amendments spreads them.
 func (c *Client) Charter() *charter.Charter { return c.loop.Checker.Charter() }
 
+// Learn takes over the amendments and moves of another copy of the union's charter,
+// and spreads them.
+func (c *Client) Learn(other *charter.Charter) (err error) {
+	if other.Union() != c.Charter().Union() {
+		return fmt.Errorf("%w: that is the charter of another union", ErrInvalid)
+	}
+	if !c.call(func() { err = c.session.Learn(other) }) {
+		return errClosed
+	}
+	return err
+}
+
 // Close fails the operations that are under way, and disconnects.
 func (c *Client) Close() error {
 	c.mu.Lock()

@@ -54,12 +54,15 @@ func (c *Client) encode(item evidence.Item) []byte {
 	if item == nil {
 		return nil
 	}
-	return evidence.Encode(c.Charter().Union(), item)
+	return evidence.File(c.Charter(), item)
 }
 
 // decode returns the item of type T in a file.
 func decode[T evidence.Item](c *Client, file []byte) (item T, err error) {
-	found, err := evidence.Decode(c.Charter().Union(), file)
+	found, newer, err := evidence.Open(c.Charter(), file)
+	if err == nil && newer != c.Charter() {
+		err = c.Learn(newer)
+	}
 	if err != nil {
 		return item, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

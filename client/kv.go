@@ -38,6 +38,8 @@ var (
 	ErrRefused = session.ErrRefused
 	// ErrUnknown says that a write may or may not have taken effect, or may yet.
 	ErrUnknown = session.ErrUnknown
+	// ErrDenied is the ErrRefused of an operation that the access rules forbid.
+	ErrDenied = session.ErrDenied
 )
 
 // DefaultTimeout is how long an operation is retried if its context has no deadline.

@@ -48,7 +48,8 @@ func (a *Answer) Read(r *wire.Reader) {
 
 // An Outcome is what a genuine answer does to its challenge.
 type Outcome struct {
-	// Settled is false for an admission of loss that nobody bears out.
+	// Settled is false for an admission of loss that nobody bears out, unless an
+	// amendment has closed the matter.
 	Settled bool
 	// Replay is that of the answer's segment, if it has one.
 	Replay *Replay
@@ -91,7 +92,7 @@ func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) er
 			return errors.New("a release does not cover what the challenge asks for")
 		}
 	}
-	if c.Charter().Member(releases[0].Member).Firm == c.Charter().Member(releases[1].Member).Firm {
+	if sameFirm(c, releases[0].Member, releases[1].Member) {
 		return errors.New("both releases are from one firm")
 	}
 	return nil
@@ -131,12 +132,12 @@ func (a *Answer) settleByLoss(c *chain.Checker, demand *AuditDemand) (Outcome, e
 	if err := a.Loss.covers(c, demand, demand.From); err != nil {
 		return Outcome{}, err
 	}
-	if a.BorneOut == nil {
-		return Outcome{Settled: demand.Owed == nil}, nil
-	}
 	stream, w := demand.Target.Stream, a.BorneOut
-	_, resident := c.Charter().SeatOf(stream.Shard, w.Member)
-	if demand.Owed == nil || !resident || w.Member == stream.Server || !c.Signed(w.Member, keys.ForBorneOut, owedDigest(demand.Owed), w.Signature) {
+	if w == nil {
+		return Outcome{Settled: demand.Owed == nil || c.Charter().Closed(stream.Server, stream.Incarnation)}, nil
+	}
+	_, resident := c.Charter().Held(stream.Shard, w.Member)
+	if demand.Owed == nil || !resident || sameFirm(c, w.Member, stream.Server) || !c.Signed(w.Member, keys.ForBorneOut, owedDigest(demand.Owed), w.Signature) {
 		return Outcome{}, errors.New("the word that bears out the reply is not a resident witness's")
 	}
 	return Outcome{Settled: true}, nil

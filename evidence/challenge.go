@@ -174,7 +174,11 @@ func (ch *Challenge) checkSend(gate replica.Gate) error {
 	switch {
 	case in.Kind == replica.KindRequests && s.Sender == nil && len(in.Requests) == 1 && in.Requests[0].Client == ch.Origin:
 		requests = in.Requests // the origin's signature on the challenge signs even a read
-	case in.Kind == replica.KindReceive && s.Sender != nil && gate.Checker.Charter().Seats(ch.Shard)[in.Seat] == ch.Origin:
+	case in.Kind == replica.KindReceive && s.Sender != nil && in.From == ch.Origin:
+		roster, known := gate.Checker.Charter().Numbered(ch.Shard, in.Message.Roster)
+		if !known || roster.Seats[in.Seat] != ch.Origin || roster.Seats[in.Message.Seat] != ch.Accused {
+			return errors.New("the challenge carries a message that may not be logged, as it is not between these two in the roster that it names")
+		}
 		if _, err := gate.Sender(in, s.Sender.Path, s.Sender.Signature); err != nil {
 			return err
 		}

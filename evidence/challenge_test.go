@@ -250,7 +250,7 @@ func TestAnswers(t *testing.T) {
 // more, long after the positions that it would rather not show.
 func (h *history) openedAgain() *evidence.Segment {
 	start := h.opening + 1
-	r, due, _ := replica.Restore(h.State, 0, start, h.entry(start))
+	r, due, _ := replica.Restore(h.State, h.Gate(0), start, h.entry(start))
 	open := h.open(h.stream().Incarnation, r.Incarnation())
 	last := start + uint64(len(due))
 	l := h.log.Branch(last, open, must(r.Step(h.State, must(replica.ParseInput(open))))[0].Entry)

@@ -11,7 +11,9 @@
 // prove no guilt.
 //
 // A file is the text "ledgerwatch evidence 1\n", the union's hash, one byte for
-// the kind, and then the item in the encoding of package wire.
+// the kind, and then the item in the encoding of package wire. If seats of the
+// item's shard have moved, the list of those moves may follow, so that the charter
+// alone is still enough to judge it.
 package evidence
 
 import (
@@ -19,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -63,20 +66,76 @@ func Encode(union wire.Hash, item Item) []byte {
 	return item.Append(append(b, byte(item.Kind())))
 }
 
+// maxMoves bounds the moves in a file.
+const maxMoves = 1 << 12
+
+// File is Encode with the moves of the item's shard, for a reader who may lack them.
+func File(c *charter.Charter, item Item) []byte {
+	file := Encode(c.Union(), item)
+	if moves := c.Moves(shardOf(item)); len(moves) > 0 {
+		file = wire.AppendList(file, moves[:min(len(moves), maxMoves)], (*charter.Move).Append)
+	}
+	return file
+}
+
+func shardOf(item Item) charter.Shard {
+	switch item := item.(type) {
+	case *Fork:
+		return item.A.To.Stream.Shard
+	case *Segment:
+		return item.End.Stream.Shard
+	case *Receipt:
+		return item.Authenticator.Stream.Shard
+	case *Challenge:
+		return item.Shard
+	case *Loss:
+		return item.Stream.Shard
+	case *Answer:
+		switch {
+		case item.Logged != nil:
+			return item.Logged.Stream.Shard
+		case item.Segment != nil:
+			return shardOf(item.Segment)
+		case item.Loss != nil:
+			return shardOf(item.Loss)
+		case len(item.Releases) > 0:
+			return item.Releases[0].Stream.Shard
+		}
+	}
+	return charter.MaxShards
+}
+
+// Open returns the item in a file, and the charter with the file's moves. It checks
+// the signatures on those moves, and no other.
+func Open(c *charter.Charter, file []byte) (Item, *charter.Charter, error) {
+	item, moves, err := decode(c.Union(), file)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c, err = c.Moved(moves...); err != nil {
+		return nil, nil, fmt.Errorf("the file is damaged, or needs amendments that this charter lacks: %w", err)
+	}
+	return item, c, nil
+}
+
 // Decode returns the item in a file of that union. It checks no signature.
 func Decode(union wire.Hash, file []byte) (Item, error) {
+	item, _, err := decode(union, file)
+	return item, err
+}
+
+func decode(union wire.Hash, file []byte) (item Item, moves []charter.Move, err error) {
 	body, ok := bytes.CutPrefix(file, []byte(magic))
 	if !ok {
-		return nil, errors.New("this is not a Ledgerwatch evidence file")
+		return nil, nil, errors.New("this is not a Ledgerwatch evidence file")
 	}
 	if len(file) > MaxFile {
-		return nil, errors.New("the file is larger than any evidence can be")
+		return nil, nil, errors.New("the file is larger than any evidence can be")
 	}
 	r := wire.NewReader(body)
 	if other := r.Hash(); r.Err() == nil && other != union {
-		return nil, fmt.Errorf("the file is from union %s, but the charter is of union %s", other.Short(), union.Short())
+		return nil, nil, fmt.Errorf("the file is from union %s, but the charter is of union %s", other.Short(), union.Short())
 	}
-	var item Item
 	switch Kind(r.Byte()) {
 	case KindFork:
 		item = new(Fork)
@@ -91,12 +150,17 @@ func Decode(union wire.Hash, file []byte) (Item, error) {
 	case KindLoss:
 		item = new(Loss)
 	default:
-		return nil, errors.New("the file is damaged: it is of no known kind")
+		return nil, nil, errors.New("the file is damaged: it is of no known kind")
 	}
-	if item.Read(r); r.Done() != nil {
-		return nil, fmt.Errorf("the file is damaged: %w", r.Err())
+	if item.Read(r); len(r.Rest()) > 0 {
+		if moves = wire.ReadList(r, maxMoves, (*charter.Move).Read); len(moves) == 0 {
+			r.Fail("bytes after the end")
+		}
 	}
-	return item, nil
+	if r.Done() != nil {
+		return nil, nil, fmt.Errorf("the file is damaged: %w", r.Err())
+	}
+	return item, moves, nil
 }
 
 // appendOptional and readOptional encode a pointer as a flag and then its value.

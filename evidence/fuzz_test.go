@@ -231,7 +231,7 @@ func FuzzHostileSegment(f *testing.F) {
 	s.Prompt(replica.Campaign, 0)
 	h.Settle()
 	s.Serve(h.Put(h.Key(2, 0), "pending"), h.Get(h.Key(3, 0)))
-	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: s.View().Term, LogTerm: 2, Index: 2 * replica.RootEvery, Sessions: []byte{0}}))
+	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: s.View().Term, LogTerm: 2, Index: 2 * replica.RootEvery, Table: []byte{0}}))
 	s.Prompt(replica.Checkpoint, 0)
 	h.Settle()
 	var inputs []*replica.Input
@@ -261,7 +261,7 @@ func FuzzHostileSegment(f *testing.F) {
 		segment := &evidence.Segment{Entries: [][]byte{checkpoint}, Openings: append([][]byte{top}, openings[1:]...)}
 		stream := h.stream()
 		if state, err := trie.Open(segment.Openings); err == nil {
-			r, out, err := replica.Restore(state, 0, position, checkpoint)
+			r, out, err := replica.Restore(state, h.Gate(0), position, checkpoint)
 			for _, i := range append(script[:min(len(script), 100):min(len(script), 100)], 0) {
 				if err != nil {
 					break

@@ -43,7 +43,7 @@ func (l *Loss) Read(r *wire.Reader) {
 
 // Check reports whether the stream's server signed the admission.
 func (l *Loss) Check(c *chain.Checker) error {
-	_, holds := c.Charter().SeatOf(l.Stream.Shard, l.Stream.Server)
+	_, holds := c.Charter().Held(l.Stream.Shard, l.Stream.Server)
 	if !holds || !c.Signed(l.Stream.Server, keys.ForLoss, positionDigest(l.Stream, l.Kept), l.Signature) {
 		return errors.New("the admission of loss is not signed by a server of the shard")
 	}

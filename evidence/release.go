@@ -2,9 +2,9 @@ package evidence
 
 import (
 	"errors"
-	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -36,13 +36,17 @@ func (l *Release) Read(r *wire.Reader) {
 
 // Check reports whether one of the stream's witnesses signed the release.
 func (l *Release) Check(c *chain.Checker) error {
-	if _, holds := c.Charter().SeatOf(l.Stream.Shard, l.Stream.Server); !holds {
-		return errors.New("a release names a server that does not hold the shard")
+	if _, holds := c.Charter().Held(l.Stream.Shard, l.Stream.Server); !holds {
+		return errors.New("a release names a server that has never held the shard")
 	}
-	_, resident := c.Charter().SeatOf(l.Stream.Shard, l.Member)
-	witness := resident && l.Member != l.Stream.Server || slices.Contains(c.Charter().Outside(l.Stream.Shard), l.Member)
+	witness := c.Charter().MayRelease(l.Stream.Shard, l.Member) && !sameFirm(c, l.Member, l.Stream.Server)
 	if !witness || !c.Signed(l.Member, keys.ForRelease, positionDigest(l.Stream, l.Position), l.Signature) {
 		return errors.New("a release is not signed by a witness of its stream")
 	}
 	return nil
+}
+
+// sameFirm is for members that are known to exist.
+func sameFirm(c *chain.Checker, a, b charter.ID) bool {
+	return c.Charter().Member(a).Firm == c.Charter().Member(b).Firm
 }

@@ -203,8 +203,8 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 	s := p.Segment
 	next := 0
 	if s.First() == 1 && s.Prev == (wire.Hash{}) {
-		p.Replica = replica.New(gate.Seat)
-	} else if p.Replica, p.Due, err = replica.Restore(state, gate.Seat, s.First(), s.Entries[0]); err != nil {
+		p.Replica = replica.New(gate)
+	} else if p.Replica, p.Due, err = replica.Restore(state, gate, s.First(), s.Entries[0]); err != nil {
 		return fmt.Errorf("the segment does not start from a usable checkpoint: %w", err)
 	} else {
 		next = 1
@@ -238,7 +238,7 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		if err := replica.CheckRules(entry); err != nil {
 			return err
 		}
-		in, refusal := gate.Admit(entry)
+		in, refusal := p.Replica.Gate().Admit(entry)
 		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil {
 			if len(p.Senders) == len(s.Full.Senders) {
 				return errors.New("the full form lacks a sender's signature")

@@ -118,16 +118,16 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		}
 	}
 	commit := func() { say(replica.Message{Type: replica.AppendAck, Term: far + 1, Index: s.View().Last}) }
-	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Sessions: []byte{0}}
+	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0}}
 	if g.heavy {
-		offer.Sessions = largestTable()
+		offer.Table = largestTable()
 	}
 	say(offer)
 	s.Prompt(replica.Install, 0)
 	say(replica.Message{Type: replica.TakeOver, Term: far})
 	say(replica.Message{Type: replica.VoteAck, Term: far + 1})
 	commit()
-	offer.Term, offer.Index, offer.Sessions = far+1, far+1<<20, largestTable()
+	offer.Term, offer.Index, offer.Table = far+1, far+1<<20, largestTable()
 	if g.heavy {
 		for s.View().RootIndex < far+2*replica.RootEvery {
 			ask(replica.MaxRequests, replica.MaxKey, replica.Put)

@@ -38,9 +38,9 @@ type Verdict struct {
 
 // Judge gives the verdict on an evidence file. answer is nil, or the file of an
 // answer to the challenge in the first. An error means that the evidence is
-// invalid, unless it wraps [replica.ErrUnknownRules].
+// invalid, unless it wraps [replica.ErrUnknownRules] or [replica.ErrUnknownCharter].
 func Judge(c *charter.Charter, file, answer []byte) (*Verdict, error) {
-	item, err := Decode(c.Union(), file)
+	item, c, err := Open(c, file)
 	if err != nil {
 		return nil, err
 	}
@@ -110,10 +110,11 @@ func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
 		v.Text = "OPEN: a valid challenge with no answer. Silence proves no guilt.\n" + j.demand(ch)
 		return v, nil
 	}
-	item, err := Decode(j.Charter().Union(), answerFile)
+	item, c, err := Open(j.Charter(), answerFile)
 	if err != nil {
 		return nil, fmt.Errorf("the answer: %w", err)
 	}
+	j.Learn(c)
 	answer, ok := item.(*Answer)
 	if !ok {
 		return nil, fmt.Errorf("the second file is of kind %s, not an answer", item.Kind())
@@ -128,7 +129,7 @@ func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
 	if v.Open = !outcome.Settled; v.Open {
 		v.Text = "OPEN: the server admits losing its log, and no witness bears out the reply that it gave. That proves no guilt.\n" + j.demand(ch)
 	} else {
-		v.Text = fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(ch.Accused), j.means(answer), j.demand(ch))
+		v.Text = fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(ch.Accused), j.means(ch, answer), j.demand(ch))
 	}
 	return v, nil
 }
@@ -153,7 +154,7 @@ func (j judge) demand(ch *Challenge) string {
 	return text + "."
 }
 
-func (j judge) means(a *Answer) string {
+func (j judge) means(ch *Challenge, a *Answer) string {
 	switch {
 	case a.Logged != nil:
 		return fmt.Sprintf("the entry that logs it, at position %d", a.Logged.Position)
@@ -164,6 +165,8 @@ func (j judge) means(a *Answer) string {
 		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly", a.Segment.First(), a.Segment.End.Position)
 	case a.BorneOut != nil:
 		return fmt.Sprintf("an admission of loss, and the word of %s that the reply was right", j.name(a.BorneOut.Member))
+	case a.Loss != nil && ch.Audit.Owed != nil:
+		return "an admission of loss, which the firms have accepted by an amendment"
 	case a.Loss != nil:
 		return "an admission of loss"
 	}

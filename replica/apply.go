@@ -40,8 +40,14 @@ func (r *Replica) get(key wire.Hash) trie.Record {
 func (r *Replica) apply(index uint64) {
 	r.commit = index
 	q, res := &r.log.at(index).write, result{}
-	if q.Op != 0 {
-		res = r.sessions.once(q, func() result { return r.write(index, q) })
+	if data := r.log.at(index).entry.Data; isOrder(data) {
+		o, _ := parseOrder(data) // it came through the gate
+		r.table.obey(o)
+	} else if q.Op != 0 {
+		// Every replica checks the rules, so a leader cannot wave a write through.
+		if res.status = Denied; r.gate.terms.At(int(r.table.version)).May(q.Client, true, q.Key) {
+			res = r.table.once(q, func() result { return r.write(index, q) })
+		}
 		if len(r.writes) > 0 && r.writes[0].index == index {
 			r.reply(&Reply{Request: r.takeWrite(), Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
 		}
@@ -56,7 +62,7 @@ func (r *Replica) apply(index uint64) {
 			r.fail(err)
 			return
 		}
-		r.takeRoot(index, root, r.sessions.encode())
+		r.takeRoot(index, root, r.table.encode())
 	}
 }
 
@@ -81,8 +87,8 @@ func (r *Replica) write(index uint64, q *Request) result {
 	return res
 }
 
-func (r *Replica) takeRoot(index uint64, root wire.Hash, sessions []byte) {
-	r.rootIndex, r.root, r.rootSessions = index, root, sessions
+func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte) {
+	r.rootIndex, r.root, r.rootTable = index, root, table
 	clear(r.overlay)
 	if r.keeper != nil {
 		if err := r.keeper.Rooted(index, root); err != nil {
@@ -94,7 +100,7 @@ func (r *Replica) takeRoot(index uint64, root wire.Hash, sessions []byte) {
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
 	root, table := wire.Hash(s.Data), s.Data[len(wire.Hash{}):]
-	r.sessions, _ = parseSessions(table) // it came through the gate
+	r.table, _ = parseTable(table) // it came through the gate
 	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}}
 	r.commit = r.log.base.index
 	r.takeRoot(r.commit, root, table)

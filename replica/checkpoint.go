@@ -36,8 +36,8 @@ func (r *Replica) compact() {
 
 // Restore returns the replica that carries on from a checkpoint at a position,
 // and the outputs that follow the checkpoint before any input.
-func Restore(state trie.State, seat Seat, position uint64, checkpoint []byte) (*Replica, []Output, error) {
-	r := &Replica{seat: seat, position: position}
+func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*Replica, []Output, error) {
+	r := &Replica{gate: gate, position: position}
 	out, err := r.run(state, func() { r.restore(checkpoint) })
 	return r, out, err
 }
@@ -45,25 +45,28 @@ func Restore(state trie.State, seat Seat, position uint64, checkpoint []byte) (*
 // Clone returns a replica that will give the same replies as r, though not at the
 // same positions.
 func (r *Replica) Clone(state trie.State) (*Replica, error) {
-	clone, _, err := Restore(state, r.seat, r.position, r.kept.append(nil))
+	clone, _, err := Restore(state, r.gate, r.position, r.kept.append(nil))
 	return clone, err
 }
 
 func (r *Replica) restore(checkpoint []byte) {
 	k, err := parseCheckpoint(checkpoint)
 	if err == nil {
-		r.sessions, err = parseSessions(k.rootSessions)
+		r.table, err = parseTable(k.rootTable)
 	}
 	if err != nil {
 		r.fail(err)
 		return
 	}
 	r.kept, r.overlay, r.segment = k, map[wire.Hash]trie.Record{}, segmentSize{start: len(checkpoint)}
+	if r.goBy(k.edition); r.err != nil {
+		return
+	}
 	for index := k.rootIndex + 1; index <= k.commit; index++ {
 		r.apply(index)
 	}
 	r.rebuild()
-	if r.opened+1 == r.position {
+	if r.opened+1 == r.position && r.seated {
 		for _, seat := range r.others() {
 			r.hail(seat)
 		}
@@ -81,11 +84,12 @@ func (p *logPoint) read(r *wire.Reader) {
 func (k *kept) append(b []byte) []byte {
 	b = wire.AppendCount(append(b, byte(KindCheckpoint)), Rules)
 	b = wire.AppendUint(append(b, k.incarnation[:]...), k.opened)
+	b = k.edition.append(b)
 	for _, p := range k.peers {
 		b = append(append(b, p.current[:]...), p.knowsUsAs[:]...)
 		b = wire.AppendList(b, p.displaced, func(i *chain.Incarnation, b []byte) []byte { return append(b, i[:]...) })
 		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendBool(b, p.vouched), p.barred), p.match), p.commit)
-		b = p.acked.append(wire.AppendBool(b, p.shunned))
+		b = p.acked.append(wire.AppendBool(wire.AppendBool(b, p.shunned), p.condemned))
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead))
@@ -93,7 +97,7 @@ func (k *kept) append(b []byte) []byte {
 		return (&LogEntry{Term: e.entry.GetTerm(), Write: e.entry.Data}).append(b)
 	})
 	b = append(wire.AppendUint(b, k.commit), k.root[:]...)
-	b = wire.AppendBytes(b, k.rootSessions)
+	b = wire.AppendBytes(b, k.rootTable)
 	var offer []byte
 	if k.offer != nil {
 		offer = k.offer.Append(nil)
@@ -113,13 +117,14 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	r.Fill(k.incarnation[:])
 	k.opened = chain.ReadPosition(r)
+	k.edition.read(r)
 	for seat := range k.peers {
 		p := &k.peers[seat]
 		r.Fill(p.current[:])
 		r.Fill(p.knowsUsAs[:])
 		p.displaced = wire.ReadList(r, maxDisplaced, func(i *chain.Incarnation, r *wire.Reader) { r.Fill(i[:]) })
 		p.vouched, p.barred, p.match, p.commit = r.Bool(), r.Bool(), r.Uint(), r.Uint()
-		p.shunned = r.Bool()
+		p.shunned, p.condemned = r.Bool(), r.Bool()
 		p.acked.read(r)
 	}
 	k.floor.read(r)
@@ -130,7 +135,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	k.commit, k.root = r.UintBelow(k.log.lastIndex()+1), r.Hash()
 	k.rootIndex = k.commit - k.commit%RootEvery
-	k.rootSessions = r.Bytes(MaxEntry)
+	k.rootTable = r.Bytes(MaxEntry)
 	if k.rootIndex < k.log.base.index || max(k.peers[0].match, k.peers[1].match, k.peers[2].match) > k.log.lastIndex() {
 		r.Fail("indexes outside the log")
 	}

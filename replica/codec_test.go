@@ -16,7 +16,7 @@ func FuzzDecoders(f *testing.F) {
 	s.Serve(h.Put([]byte("a"), "one"), h.Sign(replica.Request{Op: replica.Delete, Client: h.Client(1), Key: []byte("b"), Session: 1, If: true}))
 	h.Settle()
 	s.Serve(h.Get([]byte("a")), h.Put([]byte("a"), "two"))
-	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: 2, LogTerm: 2, Index: replica.RootEvery, Sessions: table(6, 2, 2, 2, 5)}))
+	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: 2, LogTerm: 2, Index: replica.RootEvery, Table: table(6, 2, 2, 2, 5)}))
 	s.Prompt(replica.Checkpoint, 0)
 	h.Settle()
 	for _, e := range s.Entries {
@@ -95,7 +95,7 @@ func TestGate(t *testing.T) {
 	for name, in := range map[string]*replica.Input{
 		"no requests":         {Kind: replica.KindRequests},
 		"from itself":         h.Forge(0, replica.Message{Type: replica.Round}).Input,
-		"to another seat":     h.Forge(1, replica.Message{Type: replica.Round, Seat: 2}).Input,
+		"to its own seat":     h.Forge(1, replica.Message{Type: replica.Round, Seat: 1}).Input,
 		"from no incarnation": nobody.Input,
 		"a read in the log":   h.Forge(1, replica.Message{Type: replica.Append, Entries: []replica.LogEntry{{Write: new(h.Get(key)).Append(nil)}}}).Input,
 	} {

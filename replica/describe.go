@@ -10,11 +10,11 @@ import (
 
 // Describe says in plain words what an entry of one of the shard's streams is.
 func Describe(c *charter.Charter, shard charter.Shard, entry []byte) string {
-	d := describer{c, c.Seats(shard)}
+	d := describer{c, shard}
 	switch kind := KindOf(entry); {
 	case kind == KindMessage:
 		if m, err := ParseMessage(entry); err == nil {
-			return fmt.Sprintf("to %s, %s", d.seat(m.Seat), d.message(m))
+			return fmt.Sprintf("to %s, %s", d.receiver(m), d.message(m))
 		}
 	case kind == KindReply:
 		if p, err := ParseReply(entry); err == nil {
@@ -40,21 +40,24 @@ var (
 		NotCurrent: "its sender is not the current incarnation", Misaddressed: "it is meant for another incarnation",
 		Unvouched: "a voucher is missing", Unasked: "it answers nothing in this stream",
 		BelowFloor: "the candidate is behind the floor", Barred: "its sender is barred", Unsound: "Raft could not take it safely",
+		OtherRoster: "it is of another roster",
 	}
 	prompts = [...]string{
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rehail: "hail again", Checkpoint: "take a checkpoint",
 		Bar: "bar a candidate", Unbar: "lift a bar", Shun: "shun a replica", Heed: "heed a replica again",
+		Condemn: "do without a replica that is proven guilty", Discard: "discard its records",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",
 		Waiting: "refused, waiting for a voucher", Unknown: "outcome unknown", Expired: "refused, the session has moved on",
+		Denied: "refused by the access rules",
 	}
 )
 
 // String says what the status means.
 func (s Status) String() string {
-	if s < OK || s > Expired {
+	if s < OK || s > Denied {
 		return "no status"
 	}
 	return statuses[s]
@@ -62,7 +65,7 @@ func (s Status) String() string {
 
 type describer struct {
 	charter *charter.Charter
-	seats   [charter.Seats]charter.ID
+	shard   charter.Shard
 }
 
 func (d describer) member(id charter.ID) string {
@@ -72,7 +75,12 @@ func (d describer) member(id charter.ID) string {
 	return fmt.Sprintf("unknown member %d", id)
 }
 
-func (d describer) seat(s Seat) string { return d.member(d.seats[s]) }
+func (d describer) receiver(m *Message) string {
+	if roster, ok := d.charter.Numbered(d.shard, m.Roster); ok {
+		return d.member(roster.Seats[m.Seat])
+	}
+	return fmt.Sprintf("seat %d of roster %d", m.Seat, m.Roster)
+}
 
 func (d describer) request(q *Request) string {
 	text := fmt.Sprintf("%s's %s of key %q", d.member(q.Client), [...]string{Get: "get", Put: "put", Delete: "delete"}[q.Op], q.Key)
@@ -157,7 +165,13 @@ func (d describer) input(in *Input) string {
 	case KindRequests:
 		return "the arrival of " + d.requests(in.Requests)
 	case KindReceive:
-		return fmt.Sprintf("the arrival from %s, %s", d.seat(in.Seat), d.message(in.Message))
+		return fmt.Sprintf("the arrival from %s, %s", d.member(in.From), d.message(in.Message))
+	case KindEdition:
+		seats := in.Edition.Roster.Seats
+		return fmt.Sprintf("the adoption of the charter with %d amendments, and of the roster %s, %s, %s",
+			in.Edition.Version, d.member(seats[0]), d.member(seats[1]), d.member(seats[2]))
+	case KindMove:
+		return fmt.Sprintf("consent to move %s's seat to %s", d.member(in.Move.From.Seats[in.Move.Seat]), d.member(in.Move.To))
 	}
 	return "its own prompt to " + prompts[in.Prompt]
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	KindOpen Kind = 1 + iota
 	KindRequests
 	KindReceive
+	KindEdition
+	KindMove
 	KindPrompt
 	KindCheckpoint
 	KindMessage
@@ -53,6 +56,8 @@ const (
 	Shun                         // act on no Raft message from a seat
 	Heed                         // undo that
 	Checkpoint                   // close the segment early
+	Condemn                      // a seat's holder is proven guilty: hear it no more, and miss no voucher from it
+	Discard                      // give up the records, to fetch them afresh
 )
 
 // An Input is an entry that the reference consumes.
@@ -65,14 +70,17 @@ type Input struct {
 
 	Requests []Request // KindRequests
 
-	// KindReceive: the sender's seat, and its Message with the position and the
+	// KindReceive: the sender, its seat, and its Message with the position and the
 	// hash before it, which puts the sender's whole history into this chain.
+	From     charter.ID
 	Seat     Seat
 	Position uint64
 	Prev     wire.Hash
 	Message  *Message
 
-	Prompt Prompt // KindPrompt, with Seat
+	Edition *Edition      // KindEdition: the charter to go by from here on
+	Move    *charter.Move // KindMove: one that both staying seats consent to
+	Prompt  Prompt        // KindPrompt, with Seat
 }
 
 // ErrUnknownRules reports an entry written under rules that this program lacks.
@@ -100,9 +108,13 @@ func (in *Input) Append(b []byte) []byte {
 	case KindRequests:
 		b = wire.AppendList(b, in.Requests, (*Request).Append)
 	case KindReceive:
-		b = append(append(b, byte(in.Seat)), in.Incarnation[:]...)
+		b = append(append(wire.AppendUint(b, in.From), byte(in.Seat)), in.Incarnation[:]...)
 		b = append(wire.AppendUint(b, in.Position), in.Prev[:]...)
 		b = in.Message.Append(b)
+	case KindEdition:
+		b = in.Edition.append(b)
+	case KindMove:
+		b = in.Move.Append(b)
 	case KindPrompt:
 		b = append(b, byte(in.Prompt), byte(in.Seat))
 	}
@@ -123,14 +135,20 @@ func ParseInput(entry []byte) (*Input, error) {
 	case KindRequests:
 		in.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)
 	case KindReceive:
-		in.Seat = readSeat(r)
+		in.From, in.Seat = charter.ID(r.Uint32()), readSeat(r)
 		r.Fill(in.Incarnation[:])
 		in.Position = chain.ReadPosition(r)
 		in.Prev = r.Hash()
 		in.Message = new(Message)
 		in.Message.read(r)
+	case KindEdition:
+		in.Edition = new(Edition)
+		in.Edition.read(r)
+	case KindMove:
+		in.Move = new(charter.Move)
+		in.Move.Read(r)
 	case KindPrompt:
-		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Checkpoint {
+		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Discard {
 			r.Fail("an unknown prompt")
 		}
 		in.Seat = readSeat(r)
@@ -163,5 +181,6 @@ const (
 	Unasked                        // it answers a position that this stream has not written
 	BelowFloor                     // the candidate's log is behind the receiver's floor
 	Barred                         // the receiver shuns the sender, or gives it no votes
+	OtherRoster                    // it is not between two seats of the roster that the receiver goes by
 	Unsound                        // Raft could not take it safely
 )

@@ -32,6 +32,6 @@ func RecodeCheckpoint(entry []byte) ([]byte, error) {
 
 // RecodeSessions decodes a table of sessions and encodes it again.
 func RecodeSessions(table []byte) ([]byte, error) {
-	t, err := parseSessions(table)
+	t, err := parseTable(table)
 	return t.encode(), err
 }

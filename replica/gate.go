@@ -12,21 +12,24 @@ import (
 
 // A Gate decides whether an input may be logged in one server's stream for one
 // shard (R7). It looks at no replica state, so the server, a challenger and the
-// verifier always agree. Decoding is its first half: what it is given has come
+// verifier always agree. It goes by one version of the charter, and what it admits
+// under one it admits under all later ones. Decoding is its first half: what it is given has come
 // through this package's parsers.
 type Gate struct {
 	Checker *chain.Checker
 	Shard   charter.Shard
-	Seat    Seat
+	Server  charter.ID
+
+	terms *charter.Charter
 }
 
-// NewGate returns the gate of a server's streams for a shard.
+// NewGate returns the gate of a server's streams for a shard, under the newest charter.
 func NewGate(c *chain.Checker, shard charter.Shard, server charter.ID) (Gate, error) {
-	seat, ok := c.Charter().SeatOf(shard, server)
-	if !ok {
-		return Gate{}, fmt.Errorf("member %d does not hold shard %d", server, shard)
+	terms := c.Charter()
+	if _, ok := terms.Held(shard, server); !ok {
+		return Gate{}, fmt.Errorf("member %d does not hold shard %d, and is not known to have held it", server, shard)
 	}
-	return Gate{Checker: c, Shard: shard, Seat: Seat(seat)}, nil
+	return Gate{Checker: c, Shard: shard, Server: server, terms: terms}, nil
 }
 
 // Admit decodes and checks an input's entry. The signature of a message's sender
@@ -48,15 +51,34 @@ func (g Gate) Input(in *Input) error {
 		}
 		return g.requests(in.Requests)
 	case KindReceive:
-		if in.Seat == g.Seat || in.Message.Seat != g.Seat {
-			return errors.New("a message is not from another seat to this one")
+		if from := g.terms.Member(in.From); from == nil || !from.Server || in.From == g.Server || in.Seat == in.Message.Seat {
+			return errors.New("a message is not from another server in another seat")
 		}
 		if in.Incarnation == (chain.Incarnation{}) {
 			return errors.New("a message is from no incarnation")
 		}
+		for _, o := range in.Message.orders() {
+			if err := g.order(o); err != nil {
+				return err
+			}
+		}
 		return g.requests(in.Message.Writes())
+	case KindMove:
+		return g.order(order{move: in.Move})
 	}
 	return nil
+}
+
+func (g Gate) order(o order) error {
+	switch {
+	case o.version > uint64(g.terms.Version()):
+		return fmt.Errorf("amendment %d is not known here", o.version)
+	case o.move == nil:
+		return nil
+	case o.move.Shard != g.Shard:
+		return errors.New("a move is of another shard")
+	}
+	return g.terms.CheckConsents(o.move)
 }
 
 func (g Gate) requests(requests []Request) error {
@@ -75,7 +97,7 @@ func (g Gate) requests(requests []Request) error {
 
 // Request checks a decoded request.
 func (g Gate) Request(q *Request) error {
-	c := g.Checker.Charter()
+	c := g.terms
 	client := c.Member(q.Client)
 	if client == nil || client.Server {
 		return fmt.Errorf("a request for key %q names no client of the union", q.Key)
@@ -98,12 +120,13 @@ func (g Gate) Request(q *Request) error {
 }
 
 // Sender returns the authenticator that a receive entry claims, given the path
-// and signature kept beside it, and checks it.
+// and signature kept beside it, and checks its signature. Whether the sender
+// holds the seat is for the reference to say, by the roster that its stream names.
 func (g Gate) Sender(in *Input, path chain.Path, signature keys.Signature) (chain.Authenticator, error) {
 	a := chain.Authenticator{
-		Stream:   chain.Stream{Server: g.Checker.Charter().Seats(g.Shard)[in.Seat], Incarnation: in.Incarnation, Shard: g.Shard},
+		Stream:   chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: g.Shard},
 		Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil)),
 		Path: path, Signature: signature,
 	}
-	return a, a.Check(g.Checker)
+	return a, a.CheckSignature(g.Checker)
 }

@@ -93,7 +93,7 @@ func (a *assault) forge(s *replicatest.Server) replicatest.Envelope {
 		m.Root = []wire.Hash{trie.Empty, a.Servers[from].View().Root}[a.choose(2)]
 		m.Index -= m.Index % []uint64{replica.RootEvery, replica.RootEvery, 1}[a.choose(3)]
 		m.Index = min(m.Index+uint64(a.choose(2))*replica.RootEvery, replica.MaxNumber-1)
-		m.Sessions = table(a.Client(a.choose(2)), a.choose(3), a.choose(9), a.choose(256), []uint64{0, 250, replica.MaxNumber - 9}[a.choose(3)])
+		m.Table = table(a.Client(a.choose(2)), a.choose(3), a.choose(9), a.choose(256), []uint64{0, 250, replica.MaxNumber - 9}[a.choose(3)])
 	case replica.Hail, replica.Current:
 		m.Other = s.Current(from)
 	}
@@ -134,7 +134,7 @@ func assail(t *testing.T, choices []byte) {
 		case c < 32:
 			a.Deliver(a.forge(s))
 		case c < 42:
-			s.Prompt(replica.Tick+replica.Prompt(a.choose(int(replica.Checkpoint))), replica.Seat(a.choose(3)))
+			s.Prompt(replica.Tick+replica.Prompt(a.choose(int(replica.Discard))), replica.Seat(a.choose(3)))
 		case c < 45:
 			s.Prompt([]replica.Prompt{replica.Install, replica.Campaign, replica.Depose}[c-42], 0)
 		case c < 53:
@@ -216,7 +216,7 @@ func TestRogueCannotOverfillTheSessions(t *testing.T) {
 		h := union.Elected(t, 0)
 		s := h.Servers[1]
 		offer := h.Forge(0, replica.Message{
-			Type: replica.Offer, Seat: 1, Term: 2, LogTerm: 2, Index: replica.RootEvery, Sessions: table(h.Client(4)+1, clients, 0, 0, 0),
+			Type: replica.Offer, Seat: 1, Term: 2, LogTerm: 2, Index: replica.RootEvery, Table: table(h.Client(4)+1, clients, 0, 0, 0),
 		})
 		if _, err := h.Gate(1).Admit(offer.Append(nil)); err != nil {
 			continue
@@ -241,7 +241,7 @@ func TestTableHasRoomForTheLargestUnion(t *testing.T) {
 	// Every client has closed sessions, and a few fill the table with results.
 	full, closed := table(charter.MaxServers+1, 4, 8, replica.MaxTable/32-1, 1<<61), table(charter.MaxServers+5, charter.MaxClients-4, 0, 0, 1<<61)
 	sessions := append(append(wire.AppendCount(nil, charter.MaxClients), full[1:]...), closed[len(wire.AppendCount(nil, charter.MaxClients-4)):]...)
-	if _, err := replica.ParseMessage((&replica.Message{Type: replica.Offer, Sessions: sessions}).Append(nil)); err != nil {
+	if _, err := replica.ParseMessage((&replica.Message{Type: replica.Offer, Table: sessions}).Append(nil)); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -3,7 +3,7 @@ package replica
 // Rules is the version of the rules that this package implements (R2). Anything
 // that changes an output, the Raft library's version included, needs a new one;
 // the golden traces in testdata hold it to that.
-const Rules = 1
+const Rules = 2
 
 // Limits that clients see.
 const (

@@ -28,7 +28,7 @@ type raftLog struct {
 
 type logged struct {
 	entry *pb.Entry
-	write Request // Op is 0 in an empty entry
+	write Request // Op is 0 in an empty entry or an order
 	total int     // the weight of the log up to here, from an arbitrary origin
 }
 
@@ -73,7 +73,7 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 func (l *raftLog) put(e *pb.Entry) *logged {
 	l.entries = l.entries[:e.GetIndex()-l.base.index-1]
 	item := logged{entry: e}
-	if len(e.Data) > 0 {
+	if len(e.Data) > 0 && !isOrder(e.Data) {
 		item.write, _ = ParseWrite(e.Data)
 	}
 	if item.total = weight(e.Data, &item.write); len(l.entries) > 0 {
@@ -133,10 +133,10 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	if r.rootIndex == 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshot(r.log.point(r.rootIndex), append(r.root[:len(r.root):len(r.root)], r.rootSessions...)), nil
+	return snapshot(r.log.point(r.rootIndex), append(r.root[:len(r.root):len(r.root)], r.rootTable...)), nil
 }
 
-// snapshot's data is the root followed by the table of sessions.
+// snapshot's data is the root followed by the table.
 func snapshot(at logPoint, data []byte) *pb.Snapshot {
 	return &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{ConfState: voters(), Index: &at.index, Term: &at.term}}
 }

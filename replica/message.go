@@ -37,8 +37,10 @@ const (
 	// TakeOver tells a follower to campaign at once.
 	TakeOver
 	// Hail asks for a voucher, naming in Other the incarnation that it displaces.
+	// With Flag the sender has no log, whatever it has acknowledged before.
 	Hail
-	// Voucher gives the issuer's term and a floor for the newcomer (R14).
+	// Voucher gives the issuer's term and a floor for the newcomer (R14). With
+	// Flag the issuer has condemned the third seat.
 	Voucher
 	// Current says that the issuer knows the seat as the incarnation Other.
 	Current
@@ -50,8 +52,11 @@ func (t Type) Introduces() bool { return t >= Hail }
 // A LogEntry is an entry of the Raft log. Empty ones have no Write.
 type LogEntry struct {
 	Term  uint64
-	Write []byte // an encoded Request
+	Write []byte // an encoded Request, or an order
 }
+
+// IsWrite reports whether the entry is a client's write.
+func (e *LogEntry) IsWrite() bool { return e.Write != nil && !isOrder(e.Write) }
 
 func (e *LogEntry) append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendUint(b, e.Term), e.Write)
@@ -61,6 +66,10 @@ func (e *LogEntry) read(r *wire.Reader) {
 	e.Term = r.UintBelow(maxNumber)
 	if e.Write = r.Bytes(MaxEntry); len(e.Write) == 0 {
 		e.Write = nil
+	} else if isOrder(e.Write) {
+		if _, err := parseOrder(e.Write); err != nil {
+			r.Fail("a malformed order")
+		}
 	} else if _, err := ParseWrite(e.Write); err != nil {
 		r.Fail("a log entry that is not a write")
 	}
@@ -77,9 +86,10 @@ func ParseWrite(b []byte) (q Request, err error) {
 
 // A Message is an output addressed to another replica of the shard.
 type Message struct {
-	Type Type
-	Seat Seat              // the receiver's
-	To   chain.Incarnation // the receiver, as the sender knows it
+	Type   Type
+	Roster uint64            // the number of the one that the sender goes by
+	Seat   Seat              // the receiver's
+	To     chain.Incarnation // the receiver, as the sender knows it
 	// Answers is the position, in To's stream, of the message that this one
 	// answers. An acknowledgement counts for that message alone (R5).
 	Answers uint64
@@ -87,17 +97,17 @@ type Message struct {
 	Term, Index, LogTerm, Commit, Hint uint64 // as in Raft
 	Flag                               bool
 
-	Entries  []LogEntry        // Append
-	Root     wire.Hash         // Offer
-	Sessions []byte            // Offer: the table of sessions at Index
-	Other    chain.Incarnation // Hail, Current
+	Entries []LogEntry        // Append
+	Root    wire.Hash         // Offer
+	Table   []byte            // Offer: the sessions and orders at Index
+	Other   chain.Incarnation // Hail, Current
 }
 
 // Append appends the message's entry.
 func (m *Message) Append(b []byte) []byte {
 	b = append(b, byte(KindMessage), byte(m.Type), byte(m.Seat))
 	b = append(b, m.To[:]...)
-	for _, v := range [...]uint64{m.Answers, m.Term, m.Index, m.LogTerm, m.Commit, m.Hint} {
+	for _, v := range [...]uint64{m.Roster, m.Answers, m.Term, m.Index, m.LogTerm, m.Commit, m.Hint} {
 		b = wire.AppendUint(b, v)
 	}
 	b = wire.AppendBool(b, m.Flag)
@@ -105,7 +115,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Append:
 		b = wire.AppendList(b, m.Entries, (*LogEntry).append)
 	case Offer:
-		b = wire.AppendBytes(append(b, m.Root[:]...), m.Sessions)
+		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
 	case Hail, Current:
 		b = append(b, m.Other[:]...)
 	}
@@ -121,7 +131,7 @@ func (m *Message) read(r *wire.Reader) {
 	}
 	m.Seat = readSeat(r)
 	r.Fill(m.To[:])
-	for _, v := range [...]*uint64{&m.Answers, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint} {
+	for _, v := range [...]*uint64{&m.Roster, &m.Answers, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint} {
 		*v = r.UintBelow(maxNumber)
 	}
 	m.Flag = r.Bool()
@@ -130,9 +140,9 @@ func (m *Message) read(r *wire.Reader) {
 		m.Entries = wire.ReadList(r, MaxRequests, (*LogEntry).read)
 	case Offer:
 		m.Root = r.Hash()
-		m.Sessions = r.Bytes(MaxEntry / 8)
-		if _, err := parseSessions(m.Sessions); err != nil {
-			r.Fail("a malformed table of sessions")
+		m.Table = r.Bytes(MaxEntry / 8)
+		if _, err := parseTable(m.Table); err != nil {
+			r.Fail("a malformed table")
 		}
 	case Hail, Current:
 		r.Fill(m.Other[:])
@@ -152,7 +162,7 @@ func ParseMessage(entry []byte) (*Message, error) {
 func (m *Message) Writes() []Request {
 	var writes []Request
 	for _, e := range m.Entries {
-		if e.Write == nil {
+		if !e.IsWrite() {
 			continue
 		}
 		if q, err := ParseWrite(e.Write); err == nil {

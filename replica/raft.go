@@ -57,7 +57,7 @@ func (r *Replica) step(from Seat, m *Message) {
 			msg.Context = []byte(transferContext)
 		}
 	case Offer:
-		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, append(f.Root[:], m.Sessions...))
+		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, append(f.Root[:], m.Table...))
 	}
 	r.check(r.node.Step(msg))
 }
@@ -142,7 +142,7 @@ func (r *Replica) send(msg *pb.Message) {
 	case pb.MsgSnap:
 		meta, data := msg.Snapshot.Metadata, msg.Snapshot.Data
 		m.Type, m.Index, m.LogTerm = Offer, meta.GetIndex(), meta.GetTerm()
-		m.Root, m.Sessions = wire.Hash(data), data[len(m.Root):]
+		m.Root, m.Table = wire.Hash(data), data[len(m.Root):]
 	case pb.MsgTimeoutNow:
 		m.Type = TakeOver
 	default: // Raft's answer to a heartbeat: see round

@@ -6,16 +6,16 @@ import "go.etcd.io/raft/v3"
 func (r *Replica) receive(in *Input) {
 	m := in.Message
 	r.answering = in.Position
-	if max(m.Term, m.Index, m.LogTerm, m.Hint) >= maxHeard {
+	switch roster := &r.edition.Roster; {
+	case max(m.Term, m.Index, m.LogTerm, m.Hint) >= maxHeard:
 		r.refuse(Unsound)
-		return
-	}
-	if m.Type.Introduces() {
+	case !r.seated || m.Roster != roster.Number || m.Seat != r.seat || in.From != roster.Seats[in.Seat]:
+		r.refuse(OtherRoster)
+	case r.peers[in.Seat].condemned:
+		r.refuse(Barred)
+	case m.Type.Introduces():
 		r.introduce(in)
-		return
-	}
-	switch {
-	case r.peers[in.Seat].shunned:
+	case r.peers[in.Seat].shunned || r.parted(in.Seat):
 		r.refuse(Barred)
 	case in.Incarnation != r.peers[in.Seat].current:
 		r.refuse(NotCurrent)
@@ -73,9 +73,9 @@ func (r *Replica) sound(m *Message) bool {
 	case AppendAck:
 		return m.Term > r.term || !r.leads() || m.Index <= r.log.lastIndex()
 	case Offer:
-		return m.Index > 0 && m.Index%RootEvery == 0 && m.LogTerm > 0
+		return m.Index > 0 && m.Index%RootEvery == 0 && m.LogTerm > 0 && r.soundOrders(m)
 	case Append:
-		return r.soundAppend(m)
+		return r.soundAppend(m) && r.soundOrders(m)
 	case TakeOver:
 		return r.roomToLead()
 	}
@@ -90,7 +90,7 @@ func (r *Replica) tail() uint64 { return r.log.lastIndex() - r.commit }
 func (r *Replica) roomToLead() bool { return r.tail() < maxTail/2 }
 
 func (r *Replica) mayCampaign() bool {
-	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead()
+	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead() && !r.parted(r.seat)
 }
 
 func (r *Replica) soundAppend(m *Message) bool {
@@ -110,7 +110,10 @@ func (r *Replica) soundAppend(m *Message) bool {
 	tail := r.log.weightOf(commit, m.Index)
 	for i, e := range m.Entries {
 		if m.Index+1+uint64(i) > commit && e.Write != nil {
-			q, _ := ParseWrite(e.Write)
+			var q Request
+			if e.IsWrite() {
+				q, _ = ParseWrite(e.Write)
+			}
 			tail += weight(e.Write, &q)
 		}
 	}
@@ -189,8 +192,14 @@ func (r *Replica) forget() {
 // prompt handles one of the server's own decisions. One that makes no sense just
 // now does nothing.
 func (r *Replica) prompt(p Prompt, seat Seat) {
+	if !r.seated {
+		return
+	}
 	if p == Rehail && seat != r.seat {
 		r.hail(seat)
+	}
+	if p == Condemn && seat != r.seat {
+		r.peers[seat].condemned = true
 	}
 	if p == Shun || p == Heed {
 		r.peers[seat].shunned = p == Shun
@@ -215,6 +224,11 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 		r.check(r.node.Campaign())
 	case p == Depose && r.lead != NoSeat && r.mayCampaign():
 		r.step(r.lead, &Message{Type: TakeOver, Term: r.term})
+	case p == Discard:
+		r.discard()
+		r.hail(r.others()[0])
+		r.hail(r.others()[1])
+		r.checkpoint()
 	case p == Install && r.offer != nil:
 		r.answering = r.offer.Position
 		r.step(r.offer.Seat, r.offer.Message)

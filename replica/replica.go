@@ -9,7 +9,8 @@
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go),
 // for requests (serve.go), for restarts (vouch.go), for messages that Raft could
-// not survive (receive.go) and for checkpoints (checkpoint.go).
+// not survive (receive.go), for checkpoints (checkpoint.go), and for amendments and
+// moves (edition.go, orders.go).
 package replica
 
 import (
@@ -32,6 +33,8 @@ type Keeper interface {
 	Appended(index uint64, put *Request)
 	// Rooted says that the state at index has that root.
 	Rooted(index uint64, root wire.Hash) error
+	// Discarded says that the replica starts again from the empty root at index 0.
+	Discarded() error
 }
 
 // ErrOutOfTurn reports an input that no honest stream holds at this point.
@@ -39,16 +42,18 @@ var ErrOutOfTurn = errors.New("a stream must begin by opening a new incarnation 
 
 // A Replica is the state of one server's copy of one shard.
 type Replica struct {
-	seat     Seat
+	gate     Gate
 	position uint64 // of the stream's last entry
 
 	kept // all that a checkpoint holds
 
 	// Derived from the checkpoint and from the inputs since.
-	node     *raft.RawNode
-	sessions sessions
-	overlay  map[wire.Hash]trie.Record // writes applied since the root
-	segment  segmentSize
+	seat    Seat // 0 unless seated
+	seated  bool
+	node    *raft.RawNode
+	table   table
+	overlay map[wire.Hash]trie.Record // writes applied since the root
+	segment segmentSize
 
 	// For the length of one step.
 	state     trie.State
@@ -64,6 +69,7 @@ type Replica struct {
 type kept struct {
 	incarnation chain.Incarnation
 	opened      uint64 // position of the incarnation's first entry
+	edition     Edition
 	peers       [charter.Seats]peer
 	floor       logPoint
 
@@ -72,9 +78,9 @@ type kept struct {
 	log        raftLog
 	commit     uint64 // also the applied index: a step applies all that it can
 
-	rootIndex    uint64
-	root         wire.Hash
-	rootSessions []byte
+	rootIndex uint64
+	root      wire.Hash
+	rootTable []byte
 
 	offer     *Input // the newest Offer whose state is not installed
 	reads     []pendingRead
@@ -90,6 +96,7 @@ type peer struct {
 	vouched   bool
 	barred    bool
 	shunned   bool
+	condemned bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
 
 	match, commit uint64 // as acknowledged in this term, while we lead
@@ -97,14 +104,16 @@ type peer struct {
 
 // New returns the replica with which every chain begins. Its first input must be
 // of KindOpen.
-func New(seat Seat) *Replica {
-	r := &Replica{seat: seat, overlay: map[wire.Hash]trie.Record{}}
+func New(gate Gate) *Replica {
+	r := &Replica{gate: gate, overlay: map[wire.Hash]trie.Record{}}
+	founding := gate.Checker.Charter().At(0)
+	r.goBy(Edition{Hash: founding.Hash(), Roster: charter.Roster{Seats: founding.Home(gate.Shard)}})
 	r.term, r.vote, r.lead = 1, NoSeat, NoSeat
-	r.rootSessions = r.sessions.encode()
+	r.rootTable = r.table.encode()
 	return r
 }
 
-// Step consumes an input that the [Gate] admits, and returns the outputs, which
+// Step consumes an input that [Replica.Gate] admits, and returns the outputs, which
 // are valid until the next step. After an error the replica is unusable.
 func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 	return r.run(state, func() {
@@ -123,8 +132,15 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 		case KindReceive:
 			r.segment.senders++
 			r.receive(in)
+		case KindEdition:
+			r.adopt(*in.Edition)
+		case KindMove:
+			r.vacate(in.Move)
 		case KindPrompt:
 			r.prompt(in.Prompt, in.Seat)
+		}
+		if r.err == nil {
+			r.keepOrder()
 		}
 		if r.err == nil && (r.segment.full() || in.Kind == KindPrompt && in.Prompt == Checkpoint) {
 			r.checkpoint()
@@ -167,7 +183,10 @@ func (r *Replica) emit(out Output) {
 }
 
 func (r *Replica) tell(seat Seat, m *Message) {
-	m.Seat = seat
+	if !m.Type.Introduces() && r.parted(seat) {
+		return
+	}
+	m.Roster, m.Seat = r.edition.Roster.Number, seat
 	if m.To == (chain.Incarnation{}) {
 		m.To = r.peers[seat].current
 	}
@@ -218,11 +237,14 @@ func (s *segmentSize) full() bool {
 
 // inputSize is the size of an input's parts that vary, without encoding it again.
 func inputSize(in *Input) (size int) {
+	if in.Move != nil || in.Edition != nil {
+		return 256
+	}
 	for i := range in.Requests {
 		size += 64 + len(in.Requests[i].Key) + len(in.Requests[i].Signature)
 	}
 	if m := in.Message; m != nil {
-		size += 64 + len(m.Sessions)
+		size += 64 + len(m.Table)
 		for _, e := range m.Entries {
 			size += 8 + len(e.Write)
 		}

@@ -151,6 +151,7 @@ const (
 	Waiting          // this incarnation still lacks a voucher
 	Unknown          // the write is in the log and may yet apply; ask again
 	Expired          // the write's session has moved on; this copy did not apply
+	Denied           // the charter's access rules forbid it; this copy did not apply
 )
 
 // Succeeded reports whether the reply says something about the key.
@@ -192,7 +193,7 @@ func (p *Reply) read(r *wire.Reader) {
 		r.Fail("not a reply")
 	}
 	p.Request.readBody(r)
-	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Expired {
+	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Denied {
 		r.Fail("an unknown status")
 	}
 	p.Index = r.Uint()

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"errors"
-
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quayside.example/ledgerwatch/wire"
@@ -36,6 +33,8 @@ func (r *Replica) serve(requests []Request) {
 	var entries []*pb.Entry
 	for i := range requests {
 		switch q := &requests[i]; {
+		case !r.gate.terms.May(q.Client, q.Op != Get, q.Key):
+			r.reply(&Reply{Request: *q, Status: Denied})
 		case r.waiting():
 			r.reply(&Reply{Request: *q, Status: Waiting})
 		case !r.leads():
@@ -82,17 +81,13 @@ func appendsTo(outputs []Output, seat Seat) bool {
 
 // propose proposes the last len(entries) pending writes.
 func (r *Replica) propose(entries []*pb.Entry) {
-	err := r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(raftID(r.seat)), Entries: entries})
-	if errors.Is(err, raft.ErrProposalDropped) { // leadership is being handed over
+	if !r.submit(entries) {
 		first := len(r.writes) - len(entries)
 		for _, w := range r.writes[first:] {
 			r.reply(&Reply{Request: w.request, Status: Busy})
 		}
 		r.writes = r.writes[:first]
-		return
 	}
-	r.check(err)
-	r.drain(nil)
 }
 
 // ask begins a quorum round with one follower.

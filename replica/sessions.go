@@ -103,8 +103,8 @@ func (t *sessions) heaviest() (heaviest *clientSessions) {
 	return heaviest
 }
 
-func (t *sessions) encode() []byte {
-	return wire.AppendList(nil, t.clients, func(c *clientSessions, b []byte) []byte {
+func (t *sessions) append(b []byte) []byte {
+	return wire.AppendList(b, t.clients, func(c *clientSessions, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(b, c.id), c.closed)
 		return wire.AppendList(b, c.open, func(s *session, b []byte) []byte {
 			b = wire.AppendUint(wire.AppendUint(b, s.id), s.done)
@@ -122,9 +122,7 @@ const maxMembers = 1 << 14
 
 const _ = uint(maxMembers - 1 - charter.MaxServers - charter.MaxClients)
 
-func parseSessions(b []byte) (sessions, error) {
-	var t sessions
-	r := wire.NewReader(b)
+func (t *sessions) read(r *wire.Reader) {
 	// rising reads a number that must be at least *next, and moves next past it.
 	rising := func(next *uint64, limit uint64) uint64 {
 		v := r.UintBelow(limit)
@@ -155,5 +153,4 @@ func parseSessions(b []byte) (sessions, error) {
 	if t.size > maxTable {
 		r.Fail("too many sessions")
 	}
-	return t, r.Done()
 }

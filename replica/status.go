@@ -14,6 +14,7 @@ type View struct {
 	Lead                          Seat // NoSeat if unknown
 	Base, RootIndex, Commit, Last uint64
 	Root                          wire.Hash
+	Enacted                       uint64 // the amendment whose access rules the shard applies
 	Waiting                       bool   // for a voucher
 	BelowFloor                    bool   // so it may not campaign
 	CaughtUp                      bool   // it is at its floor, and has committed an entry of its leader's own term
@@ -25,15 +26,15 @@ type View struct {
 
 // A PeerView is a replica's knowledge of another seat.
 type PeerView struct {
-	Vouched, Barred bool
-	Match, Commit   uint64 // while the replica leads
+	Vouched, Barred, Condemned bool
+	Match, Commit              uint64 // while the replica leads
 }
 
 // View describes the replica.
 func (r *Replica) View() View {
 	v := View{
 		Term: r.term, Lead: r.lead, Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(),
-		Root: r.root, Waiting: r.waiting(), BelowFloor: r.belowFloor(r.log.last()),
+		Root: r.root, Enacted: r.table.version, Waiting: r.waiting(), BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term
 	v.Transferring = r.leads() && r.node.BasicStatus().LeadTransferee != 0
@@ -47,7 +48,7 @@ func (r *Replica) View() View {
 		v.Offer = r.offer
 	}
 	for seat, p := range r.peers {
-		v.Peers[seat] = PeerView{Vouched: p.vouched, Barred: p.barred, Match: p.match, Commit: p.commit}
+		v.Peers[seat] = PeerView{Vouched: p.vouched, Barred: p.barred, Condemned: p.condemned, Match: p.match, Commit: p.commit}
 	}
 	return v
 }
@@ -63,12 +64,12 @@ func (r *Replica) Current(seat Seat) chain.Incarnation { return r.peers[seat].cu
 
 // Within reports whether everything in r's state and log is in other's too.
 func (r *Replica) Within(other *Replica) bool {
-	if r.rootIndex != other.rootIndex || r.root != other.root || !bytes.Equal(r.rootSessions, other.rootSessions) ||
+	if r.rootIndex != other.rootIndex || r.root != other.root || !bytes.Equal(r.rootTable, other.rootTable) ||
 		r.commit > other.commit || !other.log.holds(r.log.last()) {
 		return false
 	}
 	for index := r.rootIndex + 1; index <= r.log.lastIndex(); index++ {
-		if a, b := r.log.at(index).entry, other.log.at(index).entry; a.GetTerm() != b.GetTerm() || !bytes.Equal(a.Data, b.Data) {
+		if !sameEntry(r.log.at(index), other.log.at(index)) {
 			return false
 		}
 	}
@@ -77,5 +78,20 @@ func (r *Replica) Within(other *Replica) bool {
 
 // WouldOffer reports whether an Offer is of the replica's own newest snapshot.
 func (r *Replica) WouldOffer(m *Message) bool {
-	return r.log.point(r.rootIndex) == logPoint{m.LogTerm, m.Index} && r.root == m.Root && bytes.Equal(r.rootSessions, m.Sessions)
+	return r.log.point(r.rootIndex) == logPoint{m.LogTerm, m.Index} && r.root == m.Root && bytes.Equal(r.rootTable, m.Table)
+}
+
+// Agrees reports whether two replicas have committed the same, if their logs or
+// roots show that.
+func (r *Replica) Agrees(other *Replica) (agrees, known bool) {
+	for index := max(r.log.base.index, other.log.base.index) + 1; index <= min(r.commit, other.commit); index++ {
+		if !sameEntry(r.log.at(index), other.log.at(index)) {
+			return false, true
+		}
+	}
+	return r.root == other.root && bytes.Equal(r.rootTable, other.rootTable), r.rootIndex == other.rootIndex
+}
+
+func sameEntry(a, b *logged) bool {
+	return a.entry.GetTerm() == b.entry.GetTerm() && bytes.Equal(a.entry.Data, b.entry.Data)
 }

@@ -30,13 +30,13 @@ func (r *Replica) open(in *Input) {
 
 func (r *Replica) waiting() bool {
 	others := r.others()
-	return !r.peers[others[0]].vouched || !r.peers[others[1]].vouched
+	return !r.seated || !r.peers[others[0]].vouched || !r.peers[others[1]].vouched
 }
 
 func (r *Replica) belowFloor(candidate logPoint) bool { return candidate.behind(r.floor) }
 
 func (r *Replica) hail(seat Seat) {
-	r.tell(seat, &Message{Type: Hail, Other: r.peers[seat].knowsUsAs})
+	r.tell(seat, &Message{Type: Hail, Other: r.peers[seat].knowsUsAs, Flag: r.log.lastIndex() == 0})
 }
 
 // sayCurrent tells a sender that is not current whom it would have to displace.
@@ -66,8 +66,17 @@ func (r *Replica) introduce(in *Input) {
 		r.term, r.vote = max(r.term, m.Term), r.seat // no vote is left in that term
 		r.floor = r.floor.orLater(logPoint{m.LogTerm, m.Index})
 		r.rebuild()
+		fallthrough
+	default:
+		// A proof waives its server's voucher. It is too large to log, so it takes the
+		// word of both other seats that they hold one.
+		if third := &r.peers[r.third(in.Seat)]; m.Flag && third.condemned {
+			third.vouched = true
+		}
 	}
 }
+
+func (r *Replica) third(other Seat) Seat { return NoSeat - r.seat - other }
 
 // hailed issues a voucher, unless the hail is a late one from a dead incarnation.
 func (r *Replica) hailed(in *Input) {
@@ -90,9 +99,16 @@ func (r *Replica) hailed(in *Input) {
 		} else if r.leads() {
 			defer r.rebuild() // after the voucher, which the newcomer needs first
 		}
+	} else if in.Message.Flag && p.match > 0 {
+		p.match, p.commit = 0, 0
+		defer r.rebuild()
+	} else if in.Message.Flag && r.lead == in.Seat {
+		r.forget()
 	}
 	shown := r.floorFor(in.Seat)
-	r.tell(in.Seat, &Message{Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term})
+	r.tell(in.Seat, &Message{
+		Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term, Flag: r.peers[r.third(in.Seat)].condemned,
+	})
 }
 
 // floorFor returns a point at or beyond every entry that this seat and another

@@ -52,7 +52,7 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 	allowed := []string{
 		"bytes", "cmp", "crypto/ed25519", "crypto/sha256", "encoding/binary", "encoding/hex", "encoding/json",
 		"errors", "fmt", "iter", "maps", "math", "math/bits", "net/netip", "regexp", "slices", "sort", "strconv",
-		"strings", "sync", "unicode", "unicode/utf8",
+		"strings", "sync", "sync/atomic", "unicode", "unicode/utf8",
 		"github.com/oasisprotocol/curve25519-voi/curve", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
 		"go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "go.etcd.io/raft/v3/tracker",
 	}

@@ -112,7 +112,7 @@ func verify(charterPath string, paths []string) report {
 		}
 	}
 	v, err := evidence.Judge(c, unwrap(files[0]), files[1])
-	if errors.Is(err, replica.ErrUnknownRules) {
+	if errors.Is(err, replica.ErrUnknownRules) || errors.Is(err, replica.ErrUnknownCharter) {
 		return noVerdict(err)
 	} else if err != nil {
 		return report{Verdict: "invalid", Exit: exitInvalid, Text: fmt.Sprintf(

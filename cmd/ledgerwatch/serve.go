@@ -23,11 +23,13 @@ func serveCommand() *cobra.Command {
 	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, in `MiB`, if not the default")
+	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
 			return err
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, logger(cmd, d.level)
+		cfg.RefillBytes = int(*refillMiB) << 20
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd

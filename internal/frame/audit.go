@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -72,7 +73,10 @@ func (f *Plea) read(r *wire.Reader, c *coder) {
 
 // A Summary lists the servers against which the sender holds evidence. It is
 // never believed: the receiver asks for what it lacks, and checks that.
-type Summary struct{ Servers []Record }
+type Summary struct {
+	Servers []Record
+	Charter uint64 // the digest of the amendments and moves that the sender knows
+}
 
 // A Record is one line of a Summary or of a Want.
 type Record struct {
@@ -84,20 +88,23 @@ type Record struct {
 func (*Summary) kind() kind { return kindSummary }
 
 func (f *Summary) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(b, f.Servers, func(rec *Record, b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(rec *Record, b []byte) []byte {
 		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, rec.Server), rec.Exposed), rec.Suspected), rec.Losses)
 	})
 }
 
 func (f *Summary) read(r *wire.Reader, c *coder) {
 	var last charter.ID
-	f.Servers = wire.ReadList(r, len(c.checker.Charter().Servers()), func(rec *Record, r *wire.Reader) {
-		*rec = Record{Server: readServer(r, c), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
-		if rec.Server <= last {
-			r.Fail("servers out of order")
+	f.Charter = r.Uint()
+	f.Servers = wire.ReadList(r, charter.MaxServers, func(rec *Record, r *wire.Reader) {
+		*rec = Record{Server: charter.ID(r.Uint32()), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
+		if m := c.checker.Charter().Member(rec.Server); rec.Server <= last || m != nil && !m.Server {
+			r.Fail("a client, or servers out of order")
 		}
 		last = rec.Server
 	})
+	// The sender may know of more servers, and its digest is how this member finds out.
+	f.Servers = slices.DeleteFunc(f.Servers, func(rec Record) bool { return !c.isServer(rec.Server) })
 }
 
 // A Want asks for the evidence behind some lines of a Summary.

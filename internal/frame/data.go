@@ -116,6 +116,7 @@ func (f *SnapshotPart) read(r *wire.Reader, c *coder) {
 // A ValueAsk asks any replica for a value that a reply named but did not bring.
 type ValueAsk struct {
 	Shard    charter.Shard
+	Key      []byte // for the access rules
 	Revision uint64
 	Digest   wire.Hash
 }
@@ -123,11 +124,11 @@ type ValueAsk struct {
 func (*ValueAsk) kind() kind { return kindValueAsk }
 
 func (f *ValueAsk) append(b []byte, _ *coder) []byte {
-	return append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Revision), f.Digest[:]...)
+	return append(wire.AppendUint(wire.AppendBytes(wire.AppendUint(b, f.Shard), f.Key), f.Revision), f.Digest[:]...)
 }
 
 func (f *ValueAsk) read(r *wire.Reader, c *coder) {
-	f.Shard, f.Revision, f.Digest = readShard(r, c), r.Uint(), r.Hash()
+	f.Shard, f.Key, f.Revision, f.Digest = readShard(r, c), r.Bytes(replica.MaxKey), r.Uint(), r.Hash()
 }
 
 // A Value answers a ValueAsk.

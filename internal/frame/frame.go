@@ -54,6 +54,11 @@ const (
 	kindAgeAsk
 	kindAge
 	kindBusy
+	kindCharterAsk
+	kindNews
+	kindInvite
+	kindProgress
+	kindConsent
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -92,6 +97,11 @@ var kinds = [...]struct {
 	kindAgeAsk:       {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
 	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
 	kindAge:          {func() Frame { return new(Age) }, audit, transport.Fast},
+	kindCharterAsk:   {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
+	kindNews:         {func() Frame { return new(News) }, audit, transport.Fast},
+	kindInvite:       {func() Frame { return new(Invite) }, audit, transport.Fast},
+	kindProgress:     {func() Frame { return new(Progress) }, audit, transport.Fast},
+	kindConsent:      {func() Frame { return new(Consent) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.
@@ -147,8 +157,13 @@ func readShard(r *wire.Reader, c *coder) charter.Shard {
 
 func readServer(r *wire.Reader, c *coder) charter.ID {
 	id := charter.ID(r.Uint32())
-	if m := c.checker.Charter().Member(id); m == nil || !m.Server {
+	if !c.isServer(id) {
 		r.Fail("no such server")
 	}
 	return id
+}
+
+func (c *coder) isServer(id charter.ID) bool {
+	m := c.checker.Charter().Member(id)
+	return m != nil && m.Server
 }

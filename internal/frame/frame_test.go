@@ -109,7 +109,12 @@ func (s *scene) frames() []Frame {
 		&Age{Stream: a.Stream, Old: 300, Released: 200},
 		&SnapshotAsk{Shard: 3, Want: []byte("want")},
 		&SnapshotPart{Shard: 3, Part: []byte("part")},
-		&ValueAsk{Shard: 3, Revision: 300, Digest: wire.Sum(value)},
+		&CharterAsk{Version: 2, Mutual: true, Moves: []MoveCount{{Shard: 3, Count: 1}}},
+		&News{Amendments: [][]byte{{1}}, Moves: []charter.Move{{Shard: 3, To: 4}}},
+		&Invite{Head: a, Roster: 1, Seat: 2, Leads: true, Index: 128},
+		&Progress{Shard: 3, Ready: true},
+		&Consent{Move: charter.Move{Shard: 3, To: 4}},
+		&ValueAsk{Key: []byte("k"), Shard: 3, Revision: 300, Digest: wire.Sum(value)},
 		&Value{Value: value, Digest: wire.Sum(value)},
 	}
 }

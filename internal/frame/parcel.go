@@ -155,9 +155,14 @@ func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 	if item.Message == nil || err != nil {
 		return
 	}
-	seat, _ := c.checker.Charter().SeatOf(point.Shard, seal.Server)
+	// One of another roster than the receiver's would only be refused.
+	roster := c.checker.Charter().Roster(point.Shard)
+	seat := slices.Index(roster.Seats[:], seal.Server)
+	if seat < 0 || item.Message.Roster != roster.Number || roster.Seats[item.Message.Seat] != c.self {
+		return
+	}
 	in := &replica.Input{
-		Kind: replica.KindReceive, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
+		Kind: replica.KindReceive, From: seal.Server, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
 		Position: point.Position, Prev: point.Prev, Message: item.Message,
 	}
 	if gate.Input(in) == nil && replica.Accompany(item.Message.Writes(), item.Values) {

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -14,19 +15,22 @@ import (
 // logged, and only ever leads to a prompt.
 type Ping struct {
 	Incarnation chain.Incarnation
-	Hears       bool // the sender hears the receiver, so the link works both ways
-	Behind      bool // the sender cannot keep up with what it is sent
+	Hears       bool   // the sender hears the receiver, so the link works both ways
+	Behind      bool   // the sender cannot keep up with what it is sent
+	Leaving     bool   // it is about to stop
+	Charter     uint64 // the digest of the amendments and moves that it knows
 }
 
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
-	return wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
+	b = wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
+	return wire.AppendUint(wire.AppendBool(b, f.Leaving), f.Charter)
 }
 
 func (f *Ping) read(r *wire.Reader, _ *coder) {
 	r.Fill(f.Incarnation[:])
-	f.Hears, f.Behind = r.Bool(), r.Bool()
+	f.Hears, f.Behind, f.Leaving, f.Charter = r.Bool(), r.Bool(), r.Bool(), r.Uint()
 }
 
 // A StatusAsk asks a server for its Status.
@@ -82,6 +86,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*v = r.Uint()
 	}
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
-	f.Waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), readServer(r, c)} })
+	f.Waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
+	f.Waits = slices.DeleteFunc(f.Waits, func(w Wait) bool { return !c.isServer(w.For) })
 	f.Summary.read(r, c)
 }

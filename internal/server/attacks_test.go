@@ -228,6 +228,7 @@ func TestLieReportedWithUnauditedMarksIsProven(t *testing.T) {
 // later term than the true one. The seed decides the incarnation that wrote it. A
 // union of the rogue's own makes it up; only its last checkpoint is ever shown.
 func inventedDisk(like *union, seed uint64, reads int) *storage.Memory {
+	like.stubborn = true
 	u := bootUnion(like.t, like.charter.Limits().Retention, [...]uint64{seed, 2, 2})
 	u.put(theKey, falsehood)
 	for i := range 12 {
@@ -463,7 +464,7 @@ func TestSecondOpeningInForgottenHistoryIsNotAccepted(t *testing.T) {
 
 // emptyOffer is a snapshot that would erase the shard on a seat.
 func (u *union) emptyOffer(to replica.Seat) *replica.Message {
-	return &replica.Message{Type: replica.Offer, Seat: to, To: u.node(to).incarnation, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Sessions: []byte{0}}
+	return &replica.Message{Type: replica.Offer, Seat: to, To: u.node(to).incarnation, Term: 50, LogTerm: 50, Index: 10 * replica.RootEvery, Table: []byte{0}}
 }
 
 // expectNoSnapshot checks that the honest seats did not install emptyOffer.
@@ -521,7 +522,7 @@ func TestMessageForcedInByAnExposedServerIsNotAccepted(t *testing.T) {
 	u.expectProof()
 	rogue := u.node(0)
 	for _, seat := range replica.Seat(0).Others() {
-		in := replica.Input{Kind: replica.KindReceive, Incarnation: rogue.incarnation, Position: 99999, Message: u.emptyOffer(seat)}
+		in := replica.Input{Kind: replica.KindReceive, From: u.seats[0], Incarnation: rogue.incarnation, Position: 99999, Message: u.emptyOffer(seat)}
 		a := rogue.signer.Authenticate(u.head(0).Stream, in.Position, wire.Hash{}, wire.Sum(in.Message.Append(nil)))
 		before := u.head(seat).Position
 		u.challenge(0, u.seats[seat], &evidence.Challenge{

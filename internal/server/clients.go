@@ -72,9 +72,15 @@ func (s *shard) reply(out *replica.Output) {
 	s.n.outbox.add(to, &s.log.Last, item)
 }
 
-// showValue supplies a value that a reply named, to whoever knows its digest.
+// showValue supplies a value that a reply named, to whoever may read its key.
 func (n *Node) showValue(to transport.Peer, ask *frame.ValueAsk) {
-	if s := n.byShard[ask.Shard]; s != nil {
+	s := n.byShard[ask.Shard]
+	if s == nil || !n.charter().May(to.Member, false, ask.Key) {
+		return
+	}
+	if record, err := s.replica.Lookup(&s.state, wire.Sum(ask.Key)); err != nil {
+		n.fail(err)
+	} else if record.Revision == ask.Revision && record.Value == ask.Digest {
 		if value := s.value(ask.Revision); value != nil && wire.Sum(value) == ask.Digest {
 			n.send(to, &frame.Value{Value: value})
 		}

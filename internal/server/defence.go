@@ -164,8 +164,7 @@ func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
 	in, _ := replica.ParseInput(demand.Entry) // the challenge is valid
 	var from arrival
 	if demand.Sender != nil {
-		gate, _ := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
-		sender, _ := gate.Sender(in, demand.Sender.Path, demand.Sender.Signature)
+		sender, _ := s.replica.Gate().Sender(in, demand.Sender.Path, demand.Sender.Signature)
 		s.prepare(in, s.n.witness.Heeds(&sender))
 		from = alone(demand.Sender)
 	}

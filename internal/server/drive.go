@@ -58,7 +58,7 @@ func (d *driver) drive(ctx context.Context) error {
 	}()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for ctx.Err() == nil {
+	for stop := ctx.Done(); ; {
 		if len(d.synced) > 0 {
 			if err := d.endSync(<-d.synced); err != nil {
 				return err
@@ -70,6 +70,9 @@ func (d *driver) drive(ctx context.Context) error {
 		now := d.loop.Now()
 		if now >= d.tickAt {
 			d.tickedAt, d.tickAt = now, now+TickEvery
+			if ctx.Err() != nil && d.core.Leave() {
+				return nil
+			}
 			d.core.Tick()
 			d.mayAudit()
 		}
@@ -101,10 +104,11 @@ func (d *driver) drive(ctx context.Context) error {
 			}
 		case <-knock:
 		case <-timer.C:
-		case <-ctx.Done():
+		case <-stop:
+			stop = nil
+			d.stir()
 		}
 	}
-	return nil
 }
 
 func (d *driver) endSync(err error) error {

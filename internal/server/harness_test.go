@@ -44,14 +44,14 @@ const (
 //
 // A test plays a rogue by signing with a Node's key and by intercepting its frames.
 type union struct {
-	t       *testing.T
-	charter *charter.Charter
-	keys    []*keys.Private
-	checker *chain.Checker
-	seats   [charter.Seats]charter.ID
-	nodes   map[charter.ID]*Node
-	client  charter.ID
-	session *session.Session
+	t        *testing.T
+	charter  *charter.Charter
+	keys     []*keys.Private
+	checkers map[charter.ID]*chain.Checker // each member learns of moves for itself
+	seats    [charter.Seats]charter.ID
+	nodes    map[charter.ID]*Node
+	client   charter.ID
+	session  *session.Session
 
 	now  time.Duration
 	jobs []func() func()
@@ -61,6 +61,8 @@ type union struct {
 	// returning true. everyMoment, if set, is called as time passes.
 	intercept   func(from, to charter.ID, f frame.Frame) bool
 	everyMoment func()
+	// stubborn keeps seat 0 from rebuilding the records that it has invented.
+	stubborn bool
 }
 
 type host struct {
@@ -89,7 +91,7 @@ func bootUnion(t *testing.T, retention time.Duration, seeds [charter.Seats]uint6
 	u.charter, u.keys = chartertest.New(4, 4, 4, 1, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{Retention: charter.Duration(retention), Grace: charter.Duration(3 * retention), Patience: charter.Duration(patience)}
 	})
-	u.checker, u.seats, u.client = chain.NewChecker(u.charter), u.charter.Seats(0), u.charter.Clients()[0]
+	u.checkers, u.seats, u.client = map[charter.ID]*chain.Checker{}, u.charter.Seats(0), u.charter.Clients()[0]
 	for seat, id := range u.seats {
 		u.start(id, storage.NewMemory(), seeds[seat])
 	}
@@ -105,8 +107,9 @@ func (u *union) host(id charter.ID, seed uint64) host {
 
 // start runs a server, in place of any that was running. The seed decides its incarnation.
 func (u *union) start(id charter.ID, disk *storage.Memory, seed uint64) {
+	u.checkers[id] = chain.NewChecker(u.charter)
 	n, err := NewNode(NodeConfig{
-		Checker: u.checker, Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
+		Checker: u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
 		Usage: func() (time.Duration, transport.Tally) { return 0, u.sent[id] },
 	})
 	u.must(err)
@@ -115,8 +118,9 @@ func (u *union) start(id charter.ID, disk *storage.Memory, seed uint64) {
 
 func (u *union) startClient(seed uint64) {
 	var err error
+	u.checkers[u.client] = chain.NewChecker(u.charter)
 	u.session, err = session.New(session.Config{
-		Checker: u.checker, Key: u.keys[u.client], Host: u.host(u.client, seed), Logger: slog.New(slog.DiscardHandler), Started: time.Unix(1e9+int64(seed), 0),
+		Checker: u.checkers[u.client], Key: u.keys[u.client], Host: u.host(u.client, seed), Logger: slog.New(slog.DiscardHandler), Started: time.Unix(1e9+int64(seed), 0),
 	})
 	u.must(err)
 }
@@ -144,8 +148,14 @@ func (u *union) head(seat replica.Seat) chain.Authenticator {
 
 // deliver hands a member a frame, past any interception.
 func (u *union) deliver(from, to charter.ID, f frame.Frame) {
-	encoded, _ := frame.Encode(u.checker, f)
-	decoded, err := frame.Decode(u.checker, from, to, encoded)
+	if u.checkers[to] == nil {
+		return
+	}
+	encoded, _ := frame.Encode(u.checkers[to], f)
+	decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
+	if sender := u.checkers[from]; err != nil && sender != nil && sender.Charter().Digest() != u.checkers[to].Charter().Digest() {
+		return // one of them has yet to hear some news
+	}
 	u.must(err)
 	peer := transport.Peer{Member: from}
 	if from == u.client {
@@ -172,6 +182,12 @@ func (u *union) step() {
 	}
 	for _, id := range u.charter.Servers() {
 		n := u.nodes[id]
+		if n == nil {
+			continue
+		}
+		if id == u.seats[0] && u.stubborn {
+			u.shard(0).outvoted = 0
+		}
 		if u.now%TickEvery == 0 {
 			n.Tick()
 		}
@@ -349,9 +365,9 @@ func (u *union) allTrusted() bool { return !u.distrusted(0) && !u.distrusted(1) 
 func (u *union) expectProof() {
 	u.t.Helper()
 	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, witness.Exposed) })
-	item, err := evidence.Decode(u.charter.Union(), evidence.Encode(u.charter.Union(), u.node(1).docket.Proof(u.seats[0])))
+	item, c, err := evidence.Open(u.charter, evidence.File(u.node(1).charter(), u.node(1).docket.Proof(u.seats[0])))
 	u.must(err)
-	guilt, err := item.(evidence.Proof).Convict(chain.NewChecker(u.charter))
+	guilt, err := item.(evidence.Proof).Convict(chain.NewChecker(c))
 	if u.must(err); guilt.Stream.Server != u.seats[0] {
 		u.t.Fatalf("the proof convicts member %d, not the rogue", guilt.Stream.Server)
 	}

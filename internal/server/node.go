@@ -40,7 +40,9 @@ type NodeConfig struct {
 	Disk       storage.Disk
 	CacheBytes int
 	Host       witness.Host
-	Logger     *slog.Logger
+	// RefillBytes is how much of snapshots is fetched in a second; 64 MiB if zero.
+	RefillBytes int
+	Logger      *slog.Logger
 	// Usage returns the processor time and the bytes that the server has used.
 	Usage func() (time.Duration, transport.Tally)
 	// Space, if set, returns the free and the total bytes of the disk.
@@ -59,6 +61,7 @@ type Core interface {
 	Seal() (Batch, error)
 	Audit() (more bool)
 	Idle() bool
+	Leave() (left bool)
 }
 
 // A Batch is what a Node did in a moment.
@@ -75,6 +78,8 @@ type Node struct {
 	signer      chain.Signer
 	incarnation chain.Incarnation
 
+	keptUp  *charter.Charter // the one that every shard has logged
+	store   *storage.Store
 	log     *storage.Log
 	shards  []*shard
 	byShard map[charter.Shard]*shard
@@ -83,6 +88,11 @@ type Node struct {
 	witness *witness.Witness
 	docket  *witness.Docket
 	defence defence
+
+	candidates map[charter.ID]candidate
+	learning   learning
+	refillAt   time.Duration // when the next part of a snapshot may be asked for
+	departure
 
 	asked       []*shard // those with requests that wait for the next seal
 	outbox      outbox
@@ -108,28 +118,25 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{},
+		candidates: map[charter.ID]candidate{}, learning: learning{of: map[charter.Shard]*learner{}},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
 	if err := n.claimDisk(); err != nil {
 		return nil, err
 	}
-	store, err := storage.NewStore(cfg.Disk, cfg.CacheBytes)
-	if err != nil {
+	var err error
+	if n.store, err = storage.NewStore(cfg.Disk, cfg.CacheBytes); err != nil {
 		return nil, err
 	}
-	if err := n.openWitness(store); err != nil {
+	if err := n.openWitness(); err != nil {
 		return nil, err
 	}
-	ids := c.ShardsOf(self.ID)
-	var logs []*storage.ShardLog
-	if n.log, logs, err = storage.OpenLog(cfg.Disk, ids); err != nil {
+	if n.log, _, err = storage.OpenLog(cfg.Disk, nil); err != nil {
 		return nil, err
 	}
-	for i, id := range ids {
-		if err := n.openShard(id, store, logs[i]); err != nil {
-			return nil, fmt.Errorf("shard %d: %w", id, err)
-		}
+	if n.keepUp(); n.err != nil {
+		return nil, n.err
 	}
 	if err := n.loadReleases(); err != nil {
 		return nil, err
@@ -151,7 +158,7 @@ func (n *Node) claimDisk() error {
 	return err
 }
 
-func (n *Node) openWitness(store *storage.Store) error {
+func (n *Node) openWitness() error {
 	var files [][]byte
 	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
 		files = append(files, append([]byte(nil), file...))
@@ -161,12 +168,12 @@ func (n *Node) openWitness(store *storage.Store) error {
 		return err
 	}
 	n.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger,
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
 	}, files)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
-		Disk: n.Disk, Store: store, Docket: n.docket, Fail: n.fail,
-		Reachable: func(id charter.ID) bool { return n.byPeer[id].usable() },
+		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail,
+		Reachable: n.reaches,
 		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
 	})
 	if err == nil {
@@ -207,6 +214,7 @@ func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
 
 // Handle acts on a decoded frame.
 func (n *Node) Handle(from transport.Peer, f frame.Frame) {
+	n.keepUp()
 	if plea, ok := f.(*frame.Plea); ok {
 		n.witness.Remind(plea.Challenge.Audit.Owed)
 	}
@@ -238,7 +246,13 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.SnapshotAsk:
 		n.supply(from, f)
 	case *frame.SnapshotPart:
-		n.fetched(f)
+		n.fetched(from.Member, f)
+	case *frame.Invite:
+		n.invited(from, f)
+	case *frame.Progress:
+		n.progressed(from.Member, f)
+	case *frame.Consent:
+		n.consented(from.Member, &f.Move)
 	case *frame.ValueAsk:
 		n.showValue(from, f)
 	case *frame.StatusAsk:
@@ -258,13 +272,17 @@ func (n *Node) Tick() {
 		s.flushFeeds(now)
 		s.watchSent(now)
 	}
+	n.learn(now)
 	n.witness.Tick()
 	n.docket.Tick()
 	if now >= n.choresAt {
 		n.choresAt, n.wrote = now+time.Second, true
 		for _, s := range n.shards {
 			s.truncate(now)
+			s.planMove(now)
+			s.compareWithFellows(now)
 		}
+		n.forgetPeers(now)
 		n.log.DropSeals()
 		n.defence.forget(now)
 		_, sent := n.Usage()
@@ -318,8 +336,11 @@ func (n *Node) Status(round uint64) *frame.Status {
 	if n.Space != nil {
 		status.DiskFree, status.DiskSize = n.Space()
 	}
-	status.AuditLag = n.witness.Lag(func(id charter.ID) bool { return n.byPeer[id].usable() })
+	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
+		if !s.seated {
+			continue
+		}
 		if !s.recovered {
 			status.Recovering++
 		}

@@ -70,7 +70,7 @@ func (n *Node) witnessesBehind(elapsed time.Duration) (slow bool) {
 
 // nextTick lets a quiet server sleep until it must ping, or a peer may be dead.
 func (n *Node) nextTick(now time.Duration) time.Duration {
-	if now-n.activeAt < quietAfter {
+	if now-n.activeAt < quietAfter || n.leaving() || len(n.learning.queue) > 0 {
 		return TickEvery
 	}
 	// The docket takes a fifth of its patience without a Tick for a pause.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -16,16 +17,19 @@ const (
 	// quietPingEvery is for a server with nothing else to wake up for.
 	quietPingEvery = 400 * time.Millisecond
 	deadAfter      = 1100 * time.Millisecond
+	forgetAfter    = 30 * time.Second
 )
 
 // A peer is a server that shares a shard with this one.
 type peer struct {
-	n           *Node
-	id          charter.ID
-	incarnation chain.Incarnation
-	heardAt     time.Duration
-	pingAt      time.Duration
-	upSince     time.Duration // 0 unless each hears the other
+	n               *Node
+	id              charter.ID
+	incarnation     chain.Incarnation
+	heardAt         time.Duration
+	pingAt          time.Duration
+	upSince         time.Duration // 0 unless each hears the other
+	leaving         bool          // it is about to stop
+	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
 	complaints
 
@@ -37,15 +41,41 @@ type peer struct {
 func (n *Node) peer(id charter.ID) *peer {
 	p := n.byPeer[id]
 	if p == nil {
-		p = &peer{n: n, id: id}
+		p = &peer{n: n, id: id, since: n.Host.Now()}
 		n.byPeer[id], n.peers = p, append(n.peers, p)
 	}
+	p.neededAt = n.Host.Now()
 	return p
 }
 
+// forgetPeers stops pinging the servers that have not shared a shard for a while.
+func (n *Node) forgetPeers(now time.Duration) {
+	for _, s := range n.shards {
+		if s.seated {
+			s.fellows[0].peer.neededAt, s.fellows[1].peer.neededAt = now, now
+		}
+	}
+	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
+		gone := now-p.neededAt > forgetAfter
+		if gone {
+			p.upSince = 0
+			delete(n.byPeer, p.id)
+		}
+		return gone
+	})
+}
+
+func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byPeer[id].usable() }
+func (n *Node) trusts(id charter.ID) bool  { return n.docket.State(id) == witness.Trusted }
+
+// absent reports whether the peer has been unheard for so long that its seats should move.
+func (p *peer) absent(now time.Duration) bool {
+	return now-max(p.heardAt, p.since) > p.n.charter().Limits().Absence
+}
+
 func (p *peer) address() transport.Peer { return transport.Peer{Member: p.id} }
-func (p *peer) shunned() bool           { return p.n.docket.State(p.id) == witness.Exposed }
-func (p *peer) trusted() bool           { return p.n.docket.State(p.id) == witness.Trusted }
+func (p *peer) shunned() bool           { return p.n.docket.Shunned(p.id) }
+func (p *peer) trusted() bool           { return p.n.trusts(p.id) }
 func (p *peer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
 // steady reports whether the peer has been usable for so long.
@@ -64,12 +94,15 @@ func (n *Node) ping(now time.Duration) {
 		}
 		if now >= p.pingAt {
 			p.pingAt = now + pingEvery - TickEvery/2
-			n.send(p.address(), &frame.Ping{Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now)})
+			n.send(p.address(), &frame.Ping{
+				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now), Leaving: n.leaving(), Charter: n.charter().Digest(),
+			})
 		}
 	}
 }
 
 func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
+	n.docket.Notice(transport.Peer{Member: from}, ping.Charter)
 	p, now := n.byPeer[from], n.Host.Now()
 	if p == nil {
 		return
@@ -77,7 +110,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
 		p.upSince, p.pingAt, n.activeAt = 0, 0, now
 	}
-	p.heardAt, p.incarnation, p.behind = now, ping.Incarnation, ping.Behind
+	p.heardAt, p.incarnation, p.behind, p.leaving = now, ping.Incarnation, ping.Behind, ping.Leaving
 	if !ping.Hears {
 		p.upSince = 0
 	} else if p.upSince == 0 {

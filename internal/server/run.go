@@ -23,12 +23,14 @@ type Config struct {
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
 	CacheBytes     int // for records and values; 64 MiB if zero
+	RefillBytes    int // of snapshots fetched in a second; 64 MiB if zero
 	Logger         *slog.Logger
 	// NewCore is NewNode if nil, as it is in the released program.
 	NewCore func(NodeConfig) (Core, error)
 }
 
-// Run serves until ctx ends, or until the server must not go on.
+// Run serves until ctx ends and the server has handed over its leaderships, or until
+// it must not go on.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 64<<20)
@@ -50,7 +52,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, l.Close()) }()
 	d := newDriver(l)
 	d.core, err = cfg.NewCore(NodeConfig{
-		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, Host: l, Logger: cfg.Logger,
+		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return processorTime(), l.Sent() },
 		Pace:  d.pace,
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },

@@ -21,7 +21,9 @@ import (
 type shard struct {
 	n       *Node
 	id      charter.Shard
-	seat    replica.Seat
+	roster  charter.Roster
+	seat    replica.Seat // that this server has, or had last
+	seated  bool
 	replica *replica.Replica
 	log     *storage.ShardLog
 	state   keeper
@@ -31,6 +33,8 @@ type shard struct {
 	routes map[route]transport.Peer
 
 	steering
+	moving
+	doubting
 	snapshot snapshot
 	retained
 }
@@ -55,9 +59,14 @@ func (s *shard) stream(incarnation chain.Incarnation) chain.Stream {
 	return chain.Stream{Server: s.n.signer.Member, Incarnation: incarnation, Shard: s.id}
 }
 
+func (f *fellow) stream(s *shard, incarnation chain.Incarnation) chain.Stream {
+	return chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id}
+}
+
 // keeper is the shard's records as its own replica uses them.
 type keeper struct {
 	*storage.State
+	shard *shard
 	// The values beside the input being stepped. There are none in a replay after
 	// a restart, which finds them stored.
 	requests []replica.Request
@@ -78,28 +87,39 @@ func (k *keeper) Appended(index uint64, put *replica.Request) {
 // Rooted stores a root.
 func (k *keeper) Rooted(index uint64, root wire.Hash) error { return k.Keep(index, root) }
 
-func (n *Node) openShard(id charter.Shard, store *storage.Store, log *storage.ShardLog) error {
-	state, err := store.State(id)
-	if err != nil {
+// Discarded gives up the records. Those that the log still needs go when it does.
+func (k *keeper) Discarded() error {
+	k.shard.snapshot, k.shard.sweepNext, k.shard.sweptTo = snapshot{}, 0, 0
+	return k.Reset()
+}
+
+func (n *Node) openShard(id charter.Shard) (err error) {
+	s := &shard{n: n, id: id, routes: map[route]transport.Peer{}}
+	s.state.shard = s
+	if s.state.State, err = n.store.State(id); err != nil {
 		return err
 	}
-	seat, _ := n.charter().SeatOf(id, n.signer.Member)
-	s := &shard{n: n, id: id, seat: replica.Seat(seat), log: log, state: keeper{State: state}, routes: map[route]transport.Peer{}}
-	for i, other := range s.seat.Others() {
-		s.fellows[i] = fellow{seat: other, peer: n.peer(n.charter().Seats(id)[other])}
+	if s.log, err = n.log.Add(id); err != nil {
+		return err
 	}
+	s.reseat(n.charter().Roster(id))
 	n.shards, n.byShard[id] = append(n.shards, s), s
 	if err := s.recover(); err != nil {
 		return err
 	}
 	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, arrival{})
+	s.keepUp()
 	return nil
 }
 
 // recover replays the last segment. The stream is the Raft log: there is no other.
 func (s *shard) recover() error {
+	gate, err := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
+	if err != nil {
+		return err
+	}
 	if s.log.Head.Position == 0 {
-		s.replica = replica.New(s.seat)
+		s.replica = replica.New(gate)
 		return nil
 	}
 	start, end, _ := s.log.SegmentAt(s.log.Head.Position)
@@ -108,7 +128,7 @@ func (s *shard) recover() error {
 		return err
 	}
 	var due []replica.Output
-	s.replica, due, err = replica.Restore(&s.state, s.seat, start.Position, entries[0])
+	s.replica, due, err = replica.Restore(&s.state, gate, start.Position, entries[0])
 	for i := 1; i < len(entries) && err == nil; i++ {
 		var in *replica.Input
 		if len(due) > 0 {
@@ -149,7 +169,7 @@ func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain
 		s.state.requests = in.Message.Writes()
 	}
 	logged := s.step(in, from)
-	s.state = keeper{State: s.state.State}
+	s.state = keeper{State: s.state.State, shard: s}
 	return logged
 }
 
@@ -215,12 +235,12 @@ func (s *shard) value(index uint64) []byte {
 func (s *shard) post(out *replica.Output, now time.Duration) {
 	m, f := out.Message, s.fellow(out.Message.Seat)
 	s.n.witness.Sent(&s.log.Last, m)
-	if f.peer.shunned() && !m.Type.Introduces() {
+	if m.Roster != s.roster.Number || f.peer.shunned() && !m.Type.Introduces() {
 		return
 	}
 	item := frame.Item{Entry: out.Entry, Message: m}
 	for i, e := range m.Entries {
-		if e.Write == nil {
+		if !e.IsWrite() {
 			continue
 		}
 		var value []byte
@@ -246,11 +266,14 @@ func (n *Node) receive(p *frame.Parcel) {
 	n.witness.Hear(p)
 	for i := range p.Items {
 		in := p.Items[i].Input
-		// An exposed server is shunned. Its vouchers are still needed, until its seats are refilled.
+		// An evicted server is shunned, but its vouchers are needed until its seats are refilled.
 		if in == nil || from.shunned() && !in.Message.Type.Introduces() {
 			continue
 		}
 		s := n.byShard[p.Seal.Points[i].Shard]
+		if in.Message.Roster != s.roster.Number { // a seat has moved since it was decoded
+			continue
+		}
 		s.prepare(in, true)
 		if from.shunned() {
 			a := p.Seal.Authenticator(i)
@@ -265,6 +288,9 @@ func (n *Node) receive(p *frame.Parcel) {
 // to be heeded is normally dropped, but a challenge can force it into the log.
 func (s *shard) prepare(in *replica.Input, heed bool) {
 	m := in.Message
+	if !s.seated || m.Roster != s.roster.Number || m.Seat != s.seat || in.From != s.roster.Seats[in.Seat] {
+		return // the reference refuses it
+	}
 	switch shuns := s.replica.Shuns(in.Seat); {
 	case heed && shuns:
 		s.prompt(replica.Heed, in.Seat)

@@ -1,83 +1,122 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 const (
 	askAgainAfter = 2 * time.Second
-	maxSupplying  = 4 // parts being read for one peer
+	refillBurst   = 200 * time.Millisecond // of unused allowance that may be saved up
+	maxSupplying  = 4                      // parts being read for one peer
 )
 
-// snapshot is a replica's fetch of the state that it was offered. The offer is
-// logged at once, but is installed only when the state is stored whole (R15), and
-// the offer itself is audited: a rogue could otherwise hand over invented records
-// and then admit losing the log that would prove it.
+// A snapshot is the fetch of one root from one server.
 type snapshot struct {
 	fetch *storage.Fetch
-	offer *replica.Input
+	from  charter.ID
+	index uint64
+	root  wire.Hash
 	askAt time.Duration
+	gone  bool // its sender has moved on
 }
 
-func (s *shard) fetchSnapshot(offer *replica.Input, now time.Duration) {
-	f := &s.snapshot
-	if offer == nil {
-		if f.fetch != nil {
-			f.fetch.Abandon()
-			*f = snapshot{}
-		}
-		return
+func (f *snapshot) abandon() {
+	if f.fetch != nil {
+		f.fetch.Abandon()
 	}
-	if m := offer.Message; f.offer == nil || m.Index != f.offer.Message.Index || m.Root != f.offer.Message.Root {
-		fetch, err := s.state.Fetch(m.Index, m.Root)
-		if err != nil {
-			s.n.fail(err)
-			return
-		}
-		*f = snapshot{fetch: fetch}
+	*f = snapshot{}
+}
+
+// aim turns a snapshot to a root, keeping what has arrived.
+func (n *Node) aim(f *snapshot, id charter.Shard, from charter.ID, index uint64, root wire.Hash) (ok bool) {
+	if f.from = from; f.fetch != nil && f.index == index && f.root == root {
+		return true
 	}
-	if f.offer = offer; now < f.askAt {
-		return
+	state, err := n.store.State(id)
+	if err == nil {
+		*f = snapshot{from: from, index: index, root: root}
+		f.fetch, err = state.Fetch(index, root)
 	}
-	from := s.fellow(offer.Seat).peer
-	if want := f.fetch.Want(); want != nil {
+	if n.wrote = true; err != nil {
+		n.fail(err)
+	}
+	return err == nil
+}
+
+// pull asks for the next part if it is time to, and reports whether none is left.
+func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole bool) {
+	want := f.fetch.Want()
+	if want != nil && now >= max(f.askAt, n.refillAt) {
 		f.askAt = now + askAgainAfter
-		s.n.send(from.address(), &frame.SnapshotAsk{Shard: s.id, Want: want})
-	} else if s.n.witness.Backs(chain.Stream{Server: from.id, Incarnation: offer.Incarnation, Shard: s.id}, offer) {
+		n.send(transport.Peer{Member: f.from}, &frame.SnapshotAsk{Shard: id, Want: want})
+	}
+	return want == nil
+}
+
+// fetchSnapshot fetches the state that the replica was offered. The offer is logged
+// at once, but is installed only when the state is stored whole (R15), and the
+// offer itself is audited: a rogue could otherwise hand over invented records and
+// then admit losing the log that would prove it.
+func (s *shard) fetchSnapshot(now time.Duration) {
+	n, f, v := s.n, &s.snapshot, s.replica.View()
+	if v.Offer == nil {
+		if v.Last > 0 { // or what was learnt before taking the seat is still of use
+			f.abandon()
+		}
+		return
+	}
+	m, from := v.Offer.Message, s.fellow(v.Offer.Seat)
+	if n.aim(f, s.id, from.peer.id, m.Index, m.Root) && n.pull(f, s.id, now) && n.witness.Backs(from.stream(s, v.Offer.Incarnation), v.Offer) {
 		s.prompt(replica.Install, 0)
-		s.fetchSnapshot(nil, now)
+		f.abandon()
 	}
 }
 
-func (n *Node) fetched(part *frame.SnapshotPart) {
-	s := n.byShard[part.Shard]
-	if s == nil || s.snapshot.fetch == nil {
+func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
+	var f *snapshot
+	s, l, now := n.byShard[part.Shard], n.learning.of[part.Shard], n.Host.Now()
+	if l != nil {
+		f = &l.snapshot
+	} else if s != nil {
+		f = &s.snapshot
+	}
+	if f == nil || f.fetch == nil || f.from != from {
 		return
 	}
-	before := string(s.snapshot.fetch.Want())
-	err := s.snapshot.fetch.Receive(part.Part)
-	if n.wrote = true; err != nil && !errors.Is(err, storage.ErrGone) {
-		n.Logger.Warn("a snapshot does not match its root", "shard", s.id, "error", err)
+	before := string(f.fetch.Want())
+	err := f.fetch.Receive(part.Part)
+	if n.wrote, f.gone = true, errors.Is(err, storage.ErrGone); err != nil && !f.gone {
+		n.Logger.Warn("a snapshot does not match its root", "shard", part.Shard, "error", err)
 	}
-	if err == nil && string(s.snapshot.fetch.Want()) != before {
-		s.snapshot.askAt = 0
-		s.fetchSnapshot(s.replica.View().Offer, n.Host.Now())
+	if err != nil || string(f.fetch.Want()) == before {
+		return
+	}
+	// Refilling must leave the disk and the network to the shards that are serving.
+	n.refillAt = max(n.refillAt, now-refillBurst) + time.Duration(len(part.Part))*time.Second/time.Duration(cmp.Or(n.RefillBytes, 64<<20))
+	if f.askAt = 0; l != nil {
+		l.fetched = n.pull(f, l.shard, now) || l.fetched
+	} else {
+		s.fetchSnapshot(now)
 	}
 }
 
-// supply sends a fellow replica a part of a snapshot.
+// supply sends a part of a snapshot to a fellow replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
-	p := n.byPeer[to.Member]
-	if _, fellow := n.charter().SeatOf(ask.Shard, to.Member); !fellow || n.byShard[ask.Shard] == nil || p == nil || p.shunned() {
+	s := n.byShard[ask.Shard]
+	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && s.plan.To != to.Member || n.docket.Shunned(to.Member) {
 		return
 	}
+	p := n.peer(to.Member)
 	if len(p.asks) < len(n.shards) {
 		p.asks = append(p.asks, ask)
 	}

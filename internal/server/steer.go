@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -35,9 +36,9 @@ type steering struct {
 	deposeAt, deposeWait time.Duration
 
 	// While this replica leads.
-	owed       uint64
-	tickAt     time.Duration
-	transferAt time.Duration
+	owed                   uint64
+	tickAt                 time.Duration
+	transferAt, handOverAt time.Duration
 }
 
 // lagging is a leader's watch on a follower that lacks something.
@@ -53,21 +54,31 @@ func (s *shard) backOff(wait *time.Duration, least time.Duration) time.Duration 
 }
 
 func (s *shard) steer(now time.Duration) {
+	if !s.seated {
+		return
+	}
 	v := s.replica.View()
 	if s.recovered = s.recovered || v.CaughtUp; v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
+	for i := range s.fellows {
+		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.docket.State(f.peer.id) == witness.Exposed {
+			s.prompt(replica.Condemn, f.seat)
+		}
+	}
+	if v.Waiting || v.Last == 0 && v.BelowFloor {
+		s.rehail(&v, now)
+	}
 	switch {
 	case v.Waiting:
-		s.rehail(&v, now)
 	case v.Lead == s.seat:
 		s.lead(&v, now)
 	case v.Lead != replica.NoSeat:
-		s.follow(s.fellow(v.Lead), now)
+		s.follow(&v, s.fellow(v.Lead), now)
 	default:
 		s.campaign(&v, now)
 	}
-	s.fetchSnapshot(v.Offer, now)
+	s.fetchSnapshot(now)
 }
 
 func (s *shard) rehail(v *replica.View, now time.Duration) {
@@ -76,7 +87,10 @@ func (s *shard) rehail(v *replica.View, now time.Duration) {
 	}
 	s.hailAt = now + s.backOff(&s.hailWait, 2*resendAfter)
 	for i := range s.fellows {
-		if f := &s.fellows[i]; !v.Peers[f.seat].Vouched && f.peer.upSince != 0 {
+		// The other seat's word is needed to do without a condemned one, and a leader
+		// must be told that a log is discarded.
+		f, third := &s.fellows[i], v.Peers[s.fellows[1-i].seat]
+		if p := v.Peers[f.seat]; (!p.Vouched || third.Condemned || !v.Waiting) && !p.Condemned && f.peer.upSince != 0 {
 			s.prompt(replica.Rehail, f.seat)
 		}
 	}
@@ -97,7 +111,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		l, p := &f.lagging, v.Peers[f.seat]
 		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
 			*l = lagging{match: p.Match, commit: p.Commit, resendAt: now + resendAfter}
-		} else if now >= l.resendAt && f.peer.usable() {
+		} else if now >= l.resendAt && f.peer.usable() && !s.vacates(f.seat) {
 			if l.resendAt = now + s.backOff(&l.wait, 2*resendAfter); l.wait > reofferAfter {
 				s.prompt(replica.Reoffer, f.seat)
 			} else {
@@ -110,10 +124,13 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		s.prompt(replica.Tick, 0)
 	}
 
+	switch first := s.fellow(0); {
+	case s.replica.Vacating() != nil:
+		s.certify(v, *s.replica.Vacating())
+	case s.yields(s.seat):
+		s.handOver(v, now)
 	// Leadership is spread evenly when seat 0 leads.
-	first, match := s.fellow(0), v.Peers[0].Match
-	if s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && first.peer.trusted() &&
-		match > 0 && match+replica.MaxRequests >= v.Last && s.founded(first, s.replica.Current(0)) {
+	case s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
 		s.transferAt = now + transferEvery
 		s.prompt(replica.Transfer, 0)
 	}
@@ -121,12 +138,14 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 
 func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.seat - f.seat) }
 
-func (s *shard) follow(leader *fellow, now time.Duration) {
+func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
+	// A leader that enacts no amendment would keep a revoked client writing.
+	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
 	switch {
 	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
 		s.prompt(replica.Forget, 0)
-	case leader.peer.usable() && (leader.peer.trusted() || !third.usable() || !third.trusted()):
+	case leader.peer.usable() && (leader.peer.trusted() && lawful || !third.usable() || !third.trusted()):
 		s.deposeAt, s.deposeWait = 0, 0
 	case s.deposeAt == 0:
 		s.deposeAt = max(now, leader.peer.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
@@ -147,7 +166,7 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
 	for i := range s.fellows {
 		if f := &s.fellows[i]; f.peer.usable() {
-			if usable++; f.seat < s.seat && f.peer.trusted() {
+			if usable++; f.seat < s.seat && f.peer.trusted() && !f.peer.leaving {
 				ahead++
 			}
 		}
@@ -159,21 +178,21 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
-	if now >= s.campaignAt && usable > 0 && !v.BelowFloor {
+	if now >= s.campaignAt && usable > 0 && !v.BelowFloor && !s.n.leaving() && !s.vacates(s.seat) {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.prompt(replica.Campaign, 0)
 	}
 }
 
 func (s *shard) founded(f *fellow, incarnation chain.Incarnation) bool {
-	return s.n.witness.Founded(chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id})
+	return s.n.witness.Founded(f.stream(s, incarnation))
 }
 
 // lastResort reports whether to elect a candidate that is not founded. It can be
 // founded only by agreeing with this replica, which cannot catch up with no leader.
 // Clients accept none of its replies meanwhile.
 func (s *shard) lastResort(f *fellow, incarnation chain.Incarnation) bool {
-	stream, wait := chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id}, 4*desperate
+	stream, wait := f.stream(s, incarnation), 4*desperate
 	if s.n.witness.Liable(stream) {
 		wait /= 2
 	}

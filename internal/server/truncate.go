@@ -24,7 +24,7 @@ const sweepEvery = 10 * time.Second
 
 // retained is what a shard needs to decide what it may drop.
 type retained struct {
-	// releases holds each witness's furthest, the furthest first. They are kept for
+	// releases holds each firm's furthest, the furthest first. They are kept for
 	// ever, since they answer challenges for what was dropped.
 	releases map[chain.Incarnation][]evidence.Release
 	// closed holds when the last few retained segments ended; those before them
@@ -53,7 +53,7 @@ func (n *Node) loadReleases() error {
 
 func (n *Node) released(releases []evidence.Release) {
 	for _, release := range releases {
-		if s := n.byShard[release.Stream.Shard]; release.Stream.Server == n.signer.Member && s.addRelease(release) {
+		if s := n.byShard[release.Stream.Shard]; s != nil && release.Stream.Server == n.signer.Member && s.addRelease(release) {
 			row := binary.BigEndian.AppendUint32(storage.Row(storage.RowRelease, s.id, release.Stream.Incarnation[:]...), uint32(release.Member))
 			n.Disk.Set(row, release.Append(nil))
 		}
@@ -65,8 +65,9 @@ func (s *shard) addRelease(release evidence.Release) (news bool) {
 	if _, _, known := s.log.Span(incarnation); !known {
 		return false
 	}
+	c := s.n.charter()
 	list := slices.Clone(s.releases[incarnation]) // answers in flight share the old one
-	if i := slices.IndexFunc(list, func(l evidence.Release) bool { return l.Member == release.Member }); i < 0 {
+	if i := slices.IndexFunc(list, func(l evidence.Release) bool { return c.Member(l.Member).Firm == c.Member(release.Member).Firm }); i < 0 {
 		list = append(list, release)
 	} else if list[i].Position < release.Position {
 		list[i] = release
@@ -81,8 +82,7 @@ func (s *shard) addRelease(release evidence.Release) (news bool) {
 	return true
 }
 
-// bestReleases returns the two furthest releases of a stream, or nil. A shard's
-// witnesses are all of different firms.
+// bestReleases returns the furthest releases of a stream from two firms, or nil.
 func (s *shard) bestReleases(incarnation chain.Incarnation) []evidence.Release {
 	if list := s.releases[incarnation]; len(list) >= 2 {
 		return list[:2]
@@ -123,6 +123,8 @@ func (s *shard) truncate(now time.Duration) {
 		s.log.DropSegments(drop)
 		s.closed = s.closed[max(0, len(s.closed)-len(s.log.Checkpoints)):]
 		s.reminded = 0
+	}
+	if drop > 0 || !s.seated { // the records of a seat that has moved take many calls to free
 		if err := s.state.Release(s.log.Checkpoints[0].RootIndex); err != nil {
 			s.n.fail(err)
 		}

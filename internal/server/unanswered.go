@@ -45,7 +45,7 @@ func (s *shard) watchSent(now time.Duration) {
 func (s *shard) challenge(to *peer, p posted) {
 	a := p.seal.Authenticator(p.index)
 	in := replica.Input{
-		Kind: replica.KindReceive, Seat: s.seat, Incarnation: a.Stream.Incarnation,
+		Kind: replica.KindReceive, From: s.n.signer.Member, Seat: s.seat, Incarnation: a.Stream.Incarnation,
 		Position: a.Position, Prev: a.Prev, Message: p.item.Message,
 	}
 	ch := &evidence.Challenge{Accused: to.id, Shard: s.id, Send: &evidence.SendDemand{

@@ -69,7 +69,7 @@ func (s *Session) vetted(p *frame.Parcel, h *held, c *call) bool {
 	}
 	// One witness's doubt does not outweigh the other's word, or a rogue follower
 	// could stop the shard.
-	maps.DeleteFunc(a.words, func(id charter.ID, w word) bool { return now-w.at > 2*s.renewEvery() || s.exposed(id) })
+	maps.DeleteFunc(a.words, func(id charter.ID, w word) bool { return now-w.at > 2*s.renewEvery() || s.shunned(id) })
 	for _, w := range a.words {
 		if h.position > w.old {
 			return true
@@ -88,8 +88,8 @@ func (s *Session) renewEvery() time.Duration {
 
 func (s *Session) askAge(a *age, now time.Duration) {
 	a.askedAt, a.awaited = now, nil
-	for _, id := range s.charter().Seats(a.stream.Shard) {
-		if id == a.stream.Server || s.exposed(id) {
+	for _, id := range s.charter().Residents(a.stream.Shard, a.stream.Server) {
+		if s.shunned(id) {
 			continue
 		}
 		if s.send(id, &frame.AgeAsk{Stream: a.stream}); !s.server(id).silent {
@@ -106,7 +106,7 @@ func (s *Session) aged(v *server, f *frame.Age) {
 	if a == nil {
 		return
 	}
-	if _, resident := s.charter().SeatOf(f.Stream.Shard, v.id); !resident || v.id == f.Stream.Server || s.exposed(v.id) {
+	if residents := s.charter().Residents(f.Stream.Shard, f.Stream.Server); !slices.Contains(residents[:], v.id) || s.shunned(v.id) {
 		return
 	}
 	a.words[v.id] = word{f.Old, s.Host.Now()}

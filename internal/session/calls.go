@@ -130,7 +130,7 @@ func (s *Session) route(h *shard, now time.Duration) *server {
 	for i := range h.seats {
 		v := s.server(h.seats[(h.leader+i)%len(h.seats)])
 		switch {
-		case s.exposed(v.id):
+		case s.shunned(v.id):
 		case !v.silent:
 			return v
 		case now >= v.probeAt:
@@ -179,17 +179,17 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	h.accepted = true
 	s.spot(p, i)
 	v.grow()
-	c.shard.leader = slices.Index(c.shard.seats[:], v.id)
+	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
-		union: s.signer.Union, parcel: p.Seal, point: i, entry: item.Entry,
+		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry,
 	}
 	if !item.Whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.
 		c.partial, c.digest, c.why = result, reply.Record.Value, "no replica supplied the value that the reply named"
 		for _, id := range c.shard.seats {
-			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Revision: result.Revision, Digest: c.digest})
+			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Key: q.Key, Revision: result.Revision, Digest: c.digest})
 		}
 		return
 	}
@@ -213,8 +213,12 @@ func (s *Session) refused(c *call, reply *replica.Reply) {
 	s.land(c)
 	c.why = s.charter().Member(v.id).Name + " answered: " + reply.Status.String()
 	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
-	c.refusals++
+	if c.refusals++; c.refusals > 2 || reply.Status == replica.Waiting || reply.Status == replica.Denied {
+		s.inquire(v)
+	}
 	switch reply.Status {
+	case replica.Denied:
+		s.denied(c, v)
 	case replica.NotLeader, replica.Waiting:
 		if hint := reply.Index; reply.Status == replica.Waiting || hint == 0 || hint > charter.Seats {
 			h.moveOnFrom(v)
@@ -229,6 +233,20 @@ func (s *Session) refused(c *call, reply *replica.Reply) {
 		c.doubt = true
 	case replica.Expired:
 		s.expired(c, reply.Index)
+	}
+}
+
+// denied ends a call if this client's charter forbids it too. If not, one of the
+// two has yet to hear of an amendment, or the server is lying.
+func (s *Session) denied(c *call, v *server) {
+	q := &c.request
+	switch {
+	case s.charter().May(q.Client, q.Op != replica.Get, q.Key):
+		c.shard.moveOnFrom(v)
+	case c.doubt && q.Op != replica.Get:
+		s.giveUp(c) // an earlier copy may have applied
+	default:
+		s.finish(c, nil, ErrDenied)
 	}
 }
 
@@ -326,6 +344,7 @@ func (s *Session) unanswered(c *call, silent bool) {
 	c.doubt, c.why = true, s.charter().Member(v.id).Name+" did not answer"
 	c.shard.moveOnFrom(v)
 	v.silent = v.silent || silent
+	s.inquireAnywhere()
 	s.challenge(v, c, silent)
 }
 

@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // An Op is one operation on one key. Its slices must not change until it is done.
@@ -26,6 +25,9 @@ var (
 	ErrRefused = errors.New("refused, with no effect")
 	ErrUnknown = errors.New("outcome unknown: the write may yet take effect")
 )
+
+// ErrDenied is an ErrRefused that trying again will not mend.
+var ErrDenied = fmt.Errorf("%w: the charter's access rules forbid it to this client; changing them takes an amendment", ErrRefused)
 
 // Check returns why no server would take the operation, or nil.
 func (op *Op) Check() error {
@@ -63,13 +65,13 @@ type Result struct {
 	Created, Version uint64
 	Writer           charter.ID
 
-	union  wire.Hash
-	parcel *chain.Parcel
-	point  int
-	entry  []byte
+	charter *charter.Charter
+	parcel  *chain.Parcel
+	point   int
+	entry   []byte
 }
 
 // Receipt returns the signed reply as an evidence file.
 func (r *Result) Receipt() []byte {
-	return evidence.Encode(r.union, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry})
+	return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry})
 }

@@ -139,8 +139,8 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 		}
 		s.ledger.count++
 		sighted := s.sighted(p.Seal.Stream(i))
-		sighted.queues[0].add(h)
-		sighted.queues[1].add(h)
+		s.await(&sighted.queues[0], h)
+		s.await(&sighted.queues[1], h)
 	}
 	return all
 }
@@ -149,8 +149,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	t := s.ledger.streams[stream]
 	if t == nil {
 		t = &sighted{stream: stream}
-		seats := s.charter().Seats(stream.Shard)
-		for i, id := range slices.DeleteFunc(seats[:], func(id charter.ID) bool { return id == stream.Server }) {
+		for i, id := range s.charter().Residents(stream.Shard, stream.Server) {
 			t.queues[i] = queue{sighted: t, witness: s.server(id), which: i}
 		}
 		s.ledger.streams[stream] = t
@@ -158,12 +157,13 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	return t
 }
 
-func (q *queue) add(h *held) {
+func (s *Session) await(q *queue, h *held) {
 	i := len(q.held)
 	for i > 0 && q.held[i-1].position > h.position {
 		i--
 	}
 	if q.held = slices.Insert(q.held, i, h); !q.listed {
+		q.witness = s.server(s.charter().Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
 		q.listed, q.witness.queues = true, append(q.witness.queues, q)
 	}
 }
@@ -236,9 +236,9 @@ func (s *Session) prune(v *server, now time.Duration) {
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		switch {
 		case len(q.held) == 0:
-		case s.exposed(q.sighted.stream.Server) || s.exposed(q.sighted.queues[0].witness.id) && s.exposed(q.sighted.queues[1].witness.id):
+		case s.docket.Ended(q.sighted.stream.Server) || s.shunned(q.sighted.queues[0].witness.id) && s.shunned(q.sighted.queues[1].witness.id):
 			s.miss(q, func(*held) bool { return true })
-		case s.exposed(v.id):
+		case s.shunned(v.id):
 			s.strike(q, func(*held) bool { return true })
 		case now-q.oldest(now) > retention:
 			s.miss(q, func(h *held) bool { return now-h.parcel.at > retention })
@@ -261,8 +261,10 @@ func (s *Session) prune(v *server, now time.Duration) {
 
 func (s *Session) reportTo(v *server, now time.Duration) {
 	// A witness that left the last round unanswered is only probed.
-	probing := len(v.sent) > 0
-	v.sent = nil
+	probing := len(v.sent) > 0 && len(v.queues) > 0
+	if v.sent = nil; probing {
+		s.inquire(s.server(v.queues[0].sighted.stream.Server))
+	}
 	var report *frame.Report
 	var positions int
 	for _, q := range v.queues {
@@ -314,6 +316,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	var show []*held
 	var overdue int
 	for i, sent := range sightings {
+		if sent.queue.witness != v {
+			continue
+		}
 		// A server can spoil a sighting with one position that is always too old or too
 		// new. So an accepted reply that stays unconfirmed is handed over whatever the verdict.
 		if verdict := f.Verdicts[i]; verdict == frame.Ahead || verdict == frame.TooLate {
@@ -343,6 +348,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				return confirmed
 			})
 		case frame.Ahead:
+			s.inquire(v) // it may have left the shard
 			show = append(show, sent.held[len(sent.held)-1])
 		case frame.Differs:
 			show = append(show, sent.held...)

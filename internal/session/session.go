@@ -44,9 +44,10 @@ type Session struct {
 	Config
 	signer  chain.Signer
 	docket  *witness.Docket
-	servers []*server // by ID, from 1
-	shards  []*shard  // made on first use
-	first   uint64    // the session number that every shard starts with
+	servers []*server // in order of first use
+	byID    map[charter.ID]*server
+	shards  []*shard // made on first use
+	first   uint64   // the session number that every shard starts with
 
 	calls  map[callKey]*call
 	active []*call // in order of starting; finished ones are swept out by Tick
@@ -58,18 +59,20 @@ type Session struct {
 
 	backlogs
 	watching
-	heads map[headAsk]*chain.Authenticator // nil while asked for
+	heads     map[headAsk]*chain.Authenticator // nil while asked for
+	inquireAt time.Duration
+	inquired  int
 	// OnStatus, if set, is called after each server's answer to a Poll.
 	OnStatus func()
 }
 
 // server is a client's knowledge of one server.
 type server struct {
-	id         charter.ID
-	heardAt    time.Duration
-	silent     bool // it let a request time out, and has said nothing since
-	probeAt    time.Duration
-	challenged bool
+	id                 charter.ID
+	heardAt            time.Duration
+	silent             bool // it let a request time out, and has said nothing since
+	probeAt, inquireAt time.Duration
+	challenged         bool
 
 	window
 	polled
@@ -89,20 +92,17 @@ func New(cfg Config) (*Session, error) {
 	s := &Session{
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
-		ages:  map[chain.Stream]*age{},
+		byID: map[charter.ID]*server{}, ages: map[chain.Stream]*age{},
 		heads: map[headAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
 	s.drawSpot()
-	for _, id := range c.Servers() {
-		s.servers = append(s.servers, &server{id: id})
-	}
 	if cfg.Shelf == nil {
 		cfg.Shelf = noShelf{}
 	}
 	s.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Shelf: cfg.Shelf, Logger: cfg.Logger,
+		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Shelf: cfg.Shelf, Logger: cfg.Logger, Amended: s.amended,
 	}, cfg.Files)
 	return s, nil
 }
@@ -123,11 +123,18 @@ func (s *Session) send(to charter.ID, f frame.Frame) {
 	s.out = append(s.out, frame.Outgoing{To: transport.Peer{Member: to}, Frame: f})
 }
 
-func (s *Session) server(id charter.ID) *server { return s.servers[id-1] }
+func (s *Session) server(id charter.ID) *server {
+	v := s.byID[id]
+	if v == nil {
+		v = &server{id: id}
+		s.byID[id], s.servers = v, append(s.servers, v)
+	}
+	return v
+}
 
 func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 
-func (s *Session) exposed(id charter.ID) bool { return s.docket.State(id) == witness.Exposed }
+func (s *Session) shunned(id charter.ID) bool { return s.docket.Shunned(id) }
 
 // Docket returns the client's challenges and evidence.
 func (s *Session) Docket() *witness.Docket { return s.docket }
@@ -148,7 +155,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 			for i := range f.Items {
 				s.replied(f, &held{point: i})
 			}
-		} else if len(f.Items) > 0 && !s.exposed(v.id) {
+		} else if len(f.Items) > 0 && !s.shunned(v.id) {
 			receipts := s.hold(f)
 			for i := range receipts {
 				s.replied(f, &receipts[i])
@@ -164,6 +171,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.judged(v, f)
 	case *frame.Status:
 		v.answered(f, v.heardAt)
+		s.docket.Notice(from, f.Summary.Charter)
 		if s.docket.Consider(from, &f.Summary); s.OnStatus != nil {
 			s.OnStatus()
 		}

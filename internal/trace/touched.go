@@ -42,7 +42,7 @@ type Damage struct {
 
 // Touched returns the keys and clients that the proof in a file concerns.
 func Touched(c *charter.Charter, file []byte) (*Damage, error) {
-	item, err := evidence.Decode(c.Union(), file)
+	item, c, err := evidence.Open(c, file)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -61,7 +62,7 @@ func (t *track) lean(third *track, out output) {
 
 // acknowledged notes a message from a seat, if it is one that could release a reply.
 // third is its sender's track, or nil if this server sent it.
-func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, third *track, out output) {
+func (s *shard) acknowledged(sender charter.ID, from replica.Seat, incarnation chain.Incarnation, third *track, out output) {
 	m := out.message
 	if m.Type != replica.RoundAck && (m.Type != replica.AppendAck || m.Flag) {
 		return
@@ -72,7 +73,7 @@ func (s *shard) acknowledged(from replica.Seat, incarnation chain.Incarnation, t
 			slot = &t.acks[from][1]
 		}
 		if last := slot.Message; t.stream.Incarnation == m.To && (last == nil || m.Term > last.Term || m.Index >= last.Index && m.Answers >= last.Answers) {
-			*slot = replica.Input{Kind: replica.KindReceive, Seat: from, Incarnation: incarnation, Position: out.position, Prev: out.prev, Message: m}
+			*slot = replica.Input{Kind: replica.KindReceive, From: sender, Seat: from, Incarnation: incarnation, Position: out.position, Prev: out.prev, Message: m}
 			if t.ackCount++; third != nil {
 				t.lean(third, out)
 			}

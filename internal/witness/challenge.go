@@ -52,7 +52,7 @@ func (p *pending) file() File {
 }
 
 // Ask signs a challenge and delivers it until it is settled. Then it calls done,
-// with no answer if the server was exposed instead.
+// with no answer if the server was exposed or evicted instead.
 func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	ch.Sign(d.Signer)
 	d.Deliver(ch, done)
@@ -61,7 +61,7 @@ func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidenc
 // Deliver is Ask for a valid challenge that is already signed, by anyone.
 func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	s, id := d.dossier(ch.Accused), ch.ID()
-	if s.proof != nil {
+	if d.Ended(s.server) {
 		done(nil, evidence.Outcome{})
 		return
 	}
@@ -90,7 +90,7 @@ func (d *Docket) dequeue(s *dossier) {
 			room--
 		}
 	}
-	for ; room > 0 && len(s.queued) > 0 && s.proof == nil; room-- {
+	for ; room > 0 && len(s.queued) > 0 && !d.Ended(s.server); room-- {
 		p := s.queued[0]
 		s.queued[0], s.queued = nil, s.queued[1:]
 		d.begin(p)
@@ -118,7 +118,7 @@ func (d *Docket) deliver(p *pending) {
 func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
 	seats := d.Checker.Charter().Seats(ch.Shard)
 	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter().Outside(ch.Shard)...), func(id charter.ID) bool {
-		return id == ch.Accused || id == d.Signer.Member || d.State(id) == Exposed
+		return id == ch.Accused || id == d.Signer.Member || d.Shunned(id)
 	})
 	return all[:min(len(all), charter.Seats-1+outsideRelays)]
 }
@@ -126,7 +126,7 @@ func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
 // relay takes up another member's valid challenge.
 func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 	s, id := d.dossier(ch.Accused), ch.ID()
-	if s.proof != nil {
+	if d.Ended(s.server) {
 		return
 	}
 	p := d.cases[id]
@@ -204,7 +204,7 @@ func (d *Docket) suspect(p *pending) {
 		d.gossipAt = 0
 	}
 	d.addWords(p, evidence.Say(d.Signer, keys.ForTried, p.id))
-	d.Shelf.Keep(fileID(p.id), evidence.Encode(d.Signer.Union, p.challenge))
+	d.Shelf.Keep(fileID(p.id), evidence.File(d.Checker.Charter(), p.challenge))
 	for _, peer := range p.interested {
 		d.send(peer, p.challenge)
 	}
@@ -284,8 +284,8 @@ func (d *Docket) compare(a *chain.Authenticator) {
 }
 
 func (d *Docket) toResidents(stream chain.Stream, f frame.Frame) {
-	for _, id := range d.Checker.Charter().Seats(stream.Shard) {
-		if id != stream.Server && id != d.Signer.Member {
+	for _, id := range d.Checker.Charter().Residents(stream.Shard, stream.Server) {
+		if id != d.Signer.Member {
 			d.World.Send(transport.Peer{Member: id}, f)
 		}
 	}

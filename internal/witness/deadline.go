@@ -53,7 +53,7 @@ func (t *track) watchDeadline(now time.Duration) {
 			t.upAt = now
 		}
 		if now-t.upAt >= 2*saveEvery { // time for the marks that follow a return
-			t.caughtUp, t.shard.caughtUp[t.gate.Seat] = now, now
+			t.caughtUp, t.shard.caughtUp[t.seat] = now, now
 		}
 	} else {
 		t.upAt = 0
@@ -91,7 +91,7 @@ func (t *track) waitingSince(now time.Duration) time.Duration {
 		}
 	}
 	// A stream that has ended can serve no more, and can never be founded by agreement.
-	if t.servedAt != 0 && !t.founded() && t.w.Own(t.stream.Shard).Current(t.gate.Seat) == t.stream.Incarnation {
+	if t.servedAt != 0 && !t.founded() && t.w.Own(t.stream.Shard).Current(t.seat) == t.stream.Incarnation {
 		now = min(now, t.servedAt)
 	}
 	for _, o := range t.owed {

@@ -44,9 +44,12 @@ type DocketConfig struct {
 	Compare func(*chain.Authenticator)
 	// BearsOut, if set, says whether this member can bear out a reply.
 	BearsOut func(*evidence.Receipt) bool
+	// Amended, if set, is called when the Checker has a newer charter.
+	Amended func()
 }
 
-// A Docket holds a member's open challenges and its evidence.
+// A Docket holds a member's open challenges, its evidence, and the amendments and
+// moves that it has learnt.
 type Docket struct {
 	DocketConfig
 	patience time.Duration
@@ -56,6 +59,7 @@ type Docket struct {
 	cleared  []clearance // the last few challenges that were answered late
 	lastTick time.Duration
 	gossipAt time.Duration
+	news
 }
 
 // A dossier is everything that a member has about one server.
@@ -97,7 +101,7 @@ func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
 		DocketConfig: cfg, patience: cfg.Checker.Charter().Limits().Patience,
 		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{},
 	}
-	for _, file := range files {
+	for _, file := range d.loadNews(files) {
 		item, err := evidence.Decode(d.Signer.Union, file)
 		switch item := item.(type) {
 		case evidence.Proof:
@@ -155,9 +159,8 @@ func (d *Docket) Accuse(proof evidence.Proof) {
 }
 
 func (d *Docket) shelve(server charter.ID, item evidence.Item) *File {
-	file := evidence.Encode(d.Signer.Union, item)
-	f := &File{ID: fileID(wire.Sum(file)), Server: server, Item: item}
-	d.Shelf.Keep(f.ID, file)
+	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
+	d.Shelf.Keep(f.ID, evidence.File(d.Checker.Charter(), item))
 	d.gossipAt = 0
 	return f
 }
@@ -170,6 +173,10 @@ func (d *Docket) expose(proof evidence.Proof, guilt *evidence.Guilt) {
 	s.proof = d.shelve(s.server, proof)
 	d.Logger.Error("a server is exposed", "server", d.name(s.server), "proof", s.proof.ID, "kind", proof.Kind(),
 		"shard", guilt.Stream.Shard, "signed", guilt.Signed, "required", guilt.Required)
+	d.closeAll(s)
+}
+
+func (d *Docket) closeAll(s *dossier) {
 	for _, p := range slices.Concat(s.queued, s.open) {
 		d.close(p, nil, evidence.Outcome{})
 	}
@@ -194,7 +201,12 @@ func (d *Docket) name(id charter.ID) string { return d.Checker.Charter().Member(
 func (d *Docket) Handle(from transport.Peer, f frame.Frame) bool {
 	switch f := f.(type) {
 	case *frame.Summary:
+		d.Notice(from, f.Charter)
 		d.Consider(from, f)
+	case *frame.CharterAsk:
+		d.tellNews(from, f)
+	case *frame.News:
+		d.hearNews(from, f)
 	case *frame.Want:
 		d.supply(from, f)
 	case *frame.Plea:

@@ -226,7 +226,7 @@ func (t *track) adopt(replay *evidence.Replay) {
 	if t.shard != nil {
 		t.replica = replay.Replica
 		t.pushOutputs(replay.Due)
-		if !slices.Contains(t.shard.live[t.gate.Seat], t) {
+		if !slices.Contains(t.shard.live[t.seat], t) {
 			t.enliven()
 		}
 	}

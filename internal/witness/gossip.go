@@ -18,6 +18,7 @@ const gossipEvery = 2 * time.Second
 
 // Summary lists the servers against which the docket holds evidence.
 func (d *Docket) Summary() (summary frame.Summary) {
+	summary.Charter = d.Checker.Charter().Digest()
 	for _, s := range d.accused {
 		if rec := s.record(); rec != (frame.Record{Server: s.server}) {
 			summary.Servers = append(summary.Servers, rec)
@@ -35,7 +36,7 @@ func (d *Docket) gossip(now time.Duration) {
 		return
 	}
 	d.gossipAt = now + gossipEvery
-	if summary := d.Summary(); len(summary.Servers) > 0 {
+	if summary := d.Summary(); len(summary.Servers) > 0 || now < d.newsUntil {
 		for _, id := range d.neighbours() {
 			d.World.Send(transport.Peer{Member: id}, &summary)
 		}
@@ -52,7 +53,7 @@ func (d *Docket) neighbours() []charter.ID {
 		list = append(list, servers[(int(d.Signer.Member)-1+step)%len(servers)])
 	}
 	slices.Sort(list)
-	return slices.DeleteFunc(slices.Compact(list), func(id charter.ID) bool { return id == d.Signer.Member || d.State(id) == Exposed })
+	return slices.DeleteFunc(slices.Compact(list), func(id charter.ID) bool { return id == d.Signer.Member || d.Shunned(id) })
 }
 
 // Consider asks a member for the evidence in its summary that this docket lacks.
@@ -70,7 +71,7 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 		}
 		// Ask one member at a time, but not always the one that speaks first: that
 		// may be a rogue that never delivers.
-		if s.proof == nil && lack != (frame.Record{Server: s.server}) && (now >= s.wantAt || d.World.Random()%4 == 0) {
+		if s.proof == nil && (lack.Exposed || !d.Ended(s.server)) && lack != (frame.Record{Server: s.server}) && (now >= s.wantAt || d.World.Random()%4 == 0) {
 			s.wantAt = now + gossipEvery/4
 			want.Servers = append(want.Servers, lack)
 		}

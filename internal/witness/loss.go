@@ -115,7 +115,7 @@ func (t *track) plead() {
 		switch o := &t.owed[i]; {
 		case o.asked:
 			i++
-		case t.w.BearsOut(o.receipt):
+		case t.w.BearsOut(o.receipt) || t.w.Checker.Charter().Closed(t.stream.Server, t.stream.Incarnation):
 			t.borneOut(o.receipt)
 		default:
 			o.asked = true

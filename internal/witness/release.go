@@ -128,7 +128,7 @@ func (w *Witness) isOutside(id charter.Shard) bool {
 func (w *Witness) Lodge(releases []evidence.Release) {
 	for _, release := range releases {
 		id := release.Stream.Shard
-		if _, resident := w.Checker.Charter().SeatOf(id, release.Member); !resident {
+		if _, resident := w.Checker.Charter().Held(id, release.Member); !resident {
 			continue
 		}
 		if release.Member != w.Signer.Member && (w.shards[id] != nil || !w.isOutside(id)) {

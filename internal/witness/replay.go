@@ -37,6 +37,9 @@ func (t *track) dropFed(n int) {
 // advance replays as much of the feed as it can, up to budget inputs, compares
 // the authenticators that the replay reaches, and returns the inputs spent.
 func (t *track) advance(budget int) (spent int) {
+	if t.shard == nil { // its seat has moved since it was woken
+		return 1
+	}
 	used, before := 0, t.head.Position
 	for ; used < len(t.feed); used++ {
 		item := &t.feed[used]
@@ -48,7 +51,7 @@ func (t *track) advance(budget int) (spent int) {
 			break
 		}
 		if item.position == 1 {
-			t.replica = replica.New(t.gate.Seat)
+			t.replica = replica.New(t.gate)
 		}
 		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed || !t.resolve(item) {
 			break
@@ -69,7 +72,7 @@ func (t *track) advance(budget int) (spent int) {
 
 // wakeNeighbours lets the third replica's feed use this stream's new messages.
 func (t *track) wakeNeighbours() {
-	for _, seat := range t.gate.Seat.Others() {
+	for _, seat := range t.seat.Others() {
 		for _, u := range t.shard.live[seat] {
 			if len(u.feed) > 0 {
 				t.w.wake(u)
@@ -91,6 +94,10 @@ func (t *track) resolve(item *fed) bool {
 			return false
 		}
 	}
+	if in.Kind == replica.KindEdition {
+		_, err := in.Edition.Terms(t.w.Checker.Charter(), t.stream.Shard)
+		return err == nil
+	}
 	if in.Kind != replica.KindReceive {
 		return true
 	}
@@ -102,25 +109,25 @@ func (t *track) resolve(item *fed) bool {
 		if item.sender = nil; err == nil {
 			t.w.Compare(&a)
 		}
-		return err == nil && t.gate.Input(in) == nil
+		return err == nil && t.replica.Gate().Input(in) == nil
 	}
-	if item.form == formPointer {
+	if in.From = t.replica.Edition().Roster.Seats[in.Seat]; item.form == formPointer {
 		in.Incarnation = t.replica.Current(in.Seat)
 	}
 	var source *outputs
 	var third *track
-	if in.Seat == t.shard.seat && in.Incarnation == t.w.Incarnation {
+	if in.From == t.w.Signer.Member && in.Incarnation == t.w.Incarnation {
 		source = &t.shard.own
 	}
 	for _, u := range t.shard.live[in.Seat] {
-		if u.stream.Incarnation == in.Incarnation {
+		if u.stream.Server == in.From && u.stream.Incarnation == in.Incarnation {
 			source, third = &u.outputs, u
 		}
 	}
 	if source == nil {
 		return false
 	}
-	out, ok := source.find(t.gate.Seat, in.Position)
+	out, ok := source.find(t.seat, in.Position)
 	if in.Prev, in.Message = out.prev, out.message; ok && third != nil {
 		t.lean(third, out)
 	}
@@ -134,8 +141,8 @@ func (t *track) step(fed *replica.Input) {
 		in = new(*fed) // the replica keeps it, and the feed's memory is reused
 	}
 	// This server's own messages passed the gate when it logged what they carry.
-	own := in.Kind == replica.KindReceive && in.Seat == t.shard.seat
-	if !own && t.refused == 0 && t.gate.Input(in) != nil {
+	own := in.Kind == replica.KindReceive && in.From == t.w.Signer.Member && t.replica.Edition().Version == uint64(t.w.Checker.Charter().Version())
+	if !own && t.refused == 0 && t.replica.Gate().Input(in) != nil {
 		t.refused = t.head.Position + 1
 	}
 	outputs, err := t.replica.Step(t.shard.state, in)
@@ -160,14 +167,14 @@ func (t *track) remember(before chain.Head, m *replica.Message) {
 	if m != nil && t.shard != nil && m.Seat != t.shard.seat {
 		out := output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()}
 		t.outputs.add(out)
-		t.shard.acknowledged(t.gate.Seat, t.stream.Incarnation, t, out)
+		t.shard.acknowledged(t.stream.Server, t.seat, t.stream.Incarnation, t, out)
 	}
 }
 
 func (t *track) push(entry []byte) {
 	t.history.push(entry, wire.Sum(entry))
 	kind := replica.KindOf(entry)
-	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed && t.shard != nil {
+	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed && (t.shard != nil || t.studied) {
 		t.prints = append(t.prints, print{t.head.Position, frame.PrintOf(t.head.Hash)})
 	}
 }

@@ -69,7 +69,7 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 	}
 	// A fresh reply is from the incarnation that this server has vouched for.
 	age.Released = max(t.floor, t.released)
-	if w.Own(stream.Shard).Current(t.gate.Seat) == stream.Incarnation && w.Founded(stream) {
+	if w.Own(stream.Shard).Current(t.seat) == stream.Incarnation && w.Founded(stream) {
 		age.Old = max(age.Released, t.lately[0].position)
 	}
 	return age

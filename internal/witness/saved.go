@@ -144,7 +144,7 @@ func (w *Witness) loadTrack(_, row []byte) error {
 		t.parent.Read(r)
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
-	t.lodged = wire.ReadList(r, 2, (*evidence.Release).Read)
+	t.lodged = wire.ReadList(r, len(row), (*evidence.Release).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}

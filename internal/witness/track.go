@@ -24,10 +24,12 @@ const (
 // Everything up to confirmed is audited: an authenticator there met a chain that
 // the reference reproduced. From there to head is replay on the feed's word alone.
 type track struct {
-	w      *Witness
-	stream chain.Stream
-	gate   replica.Gate
-	shard  *shard // nil for an outside witness, which has only the full form
+	w       *Witness
+	stream  chain.Stream
+	gate    replica.Gate
+	seat    replica.Seat // that its server has, or had last
+	studied bool         // this server is about to become its resident witness
+	shard   *shard       // nil for an outside witness, which has only the full form
 
 	history
 	confirmed claim
@@ -136,7 +138,7 @@ func findClaim(list []claim, position uint64) int {
 // enliven counts the track among its seat's replays, and ends one of the others
 // if there are too many.
 func (t *track) enliven() {
-	live := &t.shard.live[t.gate.Seat]
+	live := &t.shard.live[t.seat]
 	if n := len(*live); n > 0 && (*live)[n-1] == t {
 		return
 	}
@@ -158,7 +160,7 @@ func (t *track) audits() uint64 {
 // sleep frees the replay. The track can still be audited, from the full form.
 func (t *track) sleep() {
 	if t.shard != nil {
-		live := &t.shard.live[t.gate.Seat]
+		live := &t.shard.live[t.seat]
 		*live = slices.DeleteFunc(*live, func(u *track) bool { return u == t })
 	}
 	t.foresee()
@@ -196,7 +198,7 @@ func (t *track) tidy(now time.Duration) {
 }
 
 func (t *track) superseded() bool {
-	live := t.shard.live[t.gate.Seat]
+	live := t.shard.live[t.seat]
 	return len(live) == 0 || live[len(live)-1] != t
 }
 

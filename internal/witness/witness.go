@@ -99,12 +99,9 @@ const maxLive = 3
 func New(cfg Config) (*Witness, error) {
 	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}}
 	for _, id := range w.Checker.Charter().ShardsOf(w.Signer.Member) {
-		state, err := w.Store.State(id)
-		if err != nil {
+		if err := w.Reseat(id); err != nil {
 			return nil, err
 		}
-		seat, _ := w.Checker.Charter().SeatOf(id, w.Signer.Member)
-		w.shards[id] = &shard{seat: replica.Seat(seat), state: state}
 	}
 	return w, storage.Each(w.Disk, storage.RowTrack, w.loadTrack)
 }
@@ -112,7 +109,7 @@ func New(cfg Config) (*Witness, error) {
 // track returns the track of a stream that a genuine authenticator names, or nil
 // if there is no call to audit it.
 func (w *Witness) track(stream chain.Stream) *track {
-	if !chain.Accountable || stream.Server == w.Signer.Member || w.Docket.State(stream.Server) == Exposed {
+	if !chain.Accountable || stream.Server == w.Signer.Member || w.Docket.Ended(stream.Server) {
 		return nil
 	}
 	t := w.byName[stream]
@@ -121,9 +118,9 @@ func (w *Witness) track(stream chain.Stream) *track {
 		if err != nil {
 			return nil
 		}
-		t = &track{w: w, stream: stream, gate: gate, shard: w.shards[stream.Shard]}
-		if t.shard != nil {
-			t.caughtUp = t.shard.caughtUp[gate.Seat]
+		t = &track{w: w, stream: stream, gate: gate}
+		if t.shard, t.seat = w.placeOf(stream); t.shard != nil {
+			t.caughtUp = t.shard.caughtUp[t.seat]
 		}
 		// Spread the tracks' writes to disk over time.
 		t.saveAt = w.World.Now() + time.Duration(w.World.Random()%uint64(saveEvery))
@@ -132,12 +129,15 @@ func (w *Witness) track(stream chain.Stream) *track {
 	return t
 }
 
-// resident is track for streams whose shard this server holds.
+// resident is track for streams of which this server is a resident witness.
 func (w *Witness) resident(stream chain.Stream) *track {
 	if w.shards[stream.Shard] == nil {
 		return nil
 	}
-	return w.track(stream)
+	if t := w.track(stream); t != nil && t.shard != nil {
+		return t
+	}
+	return nil
 }
 
 // Hear takes in a parcel from another server. It clears the Input of any message
@@ -148,9 +148,10 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		item, point := &p.Items[i], &p.Seal.Points[i]
 		t := w.resident(p.Seal.Stream(i))
 		if t == nil {
+			item.Input = nil
 			continue
 		}
-		if seat := t.gate.Seat; !t.shard.heard[seat] {
+		if seat := t.seat; !t.shard.heard[seat] {
 			t.shard.heard[seat], t.predates = true, true
 		}
 		c := claim{position: point.Position, hash: point.Hash(), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
@@ -180,13 +181,13 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 		return true
 	}
 	t, position := w.byName[stream], offer.Position
-	if t == nil || position <= t.opened || position > t.confirmed.position || len(t.disputed) > 0 {
+	if t == nil || t.shard == nil || position <= t.opened || position > t.confirmed.position || len(t.disputed) > 0 {
 		return false
 	}
 	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
 		return false
 	}
-	third := t.shard.live[replica.NoSeat-t.shard.seat-t.gate.Seat]
+	third := t.shard.live[replica.NoSeat-t.shard.seat-t.seat]
 	return t.foundedAt(position) || slices.ContainsFunc(third, func(u *track) bool {
 		return u.replica != nil && u.replica.WouldOffer(offer.Message)
 	})
@@ -199,9 +200,12 @@ func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 		return
 	}
 	s := w.shards[point.Shard]
+	if s == nil {
+		return
+	}
 	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
 	s.own.add(out)
-	s.acknowledged(s.seat, w.Incarnation, nil, out)
+	s.acknowledged(w.Signer.Member, s.seat, w.Incarnation, nil, out)
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a
@@ -263,7 +267,7 @@ func (w *Witness) Tick() {
 	now := w.World.Now()
 	releases := releaseBatch{}
 	for _, t := range w.tracks {
-		if w.Docket.State(t.stream.Server) == Exposed {
+		if w.Docket.Ended(t.stream.Server) {
 			t.abandon()
 			continue
 		}

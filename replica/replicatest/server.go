@@ -30,7 +30,7 @@ func (s *Server) Serve(requests ...replica.Request) {
 
 // Restart starts a new incarnation from nothing but the chain.
 func (s *Server) Restart() {
-	if s.Replica = replica.New(s.Seat); len(s.Entries) > 0 {
+	if s.Replica = replica.New(s.shard.Gate(s.Seat)); len(s.Entries) > 0 {
 		starts := s.Starts()
 		replay, err := s.Segment(starts[len(starts)-1], s.Head().Position).Replay(s.shard.Checker)
 		if err != nil || replay.Guilt != nil || len(replay.Due) > 0 {
@@ -67,7 +67,7 @@ func (s *Server) step(in *replica.Input, depth int) {
 		switch {
 		case out.Message != nil:
 			sent := &replica.Input{
-				Kind: replica.KindReceive, Seat: s.Seat, Incarnation: s.Incarnation(), Position: prev.Position + 1, Prev: prev.Hash, Message: out.Message,
+				Kind: replica.KindReceive, From: s.Member, Seat: s.Seat, Incarnation: s.Incarnation(), Position: prev.Position + 1, Prev: prev.Hash, Message: out.Message,
 			}
 			if sent, err = h.Gate(out.Message.Seat).Admit(sent.Append(nil)); err == nil {
 				limit, again = replica.MaxEntry/2, sent.Message.Append(nil)

@@ -144,7 +144,7 @@ func (h *Shard) Forge(from replica.Seat, m replica.Message) Envelope {
 	m.To, m.Answers = to.Incarnation(), to.Head().Position
 	h.serial++
 	return Envelope{Input: &replica.Input{
-		Kind: replica.KindReceive, Seat: from, Incarnation: h.Servers[from].Incarnation(), Position: h.serial, Message: &m,
+		Kind: replica.KindReceive, From: h.Servers[from].Member, Seat: from, Incarnation: h.Servers[from].Incarnation(), Position: h.serial, Message: &m,
 	}}
 }
 
@@ -197,5 +197,9 @@ func (h *Shard) Audit() (largest int) {
 
 // Gate returns a seat's gate.
 func (h *Shard) Gate(seat replica.Seat) replica.Gate {
-	return replica.Gate{Checker: h.Checker, Shard: h.ID, Seat: seat}
+	gate, err := replica.NewGate(h.Checker, h.ID, h.Charter().Seats(h.ID)[seat])
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return gate
 }

@@ -81,7 +81,7 @@ func badSnapshot(*Rogue) conduct {
 		}
 		*out = messageOutput(replica.Message{
 			Type: replica.Offer, Seat: m.Seat, To: m.To, Term: m.Term, LogTerm: m.Term,
-			Index: v.RootIndex + replica.RootEvery, Root: v.Root, Sessions: wire.AppendCount(nil, 0),
+			Index: v.RootIndex + replica.RootEvery, Root: v.Root, Table: wire.AppendCount(nil, 0),
 		})
 		return true
 	})}

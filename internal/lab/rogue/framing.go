@@ -146,7 +146,7 @@ func (r *Rogue) impossible(s *evidence.Segment) (items []evidence.Item) {
 
 	to, _ := r.charter.SeatOf(stream.Shard, stream.Server)
 	in := replica.Input{
-		Kind: replica.KindReceive, Seat: r.byShard[stream.Shard].number, Incarnation: r.node.Incarnation(), Position: 1,
+		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Incarnation: r.node.Incarnation(), Position: 1,
 		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.Incarnation, Term: 1},
 	}
 	unsigned := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil), Sender: new(evidence.Sender)}}

@@ -210,3 +210,6 @@ func carried[T any](f frame.Frame) *T {
 	}
 	return nil
 }
+
+// Leave implements server.Core. A rogue just stops.
+func (r *Rogue) Leave() bool { return true }

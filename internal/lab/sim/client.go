@@ -39,7 +39,7 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 func startClient(p *process) {
 	w := p.w
 	cfg := session.Config{
-		Checker: w.checker, Key: w.keys[p.ID], Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
+		Checker: p.checker, Key: w.keys[p.ID], Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
 		Watch: p.watches(), Spool: &p.desk, Shelf: p.files,
 	}
 	if w.skewed {

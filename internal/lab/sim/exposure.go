@@ -81,7 +81,7 @@ func (r *reckoning) excuse(m *member, a *acceptance) string {
 
 // verify has the standalone verifier judge a proof, from its file alone.
 func (w *world) verify(m *member, proof evidence.Item) {
-	verdict, err := evidence.Judge(w.charter, evidence.Encode(w.charter.Union(), proof), nil)
+	verdict, err := evidence.Judge(w.founding, evidence.File(w.charter, proof), nil)
 	if err != nil || verdict.Guilt == nil || verdict.Server != m.ID {
 		w.breach(caught, "the verifier does not convict %s on the proof that members hold: %v", m, err)
 	}

@@ -136,9 +136,9 @@ func (w *world) arrive(c *connection, way int, b []byte, sentAt time.Duration) {
 		}
 	}
 	to.do(func() {
-		f, err := frame.Decode(w.checker, from.ID, to.ID, slices.Clone(b))
+		f, err := frame.Decode(to.checker, from.ID, to.ID, slices.Clone(b))
 		if err != nil {
-			if !from.rogue {
+			if _, err := frame.Decode(w.checker, from.ID, to.ID, b); err != nil && !from.rogue { // or it has yet to hear of a move
 				w.breach(noError, "%s cannot decode what %s sent: %v", to.member, from, err)
 			}
 			return

@@ -197,7 +197,7 @@ func (w *world) ending(m *member) {
 
 // logsOf returns a server's logs as its disk has them.
 func (w *world) logsOf(m *member) map[charter.Shard]*storage.ShardLog {
-	shards, byShard := w.charter.ShardsOf(m.ID), map[charter.Shard]*storage.ShardLog{}
+	shards, byShard := w.charter.EverHeld(m.ID), map[charter.Shard]*storage.ShardLog{}
 	_, logs, err := storage.OpenLog(m.disk.Clone(), shards)
 	if err != nil {
 		panic(fmt.Sprintf("the log of %s cannot be read: %v", m, err))
@@ -210,7 +210,7 @@ func (w *world) logsOf(m *member) map[charter.Shard]*storage.ShardLog {
 
 // checkTruncation demands that what a disk has dropped, two firms released (R15).
 func (w *world) checkTruncation(m *member) {
-	shards := w.charter.ShardsOf(m.ID)
+	shards := w.charter.EverHeld(m.ID)
 	logs := w.logsOf(m)
 	for _, s := range shards {
 		log := logs[s]
@@ -294,4 +294,15 @@ func (w *world) describe(item evidence.Item) string {
 		return text
 	}
 	return item.Kind().String()
+}
+
+// learn takes note of the moves that a server knows.
+func (w *world) learn(c *charter.Charter) {
+	if c.Digest() == w.charter.Digest() {
+		return
+	}
+	for _, shard := range c.MovedShards() {
+		w.charter, _ = w.charter.Moved(c.Moves(shard)...)
+	}
+	w.checker.Learn(w.charter)
 }

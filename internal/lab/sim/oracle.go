@@ -91,7 +91,7 @@ func (o *oracle) misinforms(a *acceptance) bool { return a.succeeded && !o.outpu
 
 // readLog judges whatever is new on a copy of a rogue's disk.
 func (w *world) readLog(m *member, disk *storage.Memory) {
-	shards := w.charter.ShardsOf(m.ID)
+	shards := w.charter.EverHeld(m.ID)
 	_, logs, err := storage.OpenLog(disk, shards)
 	for s := 0; s < len(logs) && err == nil; s++ {
 		for _, start := range logs[s].Checkpoints {
@@ -116,12 +116,12 @@ func (w *world) readLog(m *member, disk *storage.Memory) {
 func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
 	o := &w.oracle
 	gate, _ := replica.NewGate(w.checker, at.shard, at.server) // the server holds the shard
-	r, head, truthful := replica.New(gate.Seat), chain.Head{}, true
+	r, head, truthful := replica.New(gate), chain.Head{}, true
 	var due []replica.Output
 	var err error
 	if start.Position > 1 {
 		head, truthful = chain.Head{Position: start.Position, Hash: start.Hash()}, o.logged[link{at, start.Hash()}]
-		r, due, err = replica.Restore(o.state, gate.Seat, start.Position, entries[0])
+		r, due, err = replica.Restore(o.state, gate, start.Position, entries[0])
 		entries = entries[1:]
 	}
 	for _, entry := range entries {

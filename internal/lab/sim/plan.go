@@ -82,7 +82,7 @@ func (w *world) found() {
 			Retention: charter.Duration(w.limits.Retention), Grace: charter.Duration(w.limits.Grace), Patience: charter.Duration(w.limits.Patience),
 		}
 	})
-	w.checker = chain.NewChecker(w.charter)
+	w.founding, w.checker = w.charter, chain.NewChecker(w.charter)
 	for id := 1; id < len(w.keys); id++ {
 		w.members = append(w.members, newMember(w, charter.ID(id)))
 	}

@@ -29,7 +29,7 @@ var plants = []plant{
 	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
 	{"loss-settles-without-a-word", caught, "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},
 	{"one-firm-releases", released, "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
-	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if c.Charter.Member(releases[0].Member).Firm ==", "if false && c.Charter.Member(releases[0].Member).Firm =="},
+	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if sameFirm(c, releases[0]", "if false && sameFirm(c, releases[0]"},
 	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
 	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
 

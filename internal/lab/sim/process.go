@@ -43,10 +43,11 @@ type process struct {
 	paused  bool
 	backlog []func()
 
-	handle func(transport.Peer, frame.Frame)
-	closed func(charter.ID) // nil in a server
-	pump   func()           // sends whatever the last event left to send
-	docket func() *witness.Docket
+	handle  func(transport.Peer, frame.Frame)
+	closed  func(charter.ID) // nil in a server
+	pump    func()           // sends whatever the last event left to send
+	docket  func() *witness.Docket
+	checker *chain.Checker
 }
 
 func (m *member) start() {
@@ -54,7 +55,7 @@ func (m *member) start() {
 		return
 	}
 	w := m.w
-	p := &process{member: m, born: w.now, offset: sec, rate: 1}
+	p := &process{member: m, born: w.now, offset: sec, rate: 1, checker: w.checker.Beside(w.founding)}
 	if w.skewed {
 		p.offset, p.rate = pick(w, sec, 1000*time.Hour), 0.75+0.5*w.rand.Float64()
 	}

@@ -48,7 +48,7 @@ func startServer(p *process) {
 	p.replicas = map[charter.Shard]*replica.Replica{}
 	sentBefore := w.net.dataSent[p.ID]
 	cfg := server.NodeConfig{
-		Checker: w.checker, Key: w.keys[p.ID], Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
+		Checker: p.checker, Key: w.keys[p.ID], Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
 		Usage: func() (time.Duration, transport.Tally) {
 			return 0, transport.Tally{Data: spotScale * (w.net.dataSent[p.ID] - sentBefore)}
 		},
@@ -119,7 +119,7 @@ func (d *driver) seal() {
 		d.failed(err)
 		return
 	}
-	if d.rogue {
+	if w.learn(d.checker.Charter()); d.rogue {
 		d.watchRogue()
 	}
 	caughtUp := d.behind && !d.rogue

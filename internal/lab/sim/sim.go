@@ -73,12 +73,13 @@ type world struct {
 	serial uint64 // orders simultaneous events, and names connections
 	ended  bool
 
-	charter *charter.Charter
-	keys    []*keys.Private
-	checker *chain.Checker // shared, so that each signature is verified once
-	members []*member      // by ID, from 1: servers, then clients
-	servers []*member
-	clients []*member
+	founding *charter.Charter
+	charter  *charter.Charter // with every move that any server has learnt
+	keys     []*keys.Private
+	checker  *chain.Checker // its memory is shared, so that each signature is verified once
+	members  []*member      // by ID, from 1: servers, then clients
+	servers  []*member
+	clients  []*member
 
 	net      network
 	seen     observer

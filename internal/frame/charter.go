@@ -1,0 +1,112 @@
+package frame
+
+import (
+	"errors"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A CharterAsk says which amendments and moves the sender knows, and asks for the rest.
+type CharterAsk struct {
+	Version uint64
+	Moves   []MoveCount // by ascending shard
+	// Mutual invites an ask in return, if the sender knows what the receiver does not.
+	Mutual bool
+}
+
+// A MoveCount is how many of a shard's moves a member knows.
+type MoveCount struct {
+	Shard charter.Shard
+	Count uint32
+}
+
+func (*CharterAsk) kind() kind { return kindCharterAsk }
+
+func (f *CharterAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.Version), f.Mutual), f.Moves, func(m *MoveCount, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(b, m.Shard), m.Count)
+	})
+}
+
+func (f *CharterAsk) read(r *wire.Reader, c *coder) {
+	f.Version, f.Mutual = uint64(r.Uint32()), r.Bool()
+	f.Moves = wire.ReadList(r, c.checker.Charter().Shards(), func(m *MoveCount, r *wire.Reader) { *m = MoveCount{readShard(r, c), r.Uint32()} })
+}
+
+// News brings amendments and moves. Whether they are genuine depends on those
+// before them, so they are checked only as they are learnt.
+type News struct {
+	Amendments [][]byte
+	Moves      []charter.Move
+}
+
+// Bounds on one frame of news, which keep the checking of it short.
+const (
+	MaxAmendments = 8
+	MaxMoves      = 128
+)
+
+func (*News) kind() kind { return kindNews }
+
+func (f *News) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(wire.AppendStrings(b, f.Amendments), f.Moves, (*charter.Move).Append)
+}
+
+func (f *News) read(r *wire.Reader, _ *coder) {
+	f.Amendments, f.Moves = r.Strings(MaxAmendments, charter.MaxAmendment), wire.ReadList(r, MaxMoves, (*charter.Move).Read)
+}
+
+// An Invite asks a server to learn a shard, so that it can take over a seat. Once
+// decoded, Head is a genuine authenticator of the sender's.
+type Invite struct {
+	Head   chain.Authenticator
+	Roster uint64
+	Seat   int
+	// A leader also names its newest root, to be fetched.
+	Leads bool
+	Index uint64
+	Root  wire.Hash
+}
+
+func (*Invite) kind() kind { return kindInvite }
+
+func (f *Invite) append(b []byte, _ *coder) []byte {
+	b = wire.AppendBool(wire.AppendCount(wire.AppendUint(f.Head.Append(b), f.Roster), f.Seat), f.Leads)
+	return append(wire.AppendUint(b, f.Index), f.Root[:]...)
+}
+
+func (f *Invite) read(r *wire.Reader, c *coder) {
+	f.Head.Read(r)
+	f.Roster, f.Seat, f.Leads = r.Uint(), int(r.UintBelow(charter.Seats)), r.Bool()
+	f.Index, f.Root = r.UintBelow(chain.MaxPosition), r.Hash()
+	must(r, func() error {
+		if f.Head.Stream.Server != c.from || uint64(f.Head.Stream.Shard) >= uint64(c.checker.Charter().Shards()) {
+			return errors.New("an invitation in another's name, or to no shard")
+		}
+		return f.Head.CheckSignature(c.checker)
+	})
+}
+
+// Progress answers an Invite. Ready says that the sender holds the shard's records,
+// and has audited the inviter's log.
+type Progress struct {
+	Shard charter.Shard
+	Ready bool
+}
+
+func (*Progress) kind() kind { return kindProgress }
+
+func (f *Progress) append(b []byte, _ *coder) []byte {
+	return wire.AppendBool(wire.AppendUint(b, f.Shard), f.Ready)
+}
+
+func (f *Progress) read(r *wire.Reader, c *coder) { f.Shard, f.Ready = readShard(r, c), r.Bool() }
+
+// Consent brings a leader a move with the follower's signature alone.
+type Consent struct{ Move charter.Move }
+
+func (*Consent) kind() kind                         { return kindConsent }
+func (f *Consent) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
+func (f *Consent) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }

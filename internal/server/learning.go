@@ -1,0 +1,127 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A server learns a shard before it takes a seat there: it fetches the leader's
+// records, and audits the logs of the two replicas that stay. It has no part in
+// Raft meanwhile, and installs nothing, so it need trust nobody.
+
+const (
+	maxLearning = 4 // shards whose first snapshot is being fetched
+	// studiedIn is how quickly an audit must reach the log's end to count as level with it.
+	studiedIn = 3 * time.Second
+)
+
+type learning struct {
+	of    map[charter.Shard]*learner
+	queue []*learner // in order of invitation
+}
+
+type learner struct {
+	shard     charter.Shard
+	invitedAt time.Duration
+	offer     *frame.Invite // the leader's newest
+	snapshot
+	fetched  bool // some snapshot, whole
+	inviters [charter.Seats]inviter
+}
+
+type inviter struct {
+	newest  *frame.Invite
+	target  *chain.Authenticator // of the audit under way
+	since   time.Duration
+	studied bool
+	told    bool // that the learner is ready
+}
+
+func (g *learning) forget(l *learner) {
+	delete(g.of, l.shard)
+	g.queue = slices.DeleteFunc(g.queue, func(o *learner) bool { return o == l })
+}
+
+func (n *Node) invited(from transport.Peer, f *frame.Invite) {
+	c, id := n.charter(), f.Head.Stream.Shard
+	if f.Roster != c.Roster(id).Number {
+		n.docket.Inquire(from)
+		return
+	}
+	seat, seated := c.SeatOf(id, from.Member)
+	if !seated || n.docket.Shunned(from.Member) || !slices.Contains(c.Line(id, f.Seat), n.signer.Member) || n.leaving() {
+		return
+	}
+	l := n.learning.of[id]
+	if l == nil {
+		l = &learner{shard: id}
+		n.learning.of[id], n.learning.queue = l, append(n.learning.queue, l)
+	}
+	if l.invitedAt = n.Host.Now(); f.Leads {
+		l.offer = f
+	}
+	i := &l.inviters[seat]
+	if i.newest == nil || i.newest.Head.Stream != f.Head.Stream || i.newest.Seat != f.Seat {
+		*i = inviter{studied: f.Seat == seat} // the leaver's log is for the others to audit
+	}
+	i.newest, i.told = f, l.fetched && i.studied
+	n.send(from, &frame.Progress{Shard: id, Ready: i.told})
+}
+
+// learn is called every tick.
+func (n *Node) learn(now time.Duration) {
+	room := maxLearning
+	for _, l := range slices.Clone(n.learning.queue) {
+		if now-l.invitedAt > 3*n.charter().Limits().Patience {
+			l.abandon()
+			n.learning.forget(l)
+			continue
+		}
+		if !l.fetched {
+			if l.offer == nil || room == 0 {
+				continue
+			}
+			room--
+		}
+		n.fetchFor(l, now)
+		for i := range l.inviters {
+			n.study(l, &l.inviters[i], now)
+		}
+	}
+}
+
+// fetchFor keeps to one root until it is whole or gone, and then follows the leader's.
+func (n *Node) fetchFor(l *learner, now time.Duration) {
+	if l.offer.Index == 0 {
+		l.fetched = true
+		return
+	}
+	if leader := l.offer.Head.Stream.Server; l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != leader {
+		if !n.aim(&l.snapshot, l.shard, leader, l.offer.Index, l.offer.Root) {
+			return
+		}
+	}
+	l.fetched = n.pull(&l.snapshot, l.shard, now) || l.fetched
+}
+
+func (n *Node) study(l *learner, i *inviter, now time.Duration) {
+	if i.newest == nil {
+		return
+	}
+	if i.target != nil && n.witness.Studied(i.target) {
+		i.target, i.studied = nil, now-i.since < studiedIn
+	}
+	if i.target == nil && !i.studied {
+		i.target, i.since = &i.newest.Head, now
+		n.witness.Study(i.target)
+	}
+	if l.fetched && i.studied && !i.told {
+		i.told = true
+		n.send(transport.Peer{Member: i.newest.Head.Stream.Server}, &frame.Progress{Shard: l.shard, Ready: true})
+	}
+}

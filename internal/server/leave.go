@@ -1,0 +1,60 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/replica"
+)
+
+const (
+	handOverEvery = 400 * time.Millisecond
+	// lingerFor is time for the clients of the last shard to be told where it went.
+	lingerFor = 200 * time.Millisecond
+	maxLeave  = 3 * time.Second
+)
+
+// departure is the progress of a graceful stop.
+type departure struct{ leavingSince, ledAt time.Duration }
+
+func (d *departure) leaving() bool { return d.leavingSince != 0 }
+
+// Leave has the server hand over its leaderships and take no more. Call it every
+// tick from then on, until it reports that the server may stop.
+func (n *Node) Leave() (left bool) {
+	now := n.Host.Now()
+	if !n.leaving() {
+		n.departure = departure{leavingSince: now, ledAt: now}
+		for _, p := range n.peers {
+			p.pingAt = 0
+		}
+	}
+	for _, s := range n.shards {
+		if v := s.replica.View(); s.seated && v.Lead == s.seat && s.handOver(&v, now) {
+			n.ledAt = now
+		}
+	}
+	return now-n.ledAt >= lingerFor || now-n.leavingSince >= maxLeave
+}
+
+// handOver gives up leadership, and reports whether there is anyone to take it.
+func (s *shard) handOver(v *replica.View, now time.Duration) bool {
+	var heir *fellow
+	for i := range s.fellows {
+		f := &s.fellows[i]
+		match := v.Peers[f.seat].Match
+		if s.mayLead(f, v) && (heir == nil || match > v.Peers[heir.seat].Match+replica.MaxRequests) {
+			heir = f
+		}
+	}
+	if heir != nil && now >= s.handOverAt {
+		s.handOverAt = now + handOverEvery
+		s.prompt(replica.Transfer, heir.seat)
+	}
+	return heir != nil
+}
+
+// mayLead reports whether a follower is fit to be handed leadership.
+func (s *shard) mayLead(f *fellow, v *replica.View) bool {
+	return f.peer.usable() && f.peer.trusted() && !f.peer.leaving && !s.yields(f.seat) &&
+		v.Peers[f.seat].Match > 0 && s.founded(f, s.replica.Current(f.seat))
+}

@@ -1,0 +1,199 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A seat moves with no master, one in a shard at a time:
+//
+//  1. Each replica decides for itself that a seat is due, and invites the first
+//     server in the charter's line that answers.
+//  2. That server fetches the records and audits the logs (learning.go).
+//  3. Both replicas that stay sign their consent, and commit it to the Raft log.
+//     From there on they do without the third.
+//  4. When both hold all that was ever committed with its help, the leader certifies
+//     the move, and the new holder starts as if from an empty disk (R14).
+
+// moving is a replica's part in the next move.
+type moving struct {
+	plan      charter.Move // unsigned; To is 0 if there is none
+	plannedAt time.Duration
+	ready     bool          // the successor is
+	consented *charter.Move // by the other replica that stays
+	// While vacating, as leader: an entry that the leaver was never sent.
+	mark, markTerm uint64
+}
+
+// A candidate is a server that this one has invited.
+type candidate struct {
+	unansweredSince, probeAt time.Duration
+	passedUntil              time.Duration // it answered, but never became ready
+}
+
+// An urgency says why a seat should move. The higher goes first.
+type urgency int
+
+const (
+	settled  urgency = iota
+	homeward         // the charter would have it elsewhere
+	draining
+	missing // its holder is exposed, evicted or long absent
+)
+
+func (s *shard) urgency(seat int, now time.Duration) urgency {
+	c, holder := s.n.charter(), s.roster.Seats[seat]
+	switch {
+	case s.n.docket.Shunned(holder), holder != s.n.signer.Member && s.fellow(replica.Seat(seat)).peer.absent(now):
+		return missing
+	case c.Member(holder).Standing != charter.Active:
+		return draining
+	case c.Home(s.id)[seat] != holder:
+		return homeward
+	}
+	return settled
+}
+
+// nextMove returns the most urgent move for which there is a successor.
+func (s *shard) nextMove(now time.Duration) (plan charter.Move) {
+	c, most := s.n.charter(), settled
+	for seat := range s.roster.Seats {
+		u := s.urgency(seat, now)
+		if u <= most {
+			continue
+		}
+		for _, id := range c.Line(s.id, seat) {
+			move := charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: id}
+			if (u > homeward || id == c.Home(s.id)[seat]) && s.available(&move, now) {
+				plan, most = move, u
+				break
+			}
+		}
+	}
+	return plan
+}
+
+// available reports whether a move's successor may be counted on. One that has
+// fallen silent is passed over, but invited now and then.
+func (s *shard) available(move *charter.Move, now time.Duration) bool {
+	n := s.n
+	k, patience := n.candidates[move.To], n.charter().Limits().Patience
+	switch {
+	case !n.trusts(move.To) || now < k.passedUntil:
+		return false
+	case k.unansweredSince == 0 || now-k.unansweredSince < patience:
+		return true
+	case now >= k.probeAt:
+		k.probeAt = now + patience
+		n.candidates[move.To] = k
+		s.invite(move, now)
+	}
+	return false
+}
+
+func (s *shard) invite(move *charter.Move, now time.Duration) {
+	n, v := s.n, s.replica.View()
+	if k := n.candidates[move.To]; k.unansweredSince == 0 {
+		k.unansweredSince = now
+		n.candidates[move.To] = k
+	}
+	n.send(transport.Peer{Member: move.To}, &frame.Invite{
+		Head: s.authenticate(n.incarnation, s.log.Last), Roster: s.roster.Number, Seat: move.Seat,
+		Leads: v.Lead == s.seat, Index: v.RootIndex, Root: v.Root,
+	})
+}
+
+// planMove is called every second or so.
+func (s *shard) planMove(now time.Duration) {
+	if !s.seated || s.replica.Vacating() != nil {
+		return
+	}
+	if plan := s.nextMove(now); plan != s.plan {
+		s.plan, s.plannedAt, s.ready = plan, now, false
+	}
+	if s.plan.To == 0 {
+		return
+	}
+	// A rogue could otherwise keep a shard short by learning it for ever.
+	if limit := max(6*s.n.charter().Limits().Absence, 10*time.Minute); !s.ready && now-s.plannedAt > limit {
+		s.n.candidates[s.plan.To] = candidate{passedUntil: now + limit}
+	}
+	s.invite(&s.plan, now)
+}
+
+func (n *Node) progressed(from charter.ID, f *frame.Progress) {
+	if k, invited := n.candidates[from]; invited {
+		n.candidates[from] = candidate{passedUntil: k.passedUntil}
+	}
+	if s := n.byShard[f.Shard]; s != nil && s.plan.To == from {
+		s.ready = f.Ready
+		s.consent()
+	}
+}
+
+func (n *Node) consented(from charter.ID, move *charter.Move) {
+	if s := n.byShard[move.Shard]; s != nil && move.From == s.roster && slices.Contains(new(move.Stayers())[:], from) && !n.docket.Shunned(from) {
+		s.consented = move
+		s.consent()
+	}
+}
+
+// consent signs for the planned move, if its successor is ready. A follower sends
+// that to the leader, which proposes the move once it has both signatures.
+func (s *shard) consent() {
+	n, v, move := s.n, s.replica.View(), s.plan
+	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
+	if !s.ready || own < 0 || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == move.Seat || s.replica.Vacating() != nil {
+		return
+	}
+	move.Consents[own] = n.signer.Sign(keys.ForConsent, move.Digest())
+	if v.Lead != s.seat {
+		n.send(s.fellow(v.Lead).peer.address(), &frame.Consent{Move: move})
+	} else if theirs := s.consented; theirs != nil && theirs.Digest() == move.Digest() {
+		move.Consents[1-own], s.consented = theirs.Consents[1-own], nil
+		if in := (&replica.Input{Kind: replica.KindMove, Move: &move}); s.replica.Gate().Input(in) == nil {
+			s.step(in, arrival{})
+		}
+	}
+}
+
+// yields reports whether a seat's successor is ready, so that it should not lead.
+func (s *shard) yields(seat replica.Seat) bool {
+	return s.ready && s.plan.Seat == int(seat) || s.vacates(seat)
+}
+
+func (s *shard) vacates(seat replica.Seat) bool {
+	move := s.replica.Vacating()
+	return move != nil && move.Seat == int(seat)
+}
+
+// certify completes a committed move. The leaver could not be elected without the
+// mark, so once the other stayer has committed that, no later disk loss can bring
+// the old roster back.
+func (s *shard) certify(v *replica.View, vacating charter.Move) {
+	if s.markTerm != v.Term {
+		s.prompt(replica.Checkpoint, 0) // which adds an entry
+		s.mark, s.markTerm = v.Last+1, v.Term
+		return
+	}
+	if stayer := s.third(s.fellow(replica.Seat(vacating.Seat))); v.Peers[stayer.seat].Commit < s.mark {
+		return
+	}
+	n := s.n
+	vacating.Certifier, vacating.Certificate = n.signer.Member, n.signer.Sign(keys.ForMoved, vacating.Digest())
+	news := &frame.News{Moves: []charter.Move{vacating}}
+	for _, id := range append(vacating.From.Seats[:], vacating.To) {
+		if id != n.signer.Member {
+			n.send(transport.Peer{Member: id}, news)
+		}
+	}
+	if err := n.docket.Learn(news); err != nil {
+		n.fail(err)
+	}
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// keepUp has every shard log the newest charter, before it logs anything that the
+// gate admitted under it. A shard whose seat has moved away stays, to answer for
+// its log until that is released.
+func (n *Node) keepUp() {
+	c := n.charter()
+	if c == n.keptUp || n.err != nil {
+		return
+	}
+	n.keptUp = c
+	for _, id := range c.EverHeld(n.signer.Member) {
+		if s := n.byShard[id]; s != nil {
+			s.keepUp()
+		} else if err := n.openShard(id); err != nil {
+			n.fail(fmt.Errorf("shard %d: %w", id, err))
+			return
+		}
+	}
+}
+
+func (s *shard) keepUp() {
+	edition := replica.EditionOf(s.n.charter(), s.id)
+	if edition.Roster != s.roster {
+		s.reseat(edition.Roster)
+		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
+	}
+	if edition != s.replica.Edition() {
+		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
+	}
+	if l := s.n.learning.of[s.id]; l != nil && s.seated {
+		s.snapshot = l.snapshot // the first offer will differ from it by little
+		s.n.learning.forget(l)
+	}
+}
+
+// reseat points the shard at a roster's other two seats.
+func (s *shard) reseat(roster charter.Roster) {
+	n := s.n
+	seat, _ := n.charter().Held(s.id, n.signer.Member)
+	s.roster, s.seat, s.seated = roster, replica.Seat(seat), roster.Seats[seat] == n.signer.Member
+	for i, other := range s.seat.Others() {
+		if f, p := &s.fellows[i], n.peer(roster.Seats[other]); f.peer != p || f.seat != other {
+			*f = fellow{seat: other, peer: p}
+		}
+	}
+	s.moving, s.hailAt, s.hailWait = moving{}, 0, 0
+	if err := n.witness.Reseat(s.id); err != nil {
+		n.fail(err)
+	}
+}

@@ -1,0 +1,66 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// A client hears of amendments and moves when it needs to: whenever a server does
+// not act as the client's charter says it should, it asks for that server's status,
+// which carries a digest of the server's own.
+
+const inquireEvery = 500 * time.Millisecond
+
+func (s *Session) inquire(v *server) {
+	if now := s.Host.Now(); now >= v.inquireAt {
+		v.inquireAt = now + inquireEvery
+		s.send(v.id, &frame.StatusAsk{})
+	}
+}
+
+// inquireAnywhere asks each server in turn, as all that the client knows to hold a
+// shard may be gone.
+func (s *Session) inquireAnywhere() {
+	if now, servers := s.Host.Now(), s.charter().Servers(); now >= s.inquireAt {
+		s.inquireAt, s.inquired = now+inquireEvery/2, s.inquired+1
+		s.inquire(s.server(servers[(int(s.signer.Member)+s.inquired)%len(servers)]))
+	}
+}
+
+// Learn takes over the amendments and moves of another copy of the charter, and spreads them.
+func (s *Session) Learn(other *charter.Charter) error {
+	news := &frame.News{Amendments: other.Amendments(0)}
+	for _, shard := range other.MovedShards() {
+		news.Moves = append(news.Moves, other.Moves(shard)...)
+	}
+	return s.docket.Learn(news)
+}
+
+// amended follows the seats that have moved. A new holder takes over the receipts
+// that its predecessor had yet to compare.
+func (s *Session) amended() {
+	c := s.charter()
+	for _, h := range s.shards {
+		if h != nil {
+			h.seats = c.Seats(h.id)
+		}
+	}
+	var moved []*queue
+	for _, v := range s.servers {
+		v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
+			stream := q.sighted.stream
+			gone := c.Residents(stream.Shard, stream.Server)[q.which] != v.id
+			if gone {
+				moved = append(moved, q)
+			}
+			return gone
+		})
+	}
+	for _, q := range moved {
+		q.witness = s.server(c.Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
+		q.witness.queues = append(q.witness.queues, q)
+	}
+}

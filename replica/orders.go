@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Two things must take effect at the same index on every replica, and so go through
+// the Raft log like writes: which access rules are in force, and which seat is being
+// vacated. An order's first byte follows on from those of requests.
+const (
+	opEnact  = Delete + 1 + iota // an amendment's number
+	opVacate                     // a move, with both consents
+)
+
+type order struct {
+	version uint64
+	move    *charter.Move
+}
+
+func isOrder(entry []byte) bool { return len(entry) > 0 && Op(entry[0]) > Delete }
+
+func parseOrder(entry []byte) (o order, err error) {
+	r := wire.NewReader(entry)
+	switch Op(r.Byte()) {
+	case opEnact:
+		o.version = uint64(r.Uint32())
+	case opVacate:
+		o.move = new(charter.Move)
+		o.move.Read(r)
+	default:
+		r.Fail("an unknown order")
+	}
+	return o, r.Done()
+}
+
+// A table is the replicated state other than the records.
+type table struct {
+	order // the newest of each kind that is applied
+	sessions
+}
+
+// obey applies an order. Of two moves from one roster, the first stands.
+func (t *table) obey(o order) {
+	t.version = max(t.version, o.version)
+	if o.move != nil && (t.move == nil || o.move.From.Number > t.move.From.Number) {
+		t.move = o.move
+	}
+}
+
+// encode gives the sessions, and then the orders if there have been any.
+func (t *table) encode() []byte {
+	b := t.append(nil)
+	if t.order == (order{}) {
+		return b
+	}
+	if b = wire.AppendBool(wire.AppendUint(b, t.version), t.move != nil); t.move != nil {
+		b = t.move.Append(b)
+	}
+	return b
+}
+
+func parseTable(b []byte) (t table, err error) {
+	r := wire.NewReader(b)
+	if t.read(r); len(r.Rest()) == 0 {
+		return t, r.Err()
+	}
+	if t.version = uint64(r.Uint32()); r.Bool() {
+		t.move = new(charter.Move)
+		t.move.Read(r)
+	} else if t.version == 0 {
+		r.Fail("no orders, spelt out")
+	}
+	return t, r.Done()
+}
+
+// orders returns those that a message would bring into its receiver's log or table.
+func (m *Message) orders() (list []order) {
+	if m.Type == Offer {
+		t, _ := parseTable(m.Table) // it has been parsed before
+		return []order{t.order}
+	}
+	for _, e := range m.Entries {
+		if isOrder(e.Write) {
+			o, _ := parseOrder(e.Write)
+			list = append(list, o)
+		}
+	}
+	return list
+}
+
+// soundOrders reports whether a message's moves start from rosters that have been.
+// One from a roster to come would stand in the way of every real one.
+func (r *Replica) soundOrders(m *Message) bool {
+	for _, o := range m.orders() {
+		if roster := r.edition.Roster; o.move != nil && o.move.From.Number >= roster.Number && o.move.From != roster {
+			return false
+		}
+	}
+	return true
+}
+
+// Vacating returns the committed move from the present roster, if there is one. The
+// other two seats then carry on without the one that it names.
+func (r *Replica) Vacating() *charter.Move {
+	if m := r.table.move; m != nil && m.From == r.edition.Roster {
+		return m
+	}
+	return nil
+}
+
+// parted reports whether a seat or this one is being vacated.
+func (r *Replica) parted(seat Seat) bool {
+	m := r.Vacating()
+	return m != nil && (Seat(m.Seat) == seat || Seat(m.Seat) == r.seat)
+}
+
+// keepOrder ends every step. A leader enacts the amendments that it knows before it
+// takes another write, and nobody leads from a seat that is being vacated.
+func (r *Replica) keepOrder() {
+	switch {
+	case r.lead != NoSeat && r.parted(r.lead):
+		r.standDown()
+		r.rebuild()
+	case r.leads() && r.table.version < r.edition.Version:
+		r.order(wire.AppendUint([]byte{byte(opEnact)}, r.edition.Version), func(o order) bool { return o.version >= r.edition.Version })
+	}
+}
+
+func (r *Replica) vacate(m *charter.Move) {
+	if r.leads() && m.From == r.edition.Roster && Seat(m.Seat) != r.seat && r.Vacating() == nil {
+		r.order(m.Append([]byte{byte(opVacate)}), func(o order) bool { return o.move != nil && o.move.From == m.From })
+	}
+}
+
+// order proposes an entry, if there is room and none like it is waiting.
+func (r *Replica) order(entry []byte, like func(order) bool) {
+	for index := r.commit + 1; index <= r.log.lastIndex(); index++ {
+		if data := r.log.at(index).entry.Data; isOrder(data) {
+			if o, _ := parseOrder(data); like(o) {
+				return
+			}
+		}
+	}
+	if r.log.weightOf(r.commit, r.log.lastIndex())+weight(entry, &Request{}) <= maxUncommitted {
+		r.submit([]*pb.Entry{{Data: entry}})
+	}
+}
+
+// submit proposes entries. Raft takes none while leadership is being handed over.
+func (r *Replica) submit(entries []*pb.Entry) (taken bool) {
+	err := r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(raftID(r.seat)), Entries: entries})
+	if errors.Is(err, raft.ErrProposalDropped) {
+		return false
+	}
+	r.check(err)
+	r.drain(nil)
+	return true
+}
