@@ -86,10 +86,13 @@ func newUnion(t *testing.T, retention time.Duration) *union {
 }
 
 // bootUnion starts each seat from a seed. All unions have the same charter and keys.
-func bootUnion(t *testing.T, retention time.Duration, seeds [charter.Seats]uint64) *union {
+func bootUnion(t *testing.T, retention time.Duration, seeds [charter.Seats]uint64, edits ...func(*charter.Draft)) *union {
 	u := &union{t: t, now: time.Second, nodes: map[charter.ID]*Node{}}
 	u.charter, u.keys = chartertest.New(4, 4, 4, 1, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{Retention: charter.Duration(retention), Grace: charter.Duration(3 * retention), Patience: charter.Duration(patience)}
+		for _, edit := range edits {
+			edit(d)
+		}
 	})
 	u.checkers, u.seats, u.client = map[charter.ID]*chain.Checker{}, u.charter.Seats(0), u.charter.Clients()[0]
 	for seat, id := range u.seats {
@@ -230,6 +233,9 @@ func (u *union) await(limit time.Duration, what string, holds func() bool) {
 // String describes the replicas, and what each makes of the others.
 func (u *union) String() (s string) {
 	for seat := range replica.NoSeat {
+		if u.node(seat) == nil {
+			continue
+		}
 		v, docket := u.view(seat), u.node(seat).docket
 		s += fmt.Sprintf("seat %d: term %d, leader %d, commit %d, waiting %v; it holds the seats %v, %v and %v\n",
 			seat, v.Term, v.Lead, v.Commit, v.Waiting, docket.State(u.seats[0]), docket.State(u.seats[1]), docket.State(u.seats[2]))

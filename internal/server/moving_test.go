@@ -1,0 +1,258 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const absence = 30 * time.Second
+
+// movingUnion is a union with records to fetch, whose seats move after a short absence.
+func movingUnion(t *testing.T) (u *union, spare charter.ID) {
+	t.Parallel()
+	u = bootUnion(t, shortRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	u.put(theKey, truth)
+	u.writeMuch()
+	return u, u.charter.Outside(0)[0]
+}
+
+func (u *union) newest() *charter.Charter { return u.checkers[u.client].Charter() }
+
+// amend has the client spread an amendment, and waits for every running server to know it.
+func (u *union) amend(changes ...charter.Change) {
+	u.t.Helper()
+	amended := chartertest.Amended(u.newest(), changes...)
+	u.must(u.session.Learn(amended))
+	u.await(promised, "every server knows the amendment", func() bool {
+		for _, n := range u.nodes {
+			if n.charter().Version() < amended.Version() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// expectSeat waits, under a trickle of writes, for a server to hold a seat and be caught up.
+func (u *union) expectSeat(seat replica.Seat, id charter.ID) {
+	u.t.Helper()
+	writes, done := 0, 0
+	u.await(absence+promised, fmt.Sprintf("member %d holds seat %d", id, seat), func() bool {
+		if u.now%(200*time.Millisecond) == 0 {
+			writes++
+			u.session.Start(session.Op{Kind: replica.Put, Key: fmt.Append(nil, "meanwhile ", writes), Value: []byte("v")}, promised, func(_ *session.Result, err error) { u.must(err); done++ })
+		}
+		s := u.nodes[id].byShard[0]
+		return s != nil && s.seated && s.seat == seat && s.replica.View().CaughtUp
+	})
+	u.seats[seat] = id
+	u.await(promised, "the writes are done", func() bool { return done == writes })
+}
+
+// expectSpare checks that the shard keeps its records with one seat's server stopped.
+func (u *union) expectSpare(seat replica.Seat) {
+	u.t.Helper()
+	id := u.seats[seat]
+	disk := u.backup(seat)
+	delete(u.nodes, id)
+	u.expectTruth()
+	u.put("after", "v")
+	u.start(id, disk, uint64(u.now))
+}
+
+func TestAbsentServersSeatMovesAwayAndBack(t *testing.T) {
+	u, spare := movingUnion(t)
+	home, disk := u.seats[0], u.backup(0)
+	delete(u.nodes, home)
+	u.run(absence / 2)
+	if u.node(1).charter().Roster(0).Number != 0 {
+		t.Fatal("the seat has moved too soon")
+	}
+	u.expectSeat(0, spare)
+	u.expectSpare(1)
+
+	u.run(patience)
+	receipt := u.get().Receipt()
+	if v, err := evidence.Judge(u.charter, receipt, nil); err != nil || v.Server != spare {
+		t.Fatalf("the founding charter is not enough for the successor's receipt: %+v, %v", v, err)
+	}
+
+	u.start(home, disk, 2)
+	u.expectSeat(0, home)
+	u.expectHealth()
+	u.await(2*promised, "the stand-in has dropped its log", func() bool { return len(u.nodes[spare].byShard[0].log.Checkpoints) == 1 })
+	u.start(spare, u.nodes[spare].Disk.(*storage.Memory).Clone(), 3)
+	u.expectHealth()
+}
+
+func TestServerTakesAnotherSeatOfTheSameShard(t *testing.T) {
+	u, spare := movingUnion(t)
+	for _, seat := range []replica.Seat{2, 1} {
+		home, disk := u.seats[seat], u.backup(seat)
+		delete(u.nodes, home)
+		u.expectSeat(seat, spare)
+		u.start(home, disk, 2)
+		u.expectSeat(seat, home)
+	}
+	u.expectHealth()
+}
+
+func TestExposedServersSeatIsRefilled(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.lieAt(u.head(0).Position + 1)
+	u.expectProof()
+	delete(u.nodes, u.seats[0])
+	// The proof waives its voucher.
+	u.start(u.seats[1], u.backup(1), 2)
+	u.expectTruth()
+	u.expectSeat(0, spare)
+	u.expectSpare(2)
+	u.expectHealth()
+}
+
+// The absent server may hold the only copy of a write, so only the firms can do without it.
+func TestShardThatWaitsForAVoucherMovesOnlyByAmendment(t *testing.T) {
+	u, spare := movingUnion(t)
+	delete(u.nodes, u.seats[2])
+	u.start(u.seats[1], u.backup(1), 2)
+	if u.run(3 * absence); !u.view(1).Waiting || u.node(0).charter().Roster(0).Number != 0 {
+		t.Fatalf("the shard has gone on without a voucher\n%s", u)
+	}
+	u.amend(chartertest.Waive(u.newest(), 0, [...]charter.ID{u.seats[0], u.seats[1], spare}))
+	u.expectSeat(2, spare)
+	u.expectSpare(0)
+	u.expectHealth()
+}
+
+// A replica goes back to before a move, and meets the server that left, which knows nothing of it.
+func TestOldRosterCannotBeRevived(t *testing.T) {
+	u, spare := movingUnion(t)
+	left, leftDisk, oldDisk, third := u.seats[0], u.backup(0), u.backup(1), u.seats[2]
+	delete(u.nodes, left)
+	u.expectSeat(0, spare)
+	u.put(theKey, "newer")
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, news := f.(*frame.News)
+		return news || from == spare || to == spare
+	}
+	u.start(left, leftDisk, 2)
+	u.start(u.seats[1], oldDisk, 2)
+	for end := u.now + promised; u.now < end; u.step() {
+		if !u.view(1).Waiting || !u.nodes[left].byShard[0].replica.View().Waiting {
+			t.Fatalf("member %d has vouched for a replica of the old roster\n%s", third, u)
+		}
+	}
+	if u.intercept = nil; string(u.get().Value) != "newer" {
+		t.Fatal("a write is lost")
+	}
+}
+
+func TestKeyRotationDrainsTheOldKey(t *testing.T) {
+	u, _ := movingUnion(t)
+	old, receipt := u.seats[0], u.get().Receipt()
+	name := u.charter.Member(old).Name
+	u.amend(chartertest.RotateKey(u.newest(), name))
+	successor := u.newest().Named(name).ID
+	u.keys = append(u.keys, chartertest.KeyOf(u.newest(), successor))
+	u.charter = u.newest()
+	u.start(successor, storage.NewMemory(), firstBoot)
+	u.expectSeat(0, successor)
+	u.expectHealth()
+	if v, err := evidence.Judge(u.newest(), receipt, nil); err != nil || v.Server != old {
+		t.Fatalf("the old key's receipt no longer verifies: %+v, %v", v, err)
+	}
+}
+
+func TestAccessRules(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: theKey, Read: []string{"*"}}}})
+	var refused error
+	u.session.Start(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(falsehood)}, promised, func(_ *session.Result, err error) { refused = err })
+	if u.run(time.Second); !errors.Is(refused, session.ErrDenied) {
+		t.Fatalf("a forbidden write ends with %v", refused)
+	}
+	u.put("elsewhere", "v")
+	u.expectHealth()
+}
+
+func TestLeaderThatIgnoresAnAmendmentIsDeposed(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, news := f.(*frame.News)
+		return news && to == u.seats[0]
+	}
+	u.must(u.session.Learn(chartertest.Amended(u.newest(), charter.Change{Kind: charter.RevokeClient, Name: "c2"})))
+	u.await(promised, "the amendment is enacted", func() bool { return u.view(1).Enacted == 1 && u.view(2).Enacted == 1 })
+	if u.run(promised); u.view(1).Lead == 0 {
+		t.Fatalf("it leads again\n%s", u)
+	}
+}
+
+func TestAmendmentClosesAChallenge(t *testing.T) {
+	u := newUnion(t, longRetention)
+	lost := u.node(0).incarnation
+	u.lieAt(u.head(0).Position + 40)
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+	u.amend(chartertest.Close(u.newest(), u.seats[0], lost))
+	u.expectHealth()
+}
+
+// A rogue leader has each follower commit another write at one index.
+func TestReplicaThatDiffersIsRebuilt(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.run(time.Second)
+	v, position := u.view(0), u.head(0).Position+1
+	for _, seat := range []replica.Seat{1, 2} {
+		value := []byte{byte(seat)}
+		q := &replica.Request{Op: replica.Put, Client: u.charter.Clients()[1], Key: []byte("split"), Session: 1, Seq: uint64(seat), Value: wire.Sum(value), Size: 1}
+		replica.SignWrites(chain.Signer{Member: q.Client, Union: u.charter.Union(), Key: u.keys[q.Client]}, []*replica.Request{q})
+		m := &replica.Message{
+			Type: replica.Append, Seat: seat, To: u.node(seat).incarnation, Term: v.Term, LogTerm: v.Term, Index: v.Last, Commit: v.Last + 1,
+			Entries: []replica.LogEntry{{Term: v.Term, Write: q.Append(nil)}},
+		}
+		u.deliver(u.seats[0], u.seats[seat], u.forge(0, u.node(0).incarnation, position, frame.Item{Entry: m.Append(nil), Values: [][]byte{value}}))
+	}
+	agree := func(a, b replica.Seat) bool {
+		agrees, known := u.shard(a).replica.Agrees(u.shard(b).replica)
+		return agrees && known && u.view(a).Commit == u.view(b).Commit
+	}
+	if agree(1, 2) {
+		t.Fatal("the followers were not misled")
+	}
+	u.expectProof()
+	delete(u.nodes, u.seats[0])
+	u.expectSeat(0, spare)
+	u.await(promised, "the replicas agree", func() bool { return agree(1, 2) && agree(0, 1) })
+	u.writeMuch()
+	u.await(promised, "they still do, at a later root", func() bool { return agree(1, 2) && agree(0, 1) })
+	u.expectHealth()
+}
+
+func TestLeavingServerHandsOver(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	began := u.now
+	u.await(promised, "it has left", u.node(0).Leave)
+	if lead := u.view(1).Lead; lead == 0 || lead == replica.NoSeat || u.now-began >= maxLeave {
+		t.Fatalf("it left without handing over\n%s", u)
+	}
+	disk := u.backup(0)
+	delete(u.nodes, u.seats[0])
+	u.expectTruth()
+	u.start(u.seats[0], disk, 2)
+	u.expectHealth()
+}
