@@ -30,6 +30,7 @@ type observer struct {
 	majorityLost map[charter.Shard]bool
 	// calmSince is when the promises first all held after the healing, or 0.
 	calmSince time.Duration
+	movedAt   time.Duration // the last time that a seat did
 }
 
 func newObserver() observer {
@@ -304,5 +305,8 @@ func (w *world) learn(c *charter.Charter) {
 	for _, shard := range c.MovedShards() {
 		w.charter, _ = w.charter.Moved(c.Moves(shard)...)
 	}
-	w.checker.Learn(w.charter)
+	if w.charter != w.checker.Charter() {
+		w.checker.Learn(w.charter)
+		w.seen.movedAt = w.now
+	}
 }

@@ -391,7 +391,7 @@ func (r *reckoning) checkReceipts(owed []int) {
 		for i, m := range r.seats(p.stream.Shard) {
 			switch {
 			case m == server || m.rogue || slices.Contains(p.confirmed, m):
-			case (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.tookOverFromRogue(p.stream.Shard, i):
+			case (r.seen.calmSince == 0 || p.at < max(r.seen.calmSince, r.seen.movedAt+r.limits.Patience)) && r.tookOverFromRogue(p.stream.Shard, i):
 			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
 			case owed[p.stream.Shard] > 0 && r.now-p.at > r.limits.Retention && r.mustWait(p.stream.Shard) != "":
 				r.exceptions["receipt unconfirmed: its retention ended while its shard waits"] = true
@@ -407,7 +407,7 @@ func (r *reckoning) checkReceipts(owed []int) {
 }
 
 // tookOverFromRogue reports whether a seat was a rogue's. A client asks no exposed
-// witness, and need not have heard of its successor until the union is calm.
+// witness, and need not have heard of its successor until the move has had time to spread.
 func (w *world) tookOverFromRogue(shard charter.Shard, seat int) bool {
 	return slices.ContainsFunc(w.charter.Moves(shard), func(m charter.Move) bool { return m.Seat == seat && w.member(m.From.Seats[seat]).rogue })
 }
