@@ -27,5 +27,6 @@ A figure is measured unless it is marked as arithmetic.
 - [lab.md](lab.md): faults, load and histories on real processes.
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
+- [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [baseline.md](baseline.md): the figures that later versions are measured against.
 - [when-to-seal.md](when-to-seal.md): spacing seals.

@@ -13,6 +13,10 @@ that they dialled, so a one-way partition is just one side's routes. The costs:
 - A client has one connection for both directions, so a one-way partition cuts it both ways.
 - Members look at their routes every 100 ms and acknowledge nothing, so `fault` waits 350 ms and trusts that they have.
 
+The black hole first accepted each connection and read it. That takes one of the lab's files for each pair of members
+across the cut, and 30 of 100 servers cut off were suspected by 2,371 pairs. Now it is a port that accepts nothing, so
+the kernel drops the calls, and there is one for every eight servers, so that the callers do not run out of ports.
+
 `bench --servers 4 --shards 4 --rate 100 --duration 3s` gave a median read of 8.6 ms, 12.8 ms with `--rtt 2ms`, and 47.9 ms
 with `--rtt 20ms`: two round trips, as a read with a quorum round should take.
 

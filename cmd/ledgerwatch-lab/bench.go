@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -27,6 +28,7 @@ func benchCommand() *cobra.Command {
 	var startAt int64
 	var out benchOutput
 	var sweep bool
+	var clientProcs int
 	cmd := &cobra.Command{
 		Use:   "bench [--dir DIR] --rate N",
 		Short: "Load a union on a fixed schedule, check every answer, and report the cost",
@@ -79,7 +81,10 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 				return rerunUnaccountable(cmd.Context())
 			}
 			out.cmd = cmd
-			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error { return measure(cmd.Context(), dir, load, sweep, &out) })
+			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error {
+				runtime.GOMAXPROCS(clientProcs) // only now, as the servers' share is worked out from it
+				return measure(cmd.Context(), dir, load, sweep, &out)
+			})
 		},
 	}
 	f := cmd.Flags()
@@ -98,6 +103,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.DurationVar(&load.RestartAfter, "restart-after", 0, "how long after that to start or resume it (default never)")
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
+	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default every core)")
 	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
 	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
 	f.StringVar(&out.timeline, "timeline", "", "write a line of JSON for each second to this file")
