@@ -83,7 +83,7 @@ type incarnation struct {
 }
 
 // Closed reports whether an amendment has closed the challenges about an
-// incarnation of a server.
+// incarnation of a server, so that its admission of loss alone settles them.
 func (c *Charter) Closed(server ID, id [16]byte) bool { return c.closed[incarnation{server, id}] }
 
 // A revision is the next version while an amendment's changes are made to it.

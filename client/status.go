@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Traffic counts bytes sent, as Data, Commitment, Audit and Ping.
@@ -46,6 +47,9 @@ type ServerStatus struct {
 	DiskFree, DiskSize uint64 // in bytes; zero if unknown
 	// Waits says whose vouchers it lacks. A long list is cut short.
 	Waits []Wait
+	// Charter and Digest are the [charter.Charter.Hash] and [charter.Charter.Digest] of its charter.
+	Charter wire.Hash
+	Digest  uint64
 	// Age is how long ago it gave these figures.
 	Age time.Duration
 }
@@ -95,6 +99,7 @@ func (c *Client) status(round uint64) (status Status) {
 		if s != nil {
 			server.CPU, server.Sent, server.LogBytes = s.CPU, s.Sent, s.LogBytes
 			server.Served, server.DiskFree, server.DiskSize, server.Age = s.Served, s.DiskFree, s.DiskSize, age
+			server.Charter, server.Digest = s.Charter, s.Summary.Charter
 			server.Reachable = s.Round >= round && (round > 0 || reachable)
 		}
 		if server.Reachable && state != witness.Exposed {

@@ -62,7 +62,8 @@ EPYC virtual machine that was busy with other work). Signatures are checked firs
 Each amendment is signed over the hash of the one before. Two quorums share more than a third of the firms, so two
 amendments under one number need that many firms to sign both. Malice is not needed for it: two proposals in one week
 would do. `charter sign` therefore keeps a record beside the firm's key, and refuses the second. If it happens anyway,
-members keep the one that they saw first and report the other; nothing resolves it for them.
+members keep the one that they saw first, and `charter publish` and `charter fetch` name the servers that differ.
+Nothing resolves it for them.
 
 A quorum could otherwise enrol a key of its own in another firm's name, sign a lie with it and have that firm convicted.
 So the firm whose member gets a key must be among the signers.

@@ -31,7 +31,8 @@ from the newest charter: "charter fetch".
   waive-voucher SHARD,... SERVER --accept-possible-loss
                                   restart shards that wait for a server that is gone
                                   for good, with the next in line in its seat
-  close-challenge CHALLENGE       excuse the log that this evidence file demands
+  close-challenge CHALLENGE       let the server's admission that it lost the log settle
+                                  this evidence file, though no witness bears it out
   withdraw                        drop the pending amendment`
 
 const withdraw charter.Kind = "withdraw"
@@ -166,7 +167,7 @@ func closing(c *charter.Charter, path string) (ch charter.Change, err error) {
 	if _, err := judge(c, path, file, evidence.KindChallenge); err != nil {
 		return ch, err
 	}
-	item, _ := evidence.Decode(c.Union(), file) // it has been judged
+	item, _, _ := evidence.Open(c, file) // it has been judged
 	audit := item.(*evidence.Challenge).Audit
 	if audit == nil {
 		return ch, fmt.Errorf("%s demands no log, only that the server takes a message, which it can whenever it runs: start the server, or evict it", path)

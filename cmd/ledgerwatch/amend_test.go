@@ -108,6 +108,34 @@ func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	sh.want(0, "charter check rival.json", "up to amendment 1")
 }
 
+func TestAmendingARunningUnion(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.write("old.json", sh.read("union.json"))
+	sh.write("rival.json", sh.read("union.json"))
+	sh.want(exitError, "charter fetch old.json --key c2.key --timeout 1ms", "no server answered")
+	sh.serve()
+	sh.ok("put k v")
+
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), sh.freeAddress())
+	sh.ok("charter amend union.json drain-server s1")
+	sh.want(exitError, "charter publish union.json --key c2.key", "not in force")
+	c := sh.agree()
+	sh.background("serve --charter union.json --key s5.key --data s5")
+	sh.want(0, "charter publish union.json --key c2.key --timeout 1m", "servers have amendment 1")
+	sh.until("charter fetch old.json --key c2.key", func(out string) bool { return strings.Contains(out, "Every seat is at home") })
+	if got, err := readCharter("old.json"); err != nil || got.Hash() != c.Hash() || got.Seats(0)[0] != c.Named("s5").ID {
+		t.Errorf("fetched another charter, or %v", err)
+	}
+	sh.want(0, "get k", "v")
+
+	sh.ok("charter amend rival.json revoke-client c4")
+	for i := 1; i <= 3; i++ {
+		sh.ok("charter sign rival.json --key f%d.key --instead-of %s", i, c.Hash())
+	}
+	sh.want(exitError, "charter publish rival.json --key c2.key --timeout 1s", "")
+}
+
 func TestConfiguration(t *testing.T) {
 	sh := newShell(t)
 	sh.found()

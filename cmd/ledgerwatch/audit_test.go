@@ -61,7 +61,7 @@ func TestAudits(t *testing.T) {
 	sh.want(exitOpen, "audit receipt -o challenge"+as, "OPEN")
 	sh.want(exitOpen, "evidence retry challenge --timeout 200ms --json"+as, `"verdict":"open"`)
 	sh.write("closing.json", sh.read("union.json"))
-	sh.want(0, "charter amend closing.json close-challenge challenge", "from every challenge about its incarnation")
+	sh.want(0, "charter amend closing.json close-challenge challenge", "having lost the log of its incarnation")
 	sh.want(exitError, "charter amend closing.json close-challenge receipt", "not a challenge")
 	sh.want(exitOpen, "evidence show challenge --charter union.json", "OPEN")
 	sh.want(0, "trace trade/17"+as, "c1 of f1")

@@ -21,9 +21,13 @@ type member struct {
 func memberFlags(cmd *cobra.Command, role string) *member {
 	m := &member{role: role}
 	required(cmd, &m.charter, "charter", "the union's charter `FILE`")
-	required(cmd, &m.key, "key", "the `FILE` with the "+role+"'s private key")
-	cmd.Flags().StringVar(&m.routesFile, "routes", "", "a JSON `FILE`, like {\"s3\": \"host:port\"}, that overrides where servers are dialled")
+	m.keyFlags(cmd)
 	return m
+}
+
+func (m *member) keyFlags(cmd *cobra.Command) {
+	required(cmd, &m.key, "key", "the `FILE` with the "+m.role+"'s private key")
+	cmd.Flags().StringVar(&m.routesFile, "routes", "", "a JSON `FILE`, like {\"s3\": \"host:port\"}, that overrides where servers are dialled")
 }
 
 func (m *member) load() (*charter.Charter, *keys.Private, error) {

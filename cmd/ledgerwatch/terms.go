@@ -120,21 +120,26 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		case charter.WaiveVoucher:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for its vouchers. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		case charter.CloseChallenge:
-			fmt.Fprintf(&b, "  Excuse %s from every challenge about its incarnation %s. A LIE IN THAT LOG MAY GO UNPROVEN.\n", withKey, ch.Incarnation)
+			fmt.Fprintf(&b, "  Take the word of %s for having lost the log of its incarnation %s. A LIE IN THAT LOG MAY GO UNPROVEN.\n", withKey, ch.Incarnation)
 		}
 	}
 	return b.String()
 }
 
-func describePending(s standing, a *charter.Amendment) string {
-	moving := 0
-	for shard := range charter.Shard(s.now.Shards()) {
-		for seat, id := range s.proposed.Home(shard) {
-			if id != s.now.Home(shard)[seat] {
-				moving++
+// seatsApart counts the seats on which two placements of c's shards differ.
+func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]charter.ID) (n int) {
+	for shard := range charter.Shard(c.Shards()) {
+		for seat, id := range a(shard) {
+			if id != b(shard)[seat] {
+				n++
 			}
 		}
 	}
+	return n
+}
+
+func describePending(s standing, a *charter.Amendment) string {
+	moving := seatsApart(s.now, s.now.Home, s.proposed.Home)
 	return fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n", a.Number, describeChanges(s.now, a.Changes), moving, charter.Seats*s.now.Shards())
 }
 

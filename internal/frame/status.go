@@ -50,7 +50,8 @@ type Status struct {
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
 	DiskFree, DiskSize       uint64
-	Waits                    []Wait // the first MaxWaits
+	Waits                    []Wait    // the first MaxWaits
+	Charter                  wire.Hash // of its newest version
 	Summary                  Summary
 }
 
@@ -78,7 +79,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
 	b = wire.AppendList(b, f.Waits, func(w *Wait, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, w.Shard), w.For) })
-	return f.Summary.append(b, c)
+	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
 func (f *Status) read(r *wire.Reader, c *coder) {
@@ -88,5 +89,6 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
 	f.Waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
 	f.Waits = slices.DeleteFunc(f.Waits, func(w Wait) bool { return !c.isServer(w.For) })
+	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

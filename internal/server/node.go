@@ -331,7 +331,7 @@ func (n *Node) Audit() (more bool) {
 
 // Status returns the server's account of itself.
 func (n *Node) Status(round uint64) *frame.Status {
-	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Summary: n.docket.Summary()}
+	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Charter: n.charter().Hash(), Summary: n.docket.Summary()}
 	status.CPU, status.Sent = n.Usage()
 	if n.Space != nil {
 		status.DiskFree, status.DiskSize = n.Space()

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+)
+
+const (
+	canvassEvery = 250 * time.Millisecond
+	// stragglers is how long a silent server is waited for, and moves that keep coming.
+	stragglers = 3 * time.Second
+)
+
+// A tally says which servers have the amendments that a command waits for.
+type tally struct {
+	Version     int      `json:"version"`
+	Agree       []string `json:"agree"`
+	Differ      []string `json:"differ"`
+	Unreachable []string `json:"unreachable"`
+}
+
+func (t tally) String() string {
+	text := fmt.Sprintf("%d of %d servers have amendment %d", len(t.Agree), len(t.Agree)+len(t.Differ)+len(t.Unreachable), t.Version)
+	if t.Version == 0 {
+		text = strings.Replace(text, "amendment 0", "the charter", 1)
+	}
+	if len(t.Differ) > 0 {
+		text += "; not " + some(t.Differ)
+	}
+	if len(t.Unreachable) > 0 {
+		text += "; no answer from " + some(t.Unreachable)
+	}
+	return text
+}
+
+func some(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+// canvass polls the servers, which exchanges amendments and moves with them, until
+// all that answer have the client's amendments. Servers pass them on to the rest.
+func canvass(cmd *cobra.Command, cl *client.Client, timeout time.Duration, movesToo bool) (tally, error) {
+	began, last := time.Now(), ""
+	heard, level := map[charter.ID]client.ServerStatus{}, map[charter.ID]bool{}
+	for {
+		ctx, cancel := context.WithTimeout(cmd.Context(), canvassEvery)
+		for _, s := range cl.Poll(ctx).Servers {
+			if s.Digest != 0 { // it has answered, if perhaps too late for its round
+				heard[s.ID], level[s.ID] = s, level[s.ID] || s.Digest == cl.Charter().Digest()
+			}
+		}
+		c := cl.Charter()
+		t := tally{c.Version(), []string{}, []string{}, []string{}}
+		for _, id := range c.Servers() {
+			m := c.Member(id)
+			switch s, ok := heard[id]; {
+			case m.Standing == charter.Evicted || s.State == "exposed" || m.Standing == charter.Draining && !ok: // not waited for
+			case !ok:
+				t.Unreachable = append(t.Unreachable, m.Name)
+			case s.Charter == c.Hash():
+				t.Agree = append(t.Agree, m.Name)
+			default:
+				t.Differ = append(t.Differ, m.Name)
+			}
+		}
+		lingering := len(t.Unreachable) > 0 || movesToo && slices.Contains(slices.Collect(maps.Values(level)), false)
+		if len(t.Agree) > 0 && len(t.Differ) == 0 && (!lingering || time.Since(began) > min(stragglers, timeout)) {
+			cancel()
+			return t, nil
+		}
+		<-ctx.Done()
+		switch cancel(); {
+		case cmd.Context().Err() != nil:
+			return t, context.Cause(cmd.Context())
+		case time.Since(began) > timeout && len(heard) == 0:
+			return t, fmt.Errorf("no server answered in %v: check that they run, and that --key is that of a client which they already know", timeout)
+		case time.Since(began) > timeout && (len(t.Differ) > 0 || len(t.Agree) == 0):
+			return t, fmt.Errorf("after %v, %s: try again, and if that stays so ask their firms whether they hold another amendment under that number", timeout, t)
+		case t.String() != last && time.Since(began) > 2*canvassEvery && !wantsJSON(cmd):
+			last = t.String()
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s …\n", last)
+		}
+	}
+}
+
+// canvassing makes a command take a charter's file and a client's key.
+func canvassing(cmd *cobra.Command, do func(d *charter.Draft, m *member, timeout time.Duration) error) *cobra.Command {
+	m := &member{role: "client"}
+	m.keyFlags(cmd)
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for the servers")
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		m.charter = args[0]
+		d, err := readDraft(m.charter)
+		if err != nil {
+			return err
+		}
+		return do(d, m, *timeout)
+	}
+	return reporting(cmd)
+}
+
+func publishCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "publish FILE --key FILE", Short: "Send a charter's amendments to the servers",
+		Long: "Send the amendments in FILE to the servers, and wait until all that answer have them.\nThe others, and the gateways, learn them from those.",
+	}
+	return canvassing(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
+		if s := standingOf(d); s.Pending != nil {
+			return fmt.Errorf("amendment %d is not in force: %s", s.Pending.Number, s.Pending.Problem)
+		}
+		_, cl, err := m.openClient(cmd)
+		if err != nil {
+			return err
+		}
+		defer cl.Close()
+		t, err := canvass(cmd, cl, timeout, false)
+		if err != nil {
+			return err
+		}
+		return report(cmd, t, t.String()+".\n")
+	})
+}
+
+func fetchCharterCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "fetch FILE --key FILE", Short: "Add to a charter the amendments and moves that the servers know"}
+	return canvassing(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
+		_, cl, err := m.openClient(cmd)
+		if err != nil {
+			return err
+		}
+		defer cl.Close()
+		// What was learnt is signed, so it is worth keeping even if some server differs.
+		t, failed := canvass(cmd, cl, timeout, true)
+		c := cl.Charter()
+		if err := cmp.Or(writeFile(m.charter, settled(c, d.Pending).Encode()), failed); err != nil {
+			return err
+		}
+		r := struct {
+			tally
+			Away int `json:"seats_away"` // from their homes
+		}{t, seatsApart(c, c.Seats, c.Home)}
+		text := "Every seat is at home."
+		if r.Away > 0 {
+			text = fmt.Sprintf("%d of the %d seats are not at home.", r.Away, charter.Seats*c.Shards())
+		}
+		return report(cmd, r, fmt.Sprintf("%s. Saved in %s.\n%s\n", t, m.charter, text))
+	})
+}
