@@ -39,21 +39,12 @@ func (r *Replica) get(key wire.Hash) trie.Record {
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
 	r.commit = index
-	q, res := &r.log.at(index).write, result{}
-	if data := r.log.at(index).entry.Data; isOrder(data) {
-		o, _ := parseOrder(data) // it came through the gate
-		r.table.obey(o)
-	} else if q.Op != 0 {
-		// Every replica checks the rules, so a leader cannot wave a write through.
-		if res.status = Denied; r.gate.terms.At(int(r.table.version)).May(q.Client, true, q.Key) {
-			res = r.table.once(q, func() result { return r.write(index, q) })
-		}
-		if len(r.writes) > 0 && r.writes[0].index == index {
-			r.reply(&Reply{Request: r.takeWrite(), Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
-		}
+	q, res := &r.log.at(index).write, r.decide(index, r.log.at(index))
+	if q.Op != 0 && len(r.writes) > 0 && r.writes[0].index == index {
+		r.reply(res.reply(r.takeWrite()))
 	}
 	if o, ok := r.state.(Onlooker); ok {
-		o.Decided(r.position, index, Reply{Request: *q, Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}})
+		o.Decided(r.position, index, *res.reply(*q))
 	}
 	if index%RootEvery == 0 && r.err == nil {
 		changes := slices.SortedFunc(maps.Values(r.overlay), func(a, b trie.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })
@@ -64,6 +55,24 @@ func (r *Replica) apply(index uint64) {
 		}
 		r.takeRoot(index, root, r.table.encode())
 	}
+}
+
+// decide gives an entry its effect on the table and the records.
+func (r *Replica) decide(index uint64, e *logged) (res result) {
+	if q := &e.write; isOrder(e.entry.Data) {
+		o, _ := parseOrder(e.entry.Data) // it came through the gate
+		r.table.obey(o)
+	} else if q.Op != 0 {
+		// Every replica checks the rules, so a leader cannot wave a write through.
+		if res.status = Denied; r.gate.terms.At(int(r.table.version)).May(q.Client, true, q.Key) {
+			res = r.table.once(q, func() result { return r.write(index, q) })
+		}
+	}
+	return res
+}
+
+func (res result) reply(q Request) *Reply {
+	return &Reply{Request: q, Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}}
 }
 
 // write is the whole of the key-value rules. A key's revision is the Raft index

@@ -42,13 +42,6 @@ func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*
 	return r, out, err
 }
 
-// Clone returns a replica that will give the same replies as r, though not at the
-// same positions.
-func (r *Replica) Clone(state trie.State) (*Replica, error) {
-	clone, _, err := Restore(state, r.gate, r.position, r.kept.append(nil))
-	return clone, err
-}
-
 func (r *Replica) restore(checkpoint []byte) {
 	k, err := parseCheckpoint(checkpoint)
 	if err == nil {

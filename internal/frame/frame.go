@@ -59,6 +59,7 @@ const (
 	kindInvite
 	kindProgress
 	kindConsent
+	kindSpellAsk
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -102,6 +103,7 @@ var kinds = [...]struct {
 	kindInvite:       {func() Frame { return new(Invite) }, audit, transport.Fast},
 	kindProgress:     {func() Frame { return new(Progress) }, audit, transport.Fast},
 	kindConsent:      {func() Frame { return new(Consent) }, audit, transport.Fast},
+	kindSpellAsk:     {func() Frame { return new(SpellAsk) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

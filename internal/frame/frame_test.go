@@ -105,6 +105,7 @@ func (s *scene) frames() []Frame {
 		&Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.follower), a.Stream, 5)}},
 		&Tip{Why: ToRelease, Authenticator: a},
 		&HeadAsk{Server: 5, Shard: 3},
+		&SpellAsk{Shard: 3, From: 7},
 		&AgeAsk{Stream: a.Stream},
 		&Age{Stream: a.Stream, Old: 300, Released: 200},
 		&SnapshotAsk{Shard: 3, Want: []byte("want")},

@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -394,6 +395,7 @@ func TestLieOfALeaderOfLastResortIsNotAcceptedOnceItsHandoverIsReleased(t *testi
 	if u.view(0).Lead != 0 {
 		t.Fatalf("the rogue no longer leads, so it tells no lie\n%s", u)
 	}
+	u.leakAcknowledgements(1)
 	u.expectTruth()
 	u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
 }
@@ -417,6 +419,24 @@ func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {
 	}
 }
 
+// leakAcknowledgements gives seat 0 the acknowledgements that a follower logs and
+// holds back, as a rogue can get them by challenging for the follower's log.
+func (u *union) leakAcknowledgements(seat replica.Seat) {
+	n := u.node(seat)
+	n.Step = func(_ charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
+		outputs, err := r.Step(state, in)
+		head := u.shard(seat).log.Head.Next(wire.Sum(in.Append(nil)))
+		for _, out := range outputs {
+			if out.Message != nil && out.Message.Type.Acknowledges() {
+				point := chain.Point{Position: head.Position + 1, Prev: head.Hash, Digest: wire.Sum(out.Entry)}
+				n.outbox.add(transport.Peer{Member: u.seats[0]}, &point, frame.Item{Entry: out.Entry, Message: out.Message})
+			}
+			head = head.Next(wire.Sum(out.Entry))
+		}
+		return outputs, err
+	}
+}
+
 func TestLieAfterASecondOpeningIsSuspectedThoughTheLogIsThenLost(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
@@ -424,6 +444,7 @@ func TestLieAfterASecondOpeningIsSuspectedThoughTheLogIsThenLost(t *testing.T) {
 	u.start(u.seats[0], inventedDisk(u, 3, 100), firstBoot)
 	u.campaignEagerly()
 	u.await(promised, "the rogue leads", func() bool { return u.view(0).Lead == 0 })
+	u.leakAcknowledgements(1)
 	if string(u.get().Value) != falsehood {
 		t.Fatal("the rogue has told no lie")
 	}

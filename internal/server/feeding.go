@@ -11,8 +11,8 @@ import (
 
 // A feed goes out with any seal that carries a reply, or a message to that
 // witness other than an acknowledgement. So a leader's feed is always ahead of
-// what it says. A follower's, which is little but pointers, waits and shares its
-// framing.
+// what it says. A follower's goes to the other follower with each acknowledgement.
+// To the leader it waits, and shares its framing.
 const (
 	lazyFeed = 250 * time.Millisecond
 	// markAfter is how long a stream's end may go unsigned to a witness.
@@ -26,6 +26,8 @@ type feeding struct {
 	flushAt time.Duration // when it must be
 	shown   uint64        // the last position whose authenticator the witness was sent
 	markAt  time.Duration
+
+	spellUntil, spellFor time.Duration // see spelling.go
 }
 
 func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {

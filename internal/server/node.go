@@ -172,7 +172,7 @@ func (n *Node) openWitness() error {
 	}, files)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
-		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail,
+		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
 		Reachable: n.reaches,
 		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
 	})
@@ -241,6 +241,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Releases:
 		n.released(f.Releases)
 		n.witness.Lodge(f.Releases)
+	case *frame.SpellAsk:
+		n.spell(from.Member, f)
 	case *frame.HeadAsk:
 		n.showHead(from, f)
 	case *frame.SnapshotAsk:
@@ -300,6 +302,7 @@ func (n *Node) Idle() bool {
 // Seal ends the moment. After an error the server must stop.
 func (n *Node) Seal() (Batch, error) {
 	n.serve()
+	n.witness.EndBatch()
 	if n.err != nil {
 		return Batch{}, n.err
 	}

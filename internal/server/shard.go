@@ -157,11 +157,16 @@ func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
 type arrival struct {
 	beside []byte           // as the log keeps it
 	sender *evidence.Sender // as a feed spells it out, if it must
+	// Otherwise it is at this index of this seal, for a witness that asks.
+	seal  *chain.Parcel
+	index int
 }
 
 // alone returns the arrival of a message that the other witness has perhaps never
 // seen, or does not follow.
-func alone(sender *evidence.Sender) arrival { return arrival{storage.BesideWhole(sender), sender} }
+func alone(sender *evidence.Sender) arrival {
+	return arrival{beside: storage.BesideWhole(sender), sender: sender}
+}
 
 // stepWith is step for an input that has values beside its requests or writes.
 func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain.Point {
@@ -180,7 +185,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	if n.err != nil {
 		return logged
 	}
-	source := witness.Source{Current: in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat), Sender: from.sender}
+	current := in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat)
 	var outputs []replica.Output
 	var err error
 	if n.Step == nil {
@@ -203,7 +208,8 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	now := n.Host.Now()
 	n.activeAt = now
 	for i := range s.fellows {
-		s.fellows[i].feed(logged.Position, in, source, outputs, now)
+		f := &s.fellows[i]
+		f.feed(logged.Position, in, witness.Source{Current: current, Sender: f.spelling(in, from, now)}, outputs, now)
 	}
 	for i := range outputs {
 		out := &outputs[i]
@@ -238,6 +244,10 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 	if m.Roster != s.roster.Number || f.peer.shunned() && !m.Type.Introduces() {
 		return
 	}
+	if m.Type.Acknowledges() {
+		s.n.witness.Hold(chain.Stream{Server: f.peer.id, Incarnation: m.To, Shard: s.id}, &s.log.Last, out)
+		return
+	}
 	item := frame.Item{Entry: out.Entry, Message: m}
 	for i, e := range m.Entries {
 		if !e.IsWrite() {
@@ -249,12 +259,23 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 		}
 		item.Values = append(item.Values, value)
 	}
-	if m.Type != replica.RoundAck && m.Type != replica.AppendAck {
-		s.urge(f)
-	}
+	s.urge(f)
 	p := s.n.outbox.add(f.peer.address(), &s.log.Last, item)
 	f.shown, f.markAt = s.log.Head.Position, 0
 	f.sent.watch(p, now)
+}
+
+// acknowledge sends an acknowledgement that the witness has held. The other follower
+// will need it to replay the leader, and so before it can acknowledge anything more.
+func (n *Node) acknowledge(point *chain.Point, out *replica.Output) {
+	s := n.byShard[point.Shard]
+	if out.Message.Roster != s.roster.Number {
+		return
+	}
+	f := s.fellow(out.Message.Seat)
+	s.urge(s.third(f))
+	n.outbox.add(f.peer.address(), point, frame.Item{Entry: out.Entry, Message: out.Message})
+	f.shown, f.markAt = max(f.shown, point.Position), 0
 }
 
 // receive handles a parcel from another server.
@@ -279,7 +300,7 @@ func (n *Node) receive(p *frame.Parcel) {
 			a := p.Seal.Authenticator(i)
 			s.step(in, alone(&evidence.Sender{Path: a.Path, Signature: a.Signature}))
 		} else {
-			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i)}, p.Items[i].Values)
+			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i), seal: p.Seal, index: i}, p.Items[i].Values)
 		}
 	}
 }

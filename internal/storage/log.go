@@ -21,6 +21,7 @@ const (
 	rowOpening    = 'e' // shard, position → an Opening
 	rowBatch      = 'f' // the number of a batch that is not yet used
 
+	RowPromises = 'P' // batch → a witness's newest promises of replies
 	RowPrints   = 'h' // a witness's prints of replies
 	RowTrack    = 'i' // how far a witness has audited a stream
 	RowEvidence = 'j' // evidence files

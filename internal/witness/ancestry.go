@@ -153,7 +153,7 @@ func (t *track) foundedAt(position uint64) bool {
 // anything, as after a return to an old backup. Once the replica has caught up, it
 // can be seen to hold nothing that this server's own does not.
 func (t *track) foundByAgreement() {
-	if t.parent == nil || t.shard == nil || t.replica == nil || t.head.Position != t.confirmed.position {
+	if t.parent == nil || t.shard == nil || !t.certain() {
 		return
 	}
 	if t.beyondComparison() && t.replica.Within(t.w.Own(t.stream.Shard)) {

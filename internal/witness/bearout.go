@@ -14,9 +14,10 @@ import (
 )
 
 // A server may reply and lose its disk before its witnesses see the last of its
-// stream. But it sends its feed ahead of its messages, so they have replayed the
-// request, and they know the acknowledgements that were on their way to it. Those
-// release every honest reply, and no stale or invented one.
+// stream. The follower whose acknowledgement released the reply has promised it
+// (promise.go). In case that follower is a rogue or loses its disk too, the other
+// works out what it can from the feed and from the acknowledgements that it knows
+// were on their way. Those release no stale or invented reply.
 
 const (
 	// quietAfter is how long a stream is silent before its tail is worked out and
@@ -39,6 +40,7 @@ type tail struct {
 	leansOn      *track
 	leansAt      uint64
 	leansFor     uint64 // the furthest position of this stream that those messages answer
+	speltFor     uint64 // and that acknowledgements answer which the feed spelt out
 	contradicted bool   // the server signed something else, and then lost it
 }
 
@@ -50,7 +52,7 @@ type tail struct {
 // acknowledged, since any difference is then a fork.
 func (t *track) credible() bool {
 	sure := t.leansFor <= t.confirmed.position || t.leansOn.confirmed.position >= t.leansAt
-	return sure && len(t.disputed) == 0 && t.refused == 0 && !t.contradicted
+	return sure && t.speltFor <= t.confirmed.position && len(t.disputed) == 0 && t.refused == 0 && !t.contradicted
 }
 
 func (t *track) lean(third *track, out output) {
@@ -97,19 +99,10 @@ func (t *track) foresee() {
 		t.addForeseen(piece.links[p.position-piece.before.Position-1].Digest)
 	}
 	for seat := range t.acks {
-		if t.replica == nil || t.replica.View().Owed == 0 {
-			return
-		}
-		clone, err := t.replica.Clone(t.shard.state)
-		for i := 0; i < len(t.acks[seat]) && err == nil; i++ {
-			if ack := &t.acks[seat][i]; ack.Message != nil && ack.Message.Answers <= t.head.Position && ack.Message.Term == clone.View().Term {
-				var outputs []replica.Output
-				outputs, err = clone.Step(t.shard.state, ack)
-				for _, out := range outputs {
-					if out.Reply != nil {
-						t.addForeseen(wire.Sum(out.Entry))
-					}
-				}
+		for _, ack := range t.acks[seat] {
+			if m := ack.Message; m != nil && t.replica != nil && m.Answers <= t.head.Position && ack.Incarnation == t.replica.Current(ack.Seat) {
+				// If this server lacks the records, it foresees that much less.
+				_ = t.replica.Foresee(t.shard.state, m.Term, replica.Reach{}, m.Reach(), t.addForeseen)
 			}
 		}
 	}
@@ -132,6 +125,9 @@ func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	t := w.byName[a.Stream]
 	if t == nil || t.shard == nil {
 		return false
+	}
+	if a.Position > t.confirmed.position && t.hasPromised(a.Digest) {
+		return t.foundedAt(a.Position)
 	}
 	if p, ok := t.printAt(a.Position); ok {
 		return p == frame.PrintOf(a.Hash()) && t.foundedAt(a.Position)

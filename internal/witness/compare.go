@@ -113,6 +113,7 @@ func (t *track) confirm(c claim) {
 		}
 	}
 	t.settle()
+	t.noteFulfilled()
 	t.foundByAgreement()
 }
 

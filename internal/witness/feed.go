@@ -33,12 +33,6 @@ const (
 // maxLiteral bounds an input that is spelt out.
 const maxLiteral = 4 << 10
 
-// spellable reports whether a message may stand in a feed for itself. An
-// acknowledgement may not: see credible.
-func spellable(m *replica.Message) bool {
-	return m.Type != replica.RoundAck && m.Type != replica.AppendAck
-}
-
 // A Source says how the witness can come by a received message.
 type Source struct {
 	// Current says that it was from its seat's current incarnation before the step.
@@ -80,7 +74,7 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 		f.last = position
 	}
 	var literal []byte
-	if from.Sender != nil && spellable(in.Message) {
+	if from.Sender != nil {
 		literal = in.Append(nil)
 	}
 	switch {

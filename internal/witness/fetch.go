@@ -6,6 +6,8 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -18,6 +20,14 @@ import (
 // replica's feed that this points into, which is sent lazily.
 const stuckFor = time.Second
 
+// While an acknowledgement is held, the shard may be waiting too. The server is then
+// soon asked to spell out what its feed points to, and challenged if that fails.
+const (
+	spellAfter  = 20 * time.Millisecond
+	spellEvery  = 100 * time.Millisecond
+	heldUpAfter = 400 * time.Millisecond
+)
+
 // pursue asks the server for whatever the track is waiting on.
 func (t *track) pursue(now time.Duration) {
 	if len(t.claims)+len(t.disputed)+len(t.old)+len(t.owed) == 0 && t.refused == 0 {
@@ -26,6 +36,11 @@ func (t *track) pursue(now time.Duration) {
 	t.accuse(now)
 	if t.lost {
 		t.excuse()
+	}
+	wait := stuckFor
+	if len(t.held) > 0 {
+		wait = heldUpAfter
+		t.askToSpell(now)
 	}
 	if now < t.fetchAt {
 		return
@@ -39,12 +54,21 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.disputed[0], from)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1)
-	case len(t.claims) > 0 && (t.replica == nil || t.gap() || now-t.claims[0].at > stuckFor):
+	case len(t.claims) > 0 && (t.replica == nil || t.gap() || now-t.claims[0].at > wait):
 		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
 			t.fetch(&t.claims[len(t.claims)-1], from)
 		}
 	case len(t.old) > 0:
 		t.fetchOld(now)
+	}
+}
+
+// askToSpell is also for a mismatch, which the third replica can cause by a false feed.
+func (t *track) askToSpell(now time.Duration) {
+	stuck := len(t.feed) > 0 && !t.dirty && !t.gap() && now-t.feed[0].at > spellAfter
+	if t.replica != nil && now >= t.spellAt && (stuck || len(t.disputed) > 0) {
+		t.spellAt = now + spellEvery
+		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.SpellAsk{Shard: t.stream.Shard, From: t.head.Position + 1})
 	}
 }
 
@@ -161,6 +185,7 @@ func (t *track) examine(replay *evidence.Replay) {
 		})
 	}
 	t.learnFrom(replay, audited, opens)
+	t.acknowledge()
 }
 
 // learnFrom follows up what a joined segment says of other streams.
@@ -222,7 +247,7 @@ func (t *track) adopt(replay *evidence.Replay) {
 		}
 		t.push(entry)
 	}
-	t.replica, t.refused = nil, 0
+	t.replica, t.refused, t.stepped = nil, 0, s.End.Position
 	if t.shard != nil {
 		t.replica = replay.Replica
 		t.pushOutputs(replay.Due)

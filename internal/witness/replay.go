@@ -53,11 +53,22 @@ func (t *track) advance(budget int) (spent int) {
 		if item.position == 1 {
 			t.replica = replica.New(t.gate)
 		}
-		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed || !t.resolve(item) {
+		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed {
+			break
+		}
+		if !t.resolve(item) {
+			if used+1 < len(t.feed) && t.feed[used+1].position == item.position {
+				continue // it has come again, perhaps spelt out
+			}
 			break
 		}
 		spent++
 		t.step(&item.input)
+		// What the feed says next may be false, so promises are made before it is replayed.
+		if len(t.held) > 0 && t.head.Position >= t.held[0].out.Message.Answers {
+			t.compareReached()
+			t.acknowledge()
+		}
 	}
 	t.dropFed(used)
 	if t.head.Position > before {
@@ -67,6 +78,7 @@ func (t *track) advance(budget int) (spent int) {
 		t.wakeNeighbours()
 	}
 	t.compareReached()
+	t.acknowledge()
 	return max(spent, 1)
 }
 
@@ -102,12 +114,15 @@ func (t *track) resolve(item *fed) bool {
 		return true
 	}
 	if item.form == formLiteral {
-		if item.sender == nil || !spellable(in.Message) {
+		if item.sender == nil {
 			return false
 		}
 		a, err := t.gate.Sender(in, item.sender.Path, item.sender.Signature)
 		if item.sender = nil; err == nil {
 			t.w.Compare(&a)
+		}
+		if err == nil && in.Message.Type.Acknowledges() {
+			t.speltFor = max(t.speltFor, in.Message.Answers)
 		}
 		return err == nil && t.replica.Gate().Input(in) == nil
 	}
@@ -151,6 +166,7 @@ func (t *track) step(fed *replica.Input) {
 		return
 	}
 	var buf [256]byte
+	t.stepped = t.head.Position + 1
 	t.push(in.Append(buf[:0]))
 	t.pushOutputs(outputs)
 }

@@ -93,9 +93,13 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
-	confirmed, floor, released, printed, kept, lodged uint64
-	foreseen                                          int
-	lost, founded                                     bool
+	confirmed, floor, released, printed, kept, lodged, made uint64
+	foreseen, promised                                      int
+	lost, founded                                           bool
+}
+
+func (t *track) toSave(founded bool) savedTrack {
+	return savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), t.made, len(t.foreseen), len(t.promised), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -105,7 +109,8 @@ func (t *track) save() {
 	} else {
 		t.savePrints(t.confirmed.position)
 	}
-	s := savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), len(t.foreseen), t.lost, t.founded()}
+	t.dropFulfilled()
+	s := t.toSave(t.founded())
 	if s == t.saved {
 		return
 	}
@@ -121,6 +126,7 @@ func (t *track) save() {
 		b = t.parent.Append(b)
 	}
 	b = wire.AppendList(b, t.foreseen, func(p *frame.Print, b []byte) []byte { return append(b, p[:]...) })
+	b = wire.AppendList(b, t.promised, (*promise).append)
 	t.w.Disk.Set(t.row(storage.RowTrack), wire.AppendList(b, t.lodged, (*evidence.Release).Append))
 }
 
@@ -144,10 +150,11 @@ func (w *Witness) loadTrack(_, row []byte) error {
 		t.parent.Read(r)
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
+	t.promised = wire.ReadList(r, len(row), (*promise).read)
 	t.lodged = wire.ReadList(r, len(row), (*evidence.Release).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}
-	t.saved = savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), len(t.foreseen), t.lost, t.parent == nil}
+	t.saved = t.toSave(t.parent == nil)
 	return nil
 }

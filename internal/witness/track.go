@@ -50,11 +50,13 @@ type track struct {
 	fetching bool
 	fetchAt  time.Duration
 	oldAt    time.Duration
+	spellAt  time.Duration
 	deadline
 	// floor is how far two witnesses have released the stream, as far as is known.
 	floor uint64
 	ancestry
 	loss
+	promises
 
 	prints  []print // of replies and checkpoints, not yet on disk
 	printed uint64  // the position up to which they are
@@ -164,6 +166,7 @@ func (t *track) sleep() {
 		*live = slices.DeleteFunc(*live, func(u *track) bool { return u == t })
 	}
 	t.foresee()
+	t.held = nil
 	t.savePrints(t.confirmed.position)
 	t.history = history{head: chain.Head{Position: t.confirmed.position, Hash: t.confirmed.hash}}
 	t.replica, t.feed, t.outputs, t.prints, t.refused = nil, nil, outputs{}, nil, 0
@@ -177,6 +180,7 @@ func (t *track) sleep() {
 // abandon ends the audit of a server that is exposed.
 func (t *track) abandon() {
 	t.detain(false)
+	t.held = nil
 	if t.replica != nil || len(t.pieces)+len(t.feed)+len(t.claims)+len(t.disputed)+len(t.old)+len(t.owed) > 0 {
 		t.claims, t.disputed, t.old, t.owed = nil, nil, nil, nil
 		t.sleep()

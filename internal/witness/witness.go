@@ -4,7 +4,8 @@
 // replays each from its compact feed (feed.go, replay.go), compares every
 // authenticator that it hears of with the chain that results (compare.go,
 // report.go), asks for the full form whenever it is stuck or in doubt (fetch.go),
-// and releases what it has audited (release.go).
+// and releases what it has audited (release.go). It holds its own server's
+// acknowledgements until it could bear out the replies that they release (promise.go).
 //
 // A [Docket] delivers and relays challenges, forms suspicion and spreads proofs.
 // Clients have one too. An [Audit] walks a stream with no state of its own.
@@ -57,6 +58,8 @@ type Config struct {
 	Own func(charter.Shard) *replica.Replica
 	// Reachable reports whether a server that shares a shard is answering pings.
 	Reachable func(charter.ID) bool
+	// Acknowledge sends an acknowledgement that was held, in the batch being built.
+	Acknowledge func(*chain.Point, *replica.Output)
 	// Fail is told of a disk error, after which the server must stop.
 	Fail func(error)
 }
@@ -68,6 +71,9 @@ type Witness struct {
 	tracks []*track // in order of creation, so that a simulation repeats
 	byName map[chain.Stream]*track
 	dirty  []*track // those that may be able to replay further
+
+	holding []*track // those that hold acknowledgements, or lately did
+	journal journal
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
 	pastLinks int
@@ -103,7 +109,10 @@ func New(cfg Config) (*Witness, error) {
 			return nil, err
 		}
 	}
-	return w, storage.Each(w.Disk, storage.RowTrack, w.loadTrack)
+	if err := storage.Each(w.Disk, storage.RowTrack, w.loadTrack); err != nil {
+		return nil, err
+	}
+	return w, storage.Each(w.Disk, storage.RowPromises, w.loadJournal)
 }
 
 // track returns the track of a stream that a genuine authenticator names, or nil
@@ -254,9 +263,10 @@ func (w *Witness) wake(t *track) {
 func (w *Witness) Replay(budget int) (more bool) {
 	done := 0
 	for ; done < len(w.dirty) && budget > 0; done++ {
-		t := w.dirty[done]
-		t.dirty = false
-		budget -= t.advance(budget)
+		if t := w.dirty[done]; t.dirty {
+			t.dirty = false
+			budget -= t.advance(budget)
+		}
 	}
 	w.dirty = w.dirty[:copy(w.dirty, w.dirty[done:])]
 	return len(w.dirty) > 0
@@ -271,6 +281,7 @@ func (w *Witness) Tick() {
 			t.abandon()
 			continue
 		}
+		t.retryHeld(now)
 		t.pursue(now)
 		if now >= t.saveAt {
 			t.saveAt = now + saveEvery
@@ -282,6 +293,7 @@ func (w *Witness) Tick() {
 		}
 	}
 	releases.send(w.World)
+	w.trimJournal(now)
 	w.forgetPast(now)
 }
 

@@ -53,7 +53,7 @@ func (w *world) scheduleFaults() {
 	for at := sec; at < w.storm; at += w.between(0, 2*sec) {
 		w.after(at, func() {
 			m := pick(w, w.servers...)
-			m.backups = append(m.backups, m.disk.Clone())
+			m.backups = append(m.backups, backup{m.disk.Clone(), w.now})
 		})
 	}
 }
@@ -157,9 +157,10 @@ func (w *world) loseDisk(m *member, old bool, down time.Duration) {
 	}
 	w.crash(m, down)
 	m.disk, m.behind, m.lostDisk, m.lostAt = storage.NewMemory(), true, true, w.now
+	m.amnesia = append(m.amnesia, span{0, w.now})
 	if old && len(m.backups) > 0 {
 		i := w.rand.IntN(len(m.backups))
-		m.disk = m.backups[i].Clone()
+		m.disk, m.amnesia[len(m.amnesia)-1].from = m.backups[i].disk.Clone(), m.backups[i].at
 		w.logf("%s goes back to backup %d of %d", m, i+1, len(m.backups))
 		w.count("old disks")
 	} else {

@@ -24,6 +24,7 @@ type observer struct {
 	released map[chain.Stream]map[charter.Firm]uint64
 	roots    map[shardIndex]wire.Hash
 	showings map[showing]int
+	quorums
 	// discord holds, for a shard, the first sign that its replicas disagree.
 	discord map[charter.Shard]string
 	// majorityLost holds the shards of which a rogue wiped a second disk.
@@ -37,7 +38,7 @@ func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
-		majorityLost: map[charter.Shard]bool{},
+		majorityLost: map[charter.Shard]bool{}, quorums: newQuorums(),
 	}
 }
 
@@ -65,6 +66,8 @@ func (w *world) sent(from *member, out frame.Outgoing) {
 		if from.rogue {
 			hoard(w, &w.loot.requests, f)
 		}
+	case *frame.Parcel:
+		w.acknowledging(from, out.To.Member, f)
 	case *frame.Report:
 		if !from.rogue {
 			w.seen.reports[f.Salt] = f
@@ -169,6 +172,7 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 	if slices.ContainsFunc(outputs, func(o replica.Output) bool { return replica.KindOf(o.Entry) == replica.KindCheckpoint }) {
 		w.count("checkpoints")
 	}
+	w.releasing(m, shard, in, outputs)
 	v := r.View()
 	if spring := m.onVouched[shard]; spring != nil && !v.Waiting {
 		delete(m.onVouched, shard)

@@ -294,7 +294,7 @@ func (r *reckoning) checkTrust() {
 					r.lacks(cleared, "%s still suspects %s, over %s", m, accused, r.describe(item))
 				} else {
 					r.standing[seat{accused.ID, item.Shard}] = true
-					r.exceptions["suspected for good: it lost its disk, and no witness bears out "+why] = true
+					r.exceptions["suspected for good: it lost its disk, and of those who acknowledged a reply "+why] = true
 				}
 			}
 		}
@@ -316,14 +316,11 @@ func (r *reckoning) checkTrust() {
 
 // mustStand says what an honest server owes, if the design lets a challenge to it stand.
 func (r *reckoning) mustStand(ch *evidence.Challenge) string {
-	switch accused := r.member(ch.Accused); {
-	case ch.Audit == nil || ch.Audit.Owed == nil:
-	case r.hasLost(accused, &ch.Audit.Owed.Authenticator):
-		return "a lost reply; " + r.whyNotBorneOut(accused, ch.Shard)
-	case r.hasLost(accused, &ch.Audit.Target) && ch.Audit.Owed.Authenticator.Stream != ch.Audit.Target.Stream:
-		return "a later reply, as none can compare the place that the old disk went on from"
+	accused := r.member(ch.Accused)
+	if ch.Audit == nil || ch.Audit.Owed == nil || !r.hasLost(accused, &ch.Audit.Owed.Authenticator) && !r.hasLost(accused, &ch.Audit.Target) {
+		return ""
 	}
-	return ""
+	return r.whyNotBorneOut(ch.Audit.Owed)
 }
 
 // hasLost reports whether a position is missing from its server's disk for any
@@ -363,21 +360,6 @@ func (r *reckoning) checkRelease(closed map[seat]uint64) {
 			}
 		}
 	}
-}
-
-func (r *reckoning) whyNotBorneOut(accused *member, shard charter.Shard) string {
-	witnesses := slices.DeleteFunc(r.seats(shard), func(m *member) bool { return m == accused })
-	switch {
-	case witnesses[0].rogue || witnesses[1].rogue:
-		return "a witness is a rogue"
-	case witnesses[0].lostDisk || witnesses[1].lostDisk:
-		return "a witness lost its disk too"
-	case witnesses[0].crashes+witnesses[1].crashes > 0:
-		return "a witness crashed"
-	case r.datagrams:
-		return "frames were lost or out of order"
-	}
-	return "both witnesses stayed up"
 }
 
 // checkReceipts demands that every honest resident has confirmed every receipt

@@ -15,17 +15,25 @@ import (
 // A machine is what a server has beyond its processes.
 type machine struct {
 	disk    *storage.Memory
-	backups []*storage.Memory
+	backups []backup
 	// behind is set from the loss of a disk until the server has again, on disk,
 	// all that it may have acknowledged.
 	behind    bool
 	lostDisk  bool
 	lostAt    time.Duration // the last time
+	amnesia   []span        // what each loss undid
 	crashes   int
 	slowUntil time.Duration
 	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
 	onVouched map[charter.Shard]func()
 }
+
+type backup struct {
+	disk *storage.Memory
+	at   time.Duration
+}
+
+type span struct{ from, to time.Duration }
 
 func newMachine() machine {
 	return machine{disk: storage.NewMemory(), onVouched: map[charter.Shard]func(){}}

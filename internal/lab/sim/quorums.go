@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// quorums records who acknowledged what, since whoever acknowledged a reply must
+// be able to bear it out.
+type quorums struct {
+	acks      map[chain.Stream][]sentAck   // by the stream that they answer
+	releaseOf map[replyIn]*replica.Message // the acknowledgement that released a reply
+}
+
+type sentAck struct {
+	*replica.Message
+	by *member
+	at time.Duration
+}
+
+type replyIn struct {
+	stream chain.Stream
+	digest wire.Hash
+}
+
+func newQuorums() quorums {
+	return quorums{acks: map[chain.Stream][]sentAck{}, releaseOf: map[replyIn]*replica.Message{}}
+}
+
+func (w *world) acknowledging(from *member, to charter.ID, p *frame.Parcel) {
+	for i, item := range p.Items {
+		if m := item.Message; m != nil && m.Type.Acknowledges() && !from.rogue {
+			stream := chain.Stream{Server: to, Incarnation: m.To, Shard: p.Seal.Points[i].Shard}
+			w.seen.acks[stream] = append(w.seen.acks[stream], sentAck{m, from, w.now})
+		}
+	}
+}
+
+func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, outputs []replica.Output) {
+	for _, out := range outputs {
+		if out.Reply != nil && out.Reply.Status.Succeeded() && in.Message != nil {
+			w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, wire.Sum(out.Entry)}] = in.Message
+		}
+	}
+}
+
+// whyNotBorneOut says why no witness can bear out an honest reply, if that is so:
+// every follower that acknowledged it is a rogue, or has since lost that from its disk.
+func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
+	stream := owed.Authenticator.Stream
+	release := w.seen.releaseOf[replyIn{stream, owed.Authenticator.Digest}]
+	if release == nil {
+		return ""
+	}
+	why := "all are rogues"
+	for _, ack := range w.seen.acks[stream] {
+		// The two followers are asked at adjacent positions.
+		if ack.Term != release.Term || ack.Answers+1 < release.Answers || ack.Reach().Index < release.Reach().Index {
+			continue
+		}
+		if !slices.ContainsFunc(ack.by.amnesia, func(s span) bool { return s.from <= ack.at && ack.at <= s.to }) {
+			return ""
+		}
+		why = "the honest have lost theirs too"
+	}
+	return why
+}
