@@ -76,6 +76,9 @@ func (o *outbox) add(to transport.Peer, point *chain.Point, item frame.Item) pos
 // come before clients', so that a reply's feed is on its way before the reply.
 func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
 	for _, due := range o.feeds {
+		if !due.fellow.due { // its seat has moved since
+			continue
+		}
 		p := &o.firstFor(due.fellow.peer.address()).frame
 		p.Feeds = append(p.Feeds, frame.Feed{Shard: due.shard, Run: due.fellow.take()})
 	}

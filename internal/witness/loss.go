@@ -15,6 +15,7 @@ import (
 
 const (
 	maxExcused = 1 << 16
+	maxForgone = 64
 	// maxPleas is how many owed replies are pursued at once. Each takes two round
 	// trips, a lost log may owe thousands, and one may never be borne out.
 	maxPleas = 8
@@ -25,6 +26,8 @@ type loss struct {
 	lost bool
 	kept uint64 // the server has nothing beyond this
 
+	// forgone holds the first lost authenticators, since two may still be a fork.
+	forgone []claim
 	owed    []owedReply
 	excused map[uint64]frame.Print // the receipts that need no more checking
 	tail
@@ -77,6 +80,9 @@ func (t *track) excuse() {
 
 // forgo gives up comparing a claim, but not what rests on it.
 func (t *track) forgo(c claim) {
+	if len(t.forgone) < maxForgone {
+		t.file(&t.forgone, claimOf(new(c.authenticator()), nil, c.at))
+	}
 	if c.handover {
 		t.handovers[c.hash] = handoverLost
 	}
