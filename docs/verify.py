@@ -1,0 +1,360 @@
+#!/usr/bin/env python3
+"""Usage: verify.py CHARTER EVIDENCE...
+
+Verifies Ledgerwatch receipts and fork proofs by evidence-format.md, and shares no
+code with ledgerwatch-verify. It does not work out who holds a shard; the document
+says why guilt does not depend on that. It needs Python 3.8 and nothing else.
+
+It prints a line for each file. The exit status is for the last: 0 if guilt is
+proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt.
+"""
+import base64
+import collections
+import fractions
+import hashlib
+import json
+import re
+import sys
+
+
+class Invalid(Exception):
+    pass
+
+
+def need(condition, otherwise):
+    if not condition:
+        raise Invalid(otherwise)
+
+
+def H(*parts):
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+# Notation
+
+def num(n):
+    need(type(n) is int and 0 <= n < 2**64, "a number is out of range")
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + num(n >> 7)
+
+
+def text(s):
+    return num(len(s.encode())) + s.encode()
+
+
+def listed(items, each):
+    return num(len(items)) + b"".join(map(each, items))
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def fixed(self, n):
+        self.at += n
+        need(self.at <= len(self.data), "the input ends early")
+        return self.data[self.at - n:self.at]
+
+    def num(self, below=2**64):
+        start, n = self.at, 0
+        for shift in range(0, 70, 7):
+            byte = self.fixed(1)[0]
+            n |= (byte & 127) << shift
+            if byte < 128:
+                break
+        need(n < below and num(n) == self.data[start:self.at], "a number is too large, or not in its shortest form")
+        return n
+
+    def id(self):
+        return self.num(2**32)
+
+    def str(self, most):
+        return self.fixed(self.num(most + 1))
+
+    def hashes(self, most):
+        return [self.fixed(32) for _ in range(self.num(most + 1))]
+
+    def ended(self):
+        return self.at == len(self.data)
+
+
+# Signatures. Points are projective (x, y, z). Nothing here is secret, so speed may vary.
+
+P = 2**255 - 19
+L = 2**252 + 27742317777372353535851937790883648493
+D = -121665 * pow(121666, -1, P) % P
+IDENTITY = (0, 1, 1)
+
+
+def add(a, b):
+    """The Edwards addition law, which has no special cases on this curve."""
+    (x1, y1, z1), (x2, y2, z2) = a, b
+    zz, xx, yy = z1 * z2 % P, x1 * x2 % P, y1 * y2 % P
+    t = D * xx * yy % P
+    below_x, below_y = (zz * zz + t) % P, (zz * zz - t) % P
+    return zz * (x1 * y2 + y1 * x2) * below_y % P, zz * (yy + xx) * below_x % P, below_x * below_y % P
+
+
+def times(n, a):
+    total = IDENTITY
+    for bit in bin(n)[2:]:
+        total = add(total, total)
+        if bit == "1":
+            total = add(total, a)
+    return total
+
+
+def same(a, b):
+    return (a[0] * b[2] - b[0] * a[2]) % P == 0 and (a[1] * b[2] - b[1] * a[2]) % P == 0
+
+
+def point(encoded):
+    odd, y = divmod(int.from_bytes(encoded, "little"), 2**255)
+    square = (y * y - 1) * pow(D * y * y + 1, -1, P) % P
+    x = pow(square, (P + 3) // 8, P)
+    if x * x % P != square:
+        x = x * pow(2, (P - 1) // 4, P) % P
+    need(y < P and x * x % P == square and not (x == 0 and odd), "a point is not on the curve, or is misspelt")
+    return (x if x % 2 == odd else P - x), y, 1
+
+
+B = point((4 * pow(5, -1, P) % P).to_bytes(32, "little"))
+
+
+def check_signature(key, purpose, union, digest, signature):
+    message = b"ledgerwatch/1 " + purpose + b"\0" + union + digest
+    r, s = signature[:32], int.from_bytes(signature[32:], "little")
+    k = int.from_bytes(hashlib.sha512(r + key + message).digest(), "little") % L
+    need(s < L and same(times(8 * s, B), times(8, add(point(r), times(k, point(key))))), "a signature is wrong")
+
+
+# The charter
+
+Member = collections.namedtuple("Member", "name firm key server")
+UNITS = {"h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access waive-voucher close-challenge"
+
+
+def unique(pairs):
+    need(len(dict(pairs)) == len(pairs), "a field is repeated")
+    return dict(pairs)
+
+
+def fields(thing, **defaults):
+    need(thing.keys() <= defaults.keys(), "a field is unknown")
+    return [thing.get(name) or default for name, default in defaults.items()]
+
+
+def unhex(digits, size):
+    need(re.fullmatch("[0-9a-f]{%d}" % (2 * size), digits), "a key or signature is not in lower-case hexadecimal")
+    return bytes.fromhex(digits)
+
+
+def nanoseconds(limit):
+    term = r"([0-9]+\.?[0-9]*|\.[0-9]+)(h|ms|m|s|us|µs|ns)"
+    need(re.fullmatch(f"({term})+|0", limit), "a limit is not a time")
+    return sum(int(fractions.Fraction(n) * UNITS[unit]) for n, unit in re.findall(term, limit))
+
+
+def rule(thing):
+    prefix, read, write = fields(thing, prefix="", read=[], write=[])
+    return text(prefix) + listed(read, text) + listed(write, text)
+
+
+def change(thing):
+    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", incarnation="", rules=[], shard=0, seats=[])
+    need(texts[0] in CHANGES.split(), "a change is of no known kind")
+    return b"".join(map(text, texts)) + listed(rules, rule) + num(shard) + listed(seats, text)
+
+
+class Charter:
+    def __init__(self, file):
+        name, firms, servers, clients, shards, scatter, limits, access, signatures, amendments, _, _ = fields(
+            json.loads(file.decode(), object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], shards=0, scatter=4,
+            limits={}, access=[], signatures={}, amendments=[], moves=[], pending=None)
+        self.taken, self.firms, self.members = set(), {}, []
+        need(len(firms) >= 4, "there are fewer than four firms")
+        terms = b"ledgerwatch charter 1" + text(name) + listed(firms, self.firm)
+        terms += listed(servers, lambda m: self.founder(m, True)) + listed(clients, lambda m: self.founder(m, False))
+        usual = dict(retention="1h", grace="24h", patience="5s", absence="10m")
+        *others, absence = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
+        terms += b"".join(map(num, [shards, scatter, *others]))
+        if absence != nanoseconds("10m") or access:
+            terms += num(absence) + listed(access, rule)
+        self.union = previous = H(terms)
+        self.agreed(signatures, b"charter", bytes(32), self.union)
+
+        for n, amendment in enumerate(amendments, 1):
+            number, changes, signatures = fields(amendment, number=0, changes=[], signatures={})
+            need(number == n, "the amendments are out of order")
+            previous = H(b"ledgerwatch amendment 1", previous, num(n), listed(changes, change))
+            self.agreed(signatures, b"amendment", self.union, previous)
+            before = len(self.members)
+            for c in changes:
+                if c["change"] == "rotate-key":
+                    old = {m.name: m for m in self.members}[c["name"]]
+                    self.taken.remove(old.name)
+                    self.enrol(old.name, old.firm, c["key"], old.server)
+                elif c["change"] in ("add-server", "add-client"):
+                    self.enrol(c["name"], c["firm"], c["key"], c["change"] == "add-server")
+            need(all(m.firm in signatures for m in self.members[before:]), "a firm has not signed for its own member's key")
+
+    def claim(self, name, digits):
+        key = unhex(digits, 32)
+        need(re.fullmatch("[a-z0-9][a-z0-9._-]{0,62}", name) and not {name, key} & self.taken, "a name is odd, or a name or key is repeated")
+        need(not same(point(key), IDENTITY) and same(times(L, point(key)), IDENTITY), "a key is weak")
+        self.taken |= {name, key}
+        return key
+
+    def enrol(self, name, firm, digits, server):
+        need(firm in self.firms, "a member is of no firm")
+        self.members.append(Member(name, firm, self.claim(name, digits), server))
+
+    def firm(self, thing):
+        name, digits = fields(thing, name="", key="")
+        self.firms[name] = self.claim(name, digits)
+        return text(name) + self.firms[name]
+
+    def founder(self, thing, server):
+        name, firm, digits, address = fields(thing, name="", firm="", key="", address="")
+        self.enrol(name, firm, digits, server)
+        return text(name) + num(list(self.firms).index(firm)) + self.members[-1].key + (text(address) if server else b"")
+
+    def agreed(self, signatures, purpose, union, digest):
+        need(signatures.keys() <= self.firms.keys() and 3 * len(signatures) > 2 * len(self.firms), "no quorum of firms has signed")
+        for firm, digits in signatures.items():
+            check_signature(self.firms[firm], purpose, union, digest, unhex(digits, 64))
+
+    def server(self, number):
+        need(1 <= number <= len(self.members) and self.members[number - 1].server, "an ID names no server in the charter")
+        return self.members[number - 1]
+
+
+# Chains and seals
+
+Stream = collections.namedtuple("Stream", "server incarnation shard")
+
+
+def link(prev, position, digest):
+    return H(b"\2", prev, position.to_bytes(8, "big"), digest)
+
+
+def authenticator(charter, r):
+    """Reads a genuine authenticator, and returns its stream, position, digest and hash."""
+    stream = Stream(r.id(), r.fixed(16), r.id())
+    position, prev, digest = r.num(2**62), r.fixed(32), r.fixed(32)
+    need(position > 0, "an authenticator is for position 0")
+    siblings = r.hashes(32)
+    lefts, signed = r.num(2 ** len(siblings)), link(prev, position, digest)
+    root = H(b"\0", num(stream.shard), num(position), signed)
+    for i, sibling in enumerate(siblings):
+        root = H(b"\1", sibling, root) if lefts >> i & 1 else H(b"\1", root, sibling)
+    check_signature(charter.server(stream.server).key, b"seal", charter.union, H(num(stream.server), stream.incarnation, root), r.fixed(64))
+    return stream, position, digest, signed
+
+
+# Files
+
+STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "waiting for a voucher", "outcome unknown", "session expired", "denied"]
+
+
+def reply(r):
+    kind, op = r.fixed(2)
+    need(kind == 9 and 1 <= op <= 3, "the entry is not a reply")
+    client, key = r.id(), r.str(1024)
+    need(key, "the key is empty")
+    said = f"client {client}'s {['get', 'put', 'delete'][op - 1]} of key {key!r}"
+    if op == 1:
+        r.fixed(8)
+    else:
+        _, seq = r.num(2**62), r.num(2**62)
+        r.num(min(256, seq + 1))
+        if r.num(2):
+            said += f" if at revision {r.num()}"
+    if op == 2:
+        said += f" with value {r.fixed(32).hex()} of {r.num(2**20 + 1)} bytes"
+    status, index, revision = r.fixed(1)[0], r.num(), r.num()
+    need(1 <= status <= len(STATUSES), "the status is unknown")
+    said += f": {STATUSES[status - 1]}, index {index}, revision {revision}"
+    if op == 1 and revision:
+        said += f", value {r.fixed(32).hex()}, created at {r.num()}, version {r.num()}, written by client {r.id()}"
+    need(r.ended(), "bytes follow the reply")
+    return said
+
+
+def receipt(charter, r):
+    stream, position, digest, _ = authenticator(charter, r)
+    entry = r.str(1280)
+    need(H(entry) == digest, "the reply is not the one that was signed")
+    return "genuine", stream, f"signed at position {position} a reply to {reply(Reader(entry))}"
+
+
+def trail(charter, r):
+    start = position, reached = r.num(2**62), r.fixed(32)
+    for digest in r.hashes(2**17):
+        position += 1
+        reached = link(reached, position, digest)
+    stream, end, _, signed = authenticator(charter, r)
+    need((position, reached) == (end, signed), "a trail does not lead to its authenticator")
+    return (stream, *start)
+
+
+def fork(charter, r):
+    (stream, position, one), (stream2, position2, other) = trail(charter, r), trail(charter, r)
+    need((stream, position) == (stream2, position2) and one != other, "the trails are not two hashes at one position of one stream")
+    return "guilty", stream, f"signed both {one.hex()} and {other.hex()} at position {position}"
+
+
+def skip_moves(r):
+    count = r.num(1024 + 1)
+    need(count > 0, "an empty list of moves is not left out")
+    for _ in range(count):
+        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.num(3), r.id(), r.fixed(128), r.id(), r.fixed(64)
+
+
+def judge(charter, file):
+    if re.fullmatch(rb"[A-Za-z0-9+/=\r\n]+", file.strip()):
+        file = base64.b64decode(file)
+    r = Reader(file)
+    need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 1\n", "this is no evidence file")
+    need(r.fixed(32) == charter.union, "the file is from another union")
+    kind = r.fixed(1)[0]
+    need(1 <= kind <= 6, "the file is of no known kind")
+    if kind not in (1, 3):
+        return "none", "this is neither a fork nor a receipt: use ledgerwatch-verify"
+    verdict, stream, deed = (fork if kind == 1 else receipt)(charter, r)
+    if not r.ended():
+        skip_moves(r)
+    need(r.ended(), "bytes follow the end")
+    server = charter.server(stream.server)
+    return verdict, (f"{server.name} of firm {server.firm}, in incarnation {stream.incarnation.hex()} "
+                     f"on shard {stream.shard} of union {charter.union.hex()}, {deed}")
+
+
+def verdict_on(charter, path):
+    try:
+        with open(path, "rb") as f:
+            return judge(charter, f.read((32 << 20) + 1))
+    except (Invalid, ValueError) as why:
+        return "invalid", why
+    except OSError as why:
+        return "none", why
+
+
+def main(arguments):
+    if len(arguments) < 2:
+        print(__doc__, file=sys.stderr)
+        return 2
+    try:
+        with open(arguments[0], "rb") as f:
+            charter = Charter(f.read())
+    except (Invalid, OSError, ValueError, TypeError, KeyError, AttributeError) as why:  # JSON may have any shape
+        print(f"none: the charter cannot be used: {why}")
+        return 2
+    for path in arguments[1:]:
+        verdict, why = verdict_on(charter, path)
+        print(f"{verdict}: {why}")
+    return ["guilty", "invalid", "none", "genuine"].index(verdict)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
