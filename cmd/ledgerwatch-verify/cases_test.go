@@ -1,0 +1,363 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A suite makes the test vectors, from a real shard whose leader has answered a
+// write and a read. Every verdict is stated here by hand.
+type suite struct {
+	*replicatest.Shard
+	t       *testing.T
+	vectors []vector
+	files   map[string][]byte
+
+	c               *charter.Charter
+	leader          *replicatest.Server
+	put, wrote, got uint64 // the positions of the write's arrival and of the two replies
+	lie             []byte // in place of the last
+}
+
+const founding = "charter.json"
+
+func makeVectors(t *testing.T) *suite {
+	s := &suite{Shard: replicatest.NewUnion("Test vectors", 4).Elected(t, 1), t: t}
+	s.c, s.leader = s.Charter(), s.Servers[0]
+	s.files = map[string][]byte{founding: s.c.File()}
+	serve := func(q replica.Request) uint64 {
+		s.leader.Serve(q)
+		s.Settle()
+		return s.Replies[len(s.Replies)-1].Position
+	}
+	create := s.Put(s.Key(0, 0), "f2 pays f3 EUR 100")
+	create.If, s.put = true, s.leader.Head().Position+1
+	s.wrote, s.got = serve(s.Sign(create)), serve(s.Get(s.Key(0, 0)))
+	lie := must(replica.ParseReply(s.entry(s.got)))
+	lie.Record.Value = wire.Sum([]byte("nothing is owed"))
+	s.lie = lie.Append(nil)
+
+	s.receipts()
+	s.encodings()
+	s.signatures()
+	s.forks()
+	s.charters()
+	s.amendments()
+	s.deviations()
+	s.challenges()
+	return s
+}
+
+// An outcome is a verdict, with the server that it names or else a phrase of it.
+type outcome struct{ verdict, server, says string }
+
+func invalid(says string) outcome { return outcome{"invalid", "", says} }
+func none(says string) outcome    { return outcome{"none", "", says} }
+
+// is returns a verdict about the leader.
+func (s *suite) is(verdict string) outcome { return outcome{verdict, s.leader.Name(), ""} }
+
+// add adds a case under the founding charter, and returns it for changes.
+func (s *suite) add(name string, file []byte, want outcome, about string) *vector {
+	if s.files[name+".evidence"] != nil {
+		s.t.Fatalf("two cases are named %s", name)
+	}
+	s.files[name+".evidence"] = file
+	return s.again(name, founding, want, about)
+}
+
+// again adds a case for an evidence file that is there already.
+func (s *suite) again(name, charterFile string, want outcome, about string) *vector {
+	v := vector{Charter: charterFile, Evidence: name + ".evidence", Verdict: want.verdict, Server: want.server, About: about, says: want.says}
+	if strings.HasPrefix(name, "receipt") || strings.HasPrefix(name, "fork") {
+		v.Basic = v.Verdict
+	}
+	s.vectors = append(s.vectors, v)
+	return &s.vectors[len(s.vectors)-1]
+}
+
+func (s *suite) file(item evidence.Item) []byte { return evidence.Encode(s.c.Union(), item) }
+func (s *suite) entry(position uint64) []byte   { return s.leader.Entries[position-1].Bytes }
+
+func signer(c *charter.Charter, id charter.ID) chain.Signer {
+	return chain.Signer{Member: id, Union: c.Union(), Key: chartertest.KeyOf(c, id)}
+}
+
+// sealed returns any entry as a receipt from the place of the read's reply. Its path
+// has siblings on both sides.
+func (s *suite) sealed(by chain.Signer, entry []byte) *evidence.Receipt {
+	at := s.leader.Authenticator(s.got)
+	parcel := new(chain.Parcel)
+	for i := range uint64(7) {
+		parcel.Points = append(parcel.Points, chain.Point{Shard: s.ID, Position: at.Position + i - 5, Prev: at.Prev, Digest: wire.Sum(entry)})
+	}
+	by.Seal(at.Stream.Incarnation, []*chain.Parcel{parcel})
+	return &evidence.Receipt{Authenticator: parcel.Authenticator(5), Entry: entry}
+}
+
+func (s *suite) receipt(entry []byte) *evidence.Receipt {
+	return s.sealed(s.Signer(s.leader.Member), entry)
+}
+
+func (s *suite) forkBy(by chain.Signer) *evidence.Fork {
+	return &evidence.Fork{A: evidence.TrailOf(s.sealed(by, s.entry(s.got)).Authenticator), B: evidence.TrailOf(s.sealed(by, s.lie).Authenticator)}
+}
+
+func changed[T any](v *T, change func(*T)) *T { change(v); return v }
+
+func (s *suite) receipts() {
+	type receipt = evidence.Receipt
+	genuine, read := s.is("genuine"), func() *receipt { return s.receipt(s.entry(s.got)) }
+	deletion := replica.Request{Op: replica.Delete, Client: s.Client(1), Key: []byte{0, 0xff}, Session: 1 << 60, Seq: 300, Done: 45}
+	s.add("receipt", s.file(read()), genuine, "a read that finds its key, under a path of three siblings")
+	s.add("receipt-put", s.file(s.leader.Receipt(s.wrote)), genuine, "a put with a condition, under an empty path")
+	s.add("receipt-refusal", s.file(s.receipt((&replica.Reply{Request: deletion, Status: replica.Busy}).Append(nil))), genuine, "a refused delete")
+	s.add("receipt-absent", s.file(s.receipt((&replica.Reply{Request: s.Get(s.Key(1, 0)), Status: replica.OK, Index: 2}).Append(nil))), genuine, "a read that finds nothing")
+	s.add("receipt-lie", s.file(s.receipt(s.lie)), genuine, "a false reply, which alone proves no guilt")
+	s.add("receipt-base64", append(base64.StdEncoding.AppendEncode(nil, s.file(read())), '\n'), genuine, "as HTTP gives it")
+	s.add("receipt-other-reply", s.file(changed(read(), func(p *receipt) { p.Entry = s.lie })), invalid("does not match"), "the reply is not the one that was signed")
+	s.add("receipt-no-reply", s.file(s.leader.Receipt(s.put)), invalid("not a reply"), "a signed entry that is no reply")
+	s.add("receipt-wrong-side", s.file(changed(read(), func(p *receipt) { p.Authenticator.Path.Lefts ^= 1 })), invalid("signature is wrong"), "a sibling on the wrong side")
+	s.add("receipt-other-incarnation", s.file(changed(read(), func(p *receipt) { p.Authenticator.Stream.Incarnation[15]++ })), invalid("signature is wrong"), "another incarnation than was signed")
+	s.add("receipt-by-client", s.file(s.sealed(s.Signer(s.Client(0)), s.lie)), invalid("the shard"), "sealed by a client")
+
+	other := chartertest.Draft(5, 5, 5, 4)
+	by := s.Signer(s.leader.Member)
+	by.Union = must(other.Union())
+	s.add("receipt-other-union", evidence.Encode(by.Union, s.sealed(by, s.lie)), invalid("is from union"), "from another union with the same keys")
+	s.add("receipt-other-union-relabelled", s.file(s.sealed(by, s.lie)), invalid("signature is wrong"), "the same, with this union's hash put at the top")
+	a := s.leader.Receipt(s.got)
+	a.Authenticator.Signature = s.Signer(s.leader.Member).Sign(keys.ForLoss, sealDigest(&a.Authenticator))
+	s.add("receipt-other-purpose", s.file(a), invalid("signature is wrong"), "the right digest, signed for another purpose")
+}
+
+func sealDigest(a *chain.Authenticator) wire.Hash {
+	root := a.Path.Root(chain.PositionLeaf(a.Stream.Shard, a.Position, a.Hash()))
+	return wire.Sum(slices.Concat(wire.AppendUint(nil, a.Stream.Server), a.Stream.Incarnation[:], root[:]))
+}
+
+func (s *suite) encodings() {
+	const item = len("ledgerwatch evidence 1\n") + 32 + 1
+	read := s.entry(s.got)
+	file := s.file(s.receipt(read))
+	with := func(b []byte, at int, instead ...byte) []byte { return slices.Concat(b[:at], instead, b[at+1:]) }
+	s.add("receipt-padded-number", with(file, item, file[item]|0x80, 0), invalid("padded"), "the server's ID in two bytes")
+	s.add("receipt-wide-number", with(file, item, file[item]|0x80, 0x80, 0x80, 0x80, 0x10), invalid("out of range"), "the server's ID plus 2^32")
+	s.add("receipt-padded-reply", s.file(s.receipt(with(read, 2, read[2]|0x80, 0))), invalid("padded"), "a padded number inside a reply that is signed so")
+	s.add("receipt-long-reply", s.file(s.receipt(append(slices.Clip(read), 0))), invalid("after the end"), "a signed reply with a byte after it")
+	write := s.entry(s.wrote)
+	s.add("receipt-flag", s.file(s.receipt(with(write, 4+int(write[3])+3, 2))), invalid("neither 0 nor 1"), "a signed reply with 2 for a flag")
+	s.add("receipt-spare-bit", s.file(changed(s.receipt(read), func(p *evidence.Receipt) { p.Authenticator.Path.Lefts |= 8 })), invalid("out of range"), "a bit set for a sibling that is not there")
+	s.add("receipt-cut", file[:len(file)-1], invalid("damaged"), "without its last byte")
+	s.add("receipt-extended", append(slices.Clip(file), 0), invalid("damaged"), "with a zero after it, as if for an empty list of moves")
+	s.add("receipt-kind", with(file, item-1, 7), invalid("no known kind"), "an unknown kind")
+	s.add("receipt-format", with(file, item-35, '2'), invalid("not a Ledgerwatch"), "another format's first line")
+	at := s.leader.Authenticator(s.got)
+	s.add("receipt-position-0", s.file(&evidence.Receipt{Authenticator: s.Signer(s.leader.Member).Authenticate(at.Stream, 0, at.Prev, at.Digest), Entry: read}), invalid("position 0"), "signed at position 0")
+}
+
+// eighth is a point of order 8.
+var eighth = must(new(edwards25519.Point).SetBytes(must(hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"))))
+
+// signatures adds forks, one of whose seals the server has crafted.
+func (s *suite) signatures() {
+	scalar := func(parts ...[]byte) *edwards25519.Scalar {
+		h := sha512.Sum512(slices.Concat(parts...))
+		return must(new(edwards25519.Scalar).SetUniformBytes(h[:]))
+	}
+	by, fork := s.Signer(s.leader.Member), s.forkBy(s.Signer(s.leader.Member))
+	expanded, public, digest := sha512.Sum512(by.Key.Standard().Seed()), by.Key.Public().Bytes(), sealDigest(&fork.B.To)
+	secret := must(new(edwards25519.Scalar).SetBytesWithClamping(expanded[:32]))
+	message := slices.Concat([]byte("ledgerwatch/1 seal\x00"), by.Union[:], digest[:])
+	craft := func(nonce *edwards25519.Scalar, r []byte) []byte {
+		return slices.Concat(r, new(edwards25519.Scalar).MultiplyAdd(scalar(r, public[:], message), secret, nonce).Bytes())
+	}
+	add := func(name string, signature []byte, want outcome, cofactorless bool, about string) {
+		if ed25519.Verify(public[:], message, signature) != cofactorless {
+			s.t.Errorf("%s: the standard library does not judge it as the case says", name)
+		}
+		fork.B.To.Signature = keys.Signature(signature)
+		s.add(name, s.file(fork), want, about)
+	}
+	nonce, zero, guilty, wrong := scalar([]byte("nonce")), edwards25519.NewScalar(), s.is("guilty"), invalid("signature is wrong")
+	r := new(edwards25519.Point).ScalarBaseMult(nonce)
+	add("fork-r-mixed-order", craft(nonce, new(edwards25519.Point).Add(r, eighth).Bytes()), guilty, false, "R has a part of order 8: cofactorless verification refuses it, wrongly")
+	add("fork-r-small-order", craft(zero, eighth.Bytes()), guilty, false, "R is of order 8: cofactorless verification refuses it, wrongly")
+	add("fork-r-identity", craft(zero, edwards25519.NewIdentityPoint().Bytes()), guilty, true, "R is the identity: a verifier that bans small orders refuses it, wrongly")
+	add("fork-r-above-p", craft(zero, slices.Concat([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})), wrong, false, "R is the identity with y = p + 1: ZIP 215 accepts it, wrongly")
+	add("fork-r-negative-zero", craft(zero, slices.Concat([]byte{1}, make([]byte, 30), []byte{0x80})), wrong, false, "R is the identity with its top bit set: ZIP 215 accepts it, wrongly")
+	add("fork-r-off-curve", craft(zero, slices.Concat([]byte{2}, make([]byte, 31))), wrong, false, "R is not on the curve")
+
+	signature := craft(nonce, r.Bytes())
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	slices.Reverse(signature[32:])
+	order.Add(order, new(big.Int).SetBytes(signature[32:])).FillBytes(signature[32:])
+	slices.Reverse(signature[32:])
+	add("fork-s-plus-l", signature, wrong, false, "S has had L added")
+}
+
+func (s *suite) forks() {
+	type fork = evidence.Fork
+	by, guilty := s.Signer(s.leader.Member), s.is("guilty")
+	plain := func() *fork { return s.forkBy(by) }
+	offset := func() *fork {
+		replay := must(s.leader.Segment(1, s.got).Replay(s.Checker))
+		return replay.Contradicts(new(s.leader.Branch(s.wrote-1, s.lie).Authenticator(s.wrote)))
+	}
+	// moved is the fork whose second side is signed at another place.
+	moved := func(change func(*chain.Authenticator)) []byte {
+		f := plain()
+		a := changed(&f.B.To, change)
+		f.B = evidence.TrailOf(s.Signer(a.Stream.Server).Authenticate(a.Stream, a.Position, a.Prev, a.Digest))
+		return s.file(f)
+	}
+	apart := invalid("not about one position")
+	s.add("fork", s.file(plain()), guilty, "two authenticators for one position")
+	s.add("fork-trail", s.file(offset()), guilty, "an authenticator, and a trail to a later one")
+	s.add("fork-trail-broken", s.file(changed(offset(), func(f *fork) { f.B.Digests[0][0]++ })), invalid("does not lead"), "a digest in the trail is changed")
+	s.add("fork-invented-hash", s.file(changed(plain(), func(f *fork) { f.B.To = f.A.To })), invalid("does not lead"), "one authenticator, claimed for two hashes")
+	s.add("fork-agrees", s.file(changed(plain(), func(f *fork) { f.B = evidence.TrailOf(s.leader.Authenticator(s.got)) })), invalid("agree"), "two seals on one hash")
+	s.add("fork-two-positions", moved(func(a *chain.Authenticator) { a.Position++ }), apart, "different positions")
+	s.add("fork-two-incarnations", moved(func(a *chain.Authenticator) { a.Stream.Incarnation[15]++ }), apart, "different incarnations, as after a restart from a backup")
+	s.add("fork-two-servers", moved(func(a *chain.Authenticator) { a.Stream.Server = s.Servers[1].Member }), apart, "different servers")
+	s.add("fork-two-shards", moved(func(a *chain.Authenticator) {
+		a.Stream.Shard = slices.DeleteFunc(slices.Clone(s.c.ShardsOf(by.Member)), func(id charter.Shard) bool { return id == s.ID })[0]
+	}), apart, "different shards")
+	by.Key = s.Signer(s.Servers[1].Member).Key
+	s.add("fork-framed", s.file(plain()), invalid("signature is wrong"), "signed with another server's key")
+	s.add("fork-not-held", s.file(s.forkBy(s.Signer(s.c.Outside(s.ID)[0]))), invalid("the shard"), "by a server that never held the shard").Basic = "guilty"
+}
+
+// under adds a charter, and a case for the plain fork under it.
+func (s *suite) under(name string, file []byte, want outcome, about string) {
+	s.files["charter-"+name+".json"] = file
+	s.again("fork", "charter-"+name+".json", want, about)
+}
+
+func (s *suite) charters() {
+	type draft = charter.Draft
+	edit := func(change func(*draft)) []byte { return changed(s.c.Draft(), change).Encode() }
+	s.under("quorum", must(json.Marshal(changed(s.c.Draft(), func(d *draft) {
+		delete(d.Signatures, "f1")
+		d.Scatter, d.Limits.Grace, d.Limits.Absence = charter.DefaultScatter, charter.Duration(charter.DefaultGrace), charter.Duration(charter.DefaultAbsence)
+	}))), s.is("guilty"), "the same union: on one line, with defaults spelt out, and signed by four firms of five")
+	s.under("no-quorum", edit(func(d *draft) { delete(d.Signatures, "f1"); delete(d.Signatures, "f2") }), none("3 of the 4"), "three firms of five have signed")
+	s.under("stranger", edit(func(d *draft) { d.Signatures["f6"] = d.Signatures["f1"]; delete(d.Signatures, "f1") }), none("not one of its firms"), "a signature by no firm")
+	s.under("changed", edit(func(d *draft) { d.Servers[0].Key = chartertest.Key("thief").Public().String() }), none("not on these terms"), "a key was changed after the signing")
+	s.under("repeated-field", bytes.Replace(s.c.File(), []byte("{"), []byte(`{"shards": 1,`), 1), none("repeated"), "a field is given twice")
+
+	c, _ := chartertest.New(4, 8, 1, 200, func(d *draft) {
+		d.Name, d.Scatter = "Kaj & Søn", 6
+		d.Limits = charter.DraftLimits{Retention: charter.Duration(90 * time.Minute), Patience: charter.Duration(1500 * time.Millisecond), Absence: charter.Duration(time.Minute)}
+		d.Access = []charter.Rule{{Prefix: "trade/", Read: []string{charter.Everyone}, Write: []string{"f1", "c1"}}, {Prefix: ""}}
+	})
+	s.files["charter-rules.json"] = c.File()
+	holder := c.Member(c.Seats(s.ID)[0])
+	s.add("fork-rules", evidence.Encode(c.Union(), s.forkBy(signer(c, holder.ID))), outcome{"guilty", holder.Name, ""}, "another union, with limits and access rules").Charter = "charter-rules.json"
+	s.again("fork", "charter-rules.json", invalid("is from union"), "the wrong union's charter")
+}
+
+func (s *suite) deviations() {
+	type segment = evidence.Segment
+	guilty := s.is("guilty")
+	lie := func() *segment { return s.leader.Branch(s.got-1, s.lie).Segment(2, s.got) }
+	forged := must(replica.ParseInput(s.entry(s.put)))
+	forged.Requests[0].Value[0]++
+	s.add("deviation", s.file(lie()), guilty, "a false reply, in a segment that begins with a checkpoint")
+	s.add("deviation-forged-write", s.file(s.leader.Branch(s.put-1, forged.Append(nil)).Segment(1, s.put)), guilty, "a write that its client did not sign")
+	s.add("deviation-false-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) {
+		d.Full.Senders[0].Signature[0]++
+		d.SignFull(s.Signer(s.leader.Member))
+	})), guilty, "a full form with a message that its sender did not sign")
+	s.add("deviation-framed-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) { d.Full.Senders[0].Signature[0]++ })), invalid("full form's signature"), "the same change, made by someone else")
+	s.add("deviation-honest", s.file(s.leader.Segment(2, s.put)), invalid("just what the rules require"), "an honest log, cut off after a request")
+	s.add("deviation-entry-dropped", s.file(changed(lie(), func(d *segment) { d.Entries = slices.Delete(d.Entries, 3, 4) })), invalid("do not hash"), "an entry is left out")
+	s.add("deviation-unknown-rules", s.file(s.leader.Branch(0, []byte{byte(replica.KindOpen), 100}).Segment(1, 1)), none("unknown rules"), "rules version 100")
+}
+
+func (s *suite) challenges() {
+	type answer = evidence.Answer
+	accused, target := s.Signer(s.leader.Member), s.leader.Authenticator(s.got)
+	resident, outside := s.Signer(s.Servers[1].Member), s.Signer(s.c.Outside(s.ID)[0])
+	challenge := func(audit *evidence.AuditDemand, send *evidence.SendDemand) *evidence.Challenge {
+		ch := &evidence.Challenge{Accused: accused.Member, Shard: s.ID, Audit: audit, Send: send}
+		ch.Sign(s.Signer(s.Client(0)))
+		ch.Tried = []evidence.Word{evidence.Say(outside, keys.ForTried, ch.ID())}
+		return ch
+	}
+	asked := map[string]*evidence.Challenge{
+		"challenge-audit": challenge(&evidence.AuditDemand{Target: target, From: 2, Owed: s.leader.Receipt(s.got)}, nil),
+		"challenge-send":  challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{[]byte("f2 pays f3 EUR 100")}}),
+	}
+	open, cleared, loss := s.is("open"), s.is("cleared"), evidence.Admit(accused, target.Stream, 0)
+	s.add("loss", s.file(loss), s.is("genuine"), "an admission of loss")
+	s.add("loss-by-another", s.file(evidence.Admit(resident, target.Stream, 0)), invalid("not signed"), "signed by another server")
+	s.add("challenge-audit", s.file(asked["challenge-audit"]), open, "for the log on which a reply rests")
+	s.add("challenge-send", s.file(asked["challenge-send"]), open, "to log a write")
+	s.add("challenge-no-value", s.file(challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{nil}})), invalid("do not match"), "to log a write without its value")
+	s.add("challenge-backwards", s.file(challenge(&evidence.AuditDemand{Target: target, From: s.got}, nil)), invalid("ends before"), "for the log beyond its target")
+
+	answers := func(to, name string, a *answer, want outcome, about string) {
+		a.Challenge = asked[to].ID()
+		s.files[name+".answer"] = s.file(a)
+		s.again(to, founding, want, about).Answer = name + ".answer"
+	}
+	releases := func(a, b chain.Signer) []evidence.Release {
+		return []evidence.Release{evidence.NewRelease(a, target.Stream, s.got), evidence.NewRelease(b, target.Stream, s.got)}
+	}
+	answers("challenge-send", "logged", &answer{Logged: new(s.leader.Authenticator(s.put))}, cleared, "the entry that logs it")
+	answers("challenge-send", "logged-another", &answer{Logged: &target}, invalid("not the input"), "another entry")
+	answers("challenge-audit", "segment", &answer{Segment: s.leader.Full(2, s.got)}, cleared, "the full form")
+	answers("challenge-audit", "segment-short", &answer{Segment: s.leader.Full(2, s.put)}, invalid("stops short"), "a full form that stops short")
+	answers("challenge-audit", "segment-false", &answer{Segment: s.leader.Branch(s.got-1, s.lie).Full(2, s.got)}, s.is("guilty"), "a full form that deviates")
+	answers("challenge-audit", "releases", &answer{Releases: releases(resident, outside)}, cleared, "two releases")
+	answers("challenge-audit", "releases-one-firm", &answer{Releases: releases(resident, resident)}, invalid("one firm"), "one release twice")
+	answers("challenge-audit", "loss", &answer{Loss: loss}, open, "a loss that nobody bears out")
+	answers("challenge-audit", "loss-borne-out", &answer{Loss: loss, BorneOut: evidence.BearOut(resident, s.leader.Receipt(s.got))}, cleared, "a loss that a resident bears out")
+}
+
+func (s *suite) amendments() {
+	type draft = charter.Draft
+	name := s.leader.Name()
+	c := chartertest.Amended(s.c, chartertest.AddClient("c6", "f1"), chartertest.AddServer("s6", s.c.FirmName(s.c.Member(s.leader.Member).Firm)),
+		charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "trade/", Read: []string{"f2"}, Write: []string{"c6"}}}})
+	c = chartertest.Amended(c, chartertest.RotateKey(c, name), chartertest.Close(c, s.leader.Member, s.leader.Incarnation()))
+	s.under("amended", c.File(), s.is("guilty"), "old evidence, after two amendments that add members and rotate this server's key")
+	edit := func(change func(*draft)) []byte { return changed(c.Draft(), change).Encode() }
+	s.under("amendment-changed", edit(func(d *draft) { d.Amendments[0].Changes[1].Key = chartertest.Key("thief").Public().String() }), none("not on these terms"), "a key in an amendment was changed")
+	s.under("amendment-skipped", edit(func(d *draft) { d.Amendments = d.Amendments[1:]; d.Amendments[0].Number = 1 }), none("not on these terms"), "the second amendment poses as the first")
+	s.under("amendment-no-quorum", edit(func(d *draft) { delete(d.Amendments[1].Signatures, "f2"); delete(d.Amendments[1].Signatures, "f3") }), none("3 of the 4"), "three firms of five have signed an amendment")
+	s.under("amendment-without-owner", edit(func(d *draft) { delete(d.Amendments[0].Signatures, "f1") }), none("must sign it too"), "a quorum gives a firm a member that it did not sign for")
+
+	// Every firm signs these, so that only the key is at fault.
+	enrolling := func(key []byte) []byte {
+		a := charter.Amendment{Number: 1, Changes: []charter.Change{{Kind: charter.AddClient, Name: "c6", Firm: "f1", Key: hex.EncodeToString(key)}}}
+		for _, f := range s.c.Draft().Firms {
+			must(0, s.c.Sign(&a, chartertest.Key(f.Name)))
+		}
+		return changed(s.c.Draft(), func(d *draft) { d.Amendments = []charter.Amendment{a} }).Encode()
+	}
+	s.under("key-identity", enrolling(edwards25519.NewIdentityPoint().Bytes()), none("weak"), "a key is the identity")
+	s.under("key-mixed-order", enrolling(new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), eighth).Bytes()), none("weak"), "a key has a part of order 8")
+	// MOVES
+}
