@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -39,7 +40,24 @@ func (c *Client) AuditReceipt(ctx context.Context, receiptFile []byte, progress 
 	return c.audit(ctx, receipt.Authenticator, receipt, nil, progress)
 }
 
-// AuditShard audits all that a server retains of a shard.
+// catchUpFor is how long CatchUp waits for servers that know another charter.
+const catchUpFor = 2 * time.Second
+
+// CatchUp learns from the servers whatever amendments and moves the client's charter
+// lacks, as an audit needs them all. It gives up on any server after a few seconds.
+func (c *Client) CatchUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpFor)
+	defer cancel()
+	_ = c.await(ctx, func() { c.session.Refresh() }, func() bool {
+		known := c.Charter()
+		return c.session.Refreshed() && !slices.ContainsFunc(known.Servers(), func(id charter.ID) bool {
+			status, _, reachable := c.session.StatusOf(id)
+			return reachable && status.Summary.Charter != known.Digest()
+		})
+	})
+}
+
+// AuditShard audits all that a server retains of a shard that it holds or has held.
 func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Shard, progress func(Audit)) (*Audit, error) {
 	id, err := c.holder(server, shard)
 	if err != nil {
@@ -52,28 +70,29 @@ func (c *Client) AuditShard(ctx context.Context, server string, shard charter.Sh
 	return c.audit(ctx, head, nil, nil, progress)
 }
 
-// holder returns the server of that name, if it holds the shard.
+// holder returns the server of that name, if it holds or has held the shard.
 func (c *Client) holder(server string, shard charter.Shard) (charter.ID, error) {
 	m := c.Charter().Named(server)
 	if m == nil || !m.Server {
 		return 0, fmt.Errorf("%w: the charter has no server %q", ErrInvalid, server)
 	}
-	if _, holds := c.Charter().SeatOf(shard, m.ID); !holds {
+	if _, holds := c.Charter().Held(shard, m.ID); !holds {
 		held := c.Charter().ShardsOf(m.ID)
 		return 0, fmt.Errorf("%w: %s does not hold shard %d; it holds %d shards, such as %v", ErrInvalid, server, shard, len(held), held[:min(len(held), 8)])
 	}
 	return m.ID, nil
 }
 
-// heads asks a shard's seats for a server's latest authenticator, and gives those
+// heads asks a server and its residents for its latest authenticator, and gives those
 // that are silent a second. It returns the server's own or else a witness's, and
-// also what each seat showed.
+// also what each of the three showed.
 func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Shard) (chain.Authenticator, map[charter.ID]chain.Authenticator, error) {
 	var head chain.Authenticator
 	var askAt time.Duration
 	shown := map[charter.ID]chain.Authenticator{}
 	err := c.await(ctx, func() {}, func() bool {
-		seats := c.Charter().Seats(shard)
+		residents := c.Charter().Residents(shard, server)
+		seats := [...]charter.ID{server, residents[0], residents[1]}
 		for _, id := range seats {
 			if a := c.session.TakeHead(id, server, shard); a != nil {
 				if shown[id] = *a; id == server || len(shown) == 1 {

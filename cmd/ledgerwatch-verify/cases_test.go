@@ -359,5 +359,40 @@ func (s *suite) amendments() {
 	}
 	s.under("key-identity", enrolling(edwards25519.NewIdentityPoint().Bytes()), none("weak"), "a key is the identity")
 	s.under("key-mixed-order", enrolling(new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), eighth).Bytes()), none("weak"), "a key has a part of order 8")
-	// MOVES
+	s.again("challenge-audit", "charter-amended.json", outcome{"cleared", name, "by an amendment"}, "a loss that an amendment accepts").Answer = "loss.answer"
+
+	// The newest key of the leader's name takes its seat, and then the added server.
+	heir, added := c.Named(name).ID, c.Named("s6").ID
+	moved := chartertest.Moved(chartertest.Moved(c, s.ID, 0, heir), s.ID, 0, added)
+	s.files["charter-moved.json"] = moved.File()
+	const amended = "charter-amended.json"
+	forkBy := func(id charter.ID) *evidence.Fork { return s.forkBy(signer(moved, id)) }
+	withMoves := func(moves []charter.Move) []byte {
+		return wire.AppendList(s.file(forkBy(added)), moves, (*charter.Move).Append)
+	}
+	basic := func(v *vector, charterFile, verdict string) { v.Charter, v.Basic = charterFile, verdict }
+	guilty := outcome{"guilty", "s6", ""}
+	s.again("fork", "charter-moved.json", s.is("guilty"), "old evidence, after the server's seat has moved")
+	s.again("deviation", "charter-moved.json", s.is("guilty"), "an old deviation, after amendments and moves")
+	s.add("fork-rotated", evidence.File(moved, forkBy(heir)), s.is("guilty"), "under a rotated key, with the moves at the end").Charter = amended
+	s.add("fork-moved", evidence.File(moved, forkBy(added)), guilty, "by an added server, with the moves that seated it at the end").Charter = amended
+	s.again("fork-moved", "charter-moved.json", guilty, "the same, when the charter has the moves too")
+	s.again("fork-moved", founding, invalid("needs amendments"), "the same, when the charter lacks the amendments")
+	s.add("receipt-moved", evidence.File(moved, s.sealed(signer(moved, added), s.lie)), outcome{"genuine", "s6", ""}, "by an added server, with moves").Charter = amended
+	s.add("fork-moves-absent", s.file(forkBy(added)), guilty, "by an added server, whose moves are in the charter alone").Charter = "charter-moved.json"
+	basic(s.again("fork-moves-absent", amended, invalid("never held"), "the same, when nothing shows that it held the shard"), amended, "guilty")
+	basic(s.add("fork-move-skipped", withMoves(moved.Moves(s.ID)[1:]), invalid("unknown roster"), "the first move is left out"), amended, "guilty")
+	moves := moved.Moves(s.ID)
+	moves[1].Consents[1] = moves[1].Consents[0]
+	basic(s.add("fork-move-one-consent", withMoves(moves), invalid("lacks the consent"), "one stayer has not consented"), amended, "guilty")
+	moves[1].Seat = charter.Seats
+	s.add("fork-move-malformed", withMoves(moves), invalid("out of range"), "a move of seat 3").Charter = amended
+	old := signer(c, s.leader.Member)
+	old.Member = heir
+	s.add("fork-rotated-old-key", evidence.File(moved, s.forkBy(old)), invalid("signature is wrong"), "the old key signs for the new ID").Charter = amended
+
+	edition := replica.EditionOf(c, s.ID)
+	adopts := (&replica.Input{Kind: replica.KindEdition, Edition: &edition}).Append(nil)
+	s.add("deviation-amended", s.file(s.leader.Branch(s.put-1, adopts, s.lie).Segment(2, s.put+1)), s.is("guilty"), "a false entry, after the log has named two amendments").Charter = amended
+	s.again("deviation-amended", founding, none("too old"), "the same, when the charter lacks them")
 }

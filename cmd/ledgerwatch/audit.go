@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +38,7 @@ server leaves open. The proof or challenge is saved as a file.`,
 		if (len(args) == 1) == flags.Changed("server") {
 			return usageError("give either a receipt, or --server and --shard")
 		}
-		c, cl, err := m.openClient(cmd)
+		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
 			return err
 		}
@@ -54,7 +55,7 @@ server leaves open. The proof or challenge is saved as a file.`,
 		if err != nil {
 			return err
 		}
-		r, err := concludeAudit(c, m.charter, audit, *out)
+		r, err := concludeAudit(cl.Charter(), m.charter, audit, *out)
 		if err != nil {
 			return err
 		}
@@ -66,6 +67,19 @@ server leaves open. The proof or challenge is saved as a file.`,
 		return cmp.Or(report(cmd, r, r.Text), findings[r.Verdict])
 	}
 	return cmd
+}
+
+// openAuditor is openClient with the newest charter that the servers know. Seats move
+// with nobody's help, so a file is often behind.
+func (m *member) openAuditor(cmd *cobra.Command) (*charter.Charter, *client.Client, error) {
+	c, cl, err := m.openClient(cmd)
+	if err != nil {
+		return nil, nil, err
+	}
+	if cl.CatchUp(cmd.Context()); cl.Charter().Version() > c.Version() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s lacks amendments that ledgerwatch-verify may need: add them with `ledgerwatch charter fetch`\n", m.charter)
+	}
+	return cl.Charter(), cl, nil
 }
 
 func auditReceipt(ctx context.Context, c *charter.Charter, cl *client.Client, path string, progress func(client.Audit)) (*client.Audit, error) {
@@ -95,11 +109,11 @@ func checkSeat(c *charter.Charter, server string, shard charter.Shard) error {
 	if uint64(shard) >= uint64(c.Shards()) {
 		return fmt.Errorf("there is no shard %d: choose from 0 to %d", shard, c.Shards()-1)
 	}
+	if m := c.Named(server); m != nil && slices.Contains(c.EverHeld(m.ID), shard) {
+		return nil
+	}
 	var holders []string
 	for _, id := range c.Seats(shard) {
-		if c.Member(id).Name == server {
-			return nil
-		}
 		holders = append(holders, c.Member(id).Name)
 	}
 	return fmt.Errorf("no server named %q holds shard %d: choose from %v", server, shard, holders)

@@ -120,7 +120,7 @@ Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 		if err != nil {
 			return err
 		}
-		c, cl, err := m.openClient(cmd)
+		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 		} else if err != nil {
 			r.Text = fmt.Sprintf("%s\nNo answer came this time either: %v.\n", v.Text, err)
 		} else {
-			if v, err = evidence.Judge(c, challenge, answer); err != nil {
+			if v, err = evidence.Judge(cl.Charter(), challenge, answer); err != nil {
 				return err
 			}
 			r.File = cmp.Or(*out, args[0]+".answer")

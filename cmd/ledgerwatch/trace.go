@@ -29,12 +29,12 @@ Exit status: 0 if the log replays cleanly, 7 for a proof, and 8 for a challenge 
 the server leaves open. Then trace the key on another replica, with --server.`,
 	})
 	m, flags, options := memberFlags(cmd, "client"), cmd.Flags(), client.TraceOptions{}
-	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask (default the shard's leader)")
+	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask, or a former one (default the shard's leader)")
 	flags.IntVar(&options.Limit, "limit", client.DefaultTraceLimit, "show only the newest `N` writes")
 	out := flags.StringP("out", "o", "", "the `FILE` for a proof or open challenge (default SERVER-HASH.evidence)")
 	timeout := flags.Duration("timeout", time.Hour, "how long the whole trace may take")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, cl, err := m.openClient(cmd)
+		c, cl, err := m.openAuditor(cmd)
 		if err != nil {
 			return err
 		}
@@ -52,6 +52,7 @@ the server leaves open. Then trace the key on another replica, with --server.`,
 		if err != nil {
 			return err
 		}
+		c = cl.Charter()
 		r := traceReport{Key: key, Writes: t.Writes, Count: t.Count, Seen: t.Seen, Now: currentOf(c, t.Now)}
 		for _, id := range c.Seats(t.Shard) {
 			r.Replicas = append(r.Replicas, c.Member(id).Name)
@@ -117,7 +118,7 @@ func (r *traceReport) String() string {
 	if r.Count > len(r.Writes) {
 		text += fmt.Sprintf("Only the newest %d are shown: raise --limit for more.\n", len(r.Writes))
 	}
-	if len(r.Seen) > 1 || r.Audit.Lost || r.Audit.Verdict != "clean" {
+	if len(r.Seen) != 1 || r.Seen[0].First > 1 && !r.Audit.Released || r.Audit.Lost || r.Audit.Verdict != "clean" {
 		text += "Another replica may show what this one does not: choose it with --server.\n"
 	}
 	return text + r.Audit.Text
