@@ -112,3 +112,19 @@ func TestAudits(t *testing.T) {
 		}
 	}
 }
+
+func TestATraceNeedsNoNewCharter(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	sh.write("old.json", sh.read("union.json"))
+	sh.write("rules.json", []byte(`[{"prefix": "trade/", "read": ["f1"], "write": ["f1"]}]`))
+	sh.ok("charter amend union.json set-access rules.json")
+	sh.agree()
+	sh.serve()
+	sh.ok("put trade/17 settled")
+	// This client may not read the key, and the log holds no value.
+	if out := sh.want(0, "trace trade/17 --charter old.json --key c2.key", "charter fetch"); strings.Contains(out, "A read finds") {
+		t.Errorf("the trace has read the key:\n%s", out)
+	}
+	sh.until("trace trade/17 --charter old.json --key c2.key", func(out string) bool { return strings.Contains(out, "c1 of f1") })
+}

@@ -256,3 +256,15 @@ func TestLeavingServerHandsOver(t *testing.T) {
 	u.start(u.seats[0], disk, 2)
 	u.expectHealth()
 }
+
+func TestAnOldCharterIsNoGroundForSuspicion(t *testing.T) {
+	u := newUnion(t, longRetention)
+	u.amend(chartertest.AddClient("newcomer", "f1"))
+	u.readOften(1)
+	u.startClient(99) // with the founding charter
+	audit := witness.StartAudit(u.session.Docket(), u.head(0), nil, func() {})
+	u.await(patience, "the audit ends", func() bool { return audit.Done })
+	if !u.allTrusted() {
+		t.Fatalf("somebody is distrusted\n%s", u)
+	}
+}

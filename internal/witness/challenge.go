@@ -234,6 +234,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
 			if err != nil {
 				d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
+				d.Inquire(from) // it may rest on amendments or moves that this member lacks
 			} else if d.cases[p.id] == p {
 				d.settle(p, answer, outcome)
 			}
