@@ -58,7 +58,7 @@ func TestEveryChange(t *testing.T) {
 	}
 	sh.want(exitError, "charter sign union.json --key f4.key", "nothing to sign")
 
-	sh.want(0, "charter amend union.json waive-voucher 0 s1 --accept-possible-loss", "MAY BE LOST")
+	sh.want(0, "charter amend union.json waive-voucher 0 s1 --accept-possible-loss", "MAY BE LOST.\nShard 0 would go on without the copy at s1.\n1 of")
 	if c = sh.agree(); c.Seats(0) != [3]charter.ID{c.Named("s5").ID, 2, 3} {
 		t.Errorf("the waiver seats %v", c.Seats(0))
 	}

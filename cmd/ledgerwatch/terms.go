@@ -140,7 +140,18 @@ func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]char
 
 func describePending(s standing, a *charter.Amendment) string {
 	moving := seatsApart(s.now, s.now.Home, s.proposed.Home)
-	return fmt.Sprintf("Proposed, as amendment %d:\n%s%d of the %d seats would move.\n", a.Number, describeChanges(s.now, a.Changes), moving, charter.Seats*s.now.Shards())
+	text := fmt.Sprintf("Proposed, as amendment %d:\n%s", a.Number, describeChanges(s.now, a.Changes))
+	for _, ch := range a.Changes {
+		if ch.Kind != charter.WaiveVoucher {
+			continue
+		}
+		for _, id := range s.now.Seats(ch.Shard) {
+			if _, stays := s.proposed.SeatOf(ch.Shard, id); !stays {
+				text += fmt.Sprintf("Shard %d would go on without the copy at %s.\n", ch.Shard, s.now.Member(id).Name)
+			}
+		}
+	}
+	return fmt.Sprintf("%s%d of the %d seats would move.\n", text, moving, charter.Seats*s.now.Shards())
 }
 
 func describeServers(c *charter.Charter) string {
