@@ -255,7 +255,10 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 		}
 		var value []byte
 		if replica.Op(e.Write[0]) == replica.Put {
-			value = s.value(m.Index + 1 + uint64(i))
+			var err error
+			if value, err = s.state.Logged(m.Index + 1 + uint64(i)); err != nil {
+				s.n.fail(err)
+			}
 		}
 		item.Values = append(item.Values, value)
 	}

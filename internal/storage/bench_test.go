@@ -103,7 +103,7 @@ func BenchmarkState(b *testing.B) {
 				commit, size := committer(b, l.disk), 0
 				for b.Loop() {
 					l.root(16)
-					size += l.disk.(*pebbleDisk).batch.Len()
+					size += len(l.disk.(*fileDisk).pending.bytes)
 					commit()
 				}
 				b.ReportMetric(float64(size)/float64(b.N)/128, "disk-B/write")
@@ -113,7 +113,7 @@ func BenchmarkState(b *testing.B) {
 }
 
 // BenchmarkSustained writes 1 KiB values to 8 shards as fast as it can, and
-// reports what Pebble makes of it. Run it for some tens of seconds.
+// reports what the disk makes of it. Run it for some tens of seconds.
 func BenchmarkSustained(b *testing.B) {
 	store, value := benchStore(b), make([]byte, 1024)
 	var loads []*load
@@ -127,12 +127,15 @@ func BenchmarkSustained(b *testing.B) {
 		commit()
 		worst = max(worst, time.Since(start))
 	}
-	m := store.disk.(*pebbleDisk).db.Metrics()
+	d, size := store.disk.(*fileDisk), int64(0)
+	for _, n := range d.files.sizes() {
+		size += n
+	}
+	m := d.index.Metrics()
 	total := m.Total()
 	b.ReportMetric(float64(128*b.N)/b.Elapsed().Seconds(), "writes/s")
-	b.ReportMetric(float64(m.WAL.BytesWritten)/1e6/b.Elapsed().Seconds(), "log-MB/s")
-	b.ReportMetric(total.WriteAmp(), "write-amp")
-	b.ReportMetric(float64(m.DiskSpaceUsage())/1e6, "disk-MB")
+	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/1e6, "index-written-MB")
+	b.ReportMetric(float64(size+int64(m.DiskSpaceUsage()))/1e6, "disk-MB")
 	b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
 }
 

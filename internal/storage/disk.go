@@ -24,7 +24,8 @@ type View interface {
 }
 
 // A Disk is an ordered map with atomic, durable batches. Its reads see the
-// writes that are not committed yet, and its writes copy their arguments.
+// writes that are not committed yet, and its writes copy their arguments. A key is not
+// empty, does not begin with 0xff, and is no longer than bulkLength allows.
 type Disk interface {
 	Reader
 	Set(key, value []byte)

@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -45,10 +44,7 @@ func newTestDisk(pebble bool) *testDisk {
 	return d
 }
 
-// open uses tiny write buffers, so that tests reach files and compactions.
-func (d *testDisk) open() {
-	d.Disk = got(OpenDisk("/var/data", Options{FS: d.fs, MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler)}))
-}
+func (d *testDisk) open() { d.Disk = got(OpenDisk(testDir, tiny(d.fs))) }
 
 func (d *testDisk) crash(cfg vfs.CrashCloneCfg) {
 	if d.fs == nil {
@@ -155,7 +151,7 @@ func TestLockedOrDamagedDirectory(t *testing.T) {
 func TestFailedSyncIsReported(t *testing.T) {
 	var failing atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
+		if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".batches") {
 			return errorfs.ErrInjected
 		}
 		return nil

@@ -26,6 +26,11 @@ import (
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
 
+const (
+	rowNode  = 'n'
+	rowValue = 'v'
+)
+
 var placesKey = []byte{'x'}
 
 func shardKey(prefix byte, shard charter.Shard, rest ...byte) []byte {
@@ -41,10 +46,10 @@ func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)
 // beyond returns a key above all that extend prefix by a letter or by numbers.
 func beyond(prefix []byte) []byte { return append(numbered(owned(prefix), 1<<64-1), 0xff) }
 
-func nodeKey(place uint64) []byte { return numbered(append(make([]byte, 0, 9), 'n'), place) }
+func nodeKey(place uint64) []byte { return numbered(append(make([]byte, 0, 9), rowNode), place) }
 
 func slotKey(shard charter.Shard, revision uint64) []byte {
-	return numbered(shardKey('v', shard), revision)
+	return numbered(shardKey(rowValue, shard), revision)
 }
 
 func rootKey(shard charter.Shard, ordinal uint64) []byte {
@@ -62,7 +67,7 @@ func stagingKey(shard charter.Shard) []byte { return shardKey('x', shard, 's') }
 func asidePrefix(shard charter.Shard) []byte { return append(stagingKey(shard), 'a') }
 
 func damaged(key []byte, err error) error {
-	return fmt.Errorf("the disk holds nonsense at key %x; restart with an empty directory: %w", key, err)
+	return damage("key %x holds nonsense (%v)", key, err)
 }
 
 // decode reads the value of a key, and reports whether there is one.

@@ -106,7 +106,7 @@ func (m *logMachine) start(t *rapid.T) {
 func anyShard(t *rapid.T) int { return rapid.IntRange(0, len(logShards)-1).Draw(t, "shard") }
 
 func (m *logMachine) Append(t *rapid.T) {
-	i, size := anyShard(t), rapid.SampledFrom([]int{1, 50, 50, 200, 200, 5000, 70_000, journalBytes / 3}).Draw(t, "size")
+	i, size := anyShard(t), rapid.SampledFrom([]int{1, 50, 50, 200, 200, 5000, 70_000, 1 << 20}).Draw(t, "size")
 	entry := m.random(size)
 	m.note(i, entry, nil)
 	m.shards[i].Append(entry, nil)
@@ -240,8 +240,7 @@ func (m *logMachine) checkNothingLeaks(t *rapid.T) {
 	}
 	m.log.EndBatch()
 	m.log.DropSeals()
-	m.log.sort()
-	for kind, want := range map[byte]int{rowSeals: 0, rowJournal: 0, rowPiece: len(logShards), rowCheckpoint: len(logShards)} {
+	for kind, want := range map[byte]int{rowSeals: 0, rowPiece: len(logShards), rowCheckpoint: len(logShards)} {
 		if rows := len(contents(m.disk, string(kind), string(kind+1), 1000)); rows != want {
 			t.Fatalf("%d rows of kind %c are left, want %d", rows, kind, want)
 		}
@@ -269,10 +268,8 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	log, shards, _ := OpenLog(disk, logShards[:1])
 	s := shards[0]
 	s.AppendOpening([]byte("opening"), chain.Incarnation{1})
-	for i := range 6 {
-		if s.Append([]byte("entry"), nil); i < 3 {
-			s.Flush()
-		}
+	for range 6 {
+		s.Append([]byte("entry"), nil)
 		log.EndBatch()
 	}
 	flush(disk)
@@ -283,14 +280,14 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	}
 	unopened := disk.Clone()
 	unopened.Delete(positionRow(rowOpening, 0, 1))
-	if _, _, err := OpenLog(unopened, logShards[1:]); !errors.Is(err, errDamaged) {
-		t.Errorf("with records of a shard that was never opened: %v", err)
+	if _, _, err := OpenLog(unopened, logShards[:1]); !errors.Is(err, errDamaged) {
+		t.Errorf("without its opening: %v", err)
 	}
 
 	holed := disk.Clone()
-	holed.Delete(batchRow(rowJournal, 4))
+	holed.Delete(positionRow(rowPiece, 0, 6))
 	if _, _, err := OpenLog(holed, logShards[:1]); !errors.Is(err, errDamaged) {
-		t.Errorf("without a batch of the journal: %v", err)
+		t.Errorf("without a late piece: %v", err)
 	}
 	disk.Delete(positionRow(rowPiece, 0, 3))
 	if _, _, err := ReadSegment(disk, 0, s.Checkpoints[0], 4); !errors.Is(err, errDamaged) {

@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/klauspost/compress/s2"
-
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
-var errDamaged = errors.New("the log is damaged; move the data directory aside and start with an empty one, which the other replicas will refill")
+var errDamaged = fmt.Errorf("the log has a hole: %w", ErrDamaged)
 
 // A ShardLog is one shard's chain, across the incarnations that extended it.
 type ShardLog struct {
@@ -24,12 +22,10 @@ type ShardLog struct {
 	log   *Log
 	shard charter.Shard
 
-	unsorted      []byte // records that are in no piece yet
-	unsortedFirst uint64
-	journalled    int // bytes of unsorted that earlier batches hold
-	journalFirst  uint64
-	touched       bool
-	received      int // messages since the last checkpoint
+	records   packer
+	unflushed uint64 // the position of the first record that is in no piece
+	touched   bool
+	received  int // messages since the last checkpoint
 }
 
 // A Checkpoint is the first entry of a segment. The chain's very first entry
@@ -52,7 +48,7 @@ func (o *Opening) Position() uint64 { return o.Before.Position + 1 }
 
 func (s *ShardLog) rows(kind byte, from uint64, visit func(position uint64, row []byte) error) error {
 	return each(s.log.disk, positionRow(kind, s.shard, from), positionRow(kind, s.shard, chain.MaxPosition), func(key, row []byte) error {
-		return visit(rowNumber(key), row)
+		return visit(lastNumber(key), row)
 	})
 }
 
@@ -70,49 +66,20 @@ func (s *ShardLog) load() error {
 		s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: point, RootIndex: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
 		return r.Done()
 	}))
-	if err != nil || len(s.Checkpoints) == 0 {
+	if err != nil {
 		return err
+	} else if (len(s.Checkpoints) == 0) != (len(s.Openings) == 0) {
+		return errDamaged
+	} else if len(s.Checkpoints) == 0 {
+		return nil
 	}
 	last := &s.Checkpoints[len(s.Checkpoints)-1]
 	s.Head = chain.Head{Position: last.Position - 1, Hash: last.Prev}
-	return s.rows(rowPiece, last.Position, func(first uint64, row []byte) error {
-		last.bytes += uint64(len(row))
-		records, err := s2.Decode(nil, row)
-		if err != nil {
-			return err
-		}
-		return s.recover(first, records, false)
-	})
-}
-
-// recover moves the head over those records that lie beyond it.
-func (s *ShardLog) recover(position uint64, records []byte, unsorted bool) error {
-	if position > s.Head.Position+1 {
-		return errDamaged
+	last.bytes, err = readRecords(s.log.disk, s.shard, last.Position, chain.MaxPosition-1, func(entry, _ []byte) { s.extend(entry) })
+	if err == nil && s.Head.Position < max(last.Position, s.Openings[len(s.Openings)-1].Position()) {
+		err = errDamaged
 	}
-	for r := wire.NewReader(records); len(r.Rest()) > 0; position++ {
-		entry, beside := r.Bytes(len(records)), r.Bytes(len(records))
-		if r.Err() != nil {
-			return errDamaged
-		}
-		if position > s.Head.Position {
-			if unsorted {
-				s.record(entry, beside)
-			}
-			s.extend(entry)
-		}
-	}
-	return nil
-}
-
-func (s *ShardLog) record(entry, beside []byte) {
-	if len(s.unsorted) == 0 {
-		s.unsortedFirst = s.Head.Position + 1
-	}
-	if len(s.unsorted) == s.journalled {
-		s.journalFirst = s.Head.Position + 1
-	}
-	s.unsorted = wire.AppendBytes(wire.AppendBytes(s.unsorted, entry), beside)
+	return err
 }
 
 func (s *ShardLog) extend(entry []byte) {
@@ -131,7 +98,10 @@ func (s *ShardLog) Append(entry, beside []byte) {
 	if !s.touched {
 		s.touched, s.log.touched = true, append(s.log.touched, s)
 	}
-	s.record(entry, beside)
+	if s.records.empty() {
+		s.unflushed = s.Head.Position + 1
+	}
+	s.records.records = wire.AppendBytes(wire.AppendBytes(s.records.records, entry), beside)
 	s.extend(entry)
 }
 
@@ -140,6 +110,7 @@ func (s *ShardLog) AppendCheckpoint(entry []byte, rootIndex uint64) {
 	if s.Flush(); len(s.Checkpoints) > 0 {
 		s.saveCheckpoint() // with its final size
 	}
+	s.records.restart()
 	s.Append(entry, nil)
 	s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: s.Last, RootIndex: rootIndex, batch: s.log.batch})
 	s.saveCheckpoint()
@@ -166,14 +137,14 @@ func (s *ShardLog) AppendOpening(entry []byte, incarnation chain.Incarnation) {
 
 // Flush writes the shard's newest records as a piece, where ReadSegment finds them.
 func (s *ShardLog) Flush() {
-	if len(s.unsorted) == 0 {
+	if s.records.empty() {
 		return
 	}
-	size := s.log.setPacked(positionRow(rowPiece, s.shard, s.unsortedFirst), s.unsorted)
-	s.Checkpoints[len(s.Checkpoints)-1].bytes += uint64(size)
-	if s.unsorted, s.journalled = s.unsorted[:0], 0; cap(s.unsorted) > 64<<10 {
-		s.unsorted = nil
-	}
+	l := s.log
+	l.key = bulkKey{rowPiece<<32 | uint64(s.shard), s.unflushed}.append(l.key[:0])
+	l.packed = s.records.pack(l.packed[:0])
+	l.disk.Set(l.key, l.packed)
+	s.Checkpoints[len(s.Checkpoints)-1].bytes += uint64(len(l.packed))
 }
 
 // Span returns the first and the last entry that an incarnation wrote, if this
@@ -220,23 +191,36 @@ func (s *ShardLog) DropSegments(n int) {
 // ReadSegment returns a shard's flushed entries from a checkpoint up to end, and
 // what is beside each.
 func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (entries, beside [][]byte, err error) {
-	want := int(end - start.Position + 1)
-	err = each(r, positionRow(rowPiece, shard, start.Position), positionRow(rowPiece, shard, end+1), func(key, row []byte) error {
-		records, err := s2.Decode(nil, row)
-		if err != nil || rowNumber(key) != start.Position+uint64(len(entries)) {
-			return errDamaged
-		}
-		in := wire.NewReader(records)
-		for len(in.Rest()) > 0 && len(entries) < want {
-			entries, beside = append(entries, in.Bytes(len(records))), append(beside, in.Bytes(len(records)))
-		}
-		return in.Err()
+	_, err = readRecords(r, shard, start.Position, end, func(entry, b []byte) {
+		entries, beside = append(entries, entry), append(beside, b)
 	})
-	if err == nil && len(entries) != want {
+	if err == nil && len(entries) != int(end-start.Position+1) {
 		err = errDamaged
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("shard %d, positions %d to %d: %w", shard, start.Position, end, err)
 	}
 	return entries, beside, nil
+}
+
+// readRecords visits the records from a checkpoint up to end or to the last there
+// is, which the visitor may keep. It returns the size of their pieces.
+func readRecords(r Reader, shard charter.Shard, position, end uint64, visit func(entry, beside []byte)) (size uint64, err error) {
+	var records []byte
+	err = each(r, positionRow(rowPiece, shard, position), positionRow(rowPiece, shard, end+1), func(key, piece []byte) error {
+		before, ok := len(records), false
+		if records, ok = unpack(records, piece); !ok || lastNumber(key) != position {
+			return errDamaged
+		}
+		size += uint64(len(piece))
+		for in := wire.NewReader(records[before:]); len(in.Rest()) > 0 && position <= end; position++ {
+			entry, beside := in.Bytes(len(records)), in.Bytes(len(records))
+			if in.Err() != nil {
+				return errDamaged
+			}
+			visit(entry, beside)
+		}
+		return nil
+	})
+	return size, err
 }

@@ -27,7 +27,7 @@ func (s *State) Reset() error {
 	if s.fetch != nil {
 		s.fetch.Abandon()
 	}
-	for _, prefix := range [...][]byte{shardKey('v', s.shard), shardKey('g', s.shard, valueGarbage)} {
+	for _, prefix := range [...][]byte{shardKey(rowValue, s.shard), shardKey('g', s.shard, valueGarbage)} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
 	s.high, s.staleValues = 0, backlog{kind: valueGarbage}

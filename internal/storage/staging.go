@@ -68,7 +68,7 @@ func (s *State) discardLeftStaging() error {
 
 func (s *State) discardStaging(firstPlace, high uint64) {
 	s.disk.DeleteRange(nodeKey(firstPlace), nodeKey(firstPlace+stagingPlaces))
-	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(shardKey('v', s.shard)))
+	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(shardKey(rowValue, s.shard)))
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
 }
 

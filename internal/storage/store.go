@@ -11,12 +11,12 @@ import (
 // A Store holds the records of all of a server's shards. It writes to the Disk's
 // pending batch and never commits.
 type Store struct {
-	disk      Disk
-	nodes     *cache[uint64, *trie.Node] // by place
-	values    *cache[slot, []byte]
-	states    map[charter.Shard]*State
-	nextPlace uint64 // places rise, so nodes are appended to the key space
-	scratch   []byte
+	disk         Disk
+	nodes        *cache[uint64, *trie.Node] // by place
+	values       *cache[slot, []byte]
+	states       map[charter.Shard]*State
+	nextPlace    uint64 // places rise, so nodes are appended to the key space
+	key, scratch []byte
 }
 
 // NewStore returns the Store on a Disk. Three quarters of cacheBytes hold

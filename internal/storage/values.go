@@ -23,8 +23,8 @@ func (s *State) PutValue(index uint64, value []byte) {
 		s.high = index
 		s.fetch.staged.save()
 	}
-	s.disk.Set(slotKey(s.shard, index), value)
-	s.store.values.put(s.slot(index), owned(value), len(value))
+	s.disk.Set(s.key(index), value)
+	s.store.values.remove(s.slot(index))
 }
 
 // Value returns the value at an index, or nil if there is none. The caller
@@ -33,18 +33,30 @@ func (s *State) Value(index uint64) ([]byte, error) {
 	if value, ok := s.store.values.get(s.slot(index)); ok {
 		return value, nil
 	}
-	if index > s.high {
-		return nil, nil // at most a staged value, which is not the shard's yet
-	}
-	value, err := s.disk.Get(slotKey(s.shard, index))
+	value, err := s.Logged(index)
 	if value != nil {
 		s.store.values.put(s.slot(index), value, len(value))
 	}
 	return value, err
 }
 
+// Logged is Value for a write that is being passed on to another replica. That
+// says nothing of who will read it, so it takes no room in the cache.
+func (s *State) Logged(index uint64) ([]byte, error) {
+	if index > s.high {
+		return nil, nil // at most a staged value, which is not the shard's yet
+	}
+	return s.disk.Get(s.key(index))
+}
+
+// key returns a slot's key, which is valid until the next call.
+func (s *State) key(revision uint64) []byte {
+	s.store.key = bulkKey{rowValue<<32 | uint64(s.shard), revision}.append(s.store.key[:0])
+	return s.store.key
+}
+
 func (s *State) deleteValue(revision uint64) {
-	s.disk.Delete(slotKey(s.shard, revision))
+	s.disk.Delete(s.key(revision))
 	s.store.values.remove(s.slot(revision))
 }
 

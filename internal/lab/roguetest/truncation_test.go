@@ -25,17 +25,9 @@ const (
 	flat      = 1.4 // the most that the second half's peak may be of the first's
 )
 
-// The log's journal fills and is emptied, whatever is released. A few samples would
-// catch it at any size, so it is held to its own bound: 3 MiB and a batch.
-const (
-	journalRow = 'b'
-	maxJournal = 4 << 20
-)
-
 // peaks are one server's highest figures in one half of the run.
 type peaks struct {
 	log, rows, files uint64
-	lasting          uint64 // the rows without the log's journal
 	lag              time.Duration
 }
 
@@ -64,22 +56,19 @@ func TestLongLogsStayFlat(t *testing.T) {
 						}
 						return errors.Join(err, tr.honestTrusted())
 					})
-					rows, journal, files := tr.weigh(servers[0].Name)
+					rows, files := tr.weigh(servers[0].Name)
 					p := &halves[h][0]
-					p.rows, p.lasting, p.files = max(p.rows, rows), max(p.lasting, rows-journal), max(p.files, files)
-					if journal > maxJournal {
-						t.Errorf("the log's journal has grown to %d bytes", journal)
-					}
+					p.rows, p.files = max(p.rows, rows), max(p.files, files)
 				}
 			}
 			var worst [2]peaks
 			for i, m := range servers {
 				first, second := halves[0][i], halves[1][i]
-				if falls[i] < 10 || float64(second.log) > flat*float64(first.log) || float64(second.lasting) > flat*float64(first.lasting) || second.lag > first.lag+retention {
+				if falls[i] < 10 || float64(second.log) > flat*float64(first.log) || float64(second.rows) > flat*float64(first.rows) || second.lag > first.lag+retention {
 					t.Errorf("%s truncated %d times, and its peaks went from %+v to %+v", m.Name, falls[i], first, second)
 				}
 				for h, p := range [...]peaks{first, second} {
-					worst[h] = peaks{max(worst[h].log, p.log), max(worst[h].rows, p.rows), max(worst[h].files, p.files), max(worst[h].lasting, p.lasting), max(worst[h].lag, p.lag)}
+					worst[h] = peaks{max(worst[h].log, p.log), max(worst[h].rows, p.rows), max(worst[h].files, p.files), max(worst[h].lag, p.lag)}
 				}
 			}
 			t.Logf("figures: truncation, rogue %s: peaks %+v and then %+v", behaviour, worst[0], worst[1])
@@ -91,12 +80,10 @@ func TestLongLogsStayFlat(t *testing.T) {
 	}
 }
 
-// weigh returns the bytes in all the rows of a server's disk, in those of the log's
-// journal, and in its files.
-// The files also hold write buffers and whatever awaits a compaction, which at
-// this load is far more than the rows and takes minutes to level off. So it
-// is the rows, of every kind, that show whether anything is kept for ever.
-func (tr *trial) weigh(server string) (rows, journal, files uint64) {
+// weigh returns the bytes in all the rows of a server's disk, and in its files.
+// A file is collected only once it is full, which at this load takes minutes. So
+// it is the rows, of every kind, that show whether anything is kept for ever.
+func (tr *trial) weigh(server string) (rows, files uint64) {
 	tr.Helper()
 	backup := filepath.Join(tr.Path, "weighed")
 	tr.must(tr.Pause(server))
@@ -112,12 +99,9 @@ func (tr *trial) weigh(server string) (rows, journal, files uint64) {
 	disk, err := storage.OpenDisk(backup, storage.Options{Logger: slog.New(slog.DiscardHandler)})
 	tr.must(err)
 	err = disk.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
-		size := uint64(len(key) + len(value))
-		if rows += size; key[0] == journalRow {
-			journal += size
-		}
+		rows += uint64(len(key) + len(value))
 		return true
 	})
 	tr.must(errors.Join(err, disk.Close(), os.RemoveAll(backup)))
-	return rows, journal, files
+	return rows, files
 }

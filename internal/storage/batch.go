@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+)
+
+// A log file is a run of batches:
+//
+//	batch  = salt[8] follows[8] length[4] body's checksum[4] header's checksum[4] body
+//	body   = writes, then zeros
+//	write  = 1 key value | 2 key | 3 lo hi         set, delete, delete a range; each with its length
+//	       | kind shard number 0                   delete a bulk row
+//	       | kind shard number size+1 value checksum[4]
+//
+// follows is the address at which the batch before it ends. The salt is a secret
+// of the disk, so no client can store a value that looks like a batch, and the
+// header's checksum covers the batch's own address too.
+const (
+	headerSize   = 28
+	checksumSize = 4
+
+	opSet         = 1
+	opDelete      = 2
+	opDeleteRange = 3
+
+	// A sync writes whole blocks. A batch of some size is padded to the end of
+	// one, which costs less than writing that block again with the next.
+	blockSize = 4 << 10
+	padFrom   = 2 * blockSize
+
+	maxBatch = 1 << 30 // so that an offset in a file fits an address
+)
+
+type salt [8]byte
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum binds bytes to a number, so that good bytes in the wrong place fail too.
+func checksum(n uint64, b []byte) uint32 { return crc32.Update(uint32(n^n>>32), castagnoli, b) }
+
+func (k bulkKey) checksum(value []byte) uint32 {
+	return checksum(k.series*0x9e3779b97f4a7c15+k.number, value)
+}
+
+// A batch is the bytes of one Commit, and their place in the log.
+type batch struct {
+	at, follows address
+	bytes       []byte
+}
+
+func (b *batch) end() address { return b.at + address(len(b.bytes)) }
+
+func (b *batch) addOrdinary(op byte, fields ...[]byte) {
+	b.bytes = append(b.bytes, op)
+	for _, field := range fields {
+		b.bytes = append(binary.AppendUvarint(b.bytes, uint64(len(field))), field...)
+	}
+}
+
+// addBulk adds a value of that size, or a deletion.
+func (b *batch) addBulk(k bulkKey, size int32, value []byte) extent {
+	b.bytes = binary.AppendUvarint(append(b.bytes, k.kind()), uint64(uint32(k.series)))
+	b.bytes = binary.AppendUvarint(binary.AppendUvarint(b.bytes, k.number), uint64(size+1))
+	if size == deleted {
+		return extent{b.end() - 1, deleted, byte(k.number)}
+	}
+	e := extent{b.end(), size, byte(k.number)}
+	b.bytes = appendChecked(b.bytes, k, value)
+	return e
+}
+
+func appendChecked(b []byte, k bulkKey, value []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(b, value...), k.checksum(value))
+}
+
+func (b *batch) pad() {
+	if len(b.bytes) >= padFrom {
+		b.bytes = append(b.bytes, make([]byte, -b.end()%blockSize)...)
+	}
+}
+
+// finish fills in the header.
+func (b *batch) finish(s salt) {
+	h := binary.LittleEndian.AppendUint64(append(b.bytes[:0], s[:]...), uint64(b.follows))
+	h = binary.LittleEndian.AppendUint32(h, uint32(len(b.bytes)))
+	h = binary.LittleEndian.AppendUint32(h, checksum(0, b.bytes[headerSize:]))
+	binary.LittleEndian.PutUint32(b.bytes[len(h):], checksum(uint64(b.at), h))
+}
+
+// parseBatch reads the batch at the start of rest. It returns nil if there is no
+// sound header, and a batch without bytes if only the body is unsound.
+func parseBatch(s salt, at address, rest []byte) *batch {
+	if len(rest) < headerSize || salt(rest) != s || binary.LittleEndian.Uint32(rest[24:]) != checksum(uint64(at), rest[:24]) {
+		return nil
+	}
+	b := &batch{at: at, follows: address(binary.LittleEndian.Uint64(rest[8:]))}
+	length := int(binary.LittleEndian.Uint32(rest[16:]))
+	if headerSize <= length && length <= len(rest) && binary.LittleEndian.Uint32(rest[20:]) == checksum(0, rest[headerSize:length]) {
+		b.bytes = rest[:length]
+	}
+	return b
+}
+
+// replay makes the batch's writes in a layer, and reports whether they all parse.
+func (b *batch) replay(l *layer) bool {
+	in := varints{rest: b.bytes[headerSize:]}
+	field := func() []byte { return in.take(in.uint()) }
+	here := func() address { return b.end() - address(len(in.rest)) }
+	for len(in.rest) > 0 {
+		at := here()
+		switch op := in.byte(); {
+		case op == 0:
+			return !slices.ContainsFunc(in.rest, func(b byte) bool { return b != 0 })
+		case op == opSet:
+			l.setRow(at, field(), owned(field()))
+		case op == opDelete:
+			l.setRow(at, field(), nil)
+		case op == opDeleteRange:
+			l.deleteRange(at, field(), field())
+		case bulkLength[op] > 0:
+			k := bulkKey{uint64(op)<<32 | uint64(uint32(in.uint())), in.uint()}
+			e := extent{at, int32(in.uint() - 1), byte(k.number)}
+			if e.size != deleted {
+				e.at = here()
+				in.take(uint64(uint32(e.size)) + checksumSize)
+			}
+			l.setBulk(k, e)
+		default:
+			return false
+		}
+	}
+	return !in.failed
+}

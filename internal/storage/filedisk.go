@@ -1,0 +1,271 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options tune a Disk. The zero value is good for a server.
+type Options struct {
+	CacheBytes int64        // for blocks of the index; 16 MiB if zero
+	FileBytes  int64        // at which a file is full; 64 MiB if zero
+	Logger     *slog.Logger // slog.Default if nil
+	FS         vfs.FS       // the operating system's if nil
+
+	eager bool // collect garbage without a pause, for tests
+}
+
+// ErrDamaged is wrapped when a disk does not hold what was written to it.
+var ErrDamaged = errors.New("the data directory is damaged; check the disk, move the directory aside and start with an empty one, which the other replicas will refill")
+
+func damage(format string, args ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), ErrDamaged)
+}
+
+func cannotWrite(what string, err error) error {
+	return fmt.Errorf("cannot write %s; check the disk and its free space, and restart: %w", what, err)
+}
+
+// The top layer is frozen at this many writes, at half a file, or at this age.
+const (
+	layerWrites = 1 << 16
+	layerAge    = 20 * time.Second
+)
+
+// A fileDisk is the Disk of a real server. A Commit appends one batch to the log
+// and syncs it (batch.go), and that is the only time that most bytes are written.
+// What a key holds is found in the layers, newest first (layer.go), or else in the
+// index (index.go). Files that have become mostly garbage are collected (collector.go).
+type fileDisk struct {
+	files files
+	index *pebble.DB
+	lock  *pebble.Lock
+	salt  salt
+
+	// The owner's.
+	pending   *batch // nil if nothing is written since the last Commit
+	committed address
+	next      address // where the next batch starts
+	top       *layer
+	frozenAt  time.Time
+
+	// The maintainer's.
+	indexed   address // the index has every write before it
+	unflushed int64
+	collector collector
+
+	wake                        chan struct{}
+	stopped, maintained, failed chan struct{}
+	slowReads                   atomic.Uint32 // counts those that had to wait for the device
+
+	mu       sync.Mutex
+	progress sync.Cond
+	layers   []*layer // frozen, oldest first
+	unsynced []*batch
+	synced   address
+	spare    []byte        // for the next batch
+	readers  *atomic.Int32 // that began since files were last retired
+	err      error         // the first failure; no later batch is written
+}
+
+// OpenDisk opens the data directory dir, and creates it if there is none.
+//
+// Any failure to write, and any damage that a read finds on any goroutine, is also
+// returned by every later Commit and synced. If Pebble has no way to go on, the
+// process says why and exits: to the union that is a crash, which it tolerates.
+func OpenDisk(dir string, o Options) (Disk, error) {
+	o.FS, o.Logger = cmp.Or(o.FS, vfs.Default), cmp.Or(o.Logger, slog.Default())
+	if err := makeDir(o.FS, dir); err != nil {
+		return nil, fmt.Errorf("cannot create the data directory: %w", err)
+	}
+	lock, err := pebble.LockDirectory(dir, o.FS)
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s; stop the other server that uses it, or check its permissions: %w", dir, err)
+	}
+	d := &fileDisk{
+		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), open: map[uint32]*file{}}, lock: lock,
+		top: newLayer(), frozenAt: time.Now(), readers: new(atomic.Int32),
+		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
+	}
+	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.eager, notBefore: time.Now().Add(collectEvery)}
+	if d.index, err = pebble.Open(dir, d.indexOptions(o)); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open %s; if it is damaged, move it aside and start with an empty directory, which the other replicas will refill: %w", dir, err), lock.Close())
+	}
+	if err := d.recover(o.Logger); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.release())
+	}
+	go d.maintain()
+	return d, nil
+}
+
+// fail records a failure, and returns the first.
+func (d *fileDisk) fail(err error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.err == nil {
+		d.err = err
+		close(d.failed)
+		d.progress.Broadcast()
+	}
+	return d.err
+}
+
+func (d *fileDisk) failure() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.err
+}
+
+func (d *fileDisk) batch() *batch {
+	if d.pending == nil {
+		d.mu.Lock()
+		d.pending, d.spare = &batch{d.next, d.committed, append(d.spare, make([]byte, headerSize)...)}, nil
+		d.mu.Unlock()
+	}
+	return d.pending
+}
+
+func (d *fileDisk) Set(key, value []byte) {
+	if b := d.batch(); isBulk(key) {
+		k := parseBulk(key)
+		d.top.setBulk(k, b.addBulk(k, int32(len(value)), value))
+	} else if _, long := pageAround(key); long || len(key) == 0 || key[0] == markKey[0] {
+		panic(fmt.Sprintf("storage: %x cannot be a key", key))
+	} else {
+		d.top.setRow(b.end(), key, owned(value))
+		b.addOrdinary(opSet, key, value)
+	}
+}
+
+func (d *fileDisk) Delete(key []byte) {
+	if b := d.batch(); isBulk(key) {
+		k := parseBulk(key)
+		d.top.setBulk(k, b.addBulk(k, deleted, nil))
+	} else if _, long := pageAround(key); !long {
+		d.top.setRow(b.end(), key, nil)
+		b.addOrdinary(opDelete, key)
+	}
+}
+
+func (d *fileDisk) DeleteRange(lo, hi []byte) {
+	if hi = belowMark(hi); bytes.Compare(lo, hi) < 0 {
+		b := d.batch()
+		d.top.deleteRange(b.end(), lo, hi)
+		b.addOrdinary(opDeleteRange, lo, hi)
+	}
+}
+
+func belowMark(hi []byte) []byte {
+	if len(hi) > 0 && hi[0] == markKey[0] {
+		return markKey[:1]
+	}
+	return hi
+}
+
+func (d *fileDisk) Commit() (func() error, error) {
+	b := d.pending
+	if b != nil && len(b.bytes) > maxBatch {
+		_ = d.fail(fmt.Errorf("a batch of %d bytes is too large for the log; restart, and report this", len(b.bytes)))
+	}
+	if err := d.failure(); err != nil {
+		return nil, err
+	}
+	if b != nil {
+		b.pad()
+		if d.pending, d.committed, d.next = nil, b.end(), b.end(); d.next.offset() >= d.files.full {
+			d.next = startOf(d.next.file() + 2)
+		}
+		d.top.bytes += int64(len(b.bytes))
+		d.mu.Lock()
+		d.unsynced = append(d.unsynced, b)
+		d.mu.Unlock()
+	}
+	if old := time.Since(d.frozenAt) > layerAge; old || d.topIsFull() {
+		d.freeze()
+		d.rouse() // on an idle server nothing else would
+	}
+	if b == nil {
+		return nothingToSync, nil
+	}
+	return func() error { return d.sync(b) }, nil
+}
+
+func (d *fileDisk) topIsFull() bool {
+	return d.top.writes >= layerWrites || d.top.bytes >= d.files.full/2
+}
+
+// freeze starts a new top layer. The old one may end within the pending batch,
+// which a restart then replays from its start: doing a write again does no harm.
+func (d *fileDisk) freeze() {
+	if d.frozenAt = time.Now(); d.top.writes > 0 {
+		d.top.resume = d.committed
+		d.mu.Lock()
+		d.layers = append(d.layers, d.top)
+		d.mu.Unlock()
+		d.top = newLayer()
+	}
+}
+
+func (d *fileDisk) rouse() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// sync writes a batch only once the one before it is durable. So a crash can tear
+// the last batch alone, and recovery knows that any other bad one is damage.
+func (d *fileDisk) sync(b *batch) error {
+	d.mu.Lock()
+	for d.err == nil && len(d.layers) > maxLayers && d.layers[maxLayers].last < d.synced {
+		d.rouse()
+		d.progress.Wait()
+	}
+	err, inTurn := d.err, len(d.unsynced) > 0 && d.unsynced[0] == b
+	d.mu.Unlock()
+	if err != nil {
+		return err
+	} else if !inTurn {
+		return d.fail(errors.New("batches were synced out of order; restart, and report this"))
+	}
+	b.finish(d.salt)
+	if err := d.files.append(b.at, b.bytes); err != nil {
+		return d.fail(cannotWrite("the log", err))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.unsynced[0], d.unsynced, d.synced = nil, d.unsynced[1:], b.end(); cap(b.bytes) <= 1<<20 {
+		d.spare = b.bytes[:0]
+	}
+	if len(d.layers) > 0 {
+		d.rouse()
+	}
+	return d.err
+}
+
+// Close brings the index up to date, so that the next start has nothing to
+// replay, and cannot take damage to the last batch for a torn one.
+func (d *fileDisk) Close() error {
+	close(d.stopped)
+	<-d.maintained
+	var err error
+	if d.freeze(); d.failure() == nil {
+		if err = d.catchUp(); err == nil {
+			err = d.flushIndex()
+		}
+	}
+	return errors.Join(err, d.release())
+}
+
+func (d *fileDisk) release() error {
+	return errors.Join(d.index.Close(), d.files.close(), d.lock.Close())
+}

@@ -1,0 +1,262 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+)
+
+const testDir = "/var/data"
+
+// tiny makes files fill, layers reach the index and garbage go within a few batches.
+func tiny(fs vfs.FS) Options {
+	return Options{FS: fs, FileBytes: 16 << 10, eager: true, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// A scribbler makes the same random writes to several Disks.
+type scribbler struct{ *rand.Rand }
+
+func newScribbler(seed uint64) scribbler { return scribbler{rand.New(rand.NewPCG(seed, 3))} }
+
+// key returns an ordinary key, or a bulk key near the edge of a page.
+func (s scribbler) key() []byte {
+	number := uint64(256*(1+s.IntN(4)) - 6 + s.IntN(12))
+	switch s.IntN(5) {
+	case 0:
+		return nodeKey(number)
+	case 1:
+		return shardKey("nvx"[s.IntN(3)], testShard, byte(s.IntN(9)))
+	case 2:
+		return slotKey(testShard+1, number)
+	}
+	return slotKey(testShard, number)
+}
+
+func (s scribbler) bounds() (lo, hi []byte) {
+	bound := func() []byte {
+		key := s.key()
+		return [...][]byte{key, key, append(key, 0), key[:1+s.IntN(len(key))]}[s.IntN(4)]
+	}
+	if lo, hi = bound(), bound(); bytes.Compare(lo, hi) > 0 {
+		return hi, lo
+	}
+	return lo, hi
+}
+
+func (s scribbler) write(n int, disks ...Disk) {
+	for range n {
+		key, luck := s.key(), s.IntN(100)
+		value := bytes.Repeat(fmt.Appendf(nil, "%08x", s.Uint32()), [...]int{0, 1, 20, 200}[s.IntN(4)])
+		lo, hi := s.bounds()
+		for _, d := range disks {
+			switch {
+			case luck == 0:
+				d.DeleteRange(lo, hi)
+			case luck < 25:
+				d.Delete(key)
+			default:
+				d.Set(key, value)
+			}
+		}
+	}
+}
+
+func everything(r Reader) []string { return contents(r, "", "\xff\xff\xff", 1<<30) }
+
+func (s scribbler) compare(t failer, what string, r, model Reader) {
+	t.Helper()
+	for range 8 {
+		key := s.key()
+		if value, want := got(r.Get(key)), got(model.Get(key)); !bytes.Equal(value, want) || (value == nil) != (want == nil) {
+			t.Fatalf("%s has %.20q at %x, want %.20q", what, value, key, want)
+		}
+	}
+	lo, hi := s.bounds()
+	limit := 1 + s.IntN(100)
+	if list, want := contents(r, string(lo), string(hi), limit), contents(model, string(lo), string(hi), limit); !slices.Equal(list, want) {
+		t.Fatalf("from %x to %x %s has %.20q, want %.20q", lo, hi, what, list, want)
+	}
+}
+
+// Views are held, and syncs run behind, while the index and the collector work.
+func TestFilesAgainstMemory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, d, model := newScribbler(rapid.Uint64().Draw(t, "seed")), newTestDisk(true), NewMemory()
+		var views [][2]View
+		var syncs []func() error
+		closeViews := func(n int) {
+			for _, v := range views[:n] {
+				v[0].Close()
+			}
+			views = views[n:]
+		}
+		defer func() { closeViews(len(views)); orPanic(d.Close()) }()
+		sync := func(batches int) {
+			for _, synced := range syncs[:2*batches] {
+				orPanic(synced())
+			}
+			syncs = syncs[2*batches:]
+		}
+		for range 3 {
+			t.Repeat(map[string]func(*rapid.T){
+				"write": func(t *rapid.T) { s.write(rapid.IntRange(1, 40).Draw(t, "writes"), d, model) },
+				"commit": func(t *rapid.T) {
+					s.write(20, d, model)
+					syncs = append(syncs, got(d.Commit()), got(model.Commit()))
+					sync(len(syncs)/2 - rapid.IntRange(0, len(syncs)/2).Draw(t, "behind"))
+				},
+				"view":   func(*rapid.T) { views = append(views, [2]View{d.View(), model.View()}) },
+				"forget": func(t *rapid.T) { closeViews(rapid.IntRange(0, len(views)).Draw(t, "views")) },
+				"rewrite during a scan": func(*rapid.T) {
+					want, n := everything(model), 0
+					orPanic(d.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+						if n >= len(want) || want[n] != string(key)+"="+string(value) {
+							t.Fatalf("the scan saw %x as its key %d", key, n)
+						}
+						n++
+						s.write(1, d, model)
+						return true
+					}))
+					if n != len(want) {
+						t.Fatalf("the scan saw %d keys of %d", n, len(want))
+					}
+				},
+				"restart": func(t *rapid.T) {
+					kind := rapid.IntRange(0, 5).Draw(t, "kind")
+					if kind > 1 {
+						t.Skip("or the collector would seldom get to work")
+					}
+					if closeViews(len(views)); kind == 0 {
+						d.crash(vfs.CrashCloneCfg{})
+					} else {
+						orPanic(d.Close())
+						d.open()
+					}
+					model, syncs = model.Crash(), nil
+				},
+				"": func(t *rapid.T) {
+					s.compare(t, "the disk", d, model)
+					for _, v := range views {
+						s.compare(t, "a view", v[0], v[1])
+					}
+				},
+			})
+		}
+		if !slices.Equal(everything(d), everything(model)) {
+			t.Fatal("the disk differs at the end")
+		}
+	})
+}
+
+func fileBytes(d Disk) (total int64) {
+	for _, size := range d.(*fileDisk).files.sizes() {
+		total += size
+	}
+	return total
+}
+
+// settle writes a little until the collector has brought the files down to a size.
+func settle(t *testing.T, d Disk, size int64) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); fileBytes(d) > size; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the files still hold %d bytes, want at most %d", fileBytes(d), size)
+		}
+		d.Delete(nodeKey(0))
+		flush(d)
+		d.View().Close()
+	}
+}
+
+func TestGarbageIsCollectedButNotUnderAView(t *testing.T) {
+	d, model := newTestDisk(true), NewMemory()
+	defer func() { orPanic(d.Close()) }()
+	const values, size = 3000, 500
+	for i := range uint64(values) {
+		for _, d := range []Disk{d, model} {
+			if d.Set(slotKey(testShard, i), fmt.Appendf(nil, "%0*d", size, i)); i%10 == 0 {
+				flush(d)
+			}
+		}
+	}
+	flush(d)
+	view, before := d.View(), everything(model)
+	// The second round makes garbage of the first one's survivors.
+	for _, spared := range []uint64{5, 50} {
+		for i := range uint64(values) {
+			if i%spared != 0 {
+				d.Delete(slotKey(testShard, i))
+				model.Delete(slotKey(testShard, i))
+			}
+		}
+		flush(d)
+		if d.View().Close(); view != nil {
+			for retired := false; !retired; time.Sleep(time.Millisecond) {
+				r := d.Disk.(*fileDisk).begin(0, nil)
+				retired = r.readers != view.(*reading).readers
+				r.end()
+			}
+			if !slices.Equal(everything(view), before) {
+				t.Fatal("the view has changed")
+			}
+			view.Close()
+			view = nil
+		}
+		settle(t, d.Disk, int64(2*values/spared*size+48<<10))
+		if d.crash(vfs.CrashCloneCfg{}); !slices.Equal(everything(d), everything(model)) {
+			t.Fatal("the survivors have changed")
+		}
+	}
+}
+
+func TestIdleDiskDoesNotGrow(t *testing.T) {
+	d := newTestDisk(true)
+	defer func() { orPanic(d.Close()) }()
+	newScribbler(1).write(10, d)
+	flush(d)
+	before := fileBytes(d.Disk)
+	for range 1000 {
+		flush(d)
+	}
+	if after := fileBytes(d.Disk); after != before {
+		t.Fatalf("%d bytes became %d", before, after)
+	}
+}
+
+func TestPiecesUnpack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newScribbler(rapid.Uint64().Draw(t, "seed"))
+		var p packer
+		var want, records []byte
+		for range rapid.IntRange(1, 100).Draw(t, "pieces") {
+			if s.IntN(30) == 0 {
+				p.restart()
+				want, records = nil, nil
+			}
+			before := len(want)
+			for range 1 + s.IntN(4) {
+				from, size, copies := s.IntN(len(want)+1), 1+s.IntN([...]int{10, 100, 5000}[s.IntN(3)]), s.IntN(2) == 0
+				for i := range size {
+					if copies && from+i < len(want) {
+						want = append(want, want[from+i])
+					} else {
+						want = append(want, byte(s.Uint32()))
+					}
+				}
+			}
+			p.records = append(p.records, want[before:]...)
+			piece, ok := p.pack(nil), false
+			unpack(slices.Clip(records), piece[:s.IntN(len(piece))]) // must not panic
+			if records, ok = unpack(records, piece); !ok || !bytes.Equal(records, want) {
+				t.Fatalf("the piece at %d unpacks to something else", before)
+			}
+		}
+	})
+}

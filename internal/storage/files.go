@@ -1,0 +1,201 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// An address is a file's number above an offset in it. Log files have even
+// numbers, from 2, and so the log's addresses rise. Files with odd numbers hold
+// what survived of collected ones.
+type address uint64
+
+const noLimit = address(1<<64 - 1)
+
+func startOf(file uint32) address { return address(file) << 32 }
+func (a address) file() uint32    { return uint32(a >> 32) }
+func (a address) offset() int64   { return int64(uint32(a)) }
+
+func (a address) String() string { return fmt.Sprintf("byte %d of %s", a.offset(), fileName(a.file())) }
+
+func isLog(file uint32) bool { return file%2 == 0 }
+
+// fileName avoids ".log", which Pebble would take for its own.
+func fileName(file uint32) string {
+	if isLog(file) {
+		return fmt.Sprintf("%08d.batches", file)
+	}
+	return fmt.Sprintf("%08d.survivors", file)
+}
+
+// files are the files of a data directory other than the index's, all open. Any
+// goroutine may read them, and one may append to each.
+type files struct {
+	fs   vfs.FS
+	dir  string
+	full int64 // the size at which a file takes no more
+
+	mu   sync.Mutex
+	open map[uint32]*file
+}
+
+type file struct {
+	vfs.File
+	size     int64 // guarded by files.mu
+	reserved int64
+}
+
+func (f *files) path(number uint32) string { return f.fs.PathJoin(f.dir, fileName(number)) }
+
+func (f *files) openAll() error {
+	names, err := f.fs.List(f.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, ".")
+		if n, err := strconv.ParseUint(digits, 10, 32); err != nil || name != fileName(uint32(n)) {
+			continue
+		} else if err := f.openOne(uint32(n)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *files) openOne(number uint32) error {
+	handle, err := f.fs.OpenReadWrite(f.path(number), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+	if err != nil {
+		return err
+	}
+	info, err := handle.Stat()
+	if err != nil {
+		return errors.Join(err, handle.Close())
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.open[number] = &file{File: handle, size: info.Size()}
+	return nil
+}
+
+func (f *files) get(number uint32) *file {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.open[number]
+}
+
+func (f *files) sizes() map[uint32]int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	sizes := make(map[uint32]int64, len(f.open))
+	for number, file := range f.open {
+		sizes[number] = file.size
+	}
+	return sizes
+}
+
+// unused returns the start of a file above all that there are, of either kind.
+func (f *files) unused(log bool) address {
+	number := slices.Max(append(slices.Collect(maps.Keys(f.sizes())), 1)) + 1
+	if isLog(number) != log {
+		number++
+	}
+	return startOf(number)
+}
+
+// maxReserve is how far ahead space is reserved, which keeps a file in few pieces.
+const maxReserve = 4 << 20
+
+// append writes and syncs bytes at the end of a file, which at offset 0 is new.
+func (f *files) append(at address, b []byte) error {
+	if at.offset() == 0 {
+		if err := f.openOne(at.file()); err != nil {
+			return err
+		}
+		if err := syncDir(f.fs, f.dir); err != nil {
+			return err
+		}
+	}
+	file, end := f.get(at.file()), at.offset()+int64(len(b))
+	if end > file.reserved {
+		file.reserved = max(end, min(2*end, end+maxReserve, f.full))
+		_ = file.Preallocate(at.offset(), file.reserved-at.offset()) // if space is short, the write will say so
+	}
+	if _, err := file.WriteAt(b, at.offset()); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	file.size = end
+	f.mu.Unlock()
+	return file.SyncData()
+}
+
+func (f *files) read(at address, b []byte) error {
+	file := f.get(at.file())
+	if file == nil {
+		return damage("%s is missing", fileName(at.file()))
+	}
+	n, err := file.ReadAt(b, at.offset())
+	switch {
+	case n == len(b):
+		return nil
+	case err == nil || errors.Is(err, io.EOF):
+		return damage("%s has lost its end", fileName(at.file()))
+	}
+	return fmt.Errorf("cannot read %v; check the disk: %w", at, err)
+}
+
+// prefetch has the operating system start to read, and does not wait for it.
+func (f *files) prefetch(at address, size int64) {
+	if file := f.get(at.file()); file != nil {
+		_ = file.Prefetch(at.offset(), size) // only a hint
+	}
+}
+
+func (f *files) remove(number uint32) error {
+	f.mu.Lock()
+	file := f.open[number]
+	delete(f.open, number)
+	f.mu.Unlock()
+	return errors.Join(file.Close(), f.fs.Remove(f.path(number)))
+}
+
+func (f *files) close() (err error) {
+	for _, file := range f.open {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// makeDir creates dir and its parents durably: a synced log is worth nothing in
+// a directory that a power failure can take away.
+func makeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	f, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

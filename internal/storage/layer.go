@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A layer holds the writes of a stretch of the log that the index lacks. It
+// only grows, and every write has its address, which also tells its order. So a
+// reader sees the disk as it was at any address by ignoring what lies beyond.
+type layer struct {
+	rows   *btreemap.BTreeMap[string, *[]rowWrite]
+	pages  map[bulkKey]*[]extent
+	ranges []deletedRange
+
+	writes  int
+	bytes   int64   // of the log
+	deletes bool    // it may make garbage in the files
+	last    address // of its newest write
+	resume  address // once it is in the index, recovery can start here
+}
+
+type rowWrite struct {
+	at    address
+	value []byte // nil for a deletion
+}
+
+// A deletedRange covers a page wholly, if it covers its name, or not at all.
+type deletedRange struct {
+	at     address
+	lo, hi []byte
+}
+
+func newLayer() *layer {
+	return &layer{rows: btreemap.New[string, *[]rowWrite](16, strings.Compare), pages: map[bulkKey]*[]extent{}}
+}
+
+func (l *layer) setRow(at address, key, value []byte) {
+	list := l.row(key)
+	if list == nil {
+		list = new([]rowWrite)
+		l.rows.ReplaceOrInsert(string(key), list)
+	}
+	*list = append(*list, rowWrite{at, value})
+	l.writes, l.last = l.writes+1, at
+}
+
+func (l *layer) row(key []byte) *[]rowWrite {
+	_, list, _ := l.rows.Get(string(key))
+	return list
+}
+
+func (l *layer) setBulk(k bulkKey, e extent) {
+	list := l.pages[k.with(0)]
+	if list == nil {
+		list = new([]extent)
+		l.pages[k.with(0)] = list
+	}
+	*list = append(*list, e)
+	l.writes, l.last, l.deletes = l.writes+1, e.at, l.deletes || e.size == deleted
+}
+
+// deleteRange deletes key by key in the pages at the range's ends.
+func (l *layer) deleteRange(at address, lo, hi []byte) {
+	r := deletedRange{at, owned(lo), owned(hi)}
+	var key []byte
+	for _, bound := range [...][]byte{lo, hi} {
+		page, ok := pageAround(bound)
+		for last := 0; ok && last < 256; last++ {
+			k := page.with(byte(last))
+			if key = k.append(key[:0]); within(key, lo, hi) {
+				l.setBulk(k, extent{at, deleted, byte(last)})
+			}
+		}
+	}
+	if page, ok := pageAround(hi); ok {
+		r.hi = page.append(nil)
+	}
+	if bytes.Compare(r.lo, r.hi) < 0 {
+		l.ranges = append(l.ranges, r)
+	}
+	// Every read looks at every range, so they count for more.
+	l.writes, l.last, l.deletes = l.writes+layerWrites/256, at, true
+}
+
+// cut returns the address of the last deletion before limit of a range that holds
+// a row or a page, or 0.
+func (l *layer) cut(key []byte, limit address) address {
+	for i := len(l.ranges) - 1; i >= 0; i-- {
+		if r := &l.ranges[i]; r.at < limit && within(key, r.lo, r.hi) {
+			return r.at
+		}
+	}
+	return 0
+}
+
+// findRow returns what the layer made of a row before limit, if it touched it.
+func (l *layer) findRow(key []byte, limit address) (value []byte, touched bool) {
+	cut := l.cut(key, limit)
+	if list := l.row(key); list != nil {
+		for _, w := range slices.Backward(*list) {
+			if cut <= w.at && w.at < limit {
+				return w.value, true
+			}
+		}
+	}
+	return nil, cut > 0
+}
+
+// changes returns what the layer did to a page before limit, and whether that
+// began by emptying it.
+func (l *layer) changes(page bulkKey, name []byte, limit address) (list []extent, emptied bool) {
+	cut := l.cut(name, limit)
+	if all := l.pages[page]; all != nil {
+		list = *all
+	}
+	for len(list) > 0 && list[0].at <= cut {
+		list = list[1:]
+	}
+	for len(list) > 0 && list[len(list)-1].at >= limit {
+		list = list[:len(list)-1]
+	}
+	return list, cut > 0
+}
+
+// appendKeys appends the layer's rows and pages in [lo, hi).
+func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
+	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
+		keys = append(keys, []byte(key))
+	}
+	if len(lo) > 0 && lo[0] == hi[0] && bulkLength[lo[0]] == 0 {
+		return keys
+	}
+	var name []byte
+	for page := range l.pages {
+		if name = page.append(name[:0]); within(name, lo, hi) {
+			keys = append(keys, owned(name))
+		}
+	}
+	return keys
+}
+
+// addTo adds the layer's effect to a batch of the index, which being unindexed
+// reports no errors before it is committed.
+func (l *layer) addTo(b *pebble.Batch) {
+	for _, r := range l.ranges {
+		_ = b.DeleteRange(r.lo, r.hi, nil)
+	}
+	// In order of keys, which spares the index's skip list most of its search.
+	keys := l.appendKeys(nil, nil, []byte{0xff, 0xff})
+	slices.SortFunc(keys, bytes.Compare)
+	var scratch []byte
+	for _, key := range keys {
+		if isBulk(key) {
+			if list, _ := l.changes(parseBulk(key), key, noLimit); len(list) > 0 {
+				scratch = appendExtents(scratch[:0], list)
+				_ = b.Merge(key, scratch, nil)
+			}
+		} else if value, _ := l.findRow(key, noLimit); value != nil {
+			_ = b.Set(key, value, nil)
+		} else {
+			_ = b.Delete(key, nil)
+		}
+	}
+}

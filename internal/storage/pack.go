@@ -1,0 +1,88 @@
+package storage
+
+import "encoding/binary"
+
+// A shard adds a few entries to each batch, too few to compress alone. But they
+// mostly repeat its last few: the same incarnations, the request in the reply, the
+// writes in both appends. So a piece may copy from the earlier pieces of its
+// segment, which is only ever read from its start.
+//
+//	piece = length literal, then any number of: length distance length literal
+const (
+	minCopy    = 6
+	packWindow = 2 << 10 // at least this much of the past is kept
+)
+
+// A packer holds a shard's newest records.
+type packer struct {
+	records []byte
+	packed  int    // how many of those bytes are in pieces
+	dropped uint16 // counts the bytes that were before them
+	seen    [256]sighting
+}
+
+// A sighting is where some bytes last began, counted like dropped, and more of
+// their hash. Hundreds of packers take turns, so a look at the records is dear.
+type sighting struct{ at, hash uint16 }
+
+func (p *packer) empty() bool { return p.packed == len(p.records) }
+
+// restart keeps later pieces from copying from earlier ones.
+func (p *packer) restart() { p.records, p.packed = p.records[:0], 0 }
+
+// pack appends the piece that holds the records added since the last.
+func (p *packer) pack(b []byte) []byte {
+	in, literal := p.records, p.packed
+	for i := literal; i+8 <= len(in); {
+		next := binary.LittleEndian.Uint64(in[i:])
+		hash := next << (64 - 8*minCopy) * 0x9e3779b97f4a7c15
+		before, here := p.seen[hash>>56], sighting{p.dropped + uint16(i), uint16(hash >> 40)}
+		p.seen[hash>>56] = here
+		distance := int(here.at - before.at)
+		if before.hash != here.hash || distance == 0 || distance > i || (binary.LittleEndian.Uint64(in[i-distance:])^next)<<(64-8*minCopy) != 0 {
+			i += 1 + (i-literal)>>5 // faster through what looks random
+			continue
+		}
+		end := i + minCopy
+		for end+8 <= len(in) && binary.LittleEndian.Uint64(in[end:]) == binary.LittleEndian.Uint64(in[end-distance:]) {
+			end += 8
+		}
+		for end < len(in) && in[end] == in[end-distance] {
+			end++
+		}
+		for i > literal && i > distance && in[i-1] == in[i-1-distance] {
+			i--
+		}
+		b = append(binary.AppendUvarint(b, uint64(i-literal)), in[literal:i]...)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(end-i)), uint64(distance))
+		i, literal = end, end
+	}
+	b = append(binary.AppendUvarint(b, uint64(len(in)-literal)), in[literal:]...)
+
+	if drop := len(in) - packWindow; drop > packWindow {
+		if cap(in) > 8*packWindow {
+			p.records = nil
+		}
+		p.records, p.dropped = append(p.records[:0], in[drop:]...), p.dropped+uint16(drop)
+	}
+	p.packed = len(p.records)
+	return b
+}
+
+// unpack appends a piece's records to those of its segment so far.
+func unpack(records, piece []byte) (_ []byte, ok bool) {
+	in := varints{rest: piece}
+	for {
+		if records = append(records, in.take(in.uint())...); len(in.rest) == 0 {
+			return records, !in.failed
+		}
+		length, distance := in.uint(), in.uint()
+		if distance == 0 || distance > uint64(len(records)) || length > maxBatch {
+			return nil, false
+		}
+		for from := len(records) - int(distance); length > 0; { // a copy may overlap itself
+			n := min(int(length), len(records)-from)
+			records, length = append(records, records[from:from+n]...), length-uint64(n)
+		}
+	}
+}

@@ -1,0 +1,267 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A reading is a fileDisk as of an address. No file that it can reach is deleted
+// before it ends.
+type reading struct {
+	d       *fileDisk
+	limit   address
+	layers  []*layer // oldest first; the index may have the first few as well
+	index   pebble.Reader
+	pending *batch
+	readers *atomic.Int32
+}
+
+// begin starts a reading of the frozen layers and the index.
+func (d *fileDisk) begin(limit address, room []*layer) reading {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readers.Add(1)
+	return reading{d: d, limit: limit, layers: append(room, d.layers...), index: d.index, readers: d.readers}
+}
+
+// beginOwn starts a reading of all that is written so far.
+func (d *fileDisk) beginOwn(room []*layer) reading {
+	r := d.begin(d.committed, room)
+	if r.layers, r.pending = append(r.layers, d.top), d.pending; r.pending != nil {
+		r.limit = r.pending.end()
+	}
+	return r
+}
+
+func (r *reading) end() { r.readers.Add(-1) }
+
+func (d *fileDisk) Get(key []byte) ([]byte, error) {
+	r := d.beginOwn(make([]*layer, 0, 4))
+	defer r.end()
+	return r.Get(key)
+}
+
+func (d *fileDisk) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
+	r := d.beginOwn(nil)
+	defer r.end()
+	return r.Scan(lo, hi, each)
+}
+
+// View freezes the top layer, which only the owner may read while it grows.
+func (d *fileDisk) View() View {
+	d.freeze()
+	r := d.begin(d.committed, nil)
+	r.index = d.index.NewSnapshot() // second, so that no layer is in neither
+	return &r
+}
+
+func (r *reading) Close() {
+	_ = r.index.Close() // closing a snapshot cannot fail
+	r.end()
+}
+
+// cannotRead makes the error of a read, if any, stop the server, whoever was reading.
+func (d *fileDisk) cannotRead(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("cannot read the data directory; check the disk and restart: %w", err)
+	}
+	return d.fail(err)
+}
+
+func (r *reading) Get(key []byte) (value []byte, err error) {
+	if isBulk(key) {
+		k := parseBulk(key)
+		var e extent
+		if e, err = r.find(k); err == nil && e.at != 0 {
+			value, _, err = r.load(k, e)
+		}
+		return value, r.d.cannotRead(err)
+	}
+	if value, touched := r.findRow(key); touched || bytes.Equal(key, markKey) {
+		return bytes.Clone(value), nil
+	}
+	err = r.fromIndex(key, func(stored []byte) error {
+		value = owned(stored)
+		return nil
+	})
+	return value, r.d.cannotRead(err)
+}
+
+func (r *reading) fromIndex(key []byte, use func(stored []byte) error) error {
+	stored, closer, err := r.index.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(use(stored), closer.Close())
+}
+
+func (r *reading) findRow(key []byte) (value []byte, touched bool) {
+	for _, l := range slices.Backward(r.layers) {
+		if value, touched = l.findRow(key, r.limit); touched {
+			break
+		}
+	}
+	return value, touched
+}
+
+// find returns a key's extent, which has no address if the key is absent.
+func (r *reading) find(k bulkKey) (found extent, err error) {
+	name := k.with(0).append(make([]byte, 0, 16))
+	for _, l := range slices.Backward(r.layers) {
+		list, emptied := l.changes(k.with(0), name, r.limit)
+		for _, e := range slices.Backward(list) {
+			if e.last == byte(k.number) && e.size == deleted {
+				return extent{}, nil
+			} else if e.last == byte(k.number) {
+				return e, nil
+			}
+		}
+		if emptied {
+			return extent{}, nil
+		}
+	}
+	err = r.fromIndex(owned(name), func(stored []byte) error {
+		return eachExtent(stored, func(e extent) {
+			if e.last == byte(k.number) {
+				found = e
+			}
+		})
+	})
+	return found, err
+}
+
+// slowRead is longer than a read of the operating system's cache takes, and
+// shorter than a read of a device.
+const slowRead = 50 * time.Microsecond
+
+// load reads and checks a value, and reports whether that was slow.
+func (r *reading) load(k bulkKey, e extent) (value []byte, slow bool, err error) {
+	b := make([]byte, e.size+checksumSize)
+	if !r.pending.copyTo(b, e.at) && !r.d.copyUnsynced(b, e.at) {
+		start := time.Now()
+		if err := r.d.files.read(e.at, b); err != nil {
+			return nil, false, err
+		}
+		if slow = time.Since(start) > slowRead; slow {
+			r.d.slowReads.Add(1)
+		}
+	}
+	if value = b[:e.size:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
+		return nil, false, damage("the row at %v fails its checksum", e.at)
+	}
+	return value, slow, nil
+}
+
+func (b *batch) copyTo(to []byte, at address) bool {
+	return b != nil && b.at <= at && at < b.end() && copy(to, b.bytes[at-b.at:]) > 0
+}
+
+func (d *fileDisk) copyUnsynced(to []byte, at address) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.unsynced, func(b *batch) bool { return b.copyTo(to, at) })
+}
+
+// loadAll visits the values of some of a page's keys. Once one has to wait for
+// the device, it asks for all the others at once.
+func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, value []byte) bool) (more bool, err error) {
+	asked := false
+	for i, e := range list {
+		value, slow, err := r.load(page.with(e.last), e)
+		if err != nil || !each(page.with(e.last), value) {
+			return false, err
+		}
+		if slow && !asked {
+			asked = true
+			for _, e := range list[i+1:] {
+				r.d.files.prefetch(e.at, int64(e.size)+checksumSize)
+			}
+		}
+	}
+	return true, nil
+}
+
+func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
+	if hi = belowMark(hi); bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	from := lo
+	if page, ok := pageAround(lo); ok {
+		from = page.append(nil)
+	}
+	var recent [][]byte
+	for _, l := range r.layers {
+		recent = l.appendKeys(recent, from, hi)
+	}
+	slices.SortFunc(recent, bytes.Compare)
+	recent = slices.CompactFunc(recent, bytes.Equal)
+
+	it, err := r.index.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: hi})
+	if err != nil {
+		return r.d.cannotRead(err)
+	}
+	it.First()
+	for more := true; more && err == nil && it.Error() == nil && (it.Valid() || len(recent) > 0); {
+		if !it.Valid() || len(recent) > 0 && bytes.Compare(recent[0], it.Key()) < 0 {
+			more, err = r.visit(recent[0], nil, lo, hi, each)
+			recent = recent[1:]
+			continue
+		}
+		if len(recent) > 0 && bytes.Equal(recent[0], it.Key()) {
+			recent = recent[1:]
+		}
+		var stored []byte
+		if stored, err = it.ValueAndErr(); stored == nil {
+			stored = []byte{}
+		}
+		if err == nil {
+			more, err = r.visit(it.Key(), stored, lo, hi, each)
+			it.Next()
+		}
+	}
+	return r.d.cannotRead(cmp.Or(err, it.Close()))
+}
+
+// visit lays the layers over what the index has for a row or a page, which is nil
+// if it has nothing, and passes on the keys that are in [lo, hi).
+func (r *reading) visit(name, stored, lo, hi []byte, each func(key, value []byte) bool) (more bool, err error) {
+	if !isBulk(name) {
+		if value, touched := r.findRow(name); touched {
+			stored = value
+		}
+		return stored == nil || each(name, stored), nil
+	}
+	var p page
+	if err := eachExtent(stored, p.note); err != nil {
+		return false, err
+	}
+	first := parseBulk(name)
+	for _, l := range r.layers {
+		list, emptied := l.changes(first, name, r.limit)
+		if emptied {
+			p = page{}
+		}
+		for _, e := range list {
+			p.note(e)
+		}
+	}
+	var key []byte
+	list := slices.DeleteFunc(p.live(nil), func(e extent) bool {
+		key = first.with(e.last).append(key[:0])
+		return !within(key, lo, hi)
+	})
+	return r.loadAll(first, list, func(k bulkKey, value []byte) bool { return each(k.append(key[:0]), value) })
+}

@@ -1,0 +1,307 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A story is the contents of a disk after each of its batches.
+type story struct {
+	scribbler
+	after  []*Memory
+	synced atomic.Int64 // the last batch that is known to be durable
+}
+
+func newStory(seed uint64) *story {
+	return &story{scribbler: newScribbler(seed), after: []*Memory{NewMemory()}}
+}
+
+// tell writes batches until one fails. Now and then a view splits one between layers.
+func (s *story) tell(d Disk, batches int) error {
+	for range batches {
+		model := s.after[len(s.after)-1].Clone()
+		if s.write(1+s.IntN(30), d, model); s.IntN(4) == 0 {
+			d.View().Close()
+		}
+		s.write(s.IntN(30), d, model)
+		for _, d := range []Disk{d, model} {
+			d.Set([]byte("batch"), numbered(nil, uint64(len(s.after))))
+		}
+		flush(model)
+		s.after = append(s.after, model)
+		synced, err := d.Commit()
+		if err == nil {
+			err = synced()
+		}
+		if err != nil {
+			return err
+		}
+		s.synced.Store(int64(len(s.after) - 1))
+	}
+	return nil
+}
+
+// resume demands the contents after some whole batch, not before a given one.
+func (s *story) resume(t *testing.T, d Disk, atLeast int64) {
+	t.Helper()
+	var n int64
+	if b := got(d.Get([]byte("batch"))); b != nil {
+		n = int64(lastNumber(b))
+	}
+	if n < atLeast {
+		t.Fatalf("batch %d was synced, but the disk holds %d", atLeast, n)
+	}
+	if !slices.Equal(everything(d), everything(s.after[n])) {
+		t.Fatalf("the disk is not as batch %d left it", n)
+	}
+	s.after = s.after[:n+1]
+	s.synced.Store(n)
+}
+
+func eachSeed(t *testing.T, seeds uint64, run func(t *testing.T, seed uint64)) {
+	for seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { run(t, seed) })
+	}
+}
+
+// The power fails just before a random change to the file system, be it by a sync,
+// the index, the collector or recovery itself. A random part of what was not
+// synced survives, and the story goes on from there.
+func TestPowerLossAtAnyInstant(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		s, fs, rng := newStory(seed), vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 4))
+		var durable int64
+		for range 12 {
+			var mu sync.Mutex
+			var left *vfs.MemFS
+			var promised int64
+			cut := func() {
+				promised = s.synced.Load()
+				left = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rng})
+			}
+			changes := rng.IntN([...]int{30, 300}[rng.IntN(2)])
+			s.synced.Store(durable)
+			d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					if changes--; changes == -1 {
+						cut()
+					}
+				}
+				return nil
+			})))))
+			s.resume(t, d, durable) // what a server has started from, it may have signed on
+			for over := false; !over; {
+				orPanic(s.tell(d, 1))
+				mu.Lock()
+				over = left != nil
+				mu.Unlock()
+			}
+			orPanic(d.Close())
+			fs, durable = left, promised
+		}
+	})
+}
+
+// A killed server's last batch may be in the operating system's memory alone.
+func TestWhatARestartBelievesIsDurable(t *testing.T) {
+	s, fs := newStory(1), vfs.NewCrashableMem()
+	var killed atomic.Bool
+	d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".batches") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))))
+	orPanic(s.tell(d, 3))
+	killed.Store(true)
+	wantError(t, "the last batch", s.tell(d, 1), errorfs.ErrInjected)
+	orPanic(d.Close())
+	for range 2 {
+		d = got(OpenDisk(testDir, tiny(fs)))
+		s.resume(t, d, 4)
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		orPanic(d.Close())
+	}
+}
+
+// The disk fills up, or a sync fails, under the log, the index or the collector.
+func TestFailedWriteStopsTheDiskAndLosesNothing(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		s, fs := newStory(seed), vfs.NewCrashableMem()
+		suffix := [...]string{".batches", ".survivors", ".sst"}[seed%3]
+		cause, kinds := syscall.ENOSPC, []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}
+		if seed%2 == 0 {
+			cause, kinds = syscall.EIO, []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}
+		}
+		var countdown atomic.Int64
+		countdown.Store(-1)
+		d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// It fails only once: a second try that succeeds proves nothing.
+			if slices.Contains(kinds, op.Kind) && strings.HasSuffix(op.Path, suffix) && countdown.Add(-1) == 0 {
+				return cause
+			}
+			return nil
+		})))))
+		countdown.Store(int64(1 + s.IntN(8)))
+		for range 2 {
+			err := s.tell(d, 100_000)
+			if wantError(t, "writing", err, cause); !strings.Contains(err.Error(), "check the disk and its free space") {
+				t.Fatalf("the error does not say what to do: %v", err)
+			}
+		}
+		orPanic(d.Close())
+		d = got(OpenDisk(testDir, tiny(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: s.Rand}))))
+		s.resume(t, d, s.synced.Load())
+		orPanic(errors.Join(s.tell(d, 5), d.Close()))
+	})
+}
+
+func rewrite(fs vfs.FS, name string, change func([]byte) []byte) {
+	name = fs.PathJoin(testDir, name)
+	f := got(fs.Open(name))
+	b := change(got(io.ReadAll(f)))
+	orPanic(f.Close())
+	f = got(fs.Create(name, vfs.WriteCategoryUnspecified))
+	got(f.Write(b))
+	orPanic(f.Close())
+}
+
+// Of the batches that a restart replays, only the very last may be taken for torn.
+func TestDamageInTheLogIsNotATornTail(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	var batches []*batch
+	for range 3 { // each start begins a file
+		d := got(OpenDisk(testDir, Options{FS: fs}))
+		for range 3 {
+			d.Set(nodeKey(uint64(len(batches))), bytes.Repeat([]byte{7}, 40))
+			b := *d.(*fileDisk).pending
+			batches = append(batches, &b)
+			flush(d)
+		}
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		orPanic(d.Close())
+	}
+	for i, b := range batches {
+		from, to := int(b.at.offset()), int(b.end().offset())
+		harms := map[string]func([]byte) []byte{
+			"zeros": func(file []byte) []byte { clear(file[from:to]); return file },
+		}
+		for at := from; at < to; at += 4 {
+			harms[fmt.Sprint("a flip at ", at)] = func(file []byte) []byte { file[at] ^= 16; return file }
+		}
+		if i < 6 || i == 8 { // a last file that is cut short is an old disk, which the union allows for
+			harms["a cut"] = func(file []byte) []byte { return file[:(from+to)/2] }
+		}
+		for name, harm := range harms {
+			var said strings.Builder
+			harmed := fs.CrashClone(vfs.CrashCloneCfg{})
+			rewrite(harmed, fileName(b.at.file()), harm)
+			d, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
+			if i < len(batches)-1 {
+				wantError(t, fmt.Sprintf("%s in batch %d", name, i), err, ErrDamaged)
+				continue
+			}
+			if err != nil || len(everything(d)) != i || !strings.Contains(said.String(), "torn") {
+				t.Fatalf("%s in the last batch: %v, and it said %q", name, err, &said)
+			}
+			orPanic(d.Close())
+		}
+	}
+	orPanic(fs.Remove(fs.PathJoin(testDir, fileName(batches[3].at.file()))))
+	_, err := OpenDisk(testDir, Options{FS: fs})
+	wantError(t, "without a file", err, ErrDamaged)
+}
+
+// Half of a batch is in the index, so leaving out the rest would not be atomic.
+func TestDamagedLastBatchThatTheIndexHasSeen(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	d := got(OpenDisk(testDir, Options{FS: fs})).(*fileDisk)
+	close(d.stopped) // the test does the maintainer's work
+	<-d.maintained
+	d.Set([]byte("a"), nil)
+	d.View().Close()
+	d.Set([]byte("b"), nil)
+	flush(d)
+	orPanic(errors.Join(d.catchUp(), d.flushIndex(), d.release()))
+	rewrite(fs, fileName(2), func(file []byte) []byte { return file[:len(file)-1] })
+	_, err := OpenDisk(testDir, Options{FS: fs})
+	wantError(t, "opening", err, ErrDamaged)
+}
+
+// Whatever happens to a file, a read gives the right answer or stops the disk.
+func TestDamageIsNeverBelieved(t *testing.T) {
+	s, fs := newStory(1), vfs.NewCrashableMem()
+	d := got(OpenDisk(testDir, tiny(fs)))
+	orPanic(errors.Join(s.tell(d, 60), d.Close()))
+	want, noticed := everything(s.after[60]), 0
+	names := slices.DeleteFunc(got(fs.List(testDir)), func(name string) bool {
+		return name == "LOCK" || got(fs.Stat(fs.PathJoin(testDir, name))).Size() == 0
+	})
+	slices.Sort(names)
+	for range 200 {
+		harmed, name, luck := fs.CrashClone(vfs.CrashCloneCfg{}), names[s.IntN(len(names))], s.IntN(10)
+		rewrite(harmed, name, func(file []byte) []byte {
+			at := s.IntN(len(file))
+			if file[at] ^= 1; luck == 0 {
+				return file[:at]
+			}
+			return file
+		})
+		if luck == 1 {
+			orPanic(harmed.Remove(harmed.PathJoin(testDir, name)))
+		}
+		d, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			if noticed++; !strings.Contains(err.Error(), "aside") {
+				t.Fatalf("with %s damaged, the error does not say what to do: %v", name, err)
+			}
+			continue
+		}
+		view, n := d.View(), 0
+		err = view.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+			if n++; want[n-1] != string(key)+"="+string(value) {
+				t.Fatalf("with %s damaged, a scan was given %x", name, key)
+			}
+			return true
+		})
+		view.Close()
+		if _, stopped := d.Commit(); err == nil && n != len(want) {
+			t.Fatalf("with %s damaged, a scan was given %d keys of %d", name, n, len(want))
+		} else if err != nil {
+			noticed++
+			wantError(t, "after a view found damage in "+name, stopped, ErrDamaged)
+		}
+		_ = d.Close() // it may come upon the damage too
+	}
+	if noticed < 20 {
+		t.Fatalf("only %d harms mattered", noticed)
+	}
+}
+
+func TestLostIndexIsNotAnEmptyDisk(t *testing.T) {
+	fs := vfs.NewMem()
+	d := got(OpenDisk(testDir, tiny(fs)))
+	orPanic(errors.Join(newStory(1).tell(d, 3), d.Close()))
+	for _, name := range got(fs.List(testDir)) {
+		if !strings.HasSuffix(name, ".batches") {
+			orPanic(fs.Remove(fs.PathJoin(testDir, name)))
+		}
+	}
+	_, err := OpenDisk(testDir, tiny(fs))
+	wantError(t, "opening", err, ErrDamaged)
+}
