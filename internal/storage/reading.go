@@ -201,6 +201,8 @@ func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 	from := lo
 	if page, ok := pageAround(lo); ok {
 		from = page.append(nil)
+	} else if len(lo) == 0 {
+		from = []byte{0} // Pebble wants a key
 	}
 	var recent [][]byte
 	for _, l := range r.layers {
