@@ -177,8 +177,8 @@ func lastLine(t *testing.T, line string) (figures map[string]float64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cmd := exec.CommandContext(t.Context(), program, strings.Fields(line)...)
-	cmd.Stderr = t.Output()
+	cmd := exec.CommandContext(labtest.Context(t), program, strings.Fields(line)...)
+	cmd.Stderr, cmd.Cancel = t.Output(), func() error { return cmd.Process.Signal(os.Interrupt) }
 	out, err := cmd.Output()
 	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
 	if err = errors.Join(err, json.Unmarshal([]byte(lines[len(lines)-1]), &figures)); err != nil {

@@ -152,6 +152,9 @@ func (w *Witness) resident(stream chain.Stream) *track {
 // Hear takes in a parcel from another server. It clears the Input of any message
 // that the server must not act on, because its authenticator could never be compared.
 func (w *Witness) Hear(p *frame.Parcel) {
+	if !chain.Accountable {
+		return
+	}
 	now := w.World.Now()
 	for i := range p.Items {
 		item, point := &p.Items[i], &p.Seal.Points[i]
