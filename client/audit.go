@@ -87,6 +87,8 @@ func (c *Client) holder(server string, shard charter.Shard) (charter.ID, error) 
 // that are silent a second. It returns the server's own or else a witness's, and
 // also what each of the three showed.
 func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Shard) (chain.Authenticator, map[charter.ID]chain.Authenticator, error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*c.Charter().Limits().Patience)
+	defer cancel()
 	var head chain.Authenticator
 	var askAt time.Duration
 	shown := map[charter.ID]chain.Authenticator{}

@@ -34,7 +34,7 @@ type Trace struct {
 
 // TraceOptions adjust [Client.Trace]. The zero value will do.
 type TraceOptions struct {
-	Server   string      // whose log to replay; by default the one that answers a read
+	Server   string      // whose log to replay; by default the leader's, or another's that holds more
 	Limit    int         // on the writes returned; by default DefaultTraceLimit
 	Progress func(Audit) // must be quick
 }
@@ -46,6 +46,19 @@ const DefaultTraceLimit = 1000
 // still has logs.
 const traceRead = 3 * time.Second
 
+// Whole reports whether the log was replayed cleanly, and lacks nothing but what its
+// witnesses have released.
+func (t *Trace) Whole() bool {
+	return t.Verdict == "clean" && !t.Lost && len(t.Seen) <= 1 && (t.Released || len(t.Seen) == 1 && t.Seen[0].First == 1)
+}
+
+func (t *Trace) searched() (revisions uint64) {
+	for _, s := range t.Seen {
+		revisions += s.Last + 1 - s.First
+	}
+	return revisions
+}
+
 // Trace audits all that one replica retains of a key's shard, and returns the writes
 // to that key. It takes nobody's word for them, except each witness's for how far
 // it has audited.
@@ -53,20 +66,43 @@ func (c *Client) Trace(ctx context.Context, key []byte, options TraceOptions) (*
 	if err := (&Op{Kind: Get, Key: key}).Check(); err != nil {
 		return nil, err
 	}
-	t, shard := new(Trace), c.Charter().ShardOf(wire.Sum(key))
-	var server charter.ID
-	var receipt *evidence.Receipt
-	var err error
+	shard := c.Charter().ShardOf(wire.Sum(key))
 	if options.Server != "" {
-		server, err = c.holder(options.Server, shard)
-	} else if t.Now, receipt = c.readForTrace(ctx, key); receipt != nil {
-		server = receipt.Authenticator.Stream.Server
-	} else {
-		server, err = c.anyHolder(ctx, shard)
+		server, err := c.holder(options.Server, shard)
+		if err != nil {
+			return nil, err
+		}
+		return c.trace(ctx, key, server, nil, options)
 	}
+	var first charter.ID
+	var err error
+	now, receipt := c.readForTrace(ctx, key)
+	if receipt != nil {
+		first = receipt.Authenticator.Stream.Server
+	} else if first, err = c.anyHolder(ctx, shard); err != nil {
+		return nil, err
+	}
+	best, err := c.trace(ctx, key, first, receipt, options)
 	if err != nil {
 		return nil, err
 	}
+	// After a conviction the leader is often the newcomer, whose log starts from a snapshot.
+	for _, server := range c.Charter().Residents(shard, first) {
+		if best.Whole() || best.Verdict != "clean" {
+			break
+		}
+		t, err := c.trace(ctx, key, server, nil, options)
+		if err == nil && (t.Verdict == "proof" || t.Verdict == "clean" && t.searched() > best.searched()) {
+			best = t
+		}
+	}
+	best.Now = now
+	return best, nil
+}
+
+// trace traces a key on one server. receipt, if any, is that server's, and is replayed too.
+func (c *Client) trace(ctx context.Context, key []byte, server charter.ID, receipt *evidence.Receipt, options TraceOptions) (*Trace, error) {
+	shard := c.Charter().ShardOf(wire.Sum(key))
 	target, shown, err := c.heads(ctx, server, shard)
 	if err != nil {
 		return nil, err
@@ -102,8 +138,7 @@ func (c *Client) Trace(ctx context.Context, key []byte, options TraceOptions) (*
 	if err = errors.Join(err, failed); err != nil {
 		return nil, err
 	}
-	t.Audit, t.Writes, t.Count, t.Seen = *audit, history.Writes(), history.Count, append([]Span{}, history.Seen...)
-	return t, nil
+	return &Trace{Audit: *audit, Writes: history.Writes(), Count: history.Count, Seen: append([]Span{}, history.Seen...)}, nil
 }
 
 func (c *Client) readForTrace(ctx context.Context, key []byte) (*Result, *evidence.Receipt) {

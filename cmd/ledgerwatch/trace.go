@@ -29,7 +29,7 @@ Exit status: 0 if the log replays cleanly, 7 for a proof, and 8 for a challenge 
 the server leaves open. Then trace the key on another replica, with --server.`,
 	})
 	m, flags, options := memberFlags(cmd, "client"), cmd.Flags(), client.TraceOptions{}
-	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask, or a former one (default the shard's leader)")
+	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask, or a former one (default the leader, or one that holds more)")
 	flags.IntVar(&options.Limit, "limit", client.DefaultTraceLimit, "show only the newest `N` writes")
 	out := flags.StringP("out", "o", "", "the `FILE` for a proof or open challenge (default SERVER-HASH.evidence)")
 	timeout := flags.Duration("timeout", time.Hour, "how long the whole trace may take")
@@ -53,7 +53,7 @@ the server leaves open. Then trace the key on another replica, with --server.`,
 			return err
 		}
 		c = cl.Charter()
-		r := traceReport{Key: key, Writes: t.Writes, Count: t.Count, Seen: t.Seen, Now: currentOf(c, t.Now)}
+		r := traceReport{Key: key, Writes: t.Writes, Count: t.Count, Seen: t.Seen, Whole: t.Whole(), Now: currentOf(c, t.Now)}
 		for _, id := range c.Seats(t.Shard) {
 			r.Replicas = append(r.Replicas, c.Member(id).Name)
 		}
@@ -72,6 +72,7 @@ type traceReport struct {
 	Writes   []client.Write `json:"writes"`
 	Count    int            `json:"writes_found"`
 	Seen     []client.Span  `json:"revisions_searched"`
+	Whole    bool           `json:"whole"` // nothing is missing but what was released
 	Audit    *auditReport   `json:"audit"`
 }
 
@@ -118,7 +119,7 @@ func (r *traceReport) String() string {
 	if r.Count > len(r.Writes) {
 		text += fmt.Sprintf("Only the newest %d are shown: raise --limit for more.\n", len(r.Writes))
 	}
-	if len(r.Seen) != 1 || r.Seen[0].First > 1 && !r.Audit.Released || r.Audit.Lost || r.Audit.Verdict != "clean" {
+	if !r.Whole {
 		text += "Another replica may show what this one does not: choose it with --server.\n"
 	}
 	return text + r.Audit.Text
