@@ -172,7 +172,6 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 	if slices.ContainsFunc(outputs, func(o replica.Output) bool { return replica.KindOf(o.Entry) == replica.KindCheckpoint }) {
 		w.count("checkpoints")
 	}
-	w.releasing(m, shard, in, outputs)
 	v := r.View()
 	if spring := m.onVouched[shard]; spring != nil && !v.Waiting {
 		delete(m.onVouched, shard)

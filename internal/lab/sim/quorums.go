@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -43,11 +44,25 @@ func (w *world) acknowledging(from *member, to charter.ID, p *frame.Parcel) {
 	}
 }
 
-func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, outputs []replica.Output) {
+// foresee returns the replies that a witness would expect of a step.
+func (w *world) foresee(r *replica.Replica, state trie.State, in *replica.Input) (digests []wire.Hash) {
+	if m := in.Message; m != nil && m.Type.Acknowledges() {
+		_ = r.Foresee(state, m.Term, replica.Reach{}, m.Reach(), func(d wire.Hash) { digests = append(digests, d) }) // the step will fail too
+	}
+	return digests
+}
+
+func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, outputs []replica.Output, foreseen []wire.Hash) {
 	for _, out := range outputs {
-		if out.Reply != nil && out.Reply.Status.Succeeded() && in.Message != nil {
-			w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, wire.Sum(out.Entry)}] = in.Message
+		if out.Reply == nil || !out.Reply.Status.Succeeded() {
+			continue
 		}
+		digest := wire.Sum(out.Entry)
+		if in.Message == nil || !w.member(in.From).rogue && !slices.Contains(foreseen, digest) {
+			w.breach(cleared, "no witness could have foreseen that %s would give %s", m, replica.Describe(w.charter, shard, out.Entry))
+			return
+		}
+		w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, digest}] = in.Message
 	}
 }
 

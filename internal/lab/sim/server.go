@@ -82,9 +82,11 @@ func startServer(p *process) {
 // step runs the reference unchanged, and lets the observer look.
 func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	d.replicas[shard] = r
+	foreseen := d.w.foresee(r, state, in)
 	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
 	if err == nil {
 		d.w.stepped(d.member, shard, r, in, outputs)
+		d.w.releasing(d.member, shard, in, outputs, foreseen)
 	}
 	return outputs, err
 }
