@@ -125,6 +125,7 @@ func TestReadAfterTheLastRoundIsNotBorneOut(t *testing.T) {
 	u := newUnion(t, longRetention)
 	reply, err := replica.ParseReply(u.receipt().Entry)
 	u.must(err)
+	u.run(2 * time.Second)
 	// The next read is fed to the follower, but its round is kept back.
 	u.part(0, 2)
 	before := u.intercept
