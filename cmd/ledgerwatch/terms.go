@@ -139,7 +139,16 @@ func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]char
 }
 
 func describePending(s standing, a *charter.Amendment) string {
-	moving := seatsApart(s.now, s.now.Home, s.proposed.Home)
+	// A waiver changes a roster, and may leave the home as it was.
+	goingBy := func(c *charter.Charter) func(charter.Shard) [charter.Seats]charter.ID {
+		return func(shard charter.Shard) [charter.Seats]charter.ID {
+			if s.now.Roster(shard) != s.proposed.Roster(shard) {
+				return c.Seats(shard)
+			}
+			return c.Home(shard)
+		}
+	}
+	moving := seatsApart(s.now, goingBy(s.now), goingBy(s.proposed))
 	text := fmt.Sprintf("Proposed, as amendment %d:\n%s", a.Number, describeChanges(s.now, a.Changes))
 	for _, ch := range a.Changes {
 		if ch.Kind != charter.WaiveVoucher {
