@@ -1,13 +1,14 @@
 //go:build unix
 
-package server
+package thrift
 
 import (
 	"syscall"
 	"time"
 )
 
-func processorTime() time.Duration {
+// ProcessorTime returns what this process has used, or 0 if the system does not say.
+func ProcessorTime() time.Duration {
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
 		return 0

@@ -1,0 +1,73 @@
+// Package thrift fits Go's runtime to a process that handles many small events and
+// keeps little in memory. It changes nothing but speed.
+package thrift
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// The collector runs whenever the heap has doubled, which for a small heap is many
+// times a second. Ballast counts as heap, but is never touched and takes no memory.
+// Unlike a higher GOGC it does not multiply a heap that has grown large.
+const ballastBytes = 64 << 20
+
+var (
+	once    sync.Once
+	ballast []byte //nolint:unused // it only has to be alive
+)
+
+// Begin starts fitting the runtime, for as long as the process lives. GOMAXPROCS as
+// it is now becomes the most processors that are used.
+func Begin() {
+	once.Do(func() {
+		ballast = make([]byte, ballastBytes)
+		if ProcessorTime() > 0 {
+			go follow()
+		}
+	})
+}
+
+func follow() {
+	f := fit{procs: runtime.GOMAXPROCS(0), limit: runtime.GOMAXPROCS(0)}
+	for used, at := ProcessorTime(), time.Now(); ; {
+		time.Sleep(checkEvery)
+		nowUsed, now, procs := ProcessorTime(), time.Now(), f.procs
+		if f.next(float64(nowUsed-used)/float64(now.Sub(at))) != procs {
+			runtime.GOMAXPROCS(f.procs)
+		}
+		used, at = nowUsed, now
+	}
+}
+
+const (
+	checkEvery = 100 * time.Millisecond
+	calmChecks = 10   // in a row, before processors are given up
+	full       = 0.85 // of the processors' time: take twice as many
+	roomy      = 0.65 // of fewer processors' time: those will do
+)
+
+// A fit chooses how many processors to run on. Whenever a goroutine becomes ready
+// while a processor is idle, Go wakes a thread, which usually finds nothing to do.
+// At a light load that is much of the cost, so it pays to have none idle.
+type fit struct {
+	procs, limit int
+	calm         int     // checks since the last change
+	sum          float64 // of the loads in those
+}
+
+// next takes the cores' worth of time used since the last check.
+func (f *fit) next(load float64) (procs int) {
+	f.calm, f.sum = f.calm+1, f.sum+load
+	switch {
+	case load > full*float64(f.procs):
+		f.procs = min(2*f.procs, f.limit)
+	case f.calm == calmChecks:
+		f.procs = min(f.procs, 1+int(f.sum/calmChecks/roomy))
+	default:
+		return f.procs
+	}
+	f.calm, f.sum = 0, 0
+	return f.procs
+}

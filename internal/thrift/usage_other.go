@@ -1,0 +1,8 @@
+//go:build !unix
+
+package thrift
+
+import "time"
+
+// ProcessorTime returns what this process has used, or 0 if the system does not say.
+func ProcessorTime() time.Duration { return 0 }
