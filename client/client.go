@@ -1,14 +1,3 @@
-// Package client is the Go client of a Ledgerwatch union.
-//
-// A [Client] routes each operation to its shard's leader, batches and pipelines
-// whatever is under way, signs writes, retries safely, and checks the signature
-// and the value of every reply. In the background it has each reply compared with
-// the server's log by two witnesses of other firms, so that a wrong answer becomes
-// a proof within seconds.
-//
-// Replication tolerates crashes only: a reply from a rogue server is caught after
-// the fact, not prevented. A program that must not act on an unaudited answer can
-// call [Client.Confirm] first.
 package client
 
 import (
@@ -17,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -78,6 +69,20 @@ const (
 const maxStarted = 1 << 16
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrRefused)
+
+// ReadConfig returns a Config with the charter and the client's key from the files
+// that `ledgerwatch charter` and `ledgerwatch keygen` write.
+func ReadConfig(charterFile, keyFile string) (cfg Config, err error) {
+	file, err := os.ReadFile(charterFile)
+	if err != nil {
+		return cfg, fmt.Errorf("cannot read the charter: %w", err)
+	}
+	if cfg.Charter, err = charter.Parse(file); err != nil {
+		return cfg, fmt.Errorf("%s: %w", charterFile, err)
+	}
+	cfg.Key, err = keyfile.Read(keyFile)
+	return cfg, err
+}
 
 // Open returns a client. It connects to servers as it needs them.
 func Open(cfg Config) (*Client, error) {

@@ -1,0 +1,40 @@
+// Package client is the Go client of a Ledgerwatch union.
+//
+// A [Client] routes each operation to its shard's leader, batches and pipelines
+// whatever is under way, signs writes, retries safely, and checks the signature
+// and the value of every reply. It needs the union's charter and a client key that
+// the charter names: see [ReadConfig] and [Open]. Open one, and share it between
+// goroutines. It follows amendments and moves by itself.
+//
+// # Records
+//
+// A key has up to 1 KiB and a value up to 1 MiB. Each operation concerns one key,
+// and is linearizable: [Client.Get], [Client.Put], [Client.Delete], [Client.Create]
+// and [Client.CompareAndSwap]. [Client.Start] does any of them without waiting.
+// A key's revision rises with every write to it. Revisions are per shard, so those
+// of two keys cannot be compared.
+//
+// # Outcomes
+//
+// An absent key and a condition that does not hold are not errors: look at the
+// [Result]'s Found and Conflict. An error wraps one of these:
+//
+//   - [ErrInvalid]: no server would take the operation. The message says why.
+//   - [ErrRefused]: it had no effect, and may be tried again, unless the error is
+//     also [ErrDenied].
+//   - [ErrUnknown]: the write may have taken effect, or may yet. The client's own
+//     retries never apply a write twice, but a new call is a new write, so repeat
+//     it only with a condition.
+//
+// # Accountability
+//
+// In the background the client has each reply compared with the server's log by two
+// witnesses of other firms, so that a wrong answer becomes a proof within seconds.
+// [Client.Evidence] lists what it holds. Give it a Dir, so that replies which are not
+// compared yet survive a restart.
+//
+// Replication tolerates crashes only: a reply from a rogue server is caught after
+// the fact, not prevented. A program that must not act on an unaudited answer can
+// call [Client.Confirm] first. One that may have to show what it was told keeps the
+// Result's Receipt, which ledgerwatch-verify checks offline.
+package client
