@@ -163,6 +163,11 @@ func (c *Charter) Held(s Shard, id ID) (seat int, ok bool) {
 // ShardsOf returns the shards in which a member has a seat now, in order.
 func (c *Charter) ShardsOf(id ID) []Shard { return shardsAt(c.shardsOf, id) }
 
+// Retired reports whether a server is no longer active, and has left its last seat.
+func (c *Charter) Retired(id ID) bool {
+	return c.Member(id).Standing != Active && len(c.ShardsOf(id)) == 0
+}
+
 // EverHeld returns the shards in which a member has or had a seat, in order.
 func (c *Charter) EverHeld(id ID) []Shard { return shardsAt(c.everHeld, id) }
 

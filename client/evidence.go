@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/witness"
 )
@@ -14,6 +15,8 @@ type Evidence struct {
 	ID     string
 	Kind   string // "fork", "deviation", "challenge" or "loss"
 	Server string
+	// Member tells a server whose key was rotated from the successor of the same name.
+	Member charter.ID
 }
 
 // Evidence lists the proofs, the admissions of loss, and the challenges that are
@@ -27,7 +30,7 @@ func (c *Client) Cleared() []Evidence { return c.list((*witness.Docket).Cleared)
 func (c *Client) list(files func(*witness.Docket) []witness.File) (list []Evidence) {
 	c.call(func() {
 		for _, f := range files(c.session.Docket()) {
-			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name})
+			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server})
 		}
 	})
 	return list

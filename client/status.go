@@ -45,8 +45,9 @@ type ServerStatus struct {
 	// Served counts the operations that it has answered since it started.
 	Served             uint64
 	DiskFree, DiskSize uint64 // in bytes; zero if unknown
-	// Waits says whose vouchers it lacks. A long list is cut short.
-	Waits []Wait
+	// Waits says whose vouchers it lacks, and Moves whom it has invited to take a
+	// seat. Long lists are cut short.
+	Waits, Moves []Wait
 	// Charter and Digest are the [charter.Charter.Hash] and [charter.Charter.Digest] of its charter.
 	Charter wire.Hash
 	Digest  uint64
@@ -105,6 +106,7 @@ func (c *Client) status(round uint64) (status Status) {
 		if server.Reachable && state != witness.Exposed {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
 			status.AuditLag, server.Recovering = max(status.AuditLag, s.AuditLag), int(s.Recovering)
+			server.Moves = slices.Clone(s.Moves)
 			for _, record := range s.Summary.Servers {
 				if record.Exposed {
 					server.Proofs++

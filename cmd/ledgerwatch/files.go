@@ -16,6 +16,8 @@ import (
 // maxCharter is above the size of a charter with every list full.
 const maxCharter = 64 << 20
 
+var errTooLarge = errors.New("too large")
+
 func readFile(what, path string, limit int) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -31,7 +33,7 @@ func readAll(what string, r io.Reader, limit int) ([]byte, error) {
 		return nil, fmt.Errorf("cannot read %s: %w", what, err)
 	}
 	if len(b) > limit {
-		return nil, fmt.Errorf("%s is too large: the limit is %d bytes", what, limit)
+		return nil, fmt.Errorf("%s is %w: the limit is %d bytes", what, errTooLarge, limit)
 	}
 	return b, nil
 }

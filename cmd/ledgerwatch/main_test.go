@@ -257,7 +257,7 @@ func TestRecords(t *testing.T) {
 		t.Errorf("written as %+v, read as %+v", made, got)
 	}
 	shell{t, "\x00\xff\n"}.ok("put %s --if-revision %d", key, made.Revision)
-	shell{t, strings.Repeat("v", replica.MaxValue+1)}.want(exitError, "put "+key, "the limit is 1048576 bytes")
+	shell{t, strings.Repeat("v", replica.MaxValue+1)}.want(exitError, "put "+key, "the limit is 1048576 bytes (1 MiB), so split it")
 	sh.want(exitError, "get "+strings.Repeat("k", replica.MaxKey+1), "the limit is 1024 bytes")
 	if got := sh.ok("get %s", key); got != "\x00\xff\n" {
 		t.Errorf("the value became %q", got)

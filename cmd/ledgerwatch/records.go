@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -32,7 +33,9 @@ func putCommand() *cobra.Command {
 			return op.run(cmd, args[0], []byte(args[1]))
 		}
 		value, err := readAll("the value", cmd.InOrStdin(), replica.MaxValue)
-		if err != nil {
+		if errors.Is(err, errTooLarge) {
+			return fmt.Errorf("%w (1 MiB), so split it over several keys; nothing was written", err)
+		} else if err != nil {
 			return err
 		}
 		return op.run(cmd, args[0], value)

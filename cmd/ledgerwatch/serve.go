@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/thrift"
 )
 
 func serveCommand() *cobra.Command {
@@ -28,7 +30,7 @@ func serveCommand() *cobra.Command {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
 			return err
 		}
-		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, logger(cmd, d.level)
+		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
 		cfg.RefillBytes = int(*refillMiB) << 20
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
@@ -64,12 +66,13 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 				return err
 			}
 		}
-		cfg.Routes, cfg.Logger = m.routesFile, logger(cmd, d.level)
+		cfg.Routes, cfg.Logger = m.routesFile, d.logger(cmd)
 		return d.profiled(func() error {
 			g, err := gateway.Open(cfg)
 			if err != nil {
 				return err
 			}
+			thrift.Begin()
 			return g.Run(cmd.Context())
 		})
 	}
@@ -78,16 +81,36 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 
 // A daemon is the flags of a command that runs until interrupted.
 type daemon struct {
-	level slog.Level
-	pprof string
+	level  slog.Level
+	format logFormat
+	pprof  string
 }
 
 func daemonFlags(cmd *cobra.Command) *daemon {
 	d := new(daemon)
 	configurable(cmd)
 	cmd.Flags().TextVar(&d.level, "log-level", slog.LevelInfo, "the least `LEVEL` that is logged: debug, info, warn or error")
+	cmd.Flags().TextVar(&d.format, "log-format", logFormat("text"), "the `FORMAT` of the log's lines: text, as key=value, or json")
 	cmd.Flags().StringVar(&d.pprof, "pprof", "", "a loopback `ADDRESS` at which to serve Go's profiles")
 	return d
+}
+
+type logFormat string
+
+func (f logFormat) MarshalText() ([]byte, error) { return []byte(f), nil }
+
+func (f *logFormat) UnmarshalText(text []byte) error {
+	if *f = logFormat(text); *f != "text" && *f != "json" {
+		return errors.New("choose text or json")
+	}
+	return nil
+}
+
+func (d *daemon) logger(cmd *cobra.Command) *slog.Logger {
+	if d.format == "json" {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: d.level}))
+	}
+	return logger(cmd, d.level)
 }
 
 // profiled serves profiles, if they were asked for, while run runs.

@@ -50,12 +50,14 @@ type Status struct {
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
 	DiskFree, DiskSize       uint64
-	Waits                    []Wait    // the first MaxWaits
-	Charter                  wire.Hash // of its newest version
-	Summary                  Summary
+	// Waits are for vouchers, and Moves for servers that are to take a seat. Each
+	// has the first MaxWaits.
+	Waits, Moves []Wait
+	Charter      wire.Hash // of its newest version
+	Summary      Summary
 }
 
-// A Wait says that a server's replica of a shard lacks another server's voucher.
+// A Wait says that a server's replica of a shard waits for another server.
 type Wait struct {
 	Shard charter.Shard
 	For   charter.ID
@@ -78,7 +80,9 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		b = wire.AppendUint(b, *v)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
-	b = wire.AppendList(b, f.Waits, func(w *Wait, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, w.Shard), w.For) })
+	for _, waits := range [][]Wait{f.Waits, f.Moves} {
+		b = wire.AppendList(b, waits, func(w *Wait, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, w.Shard), w.For) })
+	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
@@ -87,8 +91,10 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*v = r.Uint()
 	}
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
-	f.Waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
-	f.Waits = slices.DeleteFunc(f.Waits, func(w Wait) bool { return !c.isServer(w.For) })
+	for _, waits := range []*[]Wait{&f.Waits, &f.Moves} {
+		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
+		*waits = slices.DeleteFunc(*waits, func(w Wait) bool { return !c.isServer(w.For) })
+	}
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

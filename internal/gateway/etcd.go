@@ -22,6 +22,7 @@ const (
 	// somewhat too large is refused in our words and not in gRPC's.
 	maxMessage = 8 * replica.MaxValue
 	maxStreams = 4096 // calls under way on one connection
+	workers    = 128  // calls beyond these get a goroutine of their own
 )
 
 // kv serves the part of etcd's KV service that concerns one key at a time.
@@ -37,11 +38,11 @@ func (g *Gateway) etcdServer() *grpc.Server {
 		grpc.ConnectionTimeout(headerTimeout),
 		// etcd's clients ping more often than gRPC tolerates by default.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			ctx, cancel := g.withDeadline(ctx)
-			defer cancel()
-			return handle(ctx, req)
-		}),
+		// A new goroutine for each call would grow a new stack for each.
+		grpc.NumStreamWorkers(workers),
+		// Windows that size themselves cost a ping and its answer for every burst of calls.
+		grpc.StaticStreamWindowSize(2 * replica.MaxValue),
+		grpc.StaticConnWindowSize(maxMessage),
 		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			method, _ := grpc.MethodFromServerStream(stream)
 			return unsupported(method, "it offers Range, Put, DeleteRange and Txn, on one key at a time")
@@ -67,10 +68,13 @@ var (
 // A write in doubt must not be sent again unasked, as it could then apply twice.
 // Proxies repeat a call on Unavailable, and etcd's client repeats even a write on
 // DeadlineExceeded or Canceled, so it gets none of those.
-var codeOf = map[Outcome]codes.Code{Invalid: codes.InvalidArgument, Refused: codes.Unavailable, Unknown: codes.Unknown}
+var codeOf = map[Outcome]codes.Code{
+	Invalid: codes.InvalidArgument, Denied: codes.PermissionDenied, Refused: codes.Unavailable, Unknown: codes.Unknown,
+}
 
-func (s kv) call(ctx context.Context, op client.Op) (*client.Result, error) {
-	result, problem := s.do(ctx, "etcd", op)
+// rpc is do, with gRPC's errors.
+func (c call) rpc(op client.Op) (*client.Result, error) {
+	result, problem := c.do(op)
 	if problem != nil {
 		return nil, status.Error(codeOf[problem.Outcome], problem.Reason)
 	}
@@ -89,7 +93,7 @@ func (s kv) Range(ctx context.Context, q *pb.RangeRequest) (*pb.RangeResponse, e
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.call(ctx, op)
+	result, err := s.begin(ctx, etcdDoor).rpc(op)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +133,7 @@ func (s kv) Put(ctx context.Context, q *pb.PutRequest) (*pb.PutResponse, error) 
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.call(ctx, op)
+	result, err := s.begin(ctx, etcdDoor).rpc(op)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +158,7 @@ func (s kv) DeleteRange(ctx context.Context, q *pb.DeleteRangeRequest) (*pb.Dele
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.call(ctx, op)
+	result, err := s.begin(ctx, etcdDoor).rpc(op)
 	if err != nil {
 		return nil, err
 	}

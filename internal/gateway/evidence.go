@@ -55,10 +55,10 @@ const (
 	noAnswer   = "no challenge with that id has been answered: `ledgerwatch evidence retry` delivers one again"
 )
 
-func listed(files []client.Evidence) []Evidence {
+func (g *Gateway) listed(files []client.Evidence) []Evidence {
 	list := []Evidence{} // none is [], not null
 	for _, e := range files {
-		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: e.Server})
+		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: label(g.charter(), e.Member)})
 	}
 	return list
 }
@@ -103,7 +103,7 @@ func (g *Gateway) judge(id string) (*Verdict, error) {
 	}
 	server := c.Member(judged.Server)
 	v := &Verdict{
-		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: server.Name}, Firm: c.FirmName(server.Firm),
+		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: label(c, server.ID)}, Firm: c.FirmName(server.Firm),
 		Finding: "cleared", Text: judged.Text, Bytes: len(file), Answered: answer != nil,
 	}
 	switch guilt := judged.Guilt; {

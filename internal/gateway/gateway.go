@@ -56,8 +56,9 @@ type Gateway struct {
 	metrics    *metrics
 	etcd, http net.Listener
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
+	underWay   atomic.Int64                         // operations
 	history    *history
-	judging    sync.Mutex // a verdict can take a core and megabytes
+	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
 }
 
 func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
@@ -116,7 +117,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.look()
 	rpc, web := g.etcdServer(), g.httpServer()
 	stopped := make(chan error, 2)
-	go func() { stopped <- rpc.Serve(g.etcd) }()
+	go func() { stopped <- rpc.Serve(gatheringListener{g.etcd, &g.underWay}) }()
 	go func() {
 		if web.TLSConfig != nil {
 			stopped <- web.ServeTLS(g.http, "", "")

@@ -29,8 +29,9 @@ type Sample struct {
 }
 
 const (
-	maxSamples = int(time.Hour / lookEvery)
-	maxLatency = time.Minute
+	sampleEvery = 2 * lookEvery
+	maxSamples  = int(time.Hour / sampleEvery)
+	maxLatency  = time.Minute
 )
 
 // history keeps the last hour for the console. Longer ones are Prometheus's job.
@@ -62,10 +63,13 @@ func (h *history) observe(kind client.Kind, problem *Problem, took time.Duration
 	}
 }
 
-// sample ends an interval, and returns how many operations the union failed in it.
+// sample ends an interval if that is due, and returns how many operations the union failed in it.
 func (h *history) sample(now time.Time, union pace, lag time.Duration) (failed int, last *Problem) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if len(h.samples) > 0 && now.Sub(h.began) < sampleEvery-lookEvery/2 {
+		return 0, nil
+	}
 	own := float64(h.reads.TotalCount()+h.writes.TotalCount()) / max(now.Sub(h.began).Seconds(), 1)
 	s := Sample{
 		Time: now.UnixMilli(), Rate: rounded(union.served), AuditLag: rounded(lag.Seconds()),

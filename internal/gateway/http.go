@@ -27,14 +27,17 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /{$}":            console.Serve,
 		"GET /console/{file}": console.Serve,
 		// Health is the gateway's own. Whether the union serves is in the status.
-		"GET /healthz":                  func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
-		"GET /metrics":                  g.metrics.handler.ServeHTTP,
-		"GET /v1/openapi.yaml":          func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
-		"GET /v1/status":                func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
-		"GET /v1/charter":               func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
-		"GET /v1/history":               g.history.serve,
-		"GET /v1/evidence":              func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Evidence())) },
-		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, listed(g.client.Cleared())) },
+		"GET /healthz":         func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
+		"GET /metrics":         g.metrics.handler.ServeHTTP,
+		"GET /v1/openapi.yaml": func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
+		"GET /v1/status":       func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
+		"GET /v1/charter":      func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
+		"POST /v1/charter":     g.amend,
+		"GET /v1/history":      g.history.serve,
+		"GET /v1/evidence": func(w http.ResponseWriter, _ *http.Request) {
+			sendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))
+		},
+		"GET /v1/cleared":               func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, g.listed(g.client.Cleared())) },
 		"GET /v1/evidence/{id}":         serveFile("evidence", g.client.EvidenceFile, noEvidence),
 		"GET /v1/evidence/{id}/answer":  serveFile("answer", g.client.AnswerFile, noAnswer),
 		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
@@ -56,8 +59,10 @@ func (g *Gateway) httpServer() *http.Server {
 			fail(w, http.StatusNotFound, Invalid, "there is no such path: /v1/openapi.yaml describes those that there are")
 			return
 		}
-		w.Header().Set("Allow", "GET, HEAD")
-		fail(w, http.StatusMethodNotAllowed, Invalid, "that cannot be written: use PUT or DELETE on /v1/kv/{key}")
+		if w.Header().Set("Allow", "GET, HEAD"); r.URL.Path == "/v1/charter" {
+			w.Header().Set("Allow", "GET, HEAD, POST")
+		}
+		fail(w, http.StatusMethodNotAllowed, Invalid, "that method is not served there: PUT or DELETE /v1/kv/{key}, or POST /v1/charter")
 	})
 
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

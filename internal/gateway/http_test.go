@@ -167,6 +167,14 @@ func TestHTTP(t *testing.T) {
 		d.want(404, "GET", "/v1/evidence/none", "")
 		d.want(404, "GET", "/v1/evidence/none/answer", "")
 		d.want(200, "PUT", "/v1/kv/counted", "")
+		d.want(400, "GET", "/v1/history?from=today", "")
+		eventually(t, "the history shows the load", func() bool {
+			d.want(200, "GET", "/v1/kv/counted", "")
+			var samples []gateway.Sample
+			json.Unmarshal([]byte(d.want(200, "GET", "/v1/history?from=9000000000000", "").body), &samples)
+			s := samples[0]
+			return len(samples) == 1 && s.Rate > 0 && s.OwnRate > 0 && s.ReadP99 != nil && s.AuditRatio != nil
+		})
 		for path, says := range map[string][]string{
 			"/v1/evidence": {"[]"},
 			"/":            {"<title>Ledgerwatch"},

@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/client"
 )
 
-const lookEvery = 2 * time.Second
+const lookEvery = time.Second // as often as the client polls
 
 // A sight is what the gateway has noted of one server, so that operations need
 // not ask the client.
@@ -23,7 +23,7 @@ type sight struct {
 // A pace is operations and bytes a second.
 type pace struct{ served, data, audit float64 }
 
-// look notes what the client knows by now, and adds a sample to the history. It
+// look notes what the client knows by now, and tells the history. It
 // asks no server anything.
 func (g *Gateway) look() {
 	status, now := g.client.Status(), time.Now()

@@ -9,36 +9,48 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 )
 
 type metrics struct {
-	operations *prometheus.CounterVec
-	seconds    *prometheus.HistogramVec
+	// Looking a series up by its labels would hash three strings for each operation.
+	operations [len(doorNames)][len(opNames)]map[Outcome]prometheus.Counter
+	seconds    [len(opNames)]prometheus.Observer
 	handler    http.Handler
 }
 
+var (
+	doorNames = [...]string{etcdDoor: "etcd", httpDoor: "http"}
+	opNames   = [...]string{client.Get: "get", client.Put: "put", client.Delete: "delete"}
+)
+
 func newMetrics(g *Gateway) *metrics {
-	m := &metrics{
-		operations: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "ledgerwatch_operations_total", Help: "Operations on keys, by how they ended.",
-		}, []string{"door", "op", "outcome"}),
-		seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "ledgerwatch_operation_seconds", Help: "How long operations on keys took, retries included.",
-			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
-		}, []string{"op"}),
-	}
+	operations := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerwatch_operations_total", Help: "Operations on keys, by how they ended.",
+	}, []string{"door", "op", "outcome"})
+	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "ledgerwatch_operation_seconds", Help: "How long operations on keys took, retries included.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+	}, []string{"op"})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.operations, m.seconds, view{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	registry.MustRegister(operations, seconds, view{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &metrics{handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{})}
+	for kind := client.Get; kind <= client.Delete; kind++ {
+		m.seconds[kind] = seconds.WithLabelValues(opNames[kind])
+		for door, name := range doorNames {
+			m.operations[door][kind] = map[Outcome]prometheus.Counter{}
+			for _, outcome := range outcomes {
+				m.operations[door][kind][outcome] = operations.WithLabelValues(name, opNames[kind], string(outcome))
+			}
+		}
+	}
 	return m
 }
 
-var opNames = map[client.Kind]string{client.Get: "get", client.Put: "put", client.Delete: "delete"}
-
-func (m *metrics) observe(door string, kind client.Kind, outcome Outcome, took time.Duration) {
-	m.operations.WithLabelValues(door, opNames[kind], string(outcome)).Inc()
-	m.seconds.WithLabelValues(opNames[kind]).Observe(took.Seconds())
+func (m *metrics) observe(door door, kind client.Kind, outcome Outcome, took time.Duration) {
+	m.operations[door][kind][outcome].Inc()
+	m.seconds[kind].Observe(took.Seconds())
 }
 
 // view gives the status and the list of evidence as metrics.
@@ -82,6 +94,7 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 			gauge("server_state", "1 for the state that a server is in.", flag[s.State == state], of("state", state)...)
 		}
 		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], of()...)
+		gauge("server_evicted", "1 if the firms have evicted the server.", flag[s.Standing == charter.Evicted.String()], of()...)
 		gauge("server_seats", "Shards in which the server has a seat.", float64(s.Seats), of()...)
 		if !s.Reachable || s.State == "exposed" {
 			continue // the rest is its word, which would be old or worthless

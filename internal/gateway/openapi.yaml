@@ -115,6 +115,24 @@ paths:
         "200":
           description: The file that `--charter` takes.
           content: {application/json: {schema: {type: object}}}
+    post:
+      operationId: amend
+      tags: [union]
+      summary: Adopt the signed amendments of a charter file, and spread them to the union.
+      description: Only the firms' signatures count, not who sends them. Sending them again does no harm.
+      requestBody:
+        required: true
+        description: A file of this union's charter, with no amendment still pending.
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: The gateway has them. Servers follow within seconds; `ledgerwatch charter publish` waits for that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Adopted"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "409":
+          description: The firms have signed another amendment with the same number.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   /v1/evidence:
     get:
@@ -256,6 +274,11 @@ components:
         outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
         error: {type: string, description: "What happened, and what to do."}
 
+    Adopted:
+      type: object
+      required: [charter_version]
+      properties:
+        charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
       required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, servers, audit_lag_s, unconfirmed_receipts, sent_bytes]
@@ -275,7 +298,7 @@ components:
             down: {type: integer, description: Two or three seats are missing.}
             waiting: {type: integer, description: "A replica has restarted, and lacks a voucher."}
             short: {type: integer, description: One seat is missing.}
-            moving: {type: integer, description: A seat is due to go to its home.}
+            moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
         servers:
           type: array

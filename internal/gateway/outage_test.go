@@ -96,6 +96,9 @@ func TestASilentServerIsSuspectedAndThenCleared(t *testing.T) {
 		t.Fatalf("%v, %v, with %+v", v, err, d.status())
 	}
 	d.want(404, "GET", path+"/answer", "")
+	if verdict := d.want(200, "GET", path+"/verdict", "").body; !strings.Contains(verdict, `"finding":"open"`) {
+		t.Error(verdict)
+	}
 
 	u.start(t, silent.ID)
 	eventually(t, "the server is trusted", func() bool { return d.status().Servers[silent.ID-1].State == "trusted" })

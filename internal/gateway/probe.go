@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/wire"
@@ -11,12 +9,12 @@ import (
 // probe holds a write back until its key can be read, if its shard seems to lack
 // a quorum. A write that is sent into an outage stays in doubt, but one that was
 // never sent can be refused. Seeming wrongly costs one read.
-func (g *Gateway) probe(ctx context.Context, op client.Op) *Problem {
+func (c call) probe(op client.Op) *Problem {
 	if op.Kind == client.Get {
 		return nil
 	}
-	c, seen, answering := g.charter(), *g.seen.Load(), 0
-	for _, id := range c.Seats(c.ShardOf(wire.Sum(op.Key))) {
+	terms, seen, answering := c.charter(), *c.seen.Load(), 0
+	for _, id := range terms.Seats(terms.ShardOf(wire.Sum(op.Key))) {
 		if seen[id].reachable {
 			answering++
 		}
@@ -24,9 +22,9 @@ func (g *Gateway) probe(ctx context.Context, op client.Op) *Problem {
 	if answering > charter.Seats/2 {
 		return nil
 	}
-	get := client.Op{Kind: client.Get, Key: op.Key}
-	if _, err := g.client.Do(ctx, get); err != nil {
-		return explain(get, err)
+	// A client that may write a key but not read it cannot tell, and has to try.
+	if _, problem := c.send(client.Op{Kind: client.Get, Key: op.Key}); problem != nil && problem.Outcome != Denied {
+		return problem
 	}
 	return nil
 }

@@ -46,9 +46,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	if op.Kind == client.Get {
 		op.If, op.Expect = false, 0
 	}
-	ctx, cancel := g.withDeadline(r.Context())
-	defer cancel()
-	result, problem := g.do(ctx, "http", op)
+	result, problem := g.begin(r.Context(), httpDoor).do(op)
 	if problem != nil {
 		sendProblem(w, problem)
 		return
@@ -132,6 +130,8 @@ func sendProblem(w http.ResponseWriter, p *Problem) {
 	case p.Outcome == Refused:
 		code = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
+	case p.Outcome == Denied:
+		code = http.StatusForbidden
 	case p.Outcome == Unknown:
 		code = http.StatusGatewayTimeout
 	case errors.Is(p, errLongKey):

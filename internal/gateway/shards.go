@@ -18,7 +18,7 @@ const (
 	Down    Condition = "down"    // two or three seats are missing
 	Waiting Condition = "waiting" // a replica has restarted, and lacks a voucher
 	Short   Condition = "short"   // one seat is missing
-	Moving  Condition = "moving"  // a seat is due to go to its home
+	Moving  Condition = "moving"  // a server has been invited to take a seat
 )
 
 var conditions = []Condition{Down, Waiting, Short, Moving} // worst first
@@ -41,18 +41,20 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 	note := func(condition Condition, server charter.ID, shard charter.Shard) {
 		found[cause{condition, server}] = append(found[cause{condition, server}], shard)
 	}
-	usable, missing := map[charter.ID]bool{}, map[charter.Shard][]charter.ID{}
+	missing := map[charter.Shard][]charter.ID{}
 	for _, s := range servers {
-		if usable[s.ID] = s.Reachable && s.State != "exposed" && c.Member(s.ID).Standing != charter.Evicted; !usable[s.ID] {
+		if !s.Reachable || s.State == "exposed" || c.Member(s.ID).Standing == charter.Evicted {
 			for _, shard := range c.ShardsOf(s.ID) {
 				missing[shard] = append(missing[shard], s.ID)
 			}
 		}
-		for _, wait := range s.Waits {
-			// A server is believed only about its own shards.
-			_, holds := c.SeatOf(wait.Shard, s.ID)
-			if _, fellow := c.SeatOf(wait.Shard, wait.For); holds && fellow {
-				note(Waiting, wait.For, wait.Shard)
+		for condition, waits := range map[Condition][]client.Wait{Waiting: s.Waits, Moving: s.Moves} {
+			for _, wait := range waits {
+				// A server is believed only about its own shards, and a move is over once it is known.
+				_, holds := c.SeatOf(wait.Shard, s.ID)
+				if _, seated := c.SeatOf(wait.Shard, wait.For); holds && seated == (condition == Waiting) {
+					note(condition, wait.For, wait.Shard)
+				}
 			}
 		}
 	}
@@ -62,14 +64,6 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 				note(Short, id, shard)
 			} else {
 				note(Down, id, shard)
-			}
-		}
-	}
-	for shard := range charter.Shard(c.Shards()) {
-		seats := c.Seats(shard)
-		for _, home := range c.Home(shard) {
-			if !slices.Contains(seats[:], home) && usable[home] {
-				note(Moving, home, shard)
 			}
 		}
 	}

@@ -66,12 +66,11 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
 	}
 	for _, s := range polled.Servers {
-		m := c.Member(s.ID)
-		if m.Standing != charter.Active && len(c.ShardsOf(s.ID)) == 0 && s.State != "exposed" {
-			continue // it has retired
+		if c.Retired(s.ID) && s.State != "exposed" {
+			continue
 		}
 		status.Servers = append(status.Servers, ServerStatus{
-			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: m.Standing.String(), Reachable: s.Reachable,
+			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
 			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen[s.ID].pace.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),

@@ -27,8 +27,9 @@ func (s kv) Txn(ctx context.Context, q *pb.TxnRequest) (*pb.TxnResponse, error) 
 	if err != nil {
 		return nil, err
 	}
+	call := s.begin(ctx, etcdDoor)
 	for range maxSwaps {
-		result, err := s.call(ctx, write)
+		result, err := call.rpc(write)
 		switch {
 		case err != nil:
 			return nil, err
@@ -37,7 +38,7 @@ func (s kv) Txn(ctx context.Context, q *pb.TxnRequest) (*pb.TxnResponse, error) 
 		case orGet == nil:
 			return &pb.TxnResponse{Header: s.header(result)}, nil
 		}
-		if result, err = s.call(ctx, client.Op{Kind: client.Get, Key: write.Key}); err != nil {
+		if result, err = call.rpc(client.Op{Kind: client.Get, Key: write.Key}); err != nil {
 			return nil, err
 		}
 		if result.Revision != write.Expect {

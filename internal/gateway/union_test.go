@@ -83,8 +83,12 @@ func (u *union) start(t *testing.T, servers ...charter.ID) {
 	for _, id := range servers {
 		name := u.Member(id).Name
 		cfg := server.Config{Charter: u.Charter, Key: chartertest.Key(name), Dir: u.dirs[id], Logger: logger(t, name)}
-		u.stop[id] = background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
+		u.stop[id] = u.run(t, cfg)
 	}
+}
+
+func (*union) run(t *testing.T, cfg server.Config) (stop func()) {
+	return background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
 }
 
 func (u *union) config(t *testing.T, name string) gateway.Config {

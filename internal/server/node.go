@@ -347,6 +347,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if !s.recovered {
 			status.Recovering++
 		}
+		if s.plan.To != 0 && len(status.Moves) < frame.MaxWaits {
+			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.plan.To})
+		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
 			for i := range s.fellows {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -55,6 +56,12 @@ func (s *Session) ask(v *server, now time.Duration) {
 	s.send(v.id, &frame.StatusAsk{Round: s.round})
 }
 
+// serving returns the servers that have not retired.
+func (s *Session) serving() []charter.ID {
+	c := s.charter()
+	return slices.DeleteFunc(slices.Clone(c.Servers()), c.Retired)
+}
+
 // watch asks the servers whose turn it is, and those whose traffic belies their
 // status. A turn takes servers from all over the list, and so from many firms.
 func (s *Session) watch(now time.Duration) {
@@ -62,7 +69,7 @@ func (s *Session) watch(now time.Duration) {
 		return
 	}
 	s.pollAt, s.round, s.turn = now+pollEvery, s.round+1, s.turn+1
-	servers := s.charter().Servers()
+	servers := s.serving()
 	turns := (len(servers) + pollAtOnce - 1) / pollAtOnce
 	for i, id := range servers {
 		v := s.server(id)
@@ -85,7 +92,7 @@ func (s *Session) Poll() uint64 {
 // Refresh asks every server that was not asked lately.
 func (s *Session) Refresh() {
 	now := s.Host.Now()
-	for _, id := range s.charter().Servers() {
+	for _, id := range s.serving() {
 		if v := s.server(id); v.askedAt == 0 || now-v.askedAt > pollEvery+2*TickEvery {
 			s.ask(v, now)
 		}

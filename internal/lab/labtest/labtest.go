@@ -5,6 +5,7 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -76,6 +77,19 @@ func Client(t testing.TB, u *lab.Union, name string) *client.Client {
 	}
 	t.Cleanup(func() { _ = c.Close() })
 	return c
+}
+
+// Tool returns the path of someone else's program. Without it the test is skipped,
+// or under LEDGERWATCH_TOOLS=1 fails.
+func Tool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("LEDGERWATCH_TOOLS") == "1" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skipf("install %s to run this test", name)
+	}
+	return path
 }
 
 // dependOnSources looks at every source file. `go test` reuses a result until a

@@ -1,0 +1,94 @@
+# Alerts on a gateway's metrics. Several gateways that see one thing raise one alert.
+# Route by the label "firm" to hear first of your own servers.
+groups:
+  - name: ledgerwatch
+    rules:
+      - alert: LedgerwatchServerExposed
+        # A proof is for ever, so the alert ends when the firms have evicted the server.
+        expr: >-
+          max by (server, firm) (ledgerwatch_server_state{state="exposed"}) == 1
+          unless on (server) ledgerwatch_server_evicted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "There is a proof against {{ $labels.server }} of {{ $labels.firm }}."
+          action: Save the proof from the console, see whom it touched, and have the firms evict the server.
+
+      - alert: LedgerwatchServerSuspected
+        expr: max by (server, firm) (ledgerwatch_server_state{state="suspected"}) == 1
+        for: 2m # a restart or a short partition clears itself
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} leaves a challenge unanswered."
+          action: This proves no guilt. Ask its firm to start or reconnect it.
+
+      - alert: LedgerwatchServerUnreachable
+        expr: >-
+          max by (server, firm) (ledgerwatch_server_reachable) == 0
+          unless on (server) (ledgerwatch_server_state{state!="trusted"} == 1 or ledgerwatch_server_evicted == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} does not answer."
+          action: Ask its firm to start it, and stop no other server of its shards meanwhile.
+
+      - alert: LedgerwatchAuditBehind
+        expr: max(ledgerwatch_audit_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit is {{ $value | humanizeDuration }} behind, so a lie would be caught late."
+          action: Find the witness in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
+
+      - alert: LedgerwatchShardsWaiting
+        expr: max by (server) (ledgerwatch_server_ailing_shards{condition="waiting"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards wait for a voucher from {{ $labels.server }}."
+          action: Have that server started. If it is gone for good, the firms must waive its voucher by an amendment.
+
+      - alert: LedgerwatchShardsNotServing
+        expr: min(ledgerwatch_shards - ledgerwatch_shards_serving) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader that this firm can reach."
+          action: The console says which servers they lack.
+
+      - alert: LedgerwatchDiskLow
+        expr: min by (server, firm) (ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes) < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.server }} of {{ $labels.firm }} has {{ $value | humanizePercentage }} left."
+          action: Add space. If ledgerwatch_server_log_bytes keeps growing, a witness is not releasing its log.
+
+      - alert: LedgerwatchDiskFilling
+        expr: >-
+          min by (server, firm) (
+            predict_linear(ledgerwatch_server_disk_free_bytes[1h], 4 * 3600)
+            and ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes < 0.4
+          ) < 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.server }} of {{ $labels.firm }} will be full within four hours."
+          action: Add space or drain it. A server whose disk is full stops.
+
+      - alert: LedgerwatchOperationsFailing
+        expr: >-
+          sum by (instance) (rate(ledgerwatch_operations_total{outcome=~"refused|unknown"}[5m]))
+          / sum by (instance) (rate(ledgerwatch_operations_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the operations at {{ $labels.instance }} fail."
+          action: The gateway's log gives the reason.
+
+      - alert: LedgerwatchGatewayDown
+        expr: up{job="ledgerwatch"} == 0 or absent(up{job="ledgerwatch"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway cannot be scraped, so it raises none of the other alerts.
+          action: Start it, and read its log.

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// maxCharter is above the size of a charter's file with every list full.
+const maxCharter = 64 << 20
+
+// amend adopts and spreads the amendments in a charter's file. It needs no right of
+// the caller's, as the firms' signatures are the authority.
+func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
+	// Unlike a PUT, a POST can be sent by any web page.
+	if new(http.CrossOriginProtection).Check(r) != nil {
+		fail(w, http.StatusForbidden, Invalid, "another site's page may not do that: use curl, or `ledgerwatch charter publish`")
+		return
+	}
+	switch err := g.adopt(http.MaxBytesReader(w, r.Body, maxCharter)); {
+	case errors.Is(err, charter.ErrConflict):
+		fail(w, http.StatusConflict, Conflict, err.Error())
+	case err != nil:
+		fail(w, http.StatusBadRequest, Invalid, err.Error())
+	default:
+		sendJSON(w, http.StatusOK, map[string]int{"charter_version": g.charter().Version()})
+	}
+}
+
+func (g *Gateway) adopt(body io.Reader) error {
+	file, err := io.ReadAll(body)
+	if err != nil {
+		return fmt.Errorf("the charter did not arrive whole (%w): send its file as the body", err)
+	}
+	g.judging.Lock()
+	defer g.judging.Unlock()
+	draft, err := charter.ParseDraft(file)
+	if err != nil {
+		return err
+	}
+	if draft.Pending != nil {
+		return errors.New("an amendment in it is still pending: `ledgerwatch charter check` says which signatures it lacks")
+	}
+	c, err := draft.Charter()
+	if err != nil {
+		return err
+	}
+	return g.client.Learn(c)
+}

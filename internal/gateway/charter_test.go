@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/server"
+)
+
+func TestGatewaysFollowAmendments(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 4)
+	d, other := door{t, g}, door{t, open(t, u.config(t, "c2"))}
+	restrict := charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}}
+	first := chartertest.Amended(u.Charter, restrict)
+
+	t.Log("only the firms' signatures amend")
+	unsigned, pending := first.Draft(), u.Draft()
+	unsigned.Amendments = []charter.Amendment{{Number: 1, Changes: []charter.Change{restrict}}}
+	pending.Pending = &unsigned.Amendments[0]
+	foreign, _ := chartertest.New(4, 4, 1, 1)
+	for _, file := range [][]byte{nil, unsigned.Encode(), pending.Encode(), foreign.File()} {
+		d.want(400, "POST", "/v1/charter", string(file))
+	}
+	d.want(403, "POST", "/v1/charter", string(first.File()), "Sec-Fetch-Site", "cross-site")
+	for range 2 {
+		if got := d.want(200, "POST", "/v1/charter", string(first.File())).body; got != `{"charter_version":1}`+"\n" {
+			t.Error(got)
+		}
+	}
+	d.want(409, "POST", "/v1/charter", string(chartertest.Amended(u.Charter, chartertest.AddClient("c9", "f1")).File()))
+
+	t.Log("access rules")
+	eventually(t, "the other firm is denied", func() bool { return other.send("GET", "/v1/kv/f1/a", nil).code == 403 })
+	eventually(t, "and so are its writes", func() bool { return other.send("PUT", "/v1/kv/f1/a", nil).problem().Outcome == gateway.Denied })
+	if _, err := dial(t, other.Gateway, nil).Get(t.Context(), "f1/a"); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("etcd: %v", err)
+	}
+	d.want(200, "PUT", "/v1/kv/f1/a", "kept")
+
+	t.Log("a server's key is rotated")
+	rotate := chartertest.RotateKey(first, "s1")
+	rotate.Address = freeAddress(t)
+	second := chartertest.Amended(first, rotate)
+	d.want(200, "POST", "/v1/charter", string(second.File()))
+	names := func() (list []string) {
+		for _, s := range other.status().Servers {
+			list = append(list, fmt.Sprint(s.Name, " ", s.Standing))
+		}
+		return list
+	}
+	eventually(t, "both are listed", func() bool {
+		return slices.Equal(names(), []string{"s1#1 draining", "s2 active", "s3 active", "s4 active", "s1 active"})
+	})
+	eventually(t, "seats are moving", func() bool {
+		return slices.ContainsFunc(other.status().Troubles, func(t gateway.Trouble) bool { return t.Condition == gateway.Moving })
+	})
+	u.run(t, server.Config{Charter: second, Key: chartertest.KeyOf(second, second.Named("s1").ID), Dir: t.TempDir(), Logger: logger(t, "s1")})
+	eventually(t, "the old one has retired", func() bool {
+		s := other.status()
+		return len(s.Servers) == 4 && s.Serving == s.Shards && len(s.Troubles) == 0
+	})
+	served := must(charter.Parse([]byte(other.want(200, "GET", "/v1/charter", "").body)))
+	if served.Version() != 2 || !served.Retired(1) || d.want(200, "GET", "/v1/kv/f1/a", "").body != "kept" {
+		t.Errorf("the gateway serves version %d, in which s1 held %v", served.Version(), served.ShardsOf(1))
+	}
+}
