@@ -102,12 +102,19 @@ func decode[T any](sh shell, text string) (v T) {
 }
 
 // freeAddress picks a port below those that the system hands out, so that
-// nobody's connection takes it before its server listens.
+// nobody's connection takes it before its server listens. As the lab does, it
+// reserves it by holding the UDP port of the same number.
 func (sh shell) freeAddress() string {
 	for range 100 {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))); err == nil {
+		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
+		token, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		sh.Cleanup(func() { token.Close() })
+		if l, err := net.Listen("tcp", address); err == nil {
 			l.Close()
-			return l.Addr().String()
+			return address
 		}
 	}
 	sh.Fatal("no port is free")

@@ -159,7 +159,8 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	t.Log("a server lies about a hostile key")
 	check(t, u.Rogue("s1", "wrong-value"))
 	use("h1", "s1 is exposed")
-	b.await("#shards", "Of the replica on s1")
+	b.await("#shards", "None is short") // its seats are refilled
+	b.await("tbody", "exposed")
 	b.inspect(origin, "exposed")
 	b.click("#evidence a")
 	b.await("h1", "Server s1 of firm f1 broke the rules")
