@@ -140,7 +140,7 @@ func (h *history) proofs() map[string]evidence.Proof {
 
 		": absent":                           h.lie(h.reply, h.wrongReply(func(p *replica.Reply) { p.Record.Revision = 0 })),
 		"required: to ":                      h.lie(h.read+1, h.entry(h.reply)),
-		"nothing more until a further input": h.lie(h.read+3, h.entry(h.reply)),
+		"nothing more until a further input": h.lie(h.read+2, h.entry(h.reply)),
 		"it signed:          the arrival":    h.lie(h.reply, h.entry(h.read)),
 		"is not signed by its client":        h.lie(h.put, forged.Append(nil)),
 		"required: a checkpoint":             h.lie(h.end, checkpoint),
@@ -325,18 +325,18 @@ func TestUnknownRulesConvictNobody(t *testing.T) {
 var hashes = regexp.MustCompile(`hash \w{16} there(.* with) \w{16}`)
 
 const plainWords = `GUILTY: server s1 of firm f1, by a deviation.
-At position 174 of s1's stream for shard 0, incarnation a00000000001,
+At position 173 of s1's stream for shard 0, incarnation a00000000001,
   after:              the arrival from s2, in term 2, an answer to the round at position 171
   it signed:          a reply to c1's get of key "k0.2": absent, as of index 130
   the rules required: a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 
 GUILTY: server s1 of firm f1, by a fork.
-At position 174 of s1's stream for shard 0, incarnation a00000000001,
-  it signed:          two histories: one with the hash H there (under its seal on position 174), and one with H (under its seal on position 177)
+At position 173 of s1's stream for shard 0, incarnation a00000000001,
+  it signed:          two histories: one with the hash H there (under its seal on position 173), and one with H (under its seal on position 175)
   the rules required: one history, the same for everyone
 
 A genuine receipt, which proves no guilt.
-Server s1 of firm f1 signed, at position 174 of s1's stream for shard 0, incarnation a00000000001,
+Server s1 of firm f1 signed, at position 173 of s1's stream for shard 0, incarnation a00000000001,
   a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 
 A genuine admission of loss, which is a fault but proves no guilt.
@@ -344,15 +344,15 @@ Server s1 of firm f1 has nothing beyond position 159 of s1's stream for shard 0,
 
 OPEN: a valid challenge with no answer. Silence proves no guilt.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 174
+  to show its log after position 159, on the way to its own seal on position 173
 These members signed that they delivered it and waited: s3 of firm f3.
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 159 to 177 of its log, which replay cleanly.
+CLEARED: server s1 of firm f1 answered the challenge, with positions 159 to 175 of its log, which replay cleanly.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 174
+  to show its log after position 159, on the way to its own seal on position 173
 These members signed that they delivered it and waited: s3 of firm f3.
 
 CLEARED: server s1 of firm f1 answered the challenge, with positions 159 to 170 of its log, which replay cleanly, and an admission that it lost the rest; a reply that rests on the rest needs a challenge from there.
 c1 of firm f1 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 174,
+  to show its log after position 159, on the way to its own seal on position 173,
   on which rests a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130.`

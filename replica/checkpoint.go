@@ -85,7 +85,7 @@ func (k *kept) append(b []byte) []byte {
 		b = p.acked.append(wire.AppendBool(wire.AppendBool(b, p.shunned), p.condemned))
 	}
 	b = k.floor.append(b)
-	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead))
+	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
 	b = wire.AppendList(k.log.base.append(b), k.log.entries, func(e *logged, b []byte) []byte {
 		return (&LogEntry{Term: e.entry.GetTerm(), Write: e.entry.Data}).append(b)
 	})
@@ -122,6 +122,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	k.floor.read(r)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))
+	k.quick = Seat(r.UintBelow(uint64(NoSeat) + 1))
 	k.log.base.read(r)
 	for _, e := range wire.ReadList(r, 4*maxTail, (*LogEntry).read) {
 		k.log.put(&pb.Entry{Term: new(e.Term), Index: new(k.log.lastIndex() + 1), Data: e.Write})

@@ -46,7 +46,7 @@ var (
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rehail: "hail again", Checkpoint: "take a checkpoint",
 		Bar: "bar a candidate", Unbar: "lift a bar", Shun: "shun a replica", Heed: "heed a replica again",
-		Condemn: "do without a replica that is proven guilty", Discard: "discard its records",
+		Condemn: "do without a replica that is proven guilty", Discard: "discard its records", Canvass: "ask both followers",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",

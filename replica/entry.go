@@ -58,6 +58,7 @@ const (
 	Checkpoint                   // close the segment early
 	Condemn                      // a seat's holder is proven guilty: hear it no more, and miss no voucher from it
 	Discard                      // give up the records, to fetch them afresh
+	Canvass                      // a leader asks both followers for its rounds, until one has answered
 )
 
 // An Input is an entry that the reference consumes.
@@ -148,7 +149,7 @@ func ParseInput(entry []byte) (*Input, error) {
 		in.Move = new(charter.Move)
 		in.Move.Read(r)
 	case KindPrompt:
-		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Discard {
+		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Canvass {
 			r.Fail("an unknown prompt")
 		}
 		in.Seat = readSeat(r)

@@ -77,7 +77,7 @@ func (a applied) Get(_, key wire.Hash) (trie.Record, error) { return a.r.Lookup(
 func (t *sessions) copyFor(log *raftLog, first, last uint64) sessions {
 	c := sessions{size: t.size}
 	add := func(from *clientSessions) {
-		to, found := find(&c.clients, func(c *clientSessions) charter.ID { return c.id }, *from)
+		to, found := find(&c.clients, func(c clientSessions) charter.ID { return c.id }, *from)
 		if !found {
 			to.open = slices.Clone(to.open)
 			for i := range to.open {

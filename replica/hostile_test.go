@@ -134,7 +134,7 @@ func assail(t *testing.T, choices []byte) {
 		case c < 32:
 			a.Deliver(a.forge(s))
 		case c < 42:
-			s.Prompt(replica.Tick+replica.Prompt(a.choose(int(replica.Discard))), replica.Seat(a.choose(3)))
+			s.Prompt(replica.Tick+replica.Prompt(a.choose(int(replica.Canvass))), replica.Seat(a.choose(3)))
 		case c < 45:
 			s.Prompt([]replica.Prompt{replica.Install, replica.Campaign, replica.Depose}[c-42], 0)
 		case c < 53:

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -37,13 +38,17 @@ func (r *Replica) step(from Seat, m *Message) {
 	// One allocation holds the message and everything that it points to.
 	box := &struct {
 		pb.Message
-		kind     pb.MessageType
-		from, to uint64
-		fields   Message
-	}{kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat), fields: *m}
-	msg, f := &box.Message, &box.fields
+		kind                               pb.MessageType
+		from, to                           uint64
+		term, index, logTerm, commit, hint uint64
+		flag                               bool
+	}{
+		kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat),
+		term: m.Term, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.Hint, flag: m.Flag,
+	}
+	msg := &box.Message
 	msg.Type, msg.From, msg.To = &box.kind, &box.from, &box.to
-	msg.Term, msg.Index, msg.LogTerm, msg.Commit = &f.Term, &f.Index, &f.LogTerm, &f.Commit
+	msg.Term, msg.Index, msg.LogTerm, msg.Commit = &box.term, &box.index, &box.logTerm, &box.commit
 	switch m.Type {
 	case Append:
 		msg.Entries = make([]*pb.Entry, len(m.Entries))
@@ -51,13 +56,13 @@ func (r *Replica) step(from Seat, m *Message) {
 			msg.Entries[i] = &pb.Entry{Term: new(e.Term), Index: new(m.Index + 1 + uint64(i)), Data: e.Write}
 		}
 	case AppendAck, PreVoteAck, VoteAck:
-		msg.Reject, msg.RejectHint = &f.Flag, &f.Hint
+		msg.Reject, msg.RejectHint = &box.flag, &box.hint
 	case Vote:
 		if m.Flag {
 			msg.Context = []byte(transferContext)
 		}
 	case Offer:
-		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, append(f.Root[:], m.Table...))
+		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, slices.Concat(m.Root[:], m.Table))
 	}
 	r.check(r.node.Step(msg))
 }
@@ -111,16 +116,17 @@ func (r *Replica) follow(ready *raft.Ready) {
 
 // send turns one of Raft's messages into outputs.
 func (r *Replica) send(msg *pb.Message) {
+	// After an acknowledgement Raft announces each new commit index with an empty
+	// append. The next append or heartbeat carries it for nothing.
+	if r.quiet && msg.GetType() == pb.MsgApp && len(msg.Entries) == 0 {
+		return
+	}
 	to := seatOf(msg.GetTo())
 	m := &Message{Term: msg.GetTerm(), Index: msg.GetIndex(), LogTerm: msg.GetLogTerm(), Commit: msg.GetCommit(), Flag: msg.GetReject()}
 	switch msg.GetType() {
 	case pb.MsgApp:
-		// After an acknowledgement Raft announces each new commit index with an
-		// empty append. The next round or append carries it for nothing.
-		if len(msg.Entries) > 0 || !r.quiet {
-			m.Type = Append
-			r.sendEntries(to, m, msg.Entries)
-		}
+		m.Type = Append
+		r.sendEntries(to, m, msg.Entries)
 		return
 	case pb.MsgHeartbeat:
 		m.Type, m.Flag = Round, true

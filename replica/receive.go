@@ -33,7 +33,10 @@ func (r *Replica) receive(in *Input) {
 	case m.Type == Round:
 		r.round(in.Seat, m)
 	case m.Type == RoundAck || m.Type == AppendAck:
-		r.acknowledged(in.Seat, m)
+		owed := len(r.reads) + len(r.writes)
+		if r.acknowledged(in.Seat, m); r.leads() && len(r.reads)+len(r.writes) < owed {
+			r.quick = in.Seat
+		}
 	case m.Type == PreVote || m.Type == Vote:
 		r.ballot(in.Seat, m)
 	case m.Type == Offer:
@@ -120,10 +123,10 @@ func (r *Replica) soundAppend(m *Message) bool {
 	return tail <= maxUncommitted && m.Index+uint64(len(m.Entries)) <= commit+maxTail
 }
 
-// round answers a leader's question with this replica's term. Most rounds tell
-// Raft nothing new, and do not go through it.
+// round answers a leader's question with this replica's term. Most rounds do
+// not go through Raft: a commit index can wait for the next append or heartbeat.
 func (r *Replica) round(from Seat, m *Message) {
-	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Commit > r.commit) {
+	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Flag && m.Commit > r.commit) {
 		r.step(from, m)
 		r.drain(nil)
 	}
@@ -213,6 +216,8 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 	switch leads := r.leads(); {
 	case p == Tick && leads:
 		r.node.Tick()
+	case p == Canvass && leads:
+		r.canvass()
 	case p == Transfer && leads:
 		r.node.TransferLeader(raftID(seat))
 	case p == Reoffer && leads && seat != r.seat:

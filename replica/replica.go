@@ -75,6 +75,7 @@ type kept struct {
 
 	term       uint64
 	vote, lead Seat
+	quick      Seat // the follower that last released a reply of this leader's
 	log        raftLog
 	commit     uint64 // also the applied index: a step applies all that it can
 
@@ -108,7 +109,7 @@ func New(gate Gate) *Replica {
 	r := &Replica{gate: gate, overlay: map[wire.Hash]trie.Record{}}
 	founding := gate.Checker.Charter().At(0)
 	r.goBy(Edition{Hash: founding.Hash(), Roster: charter.Roster{Seats: founding.Home(gate.Shard)}})
-	r.term, r.vote, r.lead = 1, NoSeat, NoSeat
+	r.term, r.vote, r.lead, r.quick = 1, NoSeat, NoSeat, NoSeat
 	r.rootTable = r.table.encode()
 	return r
 }

@@ -199,7 +199,7 @@ func (p *play) do(words []string) {
 }
 
 var prompts = map[string]replica.Prompt{
-	"tick": replica.Tick, "campaign": replica.Campaign, "depose": replica.Depose, "forget": replica.Forget,
+	"tick": replica.Tick, "canvass": replica.Canvass, "campaign": replica.Campaign, "depose": replica.Depose, "forget": replica.Forget,
 	"transfer": replica.Transfer, "reoffer": replica.Reoffer, "install": replica.Install, "rehail": replica.Rehail,
 	"bar": replica.Bar, "unbar": replica.Unbar, "shun": replica.Shun, "heed": replica.Heed, "checkpoint": replica.Checkpoint,
 }

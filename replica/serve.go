@@ -62,12 +62,22 @@ func (r *Replica) serve(requests []Request) {
 		r.propose(entries)
 	}
 	if len(r.reads) > reads {
+		// One follower makes a quorum, and each message is logged twice and replayed four
+		// times. So only the one that lately answered first is asked, unless it is in arrears.
 		for _, seat := range r.others() {
-			if !appendsTo(r.out[sent:], seat) { // an append is a round too
+			if (seat == r.quick || r.quick == NoSeat || reads > 0) && !appendsTo(r.out[sent:], seat) { // an append is a round too
 				r.ask(seat, false)
 			}
 		}
 	}
+}
+
+// canvass stops relying on one follower, and asks the other for the reads that wait.
+func (r *Replica) canvass() {
+	if r.quick != NoSeat && len(r.reads) > 0 {
+		r.ask(r.third(r.quick), false)
+	}
+	r.quick = NoSeat
 }
 
 func appendsTo(outputs []Output, seat Seat) bool {
@@ -127,6 +137,7 @@ func (r *Replica) resign() {
 	for _, seat := range r.others() {
 		r.peers[seat].match, r.peers[seat].commit = 0, 0
 	}
+	r.quick = NoSeat
 }
 
 // age refuses the requests that are about to see their second checkpoint, so

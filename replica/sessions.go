@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -38,9 +39,10 @@ type result struct {
 
 // find returns the element of a sorted list that has the key, inserting fresh if
 // there is none.
-func find[T any, K cmp.Ordered](list *[]T, key func(*T) K, fresh T) (element *T, found bool) {
-	i, found := slices.BinarySearchFunc(*list, key(&fresh), func(e T, k K) int { return cmp.Compare(key(&e), k) })
-	if !found {
+func find[T any, K cmp.Ordered](list *[]T, key func(T) K, fresh T) (element *T, found bool) {
+	k := key(fresh)
+	i := sort.Search(len(*list), func(i int) bool { return key((*list)[i]) >= k })
+	if found = i < len(*list) && key((*list)[i]) == k; !found {
 		*list = slices.Insert(*list, i, fresh)
 	}
 	return &(*list)[i], found
@@ -48,18 +50,18 @@ func find[T any, K cmp.Ordered](list *[]T, key func(*T) K, fresh T) (element *T,
 
 // once returns the write's result, calling apply only if it has none yet.
 func (t *sessions) once(q *Request, apply func() result) result {
-	c, _ := find(&t.clients, func(c *clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
+	c, _ := find(&t.clients, func(c clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
 	if q.Session <= c.closed {
 		return result{status: Expired, index: c.closed}
 	}
-	s, found := find(&c.open, func(s *session) uint64 { return s.id }, session{id: q.Session})
+	s, found := find(&c.open, func(s session) uint64 { return s.id }, session{id: q.Session})
 	if !found {
 		t.size++
 	}
 	if q.Seq < s.done {
 		return result{status: Expired, index: c.closed}
 	}
-	slot, found := find(&s.results, func(r *result) uint64 { return r.seq }, result{seq: q.Seq})
+	slot, found := find(&s.results, func(r result) uint64 { return r.seq }, result{seq: q.Seq})
 	if !found {
 		*slot = apply()
 		slot.seq = q.Seq
@@ -68,10 +70,11 @@ func (t *sessions) once(q *Request, apply func() result) result {
 	res := *slot
 
 	s.done = max(s.done, q.Done)
-	for s.results[0].seq < s.done {
-		s.results = s.results[1:]
-		t.size--
+	old := 0
+	for s.results[old].seq < s.done {
+		old++
 	}
+	s.results, t.size = slices.Delete(s.results, 0, old), t.size-old
 	if len(c.open) > maxSessions {
 		t.closeOldest(c)
 	}

@@ -12,6 +12,7 @@ import (
 type View struct {
 	Term                          uint64
 	Lead                          Seat // NoSeat if unknown
+	Quick                         Seat // the one follower that a leader asks for its rounds, or NoSeat for both
 	Base, RootIndex, Commit, Last uint64
 	Root                          wire.Hash
 	Enacted                       uint64 // the amendment whose access rules the shard applies
@@ -33,7 +34,7 @@ type PeerView struct {
 // View describes the replica.
 func (r *Replica) View() View {
 	v := View{
-		Term: r.term, Lead: r.lead, Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(),
+		Term: r.term, Lead: r.lead, Quick: r.quick, Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(),
 		Root: r.root, Enacted: r.table.version, Waiting: r.waiting(), BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term

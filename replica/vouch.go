@@ -19,7 +19,7 @@ func (r *Replica) open(in *Input) {
 		return
 	}
 	r.incarnation, r.opened = in.Incarnation, r.position
-	r.lead, r.offer = NoSeat, nil
+	r.lead, r.quick, r.offer = NoSeat, NoSeat, nil
 	r.reads, r.readBytes, r.writes = nil, 0, nil
 	for _, seat := range r.others() {
 		p := &r.peers[seat]

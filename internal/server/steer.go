@@ -15,6 +15,7 @@ import (
 const (
 	resendAfter   = 150 * time.Millisecond // a follower has made no progress
 	reofferAfter  = 600 * time.Millisecond // and still none, so it may await a snapshot
+	commitAfter   = time.Second            // a follower lacks only the commit index, which the next append would bring
 	heartbeatGap  = 100 * time.Millisecond // between ticks while requests wait in vain
 	campaignStep  = 200 * time.Millisecond // between the seats' first attempts
 	maxWait       = 1500 * time.Millisecond
@@ -102,6 +103,11 @@ func (s *shard) followed(v *replica.View, i int) bool {
 }
 
 func (s *shard) lead(v *replica.View, now time.Duration) {
+	if v.Quick != replica.NoSeat {
+		if p := s.fellow(v.Quick).peer; v.Owed != 0 && v.Owed == s.owed || !p.usable() || p.leaving {
+			s.prompt(replica.Canvass, 0)
+		}
+	}
 	if v.Owed == 0 && !v.Transferring || v.Owed != s.owed {
 		s.owed, s.tickAt = v.Owed, now+2*heartbeatGap
 	}
@@ -111,6 +117,11 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		l, p := &f.lagging, v.Peers[f.seat]
 		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
 			*l = lagging{match: p.Match, commit: p.Commit, resendAt: now + resendAfter}
+			if p.Match == v.Last && p.Commit > 0 && s.replica.Vacating() == nil {
+				l.resendAt = now + commitAfter
+			}
+		} else if p.Match < v.Last && l.wait == 0 && l.resendAt > now+resendAfter {
+			l.resendAt = now + resendAfter
 		} else if now >= l.resendAt && f.peer.usable() && !s.vacates(f.seat) {
 			if l.resendAt = now + s.backOff(&l.wait, 2*resendAfter); l.wait > reofferAfter {
 				s.prompt(replica.Reoffer, f.seat)

@@ -48,9 +48,18 @@ func (h *history) push(entry []byte, digest wire.Hash) {
 	}
 	p := h.pieces[len(h.pieces)-1]
 	h.head = h.head.Next(digest)
-	p.links = append(p.links, evidence.Link{Digest: digest, Hash: h.head.Hash})
-	p.data = append(p.data, entry...)
-	p.ends = append(p.ends, uint32(len(p.data)))
+	p.links = append(roomy(p.links, 1), evidence.Link{Digest: digest, Hash: h.head.Hash})
+	p.data = append(roomy(p.data, len(entry)), entry...)
+	p.ends = append(roomy(p.ends, 1), uint32(len(p.data)))
+}
+
+// roomy makes room for n more by doubling. Append's smaller steps would copy a
+// segment five times over.
+func roomy[T any](list []T, n int) []T {
+	if len(list)+n <= cap(list) {
+		return list
+	}
+	return append(make([]T, 0, 2*len(list)+n), list...)
 }
 
 // index returns which piece holds a position, or -1.
