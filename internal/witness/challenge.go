@@ -36,6 +36,7 @@ type pending struct {
 	dossier   *dossier
 	own       bool
 	done      []func(*evidence.Answer, evidence.Outcome)
+	needless  func() bool // if set, asked when its turn comes
 
 	interested []transport.Peer // who asked this member to relay it
 	checking   []charter.ID     // whose answers are being checked
@@ -58,6 +59,14 @@ func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidenc
 	d.Deliver(ch, done)
 }
 
+// withdrawIf drops a challenge that waits for its turn, if by then it is needless.
+// Its done is called with no answer.
+func (d *Docket) withdrawIf(ch *evidence.Challenge, needless func() bool) {
+	if p := d.cases[ch.ID()]; p != nil && len(p.done) == 1 {
+		p.needless = needless
+	}
+}
+
 // Deliver is Ask for a valid challenge that is already signed, by anyone.
 func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	s, id := d.dossier(ch.Accused), ch.ID()
@@ -70,7 +79,7 @@ func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evi
 		p = &pending{id: id, challenge: ch, dossier: s, own: true}
 		d.cases[id], s.queued = p, append(s.queued, p)
 	}
-	p.done = append(p.done, done)
+	p.done, p.needless = append(p.done, done), nil
 	d.dequeue(s)
 }
 
@@ -90,10 +99,15 @@ func (d *Docket) dequeue(s *dossier) {
 			room--
 		}
 	}
-	for ; room > 0 && len(s.queued) > 0 && !d.Ended(s.server); room-- {
+	for room > 0 && len(s.queued) > 0 && !d.Ended(s.server) {
 		p := s.queued[0]
-		s.queued[0], s.queued = nil, s.queued[1:]
+		if s.queued[0], s.queued = nil, s.queued[1:]; p.needless != nil && p.needless() {
+			delete(d.cases, p.id)
+			p.done[0](nil, evidence.Outcome{})
+			continue
+		}
 		d.begin(p)
+		room--
 	}
 }
 

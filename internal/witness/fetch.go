@@ -56,7 +56,10 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.confirmed, t.refused-1)
 	case len(t.claims) > 0 && (t.replica == nil || t.gap() || now-t.claims[0].at > wait):
 		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
-			t.fetch(&t.claims[len(t.claims)-1], from)
+			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
+			// frees them all. Full forms for those would stall the next server.
+			last := t.claims[len(t.claims)-1].position
+			t.w.Docket.withdrawIf(t.fetch(&t.claims[len(t.claims)-1], from), func() bool { return t.confirmed.position >= last })
 		}
 	case len(t.old) > 0:
 		t.fetchOld(now)
@@ -95,13 +98,13 @@ func (t *track) fetchOld(now time.Duration) {
 	}
 }
 
-func (t *track) fetch(target *claim, from uint64) {
+func (t *track) fetch(target *claim, from uint64) *evidence.Challenge {
 	t.fetching = true
-	t.ask(target, from, nil, func(*evidence.Replay) { t.fetching = false })
+	return t.ask(target, from, nil, func(*evidence.Replay) { t.fetching = false })
 }
 
 // ask challenges the server. It acts on the answer, and passes done its segment, if any.
-func (t *track) ask(target *claim, from uint64, owed *evidence.Receipt, done func(*evidence.Replay)) {
+func (t *track) ask(target *claim, from uint64, owed *evidence.Receipt, done func(*evidence.Replay)) *evidence.Challenge {
 	demand := &evidence.AuditDemand{Target: target.authenticator(), From: min(from, target.position-1), Owed: owed}
 	ch := &evidence.Challenge{Accused: t.stream.Server, Shard: t.stream.Shard, Audit: demand}
 	t.w.Docket.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
@@ -116,6 +119,7 @@ func (t *track) ask(target *claim, from uint64, owed *evidence.Receipt, done fun
 		}
 		t.pursue(t.w.World.Now())
 	})
+	return ch
 }
 
 func (t *track) progress() [4]uint64 {
