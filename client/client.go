@@ -62,7 +62,7 @@ type started struct {
 // the next one waits.
 const (
 	flushGapPerOp = 300 * time.Microsecond
-	maxFlushGap   = 3 * time.Millisecond
+	maxFlushGap   = 5 * time.Millisecond
 )
 
 // maxStarted bounds the operations that wait for the client's goroutine.
@@ -163,7 +163,7 @@ func (c *Client) run() {
 		default:
 			spare, woken = c.take(spare), false
 			c.loop.SendAll(c.session.Flush())
-			flushAt = c.loop.Now() + min(maxFlushGap, time.Duration(len(spare))*flushGapPerOp)
+			flushAt = c.loop.Now() + min(maxFlushGap, time.Duration(len(spare)-1)*flushGapPerOp)
 		}
 		select {
 		case <-c.wake:

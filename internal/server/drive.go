@@ -12,9 +12,9 @@ import (
 // however little it covers. So the more frames the last one answered, the longer
 // the next one waits: a lone client is served at once, and a crowd in batches.
 const (
-	sealGapPerFrame = 500 * time.Microsecond
-	maxSealGap      = 5 * time.Millisecond
-	loneFrames      = 2 // as many as one request causes at a time: its two acknowledgements
+	sealGapPerFrame = 2 * time.Millisecond
+	maxSealGap      = 8 * time.Millisecond
+	loneFrames      = 3 // as many as a lone client causes between two seals
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024

@@ -103,6 +103,7 @@ type Node struct {
 	pacing
 	lastTick, choresAt time.Duration
 	wrote              bool // something other than frames awaits a Seal
+	overdue            bool // and has done since before the last Tick
 	err                error
 }
 
@@ -290,13 +291,16 @@ func (n *Node) Tick() {
 		_, sent := n.Usage()
 		n.witness.Spot(sent.Data)
 	}
+	n.overdue = n.wrote
 	n.setPace(now)
 	n.lastTick = now
 }
 
-// Idle reports whether a Seal would have nothing to do.
+// Idle reports whether a Seal can wait. What nobody is told of, such as the second
+// acknowledgement of a round, is worth no sync of its own before the next Tick.
 func (n *Node) Idle() bool {
-	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !n.wrote && n.err == nil
+	due := n.overdue || n.wrote && n.witness.Holding()
+	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !due && n.err == nil
 }
 
 // Seal ends the moment. After an error the server must stop.
@@ -309,7 +313,7 @@ func (n *Node) Seal() (Batch, error) {
 	frames := n.outbox.seal(n.signer, n.incarnation)
 	n.log.EndBatch()
 	synced, err := n.Disk.Commit()
-	if n.wrote = false; err != nil {
+	if n.wrote, n.overdue = false, false; err != nil {
 		n.fail(err)
 		return Batch{}, err
 	}

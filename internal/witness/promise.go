@@ -172,6 +172,9 @@ func (t *track) retryHeld(now time.Duration) {
 	t.acknowledge()
 }
 
+// Holding reports whether EndBatch has acknowledgements to see to.
+func (w *Witness) Holding() bool { return len(w.holding) > 0 }
+
 // hastenBudget bounds the inputs that one batch waits for.
 const hastenBudget = 8192
 
