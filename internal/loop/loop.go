@@ -24,7 +24,7 @@ type Event struct {
 	Frame frame.Frame
 	Call  func()
 
-	places chan struct{} // of which it holds one
+	source *source // at a server, if a frame
 }
 
 // A Handler acts on a frame.
@@ -33,8 +33,8 @@ type Handler func(from transport.Peer, f frame.Frame)
 // Run calls the event's function, or has its frame handled. A server's owner must
 // run every event that it takes.
 func (e Event) Run(handle Handler) {
-	if e.places != nil {
-		<-e.places
+	if e.source != nil {
+		defer e.source.leave(e.source.loop.Now())
 	}
 	if e.Call != nil {
 		e.Call()
@@ -46,17 +46,9 @@ func (e Event) Run(handle Handler) {
 const (
 	// queued bounds the events that wait. When it is reached, connections stop being read.
 	queued = 256
-	// At a server, one source may hold only so many of those places.
-	placesEach = 16
 	// turnAwayPause bounds what a connection that ignores Busy can make a server read.
 	turnAwayPause = time.Millisecond
 )
-
-// A source is a firm's servers, or its clients.
-type source struct {
-	firm    charter.Firm
-	servers bool
-}
 
 // A Loop feeds one owning goroutine, which reads Events. It is a witness.Host.
 type Loop struct {
@@ -68,7 +60,7 @@ type Loop struct {
 	self    *charter.Member
 	logger  *slog.Logger
 	door    door
-	places  sync.Map // a source to its chan struct{}
+	sources sync.Map // a sourceName to its *source
 	bad     rateLimit
 	start   time.Time
 	random  *rand.ChaCha8
@@ -120,26 +112,15 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
 			return
 		}
-		e.places = l.placesOf(source{sender.Firm, sender.Server})
-		select {
-		case e.places <- struct{}{}:
-		case <-l.stop:
+		if e.source = l.sourceOf(sender); !e.source.enter() {
 			return
 		}
 	}
 	if e.Frame = l.decode(sender, b); e.Frame != nil {
 		l.Post(e)
-	} else if e.places != nil {
-		<-e.places
+	} else if e.source != nil {
+		<-e.source.places
 	}
-}
-
-func (l *Loop) placesOf(s source) chan struct{} {
-	places, ok := l.places.Load(s)
-	if !ok {
-		places, _ = l.places.LoadOrStore(s, make(chan struct{}, placesEach))
-	}
-	return places.(chan struct{})
 }
 
 // request puts a batch of requests in its firm's line, or turns it away before any

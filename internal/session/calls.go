@@ -54,6 +54,7 @@ type call struct {
 	actAt      time.Duration // when that attempt times out or the next begins; 0 if neither is due
 	batch      uint64        // that it went in
 	turnedAway int
+	detour     bool // the next attempt avoids the likely leader
 	refusals   int
 	timeouts   int
 	why        string // the last reason for not being done
@@ -124,11 +125,11 @@ func (s *Session) number(h *shard) {
 	}
 }
 
-// route returns the likely leader, or the next seat if that one is no use.
-func (s *Session) route(h *shard, now time.Duration) *server {
+// route returns the server in a seat, or the next if that one is no use.
+func (s *Session) route(h *shard, seat int, now time.Duration) *server {
 	var fallback *server
 	for i := range h.seats {
-		v := s.server(h.seats[(h.leader+i)%len(h.seats)])
+		v := s.server(h.seats[(seat+i)%len(h.seats)])
 		switch {
 		case s.shunned(v.id):
 		case !v.silent:

@@ -26,8 +26,8 @@ const (
 
 	// After a Busy, a server is sent nothing for busyPause, and counts as overloaded for busyFor.
 	busyPause, busyFor = 20 * time.Millisecond, 10 * time.Second
-	// A server could say Busy to censor. So a call that it turns away this often
-	// becomes a challenge, but only one in busyChallengeGap.
+	// A server could say Busy to censor. So a call that it turns away this often tries
+	// another seat, and becomes a challenge if none has in busyChallengeGap.
 	turnedAwayLimit  = 3
 	busyChallengeGap = time.Second
 )
@@ -127,12 +127,15 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = nil, false
 	for ; len(turns) > 0; turns = turns[1:] {
 		h := turns[0]
-		v, before := s.route(h, now), len(sending)
+		v, before := s.route(h, h.leader, now), len(sending)
 		for len(h.backlog) > 0 && len(sending)-before < shardTurn && (h.backlog[0].done == nil || v.open(now)) {
 			c := h.backlog[0]
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
 				c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
-				v.flying, v.picked, sending = v.flying+1, v.picked+1, append(sending, c)
+				if c.detour {
+					c.at, c.detour = s.route(h, h.leader+1, now), false
+				}
+				c.at.flying, c.at.picked, sending = c.at.flying+1, c.at.picked+1, append(sending, c)
 			}
 		}
 		switch {
@@ -174,7 +177,8 @@ func (s *Session) turnedAway(c *call, now time.Duration) bool {
 	v.shrink(c.sentAt, now)
 	s.land(c)
 	c.why = s.charter().Member(v.id).Name + " is overloaded; send fewer operations"
-	if c.turnedAway++; c.turnedAway >= turnedAwayLimit && now >= v.challengeAt {
+	c.turnedAway++
+	if c.detour = c.turnedAway%turnedAwayLimit == 0; c.detour && now >= v.challengeAt {
 		v.challengeAt = now + busyChallengeGap
 		s.challenge(v, c, false)
 	}

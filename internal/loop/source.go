@@ -1,0 +1,66 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// Frames other than requests cannot be turned away: a challenge must be answered
+// however busy a server is (R11). They are held back instead, by source.
+const (
+	// placesEach is how many of the queued events may be one source's.
+	placesEach = 16
+	// A firm's clients get one part in timeShare of the owner's time for them, and may
+	// save up that share for timeSaved.
+	timeShare = 8
+	timeSaved = 2 * time.Second
+)
+
+// A source is a firm's servers, or its clients.
+type source struct {
+	loop    *Loop
+	metered bool
+	places  chan struct{}
+	paidAt  atomic.Int64 // when its share will have paid for the time that it has taken
+}
+
+type sourceName struct {
+	firm    charter.Firm
+	servers bool
+}
+
+func (l *Loop) sourceOf(m *charter.Member) *source {
+	name := sourceName{m.Firm, m.Server}
+	s, ok := l.sources.Load(name)
+	if !ok {
+		s, _ = l.sources.LoadOrStore(name, &source{loop: l, metered: !m.Server, places: make(chan struct{}, placesEach)})
+	}
+	return s.(*source)
+}
+
+// enter waits for a place, and reports whether the loop is still open.
+func (s *source) enter() bool {
+	select {
+	case s.places <- struct{}{}:
+	case <-s.loop.stop:
+		return false
+	}
+	if wait := time.Duration(s.paidAt.Load()) - s.loop.Now() - timeSaved; wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-s.loop.stop:
+			return false
+		}
+	}
+	return true
+}
+
+// leave gives up a place, and charges for the time since its event began to run.
+func (s *source) leave(began time.Duration) {
+	if s.metered {
+		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*(s.loop.Now()-began)))
+	}
+	<-s.places
+}
