@@ -23,6 +23,9 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 	for i := range f.Calls {
 		call := &f.Calls[i]
 		s := n.byShard[call.Shard]
+		if call.Request.Op == replica.Get {
+			s.state.Expect(call.Request.Key, true)
+		}
 		if len(s.calls) == 0 {
 			n.asked = append(n.asked, s)
 		}

@@ -109,7 +109,7 @@ func (u *union) host(id charter.ID, seed uint64) host {
 }
 
 // start runs a server, in place of any that was running. The seed decides its incarnation.
-func (u *union) start(id charter.ID, disk *storage.Memory, seed uint64) {
+func (u *union) start(id charter.ID, disk storage.Disk, seed uint64) {
 	u.checkers[id] = chain.NewChecker(u.charter)
 	n, err := NewNode(NodeConfig{
 		Checker: u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),

@@ -101,6 +101,7 @@ type Node struct {
 	replies     uint64 // that succeeded
 
 	pacing
+	resumeBy           time.Duration // 0 once that has passed
 	lastTick, choresAt time.Duration
 	wrote              bool // something other than frames awaits a Seal
 	overdue            bool // and has done since before the last Tick
@@ -127,6 +128,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		return nil, err
 	}
 	var err error
+	n.resumeBy = cfg.Host.Now() + resumeWithin
 	if n.store, err = storage.NewStore(cfg.Disk, cfg.CacheBytes); err != nil {
 		return nil, err
 	}
@@ -287,6 +289,7 @@ func (n *Node) Tick() {
 		}
 		n.forgetPeers(now)
 		n.log.DropSeals()
+		n.abandonLeftFetches(now)
 		n.defence.forget(now)
 		_, sent := n.Usage()
 		n.witness.Spot(sent.Data)

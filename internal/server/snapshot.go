@@ -140,3 +140,15 @@ func (n *Node) supplyNext(p *peer) {
 		}
 	})
 }
+
+// resumeWithin is how long after a start a half-fetched snapshot waits to be offered again.
+const resumeWithin = 10 * time.Minute
+
+func (n *Node) abandonLeftFetches(now time.Duration) {
+	if n.resumeBy != 0 && now >= n.resumeBy {
+		n.resumeBy = 0
+		if err := n.store.AbandonLeftFetches(); err != nil {
+			n.fail(err)
+		}
+	}
+}

@@ -26,7 +26,7 @@ const (
 // differ, and changes the staged trie until the two have the same root.
 type Fetch struct {
 	s      *State
-	index  uint64
+	index  uint64 // 0 after a restart, until there is a target again
 	root   wire.Hash
 	staged *staging
 	mixed  bool // staged holds records of an earlier target
@@ -49,7 +49,8 @@ type subtree struct {
 
 // Fetch starts to fetch the snapshot with a root at a Raft index. If the shard
 // has a Fetch already, it turns that one to the new root, and nothing that has
-// arrived is fetched again. Staged data does not outlive a restart.
+// arrived is fetched again. That holds across a restart too, unless the replica
+// first reaches a root by its log or [Store.AbandonLeftFetches] is called.
 func (s *State) Fetch(index uint64, root wire.Hash) (*Fetch, error) {
 	if index <= s.latest.index {
 		if _, err := findRoot(s.disk, s.shard, root); err != nil && root != trie.Empty {
@@ -94,6 +95,12 @@ func (f *Fetch) Abandon() {
 				s.removeStep(s.steps[0]) // steps can always be computed again
 			}
 		}
+	}
+}
+
+func (s *State) abandonLeftFetch() {
+	if s.fetch != nil && s.fetch.index == 0 {
+		s.fetch.Abandon()
 	}
 }
 

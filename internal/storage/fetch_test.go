@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -45,6 +47,26 @@ func TestLargeSnapshotThenSmallDifferenceThenEmpty(t *testing.T) {
 	}
 	r.checkRecords(t, r, all)
 	r.install(t, point{index: few.index + 1}, sender)
+	r.checkNothingLeaks(t, nil)
+}
+
+func TestFetchGoesOnAfterARestart(t *testing.T) {
+	h := newHistory(1, 3000, 3000)
+	h.valueSize = 4 << 10
+	p := h.write(0, 3000)
+	sender, r := newHolder(t, h, false).applyTo(1), newHolder(t, h, false)
+	first := 0
+	for f := got(r.Fetch(p.index, p.root)); first < 2*maxReply-1<<20; {
+		reply := Supply(sender.disk, testShard, f.Want())
+		first += len(reply)
+		orPanic(f.Receive(reply))
+	}
+	flush(r.disk)
+	r.disk.crash(vfs.CrashCloneCfg{})
+	r.load()
+	if second := r.install(t, p, sender); first+second > 3000*h.valueSize*11/10 {
+		t.Fatalf("%d bytes came before the restart and %d after", first, second)
+	}
 	r.checkNothingLeaks(t, nil)
 }
 

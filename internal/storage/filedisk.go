@@ -65,7 +65,7 @@ type fileDisk struct {
 
 	wake                        chan struct{}
 	stopped, maintained, failed chan struct{}
-	slowReads                   atomic.Uint32 // counts those that had to wait for the device
+	chill                       atomic.Int32 // rises with each read that waits for the device, and falls with the others
 
 	mu       sync.Mutex
 	progress sync.Cond

@@ -19,16 +19,17 @@ import (
 //	'x'                         the first place not yet given out
 //	'x' shard 'l'               the latest kept root
 //	'x' shard 'h' hash          the latest kept root with that hash
-//	'x' shard 's'               a snapshot is being staged
-//	'x' shard 's' 'a' revision  a staged value that waits for its slot
-//	'x' shard 's' kind part     garbage that installing the snapshot will make
+//	's' shard                   a snapshot is being staged
+//	's' shard 'a' revision      a staged value that waits for its slot
+//	's' shard kind part         garbage that installing the snapshot will make
 //
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
 
 const (
-	rowNode  = 'n'
-	rowValue = 'v'
+	rowNode    = 'n'
+	rowValue   = 'v'
+	rowStaging = 's'
 )
 
 var placesKey = []byte{'x'}
@@ -62,7 +63,7 @@ func hashKey(shard charter.Shard, root wire.Hash) []byte {
 	return append(shardKey('x', shard, 'h'), root[:]...)
 }
 
-func stagingKey(shard charter.Shard) []byte { return shardKey('x', shard, 's') }
+func stagingKey(shard charter.Shard) []byte { return shardKey(rowStaging, shard) }
 
 func asidePrefix(shard charter.Shard) []byte { return append(stagingKey(shard), 'a') }
 

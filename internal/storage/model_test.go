@@ -191,6 +191,7 @@ func TestStateAgainstModel(t *testing.T) {
 		m.durable = m.clone()
 		t.Repeat(rapid.StateMachineActions(m))
 		m.Abandon(t)
+		orPanic(m.r.store.AbandonLeftFetches())
 		for _, i := range m.kept {
 			m.r.checkRecords(t, got(Recorder(m.r.disk, testShard)), h.at(i))
 		}

@@ -6,14 +6,14 @@ import (
 	"errors"
 )
 
-// Nearly all of a server's bytes are in four kinds of row whose keys end in a
+// Nearly all of a server's bytes are in a few kinds of row whose keys end in a
 // number that counts up. These bulk rows stay where the log has them. The index
 // holds only their extents, and in one page for all the keys that differ in their
 // last byte alone, so it sees a few large rows where there were many small ones.
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13}
+var bulkLength = [256]int{RowPromises: 9, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13}
 
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 

@@ -147,6 +147,18 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 // shorter than a read of a device.
 const slowRead = 50 * time.Microsecond
 
+// The disk counts as cold while more than about one read in sixteen is slow. A
+// lost update does not matter.
+func (d *fileDisk) noteRead(slow bool) {
+	if chill := d.chill.Load(); slow {
+		d.chill.Store(min(chill+16, 256))
+	} else if chill > 0 {
+		d.chill.Store(chill - 1)
+	}
+}
+
+func (d *fileDisk) cold() bool { return d.chill.Load() > 64 }
+
 // load reads and checks a value, and reports whether that was slow.
 func (r *reading) load(k bulkKey, e extent) (value []byte, slow bool, err error) {
 	b := make([]byte, e.size+checksumSize)
@@ -155,9 +167,8 @@ func (r *reading) load(k bulkKey, e extent) (value []byte, slow bool, err error)
 		if err := r.d.files.read(e.at, b); err != nil {
 			return nil, false, err
 		}
-		if slow = time.Since(start) > slowRead; slow {
-			r.d.slowReads.Add(1)
-		}
+		slow = time.Since(start) > slowRead
+		r.d.noteRead(slow)
 	}
 	if value = b[:e.size:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
 		return nil, false, damage("the row at %v fails its checksum", e.at)

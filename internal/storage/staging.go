@@ -36,7 +36,7 @@ type staging struct {
 	firstPlace, nextPlace uint64
 	baseIndex             uint64 // of the latest kept root when it began
 	maxRevision           uint64
-	rewritten             int
+	rewritten             uint64
 	nextPart              uint64
 
 	stale, displaced []uint64 // not yet written to its lists
@@ -52,18 +52,33 @@ func newStaging(s *State) *staging {
 	return g
 }
 
-// save records what discardLeftStaging needs after a crash.
-func (g *staging) save() {
-	g.s.disk.Set(stagingKey(g.s.shard), wire.AppendUint(wire.AppendUint(nil, g.firstPlace), g.s.high))
+// numbers are, with the root's hash, all that a restart needs to go on.
+func (g *staging) numbers() []*uint64 {
+	return []*uint64{&g.root.Place, &g.root.Count, &g.firstPlace, &g.nextPlace, &g.baseIndex, &g.maxRevision, &g.rewritten, &g.nextPart, &g.s.high}
 }
 
-func (s *State) discardLeftStaging() error {
-	var firstPlace, high uint64
-	found, err := decode(s.disk, stagingKey(s.shard), func(r *wire.Reader) { firstPlace, high = r.Uint(), r.Uint() })
-	if found {
-		s.discardStaging(firstPlace, high)
+// save must be in every batch that changes the staging.
+func (g *staging) save() {
+	b := owned(g.root.Hash[:])
+	for _, n := range g.numbers() {
+		b = wire.AppendUint(b, *n)
 	}
-	return err
+	g.s.disk.Set(stagingKey(g.s.shard), b)
+}
+
+// loadStaging gives the shard a Fetch without a target, if one was under way.
+func (s *State) loadStaging() (found bool, err error) {
+	g := &staging{source: source{s}}
+	found, err = decode(s.disk, stagingKey(s.shard), func(r *wire.Reader) {
+		g.root.Hash = r.Hash()
+		for _, n := range g.numbers() {
+			*n = r.Uint()
+		}
+	})
+	if found {
+		s.fetch = &Fetch{s: s, staged: g}
+	}
+	return found, err
 }
 
 func (s *State) discardStaging(firstPlace, high uint64) {
@@ -130,13 +145,14 @@ func (g *staging) apply(arrivals []arrival) error {
 			return fmt.Errorf("%w, %d", errClash, a.Revision)
 		}
 		if a.Revision <= g.baseIndex {
-			if g.rewritten += len(key) + len(a.value); g.rewritten > maxRewritten {
+			if g.rewritten += uint64(len(key) + len(a.value)); g.rewritten > maxRewritten {
 				return errors.New("the snapshot contradicts too much of the history that this replica applied")
 			}
 		}
 		g.s.disk.Set(key, a.value)
 		g.maxRevision = max(g.maxRevision, a.Revision)
 	}
+	g.save()
 	return nil
 }
 
@@ -188,6 +204,7 @@ func (g *staging) follow(before trie.Ref, st *step) (err error) {
 	slices.Sort(st.stale)
 	g.root, err = g.unshare(g.root, before, st.stale)
 	g.writeLists()
+	g.save()
 	return err
 }
 

@@ -48,8 +48,8 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 	if _, err := decode(s.disk, latestKey(shard), s.latest.read); err != nil {
 		return nil, err
 	}
-	if err := s.discardLeftStaging(); err != nil {
-		return nil, err
+	if staged, err := s.loadStaging(); err != nil || staged {
+		return s, err
 	}
 	tail, err := s.filledSlots(s.latest.index, 1<<64-1)
 	if err != nil {
@@ -66,10 +66,14 @@ func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index,
 // Advance produced recently, or that a Fetch completed.
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
 	ref, _, err := s.resolve(root)
-	if err != nil {
-		return trie.Record{}, err
+	l := lookup{key: key, next: ref}
+	for err == nil && !l.next.IsEmpty() {
+		var n *trie.Node
+		if n, err = (source{s}).Load(l.next); err == nil {
+			l.step(n)
+		}
 	}
-	return trie.Lookup(source{s}, ref, key)
+	return l.record, err
 }
 
 // resolve finds a root, and the step that made it if it is only in memory. A
@@ -121,17 +125,24 @@ type source struct{ s *State }
 
 func (src source) Load(ref trie.Ref) (*trie.Node, error) {
 	s := src.s
-	if n, ok := s.store.nodes.get(ref.Place); ok {
+	if n := s.inMemory(ref.Place); n != nil {
 		return n, nil
 	}
-	if n := s.fresh[ref.Place]; n != nil {
-		return n, nil
+	if s.store.readExpected() {
+		return src.Load(ref)
 	}
 	n, err := readNode(s.disk, ref)
 	if err == nil {
 		s.store.cacheNode(ref.Place, n)
 	}
 	return n, err
+}
+
+func (s *State) inMemory(place uint64) *trie.Node {
+	if n, ok := s.store.nodes.get(place); ok {
+		return n
+	}
+	return s.fresh[place]
 }
 
 // Keep stores the root that the shard's own replica reached at a Raft index:
@@ -154,6 +165,7 @@ func (s *State) Keep(index uint64, root wire.Hash) error {
 }
 
 func (s *State) keepStep(index uint64, root wire.Hash) error {
+	s.abandonLeftFetch() // the log turns out to suffice
 	st := &step{root: s.latest.Ref}
 	if root != s.latest.Hash {
 		if st = s.findStep(s.latest.Ref, root); st == nil {

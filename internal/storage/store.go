@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"quayside.example/ledgerwatch/charter"
@@ -15,7 +16,9 @@ type Store struct {
 	nodes        *cache[uint64, *trie.Node] // by place
 	values       *cache[slot, []byte]
 	states       map[charter.Shard]*State
-	nextPlace    uint64 // places rise, so nodes are appended to the key space
+	nextPlace    uint64   // places rise, so nodes are appended to the key space
+	cold         coldDisk // nil unless disk is one
+	expected     []expectation
 	key, scratch []byte
 }
 
@@ -29,6 +32,7 @@ func NewStore(d Disk, cacheBytes int) (*Store, error) {
 		states:    map[charter.Shard]*State{},
 		nextPlace: 1,
 	}
+	s.cold, _ = d.(coldDisk)
 	if _, err := decode(d, placesKey, func(r *wire.Reader) { s.nextPlace = r.Uint() }); err != nil {
 		return nil, err
 	}
@@ -46,6 +50,27 @@ func (s *Store) State(shard charter.Shard) (*State, error) {
 		s.states[shard] = state
 	}
 	return s.states[shard], nil
+}
+
+// AbandonLeftFetches frees what was staged before a restart, if no Fetch has gone
+// on with it since.
+func (s *Store) AbandonLeftFetches() error {
+	for from := []byte{rowStaging}; ; {
+		var shard *charter.Shard
+		err := s.disk.Scan(from, []byte{rowStaging + 1}, func(key, _ []byte) bool {
+			shard = new(charter.Shard(binary.BigEndian.Uint32(key[1:])))
+			return false
+		})
+		if shard == nil {
+			return err
+		}
+		state, err := s.State(*shard)
+		if err != nil {
+			return err
+		}
+		state.abandonLeftFetch()
+		from = beyond(stagingKey(*shard))
+	}
 }
 
 // savePlaces must be in every batch that stores a node at a new place.

@@ -33,6 +33,9 @@ func (s *State) Value(index uint64) ([]byte, error) {
 	if value, ok := s.store.values.get(s.slot(index)); ok {
 		return value, nil
 	}
+	if s.store.readExpected() {
+		return s.Value(index)
+	}
 	value, err := s.Logged(index)
 	if value != nil {
 		s.store.values.put(s.slot(index), value, len(value))

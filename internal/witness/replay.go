@@ -14,6 +14,13 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 	t.enliven()
 	had := len(t.feed)
 	t.feed = parseRun(t.feed, run, now)
+	for i := had; i < len(t.feed); i++ {
+		for _, q := range t.feed[i].input.Requests {
+			if q.Op == replica.Get {
+				t.shard.state.Expect(q.Key, false)
+			}
+		}
+	}
 	// A run that is repeated or out of order goes in its place.
 	for i := max(had, 1); i < len(t.feed); i++ {
 		for k := i; k > 0 && k > i-256 && t.feed[k-1].position > t.feed[k].position; k-- {

@@ -25,7 +25,6 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -88,7 +87,7 @@ type Witness struct {
 // shard is what a resident witness has of one shard beyond its tracks.
 type shard struct {
 	seat  replica.Seat // this server's
-	state trie.State
+	state *storage.State
 	own   outputs // the messages of this server's replica
 	// live holds each other seat's tracks that have a replay, the most recently
 	// heard last. There is more than one around a restart.

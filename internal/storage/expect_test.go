@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+type countedDisk struct {
+	*testDisk
+	gets atomic.Int64
+}
+
+func (d *countedDisk) Get(key []byte) ([]byte, error) {
+	d.gets.Add(1)
+	return d.Disk.Get(key)
+}
+
+func TestExpectedKeysAreReadAtTheFirstMiss(t *testing.T) {
+	r := newHolder(t, newHistory(1, 300, 32), true).applyTo(30)
+	flush(r.disk)
+	r.disk.crash(vfs.CrashCloneCfg{})
+	d, p := &countedDisk{testDisk: r.disk}, r.h.at(30)
+	s := got(got(NewStore(d, 1<<20)).State(testShard))
+	for i := range r.h.keys {
+		if i%4 != 0 { // those are ground, and have no preimage
+			s.Expect(fmt.Append(nil, i), true)
+		}
+	}
+	got(s.Get(p.root, testKey(1)))
+	before := d.gets.Load()
+	for i := range r.h.keys {
+		if i%4 == 0 {
+			continue
+		}
+		c := got(s.Get(p.root, testKey(i)))
+		if c != p.records[testKey(i)] || c.Revision > 0 && string(got(s.Value(c.Revision))) != string(r.h.values[c.Revision]) {
+			t.Fatalf("key %d has %+v", i, c)
+		}
+	}
+	if more := d.gets.Load() - before; more > 0 {
+		t.Fatalf("%d reads were left for the owner", more)
+	}
+}
