@@ -22,12 +22,13 @@ const (
 
 // A snapshot is the fetch of one root from one server.
 type snapshot struct {
-	fetch *storage.Fetch
-	from  charter.ID
-	index uint64
-	root  wire.Hash
-	askAt time.Duration
-	gone  bool // its sender has moved on
+	fetch      *storage.Fetch
+	mismatched bool
+	from       charter.ID
+	index      uint64
+	root       wire.Hash
+	askAt      time.Duration
+	gone       bool // its sender has moved on
 }
 
 func (f *snapshot) abandon() {
@@ -95,7 +96,8 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	}
 	before := string(f.fetch.Want())
 	err := f.fetch.Receive(part.Part)
-	if n.wrote, f.gone = true, errors.Is(err, storage.ErrGone); err != nil && !f.gone {
+	if n.wrote, f.gone = true, errors.Is(err, storage.ErrGone); err != nil && !f.gone && !f.mismatched {
+		f.mismatched = true // once, or its sender could fill the log
 		n.Logger.Warn("a snapshot does not match its root", "shard", part.Shard, "error", err)
 	}
 	if err != nil || string(f.fetch.Want()) == before {

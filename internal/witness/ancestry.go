@@ -90,8 +90,9 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 	for u, depth := t, 0; u.parent != nil; depth++ {
 		parent := t.w.track(u.parent.Stream)
 		if parent == nil {
-			return u, u.parent // the server is exposed
+			return u, u.parent // the server is exposed, or out of room
 		}
+		parent.seenAt = t.w.World.Now()
 		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.vouches(u.parent, u.predates) {
 			return parent, u.parent
 		}

@@ -122,7 +122,7 @@ func (t *track) addForeseen(digest wire.Hash) {
 // what the rules required.
 func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	a := &receipt.Authenticator
-	t := w.byName[a.Stream]
+	t := w.known(a.Stream)
 	if t == nil || t.shard == nil {
 		return false
 	}

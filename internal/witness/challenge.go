@@ -43,7 +43,7 @@ type pending struct {
 
 	waitingSince, retryAt, backoff time.Duration
 	relayed                        bool // this member has asked others to try too
-	overdue                        bool
+	overdue, misanswered           bool
 	// parked: the accused has admitted a loss, and only a witness's word is missing.
 	parked bool
 }
@@ -247,7 +247,10 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 		return func() {
 			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
 			if err != nil {
-				d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
+				if !p.misanswered { // once, or anyone could fill the log
+					d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
+				}
+				p.misanswered = true
 				d.Inquire(from) // it may rest on amendments or moves that this member lacks
 			} else if d.cases[p.id] == p {
 				d.settle(p, answer, outcome)

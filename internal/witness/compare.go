@@ -22,10 +22,10 @@ func (t *track) expect(c claim) bool {
 	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= max(t.floor, t.released) {
 		return false
 	} else if !inMemory && c.position <= t.head.Position {
-		if limit := maxOld; len(t.old) >= 8*limit || len(t.old) >= limit && !c.weighty() {
+		if limit := maxOld; len(t.old) >= 8*limit || len(t.old) >= limit && !c.weighty() || t.room.behind >= maxBacklog {
 			return false
 		}
-	} else if len(t.claims)+len(t.disputed) >= maxClaims {
+	} else if len(t.claims)+len(t.disputed) >= maxClaims || !t.hasRoomFor(&c) {
 		return false
 	}
 	if c.position <= t.head.Position {
@@ -43,7 +43,11 @@ func (t *track) expect(c claim) bool {
 func (t *track) file(list *[]claim, c claim) {
 	i := findClaim(*list, c.position)
 	if i == len(*list) || (*list)[i].position != c.position {
-		*list = slices.Insert(*list, i, c)
+		if *list = slices.Insert(*list, i, c); list == &t.old {
+			t.occupy(backlog{behind: c.weight()})
+		} else {
+			t.occupy(backlog{ahead: c.weight()})
+		}
 	} else if other := &(*list)[i]; other.hash != c.hash {
 		t.w.Docket.Accuse(&evidence.Fork{A: evidence.TrailOf(c.authenticator()), B: evidence.TrailOf(other.authenticator())})
 	} else {

@@ -127,6 +127,7 @@ type fed struct {
 	position uint64
 	at       time.Duration
 	form     byte
+	weight   int           // in memory
 	input    replica.Input // as far as the feed spells it out
 	writes   []writePointer
 	sender   *evidence.Sender // of a message that is spelt out, until it is checked
@@ -138,12 +139,13 @@ type writePointer struct {
 	position       uint64
 }
 
-// parseRun appends a run's items to list, up to the first that is malformed.
-func parseRun(list []fed, run []byte, at time.Duration) []fed {
+// parseRun appends a run's items to list, up to the first that is malformed or for
+// which there is no room, and returns their weight.
+func parseRun(list []fed, run []byte, at time.Duration, room int) (_ []fed, weight int) {
 	r := wire.NewReader(run)
 	position := r.UintBelow(chain.MaxPosition)
 	var pointers [replica.NoSeat + 1]uint64
-	for len(r.Rest()) > 0 && len(list) < 2*maxFed {
+	for len(r.Rest()) > 0 && len(list) < 2*maxFed && weight+len(run) < room {
 		first := r.Byte()
 		gap, seat := uint64(first&15), replica.Seat(first>>4&3)
 		if gap == 0 {
@@ -174,9 +176,17 @@ func parseRun(list []fed, run []byte, at time.Duration) []fed {
 		if r.Err() != nil || in.Kind == 0 || in.Seat == replica.NoSeat {
 			break
 		}
-		list = append(list, item)
+		item.weight = 512 + 256*len(in.Requests)
+		if in.Message != nil {
+			item.weight += 32 * len(in.Message.Entries)
+		}
+		list, weight = append(list, item), weight+item.weight
 	}
-	return list
+	if weight > 0 { // the items point into the run, and the last is kept longest
+		list[len(list)-1].weight += len(run)
+		weight += len(run)
+	}
+	return list, weight
 }
 
 func (item *fed) readRequests(r *wire.Reader, n int) {

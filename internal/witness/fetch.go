@@ -207,7 +207,7 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
 		}
 	}
 	if handover := s.Full.Handover; handover != nil && opens {
-		if parent := w.byName[handover.Stream]; parent != nil {
+		if parent := w.known(handover.Stream); parent != nil {
 			parent.regain(handover.Position)
 		}
 		t.parent = handover

@@ -141,6 +141,7 @@ func (t *track) settle() {
 	for ; t.settled+1 < len(t.pieces) && t.pieces[t.settled+1].before.Position < t.confirmed.position && t.refused == 0; t.settled++ {
 		p := t.pieces[t.settled]
 		p.data, p.ends = nil, nil
+		p.seal.detach()
 		t.w.past = append(t.w.past, pastPiece{t, p, t.w.World.Now()})
 		t.w.pastLinks += len(p.links)
 	}

@@ -234,7 +234,7 @@ func (w *Witness) loadJournal(key, row []byte) error {
 		var stream chain.Stream
 		stream.Read(r)
 		list := wire.ReadList(r, len(row), (*promise).read)
-		if t := w.byName[stream]; t != nil {
+		if t := w.known(stream); t != nil {
 			t.promised = append(t.promised, list...)
 			t.made++
 		}

@@ -160,7 +160,7 @@ func (t *track) lodgedSum() (sum uint64) {
 
 // Remind hands back the releases that cover a reply which is to be borne out.
 func (w *Witness) Remind(owed *evidence.Receipt) {
-	if t := w.byName[owed.Authenticator.Stream]; t != nil && t.shard == nil {
+	if t := w.known(owed.Authenticator.Stream); t != nil && t.shard == nil {
 		for _, release := range t.lodged {
 			if owed.Authenticator.Position <= release.Position {
 				w.World.Send(transport.Peer{Member: release.Member}, &frame.Releases{Releases: []evidence.Release{release}})

@@ -13,7 +13,9 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 	t.heard = now
 	t.enliven()
 	had := len(t.feed)
-	t.feed = parseRun(t.feed, run, now)
+	var weight int
+	t.feed, weight = parseRun(t.feed, run, now, maxBacklog-t.room.ahead)
+	t.occupy(backlog{ahead: weight})
 	for i := had; i < len(t.feed); i++ {
 		for _, q := range t.feed[i].input.Requests {
 			if q.Op == replica.Get {

@@ -28,9 +28,11 @@ func searchPrints(list []print, position uint64) int {
 	return sort.Search(len(list), func(i int) bool { return list[i].position >= position })
 }
 
-func (t *track) row(kind byte) []byte {
-	return append(binary.BigEndian.AppendUint32(storage.Row(kind, t.stream.Shard), uint32(t.stream.Server)), t.stream.Incarnation[:]...)
+func rowOf(kind byte, stream chain.Stream) []byte {
+	return append(binary.BigEndian.AppendUint32(storage.Row(kind, stream.Shard), uint32(stream.Server)), stream.Incarnation[:]...)
 }
+
+func (t *track) row(kind byte) []byte { return rowOf(kind, t.stream) }
 
 // printsRow is the key of the row whose last print is at a position.
 func (t *track) printsRow(position uint64) []byte {
@@ -130,11 +132,20 @@ func (t *track) save() {
 	t.w.Disk.Set(t.row(storage.RowTrack), wire.AppendList(b, t.lodged, (*evidence.Release).Append))
 }
 
-func (w *Witness) loadTrack(_, row []byte) error {
+// loadEarly loads a track at the start, unless its server has a great many.
+func (w *Witness) loadEarly(_, row []byte) error {
+	var stream chain.Stream
+	if stream.Read(wire.NewReader(row)); w.byName[stream] != nil || w.room(stream.Server).tracks[stream.Shard] >= maxTracks {
+		return nil
+	}
+	return w.loadTrack(row)
+}
+
+func (w *Witness) loadTrack(row []byte) error {
 	r := wire.NewReader(row)
 	var stream chain.Stream
 	stream.Read(r)
-	t := w.track(stream)
+	t := w.newTrack(stream)
 	if t == nil {
 		return r.Err()
 	}

@@ -57,6 +57,7 @@ type track struct {
 	ancestry
 	loss
 	promises
+	tenant
 
 	prints  []print // of replies and checkpoints, not yet on disk
 	printed uint64  // the position up to which they are

@@ -69,6 +69,7 @@ type Witness struct {
 	shards map[charter.Shard]*shard
 	tracks []*track // in order of creation, so that a simulation repeats
 	byName map[chain.Stream]*track
+	rooms  map[charter.ID]*room
 	dirty  []*track // those that may be able to replay further
 
 	holding []*track // those that hold acknowledgements, or lately did
@@ -102,39 +103,36 @@ const maxLive = 3
 
 // New returns a server's witness, as far along as its disk says.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}}
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}, rooms: map[charter.ID]*room{}}
 	for _, id := range w.Checker.Charter().ShardsOf(w.Signer.Member) {
 		if err := w.Reseat(id); err != nil {
 			return nil, err
 		}
 	}
-	if err := storage.Each(w.Disk, storage.RowTrack, w.loadTrack); err != nil {
+	if err := storage.Each(w.Disk, storage.RowTrack, w.loadEarly); err != nil {
 		return nil, err
 	}
 	return w, storage.Each(w.Disk, storage.RowPromises, w.loadJournal)
 }
 
+func (w *Witness) audits(stream chain.Stream) bool {
+	return chain.Accountable && stream.Server != w.Signer.Member && !w.Docket.Ended(stream.Server)
+}
+
 // track returns the track of a stream that a genuine authenticator names, or nil
-// if there is no call to audit it.
+// if there is no call to audit it, or no room.
 func (w *Witness) track(stream chain.Stream) *track {
-	if !chain.Accountable || stream.Server == w.Signer.Member || w.Docket.Ended(stream.Server) {
+	if !w.audits(stream) {
 		return nil
 	}
-	t := w.byName[stream]
-	if t == nil {
-		gate, err := replica.NewGate(w.Checker, stream.Shard, stream.Server)
-		if err != nil {
-			return nil
-		}
-		t = &track{w: w, stream: stream, gate: gate}
-		if t.shard, t.seat = w.placeOf(stream); t.shard != nil {
-			t.caughtUp = t.shard.caughtUp[t.seat]
-		}
-		// Spread the tracks' writes to disk over time.
-		t.saveAt = w.World.Now() + time.Duration(w.World.Random()%uint64(saveEvery))
-		w.byName[stream], w.tracks = t, append(w.tracks, t)
+	if w.byName[stream] == nil && w.room(stream.Server).busy[stream.Shard] >= maxTracks {
+		w.crowded(stream)
+		return nil
 	}
-	return t
+	if t := w.known(stream); t != nil {
+		return t
+	}
+	return w.newTrack(stream)
 }
 
 // resident is track for streams of which this server is a resident witness.
@@ -277,7 +275,7 @@ func (w *Witness) Replay(budget int) (more bool) {
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()
-	releases := releaseBatch{}
+	releases, retired := releaseBatch{}, false
 	for _, t := range w.tracks {
 		if w.Docket.Ended(t.stream.Server) {
 			t.abandon()
@@ -292,7 +290,12 @@ func (w *Witness) Tick() {
 			t.age(now)
 			t.release(now, &releases)
 			t.save()
+			t.recount(now)
+			retired = t.retire(now) || retired
 		}
+	}
+	if retired {
+		w.tracks = slices.DeleteFunc(w.tracks, func(t *track) bool { return w.byName[t.stream] != t })
 	}
 	releases.send(w.World)
 	w.trimJournal(now)

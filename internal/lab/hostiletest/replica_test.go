@@ -1,0 +1,179 @@
+package hostiletest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+func (s *siege) incarnation() chain.Incarnation { return chain.Incarnation(s.noise(16)) }
+
+// parcel signs an entry, or a mark if it is nil, at one position of each of some shards.
+// No position is ever signed twice, so that there is no proof to end the attack.
+func (a *attacker) parcel(incarnation chain.Incarnation, position uint64, entry []byte, shards ...charter.Shard) *frame.Parcel {
+	p := &frame.Parcel{Seal: new(chain.Parcel)}
+	digest := wire.Sum(entry)
+	for _, shard := range shards {
+		p.Seal.Points, p.Items = append(p.Seal.Points, chain.Point{Shard: shard, Position: position, Digest: digest}), append(p.Items, frame.Item{Entry: entry})
+	}
+	a.Seal(incarnation, []*chain.Parcel{p.Seal})
+	return p
+}
+
+// A counterpart is what the victim last said on a shard, so that what it is told can
+// be nearly right: pure noise would fail the first check and test no other.
+type counterpart struct {
+	replica.Message
+	incarnation, current chain.Incarnation
+	position             uint64
+	vouched              bool
+}
+
+func hostileRaft(t *testing.T, messages int) {
+	s := newSiege(t)
+	var mu sync.Mutex
+	heard, types := map[charter.Shard]counterpart{}, map[replica.Type]int{}
+	a := s.as("s1", func(_ *attacker, f frame.Frame) {
+		mu.Lock()
+		defer mu.Unlock()
+		p, _ := f.(*frame.Parcel)
+		for i := 0; p != nil && i < len(p.Items); i++ {
+			if m, point := p.Items[i].Message, p.Seal.Points[i]; m != nil {
+				c := heard[point.Shard]
+				if types[m.Type]++; m.Type == replica.Current {
+					c.current = m.Other
+				} else if m.Term != 0 {
+					c.Message = *m
+				}
+				c.incarnation, c.position, c.vouched = p.Seal.Incarnation, point.Position, c.vouched || m.Type == replica.Voucher
+				heard[point.Shard] = c
+			}
+		}
+	})
+	self, position := s.incarnation(), uint64(100)
+	tell := func(shard charter.Shard, compose func(counterpart) replica.Message) {
+		mu.Lock()
+		c := heard[shard]
+		mu.Unlock()
+		m := compose(c)
+		seat, _ := s.union.Charter.SeatOf(shard, s.victim.ID)
+		m.Seat, m.To, position = replica.Seat(seat), c.incarnation, position+1
+		a.send(a.parcel(self, position, m.Append(nil), shard))
+	}
+	shards := s.shards(true)
+	s.must(s.union.Await(labtest.Context(t), func() (err error) {
+		for _, shard := range shards {
+			tell(shard, func(c counterpart) replica.Message {
+				if !c.vouched {
+					err = errors.New("the attacker lacks a voucher")
+				}
+				return replica.Message{Type: replica.Hail, Other: c.current}
+			})
+		}
+		return err
+	}))
+	for i := range messages {
+		// Absurd numbers come last, since a shard's term never comes down again.
+		near := func(n uint64) uint64 {
+			if i > messages*3/4 && s.IntN(20) == 0 {
+				return 1<<(s.IntN(3)+60) - s.Uint64N(3)
+			}
+			return []uint64{n, n, n, n + 1, max(n, 1) - 1, 0, (n/replica.RootEvery + 1) * replica.RootEvery}[s.IntN(7)]
+		}
+		shard := shards[s.IntN(len(shards))]
+		tell(shard, func(c counterpart) replica.Message {
+			m := replica.Message{
+				Type: replica.Round + replica.Type(s.IntN(int(replica.Current))), Answers: near(c.position), Flag: s.IntN(3) == 0,
+				Term: near(c.Term), Index: near(c.Index), Commit: near(c.Commit), Hint: near(c.Index), Other: c.current,
+				Root: wire.Hash(s.noise(32)), Table: make([]byte, s.IntN(4)),
+			}
+			m.LogTerm = near([]uint64{c.LogTerm, m.Term}[s.IntN(2)])
+			for range s.IntN(1 << s.IntN(8)) {
+				m.Entries = append(m.Entries, replica.LogEntry{Term: m.Term})
+			}
+			return m
+		})
+		if i%100 == 0 {
+			a.send(&frame.Ping{Incarnation: self, Hears: true})
+			a.send(&frame.SnapshotPart{Shard: shard, Part: s.noise(s.IntN(200))})
+			a.barrier()
+		}
+	}
+	a.barrier()
+	s.withstood("hostile Raft messages")
+	mu.Lock()
+	defer mu.Unlock()
+	if types[replica.Vote] == 0 { // with a healthy leader, only being told to take over makes it campaign
+		t.Errorf("the attack never reached Raft: the victim sent only %v", types)
+	}
+}
+
+func TestHostileRaftMessages(t *testing.T) { hostileRaft(t, 4000) }
+
+func TestLongHostileRaftMessages(t *testing.T) {
+	long(t)
+	hostileRaft(t, 20_000)
+}
+
+// A member can invent incarnations at the price of a signature each, and then either
+// ignore the challenges for them or admit at once that it has lost their logs.
+func TestLongInventedIncarnations(t *testing.T) {
+	long(t)
+	t.Parallel()
+	for _, admits := range []bool{false, true} {
+		t.Run(fmt.Sprint("admits=", admits), func(t *testing.T) {
+			s := newSiege(t)
+			a := s.as("s1", func(a *attacker, f frame.Frame) {
+				if e, ok := f.(*frame.Evidence); ok && admits {
+					if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil {
+						a.offer(a.encode(&frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Loss: evidence.Admit(a.Signer, ch.Audit.Target.Stream, 0)}}))
+					}
+				}
+			})
+			for range 30_000 {
+				a.send(a.parcel(s.incarnation(), 100, nil, s.shards(true)...))
+			}
+			a.barrier()
+			s.withstood("30,000 invented incarnations")
+		})
+	}
+}
+
+// A witness keeps what it cannot yet compare or replay, and a member chooses its size.
+func TestLongFeedsThatLeadNowhere(t *testing.T) {
+	long(t)
+	s := newSiege(t)
+	a, self, shards := s.as("s1", nil), s.incarnation(), s.shards(true)
+	// Each item is 128 pointers to writes, which take 3 bytes here and far more in memory.
+	item := append([]byte{2<<6 | 1, 128, 1}, bytes.Repeat([]byte{0, 1, 1}, replica.MaxRequests)...)
+	run := append(wire.AppendUint(nil, uint64(5000)), bytes.Repeat(item, 16_000)...)
+	for _, shard := range shards {
+		p := a.parcel(self, 50, nil, shard)
+		p.Feeds = []frame.Feed{{Shard: shard, Run: run}}
+		a.send(p)
+	}
+	a.barrier()
+	s.withstood("feeds that lead nowhere")
+}
+
+func TestLongEntriesThatCanNeverBeCompared(t *testing.T) {
+	long(t)
+	s := newSiege(t)
+	a, self, shards := s.as("s1", nil), s.incarnation(), s.shards(true)
+	entry := s.noise(replica.MaxEntry / 2)
+	for position := range uint64(200) {
+		a.send(a.parcel(self, 100+position, entry, shards[0]))
+	}
+	a.barrier()
+	s.withstood("400 MiB of signed entries")
+}
