@@ -43,6 +43,8 @@ end every acknowledged write must be there, the history must be linearizable, ev
 receipt confirmed and every server trusted. A seed that fails leaves its directory,
 with the history, the schedule, the logs and the disks. The exit status is then 1.
 
+With a short --absence, such as 5s, seats move to other servers during the faults.
+
 With --no-faults it only loads, records and checks the union that is running in
 --dir, on this host or on others, while you make the faults. Every server must be
 back within --recovery of the end, and no shard may lose two disks at once.`,

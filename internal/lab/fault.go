@@ -177,7 +177,10 @@ func (u *Union) fault(do func() error) error {
 }
 
 func (u *Union) faultOn(server string, do func(*node) error) error {
-	for _, n := range slices.Concat(u.servers, u.gateways) {
+	u.mu.Lock()
+	nodes := slices.Concat(u.servers, u.gateways)
+	u.mu.Unlock()
+	for _, n := range nodes {
 		if n.name == server {
 			n.fault.Lock()
 			defer n.fault.Unlock()

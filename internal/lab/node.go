@@ -97,13 +97,14 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-func (u *Union) newNode(m *charter.Member, command ...string) *node {
-	return &node{name: m.Name, firm: u.Charter.FirmName(m.Firm), address: m.Address, command: append(command,
-		"--charter", u.CharterFile(), "--key", u.KeyFile(m.Name), "--data", u.DataDir(m.Name), "--routes", u.RoutesFile(m.Name))}
+func (u *Union) newNode(c *charter.Charter, m *charter.Member, command ...string) *node {
+	name := labName(c, m)
+	return &node{name: name, firm: u.Charter.FirmName(m.Firm), address: m.Address, command: append(command,
+		"--charter", u.CharterFile(), "--key", u.KeyFile(name), "--data", u.DataDir(name), "--routes", u.RoutesFile(m.Name))}
 }
 
 func (u *Union) planServer(m *charter.Member, command []string, pprof bool) error {
-	n := u.newNode(m, command...)
+	n := u.newNode(u.Charter, m, command...)
 	n.rogue = command[1] == RogueCommand
 	host, port, _ := net.SplitHostPort(m.Address) // the charter has checked it
 	number, _ := strconv.Atoi(port)
@@ -127,7 +128,7 @@ func (u *Union) planServer(m *charter.Member, command []string, pprof bool) erro
 }
 
 func (u *Union) planGateway(m *charter.Member, program string) error {
-	n := u.newNode(m, program, "gateway")
+	n := u.newNode(u.Charter, m, program, "gateway")
 	for _, address := range []*string{&n.etcd, &n.address} {
 		port, err := u.ports.pick()
 		if err != nil {

@@ -2,6 +2,7 @@ package chaos_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -38,6 +39,22 @@ func TestASeedFixesTheSchedule(t *testing.T) {
 	}
 	if len(kinds) != 12 {
 		t.Errorf("it draws only %v", kinds)
+	}
+}
+
+func TestLongChaos(t *testing.T) {
+	long(t)
+	for seed, absence := range map[uint64]time.Duration{1: 0, 2: 0, 3: 4 * time.Second} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			cfg := lab.Config{Dir: labtest.Dir(t), Procs: 2, Terms: lab.Terms{Servers: 8, Shards: 8, Clients: 4, Absence: absence}}
+			report, err := chaos.Run(t.Context(), cfg, chaos.Load{Seed: seed, Rate: 400}, 20*time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if t.Log(report); report.Err() != nil {
+				t.Fail()
+			}
+		})
 	}
 }
 

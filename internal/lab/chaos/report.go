@@ -23,6 +23,7 @@ type Report struct {
 	Median, P99  time.Duration
 	Slowest      []history.Operation
 	Acknowledged int // writes, each of which was looked for at the end
+	Moves        int // of seats
 	Losses       int // admissions of loss
 	// From the end of the faults.
 	ServingAfter, TrustedAfter time.Duration
@@ -68,7 +69,7 @@ func (r *Report) String() string {
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
 		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
-	line("faults", "%s; %d admissions of loss", cmp.Or(strings.Join(faults, ", "), "none by the lab"), r.Losses)
+	line("faults", "%s; %d admissions of loss, %d seats moved", cmp.Or(strings.Join(faults, ", "), "none by the lab"), r.Losses, r.Moves)
 	line("operations", "%d answered, %d refused, %d unknown; %d writes acknowledged",
 		r.Outcomes[history.Answered], r.Outcomes[history.Refused], r.Outcomes[history.Unknown], r.Acknowledged)
 	line("waits", "median %v, 99%% within %v", ms(r.Median), ms(r.P99))

@@ -193,27 +193,28 @@ type disks struct {
 func (d *disks) claim(ctx context.Context, server string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if slices.ContainsFunc(d.lost, func(other string) bool { return d.share(server, other) }) {
+	c := d.union.Charter
+	if c.Limits().Absence < charter.DefaultAbsence { // seats may have moved
+		c = d.union.Current(ctx)
+	}
+	shares := func(other string) bool {
+		return other != server && slices.ContainsFunc(c.EverHeld(c.Named(server).ID), func(shard charter.Shard) bool {
+			_, held := c.Held(shard, c.Named(other).ID)
+			return held
+		})
+	}
+	if slices.ContainsFunc(d.lost, shares) {
 		for _, s := range d.union.Status(ctx).Servers {
 			if s.Reachable && s.Recovering == 0 {
 				d.lost = slices.DeleteFunc(d.lost, func(name string) bool { return name == s.Name })
 			}
 		}
 	}
-	if i := slices.IndexFunc(d.lost, func(other string) bool { return d.share(server, other) }); i >= 0 {
+	if i := slices.IndexFunc(d.lost, shares); i >= 0 {
 		return fmt.Errorf("%s is not seen to have recovered", d.lost[i])
 	}
 	d.lost = append(d.lost, server)
 	return nil
-}
-
-// share reports whether two different servers hold a shard together.
-func (d *disks) share(a, b string) bool {
-	c := d.union.Charter
-	return a != b && slices.ContainsFunc(c.ShardsOf(c.Named(a).ID), func(shard charter.Shard) bool {
-		_, holds := c.SeatOf(shard, c.Named(b).ID)
-		return holds
-	})
 }
 
 // sleep reports whether the time passed before ctx ended.

@@ -120,7 +120,7 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 	defer cancel()
 	t.Note("the faults are over")
 	t.Mark()
-	r.fail("service", t.await(recovery, func() error { return cmp.Or(t.serving(ctx), t.Served(1)) }))
+	r.fail("service", t.await(recovery, func() error { return cmp.Or(t.Whole(ctx), t.Served(1)) }))
 	r.ServingAfter = time.Since(healed)
 	r.fail("P4", t.await(recovery, func() error { return t.trusting(ctx) }))
 	r.TrustedAfter = time.Since(healed)
@@ -132,6 +132,9 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 	r.fail("P3", t.confirmed(last))
 	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
 		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
+	}
+	for _, shard := range t.observer.Charter().MovedShards() {
+		r.Moves += len(t.observer.Charter().Moves(shard))
 	}
 	h := t.History()
 	var err error
@@ -165,7 +168,8 @@ func (t *Trial) poll(ctx context.Context, c *client.Client) client.Status {
 
 func (t *Trial) excused(server string) bool { return slices.Contains(t.Excused, server) }
 
-func (t *Trial) serving(ctx context.Context) error {
+// Whole returns nil if every shard has a leader, and every replica has caught up.
+func (t *Trial) Whole(ctx context.Context) error {
 	status := t.poll(ctx, t.observer)
 	for _, s := range status.Servers {
 		if s.Recovering > 0 {
@@ -180,8 +184,8 @@ func (t *Trial) trusting(ctx context.Context) error {
 	for _, s := range t.poll(ctx, t.observer).Servers {
 		if suspects := slices.DeleteFunc(s.Suspects, t.excused); len(suspects) > 0 {
 			return fmt.Errorf("%s suspects %v", s.Name, suspects)
-		} else if s.State != "trusted" {
-			return fmt.Errorf("%s is %s", s.Name, s.State)
+		} else if s.State != "trusted" || !s.Reachable {
+			return fmt.Errorf("%s is %s, or does not answer", s.Name, s.State)
 		}
 	}
 	for name, c := range t.clients {

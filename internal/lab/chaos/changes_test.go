@@ -1,0 +1,312 @@
+package chaos_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/chaos"
+	"quayside.example/ledgerwatch/internal/lab/history"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+)
+
+// A scene is a small union under a recorded load, to which a test does things.
+type scene struct {
+	*testing.T
+	*lab.Union
+	trial *chaos.Trial
+}
+
+func stage(t *testing.T, cfg lab.Config) *scene {
+	cfg.Firms, cfg.Servers, cfg.Shards, cfg.Clients, cfg.Procs = 4, cmp.Or(cfg.Servers, 6), 6, 2, 2
+	return &scene{T: t, Union: labtest.Up(t, cfg)}
+}
+
+func (s *scene) load() *scene {
+	var err error
+	s.trial, err = chaos.Begin(s.Directory, chaos.Load{Seed: 1, Rate: 400, Recovery: labtest.Patience})
+	s.must(err)
+	s.Cleanup(s.trial.Close)
+	s.served()
+	return s
+}
+
+func (s *scene) must(errs ...error) {
+	if s.Helper(); errors.Join(errs...) != nil {
+		s.Fatal(errors.Join(errs...))
+	}
+}
+
+func (s *scene) await(check func() error) {
+	s.Helper()
+	s.must(s.Await(labtest.Context(s), check))
+}
+
+func (s *scene) amend(changes ...charter.Change) {
+	s.Helper()
+	s.must(s.Amend(labtest.Context(s), changes...))
+}
+
+// served waits until every shard has served some more.
+func (s *scene) served() {
+	s.Helper()
+	s.trial.Mark()
+	s.await(func() error { return s.trial.Served(10) })
+}
+
+// whole waits until every seat is held by a replica that has caught up.
+func (s *scene) whole() {
+	s.Helper()
+	s.await(func() error { return s.trial.Whole(s.T.Context()) })
+}
+
+// vacated waits until a server has no seat left.
+func (s *scene) vacated(server charter.ID) {
+	s.Helper()
+	s.await(func() error {
+		if shards := s.Current(s.T.Context()).ShardsOf(server); len(shards) > 0 {
+			return fmt.Errorf("server %d still holds shards %v", server, shards)
+		}
+		return nil
+	})
+}
+
+func (s *scene) wipe(server string) { s.must(s.Kill(server), os.RemoveAll(s.DataDir(server))) }
+
+func (s *scene) judge() *chaos.Report {
+	report := s.trial.Judge(s.T.Context())
+	if s.Log(report); report.Err() != nil {
+		s.FailNow()
+	}
+	return report
+}
+
+// failedNothing is judge for changes that callers should not notice.
+func (s *scene) failedNothing() {
+	report := s.judge()
+	for _, o := range s.trial.History().Operations {
+		if o.Outcome != history.Answered {
+			s.Fatalf("of %v, the first to fail was %v at %v: %s", report.Outcomes, &o, o.Call, o.Error)
+		}
+	}
+}
+
+// verifies demands an exit status of ledgerwatch-verify, with the charter's file as it is now.
+func (s *scene) verifies(file []byte, status int) {
+	s.Helper()
+	program, err := s.Program(s.T.Context(), "ledgerwatch-verify")
+	path := filepath.Join(s.Path, "evidence")
+	s.must(err, os.WriteFile(path, file, 0o644))
+	cmd := exec.Command(program, "--charter", s.CharterFile(), path)
+	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != status {
+		s.Fatalf("the verifier should exit with %d, but: %v\n%s", status, cmd.ProcessState, out)
+	}
+}
+
+// held waits until a client holds evidence of some kinds against a server, and returns the files.
+func (s *scene) held(c *client.Client, server string, kinds ...string) (files [][]byte) {
+	s.await(func() error {
+		c.Refresh(s.T.Context())
+		for _, e := range c.Evidence() {
+			if e.Server == server && slices.Contains(kinds, e.Kind) {
+				files = append(files, c.EvidenceFile(e.ID))
+			}
+		}
+		if files == nil {
+			return fmt.Errorf("there is no %s against %s", strings.Join(kinds, " or "), server)
+		}
+		return nil
+	})
+	return files
+}
+
+func TestARollingRestartFailsNoRequest(t *testing.T) {
+	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4}}).load()
+	for _, server := range s.Manifest().Servers {
+		s.must(s.Stop(server.Name))
+		s.served()
+		s.must(s.Start(server.Name))
+		s.whole()
+	}
+	s.failedNothing()
+}
+
+func TestLongSeatsAreRefilled(t *testing.T) {
+	long(t)
+	for how, lose := range map[string]func(*scene){
+		"exposed": func(s *scene) {
+			s.must(s.Rogue("s1", "bad-checkpoint")) // it gives no wrong answer, so the history must still hold
+			proof := s.held(labtest.Client(s, s.Union, lab.Observer), "s1", "fork", "deviation")[0]
+			s.vacated(1)
+			s.amend(charter.Change{Kind: charter.EvictServer, Name: "s1"})
+			s.verifies(proof, 0)
+		},
+		"absent":  func(s *scene) { s.must(s.Kill("s1")) },
+		"drained": func(s *scene) { s.amend(charter.Change{Kind: charter.DrainServer, Name: "s1"}) },
+		"evicted": func(s *scene) { s.amend(charter.Change{Kind: charter.EvictServer, Name: "s1"}) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			var cfg lab.Config
+			switch how {
+			case "absent":
+				cfg.Absence = 5 * time.Second
+			case "exposed":
+				cfg.Rogues = []string{"s1"}
+			}
+			s := stage(t, cfg).load()
+			s.trial.Excused = []string{"s1"}
+			lose(s)
+			s.vacated(1)
+			s.whole()
+
+			// With s1 gone for good, its shards have three replicas again only if the move was real.
+			seats := s.Charter.Seats(s.Charter.ShardsOf(1)[0])
+			fellow := s.Charter.Member(slices.Max(seats[:])).Name
+			s.must(s.Kill("s1"))
+			s.wipe(fellow)
+			s.served()
+			s.must(s.Start(fellow))
+			s.judge()
+		})
+	}
+}
+
+func TestLongAmendmentsFailNoRequest(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4}}).load()
+	ctx := labtest.Context(t)
+	enrol := func(kind charter.Kind, name, firm string) string {
+		name, err := s.Enrol(ctx, charter.Change{Kind: kind, Name: name, Firm: firm})
+		s.must(err)
+		return name
+	}
+	open := func(name string) *client.Client {
+		dir, err := lab.OpenDirectory(s.Path)
+		s.must(err)
+		c, err := dir.OpenClient(name)
+		s.must(err)
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	var receipts [][]byte
+	may := func(c *client.Client, key string, read, write bool) {
+		t.Helper()
+		for kind, allowed := range map[client.Kind]bool{client.Get: read, client.Put: write} {
+			// A shard takes on new rules by its log, a moment after its servers know them.
+			s.await(func() error {
+				r, err := c.Do(ctx, client.Op{Kind: kind, Key: []byte(key)})
+				if allowed && err == nil {
+					receipts = append(receipts, r.Receipt())
+				} else if allowed || !errors.Is(err, client.ErrDenied) {
+					return fmt.Errorf("%v of %q should be allowed: %v, but got %v", kind, key, allowed, fmt.Sprint(err))
+				}
+				return nil
+			})
+		}
+	}
+
+	teller, clerk := open(enrol(charter.AddClient, "teller", "f1")), open(enrol(charter.AddClient, "clerk", "f2"))
+	for i := range 24 { // so that every server has signed some
+		may(teller, fmt.Sprint("open/", i), true, true)
+	}
+	s.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{
+		{Prefix: "till/", Read: []string{charter.Everyone}, Write: []string{"teller"}}, {Prefix: "till/safe/", Read: []string{"f1"}}}})
+	may(teller, "till/a", true, true)
+	may(clerk, "till/a", true, false)
+	may(teller, "till/safe/a", true, false)
+	may(clerk, "till/safe/a", false, false)
+	s.amend(charter.Change{Kind: charter.RevokeClient, Name: "clerk"})
+	may(clerk, "open/a", false, false)
+	may(open(enrol(charter.RotateKey, "teller", "")), "till/a", true, true)
+	may(teller, "till/a", false, false)
+
+	enrol(charter.AddServer, "s5", "f1")
+	enrol(charter.RotateKey, "s2", "")
+	s.vacated(2)
+	s.await(func() error {
+		c := s.Current(ctx)
+		for shard := range charter.Shard(c.Shards()) {
+			if c.Seats(shard) != c.Home(shard) || len(c.ShardsOf(c.Named("s5").ID)) == 0 {
+				return fmt.Errorf("shard %d is at %v and not at %v, or s5 has no seat", shard, c.Seats(shard), c.Home(shard))
+			}
+		}
+		return nil
+	})
+	s.served()
+	s.failedNothing()
+	for _, receipt := range receipts {
+		s.verifies(receipt, 3)
+	}
+}
+
+// One replica is gone for good and another restarts, so their shards wait until the firms give up the first.
+func TestLongAWaiverEndsTheWait(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := stage(t, lab.Config{}).load()
+	s.trial.Excused = []string{"s1"}
+	s.must(s.Kill("s1"))
+	s.served()
+	s.must(s.Kill("s2"), s.Start("s2"))
+	var waivers []charter.Change
+	c := s.Charter
+	for _, shard := range c.ShardsOf(1) {
+		if _, holds := c.SeatOf(shard, 2); holds {
+			seat, _ := c.SeatOf(shard, 1)
+			seats := c.Seats(shard)
+			seats[seat] = c.Line(shard, seat)[0]
+			waivers = append(waivers, c.Waiver(shard, seats))
+		}
+	}
+	s.await(func() error {
+		if n := s.Status(t.Context()).Servers[1].Waiting; n != len(waivers) {
+			return fmt.Errorf("s2 waits on %d shards, and not on %d", n, len(waivers))
+		}
+		return nil
+	})
+	s.amend(waivers...)
+	s.served()
+	s.amend(charter.Change{Kind: charter.EvictServer, Name: "s1"})
+	s.vacated(1)
+	s.judge()
+}
+
+// With every disk lost, nobody can bear out a reply, and only the firms can close the challenge for it.
+func TestLongTheFirmsCloseAChallenge(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Patience: 2 * time.Second}})
+	c := labtest.Client(t, s.Union, lab.Observer)
+	r, err := c.Put(labtest.Context(t), []byte("key"), nil)
+	s.must(err)
+	item, err := evidence.Decode(s.Charter.Union(), r.Receipt())
+	s.must(err)
+	stream := item.(*evidence.Receipt).Authenticator.Stream
+	accused := s.Charter.Member(stream.Server).Name
+	for _, server := range s.Manifest().Servers {
+		s.wipe(server.Name)
+	}
+	for _, server := range s.Manifest().Servers {
+		s.must(s.Start(server.Name))
+	}
+	s.load()
+	// The client may have had its receipt confirmed before the loss, so it is shown again.
+	go c.AuditReceipt(labtest.Context(t), r.Receipt(), nil)
+	challenge := s.held(c, accused, "challenge")[0]
+	s.amend(charter.Change{Kind: charter.CloseChallenge, Name: accused, Incarnation: fmt.Sprintf("%x", stream.Incarnation[:])})
+	s.judge()
+	s.verifies(challenge, 3)
+}
