@@ -76,6 +76,7 @@ type queue struct {
 	witness *server
 	held    []*held // by ascending position
 	listed  bool
+	expired bool   // and that was logged
 	which   int    // of the two
 	cohort  uint64 // the last position of the oldest sighting that is not confirmed
 }
@@ -241,6 +242,11 @@ func (s *Session) prune(v *server, now time.Duration) {
 		case s.shunned(v.id):
 			s.strike(q, func(*held) bool { return true })
 		case now-q.oldest(now) > retention:
+			if !q.expired {
+				q.expired = true
+				s.Logger.Warn("retention ended before a witness confirmed receipts", "witness", s.charter().Member(v.id).Name,
+					"stream", q.sighted.stream.Describe(s.charter()), "from", q.held[0].position, "accepted", q.held[0].accepted)
+			}
 			s.miss(q, func(h *held) bool { return now-h.parcel.at > retention })
 		case s.ledger.count > maxHeld:
 			s.miss(q, func(h *held) bool {

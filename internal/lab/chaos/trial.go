@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -51,6 +52,7 @@ type Trial struct {
 	clients  map[string]*client.Client
 	gateways []lab.Gateway
 	disks    string
+	log      *os.File
 	// Excused are servers that need not answer or be trusted at the end, and against
 	// which there may be a proof.
 	Excused []string
@@ -68,6 +70,9 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 	if t.disks, err = os.MkdirTemp(dir.Path, "clients-"); err != nil {
 		return nil, err
 	}
+	if t.log, err = os.OpenFile(filepath.Join(dir.Path, "clients.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
+		return nil, err
+	}
 	if t.observer, err = dir.OpenClient(lab.Observer); err != nil {
 		return nil, err
 	}
@@ -77,7 +82,7 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 		if err != nil {
 			return nil, err
 		}
-		clientCfg.Dir = filepath.Join(t.disks, name)
+		clientCfg.Dir, clientCfg.Logger = filepath.Join(t.disks, name), slog.New(slog.NewTextHandler(t.log, nil)).With("client", name)
 		c, err := client.Open(clientCfg)
 		if err != nil {
 			return nil, err
@@ -108,7 +113,7 @@ func (t *Trial) Close() {
 	if t.observer != nil {
 		_ = t.observer.Close()
 	}
-	_ = os.RemoveAll(t.disks) // it is litter at worst
+	_, _ = t.log.Close(), os.RemoveAll(t.disks) // they are litter at worst
 }
 
 // Judge waits, still under load, for the union to be whole again. Then it stops the
