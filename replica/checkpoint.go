@@ -15,16 +15,18 @@ import (
 // that a checkpoint forgot could otherwise convict an honest server.
 func (r *Replica) checkpoint() {
 	r.age()
-	r.compact()
+	r.compact(r.rootIndex)
 	r.scratch = r.kept.append(r.scratch[:0])
 	r.emit(Output{})
 	r.restore(r.out[len(r.out)-1].Entry)
 }
 
-// compact drops the log up to the root, but for what a lagging follower needs,
-// within a bound.
-func (r *Replica) compact() {
-	through := r.rootIndex
+// compact drops the log through an index at or before the root, but for what a
+// lagging follower needs, within a bound.
+func (r *Replica) compact(through uint64) {
+	if through <= r.log.base.index {
+		return
+	}
 	if r.leads() {
 		needed := min(r.peers[r.others()[0]].match, r.peers[r.others()[1]].match)
 		for through > max(needed, r.log.base.index) && r.rootIndex-through < maxTail && r.log.weightOf(through-1, r.rootIndex) <= maxKept {
@@ -37,7 +39,7 @@ func (r *Replica) compact() {
 // Restore returns the replica that carries on from a checkpoint at a position,
 // and the outputs that follow the checkpoint before any input.
 func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*Replica, []Output, error) {
-	r := &Replica{gate: gate, position: position}
+	r := &Replica{gate: gate, position: position, overlay: map[wire.Hash]trie.Record{}}
 	out, err := r.run(state, func() { r.restore(checkpoint) })
 	return r, out, err
 }
@@ -51,7 +53,8 @@ func (r *Replica) restore(checkpoint []byte) {
 		r.fail(err)
 		return
 	}
-	r.kept, r.overlay, r.segment = k, map[wire.Hash]trie.Record{}, segmentSize{start: len(checkpoint)}
+	r.kept, r.segment = k, segmentSize{start: len(checkpoint)}
+	clear(r.overlay)
 	if r.goBy(k.edition); r.err != nil {
 		return
 	}

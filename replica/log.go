@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -28,6 +30,7 @@ type raftLog struct {
 
 type logged struct {
 	entry *pb.Entry
+	term  uint64  // the entry's, two pointers nearer
 	write Request // Op is 0 in an empty entry or an order
 	total int     // the weight of the log up to here, from an arbitrary origin
 }
@@ -52,7 +55,7 @@ func (l *raftLog) termAt(index uint64) uint64 {
 	if index == l.base.index {
 		return l.base.term
 	}
-	return l.at(index).entry.GetTerm()
+	return l.at(index).term
 }
 
 // holds reports whether the log has that entry.
@@ -72,7 +75,7 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 // put stores an entry, dropping any that it replaces. Its write has been parsed before.
 func (l *raftLog) put(e *pb.Entry) *logged {
 	l.entries = l.entries[:e.GetIndex()-l.base.index-1]
-	item := logged{entry: e}
+	item := logged{entry: e, term: e.GetTerm()}
 	if len(e.Data) > 0 && !isOrder(e.Data) {
 		item.write, _ = ParseWrite(e.Data)
 	}
@@ -85,7 +88,7 @@ func (l *raftLog) put(e *pb.Entry) *logged {
 
 func (l *raftLog) dropThrough(index uint64) {
 	base := l.point(index)
-	l.entries = l.entries[index-l.base.index:]
+	l.entries = slices.Delete(l.entries, 0, int(index-l.base.index))
 	l.base = base
 }
 

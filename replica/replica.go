@@ -118,6 +118,7 @@ func New(gate Gate) *Replica {
 // are valid until the next step. After an error the replica is unusable.
 func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 	return r.run(state, func() {
+		rooted := r.rootIndex
 		r.position++
 		r.segment.add(inputSize(in))
 		if in.Kind != KindOpen && r.opened == 0 {
@@ -142,6 +143,9 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 		}
 		if r.err == nil {
 			r.keepOrder()
+		}
+		if r.err == nil && r.rootIndex > rooted { // a root's worth stays, in case this seat comes to lead
+			r.compact(r.rootIndex - RootEvery)
 		}
 		if r.err == nil && (r.segment.full() || in.Kind == KindPrompt && in.Prompt == Checkpoint) {
 			r.checkpoint()
@@ -218,22 +222,25 @@ func (r *Replica) leads() bool { return r.lead == r.seat }
 type segmentSize struct {
 	entries, bytes int
 	start, senders int // the checkpoint's bytes, and the messages received
-	keys           map[wire.Hash]struct{}
+	// keys is at least the number of different keys read. It counts all but those
+	// met lately, which is nearly as good as a set and touches less memory.
+	keys   int
+	lately [16]wire.Hash
 }
 
 func (s *segmentSize) add(bytes int) { s.entries++; s.bytes += bytes }
 
 func (s *segmentSize) touch(key wire.Hash) {
-	if s.keys == nil {
-		s.keys = map[wire.Hash]struct{}{}
+	if slot := &s.lately[key[0]%16]; *slot != key {
+		*slot = key
+		s.keys++
 	}
-	s.keys[key] = struct{}{}
 }
 
 func (s *segmentSize) full() bool {
 	// Every byte may appear again in the checkpoint that ends the segment.
-	cost := 2*(s.start+s.bytes) + s.senders*senderCost + len(s.keys)*openingCost
-	return s.entries >= segmentEntries || s.bytes >= segmentBytes || len(s.keys) >= segmentKeys || cost >= segmentCost
+	cost := 2*(s.start+s.bytes) + s.senders*senderCost + s.keys*openingCost
+	return s.entries >= segmentEntries || s.bytes >= segmentBytes || s.keys >= segmentKeys || cost >= segmentCost
 }
 
 // inputSize is the size of an input's parts that vary, without encoding it again.

@@ -91,8 +91,11 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 		b = wire.AppendStrings(wire.AppendBytes(b, item.Entry), item.Values)
 		start = len(b)
 		if item.Message != nil {
-			for _, q := range item.Message.Writes() {
-				c.tally.Commitment += uint64(len(q.Signature))
+			for _, e := range item.Message.Entries {
+				if e.IsWrite() {
+					q, _ := replica.ParseWrite(e.Write)
+					c.tally.Commitment += uint64(len(q.Signature))
+				}
 			}
 		}
 	}

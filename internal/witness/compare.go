@@ -167,12 +167,15 @@ func (t *track) accuse(now time.Duration) {
 		return
 	}
 	t.accuseAt = now + time.Second
-	w, view := t.w, t.w.Disk.View()
+	w, gate, view := t.w, t.gate, t.w.Disk.View()
 	w.World.Go(func() func() {
 		defer view.Close()
 		recorder, err := storage.Recorder(view, s.End.Stream.Shard)
 		if err != nil {
 			return func() { w.Fail(err) }
+		}
+		if fillOutputs(s, gate, recorder) != nil {
+			return nil
 		}
 		if replay, err := s.ReplayOn(w.Checker, recorder); err != nil || replay.Guilt == nil {
 			return nil

@@ -128,6 +128,7 @@ type fed struct {
 	at       time.Duration
 	form     byte
 	weight   int           // in memory
+	admitted bool          // the gate is known to admit it
 	input    replica.Input // as far as the feed spells it out
 	writes   []writePointer
 	sender   *evidence.Sender // of a message that is spelt out, until it is checked

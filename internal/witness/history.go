@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -14,14 +15,15 @@ import (
 // client reports can be proven with no help from the server that made it.
 const (
 	pastFor      = time.Minute
-	maxPastLinks = 1 << 20 // 64 MiB
+	maxPastLinks = 1 << 19 // 32 MiB
 )
 
 // A piece is a segment of a replayed chain, short of the checkpoint that ends it.
 type piece struct {
 	before chain.Head
 	links  []evidence.Link
-	// The entries, end to end, until the whole piece is confirmed.
+	// The checkpoint and the inputs, end to end, until the whole piece is confirmed.
+	// An output takes no bytes, since it can be made again.
 	data []byte
 	ends []uint32
 	// seal is the highest authenticator in the piece that met the chain, if any.
@@ -49,7 +51,9 @@ func (h *history) push(entry []byte, digest wire.Hash) {
 	p := h.pieces[len(h.pieces)-1]
 	h.head = h.head.Next(digest)
 	p.links = append(roomy(p.links, 1), evidence.Link{Digest: digest, Hash: h.head.Hash})
-	p.data = append(roomy(p.data, len(entry)), entry...)
+	if kind := replica.KindOf(entry); kind.IsInput() || kind == replica.KindCheckpoint {
+		p.data = append(roomy(p.data, len(entry)), entry...)
+	}
 	p.ends = append(roomy(p.ends, 1), uint32(len(p.data)))
 }
 
@@ -120,7 +124,7 @@ func (h *history) trail(position uint64) (t evidence.Trail, ok bool) {
 }
 
 // segment returns the entries from the last checkpoint at or before from, through
-// last, if they are in memory. It lacks its End.
+// last, if they are in memory. It lacks its End, and has nil for outputs.
 func (h *history) segment(from, last uint64) *evidence.Segment {
 	i := h.index(from)
 	if i < h.settled || last > h.head.Position {
@@ -130,10 +134,37 @@ func (h *history) segment(from, last uint64) *evidence.Segment {
 	for _, p := range h.pieces[i:] {
 		start := uint32(0)
 		for k := 0; k < len(p.ends) && p.before.Position+uint64(k) < last; k++ {
-			s.Entries, start = append(s.Entries, p.data[start:p.ends[k]:p.ends[k]]), p.ends[k]
+			var entry []byte
+			if end := p.ends[k]; end > start {
+				entry, start = p.data[start:end:end], end
+			}
+			s.Entries = append(s.Entries, entry)
 		}
 	}
 	return s
+}
+
+// fillOutputs puts back the outputs that a segment from memory lacks.
+func fillOutputs(s *evidence.Segment, gate replica.Gate, state trie.State) (err error) {
+	r, next := replica.New(gate), 0
+	var due []replica.Output
+	if s.First() > 1 {
+		r, due, err = replica.Restore(state, gate, s.First(), s.Entries[0])
+		next = 1
+	}
+	last := len(s.Entries) - 1
+	for last > 0 && s.Entries[last] != nil {
+		last--
+	}
+	for i := next; i <= last && err == nil; i++ {
+		var in *replica.Input
+		if len(due) > 0 {
+			s.Entries[i], due = due[0].Entry, due[1:]
+		} else if in, err = replica.ParseInput(s.Entries[i]); err == nil {
+			due, err = r.Step(state, in)
+		}
+	}
+	return err
 }
 
 // settle drops the entries of the pieces that are confirmed to their end.

@@ -72,7 +72,7 @@ func (t *track) advance(budget int) (spent int) {
 			break
 		}
 		spent++
-		t.step(&item.input)
+		t.step(&item.input, item.admitted)
 		// What the feed says next may be false, so promises are made before it is replayed.
 		if len(t.held) > 0 && t.head.Position >= t.held[0].out.Message.Answers {
 			t.compareReached()
@@ -155,18 +155,23 @@ func (t *track) resolve(item *fed) bool {
 	if in.Prev, in.Message = out.prev, out.message; ok && third != nil {
 		t.lean(third, out)
 	}
+	// What a message carries passed the gate when its sender logged it.
+	version := t.replica.Edition().Version
+	if third == nil {
+		item.admitted = version == uint64(t.w.Checker.Charter().Version())
+	} else if third.replica != nil {
+		item.admitted = version >= third.replica.Edition().Version && third.refused == 0 && third.parent == nil
+	}
 	return ok
 }
 
 // step replays one input.
-func (t *track) step(fed *replica.Input) {
+func (t *track) step(fed *replica.Input, admitted bool) {
 	in := fed
 	if in.Kind == replica.KindReceive && in.Message.Type == replica.Offer {
 		in = new(*fed) // the replica keeps it, and the feed's memory is reused
 	}
-	// This server's own messages passed the gate when it logged what they carry.
-	own := in.Kind == replica.KindReceive && in.From == t.w.Signer.Member && t.replica.Edition().Version == uint64(t.w.Checker.Charter().Version())
-	if !own && t.refused == 0 && t.replica.Gate().Input(in) != nil {
+	if !admitted && t.refused == 0 && t.replica.Gate().Input(in) != nil {
 		t.refused = t.head.Position + 1
 	}
 	outputs, err := t.replica.Step(t.shard.state, in)
