@@ -20,7 +20,7 @@ func (t Type) Acknowledges() bool { return t == RoundAck || t == AppendAck }
 
 // Reach returns how far an acknowledgement goes, in its term.
 func (m *Message) Reach() Reach {
-	if m.Type == AppendAck && !m.Flag && m.Index > m.Commit {
+	if m.Type == AppendAck && !m.Flag {
 		return Reach{m.Answers, m.Index}
 	}
 	return Reach{Answers: m.Answers}

@@ -277,7 +277,9 @@ func (n *Node) acknowledge(point *chain.Point, out *replica.Output) {
 		return
 	}
 	f := s.fellow(out.Message.Seat)
-	s.urge(s.third(f))
+	if third := s.third(f); third.peer.usable() {
+		s.urge(third)
+	}
 	n.outbox.add(f.peer.address(), point, frame.Item{Entry: out.Entry, Message: out.Message})
 	f.shown, f.markAt = max(f.shown, point.Position), 0
 }

@@ -100,10 +100,16 @@ func (t *track) foresee() {
 	}
 	for seat := range t.acks {
 		for _, ack := range t.acks[seat] {
-			if m := ack.Message; m != nil && t.replica != nil && m.Answers <= t.head.Position && ack.Incarnation == t.replica.Current(ack.Seat) {
-				// If this server lacks the records, it foresees that much less.
-				_ = t.replica.Foresee(t.shard.state, m.Term, replica.Reach{}, m.Reach(), t.addForeseen)
+			m := ack.Message
+			if m == nil || t.replica == nil || m.Answers > t.head.Position || ack.Incarnation != t.replica.Current(ack.Seat) {
+				continue
 			}
+			reach := m.Reach()
+			if m.Index <= m.Commit {
+				reach.Index = 0 // the follower may have had it from a later message, which the feed misquotes
+			}
+			// If this server lacks the records, it foresees that much less.
+			_ = t.replica.Foresee(t.shard.state, m.Term, replica.Reach{}, reach, t.addForeseen)
 		}
 	}
 }
