@@ -35,13 +35,15 @@ import (
 )
 
 const (
+	// Bits is the size of a nibble: 1, 2 or 4.
+	Bits = 2
 	// Fanout is the number of children that a branch can have.
-	Fanout = 16
+	Fanout = 1 << Bits
 	// LeafSize is the most records that a leaf holds.
-	LeafSize = 16
+	LeafSize = 4
 	// MaxDepth is the most nibbles in a node's path. Only 16 keys share 63
 	// nibbles, so a node at that depth is a leaf.
-	MaxDepth = 63
+	MaxDepth = 256/Bits - 1
 	// MaxNodeSize bounds a node's encoding. A full leaf is the largest.
 	MaxNodeSize = 2 + LeafSize*(2*len(wire.Hash{})+3*binary.MaxVarintLen64+binary.MaxVarintLen32)
 
