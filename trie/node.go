@@ -35,15 +35,13 @@ import (
 )
 
 const (
-	// Bits is the size of a nibble: 1, 2 or 4.
-	Bits = 2
 	// Fanout is the number of children that a branch can have.
-	Fanout = 1 << Bits
+	Fanout = 16
 	// LeafSize is the most records that a leaf holds.
-	LeafSize = 4
+	LeafSize = 16
 	// MaxDepth is the most nibbles in a node's path. Only 16 keys share 63
 	// nibbles, so a node at that depth is a leaf.
-	MaxDepth = 256/Bits - 1
+	MaxDepth = 63
 	// MaxNodeSize bounds a node's encoding. A full leaf is the largest.
 	MaxNodeSize = 2 + LeafSize*(2*len(wire.Hash{})+3*binary.MaxVarintLen64+binary.MaxVarintLen32)
 

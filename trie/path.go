@@ -14,21 +14,28 @@ type Path struct {
 
 // Nibble returns the child that leads to key from a branch at the given depth.
 func Nibble(key *wire.Hash, depth int) int {
-	return int(key[depth*Bits/8]>>(8-Bits-depth*Bits%8)) & (Fanout - 1)
+	if depth%2 == 0 {
+		return int(key[depth/2] >> 4)
+	}
+	return int(key[depth/2] & 15)
 }
 
 // Child returns the path one nibble longer.
 func (p Path) Child(i int) Path {
-	b, used := &p.Prefix[p.Depth*Bits/8], p.Depth*Bits%8
-	*b = *b&^(0xff>>used) | byte(i)<<(8-Bits-used)
+	b := &p.Prefix[p.Depth/2]
+	if p.Depth%2 == 0 {
+		*b = byte(i) << 4
+	} else {
+		*b = *b&0xf0 | byte(i)
+	}
 	p.Depth++
 	return p
 }
 
 // Holds reports whether key belongs in the subtree at p.
 func (p Path) Holds(key *wire.Hash) bool {
-	whole, part := p.Depth*Bits/8, p.Depth*Bits%8
-	return bytes.Equal(p.Prefix[:whole], key[:whole]) && (part == 0 || (p.Prefix[whole]^key[whole])>>(8-part) == 0)
+	whole := p.Depth / 2
+	return bytes.Equal(p.Prefix[:whole], key[:whole]) && (p.Depth%2 == 0 || p.Prefix[whole]>>4 == key[whole]>>4)
 }
 
 // Split divides sorted records that all belong at p among its children.

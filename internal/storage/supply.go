@@ -34,7 +34,7 @@ type want struct {
 
 func (w *want) append(b []byte) []byte {
 	b = wire.AppendList(append(b, w.root[:]...), w.paths, func(p *trie.Path, b []byte) []byte {
-		return append(wire.AppendCount(b, p.Depth), p.Prefix[:(p.Depth*trie.Bits+7)/8]...)
+		return append(wire.AppendCount(b, p.Depth), p.Prefix[:(p.Depth+1)/2]...)
 	})
 	return wire.AppendList(b, w.revisions, func(n *uint64, b []byte) []byte { return wire.AppendUint(b, *n) })
 }
@@ -43,7 +43,7 @@ func (w *want) read(r *wire.Reader) {
 	w.root = r.Hash()
 	w.paths = wire.ReadList(r, maxWantNodes, func(p *trie.Path, r *wire.Reader) {
 		p.Depth = int(r.UintBelow(trie.MaxDepth + 1))
-		r.Fill(p.Prefix[:(p.Depth*trie.Bits+7)/8])
+		r.Fill(p.Prefix[:(p.Depth+1)/2])
 	})
 	w.revisions = wire.ReadList(r, maxWantValues, func(n *uint64, r *wire.Reader) { *n = r.Uint() })
 }
