@@ -20,7 +20,7 @@ const (
 )
 
 // RootEvery is the distance between the Raft indexes at which roots are taken.
-const RootEvery = 512
+const RootEvery = 128
 
 // A checkpoint is due once a segment reaches any of these, which bounds proofs.
 const (
