@@ -268,3 +268,20 @@ func TestAnOldCharterIsNoGroundForSuspicion(t *testing.T) {
 		t.Fatalf("somebody is distrusted\n%s", u)
 	}
 }
+
+// A server may have audited a stream from outside, or in an earlier spell on the shard,
+// before it takes a seat and is sent the receipts that the last holder left unconfirmed.
+func TestNewResidentKnowsTheRepliesThatItAuditedFromOutside(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	u.put(theKey, truth)
+	spare, receipt := u.charter.Outside(0)[0], u.receipt()
+	u.writeMuch()
+	u.deliver(u.seats[0], spare, &frame.Tip{Why: frame.ToRelease, Authenticator: receipt.Authenticator})
+	u.run(forgotten)
+	delete(u.nodes, u.seats[2])
+	u.expectSeat(2, spare)
+	if !u.nodes[spare].witness.BearsOut(receipt) {
+		t.Fatal("it can never confirm a receipt that it has audited")
+	}
+}

@@ -204,7 +204,8 @@ func (t *track) remember(before chain.Head, m *replica.Message) {
 func (t *track) push(entry []byte) {
 	t.history.push(entry, wire.Sum(entry))
 	kind := replica.KindOf(entry)
-	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed && (t.shard != nil || t.studied) {
+	// An outside witness keeps them too, as it may yet take a seat.
+	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed {
 		t.prints = append(t.prints, print{t.head.Position, frame.PrintOf(t.head.Hash)})
 	}
 }

@@ -49,7 +49,6 @@ func (w *Witness) placeOf(stream chain.Stream) (*shard, replica.Seat) {
 // to become its resident witness.
 func (w *Witness) Study(a *chain.Authenticator) {
 	if t := w.track(a.Stream); t != nil {
-		t.studied = true
 		t.expect(claimOf(a, nil, w.World.Now()))
 	}
 }

@@ -24,12 +24,11 @@ const (
 // Everything up to confirmed is audited: an authenticator there met a chain that
 // the reference reproduced. From there to head is replay on the feed's word alone.
 type track struct {
-	w       *Witness
-	stream  chain.Stream
-	gate    replica.Gate
-	seat    replica.Seat // that its server has, or had last
-	studied bool         // this server is about to become its resident witness
-	shard   *shard       // nil for an outside witness, which has only the full form
+	w      *Witness
+	stream chain.Stream
+	gate   replica.Gate
+	seat   replica.Seat // that its server has, or had last
+	shard  *shard       // nil for an outside witness, which has only the full form
 
 	history
 	confirmed claim
