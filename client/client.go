@@ -28,7 +28,7 @@ type Config struct {
 	// Routes optionally names a JSON file that maps servers' names to the addresses
 	// to dial in place of the charter's.
 	Routes string
-	// Watch polls the servers in turn, 16 a second, for [Client.Status] and for evidence.
+	// Watch polls the servers in turn, each at least every 7 s, for [Client.Status] and for evidence.
 	Watch  bool
 	Logger *slog.Logger
 }

@@ -347,8 +347,8 @@ components:
     Sample:
       type: object
       description: |
-        A figure is absent if there was nothing to measure. While nobody asks for the status, 16 servers
-        are polled a second, so in a large union the union's figures are averages over a longer time.
+        A figure is absent if there was nothing to measure. While nobody asks for the status, a server may be
+        polled only every 7 s, so in a large union the union's figures are averages over a longer time.
       required: [unix_ms, ops_s, audit_lag_s, gateway_ops_s]
       properties:
         unix_ms: {type: integer, format: int64}

@@ -8,11 +8,13 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
-// Servers gossip, so a few of them know of all evidence, and a watching client
-// asks only a few at a time. The rest are asked when somebody wants to know.
+// A watching client asks only some servers at a time, and the rest when somebody
+// wants to know. Any server knows of a proof, but only those near a suspect know of
+// that, so in a large union the client asks more: each server once in maxTurns.
 const (
 	pollEvery  = time.Second
 	pollAtOnce = 16
+	maxTurns   = 7
 	answerIn   = time.Second     // is expected of a server that was asked
 	statusFor  = 3 * time.Second // a status counts as fresh
 )
@@ -70,7 +72,7 @@ func (s *Session) watch(now time.Duration) {
 	}
 	s.pollAt, s.round, s.turn = now+pollEvery, s.round+1, s.turn+1
 	servers := s.serving()
-	turns := (len(servers) + pollAtOnce - 1) / pollAtOnce
+	turns := min(maxTurns, (len(servers)+pollAtOnce-1)/pollAtOnce)
 	for i, id := range servers {
 		v := s.server(id)
 		if up := v.reachable(now); i%turns == s.turn%turns || up && v.silent || !up && v.heardAt > v.askedAt {

@@ -131,9 +131,11 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	}
 	cancel()
 
-	var idle time.Duration
+	var idle time.Duration // a client keeps its Fast connection, whose end means trouble
 	if l.lane == Bulk {
 		idle = t.timing.bulkIdle
+	} else if t.self.Server {
+		idle = t.timing.fastIdle
 	}
 	began := time.Now()
 	why = c.exchange(l.queue, idle)

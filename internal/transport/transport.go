@@ -74,9 +74,10 @@ type timing struct {
 	handshake time.Duration // to connect and authenticate
 	stall     time.Duration // for a peer to take any of the bytes that wait for it
 	bulkIdle  time.Duration // before an unused Bulk connection is closed
+	fastIdle  time.Duration // and an unused Fast one between servers
 }
 
-var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, bulkIdle: time.Minute}
+var defaultTiming = timing{handshake: 4 * time.Second, stall: 5 * time.Second, bulkIdle: time.Minute, fastIdle: 30 * time.Second}
 
 // A Transport is one member's connections. It is safe for concurrent use.
 type Transport struct {

@@ -472,6 +472,16 @@ func TestIdleBulkIsClosedAndRedialled(t *testing.T) {
 	}
 }
 
+func TestIdleLinkBetweenServersIsClosedAndRedialled(t *testing.T) {
+	u := newUnion(t)
+	u.timing.fastIdle = 200 * time.Millisecond
+	to, from := u.start(s2), u.start(s1)
+	for range 2 {
+		u.reaches(from, to, "hello")
+		eventually(t, "the connection to close", func() bool { return len(to.inbound.caller(s1).reading[Fast]) == 0 })
+	}
+}
+
 func TestRouteChange(t *testing.T) {
 	u := newUnion(t)
 	a := u.start(s1) // before there is a route to s2

@@ -130,8 +130,7 @@ func (d *Docket) deliver(p *pending) {
 
 // relays returns the witnesses that are asked to try a challenge too.
 func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
-	seats := d.Checker.Charter().Seats(ch.Shard)
-	all := slices.DeleteFunc(append(seats[:], d.Checker.Charter().Outside(ch.Shard)...), func(id charter.ID) bool {
+	all := slices.DeleteFunc(witnesses(d.Checker.Charter(), ch.Shard), func(id charter.ID) bool {
 		return id == ch.Accused || id == d.Signer.Member || d.Shunned(id)
 	})
 	return all[:min(len(all), charter.Seats-1+outsideRelays)]
@@ -215,8 +214,8 @@ func (d *Docket) suspect(p *pending) {
 	p.overdue = true
 	if p.dossier.overdue++; p.dossier.overdue == 1 {
 		d.Logger.Warn("a server is suspected", "server", d.name(p.challenge.Accused), "challenge", fileID(p.id))
-		d.gossipAt = 0
 	}
+	d.changed(0)
 	d.addWords(p, evidence.Say(d.Signer, keys.ForTried, p.id))
 	d.Shelf.Keep(fileID(p.id), evidence.File(d.Checker.Charter(), p.challenge))
 	for _, peer := range p.interested {
@@ -224,8 +223,10 @@ func (d *Docket) suspect(p *pending) {
 	}
 }
 
-// Retry delivers a server's challenges again at once, as when it has come back.
+// Retry delivers a server's challenges again at once, as when it has come back, and
+// soon tells it what it may have missed.
 func (d *Docket) Retry(server charter.ID) {
+	d.gossipAt = min(d.gossipAt, d.World.Now()+gossipEvery)
 	if s := d.dossiers[server]; s != nil {
 		for _, p := range s.open {
 			p.retryAt, p.backoff = 0, d.patience/5

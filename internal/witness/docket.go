@@ -58,7 +58,7 @@ type Docket struct {
 	cases    map[wire.Hash]*pending
 	cleared  []clearance // the last few challenges that were answered late
 	lastTick time.Duration
-	gossipAt time.Duration
+	gossiping
 	news
 }
 
@@ -74,6 +74,8 @@ type dossier struct {
 	detained     int                            // streams whose audit it is dragging out: see deadline.go
 	relayAt      map[charter.Firm]time.Duration // when the next of a firm's challenges is taken up
 	wantAt       time.Duration
+	near         bool   // what concerns found
+	nearUnder    uint64 // and under which charter
 }
 
 // A File is a piece of evidence in a docket.
@@ -161,7 +163,7 @@ func (d *Docket) Accuse(proof evidence.Proof) {
 func (d *Docket) shelve(server charter.ID, item evidence.Item) *File {
 	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
 	d.Shelf.Keep(f.ID, evidence.File(d.Checker.Charter(), item))
-	d.gossipAt = 0
+	d.changed(0)
 	return f
 }
 
@@ -227,7 +229,9 @@ func (d *Docket) Handle(from transport.Peer, f frame.Frame) bool {
 			if item.Accused == d.Signer.Member {
 				return false
 			}
-			d.relay(from, item)
+			if d.cases[item.ID()] != nil || d.concerns(d.dossier(item.Accused)) {
+				d.relay(from, item)
+			}
 		}
 	default:
 		return false

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,12 +10,30 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Evidence spreads by pulling. A member that holds any tells its neighbours whom
-// it is about, when that changes and every few seconds for ever, and they ask for
-// what they lack. So a proof also reaches whoever was away, and travels to each
-// member about once.
+// Evidence spreads by pulling. A member that holds any says whom it is about, when
+// that changes and now and then for ever, and the hearers ask for what they lack. So
+// it also reaches whoever was away, and travels to each member about once.
+//
+// Proofs and admissions are for everyone. An overdue challenge is only for those near
+// the accused (neighbours.go), since each taker has to deliver it for itself.
 
-const gossipEvery = 2 * time.Second
+const (
+	gossipEvery = 2 * time.Second
+	// eagerFor is how long after a change a member gossips that often. After that it
+	// does so only this often.
+	eagerFor = 5 * gossipEvery
+)
+
+type gossiping struct {
+	gossipAt, eagerUntil time.Duration
+	contacts
+}
+
+// changed has the member gossip within a delay, and eagerly for a while.
+func (d *Docket) changed(delay time.Duration) {
+	now := d.World.Now()
+	d.gossipAt, d.eagerUntil = min(d.gossipAt, now+delay), now+eagerFor
+}
 
 // Summary lists the servers against which the docket holds evidence.
 func (d *Docket) Summary() (summary frame.Summary) {
@@ -35,25 +54,53 @@ func (d *Docket) gossip(now time.Duration) {
 	if now < d.gossipAt {
 		return
 	}
-	d.gossipAt = now + gossipEvery
-	if summary := d.Summary(); len(summary.Servers) > 0 || now < d.newsUntil {
-		for _, id := range d.neighbours() {
-			d.World.Send(transport.Peer{Member: id}, &summary)
+	if d.gossipAt = now + eagerFor; now < d.eagerUntil {
+		d.gossipAt = now + gossipEvery
+	}
+	hearers, alerted := map[charter.ID]bool{}, map[*dossier][]charter.ID{}
+	var known []*dossier
+	lasting := now < d.newsUntil
+	for _, s := range d.accused {
+		if s.record() != (frame.Record{Server: s.server}) {
+			known, alerted[s] = append(known, s), d.toAlert(s)
+			lasting = lasting || s.proof != nil || len(s.losses) > 0
 		}
+		for _, id := range alerted[s] {
+			hearers[id] = true
+		}
+	}
+	if lasting {
+		for _, id := range d.neighbours(now) {
+			hearers[id] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(hearers)) {
+		if id == d.Signer.Member || d.Shunned(id) {
+			continue
+		}
+		summary := &frame.Summary{Charter: d.Checker.Charter().Digest()}
+		for _, s := range known {
+			rec := s.record()
+			if rec.Suspected = slices.Contains(alerted[s], id); rec != (frame.Record{Server: s.server}) {
+				summary.Servers = append(summary.Servers, rec)
+			}
+		}
+		d.World.Send(transport.Peer{Member: id}, summary)
 	}
 }
 
-// neighbours returns the servers 1, 2, 3, 6, 12... places on in the charter's
-// list, and one at random. That reaches everyone in a few hops, and no firm or
-// two can stand in the way for long.
-func (d *Docket) neighbours() []charter.ID {
-	servers := d.Checker.Charter().Servers()
-	list := []charter.ID{servers[d.World.Random()%uint64(len(servers))]}
-	for step := 1; step < len(servers); step += max(1, step/3*3) {
-		list = append(list, servers[(int(d.Signer.Member)-1+step)%len(servers)])
+// toAlert returns whom to tell that a server is suspected: its fellows, and the outside
+// witnesses of the shard in question. That falls to the server that made a challenge and
+// to those that its maker asked to relay it, so it goes no further.
+func (d *Docket) toAlert(s *dossier) []charter.ID {
+	c := d.Checker.Charter()
+	i := slices.IndexFunc(s.open, func(p *pending) bool {
+		return p.overdue && (p.own || p.challenge.Origin == d.Signer.Member || len(p.interested) > 0)
+	})
+	if i < 0 || !c.Member(d.Signer.Member).Server {
+		return nil
 	}
-	slices.Sort(list)
-	return slices.DeleteFunc(slices.Compact(list), func(id charter.ID) bool { return id == d.Signer.Member || d.Shunned(id) })
+	return slices.DeleteFunc(slices.Concat(fellows(c, s.server), witnesses(c, s.open[i].challenge.Shard)), func(id charter.ID) bool { return id == s.server })
 }
 
 // Consider asks a member for the evidence in its summary that this docket lacks.
@@ -64,7 +111,7 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 		lack := frame.Record{
 			Server:    s.server,
 			Exposed:   theirs.Exposed,
-			Suspected: theirs.Suspected && s.overdue == 0 && s.server != d.Signer.Member && !slices.ContainsFunc(s.open, func(p *pending) bool { return !p.own }),
+			Suspected: theirs.Suspected && s.overdue == 0 && d.concerns(s) && !slices.ContainsFunc(s.open, func(p *pending) bool { return !p.own }),
 		}
 		if int(theirs.Losses) > len(s.losses) {
 			lack.Losses = theirs.Losses

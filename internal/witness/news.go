@@ -17,9 +17,7 @@ import (
 // the other what it lacks. Nothing is believed but the signatures.
 
 const (
-	askEvery = 250 * time.Millisecond // between asks of one member
-	// newsFor is how long a member gossips after it has learnt something.
-	newsFor   = 5 * gossipEvery
+	askEvery  = 250 * time.Millisecond // between asks of one member
 	newsMagic = "ledgerwatch news 1\n"
 )
 
@@ -102,8 +100,7 @@ func (d *Docket) Learn(f *frame.News) error {
 		d.Logger.Info("the charter is amended", "version", c.Version(), "hash", c.Hash().Short())
 	}
 	d.keepNews()
-	now := d.World.Now()
-	d.gossipAt, d.newsUntil = min(d.gossipAt, now+askEvery), now+newsFor
+	d.spreadNews()
 	for _, s := range d.accused {
 		if d.Ended(s.server) {
 			d.closeAll(s)
@@ -113,6 +110,11 @@ func (d *Docket) Learn(f *frame.News) error {
 		d.Amended()
 	}
 	return err
+}
+
+func (d *Docket) spreadNews() {
+	d.changed(askEvery)
+	d.newsUntil = d.eagerUntil
 }
 
 func extended(c *charter.Charter, f *frame.News) (*charter.Charter, error) {
@@ -176,7 +178,7 @@ func (d *Docket) loadNews(files [][]byte) (others [][]byte) {
 		}
 	}
 	if d.keptVersion < c.Version() {
-		d.newsUntil = d.World.Now() + newsFor
+		d.spreadNews()
 	}
 	d.keepNews()
 	return others
