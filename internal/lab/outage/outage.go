@@ -7,12 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
@@ -49,8 +47,9 @@ type Report struct {
 	Suspicions int `json:"suspicions"`
 	// Clear is from the return until every honest server had all its vouchers, and
 	// no server or gateway suspected any.
-	Clear  float64 `json:"all_clear_s"`
-	Framed int     `json:"framed"` // honest servers that were exposed
+	Clear   float64 `json:"all_clear_s"`
+	ClearAt int64   `json:"all_clear_unix"`
+	Framed  int     `json:"framed"` // honest servers that were exposed
 	// Proof is from the fork until a gateway held its proof, and Spread until every
 	// gateway and every server that was never away did.
 	Proof  float64 `json:"proof_s"`
@@ -91,7 +90,27 @@ func Run(ctx context.Context, u *lab.Union, cfg Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := bench.Open(ctx, u.Directory, cfg.Load)
+	return measure(ctx, &watch{Directory: u.Directory, Config: cfg, stage: &made{u, cfg, down}})
+}
+
+// Await measures an outage that the caller makes, in a union that may span hosts. The
+// rogue must run on this host, whose gateways are the only ones that it looks at.
+func Await(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
+	w := &watch{Directory: dir, Config: cfg}
+	w.stage = awaited{w}
+	return measure(ctx, w)
+}
+
+func measure(ctx context.Context, w *watch) (*Report, error) {
+	manifest, err := w.ReadManifest()
+	if err != nil || !slices.ContainsFunc(manifest.Servers, func(s lab.Server) bool { return s.Name == Rogue && s.Rogue }) {
+		return nil, fmt.Errorf("no rogue runs here: on the host of %s run `ledgerwatch-lab up --dir %s --rogues %[1]s`, and wait for lab.json", Rogue, w.Path)
+	}
+	if w.observer, err = w.OpenClient(lab.Observer); err != nil {
+		return nil, err
+	}
+	defer w.observer.Close()
+	b, err := bench.Open(ctx, w.Directory, w.Load)
 	if err != nil {
 		return nil, err
 	}
@@ -101,15 +120,15 @@ func Run(ctx context.Context, u *lab.Union, cfg Config) (*Report, error) {
 		return nil, err
 	}
 	r := &Report{
-		Servers: calm.Servers, Shards: calm.Shards, Down: len(down), Rate: calm.Rate, Seed: cfg.Seed,
+		Servers: calm.Servers, Shards: calm.Shards, Rate: calm.Rate, Seed: w.Seed,
 		ServerCPU: calm.ServerCPU, AuditBytes: calm.AuditBytes, AuditRatio: calm.AuditRatio, ReadP99: calm.ReadP99, WriteP99: calm.WriteP99,
 	}
 
-	w := &watch{Union: u, Config: cfg, Report: r, log: b.Logger, down: down, framed: map[string]bool{}}
+	w.report, w.log, w.gateways, w.framed = r, b.Logger, manifest.Gateways, map[string]bool{}
 	var watching sync.WaitGroup
 	var failure error
 	over := make(chan struct{})
-	b.Duration, b.Stop = 2*(cfg.For+cfg.Patience), over
+	b.Duration, b.Stop = 2*w.For+4*w.Patience, over
 	b.Began = func() {
 		watching.Go(func() {
 			defer close(over)
@@ -127,24 +146,4 @@ func Run(ctx context.Context, u *lab.Union, cfg Config) (*Report, error) {
 		r.Broken = errors.Join(r.Broken, fmt.Errorf("%d answers were wrong: %q", r.Wrong, meanwhile.Notes))
 	}
 	return r, nil
-}
-
-// choose draws the servers that go. It spares the rogue's fellow replicas, as a
-// fork that is shown to nobody is no deviation that anybody can observe.
-func choose(c *charter.Charter, n int, seed uint64) (names []string, err error) {
-	var spared []charter.ID
-	for _, shard := range c.ShardsOf(c.Named(Rogue).ID) {
-		seats := c.Seats(shard)
-		spared = append(spared, seats[:]...)
-	}
-	for _, id := range c.Servers() {
-		if !slices.Contains(spared, id) {
-			names = append(names, c.Member(id).Name)
-		}
-	}
-	if len(spared) == 0 || n < 1 || n > len(names) {
-		return nil, fmt.Errorf("cannot take away %d servers and leave the rogue a shard and its fellows: choose from 1 to %d, and have a shard for each server", n, len(names))
-	}
-	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names[:n], nil
 }

@@ -27,67 +27,73 @@ const (
 	tellEvery    = 10 * time.Second
 )
 
-// A watch makes the faults, and looks at the union until it is clear.
+// A watch orders the fork, and looks at the union until it is clear.
 type watch struct {
-	*lab.Union
+	*lab.Directory
 	Config
-	*Report
-	log    *slog.Logger
-	down   []string
-	framed map[string]bool
+	stage    stage
+	report   *Report
+	log      *slog.Logger
+	observer *client.Client
+	gateways []lab.Gateway
+	down     []string
+	framed   map[string]bool
 
 	proof    []byte
 	proofAt  time.Time
 	spreadAt time.Time
 }
 
-func (w *watch) run(ctx context.Context) error {
-	w.log.Info("the outage begins", "servers", len(w.down), "crash", w.Crash)
-	if err := w.takeAway(); err != nil {
+func (w *watch) run(ctx context.Context) (err error) {
+	r := w.report
+	if w.down, err = w.stage.begin(ctx); err != nil {
 		return err
 	}
+	w.log.Info("the outage has begun", "servers", len(w.down))
+	r.Down = len(w.down)
 	began := time.Now()
 	if err := pause(ctx, w.For/2); err != nil {
 		return err
 	}
-	if err := w.Rogue(Rogue, behaviour); err != nil {
+	if err := w.Inflict(ctx, lab.Fault{Action: "rogue", Server: Rogue, Behaviour: behaviour}); err != nil {
 		return err
 	}
-	for time.Since(began) < w.For {
-		_, w.Suspicions = w.lookAtServers(ctx)
+	w.log.Info("the fork is ordered")
+	status := w.poll(ctx)
+	if w.stage.over(0, status) {
+		return errors.New("the servers returned before the fork: keep them away longer, or lower --for")
+	}
+	returned := time.Now()
+	for ; !w.stage.over(time.Since(began), status); status = w.poll(ctx) {
+		_, r.Suspicions = w.lookAtServers(ctx, status)
+		if r.Suspected == 0 || time.Since(began) > w.For-3*lookEvery {
+			suspected, _ := w.lookAtGateways(ctx)
+			r.Suspected = max(r.Suspected, suspected)
+		}
 		if err := pause(ctx, lookEvery); err != nil {
 			return err
 		}
+		returned = time.Now()
 	}
-	w.Suspected, _ = w.lookAtGateways(ctx)
 
-	w.log.Info("the servers return", "suspected", w.Suspected, "suspicions", w.Suspicions)
-	returned := time.Now()
-	if err := w.bringBack(); err != nil {
+	w.log.Info("the servers return", "suspected", r.Suspected, "suspicions", r.Suspicions)
+	if err := w.stage.end(); err != nil {
 		return err
 	}
 	if err := w.awaitClear(ctx, returned); err != nil {
 		return err
 	}
-	w.Broken = errors.Join(w.Broken, w.judgeProof(ctx))
-	if w.Framed = len(w.framed); w.Framed > 0 {
-		w.Broken = errors.Join(w.Broken, fmt.Errorf("honest servers were exposed: %v", slices.Sorted(maps.Keys(w.framed))))
+	r.Broken = errors.Join(r.Broken, w.judgeProof(ctx))
+	if r.Framed = len(w.framed); r.Framed > 0 {
+		r.Broken = errors.Join(r.Broken, fmt.Errorf("honest servers were exposed: %v", slices.Sorted(maps.Keys(w.framed))))
 	}
 	return nil
 }
 
-func (w *watch) takeAway() error {
-	if !w.Crash {
-		return w.Partition(w.down...)
-	}
-	return w.KillAll(w.down)
-}
-
-func (w *watch) bringBack() error {
-	if !w.Crash {
-		return w.Heal()
-	}
-	return w.StartAll(w.down)
+func (w *watch) poll(ctx context.Context) client.Status {
+	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	return w.observer.Poll(ctx)
 }
 
 // awaitClear counts the union as clear only once it has stayed so for longer than
@@ -95,7 +101,7 @@ func (w *watch) bringBack() error {
 func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 	var clearSince time.Time
 	for told := returned; ; {
-		unclear, _ := w.lookAtServers(ctx)
+		unclear, _ := w.lookAtServers(ctx, w.poll(ctx))
 		if unclear == "" { // until then, spare the servers the gateways' questions
 			_, unclear = w.lookAtGateways(ctx)
 		}
@@ -103,11 +109,11 @@ func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 		case unclear == "" && clearSince.IsZero():
 			clearSince = now
 		case unclear == "" && now.Sub(clearSince) > w.Charter.Limits().Patience+lookEvery:
-			w.Clear = tenths(clearSince.Sub(returned))
+			w.report.Clear, w.report.ClearAt = tenths(clearSince.Sub(returned)), clearSince.Unix()
 			return nil
 		case unclear == "":
 		case now.Sub(returned) > w.Patience:
-			w.Clear, w.Broken = tenths(now.Sub(returned)), fmt.Errorf("the union was not clear %v after the return: %s", w.Patience, unclear)
+			w.report.Clear, w.report.Broken = tenths(now.Sub(returned)), fmt.Errorf("the union was not clear %v after the return: %s", w.Patience, unclear)
 			w.lookAtGateways(ctx) // for anyone framed
 			return nil
 		default:
@@ -116,7 +122,7 @@ func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 				told = now
 			}
 		}
-		if err := errors.Join(pause(ctx, lookEvery), w.Crashes()); err != nil {
+		if err := errors.Join(pause(ctx, lookEvery), w.stage.crashes()); err != nil {
 			return err
 		}
 	}
@@ -124,11 +130,9 @@ func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 
 // lookAtServers follows the proof, and returns a reason why the union is not
 // clear, if there is one.
-func (w *watch) lookAtServers(ctx context.Context) (unclear string, suspicions int) {
+func (w *watch) lookAtServers(ctx context.Context, status client.Status) (unclear string, suspicions int) {
 	spread := w.lookForProof(ctx)
-	ctx, cancel := context.WithTimeout(ctx, lookPatience)
-	defer cancel()
-	for _, s := range w.Status(ctx).Servers {
+	for _, s := range status.Servers {
 		if s.Name == Rogue {
 			continue
 		}
@@ -156,7 +160,7 @@ func (w *watch) lookAtServers(ctx context.Context) (unclear string, suspicions i
 }
 
 func (w *watch) lookAtGateways(ctx context.Context) (mostSuspected int, unclear string) {
-	gateways := w.Manifest().Gateways
+	gateways := w.gateways
 	views, errs := make([]lab.View, len(gateways)), make([]error, len(gateways))
 	var asking sync.WaitGroup // each waits a while for the servers that are away
 	for i, g := range gateways {
@@ -184,7 +188,7 @@ func (w *watch) lookAtGateways(ctx context.Context) (mostSuspected int, unclear 
 // lookForProof reports whether every gateway holds one against the rogue.
 func (w *watch) lookForProof(ctx context.Context) (everywhere bool) {
 	everywhere = true
-	for _, g := range w.Manifest().Gateways {
+	for _, g := range w.gateways {
 		list, _ := g.Evidence(ctx) // no answer is no proof
 		i := slices.IndexFunc(list, func(e client.Evidence) bool { return e.Server == Rogue && (e.Kind == "fork" || e.Kind == "deviation") })
 		if everywhere = everywhere && i >= 0; i >= 0 && w.proof == nil {
@@ -204,10 +208,10 @@ func (w *watch) judgeProof(ctx context.Context) error {
 	case w.proof == nil:
 		return errors.New("no gateway has a proof of the fork")
 	}
-	if w.Proof = tenths(w.proofAt.Sub(forked)); w.spreadAt.IsZero() {
+	if w.report.Proof = tenths(w.proofAt.Sub(forked)); w.spreadAt.IsZero() {
 		return errors.New("the proof of the fork did not reach everyone")
 	}
-	w.Spread = tenths(w.spreadAt.Sub(forked))
+	w.report.Spread = tenths(w.spreadAt.Sub(forked))
 	verifier, err := w.Program(ctx, "ledgerwatch-verify")
 	file := filepath.Join(w.Path, "fork.proof")
 	if err = errors.Join(err, os.WriteFile(file, w.proof, 0o644)); err != nil {
