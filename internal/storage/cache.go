@@ -5,33 +5,40 @@ package storage
 // taking the first entry that had none.
 type cache[K comparable, V any] struct {
 	limit, size int
-	at          map[K]int32
-	entries     []cacheEntry[K, V]
-	free        []int32 // vacant entries
-	hand        int
+	entries     map[K]cacheEntry[V]
+	// The clock's face. The flags are apart so that a hit touches little memory.
+	keys  []K
+	flags []cacheFlag
+	free  []int32 // vacant positions
+	hand  int
 }
 
-type cacheEntry[K comparable, V any] struct {
-	key   K
-	value V
-	size  int32 // 0 if vacant
-	used  bool
+type cacheEntry[V any] struct {
+	value          V
+	position, size int32
 }
+
+type cacheFlag byte
+
+const (
+	vacant cacheFlag = iota
+	unused
+	used
+)
 
 // cacheOverhead is about what an entry costs beside its value.
 const cacheOverhead = 128
 
 func newCache[K comparable, V any](limit int) *cache[K, V] {
-	return &cache[K, V]{limit: limit, at: map[K]int32{}}
+	return &cache[K, V]{limit: limit, entries: map[K]cacheEntry[V]{}}
 }
 
 func (c *cache[K, V]) get(key K) (value V, ok bool) {
-	i, ok := c.at[key]
-	if !ok {
-		return value, false
+	e, ok := c.entries[key]
+	if ok {
+		c.flags[e.position] = used
 	}
-	c.entries[i].used = true
-	return c.entries[i].value, true
+	return e.value, ok
 }
 
 func (c *cache[K, V]) put(key K, value V, size int) {
@@ -40,29 +47,26 @@ func (c *cache[K, V]) put(key K, value V, size int) {
 		return
 	}
 	for c.size+size > c.limit {
-		c.hand = (c.hand + 1) % len(c.entries)
-		if e := &c.entries[c.hand]; e.used {
-			e.used = false
-		} else if e.size > 0 {
-			c.remove(e.key)
+		if c.hand = (c.hand + 1) % len(c.keys); c.flags[c.hand] == used {
+			c.flags[c.hand] = unused
+		} else if c.flags[c.hand] == unused {
+			c.remove(c.keys[c.hand])
 		}
 	}
-	i := int32(len(c.entries))
+	i := int32(len(c.keys))
 	if last := len(c.free) - 1; last >= 0 {
 		i, c.free = c.free[last], c.free[:last]
 	} else {
-		c.entries = append(c.entries, cacheEntry[K, V]{})
+		c.keys, c.flags = append(c.keys, key), append(c.flags, vacant)
 	}
-	c.entries[i] = cacheEntry[K, V]{key: key, value: value, size: int32(size)}
-	c.at[key] = i
+	c.keys[i], c.flags[i], c.entries[key] = key, unused, cacheEntry[V]{value, i, int32(size)}
 	c.size += size
 }
 
 func (c *cache[K, V]) remove(key K) {
-	if i, ok := c.at[key]; ok {
-		c.size -= int(c.entries[i].size)
-		c.entries[i] = cacheEntry[K, V]{}
-		c.free = append(c.free, i)
-		delete(c.at, key)
+	if e, ok := c.entries[key]; ok {
+		c.size -= int(e.size)
+		c.flags[e.position], c.free = vacant, append(c.free, e.position)
+		delete(c.entries, key)
 	}
 }

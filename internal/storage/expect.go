@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -56,12 +57,17 @@ func (l *lookup) step(n *trie.Node) {
 		l.depth++
 		return
 	}
-	l.next = trie.Ref{}
-	for i := range n.Records {
-		if c := &n.Records[i]; c.Key[31] == l.key[31] && c.Key == l.key {
-			l.record = *c
-			return
-		}
+	// Keys are spread evenly, so the next nibble says about where this one would be.
+	list := n.Records
+	i := trie.Nibble(&l.key, l.depth) * len(list) / trie.Fanout
+	for i > 0 && bytes.Compare(list[i].Key[:], l.key[:]) > 0 {
+		i--
+	}
+	for i+1 < len(list) && bytes.Compare(list[i].Key[:], l.key[:]) < 0 {
+		i++
+	}
+	if l.next = (trie.Ref{}); list[i].Key == l.key {
+		l.record = list[i]
 	}
 }
 

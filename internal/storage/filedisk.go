@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,7 +98,9 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}
 	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.eager, notBefore: time.Now().Add(collectEvery)}
-	if d.index, err = pebble.Open(dir, d.indexOptions(o)); err != nil {
+	if d.index, err = pebble.Open(dir, d.indexOptions(o)); errors.Is(err, syscall.ENOSPC) {
+		return nil, errors.Join(cannotWrite(dir, err), lock.Close())
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open %s; if it is damaged, move it aside and start with an empty directory, which the other replicas will refill: %w", dir, err), lock.Close())
 	}
 	if err := d.recover(o.Logger); err != nil {

@@ -130,13 +130,17 @@ func (f *files) append(at address, b []byte) error {
 		file.reserved = max(end, min(2*end, end+maxReserve, f.full))
 		_ = file.Preallocate(at.offset(), file.reserved-at.offset()) // if space is short, the write will say so
 	}
-	if _, err := file.WriteAt(b, at.offset()); err != nil {
-		return err
-	}
 	f.mu.Lock()
 	file.size = end
 	f.mu.Unlock()
-	return file.SyncData()
+	return file.writeAndSync(at, b)
+}
+
+func (f *file) writeAndSync(at address, b []byte) error {
+	if _, err := f.WriteAt(b, at.offset()); err != nil {
+		return err
+	}
+	return f.SyncData()
 }
 
 func (f *files) read(at address, b []byte) error {

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// recover replays the batches that the index lacks. It never writes to an old
+// recover replays the batches that the index lacks. It never adds to an old
 // file: the log goes on in a new one, whose first batch says where the old ended.
 func (d *fileDisk) recover(logger *slog.Logger) error {
 	if err := d.files.openAll(); err != nil {
@@ -32,6 +32,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	d.committed, d.synced = from, from
 	var torn address
+	var last *batch
 	for _, number := range slices.Sorted(maps.Keys(sizes)) {
 		if !isLog(number) || number < from.file() {
 			continue
@@ -44,7 +45,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 		if err := d.files.read(at, rest); err != nil {
 			return err
 		}
-		if err := d.replay(at, rest); err != nil {
+		if last, err = d.replay(at, rest, last); err != nil {
 			return err
 		}
 		if torn = 0; len(rest) > 0 && d.committed < at+address(len(rest)) {
@@ -53,6 +54,12 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	if seen > 0 && seen >= d.committed {
 		return damage("the log is broken at %v, in a batch that the index has seen", d.committed)
+	}
+	// After a failed sync, Linux goes on showing bytes that it will never write.
+	if last != nil {
+		if err := d.files.get(last.at.file()).writeAndSync(last.at, last.bytes); err != nil {
+			return cannotWrite("the log", err)
+		}
 	}
 	if torn != 0 {
 		logger.Warn("the log ends in a torn batch, as after a power failure; it is left out", "at", torn.String())
@@ -82,26 +89,27 @@ func (d *fileDisk) readMark(noFiles bool) (seen address, err error) {
 	return 0, d.flushIndex()
 }
 
-// replay takes the batches in the rest of a file that continue the log.
+// replay takes the batches in the rest of a file that continue the log, and
+// returns the last that has been taken.
 //
 // A batch is written only when the one before it is durable. So a sound header
 // that follows anything but the last good batch shows that a durable batch has
 // been damaged or lost, where a torn one would have had nothing after it.
-func (d *fileDisk) replay(at address, rest []byte) error {
+func (d *fileDisk) replay(at address, rest []byte, last *batch) (*batch, error) {
 	for len(rest) > 0 {
 		b, skip := parseBatch(d.salt, at, rest), len(rest)
 		switch {
 		case b != nil && b.follows != d.committed:
-			return damage("the log is broken between %v and %v", d.committed, at)
+			return nil, damage("the log is broken between %v and %v", d.committed, at)
 		case b != nil && b.bytes != nil:
 			if !b.replay(d.top) {
-				return damage("the batch at %v is malformed", at)
+				return nil, damage("the batch at %v is malformed", at)
 			}
-			skip, d.committed, d.synced = len(b.bytes), b.end(), b.end()
+			last, skip, d.committed, d.synced = b, len(b.bytes), b.end(), b.end()
 			if d.top.bytes += int64(skip); d.topIsFull() {
 				d.freeze()
 				if err := d.catchUp(); err != nil {
-					return err
+					return nil, err
 				}
 			}
 		default:
@@ -111,5 +119,5 @@ func (d *fileDisk) replay(at address, rest []byte) error {
 		}
 		at, rest = at+address(skip), rest[skip:]
 	}
-	return nil
+	return last, nil
 }

@@ -117,7 +117,7 @@ func TestPowerLossAtAnyInstant(t *testing.T) {
 	})
 }
 
-// A killed server's last batch may be in the operating system's memory alone.
+// After a kill or a failed sync, the last batch may be in the operating system's memory alone.
 func TestWhatARestartBelievesIsDurable(t *testing.T) {
 	s, fs := newStory(1), vfs.NewCrashableMem()
 	var killed atomic.Bool
@@ -132,8 +132,16 @@ func TestWhatARestartBelievesIsDurable(t *testing.T) {
 	wantError(t, "the last batch", s.tell(d, 1), errorfs.ErrInjected)
 	orPanic(d.Close())
 	for range 2 {
-		d = got(OpenDisk(testDir, tiny(fs)))
-		s.resume(t, d, 4)
+		rewritten := false
+		d = got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".batches") {
+				rewritten = true
+			}
+			return nil
+		})))))
+		if s.resume(t, d, 4); !rewritten {
+			t.Fatal("a batch whose sync failed was not written again")
+		}
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
 		orPanic(d.Close())
 	}
