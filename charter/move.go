@@ -14,6 +14,10 @@ import (
 // ErrUnknownRoster reports a move that follows one, or a waiver, not yet learnt.
 var ErrUnknownRoster = errors.New("it starts from an unknown roster: get the newest charter with `ledgerwatch charter fetch`")
 
+// MaxMoves bounds the moves of a shard between two waivers. Two replicas that
+// collude could otherwise make every member keep any number.
+const MaxMoves = 1 << 10
+
 // A Move gives one seat of a shard to another server, on the word of the two
 // replicas that stay.
 type Move struct {
@@ -21,13 +25,10 @@ type Move struct {
 	From  Roster
 	Seat  int
 	To    ID
-	// Consents are the stayers' signatures on the digest, in seat order, for
-	// [keys.ForConsent].
-	Consents [2]keys.Signature
-	// Certificate is one stayer's signature on it for [keys.ForMoved]. Both fields
-	// are zero until the move is done.
-	Certifier   ID
-	Certificate keys.Signature
+	// Signatures are the stayers' on the digest, in seat order: for [keys.ForConsent]
+	// in the shard's log, and for [keys.ForMoved] in a certified move. A replica may
+	// consent to several moves from a roster, but certifies only the one it committed.
+	Signatures [2]keys.Signature
 }
 
 func (m *Move) appendTerms(b []byte) []byte {
@@ -36,8 +37,7 @@ func (m *Move) appendTerms(b []byte) []byte {
 
 // Append appends the move's encoding: its fields in order.
 func (m *Move) Append(b []byte) []byte {
-	b = append(append(m.appendTerms(b), m.Consents[0][:]...), m.Consents[1][:]...)
-	return append(wire.AppendUint(b, m.Certifier), m.Certificate[:]...)
+	return append(append(m.appendTerms(b), m.Signatures[0][:]...), m.Signatures[1][:]...)
 }
 
 // Read decodes a move.
@@ -45,10 +45,8 @@ func (m *Move) Read(r *wire.Reader) {
 	m.Shard = Shard(r.UintBelow(MaxShards))
 	m.From.Read(r)
 	m.Seat, m.To = int(r.UintBelow(Seats)), ID(r.Uint32())
-	r.Fill(m.Consents[0][:])
-	r.Fill(m.Consents[1][:])
-	m.Certifier = ID(r.Uint32())
-	r.Fill(m.Certificate[:])
+	r.Fill(m.Signatures[0][:])
+	r.Fill(m.Signatures[1][:])
 }
 
 // Digest returns the hash of the encoding of Shard, From, Seat and To.
@@ -64,34 +62,31 @@ func (m *Move) Next() Roster {
 	return next
 }
 
-// CheckConsents checks that a move keeps three firms and that both stayers agreed
-// to it. It looks at neither rosters nor standings, on which members may differ.
-func (c *Charter) CheckConsents(m *Move) error {
+// CheckMove checks that a move keeps three firms and that both stayers signed it for
+// a purpose. It looks at neither rosters nor standings, on which members may differ.
+func (c *Charter) CheckMove(m *Move, purpose keys.Purpose) error {
 	if !c.has(m.Shard) || m.Seat < 0 || m.Seat >= Seats {
 		return errors.New("the move is of no seat in this union")
+	}
+	if m.From.spent() {
+		return fmt.Errorf("the shard has moved %d times: reseat it with a waive-voucher amendment", MaxMoves)
 	}
 	if !c.diverse(m.From.Seats) || !c.diverse(m.Next().Seats) || m.To == m.From.Seats[m.Seat] {
 		return errors.New("the move is not between two rosters of known servers of three firms")
 	}
 	for i, id := range m.Stayers() {
-		if !c.Member(id).Key.Verify(keys.ForConsent, c.union, m.Digest(), m.Consents[i]) {
+		if !c.Member(id).Key.Verify(purpose, c.union, m.Digest(), m.Signatures[i]) {
 			return fmt.Errorf("the move lacks the consent of %s", c.Member(id).Name)
 		}
 	}
 	return nil
 }
 
-func (c *Charter) checkMove(m *Move) error {
+func (c *Charter) checkCertified(m *Move) error {
 	if !c.Knows(m.Shard, m.From) {
 		return ErrUnknownRoster
 	}
-	if err := c.CheckConsents(m); err != nil {
-		return err
-	}
-	if stay := m.Stayers(); !slices.Contains(stay[:], m.Certifier) || !c.Member(m.Certifier).Key.Verify(keys.ForMoved, c.union, m.Digest(), m.Certificate) {
-		return errors.New("no replica that stays has certified the move")
-	}
-	return nil
+	return c.CheckMove(m, keys.ForMoved)
 }
 
 // Moved learns certified moves, in order. It passes over those from a roster
@@ -103,7 +98,7 @@ func (c *Charter) Moved(moves ...Move) (*Charter, error) {
 		if next.left(m.Shard, m.From.Number) {
 			continue
 		}
-		if err := next.checkMove(&m); err != nil {
+		if err := next.checkCertified(&m); err != nil {
 			first = cmp.Or(first, fmt.Errorf("shard %d, move from roster %d: %w", m.Shard, m.From.Number, err))
 			continue
 		}

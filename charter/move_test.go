@@ -49,11 +49,6 @@ func TestMovesFormALine(t *testing.T) {
 	if got, err := c2.Moved(moves[0], moves[1], chartertest.Move(c0, 0, 1, 5)); got != c2 || err != nil {
 		t.Errorf("known and conflicting moves: %v", err)
 	}
-	other := moves[0]
-	other.Certifier, other.Certificate = 3, chartertest.KeyOf(c0, 3).Sign(keys.ForMoved, c0.Union(), other.Digest())
-	if got, err := c0.Moved(other, moves[1]); err != nil || got.Digest() != c2.Digest() {
-		t.Errorf("the other stayer's certificate: %v", err)
-	}
 }
 
 func TestWaiverSupersedesALineInEitherOrder(t *testing.T) {
@@ -97,16 +92,13 @@ func TestInvalidMoves(t *testing.T) {
 		edit(&m)
 		return m
 	}
-	certify := func(id charter.ID) charter.Move {
-		return bent(func(m *charter.Move) {
-			m.Certifier, m.Certificate = id, chartertest.KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest())
-		})
+	signed := func(id charter.ID, purpose keys.Purpose) charter.Move {
+		return bent(func(m *charter.Move) { m.Signatures[0] = chartertest.KeyOf(c, id).Sign(purpose, c.Union(), m.Digest()) })
 	}
 	for i, m := range []charter.Move{
 		chartertest.Move(c, 0, 0, 0), chartertest.Move(c, 0, 0, 1), chartertest.Move(c, 0, 0, 2), chartertest.Move(c, 0, 0, 8),
-		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12), certify(1), certify(4),
-		bent(func(m *charter.Move) { m.Certificate = m.Consents[0] }),
-		bent(func(m *charter.Move) { m.Consents[1] = m.Consents[0] }),
+		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12), signed(1, keys.ForMoved), signed(4, keys.ForMoved), signed(2, keys.ForConsent),
+		bent(func(m *charter.Move) { m.Signatures[1] = m.Signatures[0] }),
 		bent(func(m *charter.Move) { m.Seat = -1 }),
 		bent(func(m *charter.Move) { m.From.Number = math.MaxUint64 }),
 	} {
@@ -138,7 +130,7 @@ func FuzzMove(f *testing.F) {
 			return
 		}
 		next, _ := c.Moved(m)
-		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckConsents(&m) == nil) && m.Digest() != good.Digest() {
+		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckMove(&m, keys.ForMoved) == nil) && m.Digest() != good.Digest() {
 			t.Error("accepted what nobody signed, or another spelling")
 		}
 	})

@@ -60,7 +60,7 @@ func (c *Charter) MayRelease(s Shard, id ID) bool {
 // first those of the leaver's firm. All are active, have no seat in the shard,
 // and are of neither stayer's firm.
 func (c *Charter) Line(s Shard, seat int) []ID {
-	if !c.has(s) || seat < 0 || seat >= Seats {
+	if !c.has(s) || seat < 0 || seat >= Seats || c.Roster(s).spent() {
 		return nil
 	}
 	seats, home := c.Seats(s), c.Home(s)

@@ -18,6 +18,9 @@ type Roster struct {
 // Waiver returns the version of the last waiver that the roster comes of, or 0.
 func (r Roster) Waiver() uint64 { return r.Number >> 32 }
 
+// spent reports whether only a waiver can follow the roster.
+func (r Roster) spent() bool { return uint32(r.Number) >= MaxMoves }
+
 // Append appends the roster's encoding: four numbers.
 func (r Roster) Append(b []byte) []byte {
 	b = wire.AppendUint(b, r.Number)

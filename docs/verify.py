@@ -308,7 +308,7 @@ def skip_moves(r):
     count = r.num(2**12 + 1)
     need(count > 0, "an empty list of moves is not left out")
     for _ in range(count):
-        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.num(3), r.id(), r.fixed(128), r.id(), r.fixed(64)
+        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.num(3), r.id(), r.fixed(128)
 
 
 def judge(charter, file):

@@ -33,7 +33,7 @@ const (
 	ForCharter   Purpose = "charter"   // a firm agrees to a charter; the union is all zeros
 	ForAmendment Purpose = "amendment" // a firm agrees to an amendment
 	ForConsent   Purpose = "consent"   // a replica agrees that another seat of its shard may move
-	ForMoved     Purpose = "moved"     // a replica certifies that such a move is done
+	ForMoved     Purpose = "moved"     // a replica certifies that it has committed such a move
 	ForSeal      Purpose = "seal"      // a server vouches for stream positions
 	ForRequests  Purpose = "requests"  // a client asks for a batch of operations
 	ForFullForm  Purpose = "full form" // a server vouches for a whole segment

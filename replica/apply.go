@@ -64,7 +64,9 @@ func (r *Replica) decide(index uint64, e *logged) (res result) {
 		r.table.obey(o)
 	} else if q.Op != 0 {
 		// Every replica checks the rules, so a leader cannot wave a write through.
-		if res.status = Denied; r.gate.terms.At(int(r.table.version)).May(q.Client, true, q.Key) {
+		if terms := r.gate.terms.At(int(r.table.version)); terms == nil { // only after an invented checkpoint
+			r.fail(ErrUnknownCharter)
+		} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
 			res = r.table.once(q, func() result { return r.write(index, q) })
 		}
 	}

@@ -297,3 +297,15 @@ func TestDivergedReplicasFallSilent(t *testing.T) {
 		h.Settle(0)
 	}
 }
+
+// A witness looks ahead in a replica whose checkpoint may be a rogue's invention.
+func TestForesightSurvivesAnUnknownAmendment(t *testing.T) {
+	h := union.Elected(t, 0)
+	s := h.Servers[0]
+	s.Serve(h.Put(h.Key(0, 8), "one"))
+	s.Enact(99)
+	v := s.View()
+	if s.Foresee(nil, v.Term, replica.Reach{}, replica.Reach{Index: v.Last}, func(wire.Hash) {}) == nil {
+		t.Fatal("it foresees a reply under rules that nobody has")
+	}
+}

@@ -72,10 +72,8 @@ func Amended(c *charter.Charter, changes ...charter.Change) *charter.Charter {
 func Move(c *charter.Charter, s charter.Shard, seat int, to charter.ID) charter.Move {
 	m := charter.Move{Shard: s, From: c.Roster(s), Seat: seat, To: to}
 	for i, id := range m.Stayers() {
-		m.Consents[i] = KeyOf(c, id).Sign(keys.ForConsent, c.Union(), m.Digest())
+		m.Signatures[i] = KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest())
 	}
-	m.Certifier = m.Stayers()[0]
-	m.Certificate = KeyOf(c, m.Certifier).Sign(keys.ForMoved, c.Union(), m.Digest())
 	return m
 }
 

@@ -383,7 +383,7 @@ func (s *suite) amendments() {
 	basic(s.again("fork-moves-absent", amended, invalid("never held"), "the same, when nothing shows that it held the shard"), amended, "guilty")
 	basic(s.add("fork-move-skipped", withMoves(moved.Moves(s.ID)[1:]), invalid("unknown roster"), "the first move is left out"), amended, "guilty")
 	moves := moved.Moves(s.ID)
-	moves[1].Consents[1] = moves[1].Consents[0]
+	moves[1].Signatures[1] = moves[1].Signatures[0]
 	basic(s.add("fork-move-one-consent", withMoves(moves), invalid("lacks the consent"), "one stayer has not consented"), amended, "guilty")
 	moves[1].Seat = charter.Seats
 	s.add("fork-move-malformed", withMoves(moves), invalid("out of range"), "a move of seat 3").Charter = amended

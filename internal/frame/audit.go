@@ -34,6 +34,9 @@ func (f *Evidence) read(r *wire.Reader, c *coder) {
 		case evidence.Proof:
 			f.Guilt, err = item.Convict(c.checker)
 		case *evidence.Challenge:
+			if from := c.checker.Charter().Member(c.from); item.Audit != nil && from != nil && from.Standing == charter.Revoked {
+				return errors.New("a revoked client may not audit")
+			}
 			err = item.Check(c.checker)
 		case *evidence.Loss:
 			err = item.Check(c.checker)

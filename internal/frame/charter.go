@@ -64,8 +64,8 @@ type Invite struct {
 	Head   chain.Authenticator
 	Roster uint64
 	Seat   int
-	// A leader also names its newest root, to be fetched.
-	Leads bool
+	Leads  bool
+	// The sender's newest root, to be fetched.
 	Index uint64
 	Root  wire.Hash
 }
@@ -104,7 +104,8 @@ func (f *Progress) append(b []byte, _ *coder) []byte {
 
 func (f *Progress) read(r *wire.Reader, c *coder) { f.Shard, f.Ready = readShard(r, c), r.Bool() }
 
-// Consent brings a leader a move with the follower's signature alone.
+// Consent brings a leader a move with the follower's signature alone: its consent
+// at first, and its certificate once it has committed the move.
 type Consent struct{ Move charter.Move }
 
 func (*Consent) kind() kind                         { return kindConsent }

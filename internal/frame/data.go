@@ -87,6 +87,9 @@ type SnapshotAsk struct {
 	Want  []byte
 }
 
+// maxWant is above any real request. Asks wait in a queue, so a whole frame is too much.
+const maxWant = 128 << 10
+
 func (*SnapshotAsk) kind() kind { return kindSnapshotAsk }
 
 func (f *SnapshotAsk) append(b []byte, _ *coder) []byte {
@@ -94,7 +97,7 @@ func (f *SnapshotAsk) append(b []byte, _ *coder) []byte {
 }
 
 func (f *SnapshotAsk) read(r *wire.Reader, c *coder) {
-	f.Shard, f.Want = readShard(r, c), r.Bytes(transport.MaxFrame)
+	f.Shard, f.Want = readShard(r, c), r.Bytes(maxWant)
 }
 
 // A SnapshotPart answers a SnapshotAsk.

@@ -165,7 +165,7 @@ func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
 	var from arrival
 	if demand.Sender != nil {
 		sender, _ := s.replica.Gate().Sender(in, demand.Sender.Path, demand.Sender.Signature)
-		s.prepare(in, s.n.witness.Heeds(&sender))
+		s.prepare(in, s.n.witness.Heeds(&sender) && !s.n.docket.Shunned(in.From))
 		from = alone(demand.Sender)
 	}
 	logged := s.stepWith(in, from, demand.Values)

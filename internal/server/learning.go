@@ -10,12 +10,14 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// A server learns a shard before it takes a seat there: it fetches the leader's
-// records, and audits the logs of the two replicas that stay. It has no part in
+// A server learns a shard before it takes a seat there: it fetches the records,
+// and audits the logs, of the two replicas that stay. It has no part in
 // Raft meanwhile, and installs nothing, so it need trust nobody.
 
 const (
-	maxLearning = 4 // shards whose first snapshot is being fetched
+	// maxLearning bounds the first snapshots that are being fetched from one firm, so
+	// that a firm which never finishes any holds up no other's.
+	maxLearning = 2
 	// studiedIn is how quickly an audit must reach the log's end to count as level with it.
 	studiedIn = 3 * time.Second
 )
@@ -28,7 +30,6 @@ type learning struct {
 type learner struct {
 	shard     charter.Shard
 	invitedAt time.Duration
-	offer     *frame.Invite // the leader's newest
 	snapshot
 	fetched  bool // some snapshot, whole
 	inviters [charter.Seats]inviter
@@ -36,6 +37,7 @@ type learner struct {
 
 type inviter struct {
 	newest  *frame.Invite
+	at      time.Duration
 	target  *chain.Authenticator // of the audit under way
 	since   time.Duration
 	studied bool
@@ -62,47 +64,66 @@ func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 		l = &learner{shard: id}
 		n.learning.of[id], n.learning.queue = l, append(n.learning.queue, l)
 	}
-	if l.invitedAt = n.Host.Now(); f.Leads {
-		l.offer = f
-	}
+	l.invitedAt = n.Host.Now()
 	i := &l.inviters[seat]
 	if i.newest == nil || i.newest.Head.Stream != f.Head.Stream || i.newest.Seat != f.Seat {
 		*i = inviter{studied: f.Seat == seat} // the leaver's log is for the others to audit
 	}
-	i.newest, i.told = f, l.fetched && i.studied
+	i.newest, i.at, i.told = f, l.invitedAt, l.fetched && i.studied
 	n.send(from, &frame.Progress{Shard: id, Ready: i.told})
+}
+
+// offer returns the invitation whose root to fetch, or nil. It takes two replicas
+// that name the same seat, and is from one that stays, the leader if it can be.
+func (l *learner) offer(since time.Duration) (offer *frame.Invite) {
+	var named [charter.Seats]int
+	for _, i := range l.inviters {
+		if i.newest != nil && i.at >= since {
+			named[i.newest.Seat]++
+		}
+	}
+	for seat, i := range l.inviters {
+		if f := i.newest; f != nil && i.at >= since && named[f.Seat] > 1 && f.Seat != seat && (offer == nil || f.Leads) {
+			offer = f
+		}
+	}
+	return offer
 }
 
 // learn is called every tick.
 func (n *Node) learn(now time.Duration) {
-	room := maxLearning
+	fetching := map[charter.Firm]int{}
+	since := now - 3*n.charter().Limits().Patience
 	for _, l := range slices.Clone(n.learning.queue) {
-		if now-l.invitedAt > 3*n.charter().Limits().Patience {
+		if l.invitedAt < since {
 			l.abandon()
 			n.learning.forget(l)
 			continue
 		}
-		if !l.fetched {
-			if l.offer == nil || room == 0 {
+		offer := l.offer(since)
+		if offer == nil {
+			continue
+		}
+		if firm := n.charter().Member(offer.Head.Stream.Server).Firm; !l.fetched {
+			if fetching[firm]++; fetching[firm] > maxLearning {
 				continue
 			}
-			room--
 		}
-		n.fetchFor(l, now)
+		n.fetchFor(l, offer, now)
 		for i := range l.inviters {
 			n.study(l, &l.inviters[i], now)
 		}
 	}
 }
 
-// fetchFor keeps to one root until it is whole or gone, and then follows the leader's.
-func (n *Node) fetchFor(l *learner, now time.Duration) {
-	if l.offer.Index == 0 {
+// fetchFor keeps to one root until it is whole or gone, and then follows its sender's.
+func (n *Node) fetchFor(l *learner, offer *frame.Invite, now time.Duration) {
+	if offer.Index == 0 {
 		l.fetched = true
 		return
 	}
-	if leader := l.offer.Head.Stream.Server; l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != leader {
-		if !n.aim(&l.snapshot, l.shard, leader, l.offer.Index, l.offer.Root) {
+	if from := offer.Head.Stream.Server; l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != from {
+		if !n.aim(&l.snapshot, l.shard, from, offer.Index, offer.Root) {
 			return
 		}
 	}

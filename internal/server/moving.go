@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,15 +19,17 @@ import (
 //  2. That server fetches the records and audits the logs (learning.go).
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
 //     From there on they do without the third.
-//  4. When both hold all that was ever committed with its help, the leader certifies
-//     the move, and the new holder starts as if from an empty disk (R14).
+//  4. Each certifies the move that it has committed, the leader once both hold all that
+//     was ever committed with the third's help. The new holder then starts as if from
+//     an empty disk (R14).
 
 // moving is a replica's part in the next move.
 type moving struct {
 	plan      charter.Move // unsigned; To is 0 if there is none
 	plannedAt time.Duration
 	ready     bool          // the successor is
-	consented *charter.Move // by the other replica that stays
+	theirs    *charter.Move // as the other replica that stays last signed it
+	certifyAt time.Duration
 	// While vacating, as leader: an entry that the leaver was never sent.
 	mark, markTerm uint64
 }
@@ -138,8 +141,12 @@ func (n *Node) progressed(from charter.ID, f *frame.Progress) {
 }
 
 func (n *Node) consented(from charter.ID, move *charter.Move) {
-	if s := n.byShard[move.Shard]; s != nil && move.From == s.roster && slices.Contains(new(move.Stayers())[:], from) && !n.docket.Shunned(from) {
-		s.consented = move
+	s := n.byShard[move.Shard]
+	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.docket.Shunned(from) {
+		return
+	}
+	if move.Digest() == cmp.Or(s.replica.Vacating(), &s.plan).Digest() {
+		s.theirs = move
 		s.consent()
 	}
 }
@@ -147,20 +154,29 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 // consent signs for the planned move, if its successor is ready. A follower sends
 // that to the leader, which proposes the move once it has both signatures.
 func (s *shard) consent() {
-	n, v, move := s.n, s.replica.View(), s.plan
-	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
-	if !s.ready || own < 0 || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == move.Seat || s.replica.Vacating() != nil {
+	v, move := s.replica.View(), s.plan
+	if !s.ready || move.Seat == int(s.seat) || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == move.Seat || s.replica.Vacating() != nil {
 		return
 	}
-	move.Consents[own] = n.signer.Sign(keys.ForConsent, move.Digest())
-	if v.Lead != s.seat {
-		n.send(s.fellow(v.Lead).peer.address(), &frame.Consent{Move: move})
-	} else if theirs := s.consented; theirs != nil && theirs.Digest() == move.Digest() {
-		move.Consents[1-own], s.consented = theirs.Consents[1-own], nil
-		if in := (&replica.Input{Kind: replica.KindMove, Move: &move}); s.replica.Gate().Input(in) == nil {
-			s.step(in, arrival{})
-		}
+	if s.cosign(&move, keys.ForConsent, v.Lead) {
+		s.step(&replica.Input{Kind: replica.KindMove, Move: &move}, arrival{})
 	}
+}
+
+// cosign signs a move, and reports whether it then has both signatures. Only a leader's can.
+func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Seat) bool {
+	n := s.n
+	if lead == s.seat && s.theirs == nil {
+		return false
+	}
+	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
+	move.Signatures[own] = n.signer.Sign(purpose, move.Digest())
+	if lead != s.seat {
+		n.send(s.fellow(lead).peer.address(), &frame.Consent{Move: *move})
+		return false
+	}
+	move.Signatures[1-own], s.theirs = s.theirs.Signatures[1-own], nil
+	return n.charter().CheckMove(move, purpose) == nil
 }
 
 // yields reports whether a seat's successor is ready, so that it should not lead.
@@ -176,17 +192,23 @@ func (s *shard) vacates(seat replica.Seat) bool {
 // certify completes a committed move. The leaver could not be elected without the
 // mark, so once the other stayer has committed that, no later disk loss can bring
 // the old roster back.
-func (s *shard) certify(v *replica.View, vacating charter.Move) {
+func (s *shard) certify(v *replica.View, vacating charter.Move, now time.Duration) {
+	if v.Lead != s.seat {
+		if now >= s.certifyAt {
+			s.certifyAt = now + resendAfter
+			s.cosign(&vacating, keys.ForMoved, v.Lead)
+		}
+		return
+	}
 	if s.markTerm != v.Term {
 		s.prompt(replica.Checkpoint, 0) // which adds an entry
 		s.mark, s.markTerm = v.Last+1, v.Term
 		return
 	}
-	if stayer := s.third(s.fellow(replica.Seat(vacating.Seat))); v.Peers[stayer.seat].Commit < s.mark {
+	if stayer := s.third(s.fellow(replica.Seat(vacating.Seat))); v.Peers[stayer.seat].Commit < s.mark || !s.cosign(&vacating, keys.ForMoved, v.Lead) {
 		return
 	}
 	n := s.n
-	vacating.Certifier, vacating.Certificate = n.signer.Member, n.signer.Sign(keys.ForMoved, vacating.Digest())
 	news := &frame.News{Moves: []charter.Move{vacating}}
 	for _, id := range append(vacating.From.Seats[:], vacating.To) {
 		if id != n.signer.Member {

@@ -137,7 +137,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 
 	switch first := s.fellow(0); {
 	case s.replica.Vacating() != nil:
-		s.certify(v, *s.replica.Vacating())
+		s.certify(v, *s.replica.Vacating(), now)
 	case s.yields(s.seat):
 		s.handOver(v, now)
 	// Leadership is spread evenly when seat 0 leads.
@@ -151,8 +151,13 @@ func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.se
 
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
-	// A leader that enacts no amendment would keep a revoked client writing.
+	if move := s.replica.Vacating(); move != nil {
+		s.certify(v, *move, now)
+	}
+	// A leader that enacts no amendment would keep a revoked client writing, and one
+	// that does not hand over would keep its seat.
 	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
+	lawful = lawful && !s.yields(leader.seat) && !s.n.witness.Outdated(leader.stream(s, s.replica.Current(leader.seat)))
 	switch {
 	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
 		s.prompt(replica.Forget, 0)
@@ -216,7 +221,7 @@ func (s *shard) vet(ballot *replica.Input) {
 	f := s.fellow(ballot.Seat)
 	third := s.third(f).peer
 	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
-	bar := f.peer.shunned() || !f.peer.trusted() && !noChoice || !s.founded(f, ballot.Incarnation) && !s.lastResort(f, ballot.Incarnation)
+	bar := f.peer.shunned() || (!f.peer.trusted() || s.yields(f.seat)) && !noChoice || !s.founded(f, ballot.Incarnation) && !s.lastResort(f, ballot.Incarnation)
 	switch barred := s.replica.View().Peers[f.seat].Barred; {
 	case bar && !barred:
 		s.prompt(replica.Bar, f.seat)

@@ -174,7 +174,8 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 		}
 		return
 	}
-	if c.doubt = true; chain.Accountable && !s.vetted(p, h, c) {
+	// A former holder's witnesses need not be of other firms than its own.
+	if c.doubt = true; !slices.Contains(c.shard.seats[:], v.id) || chain.Accountable && !s.vetted(p, h, c) {
 		return
 	}
 	h.accepted = true

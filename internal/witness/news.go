@@ -25,6 +25,7 @@ const (
 type news struct {
 	askedAt   map[charter.ID]time.Duration
 	newsUntil time.Duration
+	amendedAt time.Duration
 	// What the shelf holds.
 	keptVersion int
 	keptMoves   map[charter.Shard]int
@@ -97,6 +98,7 @@ func (d *Docket) Learn(f *frame.News) error {
 		return err
 	}
 	if d.Checker.Learn(c); c.Version() > before.Version() {
+		d.amendedAt = d.World.Now()
 		d.Logger.Info("the charter is amended", "version", c.Version(), "hash", c.Hash().Short())
 	}
 	d.keepNews()
@@ -182,6 +184,11 @@ func (d *Docket) loadNews(files [][]byte) (others [][]byte) {
 	}
 	d.keepNews()
 	return others
+}
+
+// ignores reports whether a server that goes by a version has had time to learn a newer one.
+func (d *Docket) ignores(version uint64) bool {
+	return version < uint64(d.Checker.Charter().Version()) && d.World.Now()-d.amendedAt > d.patience
 }
 
 // Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.

@@ -33,8 +33,9 @@ type promise struct {
 
 // promises is what a track has of this server's acknowledgements to its stream.
 type promises struct {
-	held    []heldAck
-	holding bool // the witness lists the track as such
+	held     []heldAck
+	outdated bool // they are held because the stream ignores an amendment
+	holding  bool // the witness lists the track as such
 	// promised is in order of making. It is bounded, as the reference answers a request
 	// within two segments and those that are answered go at the next save.
 	promised []promise
@@ -83,6 +84,12 @@ func (t *track) acknowledge() {
 	if len(t.held) == 0 || !t.certain() {
 		return
 	}
+	// The rules make a leader enact the amendments that it has logged, but not log any.
+	if t.w.Docket.ignores(t.replica.Edition().Version) {
+		t.outdated = t.outdated || t.held[0].out.Message.Answers <= t.confirmed.position
+		return
+	}
+	t.outdated = false
 	t.foundByAgreement()
 	kept := t.held[:0]
 	for i := range t.held {
@@ -94,6 +101,12 @@ func (t *track) acknowledge() {
 	}
 	clear(t.held[len(kept):])
 	t.held = kept
+}
+
+// Outdated reports whether a stream is denied acknowledgements for going by an old charter.
+func (w *Witness) Outdated(stream chain.Stream) bool {
+	t := w.byName[stream]
+	return t != nil && t.outdated
 }
 
 // promise stores the prints of the replies that an acknowledgement can release. It

@@ -145,9 +145,13 @@ func (t *track) enliven() {
 		return
 	}
 	*live = append(slices.DeleteFunc(*live, func(u *track) bool { return u == t }), t)
-	if len(*live) > maxLive {
+	if len(*live) <= maxLive {
+		return
+	}
+	// Each server has its own share, or a former holder could crowd out its successor.
+	if own := slices.DeleteFunc(slices.Clone(*live), func(u *track) bool { return u.stream.Server != t.stream.Server }); len(own) > maxLive {
 		// Not simply the oldest, or a rogue could shed its history by inventing a few.
-		slices.MinFunc((*live)[:maxLive], func(a, b *track) int { return cmp.Compare(a.audits(), b.audits()) }).sleep()
+		slices.MinFunc(own[:maxLive], func(a, b *track) int { return cmp.Compare(a.audits(), b.audits()) }).sleep()
 	}
 }
 

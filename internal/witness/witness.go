@@ -98,7 +98,7 @@ type shard struct {
 	heard    [charter.Seats]bool
 }
 
-// maxLive bounds the replays of one seat, however many incarnations it invents.
+// maxLive bounds the replays of one server in a shard, however many incarnations it invents.
 const maxLive = 3
 
 // New returns a server's witness, as far along as its disk says.
@@ -196,9 +196,10 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
 		return false
 	}
-	third := t.shard.live[replica.NoSeat-t.shard.seat-t.seat]
-	return t.foundedAt(position) || slices.ContainsFunc(third, func(u *track) bool {
-		return u.replica != nil && u.replica.WouldOffer(offer.Message)
+	third := replica.NoSeat - t.shard.seat - t.seat
+	holder := w.Checker.Charter().Seats(stream.Shard)[third] // a former one may be of the offerer's firm
+	return t.foundedAt(position) || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
+		return u.stream.Server == holder && u.replica != nil && u.replica.WouldOffer(offer.Message)
 	})
 }
 

@@ -53,9 +53,8 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 	replica.SignWrites(a.Signer, []*replica.Request{&write})
 	loss := evidence.Admit(a.Signer, own.Stream, position)
 	summary := frame.Summary{Servers: []frame.Record{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
-	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server, Certifier: a.Member}
-	consent := a.Sign(keys.ForConsent, move.Digest())
-	move.Consents, move.Certificate = [2]keys.Signature{consent, consent}, a.Sign(keys.ForMoved, move.Digest())
+	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server}
+	move.Signatures = [2]keys.Signature{a.Sign(keys.ForConsent, move.Digest()), a.Sign(keys.ForMoved, move.Digest())}
 	return []frame.Frame{
 		&frame.Requests{Calls: []frame.Call{{Request: read}}},
 		&frame.Requests{Calls: []frame.Call{{Request: write}}},

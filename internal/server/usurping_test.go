@@ -1,0 +1,229 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// The attacks of journal/abusing-moves.md, on amendments and on the moving of seats.
+
+func (u *union) retire(kind charter.Kind, seat replica.Seat) {
+	u.t.Helper()
+	u.amend(charter.Change{Kind: kind, Name: u.charter.Member(u.seats[seat]).Name})
+}
+
+// A leader that could certify a move by itself would keep one back, and later show
+// it to some members as the rival of the move that replaces it.
+func TestConsentAloneMovesNoSeat(t *testing.T) {
+	u, spare := movingUnion(t)
+	var move *charter.Move
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool {
+		consent, ok := f.(*frame.Consent)
+		if ok {
+			move = new(consent.Move)
+		}
+		return ok
+	}
+	delete(u.nodes, u.seats[2])
+	u.await(absence+promised, "the follower consents", func() bool { return move != nil })
+	for _, purpose := range []keys.Purpose{keys.ForConsent, keys.ForMoved} {
+		move.Signatures[0] = u.node(0).signer.Sign(purpose, move.Digest())
+		u.deliver(u.seats[0], spare, &frame.News{Moves: []charter.Move{*move}})
+	}
+	if u.run(patience); u.nodes[spare].charter().Roster(0).Number != 0 {
+		t.Fatal("a seat has moved that the follower never committed")
+	}
+}
+
+func TestColludersCannotMoveASeatForEver(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	c, honest := u.charter, [...]charter.ID{u.charter.Outside(0)[0], u.seats[2]}
+	news := new(frame.News)
+	for i := range charter.MaxMoves + 1 {
+		move := chartertest.Move(c, 0, 2, honest[i%2])
+		news.Moves = append(news.Moves, move)
+		c, _ = c.Moved(move)
+	}
+	if u.node(2).docket.Learn(news) == nil || u.node(2).charter().Roster(0).Number != charter.MaxMoves {
+		t.Fatal("an honest server keeps every move")
+	}
+	u.amend(chartertest.Waive(u.newest(), 0, u.seats))
+	u.expectHealth()
+}
+
+// Two stayers can give members different lines of rosters. That is a limit, but it convicts nobody.
+func TestRivalMovesFrameNobody(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))
+	c := u.newest()
+	delete(u.nodes, u.seats[2])
+	u.deliver(u.seats[0], spare, &frame.News{Moves: []charter.Move{chartertest.Move(c, 0, 2, spare)}})
+	rival, answers := chartertest.Moved(c, 0, 2, c.Named("rival").ID), 0
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if e, ok := f.(*frame.Evidence); ok && from == spare {
+			if answer, ok := e.Item.(*evidence.Answer); ok && answer.Segment != nil {
+				if _, err := answer.Segment.Convict(chain.NewChecker(chartertest.Moved(rival, 0, 2, spare))); err == nil {
+					t.Error("the successor's log convicts it under the rival line")
+				}
+				answers++
+			}
+		}
+		return false
+	}
+	u.expectSeat(2, spare)
+	witness.StartAudit(u.session.Docket(), u.head(2), nil, func() {})
+	u.await(promised, "the successor has shown its log", func() bool { return answers > 0 })
+}
+
+func (u *union) invitation(from replica.Seat, seat int) *frame.Invite {
+	return &frame.Invite{Head: u.head(from), Seat: seat, Leads: true, Index: 1 << 40, Root: wire.Sum([]byte(falsehood))}
+}
+
+// Such a fetch would fill the disk, or never end and leave no room for real ones.
+func TestOneReplicaCannotHaveAServerFetchRecords(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if _, asks := f.(*frame.SnapshotAsk); asks && from == spare {
+			t.Fatal("it fetches on the word of one")
+		}
+		return false
+	}
+	u.everyMoment = func() { u.deliver(u.seats[0], spare, u.invitation(0, 2)) }
+	u.run(patience)
+}
+
+func TestLeaverCannotDivertItsSuccessor(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue := u.invitation(2, 2)
+	delete(u.nodes, u.seats[2])
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, invites := f.(*frame.Invite)
+		if invites { // the rogue always has the last word
+			rogue.Seat = int(u.now/time.Second) % charter.Seats
+			u.deliver(from, to, f)
+			u.deliver(rogue.Head.Stream.Server, to, rogue)
+		}
+		return invites
+	}
+	u.expectSeat(2, spare)
+}
+
+func TestLeaverCannotKeepItsSeatByLeading(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue := u.seats[0]
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, progress := f.(*frame.Progress)
+		return progress && to == rogue
+	}
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(rogue).Firm)), charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(rogue).Name})
+	u.expectSeat(0, spare)
+}
+
+func TestEvictedServerCannotForceItsWayIntoRaft(t *testing.T) {
+	u, spare := movingUnion(t)
+	delete(u.nodes, spare) // so that the seat stays where it is
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+	u.retire(charter.EvictServer, 2)
+	term := u.view(0).Term
+	m := &replica.Message{Type: replica.Round, Seat: 0, To: u.node(0).incarnation, Term: term + 7}
+	a := u.forge(2, u.node(2).incarnation, u.head(2).Position+100, frame.Item{Entry: m.Append(nil)}).Seal.Authenticator(0)
+	in := replica.Input{Kind: replica.KindReceive, From: u.seats[2], Seat: 2, Incarnation: a.Stream.Incarnation, Position: a.Position, Message: m}
+	u.challenge(2, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{
+		Entry: in.Append(nil), Sender: &evidence.Sender{Path: a.Path, Signature: a.Signature},
+	}})
+	if v := u.view(0); v.Term != term || v.Lead != 0 {
+		t.Fatalf("it has unseated the leader\n%s", u)
+	}
+}
+
+// Under load a follower never has all of its log committed, and looks as if it were catching up.
+func TestBusyLeaderCannotIgnoreAnAmendment(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, news := f.(*frame.News)
+		return news && to == u.seats[0]
+	}
+	u.everyMoment = func() {
+		u.session.Start(session.Op{Kind: replica.Put, Key: fmt.Append(nil, "busy ", u.now), Value: []byte("v")}, time.Second, func(*session.Result, error) {})
+	}
+	u.run(time.Second)
+	u.must(u.session.Learn(chartertest.Amended(u.newest(), charter.Change{Kind: charter.RevokeClient, Name: "c2"})))
+	u.await(3*patience, "the amendment is enacted", func() bool { return u.view(1).Enacted == 1 && u.view(2).Enacted == 1 })
+}
+
+func TestRevokedClientCannotAudit(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	revoked, checker := u.charter.Named("c2").ID, u.node(0).Checker
+	ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0)}}
+	ch.Sign(chain.Signer{Member: revoked, Union: u.charter.Union(), Key: u.keys[revoked]})
+	encoded, _ := frame.Encode(checker, &frame.Evidence{Item: ch})
+	if _, err := frame.Decode(checker, revoked, u.seats[0], encoded); err == nil {
+		t.Fatal("it can still learn the shard's keys")
+	}
+}
+
+// A former holder's firm may take another seat, and so be one of its witnesses.
+func TestFormerHoldersReplyIsNotAccepted(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue, former := u.seats[0], u.node(0)
+	delete(u.nodes, rogue)
+	u.expectSeat(0, spare)
+	u.expectTruth()
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if age, ok := f.(*frame.Age); ok && from == u.seats[1] {
+			age.Old, age.Released = 0, 0
+		}
+		return false
+	}
+	u.run(shortRetention)
+	u.seats[0], u.nodes[rogue] = rogue, former
+	u.everyMoment = func() { former.lastTick, former.outbox = u.now, outbox{} }
+	if got := u.lieAt(30); got != truth {
+		t.Fatalf("the client read %q", got)
+	}
+}
+
+// A witness replays only a few incarnations at once, and acknowledges only what it has replayed.
+func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue := u.seats[0]
+	var streams []*frame.Parcel
+	for seed := range uint64(3) {
+		u.start(rogue, u.backup(0), 2+seed)
+		u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+		u.writeMuch()
+		u.readOften(100)
+		streams = append(streams, &frame.Parcel{Feeds: []frame.Feed{{}}, Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}})
+	}
+	u.everyMoment = func() {
+		for _, p := range streams {
+			u.deliver(rogue, u.seats[1], p)
+			u.node(1).peer(rogue) // as if they shared another shard
+		}
+	}
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(rogue).Firm)), charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(rogue).Name})
+	u.expectSeat(0, spare)
+	delete(u.nodes, rogue)
+	u.run(patience)
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if _, challenge := f.(*frame.Evidence); challenge && from == u.seats[1] {
+			t.Fatal("the witness cannot follow the successor's feed")
+		}
+		return false
+	}
+	u.readOften(10)
+}
