@@ -49,6 +49,8 @@ type call struct {
 	shedAt   time.Duration // half way there
 	queued   bool          // in its shard's backlog
 
+	active, dormant bool // listed as such
+
 	at         *server       // where the attempt in flight went, or nil
 	sentAt     time.Duration // and when
 	actAt      time.Duration // when that attempt times out or the next begins; 0 if neither is due
@@ -70,7 +72,7 @@ func (c *call) key() callKey {
 
 // Start begins an operation that has passed its Check, and calls done exactly once.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
-	if len(s.active) >= maxCalls {
+	if s.underWay >= maxCalls {
 		done(nil, fmt.Errorf("%w: too many operations are under way; send fewer", ErrRefused))
 		return
 	}
@@ -87,7 +89,8 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
 		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, why: "no server answered",
 	}
-	s.active = append(s.active, c)
+	s.underWay++
+	s.activate(c)
 	if op.If {
 		c.request.Expect = op.Expect
 	}
@@ -100,6 +103,12 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	} else {
 		c.shard.waiting = append(c.shard.waiting, c)
 		s.number(c.shard)
+	}
+}
+
+func (s *Session) activate(c *call) {
+	if !c.active {
+		c.active, s.active = true, append(s.active, c)
 	}
 }
 
@@ -273,6 +282,7 @@ func (s *Session) expired(c *call, closed uint64) {
 
 func (s *Session) finish(c *call, result *Result, err error) {
 	done := c.done
+	s.underWay--
 	s.land(c)
 	if s.calls[c.key()] == c {
 		delete(s.calls, c.key())
@@ -293,6 +303,9 @@ func (s *Session) giveUp(c *call) {
 
 // Abandon fails every call that is under way.
 func (s *Session) Abandon() {
+	for _, d := range s.dormant {
+		s.activate(d.call)
+	}
 	for _, c := range s.active {
 		if c.done != nil {
 			c.why = "the client was closed"
@@ -302,13 +315,18 @@ func (s *Session) Abandon() {
 }
 
 func (s *Session) tickCalls(now time.Duration) {
-	s.active = slices.DeleteFunc(s.active, func(c *call) bool { return c.done == nil })
+	s.active = slices.DeleteFunc(s.active, func(c *call) bool {
+		if c.active = c.done != nil && (c.at != nil || c.actAt != 0); !c.active && c.done != nil && !c.dormant {
+			c.dormant, s.dormant = true, append(s.dormant, dormantCall{c, now})
+		}
+		return !c.active
+	})
 	for _, c := range s.active {
 		switch {
 		case c.done == nil:
 		case s.turnedAway(c, now):
 			s.enqueue(c)
-		case now >= c.deadline || s.shed(c, now):
+		case now >= c.deadline:
 			s.giveUp(c)
 		case c.actAt == 0 || now < c.actAt:
 		case c.at != nil:
@@ -323,7 +341,7 @@ func (s *Session) tickCalls(now time.Duration) {
 	for _, v := range s.servers {
 		v.busy = v.busy[:0]
 	}
-	s.sendable = len(s.backlogged) > 0 // a pause may be over, or a route better
+	s.tickBacklogs(now)
 }
 
 // Closed tells the session that its connection to a server broke.

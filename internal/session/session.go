@@ -49,13 +49,14 @@ type Session struct {
 	shards  []*shard // made on first use
 	first   uint64   // the session number that every shard starts with
 
-	calls  map[callKey]*call
-	active []*call // in order of starting; finished ones are swept out by Tick
-	ledger ledger
-	toSpot int // bytes of data until the next tip
-	ages   map[chain.Stream]*age
-	asking []*age // in order of asking
-	out    []frame.Outgoing
+	calls    map[callKey]*call
+	active   []*call // new, in flight or pausing; Tick sweeps out the others
+	underWay int
+	ledger   ledger
+	toSpot   int // bytes of data until the next tip
+	ages     map[chain.Stream]*age
+	asking   []*age // in order of asking
+	out      []frame.Outgoing
 
 	backlogs
 	watching

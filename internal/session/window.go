@@ -21,6 +21,9 @@ const (
 	// maxBacklog bounds the calls that wait for one shard, so that it leaves room for others.
 	maxBacklog = 1 << 14
 
+	// lookEvery is how often what waits is considered for another server, or for shedding.
+	lookEvery = 250 * time.Millisecond
+
 	// A frame is closed at either size. It is the unit in which firms take turns.
 	batchCalls, batchBytes = 256, 1 << 20
 
@@ -34,10 +37,24 @@ const (
 
 // backlogs is the calls that wait to be sent.
 type backlogs struct {
-	backlogged []*shard // in the order of their turns
-	sendable   bool     // a Flush may find room for some
-	sending    []*call  // Flush's scratch space
-	batches    uint64   // sent so far
+	backlogged []turn
+	rerouteAt  time.Duration
+	dormant    []dormantCall
+	sendable   bool    // a Flush may find room for some
+	sending    []*call // Flush's scratch space
+	batches    uint64  // sent so far
+}
+
+// A turn is a shard's place among those with a backlog.
+type turn struct {
+	shard *shard
+	full  *server // that had no room for it last time, or nil
+}
+
+// A dormantCall has waited to be sent. There can be very many, so Tick seldom looks.
+type dormantCall struct {
+	call   *call
+	lookAt time.Duration
 }
 
 // window is a client's flow of calls to one server.
@@ -78,7 +95,7 @@ func (s *Session) enqueue(c *call) {
 		return
 	}
 	if c.queued, h.backlog = true, append(h.backlog, c); len(h.backlog) == 1 {
-		s.backlogged = append(s.backlogged, h)
+		s.backlogged = append(s.backlogged, turn{shard: h})
 	}
 }
 
@@ -124,15 +141,19 @@ func (s *Session) dispatch() {
 // shard that finds no room keeps its place, ahead of those that did.
 func (s *Session) pick(now time.Duration) []*call {
 	sending, turns := s.sending, s.backlogged
-	s.backlogged, s.sendable = nil, false
+	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes turns
 	for ; len(turns) > 0; turns = turns[1:] {
-		h := turns[0]
+		h := turns[0].shard
+		if v := turns[0].full; v != nil && !v.silent && !v.open(now) {
+			s.backlogged = append(s.backlogged, turns[0])
+			continue
+		}
 		v, before := s.route(h, h.leader, now), len(sending)
 		for len(h.backlog) > 0 && len(sending)-before < shardTurn && (h.backlog[0].done == nil || v.open(now)) {
 			c := h.backlog[0]
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
 				c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
-				if c.detour {
+				if s.activate(c); c.detour {
 					c.at, c.detour = s.route(h, h.leader+1, now), false
 				}
 				c.at.flying, c.at.picked, sending = c.at.flying+1, c.at.picked+1, append(sending, c)
@@ -141,12 +162,37 @@ func (s *Session) pick(now time.Duration) []*call {
 		switch {
 		case len(h.backlog) == 0:
 		case len(sending) > before:
-			turns = append(turns, h)
+			turns = append(turns, turn{shard: h})
 		default:
-			s.backlogged = append(s.backlogged, h)
+			s.backlogged = append(s.backlogged, turn{h, v})
 		}
 	}
 	return sending
+}
+
+// tickBacklogs gives up the calls that have waited too long.
+func (s *Session) tickBacklogs(now time.Duration) {
+	for i := range s.dormant {
+		d := &s.dormant[i]
+		if now < d.lookAt {
+			continue
+		}
+		c := d.call
+		if c.done != nil && (now >= c.deadline || s.shed(c, now)) {
+			s.giveUp(c)
+		}
+		if d.lookAt = min(c.deadline, now+lookEvery); c.done == nil {
+			d.call = nil
+		}
+	}
+	s.dormant = slices.DeleteFunc(s.dormant, func(d dormantCall) bool { return d.call == nil })
+	if now >= s.rerouteAt {
+		s.rerouteAt = now + lookEvery
+		for i := range s.backlogged {
+			s.backlogged[i].full = nil
+		}
+	}
+	s.sendable = len(s.backlogged) > 0 // a pause may be over
 }
 
 // shed reports whether to give up a call that waits for an overloaded server. Sent
