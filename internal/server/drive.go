@@ -8,10 +8,13 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 )
 
-// A seal closes as soon as the last one is on disk.
+// A seal costs a signature and a sync here, and a verification at every receiver,
+// however little it covers. So the more frames the last one answered, the longer
+// the next one waits: a lone client is served at once, and a crowd in batches.
 const (
-	// heldSealGap spaces the seals of a server that is holding requests back.
-	heldSealGap = 8 * time.Millisecond
+	sealGapPerFrame = 2 * time.Millisecond
+	maxSealGap      = 8 * time.Millisecond
+	loneFrames      = 3 // as many as a lone client causes between two seals
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
@@ -156,10 +159,10 @@ func (d *driver) seal(now time.Duration) error {
 	if batches > 0 {
 		d.stir()
 	}
-	var gap time.Duration
+	gap := min(maxSealGap, time.Duration(max(0, d.answering+batches-loneFrames))*sealGapPerFrame)
 	d.used, d.owed = max(d.used, weight), max(0, d.owed+weight-d.room)
 	if d.room < maxRoom && d.loop.Waiting() {
-		gap = heldSealGap // or less room would only mean more seals
+		gap = maxSealGap // or less room would only mean more seals
 	}
 	batch, err := d.core.Seal()
 	if err == nil {
