@@ -36,7 +36,8 @@ type ServerStatus struct {
 	// Recovering counts the shards on which it has not caught up with a leader since
 	// it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
-	Suspects   []string // the servers that it suspects
+	Suspects   []string // the servers that it suspects for an unanswered challenge
+	Detained   int      // counts those that it suspects for dragging out an audit
 	Proofs     int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
@@ -107,6 +108,7 @@ func (c *Client) status(round uint64) (status Status) {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
 			status.AuditLag, server.Recovering = max(status.AuditLag, s.AuditLag), int(s.Recovering)
 			server.Moves = slices.Clone(s.Moves)
+			server.Detained = int(s.Detained)
 			for _, record := range s.Summary.Servers {
 				if record.Exposed {
 					server.Proofs++

@@ -46,6 +46,7 @@ type Status struct {
 	Round                    uint64
 	Leads, Waiting, LogBytes uint64
 	Recovering               uint64
+	Detained                 uint64 // servers that it suspects with no challenge to show
 	AuditLag, CPU            time.Duration
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
@@ -71,7 +72,7 @@ func (*Status) kind() kind { return kindStatus }
 func (f *Status) numbers() []*uint64 {
 	return []*uint64{
 		&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping,
-		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering,
+		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering, &f.Detained,
 	}
 }
 

@@ -343,6 +343,7 @@ func (n *Node) Audit() (more bool) {
 func (n *Node) Status(round uint64) *frame.Status {
 	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Charter: n.charter().Hash(), Summary: n.docket.Summary()}
 	status.CPU, status.Sent = n.Usage()
+	status.Detained = uint64(n.docket.Detained())
 	if n.Space != nil {
 		status.DiskFree, status.DiskSize = n.Space()
 	}

@@ -46,6 +46,17 @@ func (d *Docket) Summary() (summary frame.Summary) {
 	return summary
 }
 
+// Detained counts the servers that are suspected for dragging out an audit. No file
+// shows that, so no summary does.
+func (d *Docket) Detained() (n int) {
+	for _, s := range d.accused {
+		if s.detained > 0 && s.proof == nil {
+			n++
+		}
+	}
+	return n
+}
+
 func (s *dossier) record() frame.Record {
 	return frame.Record{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
 }

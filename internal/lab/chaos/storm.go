@@ -205,7 +205,8 @@ func (d *disks) claim(ctx context.Context, server string) error {
 	}
 	if slices.ContainsFunc(d.lost, shares) {
 		for _, s := range d.union.Status(ctx).Servers {
-			if s.Reachable && s.Recovering == 0 {
+			// One whose old disk knows of no seat that has moved to it has nothing to recover, yet.
+			if s.Reachable && s.Recovering == 0 && s.Digest == c.Digest() {
 				d.lost = slices.DeleteFunc(d.lost, func(name string) bool { return name == s.Name })
 			}
 		}
