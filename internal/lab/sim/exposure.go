@@ -73,10 +73,18 @@ func (r *reckoning) excuse(m *member, a *acceptance) string {
 		return "the one replica that was shown a second history lost its disk"
 	case m.lostDisk && r.onFile(r.servers, m, evidence.KindLoss) && !r.oracle.misinforms(a):
 		return "it was no false reply, and an admission of loss settles it"
-	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at):
+	case !a.by.Server && r.now-a.at > r.limits.Retention && r.troubledAfter(a.at) && !r.handedInTime(a):
 		return "the receipt's retention ended before the union had recovered"
 	}
 	return ""
+}
+
+// handedInTime reports whether a witness that is still running was given a receipt
+// before it could have released that part of the stream.
+func (r *reckoning) handedInTime(a *acceptance) bool {
+	return slices.ContainsFunc(r.seen.handed[a.place], func(h handing) bool {
+		return h.to.process == h.to && h.at-a.at < r.limits.Retention
+	})
 }
 
 // verify has the standalone verifier judge a proof, from its file alone.

@@ -24,6 +24,8 @@ type observer struct {
 	released map[chain.Stream]map[charter.Firm]uint64
 	roots    map[shardIndex]wire.Hash
 	showings map[showing]int
+	// handed holds the honest witnesses to which a client has handed over a receipt.
+	handed map[place][]handing
 	quorums
 	// discord holds, for a shard, the first sign that its replicas disagree.
 	discord map[charter.Shard]string
@@ -38,13 +40,18 @@ func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
-		majorityLost: map[charter.Shard]bool{}, quorums: newQuorums(),
+		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
 	}
 }
 
 type place struct {
 	stream   chain.Stream
 	position uint64
+}
+
+type handing struct {
+	to *process
+	at time.Duration
 }
 
 type shardIndex struct {
@@ -129,6 +136,12 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 			if !to.Server && !to.rogue {
 				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: sentAt}
 				w.seen.receipts, w.seen.byPlace[r.place] = append(w.seen.receipts, r), append(w.seen.byPlace[r.place], r)
+			}
+		}
+	case *frame.Receipts:
+		for _, r := range f.Receipts {
+			if at := (place{r.Authenticator.Stream, r.Authenticator.Position}); !from.rogue && !to.rogue {
+				w.seen.handed[at] = append(w.seen.handed[at], handing{to.process, w.now})
 			}
 		}
 	case *frame.Verdicts:

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
@@ -168,6 +169,15 @@ func (t teeState) Advance(root wire.Hash, changes []trie.Record) (wire.Hash, err
 	return t.Keeper.Advance(root, changes)
 }
 
+// liedOn reports whether an honest member accepted a lie on a shard.
 func (w *world) liedOn(lies []*acceptance, shard charter.Shard) bool {
-	return slices.ContainsFunc(lies, func(a *acceptance) bool { return a.stream.Shard == shard })
+	return slices.ContainsFunc(lies, func(a *acceptance) bool { return a.stream.Shard == shard && !a.by.rogue })
+}
+
+// liedTo reports whether a lie may be what answered an operation.
+func liedTo(lies []*acceptance, op *history.Operation) bool {
+	return slices.ContainsFunc(lies, func(a *acceptance) bool {
+		reply, err := replica.ParseReply(a.entry)
+		return err == nil && int(a.by.ID) == op.Client && string(reply.Request.Key) == op.Key && op.Call <= a.at && a.at <= op.Return
+	})
 }

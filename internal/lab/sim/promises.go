@@ -410,7 +410,7 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 	var h history.History
 	for _, o := range r.load.operations {
 		if op := o.Operation; o.shard == shard {
-			if op.Outcome == history.Refused && (o.repeated || kept || r.member(charter.ID(o.Client)).rogue) {
+			if op.Outcome == history.Refused && (o.repeated || kept || r.member(charter.ID(o.Client)).rogue) || liedTo(r.lies, &op) {
 				op.Outcome = history.Unknown
 			}
 			h.Operations = append(h.Operations, op)

@@ -16,8 +16,8 @@ import (
 // quorums records who acknowledged what, since whoever acknowledged a reply must
 // be able to bear it out.
 type quorums struct {
-	acks      map[chain.Stream][]sentAck   // by the stream that they answer
-	releaseOf map[replyIn]*replica.Message // the acknowledgement that released a reply
+	acks      map[chain.Stream][]sentAck // by the stream that they answer
+	releaseOf map[replyIn]sentAck        // the acknowledgement that released a reply, and when it did
 }
 
 type sentAck struct {
@@ -32,7 +32,7 @@ type replyIn struct {
 }
 
 func newQuorums() quorums {
-	return quorums{acks: map[chain.Stream][]sentAck{}, releaseOf: map[replyIn]*replica.Message{}}
+	return quorums{acks: map[chain.Stream][]sentAck{}, releaseOf: map[replyIn]sentAck{}}
 }
 
 func (w *world) acknowledging(from *member, to charter.ID, p *frame.Parcel) {
@@ -62,7 +62,7 @@ func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, out
 			w.breach(cleared, "no witness could have foreseen that %s would give %s", m, replica.Describe(w.charter, shard, out.Entry))
 			return
 		}
-		w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, digest}] = in.Message
+		w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, digest}] = sentAck{Message: in.Message, at: w.now}
 	}
 }
 
@@ -71,13 +71,13 @@ func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, out
 func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 	stream := owed.Authenticator.Stream
 	release := w.seen.releaseOf[replyIn{stream, owed.Authenticator.Digest}]
-	if release == nil {
+	if release.Message == nil {
 		return ""
 	}
 	why := "all are rogues"
 	for _, ack := range w.seen.acks[stream] {
-		// The two followers are asked at adjacent positions.
-		if ack.Term != release.Term || ack.Answers+1 < release.Answers || ack.Reach().Index < release.Reach().Index {
+		// The two followers are asked at adjacent positions. What leaves after the reply releases nothing.
+		if ack.at > release.at || ack.Term != release.Term || ack.Answers+1 < release.Answers || ack.Reach().Index < release.Reach().Index {
 			continue
 		}
 		if !slices.ContainsFunc(ack.by.amnesia, func(s span) bool { return s.from <= ack.at && ack.at <= s.to }) {
