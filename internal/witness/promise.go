@@ -189,7 +189,7 @@ func (t *track) retryHeld(now time.Duration) {
 func (w *Witness) Holding() bool { return len(w.holding) > 0 }
 
 // hastenBudget bounds the inputs that one batch waits for.
-const hastenBudget = 8192
+const hastenBudget = 2048
 
 // EndBatch replays what the held acknowledgements wait for, as far as it has come,
 // and writes the batch's promises. Call it just before the outbox is sealed.

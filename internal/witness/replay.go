@@ -65,13 +65,12 @@ func (t *track) advance(budget int) (spent int) {
 		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed {
 			break
 		}
-		if !t.resolve(item) {
+		if spent++; !t.resolve(item) {
 			if used+1 < len(t.feed) && t.feed[used+1].position == item.position {
 				continue // it has come again, perhaps spelt out
 			}
 			break
 		}
-		spent++
 		t.step(&item.input, item.admitted)
 		// What the feed says next may be false, so promises are made before it is replayed.
 		if len(t.held) > 0 && t.head.Position >= t.held[0].out.Message.Answers {
