@@ -46,15 +46,15 @@ const section = (title, ...content) => h("section", {}, h("div", {class: "bar"},
 function guilt({shard, incarnation, position, before = [], signed, required, touched}) {
   const side = (mood, title, text, other) => h("div", {class: `card side ${mood}`}, h("h3", {}, sign(mood), title), h("p", {}, prose(text, other)));
   return [
-    section(`At position ${number(position)} of its stream for shard ${shard}, incarnation ${incarnation}`,
+    section(`At position ${position} of its stream for shard ${shard}, incarnation ${incarnation}`,
       h("div", {class: "pair"}, side("exposed", "It signed", signed, required), side("trusted", "The rules required", required, signed))),
     before.length > 0 && section("What led up to it, in the server’s own log",
       h("ol", {class: "card entries"},
         before.map(entry => h("li", {},
-          h("code", {class: "dim"}, number(entry.position)),
+          h("code", {class: "dim"}, entry.position),
           h("span", {class: entry.input ? "badge moving" : "badge"}, entry.input ? "input" : "output"),
           h("span", {}, prose(entry.text)))),
-        h("li", {}, h("code", {class: "dim"}, number(position)), h("span", {class: "badge exposed"}, "deviation"), h("span", {}, prose(signed, required))))),
+        h("li", {}, h("code", {class: "dim"}, position), h("span", {class: "badge exposed"}, "deviation"), h("span", {}, prose(signed, required))))),
     touched && damage(shard, touched),
   ];
 }
