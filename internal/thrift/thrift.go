@@ -4,6 +4,7 @@ package thrift
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"time"
 )
@@ -31,10 +32,11 @@ func Begin() {
 
 func follow() {
 	f := fit{procs: runtime.GOMAXPROCS(0), limit: runtime.GOMAXPROCS(0)}
+	var waits waits
 	for used, at := ProcessorTime(), time.Now(); ; {
 		time.Sleep(checkEvery)
 		nowUsed, now, procs := ProcessorTime(), time.Now(), f.procs
-		if f.next(float64(nowUsed-used)/float64(now.Sub(at))) != procs {
+		if f.next(float64(nowUsed-used)/float64(now.Sub(at)), waits.tooLong()) != procs {
 			runtime.GOMAXPROCS(f.procs)
 		}
 		used, at = nowUsed, now
@@ -42,11 +44,33 @@ func follow() {
 }
 
 const (
-	checkEvery = 100 * time.Millisecond
-	calmChecks = 10   // in a row, before processors are given up
+	checkEvery = 50 * time.Millisecond
+	calmChecks = 20   // in a row, before processors are given up
 	full       = 0.85 // of the processors' time: take twice as many
 	roomy      = 0.65 // of fewer processors' time: those will do
+	longWait   = 4 * time.Millisecond
 )
+
+// waits counts the times that a goroutine was ready, and had to wait for a processor.
+type waits struct {
+	sample    [1]metrics.Sample
+	all, long uint64
+}
+
+// tooLong reports whether more than one wait in twenty was long, since it was last asked.
+// On a crowded machine a process can be short of processors without using them fully.
+func (w *waits) tooLong() bool {
+	w.sample[0].Name = "/sched/latencies:seconds"
+	metrics.Read(w.sample[:])
+	histogram, all, long := w.sample[0].Value.Float64Histogram(), w.all, w.long
+	w.all, w.long = 0, 0
+	for i, n := range histogram.Counts {
+		if w.all += n; histogram.Buckets[i] >= longWait.Seconds() {
+			w.long += n
+		}
+	}
+	return 20*(w.long-long) > w.all-all
+}
 
 // A fit chooses how many processors to run on. Whenever a goroutine becomes ready
 // while a processor is idle, Go wakes a thread, which usually finds nothing to do.
@@ -57,11 +81,11 @@ type fit struct {
 	sum          float64 // of the loads in those
 }
 
-// next takes the cores' worth of time used since the last check.
-func (f *fit) next(load float64) (procs int) {
+// next takes the cores' worth of time used since the last check, and whether work had to wait.
+func (f *fit) next(load float64, waited bool) (procs int) {
 	f.calm, f.sum = f.calm+1, f.sum+load
 	switch {
-	case load > full*float64(f.procs):
+	case load > full*float64(f.procs) || waited:
 		f.procs = min(2*f.procs, f.limit)
 	case f.calm == calmChecks:
 		f.procs = min(f.procs, 1+int(f.sum/calmChecks/roomy))

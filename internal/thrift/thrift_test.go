@@ -15,10 +15,13 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{2, 2 * calmChecks, 4}, {2, 100, 4},
 	} {
 		for range step.checks {
-			f.next(min(step.demand, float64(f.procs)))
+			f.next(min(step.demand, float64(f.procs)), false)
 		}
 		if f.procs != step.want {
 			t.Fatalf("%d processors after %+v", f.procs, step)
 		}
+	}
+	if f.next(0.5, true) != 8 {
+		t.Errorf("%d processors after work had to wait", f.procs)
 	}
 }
