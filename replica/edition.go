@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -85,20 +86,23 @@ func (r *Replica) adopt(e Edition) {
 	// all that was committed. Any other starts again as after a restart.
 	stays := seated && e.Roster.Seats[seat] == r.gate.Server
 	fresh := !stays || e.Roster.Number != was.Roster.Number+1 || r.waiting()
+	// A waiver may give all three another seat, and they must not all give up their records.
+	waived := e.Roster.Waiver() != was.Roster.Waiver()
+	leaves := seated && !stays && (!waived || !slices.Contains(e.Roster.Seats[:], r.gate.Server))
 	if fresh {
 		r.standDown()
 	}
-	if seated && !stays {
+	if leaves {
 		r.discard()
 	}
 	if r.goBy(e); r.err != nil {
 		return
 	}
-	if e.Roster.Waiver() != was.Roster.Waiver() {
+	if waived {
 		r.floor = logPoint{} // the firms accept that it may be out of reach
 	}
 	r.reseat(was.Roster, stays, fresh)
-	if seated && !stays {
+	if leaves {
 		r.checkpoint() // so that nothing replays from the records that it gave up
 	} else {
 		r.rebuild()

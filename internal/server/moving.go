@@ -15,7 +15,8 @@ import (
 // A seat moves with no master, one in a shard at a time:
 //
 //  1. Each replica decides for itself that a seat is due, and invites the first
-//     server in the charter's line that answers.
+//     server in the charter's line that answers; and in time the next ones too, since a
+//     rogue could keep a shard short by learning it for ever.
 //  2. That server fetches the records and audits the logs (learning.go).
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
 //     From there on they do without the third.
@@ -25,20 +26,17 @@ import (
 
 // moving is a replica's part in the next move.
 type moving struct {
-	plan      charter.Move // unsigned; To is 0 if there is none
-	plannedAt time.Duration
-	ready     bool          // the successor is
-	theirs    *charter.Move // as the other replica that stays last signed it
-	certifyAt time.Duration
+	leaver            int // the seat that is due, if any successor is invited
+	dueAt             time.Duration
+	successors, ready []charter.ID  // those invited, and those of them that are ready
+	theirs            *charter.Move // as the other replica that stays last signed it
+	certifyAt         time.Duration
 	// While vacating, as leader: an entry that the leaver was never sent.
 	mark, markTerm uint64
 }
 
 // A candidate is a server that this one has invited.
-type candidate struct {
-	unansweredSince, probeAt time.Duration
-	passedUntil              time.Duration // it answered, but never became ready
-}
+type candidate struct{ unansweredSince, probeAt time.Duration }
 
 // An urgency says why a seat should move. The higher goes first.
 type urgency int
@@ -63,23 +61,33 @@ func (s *shard) urgency(seat int, now time.Duration) urgency {
 	return settled
 }
 
-// nextMove returns the most urgent move for which there is a successor.
-func (s *shard) nextMove(now time.Duration) (plan charter.Move) {
+func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
+	return &charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: successor}
+}
+
+// due returns the most urgent seat for which there are successors, and those to invite.
+func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 	c, most := s.n.charter(), settled
 	for seat := range s.roster.Seats {
 		u := s.urgency(seat, now)
 		if u <= most {
 			continue
 		}
+		wanted := 1
+		if len(s.successors) > 0 && seat == s.leaver {
+			wanted += int((now - s.dueAt) / max(6*c.Limits().Absence, 10*time.Minute))
+		}
+		var found []charter.ID
 		for _, id := range c.Line(s.id, seat) {
-			move := charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: id}
-			if (u > homeward || id == c.Home(s.id)[seat]) && s.available(&move, now) {
-				plan, most = move, u
-				break
+			if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
+				found = append(found, id)
 			}
 		}
+		if len(found) > 0 {
+			leaver, successors, most = seat, found, u
+		}
 	}
-	return plan
+	return leaver, successors
 }
 
 // available reports whether a move's successor may be counted on. One that has
@@ -88,7 +96,7 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 	n := s.n
 	k, patience := n.candidates[move.To], n.charter().Limits().Patience
 	switch {
-	case !n.trusts(move.To) || now < k.passedUntil:
+	case !n.trusts(move.To):
 		return false
 	case k.unansweredSince == 0 || now-k.unansweredSince < patience:
 		return true
@@ -117,26 +125,23 @@ func (s *shard) planMove(now time.Duration) {
 	if !s.seated || s.replica.Vacating() != nil {
 		return
 	}
-	if plan := s.nextMove(now); plan != s.plan {
-		s.plan, s.plannedAt, s.ready = plan, now, false
+	leaver, successors := s.due(now)
+	if len(s.successors) == 0 || leaver != s.leaver {
+		s.leaver, s.dueAt, s.ready = leaver, now, nil
 	}
-	if s.plan.To == 0 {
-		return
+	s.successors, s.ready = successors, slices.DeleteFunc(s.ready, func(id charter.ID) bool { return !slices.Contains(successors, id) })
+	for _, id := range successors {
+		s.invite(s.moveTo(id, leaver), now)
 	}
-	// A rogue could otherwise keep a shard short by learning it for ever.
-	if limit := max(6*s.n.charter().Limits().Absence, 10*time.Minute); !s.ready && now-s.plannedAt > limit {
-		s.n.candidates[s.plan.To] = candidate{passedUntil: now + limit}
-	}
-	s.invite(&s.plan, now)
 }
 
 func (n *Node) progressed(from charter.ID, f *frame.Progress) {
-	if k, invited := n.candidates[from]; invited {
-		n.candidates[from] = candidate{passedUntil: k.passedUntil}
-	}
-	if s := n.byShard[f.Shard]; s != nil && s.plan.To == from {
-		s.ready = f.Ready
-		s.consent()
+	delete(n.candidates, from)
+	if s := n.byShard[f.Shard]; s != nil && slices.Contains(s.successors, from) {
+		if s.ready = slices.DeleteFunc(s.ready, func(id charter.ID) bool { return id == from }); f.Ready {
+			s.ready = append(s.ready, from)
+			s.consent(from)
+		}
 	}
 }
 
@@ -145,28 +150,28 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.docket.Shunned(from) {
 		return
 	}
-	if move.Digest() == cmp.Or(s.replica.Vacating(), &s.plan).Digest() {
+	if move.Digest() == cmp.Or(s.replica.Vacating(), s.moveTo(move.To, s.leaver)).Digest() {
 		s.theirs = move
-		s.consent()
+		s.consent(move.To)
 	}
 }
 
-// consent signs for the planned move, if its successor is ready. A follower sends
-// that to the leader, which proposes the move once it has both signatures.
-func (s *shard) consent() {
-	v, move := s.replica.View(), s.plan
-	if !s.ready || move.Seat == int(s.seat) || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == move.Seat || s.replica.Vacating() != nil {
+// consent signs for the move to a successor, if that is ready. A follower sends its
+// signature to the leader, which proposes the move once it has both.
+func (s *shard) consent(successor charter.ID) {
+	v, move := s.replica.View(), s.moveTo(successor, s.leaver)
+	if !slices.Contains(s.ready, successor) || s.leaver == int(s.seat) || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == s.leaver || s.replica.Vacating() != nil {
 		return
 	}
-	if s.cosign(&move, keys.ForConsent, v.Lead) {
-		s.step(&replica.Input{Kind: replica.KindMove, Move: &move}, arrival{})
+	if s.cosign(move, keys.ForConsent, v.Lead) {
+		s.step(&replica.Input{Kind: replica.KindMove, Move: move}, arrival{})
 	}
 }
 
 // cosign signs a move, and reports whether it then has both signatures. Only a leader's can.
 func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Seat) bool {
 	n := s.n
-	if lead == s.seat && s.theirs == nil {
+	if lead == s.seat && (s.theirs == nil || s.theirs.To != move.To) {
 		return false
 	}
 	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
@@ -181,7 +186,7 @@ func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Se
 
 // yields reports whether a seat's successor is ready, so that it should not lead.
 func (s *shard) yields(seat replica.Seat) bool {
-	return s.ready && s.plan.Seat == int(seat) || s.vacates(seat)
+	return len(s.ready) > 0 && s.leaver == int(seat) || s.vacates(seat)
 }
 
 func (s *shard) vacates(seat replica.Seat) bool {

@@ -355,8 +355,8 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if !s.recovered {
 			status.Recovering++
 		}
-		if s.plan.To != 0 && len(status.Moves) < frame.MaxWaits {
-			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.plan.To})
+		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
+			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0]})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++

@@ -115,7 +115,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 // supply sends a part of a snapshot to a fellow replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	s := n.byShard[ask.Shard]
-	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && s.plan.To != to.Member || n.docket.Shunned(to.Member) {
+	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.docket.Shunned(to.Member) {
 		return
 	}
 	p := n.peer(to.Member)

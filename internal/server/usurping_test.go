@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
@@ -130,6 +131,49 @@ func TestLeaverCannotKeepItsSeatByLeading(t *testing.T) {
 	}
 	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(rogue).Firm)), charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(rogue).Name})
 	u.expectSeat(0, spare)
+}
+
+func TestSuccessorCannotKeepAShardShort(t *testing.T) {
+	t.Parallel()
+	for name, answers := range map[string]func(u *union, to charter.ID, p *frame.Progress) bool{
+		"by being ready for one replica only": func(u *union, to charter.ID, p *frame.Progress) bool {
+			p.Ready = to == u.seats[1]
+			return true
+		},
+		"by falling silent now and then": func(u *union, _ charter.ID, p *frame.Progress) bool {
+			p.Ready = false
+			return u.now%(2*time.Minute) > 7*time.Second
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, rogue := movingUnion(t)
+			u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+			u.charter = u.newest()
+			fifth := u.charter.Named("fifth").ID
+			u.keys = append(u.keys, chartertest.KeyOf(u.charter, fifth))
+			u.start(fifth, storage.NewMemory(), firstBoot)
+			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+				switch f := f.(type) {
+				case *frame.Progress:
+					return from == rogue && !answers(u, to, f)
+				case *frame.SnapshotAsk: // the honest one needs a while
+					return from == fifth && u.now%time.Minute < 50*time.Second
+				}
+				return false
+			}
+			delete(u.nodes, u.seats[2])
+			u.await(12*time.Minute, "the next in line has the seat", func() bool { return u.node(0).charter().Seats(0)[2] == fifth })
+		})
+	}
+}
+
+// Such a waiver looks harmless to the firms that are asked to sign it.
+func TestWaiverThatReordersSeatsLosesNothing(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.seats = [...]charter.ID{u.seats[1], u.seats[2], u.seats[0]}
+	u.amend(chartertest.Waive(u.newest(), 0, u.seats))
+	u.expectHealth()
+	u.expectSpare(0)
 }
 
 func TestEvictedServerCannotForceItsWayIntoRaft(t *testing.T) {

@@ -57,6 +57,9 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	}
 	if t.released > before {
 		t.dropPrints(before)
+		if !t.w.Checker.Charter().MayRelease(t.stream.Shard, t.w.Signer.Member) {
+			return // it studied the shard but got no seat, and its word would spoil the whole frame
+		}
 		release := evidence.NewRelease(t.w.Signer, t.stream, t.released)
 		if batch.add(t.stream.Server, release); t.shard != nil {
 			outside := t.w.Checker.Charter().Outside(t.stream.Shard)
