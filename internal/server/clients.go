@@ -69,9 +69,6 @@ func (s *shard) reply(out *replica.Output) {
 	if out.Reply.Found() {
 		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
 	}
-	for i := range s.fellows {
-		s.urge(&s.fellows[i])
-	}
 	s.n.outbox.add(to, &s.log.Last, item)
 }
 

@@ -69,7 +69,9 @@ func (w *Witness) Hold(to chain.Stream, point *chain.Point, out *replica.Output)
 	if !t.holding {
 		t.holding, w.holding = true, append(w.holding, t)
 	}
-	t.held = append(t.held, heldAck{*point, *out, w.World.Now()})
+	t.held, t.shard.holds = append(t.held, heldAck{*point, *out, w.World.Now()}), true
+	w.wake(t)
+	t.wakeNeighbours()
 	t.acknowledge()
 }
 
@@ -210,7 +212,9 @@ func (w *Witness) EndBatch() {
 		}
 	}
 	w.holding = slices.DeleteFunc(w.holding, func(t *track) bool {
-		t.holding = len(t.held) > 0
+		if t.holding = len(t.held) > 0; t.shard != nil {
+			t.shard.holds = t.holding
+		}
 		return !t.holding
 	})
 	if j := &w.journal; len(j.row) > 0 {
