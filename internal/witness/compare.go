@@ -34,7 +34,7 @@ func (t *track) expect(c claim) bool {
 		t.file(&t.claims, c)
 	}
 	if t.shard != nil {
-		t.w.nudge(t, c.at)
+		t.w.wake(t)
 	}
 	return true
 }

@@ -78,7 +78,7 @@ func (t *track) askToSpell(now time.Duration) {
 // gap reports whether the feed does not go on where the replay stopped. No waiting
 // mends that: a part was lost with its connection, or hides an entry.
 func (t *track) gap() bool {
-	return t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position > t.head.Position+1
+	return t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring

@@ -69,9 +69,7 @@ func (w *Witness) Hold(to chain.Stream, point *chain.Point, out *replica.Output)
 	if !t.holding {
 		t.holding, w.holding = true, append(w.holding, t)
 	}
-	t.held, t.shard.holds = append(t.held, heldAck{*point, *out, w.World.Now()}), true
-	w.wake(t)
-	t.wakeNeighbours()
+	t.held = append(t.held, heldAck{*point, *out, w.World.Now()})
 	t.acknowledge()
 }
 
@@ -212,9 +210,7 @@ func (w *Witness) EndBatch() {
 		}
 	}
 	w.holding = slices.DeleteFunc(w.holding, func(t *track) bool {
-		if t.holding = len(t.held) > 0; t.shard != nil {
-			t.shard.holds = t.holding
-		}
+		t.holding = len(t.held) > 0
 		return !t.holding
 	})
 	if j := &w.journal; len(j.row) > 0 {

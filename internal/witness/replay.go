@@ -32,7 +32,7 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 	if extra := len(t.feed) - maxFed; extra > 0 {
 		t.dropFed(extra)
 	}
-	t.w.nudge(t, now)
+	t.w.wake(t)
 }
 
 func (t *track) dropFed(n int) {
@@ -46,7 +46,7 @@ func (t *track) dropFed(n int) {
 // advance replays as much of the feed as it can, up to budget inputs, compares
 // the authenticators that the replay reaches, and returns the inputs spent.
 func (t *track) advance(budget int) (spent int) {
-	if t.wakeAt = 0; t.shard == nil { // its seat has moved since it was woken
+	if t.shard == nil { // its seat has moved since it was woken
 		return 1
 	}
 	used, before := 0, t.head.Position

@@ -149,7 +149,7 @@ func (t *track) dormant(now time.Duration) bool {
 	if t.shard != nil && (slices.Contains(t.shard.live[t.seat], t) || t.w.Own(t.stream.Shard).Current(t.seat) == t.stream.Incarnation) {
 		return false
 	}
-	working := t.dirty || t.wakeAt != 0 || t.holding || t.fetching || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0
+	working := t.dirty || t.holding || t.fetching || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0
 	damning := t.refused != 0 || t.contradicted || t.agreedAt > max(t.floor, t.released)
 	return !working && !damning
 }

@@ -38,7 +38,6 @@ type track struct {
 	heard     time.Duration // when the server last sent anything of this stream
 	ahead     time.Duration // since when head has been beyond confirmed
 	dirty     bool
-	wakeAt    time.Duration // when it will be, or 0
 
 	// Authenticators that have not met the chain, each list in ascending order.
 	claims   []claim // beyond head

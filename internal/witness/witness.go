@@ -96,7 +96,6 @@ type shard struct {
 	// caughtUp is when any of each seat's tracks last was; a new one starts from there.
 	caughtUp [charter.Seats]time.Duration
 	heard    [charter.Seats]bool
-	holds    bool // an acknowledgement waits for the replay
 }
 
 // maxLive bounds the replays of one server in a shard, however many incarnations it invents.
@@ -260,20 +259,6 @@ func (w *Witness) wake(t *track) {
 	}
 }
 
-// restFor is how long a feed that nothing waits for is left to gather. A server has
-// too many replicas for its processor's caches, so a few long replays cost less
-// than many short ones.
-const restFor = 250 * time.Millisecond
-
-// nudge wakes a track, but a routine one only after a rest.
-func (w *Witness) nudge(t *track, now time.Duration) {
-	if t.shard.holds || t.replica == nil || t.confirmed.position == 0 || t.parent != nil || len(t.feed) > maxFed/16 {
-		w.wake(t)
-	} else if t.wakeAt == 0 {
-		t.wakeAt = now + restFor
-	}
-}
-
 // Replay audits what has arrived, up to about budget inputs, and reports whether
 // more is waiting.
 func (w *Witness) Replay(budget int) (more bool) {
@@ -296,9 +281,6 @@ func (w *Witness) Tick() {
 		if w.Docket.Ended(t.stream.Server) {
 			t.abandon()
 			continue
-		}
-		if t.wakeAt != 0 && now >= t.wakeAt {
-			w.wake(t)
 		}
 		t.retryHeld(now)
 		t.pursue(now)
