@@ -113,6 +113,18 @@ func (c *Charter) Moved(moves ...Move) (*Charter, error) {
 	return next, first
 }
 
+// RivalOf returns the known move from the same roster as m, if m is another and is certified too.
+func (c *Charter) RivalOf(m *Move) *Move {
+	if !c.left(m.Shard, m.From.Number) {
+		return nil
+	}
+	i, _ := find(c.history[m.Shard], m.From.Number+1)
+	if known := c.history[m.Shard][i]; known.move.Digest() != m.Digest() && c.checkCertified(m) == nil {
+		return known.move
+	}
+	return nil
+}
+
 // Moves returns a shard's known moves, in an order that [Charter.Moved] accepts.
 func (c *Charter) Moves(s Shard) []Move {
 	var moves []Move

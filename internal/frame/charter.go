@@ -16,23 +16,24 @@ type CharterAsk struct {
 	Mutual bool
 }
 
-// A MoveCount is how many of a shard's moves a member knows.
+// A MoveCount is how many of a shard's moves a member knows, and the number of its newest roster.
 type MoveCount struct {
-	Shard charter.Shard
-	Count uint32
+	Shard  charter.Shard
+	Count  uint32
+	Newest uint64
 }
 
 func (*CharterAsk) kind() kind { return kindCharterAsk }
 
 func (f *CharterAsk) append(b []byte, _ *coder) []byte {
 	return wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.Version), f.Mutual), f.Moves, func(m *MoveCount, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(b, m.Shard), m.Count)
+		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.Shard), m.Count), m.Newest)
 	})
 }
 
 func (f *CharterAsk) read(r *wire.Reader, c *coder) {
 	f.Version, f.Mutual = uint64(r.Uint32()), r.Bool()
-	f.Moves = wire.ReadList(r, c.checker.Charter().Shards(), func(m *MoveCount, r *wire.Reader) { *m = MoveCount{readShard(r, c), r.Uint32()} })
+	f.Moves = wire.ReadList(r, c.checker.Charter().Shards(), func(m *MoveCount, r *wire.Reader) { *m = MoveCount{readShard(r, c), r.Uint32(), r.Uint()} })
 }
 
 // News brings amendments and moves. Whether they are genuine depends on those

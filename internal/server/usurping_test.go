@@ -89,6 +89,42 @@ func TestRivalMovesFrameNobody(t *testing.T) {
 	u.await(promised, "the successor has shown its log", func() bool { return answers > 0 })
 }
 
+func TestServerOnARivalLineIsNotSuspectedForGood(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))
+	c := u.newest()
+	delete(u.nodes, u.seats[2])
+	u.deliver(u.seats[0], spare, &frame.News{Moves: []charter.Move{chartertest.Move(c, 0, 2, c.Named("rival").ID)}})
+	u.must(u.session.Learn(chartertest.Moved(c, 0, 2, spare)))
+	read := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}
+	u.session.Docket().Ask(&evidence.Challenge{Accused: spare, Send: &evidence.SendDemand{Entry: read.Append(nil), Values: [][]byte{nil}}}, func(*evidence.Answer, evidence.Outcome) {})
+	if u.run(4 * patience); u.session.Docket().State(spare) != witness.Trusted || u.node(1).docket.State(spare) != witness.Trusted {
+		t.Fatal("it is suspected over a shard that it has never held")
+	}
+}
+
+// Colluders can go on moving seats on a line that a waiver has superseded.
+func TestRivalLinesDoNotHideTheMovesAfterAWaiver(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))
+	old := u.newest()
+	u.amend(chartertest.Waive(old, 0, u.seats))
+	u.expectTruth()
+	u.run(patience)
+	u.deliver(u.seats[0], u.seats[1], &frame.News{Moves: []charter.Move{chartertest.Move(old, 0, 2, spare)}})
+	for i := range 4 {
+		old = chartertest.Moved(old, 0, 2, [...]charter.ID{old.Named("rival").ID, u.seats[2]}[i%2])
+	}
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, news := f.(*frame.News)
+		return news && from == u.client
+	}
+	u.must(u.session.Learn(old))
+	delete(u.nodes, u.seats[2])
+	u.expectSeat(2, spare)
+	u.await(promised, "the client knows of the move", func() bool { return u.newest().Seats(0)[2] == spare })
+}
+
 func (u *union) invitation(from replica.Seat, seat int) *frame.Invite {
 	return &frame.Invite{Head: u.head(from), Seat: seat, Leads: true, Index: 1 << 40, Root: wire.Sum([]byte(falsehood))}
 }

@@ -44,6 +44,7 @@ type pending struct {
 	waitingSince, retryAt, backoff time.Duration
 	relayed                        bool // this member has asked others to try too
 	overdue, misanswered           bool
+	compared                       int // of the shard's moves: see rivals.go
 	// parked: the accused has admitted a loss, and only a witness's word is missing.
 	parked bool
 }
@@ -53,7 +54,7 @@ func (p *pending) file() File {
 }
 
 // Ask signs a challenge and delivers it until it is settled. Then it calls done,
-// with no answer if the server was exposed or evicted instead.
+// with no answer if the server was exposed or evicted instead, or the shard is contested.
 func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	ch.Sign(d.Signer)
 	d.Deliver(ch, done)
@@ -119,6 +120,9 @@ func (d *Docket) begin(p *pending) {
 
 func (d *Docket) deliver(p *pending) {
 	d.send(transport.Peer{Member: p.challenge.Accused}, p.challenge)
+	if p.overdue && !p.parked {
+		d.askForRivals(p)
+	}
 	if p.relayed {
 		for _, relay := range d.relays(p.challenge) {
 			d.send(transport.Peer{Member: relay}, p.challenge)
@@ -192,6 +196,7 @@ func (d *Docket) Tick() {
 		paused = now - d.lastTick
 	}
 	d.lastTick = now
+	var moot []*pending
 	for _, s := range d.accused {
 		for _, p := range s.open {
 			p.waitingSince = min(now, p.waitingSince+paused)
@@ -199,13 +204,18 @@ func (d *Docket) Tick() {
 			if p.own && waited > d.patience/2 && !slices.ContainsFunc(s.open, func(q *pending) bool { return q.relayed }) {
 				p.relayed, p.retryAt = true, now
 			}
-			if waited > d.patience && !p.overdue {
+			if waited > d.patience && d.moot(p.challenge) {
+				moot = append(moot, p)
+			} else if waited > d.patience && !p.overdue {
 				d.suspect(p)
 			}
 			if now >= p.retryAt {
 				d.deliver(p)
 			}
 		}
+	}
+	for _, p := range moot {
+		d.close(p, nil, evidence.Outcome{})
 	}
 	d.gossip(now)
 }

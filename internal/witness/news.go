@@ -17,7 +17,10 @@ import (
 // the other what it lacks. Nothing is believed but the signatures.
 
 const (
-	askEvery  = 250 * time.Millisecond // between asks of one member
+	askEvery = 250 * time.Millisecond // between asks of one member
+	// retold is how many of the moves that a member may know go again, since a waiver
+	// can leave a gap among its older ones.
+	retold    = frame.MaxMoves / 8
 	newsMagic = "ledgerwatch news 1\n"
 )
 
@@ -26,6 +29,8 @@ type news struct {
 	askedAt   map[charter.ID]time.Duration
 	newsUntil time.Duration
 	amendedAt time.Duration
+	told      int                              // answers given
+	contested map[charter.Shard][]charter.Firm // see rivals.go
 	// What the shelf holds.
 	keptVersion int
 	keptMoves   map[charter.Shard]int
@@ -49,7 +54,7 @@ func (d *Docket) Inquire(to transport.Peer) {
 func (d *Docket) askCharter(to transport.Peer, mutual bool) {
 	ask := &frame.CharterAsk{Version: uint64(d.keptVersion), Mutual: mutual}
 	for _, shard := range d.Checker.Charter().MovedShards() {
-		ask.Moves = append(ask.Moves, frame.MoveCount{Shard: shard, Count: uint32(d.keptMoves[shard])})
+		ask.Moves = append(ask.Moves, frame.MoveCount{Shard: shard, Count: uint32(d.keptMoves[shard]), Newest: d.Checker.Charter().Roster(shard).Number})
 	}
 	d.World.Send(to, ask)
 }
@@ -61,16 +66,17 @@ func (d *Docket) tellNews(to transport.Peer, ask *frame.CharterAsk) {
 		f.Amendments = c.Amendments(int(ask.Version))
 		f.Amendments = f.Amendments[:min(len(f.Amendments), frame.MaxAmendments)]
 	}
-	theirs := make(map[charter.Shard]int, len(ask.Moves))
+	theirs := make(map[charter.Shard]frame.MoveCount, len(ask.Moves))
 	for _, m := range ask.Moves {
-		theirs[m.Shard], behind = int(m.Count), behind || int(m.Count) > d.keptMoves[m.Shard]
+		theirs[m.Shard], behind = m, behind || int(m.Count) > d.keptMoves[m.Shard] || m.Newest > c.Roster(m.Shard).Number
 	}
-	for _, shard := range c.MovedShards() {
-		if n := theirs[shard]; n < d.keptMoves[shard] && len(f.Moves) < frame.MaxMoves {
-			// A waiver can leave a gap among a member's older moves, so some go again.
-			moves := c.Moves(shard)[max(0, n-frame.MaxMoves/8):]
-			f.Moves = append(f.Moves, moves[:min(len(moves), frame.MaxMoves-len(f.Moves))]...)
-		}
+	// The shards take turns to come first, as the moves of a contested one never fit.
+	shards := c.MovedShards()
+	d.told++
+	for i := 0; i < len(shards) && len(f.Moves) < frame.MaxMoves; i++ {
+		shard := shards[(d.told+i)%len(shards)]
+		moves := lacked(c, shard, d.keptMoves[shard], theirs[shard])
+		f.Moves = append(f.Moves, moves[:min(len(moves), frame.MaxMoves-len(f.Moves))]...)
 	}
 	if len(f.Amendments)+len(f.Moves) > 0 {
 		d.World.Send(to, f)
@@ -80,10 +86,26 @@ func (d *Docket) tellNews(to transport.Peer, ask *frame.CharterAsk) {
 	}
 }
 
+// lacked returns the moves of a shard that a member may lack. Its count alone does not
+// show that, if it has been told a longer line than this member from before a waiver.
+func lacked(c *charter.Charter, shard charter.Shard, kept int, theirs frame.MoveCount) []charter.Move {
+	if theirs.Newest >= c.Roster(shard).Number && int(theirs.Count) >= kept {
+		return nil
+	}
+	moves := c.Moves(shard)
+	if from := slices.IndexFunc(moves, func(m charter.Move) bool { return m.From.Number >= theirs.Newest }); from >= 0 {
+		return moves[from:]
+	}
+	return moves[max(0, min(int(theirs.Count), kept)-retold):]
+}
+
 func (d *Docket) hearNews(from transport.Peer, f *frame.News) {
 	before := d.Checker.Charter()
 	if err := d.Learn(f); err != nil {
 		d.Logger.Debug("some news of the charter cannot be used yet", "from", d.name(from.Member), "error", err)
+	}
+	for i := range f.Moves {
+		d.noteRival(&f.Moves[i])
 	}
 	if d.Checker.Charter() != before && (len(f.Amendments) == frame.MaxAmendments || len(f.Moves) == frame.MaxMoves) {
 		d.askCharter(from, false)
@@ -156,6 +178,7 @@ func (d *Docket) keepNews() {
 // loadNews learns from the shelf's files of news, and returns the others.
 func (d *Docket) loadNews(files [][]byte) (others [][]byte) {
 	d.askedAt, d.keptMoves = map[charter.ID]time.Duration{}, map[charter.Shard]int{}
+	d.contested = map[charter.Shard][]charter.Firm{}
 	var all frame.News
 	// Their names sort into the order in which they can be learnt.
 	for _, file := range slices.SortedFunc(slices.Values(files), bytes.Compare) {
