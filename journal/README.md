@@ -21,6 +21,8 @@ A figure is measured unless it is marked as arithmetic.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
+- [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
+- [console.md](console.md): the console, polling, metrics and the OpenAPI file.
 
 **Checking and measuring**
 

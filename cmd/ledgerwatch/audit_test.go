@@ -65,6 +65,7 @@ func TestAudits(t *testing.T) {
 	sh.want(exitError, "charter amend closing.json close-challenge receipt", "not a challenge")
 	sh.want(exitOpen, "evidence show challenge --charter union.json", "OPEN")
 	sh.want(0, "trace trade/17"+as, "c1 of f1")
+	sh.until("status", func(out string) bool { return strings.Contains(out, "short of the replica on "+server.Name+"  0") })
 	var open []gateway.Evidence
 	sh.until("evidence --json", func(out string) bool { open = decode[[]gateway.Evidence](sh, out); return len(open) > 0 })
 	sh.background("serve --charter union.json --key %s.key --data %[1]s", server.Name)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -26,12 +27,32 @@ func statusCommand() *cobra.Command {
 			} else if s.Waiting > 0 {
 				figures += fmt.Sprintf("%d shards wait for a voucher from another replica", s.Waiting)
 			}
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Firm, s.State, figures))
+			state := s.State
+			if s.Standing != charter.Active.String() {
+				state += ", " + s.Standing
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Firm, state, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)))
+			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)))
 	}
 	return cmd
+}
+
+// troubles lists shards in the form that `charter amend FILE waive-voucher` takes.
+func troubles(list []gateway.Trouble) string {
+	if len(list) == 0 {
+		return ""
+	}
+	because := map[gateway.Condition]string{
+		gateway.Down: "down, without", gateway.Waiting: "waiting for a voucher from", gateway.Short: "short of the replica on", gateway.Moving: "moving to",
+	}
+	rows := []string{"CONDITION\tSHARDS"}
+	for _, t := range list {
+		shards := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Shards), "[]"), " ", ",")
+		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+shards)
+	}
+	return "\n" + table(rows)
 }
 
 // table lines up rows whose cells are separated by tabs.
