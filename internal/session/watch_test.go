@@ -39,7 +39,7 @@ func (w *watcher) pass(d time.Duration) (asks int) {
 	return asks
 }
 
-func TestAThousandServersArePolledOnlyWhenSomebodyLooks(t *testing.T) {
+func TestAThousandServersArePolledInTurnUntilSomebodyLooks(t *testing.T) {
 	c, _ := chartertest.New(8, 1000, 1, 8)
 	w := &watcher{now: time.Second, asked: map[charter.ID]int{}}
 	var err error
@@ -47,8 +47,9 @@ func TestAThousandServersArePolledOnlyWhenSomebodyLooks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for range 63 {
-		if asks := w.pass(time.Second); asks == 0 || asks > pollAtOnce {
+	const turn = (1000 + maxTurns - 1) / maxTurns
+	for range maxTurns {
+		if asks := w.pass(time.Second); asks == 0 || asks > turn {
 			t.Fatalf("%d asks in a second", asks)
 		}
 	}
@@ -59,7 +60,7 @@ func TestAThousandServersArePolledOnlyWhenSomebodyLooks(t *testing.T) {
 	w.mute = 500
 	w.Refresh()
 	w.Refresh() // a second viewer costs nothing
-	if asks := w.pass(answerIn - TickEvery); asks > 1000+pollAtOnce || w.Refreshed() {
+	if asks := w.pass(answerIn - TickEvery); asks > 1000+turn || w.Refreshed() {
 		t.Errorf("after %d asks, and before the mute server is late, Refreshed is %v", asks, w.Refreshed())
 	}
 	if w.pass(TickEvery); !w.Refreshed() {
