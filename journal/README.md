@@ -19,6 +19,8 @@ A figure is measured unless it is marked as arithmetic.
 - [one-log.md](one-log.md): Pebble's log as the only one.
 - [placement.md](placement.md): which servers hold a shard.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.
+- [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.
+- [one-follower.md](one-follower.md): a read's quorum round, and replaying less.
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
