@@ -89,6 +89,8 @@ func (r *Replica) adopt(e Edition) {
 	// A waiver may give all three another seat, and they must not all give up their records.
 	waived := e.Roster.Waiver() != was.Roster.Waiver()
 	leaves := seated && !stays && (!waived || !slices.Contains(e.Roster.Seats[:], r.gate.Server))
+	// But one that slept through a waiver, to a later move, may hold a history which it gave up.
+	leaves = leaves || seated && waived && e.Roster.Number != e.Roster.Waiver()<<32
 	if fresh {
 		r.standDown()
 	}
@@ -100,6 +102,10 @@ func (r *Replica) adopt(e Edition) {
 	}
 	if waived {
 		r.floor = logPoint{} // the firms accept that it may be out of reach
+	}
+	if waived && e.Roster.Seats != was.Roster.Seats { // any seat may now stand for the one that it acknowledged
+		acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
+		r.peers[0].acked, r.peers[1].acked, r.peers[2].acked = acked, acked, acked
 	}
 	r.reseat(was.Roster, stays, fresh)
 	if leaves {

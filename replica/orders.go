@@ -114,14 +114,15 @@ func (r *Replica) Vacating() *charter.Move {
 	return nil
 }
 
-// parted reports whether a seat or this one is being vacated.
+// parted reports whether another seat is being vacated, and is no longer needed. A
+// replica below its floor may need it: the two may have committed what the third lacks.
 func (r *Replica) parted(seat Seat) bool {
 	m := r.Vacating()
-	return m != nil && (Seat(m.Seat) == seat || Seat(m.Seat) == r.seat)
+	return m != nil && Seat(m.Seat) == seat && seat != r.seat && !r.belowFloor(r.log.last())
 }
 
 // keepOrder ends every step. A leader enacts the amendments that it knows before it
-// takes another write, and nobody leads from a seat that is being vacated.
+// takes another write, and nobody follows a seat that it has parted from.
 func (r *Replica) keepOrder() {
 	switch {
 	case r.lead != NoSeat && r.parted(r.lead):

@@ -93,7 +93,7 @@ func (r *Replica) tail() uint64 { return r.log.lastIndex() - r.commit }
 func (r *Replica) roomToLead() bool { return r.tail() < maxTail/2 }
 
 func (r *Replica) mayCampaign() bool {
-	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead() && !r.parted(r.seat)
+	return !r.leads() && !r.belowFloor(r.log.last()) && r.roomToLead()
 }
 
 func (r *Replica) soundAppend(m *Message) bool {

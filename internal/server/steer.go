@@ -136,7 +136,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	}
 
 	switch first := s.fellow(0); {
-	case s.replica.Vacating() != nil:
+	case s.replica.Vacating() != nil && !s.vacates(s.seat):
 		s.certify(v, *s.replica.Vacating(), now)
 	case s.yields(s.seat):
 		s.handOver(v, now)
@@ -194,7 +194,7 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
-	if now >= s.campaignAt && usable > 0 && !v.BelowFloor && !s.n.leaving() && !s.vacates(s.seat) {
+	if now >= s.campaignAt && usable > 0 && !v.BelowFloor && !s.n.leaving() {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.prompt(replica.Campaign, 0)
 	}
