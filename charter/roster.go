@@ -163,6 +163,20 @@ func (c *Charter) Held(s Shard, id ID) (seat int, ok bool) {
 	return 0, false
 }
 
+// Holders returns who has or had a seat in a shard, the latest first.
+func (c *Charter) Holders(s Shard) []ID {
+	seats := c.Seats(s)
+	holders := seats[:]
+	for _, e := range slices.Backward(c.history[s]) {
+		for _, id := range e.Seats {
+			if !slices.Contains(holders, id) {
+				holders = append(holders, id)
+			}
+		}
+	}
+	return holders
+}
+
 // ShardsOf returns the shards in which a member has a seat now, in order.
 func (c *Charter) ShardsOf(id ID) []Shard { return shardsAt(c.shardsOf, id) }
 

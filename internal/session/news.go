@@ -51,8 +51,7 @@ func (s *Session) amended() {
 	var moved []*queue
 	for _, v := range s.servers {
 		v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
-			stream := q.sighted.stream
-			gone := c.Residents(stream.Shard, stream.Server)[q.which] != v.id
+			gone := s.witnessOf(q) != v
 			if gone {
 				moved = append(moved, q)
 			}
@@ -60,7 +59,18 @@ func (s *Session) amended() {
 		})
 	}
 	for _, q := range moved {
-		q.witness = s.server(c.Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
+		q.witness = s.witnessOf(q)
 		q.witness.queues = append(q.witness.queues, q)
 	}
+}
+
+// witnessOf returns who should now compare a queue. A resident keeps its own whichever
+// seats it and the stream's server have, or its word could count twice.
+func (s *Session) witnessOf(q *queue) *server {
+	t := q.sighted
+	residents := s.charter().Residents(t.stream.Shard, t.stream.Server)
+	if t.queues[0].witness.id == residents[1] || t.queues[1].witness.id == residents[0] {
+		return s.server(residents[1-q.which])
+	}
+	return s.server(residents[q.which])
 }

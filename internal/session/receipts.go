@@ -164,7 +164,7 @@ func (s *Session) await(q *queue, h *held) {
 		i--
 	}
 	if q.held = slices.Insert(q.held, i, h); !q.listed {
-		q.witness = s.server(s.charter().Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
+		q.witness = s.witnessOf(q)
 		q.listed, q.witness.queues = true, append(q.witness.queues, q)
 	}
 }
@@ -241,6 +241,7 @@ func (s *Session) prune(v *server, now time.Duration) {
 			s.miss(q, func(*held) bool { return true })
 		case s.shunned(v.id):
 			s.strike(q, func(*held) bool { return true })
+			s.inquire(s.server(q.sighted.stream.Server)) // for its successor
 		case now-q.oldest(now) > retention:
 			if !q.expired {
 				q.expired = true

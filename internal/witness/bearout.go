@@ -125,11 +125,11 @@ func (t *track) addForeseen(digest wire.Hash) {
 }
 
 // BearsOut reports whether this witness can say that a genuine receipt's reply is
-// what the rules required.
+// what the rules required. It still can after its seat has moved.
 func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	a := &receipt.Authenticator
 	t := w.known(a.Stream)
-	if t == nil || t.shard == nil {
+	if _, held := w.Checker.Charter().Held(a.Stream.Shard, w.Signer.Member); t == nil || !held || !w.independent(a.Stream) {
 		return false
 	}
 	if a.Position > t.confirmed.position && t.hasPromised(a.Digest) {

@@ -27,6 +27,7 @@ const (
 	// They are also the ones with which residents lodge their releases.
 	outsideRelays = 2
 	maxInterested = 16
+	maxFormer     = 16 // holders of a shard who are asked to bear out a reply
 )
 
 // A pending challenge is one that this member is delivering, or soon will.
@@ -330,7 +331,14 @@ func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
 func (d *Docket) plead(p *pending, answer *evidence.Answer) {
 	p.parked = true
 	d.dequeue(p.dossier)
-	for _, id := range d.relays(p.challenge) {
+	// Whoever acknowledged the reply may have left the shard since.
+	asked, former := d.relays(p.challenge), d.Checker.Charter().Holders(p.challenge.Shard)[charter.Seats:]
+	for _, id := range former[:min(len(former), maxFormer)] {
+		if id != p.challenge.Accused && id != d.Signer.Member && !d.Shunned(id) && !slices.Contains(asked, id) {
+			asked = append(asked, id)
+		}
+	}
+	for _, id := range asked {
 		d.World.Send(transport.Peer{Member: id}, &frame.Plea{Challenge: p.challenge, Answer: answer})
 	}
 }

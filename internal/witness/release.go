@@ -56,9 +56,8 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 		t.released, t.audited = t.audited[0].position, t.audited[1:]
 	}
 	if t.released > before {
-		t.dropPrints(before)
-		if !t.w.Checker.Charter().MayRelease(t.stream.Shard, t.w.Signer.Member) {
-			return // it studied the shard but got no seat, and its word would spoil the whole frame
+		if t.dropPrints(before); !t.w.independent(t.stream) {
+			return // its word would spoil the whole frame
 		}
 		release := evidence.NewRelease(t.w.Signer, t.stream, t.released)
 		if batch.add(t.stream.Server, release); t.shard != nil {
@@ -113,7 +112,7 @@ func (w *Witness) standIn(a *chain.Authenticator) {
 		return
 	}
 	t.expect(claimOf(a, nil, w.World.Now()))
-	if t.released > 0 {
+	if t.released > 0 && w.independent(t.stream) {
 		release := evidence.NewRelease(w.Signer, t.stream, t.released)
 		w.World.Send(transport.Peer{Member: a.Stream.Server}, &frame.Releases{Releases: []evidence.Release{release}})
 	}

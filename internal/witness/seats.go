@@ -45,6 +45,13 @@ func (w *Witness) placeOf(stream chain.Stream) (*shard, replica.Seat) {
 	return nil, replica.Seat(seat)
 }
 
+// independent reports whether this server's word counts for a stream. It does not
+// for a former holder of its own firm, nor while it is only learning the shard.
+func (w *Witness) independent(stream chain.Stream) bool {
+	c := w.Checker.Charter()
+	return c.Member(w.Signer.Member).Firm != c.Member(stream.Server).Firm && c.MayRelease(stream.Shard, w.Signer.Member)
+}
+
 // Study audits a stream up to a genuine authenticator, for a server that is about
 // to become its resident witness.
 func (w *Witness) Study(a *chain.Authenticator) {
