@@ -1,6 +1,6 @@
 /*
- * Three fixed seats running Raft with incarnations, vouchers and floors.
- * README.md says what is left out. Names follow replica/vouch.go.
+ * Three seats running Raft with incarnations, vouchers and floors, and the move of
+ * one seat. README.md says what is left out. Names follow package replica.
  *
  * One process takes every step. A step makes at most one message, which is
  * delivered at once or delayed for any time; and so is its answer, or it is lost.
@@ -16,6 +16,8 @@
  *   CALM      0, or a term, to narrow a search with many terms: elections come in order,
  *             no client writes, nothing is replicated before that term is won, and
  *             nobody restarts before the last is
+ *   MOVE      1 if the run begins with server 0 leading term 1, whose first entry
+ *             would vacate the seat of server 2 for server 3
  */
 
 /* RULE is the code's rule, or that rule with one fault planted. */
@@ -26,6 +28,12 @@
 #define END_OF_LOG   4
 #define LATEST_HAIL  5
 #define VOTE_IN_TERM 6
+#define AT_ONCE      7
+#define NO_MARK      8
+#define NEVER_PARTS  9
+#define NO_VOUCHER   10
+#define ANY_ROSTER   11
+#define LEAVER_QUITS 12
 
 /* A disk may be lost only when each other seat, since its own last loss, has... */
 #define CAUGHT_UP 0 /* reached its floor, and taken an entry of a leader's own term */
@@ -46,15 +54,41 @@
 #define last(s)        point(r[s].log, r[s].length)
 #define waiting(s)     (r[s].awaited != 0)
 #define one(n)         (1 << (n))
-#define others(s)      (7 - one(s))
-#define NOBODY         3
+#define SERVERS        (3 + MOVE)
+#define NOBODY         SERVERS
+
+/* Server 2 has the third seat in roster 0, and server 3 in roster 1. */
+#define LEAVER    2
+#define SUCCESSOR 3
+#if MOVE
+#define roster(s) r[s].moved
+#define vacating(s) (!roster(s) && r[s].commit > 0 && termAt(r[s].log, 1) == 1)
+#else
+#define roster(s)   0
+#define vacating(s) false
+#endif
+#define next(s, n, moved) (((s) - ((s) == SUCCESSOR) + (n)) % 3 == 2 -> 2 + (moved) : ((s) - ((s) == SUCCESSOR) + (n)) % 3)
+#define others(s) (one(next(s, 1, roster(s))) | one(next(s, 2, roster(s))))
+#define owed(s)   (RULE == NO_VOUCHER && s < 2 -> others(s) & ~one(SUCCESSOR) : others(s))
+#define seated(s) ((s) < 2 || (s) == 2 + roster(s))
+#if RULE == NEVER_PARTS
+#define parted(s, t) false
+#elif RULE == LEAVER_QUITS
+#define parted(s, t) (vacating(s) && ((s) == LEAVER || (t) == LEAVER))
+#else
+#define parted(s, t) (vacating(s) && (t) == LEAVER && last(s) >= r[s].floor)
+#endif
 
 typedef Replica {
 	short log;
 	byte length, commit, term, vote = NOBODY, floor;
 	bool leads;
 	byte awaited; /* the seats whose vouchers are missing */
-	byte current[3] = 1, displaced[3], acked[3]
+#if MOVE
+	bool moved; /* it goes by roster 1 */
+	byte mark;
+#endif
+	byte current[SERVERS] = 1, displaced[SERVERS], acked[SERVERS]
 }
 
 mtype = { Voucher, Vote, VoteAck, Append, AppendAck };
@@ -62,14 +96,17 @@ mtype = { Voucher, Vote, VoteAck, Append, AppendAck };
 typedef Message {
 	short log;              /* of an Append: the leader's, up to index */
 	mtype kind;
-	byte from, to;          /* seats */
+	byte from, to;          /* servers */
 	byte sender, addressee; /* incarnations */
 	byte term, commit;
+#if MOVE
+	bool moved;
+#endif
 	byte arg                /* an index or a point */
 }
 
-Replica r[3];
-byte incarnation[3] = 1; /* 0 is none */
+Replica r[SERVERS];
+byte incarnation[SERVERS] = 1; /* 0 is none */
 Message m;               /* in hand during a step */
 #if DELAYED
 Message delayed[DELAYED];
@@ -84,16 +121,24 @@ byte restarts, losses;
 byte recovering;           /* the seats that NEXT_LOSS waits for */
 byte won;                  /* the terms that have had a leader */
 byte committed[TERMS + 1]; /* the last index that each term's leader committed */
+bool certified;            /* from then on, anyone may hear of the move at any time */
 bool two_leaders, lost_entry, wedge;
 
 /* Seats are alike, so number them in the order in which they first leave term 0. */
-byte numbered;
+byte numbered = 4 * MOVE;
 
 byte s, t, i, j; /* 0 between steps */
 
 #define raise(x, y) x = (x < (y) -> (y) : x)
 
+#if MOVE
+#define setRoster(a, to) a.moved = to
+#else
+#define setRoster(a, to) skip
+#endif
+
 inline clear(a) {
+	setRoster(a, 0);
 	a.kind = 0; a.from = 0; a.to = 0; a.sender = 0; a.addressee = 0;
 	a.term = 0; a.commit = 0; a.arg = 0; a.log = 0
 }
@@ -101,6 +146,7 @@ inline clear(a) {
 inline move(a, b) {
 	b.kind = a.kind; b.from = a.from; b.to = a.to; b.sender = a.sender; b.addressee = a.addressee;
 	b.term = a.term; b.commit = a.commit; b.arg = a.arg; b.log = a.log;
+	setRoster(b, a.moved);
 	clear(a)
 }
 
@@ -108,22 +154,25 @@ inline move(a, b) {
 inline load(a, b) {
 	b.log = a.log; b.length = a.length; b.commit = a.commit;
 	b.term = a.term; b.vote = a.vote; b.floor = a.floor;
-	for (i : 0 .. 2) {
+	setRoster(b, a.moved);
+	for (i : 0 .. SERVERS - 1) {
 		b.current[i] = a.current[i]; b.displaced[i] = a.displaced[i]; b.acked[i] = a.acked[i]
 	}
 }
 
 inline wipe(a) {
 	a.log = 0; a.length = 0; a.commit = 0; a.term = 0; a.vote = NOBODY; a.floor = 0;
-	for (i : 0 .. 2) {
+	setRoster(a, (s == SUCCESSOR));
+	for (i : 0 .. SERVERS - 1) {
 		a.current[i] = (i == s); a.displaced[i] = 0; a.acked[i] = 0
 	}
 }
 
-/* Everywhere below, seat s acts and seat t is the other party. */
+/* Everywhere below, server s acts and server t is the other party. Without a move, a server is its seat. */
 inline tell(what, argument) {
 	m.arg = argument; m.kind = what; m.from = s; m.to = t; m.log = 0; m.commit = 0;
-	m.sender = incarnation[s]; m.addressee = r[s].current[t]; m.term = r[s].term
+	m.sender = incarnation[s]; m.addressee = r[s].current[t]; m.term = r[s].term;
+	setRoster(m, roster(s))
 }
 
 inline propose() {
@@ -198,10 +247,36 @@ inline appended() {
 	fi;
 	printf("  seat %d ends at (%d,%d)\n", s, last(s) / 8, r[s].length);
 	if
-	:: termAt(m.log, m.arg) == m.term -> tell(AppendAck, m.arg)
+	:: termAt(m.log, m.arg) == m.term && !parted(s, t) -> tell(AppendAck, m.arg); m.commit = MOVE * r[s].commit
 	:: else -> clear(m) /* an entry of an earlier term is not committed by counting */
 	fi
 }
+
+#if MOVE
+/* adopt follows Replica.adopt and reseat. The leaver merely falls silent. */
+inline adopt() {
+	printf("seat %d hears of the move\n", s);
+	r[s].moved = true; r[s].mark = 0;
+	if
+	:: s == LEAVER -> wipe(r[s]); r[s].moved = true; r[s].leads = false; r[s].awaited = 0
+	:: else ->
+		r[s].acked[SUCCESSOR] = r[s].acked[LEAVER];
+		r[s].vote = (r[s].vote == LEAVER -> SUCCESSOR : r[s].vote);
+		r[s].awaited = (waiting(s) -> owed(s) : 0);
+		r[s].current[SUCCESSOR] = 0;
+		if
+		:: RULE != ANY_ROSTER -> r[s].acked[LEAVER] = 0; r[s].current[LEAVER] = 0; r[s].displaced[LEAVER] = 0
+		:: else
+		fi
+	fi
+}
+
+inline certify() {
+	printf("seat %d certifies the move\n", s);
+	certified = true;
+	adopt()
+}
+#endif
 
 /* With three seats, one vote elects and one acknowledgement commits. */
 inline raft() {
@@ -216,6 +291,9 @@ inline raft() {
 		two_leaders = (won & one(m.term)) != 0;
 		won = won | one(m.term);
 		r[s].leads = true;
+#if MOVE
+		r[s].mark = 0;
+#endif
 		if
 		:: r[s].length < ENTRIES -> propose()
 		:: else
@@ -230,6 +308,12 @@ inline raft() {
 		:: last(s) >= r[s].floor -> recovering = recovering & ~one(s)
 		:: else
 		fi;
+#if MOVE
+		if
+		:: s < 2 && t < 2 && vacating(s) && (r[s].mark > 0 && m.commit >= r[s].mark || RULE == NO_MARK && m.commit > 0) -> certify()
+		:: else
+		fi;
+#endif
 		clear(m)
 	:: else -> clear(m)
 	fi
@@ -243,8 +327,13 @@ inline raft() {
 /* heeded is the checks of Replica.receive and ballot, and Raft's own on a vote. */
 #define accepts(v, end) ((end) >= last(v) && (end) >= r[v].floor)
 #define hasVote(a) (a.term > r[a.to].term || r[a.to].vote == NOBODY || r[a.to].vote == a.from)
-#define heeded(a) (!spent(a) && (a.term == 0 || a.to <= numbered) && (a.kind == Voucher || \
-	a.sender == r[a.to].current[a.from] && !waiting(a.to) && \
+#if MOVE
+#define sameRoster(a) (seated(a.to) && (RULE == ANY_ROSTER || a.moved == roster(a.to)))
+#else
+#define sameRoster(a) true
+#endif
+#define heeded(a) (!spent(a) && sameRoster(a) && (a.term == 0 || a.to <= numbered) && (a.kind == Voucher || \
+	a.sender == r[a.to].current[a.from] && !waiting(a.to) && !parted(a.to, a.from) && \
 	(a.kind != Vote || hasVote(a) && accepts(a.to, a.arg))))
 
 inline receive() {
@@ -317,7 +406,7 @@ inline replicate() {
 	od
 }
 
-#define mayLose (losses < LOSSES && (NEXT_LOSS == ANY_TIME || !(recovering & others(s))))
+#define mayLose (losses < LOSSES && (NEXT_LOSS == ANY_TIME || !(recovering & ~one(s))))
 
 inline restart() {
 	if
@@ -333,13 +422,14 @@ inline restart() {
 	}
 #endif
 	fi;
-	d_step { restarts++; incarnation[s]++; r[s].leads = false; r[s].awaited = others(s) }
+	d_step { restarts++; incarnation[s]++; r[s].leads = false; r[s].awaited = (seated(s) -> owed(s) : 0) }
 }
 
-#define electable(c) (accepts(c, last(c)) && (accepts((c + 1) % 3, last(c)) || accepts((c + 2) % 3, last(c))))
+#define elects(v, c) (accepts(v, last(c)) && (certified || !parted(v, c) && !parted(c, v)))
+#define electable(c) (accepts(c, last(c)) && (elects(next(c, 1, certified), c) || elects(next(c, 2, certified), c)))
 
 inline judge() {
-	for (s : 0 .. 2) {
+	for (s : 0 .. SERVERS - 1) {
 		if
 		:: r[s].leads ->
 			for (i : 1 .. r[s].term) {
@@ -348,7 +438,7 @@ inline judge() {
 		:: else
 		fi
 	}
-	wedge = !(electable(0) || electable(1) || electable(2));
+	wedge = !(electable(0) || electable(1) || electable(2 + certified));
 	assert(!(WATCH & LEADERS && two_leaders));
 	assert(!(WATCH & COMMITS && lost_entry));
 	assert(!(WATCH & WEDGE && wedge))
@@ -356,7 +446,7 @@ inline judge() {
 
 /* A delayed message is idle if it could do nothing that its sender cannot do again. */
 #define idle(a) (a.term == r[a.to].term && ( \
-	a.kind == AppendAck && a.arg <= r[a.to].commit || \
+	a.kind == AppendAck && a.arg <= r[a.to].commit && (a.commit < 2 || !vacating(a.to)) || \
 	a.kind == Append && prefix(r[a.to].log, a.arg) == a.log && a.commit <= r[a.to].commit && \
 		(a.arg <= r[a.to].commit || point(a.log, a.arg) <= r[a.to].acked[a.from])))
 #define erase(x, when) x = ((when) -> 0 : x)
@@ -364,16 +454,19 @@ inline judge() {
 
 /* tidy erases what can no longer matter, so that states which differ only there are one. */
 inline tidy() {
-	for (s : 0 .. 2) {
+	for (s : 0 .. SERVERS - 1) {
 		if
 		:: NEXT_LOSS == AT_FLOOR && !waiting(s) && last(s) >= r[s].floor -> recovering = recovering & ~one(s)
 		:: else
 		fi;
 		j = point(r[s].log, r[s].commit);
 		erase(r[s].floor, r[s].floor <= j);
-		for (t : 0 .. 2) {
-			erase(r[s].acked[t], r[s].acked[t] <= j || restarts == RESTARTS && !(r[t].awaited & one(s)))
+		for (t : 0 .. SERVERS - 1) {
+			erase(r[s].acked[t], r[s].acked[t] <= j || restarts == RESTARTS && !(r[t].awaited & one(s)) && !(MOVE && t == LEAVER))
 		}
+#if MOVE
+		erase(r[s].mark, !r[s].leads)
+#endif
 	}
 	j = 0; /* the seats with a message on its way */
 #if DELAYED
@@ -393,6 +486,7 @@ inline tidy() {
 #endif
 	:: else
 	fi;
+#if !MOVE
 	for (s : 0 .. 2) {
 		if
 		:: RULE != LATEST_HAIL && restarts == RESTARTS && known(s) && !(j & one(s)) ->
@@ -404,6 +498,7 @@ inline tidy() {
 		fi;
 		erase(r[s].commit, restarts == RESTARTS && !waiting(0) && !waiting(1) && !waiting(2))
 	}
+#endif
 	two_leaders = false; lost_entry = false; wedge = false
 }
 
@@ -413,10 +508,24 @@ inline tidy() {
 #define unsettled   (r[t].awaited & one(s) || r[s].current[t] != incarnation[t] || RULE == LATEST_HAIL)
 
 active proctype shard() {
+#if MOVE
+	d_step {
+		s = SUCCESSOR; wipe(r[s]); r[s].awaited = others(s);
+		for (s : 0 .. 2) {
+			r[s].term = 1; r[s].vote = 0; r[s].current[SUCCESSOR] = 0
+		}
+		s = 0; i = 0; won = one(1); r[s].leads = true; propose()
+	};
+#endif
 end:	do
 	:: atomic {
-		if :: s = 0 :: s = 1 :: s = 2 fi;
+		if :: s = 0 :: s = 1 :: s = 2 :: certified -> s = SERVERS - 1 fi;
 		if
+#if MOVE
+		:: d_step { certified && !roster(s) -> adopt() }
+		:: d_step { s < 2 && r[s].leads && vacating(s) && RULE == AT_ONCE -> certify() }
+		:: d_step { s < 2 && r[s].leads && vacating(s) && r[s].mark == 0 && r[s].length < ENTRIES -> propose(); r[s].mark = r[s].length }
+#endif
 		:: restarts < RESTARTS && (CALM == 0 || won & one(TERMS)) -> restart()
 		:: d_step { r[s].leads && r[s].length < ENTRIES && CALM == 0 -> propose() }
 #if COPIES
@@ -428,17 +537,17 @@ end:	do
 #if DELAYED
 		:: d_step { s < DELAYED && delayed[s].kind != 0 && heeded(delayed[s]) -> move(delayed[s], m); receive() }
 #endif
-		:: if :: t = (s + 1) % 3 :: t = (s + 2) % 3 fi;
+		:: if :: t = next(s, 1, roster(s)) :: t = next(s, 2, roster(s)) fi;
 			if
-			:: unsettled ->
+			:: seated(s) && unsettled ->
 				i = incarnation[t];
 				do
 				:: i > 1 -> i--
 				:: d_step { i == r[s].current[t] || mayDisplace(i) -> hailed() }; break
 				:: else -> goto done
 				od
-			:: mayCampaign -> campaign()
-			:: r[s].leads && !calm -> replicate()
+			:: seated(s) && !parted(s, t) && mayCampaign -> campaign()
+			:: r[s].leads && !parted(s, t) && !calm -> replicate()
 			:: else -> goto done
 			fi
 		fi;
