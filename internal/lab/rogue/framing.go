@@ -31,7 +31,7 @@ func frameOthers(r *Rogue) conduct {
 		fetched  *evidence.Replay
 	)
 	spread := func(f frame.Frame) {
-		servers := r.charter.Servers()
+		servers := r.charter().Servers()
 		for i, first := 0, r.below(len(servers)); i < min(audience, len(servers)); i++ {
 			r.send(transport.Peer{Member: servers[(first+i)%len(servers)]}, f)
 		}
@@ -144,7 +144,7 @@ func (r *Rogue) impossible(s *evidence.Segment) (items []evidence.Item) {
 	reversed.Audit.From += 100
 	beyond.Audit.Target.Position += 1 << 40
 
-	to, _ := r.charter.SeatOf(stream.Shard, stream.Server)
+	to, _ := r.charter().SeatOf(stream.Shard, stream.Server)
 	in := replica.Input{
 		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Incarnation: r.node.Incarnation(), Position: 1,
 		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.Incarnation, Term: 1},

@@ -39,7 +39,6 @@ type conduct struct {
 // need not be valid, so they must reach others through frame.Decode.
 type Rogue struct {
 	cfg     server.NodeConfig
-	charter *charter.Charter
 	signer  chain.Signer
 	node    *server.Node
 	seats   []*seat
@@ -58,9 +57,9 @@ type Rogue struct {
 // it refuses a disk whose last segment does not replay, which a rogue's does not
 // between a deviation and its next Tick.
 func New(cfg server.NodeConfig) (*Rogue, error) {
-	r := &Rogue{cfg: cfg, charter: cfg.Checker.Charter(), askedAt: map[charter.ID]time.Duration{}}
-	if self := r.charter.WithKey(cfg.Key.Public().Bytes()); self != nil {
-		r.signer = chain.Signer{Member: self.ID, Union: r.charter.Union(), Key: cfg.Key}
+	r := &Rogue{cfg: cfg, askedAt: map[charter.ID]time.Duration{}}
+	if self := r.charter().WithKey(cfg.Key.Public().Bytes()); self != nil {
+		r.signer = chain.Signer{Member: self.ID, Union: r.charter().Union(), Key: cfg.Key}
 	}
 	if err := r.start(); err != nil {
 		return nil, err
@@ -120,10 +119,11 @@ func (r *Rogue) Struck() bool { return r.struck }
 // Node returns the server within. A rogue that wipes its disk gets a new one.
 func (r *Rogue) Node() *server.Node { return r.node }
 
+func (r *Rogue) charter() *charter.Charter      { return r.cfg.Checker.Charter() }
 func (r *Rogue) now() time.Duration             { return r.cfg.Host.Now() }
 func (r *Rogue) below(n int) int                { return int(r.cfg.Host.Random() % uint64(n)) }
 func (r *Rogue) self() transport.Peer           { return transport.Peer{Member: r.signer.Member} }
-func (r *Rogue) isServer(p transport.Peer) bool { return r.charter.Member(p.Member).Server }
+func (r *Rogue) isServer(p transport.Peer) bool { return r.charter().Member(p.Member).Server }
 
 // send queues a frame of the rogue's own making.
 func (r *Rogue) send(to transport.Peer, f frame.Frame) {
@@ -152,7 +152,7 @@ func (r *Rogue) hush(f frame.Frame) frame.Frame {
 			return nil
 		}
 	case *frame.Summary:
-		return &frame.Summary{Servers: slices.DeleteFunc(slices.Clone(f.Servers), func(rec frame.Record) bool { return rec.Server == r.signer.Member })}
+		return &frame.Summary{Charter: f.Charter, Servers: slices.DeleteFunc(slices.Clone(f.Servers), func(rec frame.Record) bool { return rec.Server == r.signer.Member })}
 	}
 	return f
 }

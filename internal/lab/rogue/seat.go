@@ -31,11 +31,11 @@ type seat struct {
 func (r *Rogue) step(shard charter.Shard, rep *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	s := r.byShard[shard]
 	if s == nil {
-		number, _ := r.charter.SeatOf(shard, r.signer.Member)
-		s = &seat{r: r, shard: shard, number: replica.Seat(number)}
+		s = &seat{r: r, shard: shard}
 		r.seats, r.byShard[shard] = append(r.seats, s), s
 	}
-	s.replica, s.state = rep, state
+	number, _ := r.charter().Held(shard, r.signer.Member)
+	s.replica, s.state, s.number = rep, state, replica.Seat(number)
 	if in.Kind == replica.KindPrompt && in.Prompt == replica.Transfer {
 		if s.transfers > 0 {
 			s.transfers--
@@ -99,7 +99,7 @@ func (s *seat) prompt(p replica.Prompt, about replica.Seat) {
 func (s *seat) leads() bool { return s.replica.View().Lead == s.number }
 
 func (s *seat) holder(number replica.Seat) transport.Peer {
-	return transport.Peer{Member: s.r.charter.Seats(s.shard)[number]}
+	return transport.Peer{Member: s.r.charter().Seats(s.shard)[number]}
 }
 
 // record returns what the replica has applied for a key.

@@ -66,8 +66,8 @@ func IgnoredFirm(c *charter.Charter, server charter.ID) charter.Firm {
 }
 
 func ignoreFirm(r *Rogue) conduct {
-	firm := IgnoredFirm(r.charter, r.signer.Member)
-	ignored := func(id charter.ID) bool { return r.charter.Member(id).Firm == firm }
+	firm := IgnoredFirm(r.charter(), r.signer.Member)
+	ignored := func(id charter.ID) bool { return r.charter().Member(id).Firm == firm }
 	return conduct{
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 			if ch := carried[evidence.Challenge](f); ignored(from.Member) || ch != nil && ignored(ch.Origin) {
@@ -93,7 +93,7 @@ func slowFeed(r *Rogue) conduct {
 	var queue []delayed
 	delay := func(to transport.Peer, f frame.Frame) {
 		if r.struck = true; len(queue) < maxDelayed {
-			queue = append(queue, delayed{frame.Outgoing{To: to, Frame: f}, r.now() + slowBy*r.charter.Limits().Patience})
+			queue = append(queue, delayed{frame.Outgoing{To: to, Frame: f}, r.now() + slowBy*r.charter().Limits().Patience})
 		}
 	}
 	var answered []frame.Outgoing // lately, since a challenge is delivered again and again

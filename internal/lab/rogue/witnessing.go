@@ -51,7 +51,7 @@ func challengeFlood(r *Rogue) conduct {
 			ch := r.audit(heard[r.below(len(heard))].authenticator())
 			ch.Audit.From = r.cfg.Host.Random() % ch.Audit.Target.Position
 			ch.Sign(r.signer)
-			servers, f := r.charter.Servers(), &frame.Evidence{Item: ch}
+			servers, f := r.charter().Servers(), &frame.Evidence{Item: ch}
 			r.send(transport.Peer{Member: ch.Accused}, f)
 			r.send(transport.Peer{Member: servers[r.below(len(servers))]}, f)
 			r.struck = true

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // A desk is what a client has beyond its processes: its spool and its shelf.
@@ -39,7 +41,7 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 func startClient(p *process) {
 	w := p.w
 	cfg := session.Config{
-		Checker: p.checker, Key: w.keys[p.ID], Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
+		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
 		Watch: p.watches(), Spool: &p.desk, Shelf: p.files,
 	}
 	if w.skewed {
@@ -73,6 +75,12 @@ func startClient(p *process) {
 	p.every(session.TickEvery, s.Tick)
 	if p.work(); p.rogue {
 		p.every(pick(w, 50*ms, 400*ms), p.meddle)
+	}
+}
+
+func (p *process) askStatus(server *member) {
+	if p.checker.Charter().Member(server.ID) != nil {
+		p.send(frame.Outgoing{To: transport.Peer{Member: server.ID}, Frame: &frame.StatusAsk{}})
 	}
 }
 

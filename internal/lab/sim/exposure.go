@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
@@ -34,7 +35,7 @@ func (r *reckoning) checkRogue(m *member) {
 		r.outcomes = append(r.outcomes, func() { r.verify(m, proof) })
 		return
 	}
-	if m.acting && (m.order.Name == "silent" || m.order.Name == "slow-feed") && !challenged && len(r.charter.ShardsOf(m.ID)) > 0 {
+	if m.acting && m.standing() != charter.Evicted && (m.order.Name == "silent" || m.order.Name == "slow-feed") && !challenged && len(r.charter.ShardsOf(m.ID)) > 0 {
 		r.lacks(silent, "nobody suspects %s, which is %s", m, m.order.Name)
 	}
 	lied := false
@@ -69,6 +70,8 @@ func (w *world) onFile(holders []*member, m *member, kind evidence.Kind) bool {
 func (r *reckoning) excuse(m *member, a *acceptance) string {
 	_, logged := r.oracle.logged[a.link()]
 	switch {
+	case m.standing() == charter.Evicted:
+		return "the liar was evicted first, which ends its audit"
 	case !logged && a.by.Server && a.by.lostAt > a.at:
 		return "the one replica that was shown a second history lost its disk"
 	case m.lostDisk && r.onFile(r.servers, m, evidence.KindLoss) && !r.oracle.misinforms(a):
@@ -89,7 +92,11 @@ func (r *reckoning) handedInTime(a *acceptance) bool {
 
 // verify has the standalone verifier judge a proof, from its file alone.
 func (w *world) verify(m *member, proof evidence.Item) {
-	verdict, err := evidence.Judge(w.founding, evidence.File(w.charter, proof), nil)
+	c := w.founding // the verifier is given the amendments, but no move
+	for _, amendment := range w.charter.Amendments(0) {
+		c, _ = c.Amend(amendment)
+	}
+	verdict, err := evidence.Judge(c, evidence.File(w.charter, proof), nil)
 	if err != nil || verdict.Guilt == nil || verdict.Server != m.ID {
 		w.breach(caught, "the verifier does not convict %s on the proof that members hold: %v", m, err)
 	}

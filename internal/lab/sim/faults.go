@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -147,13 +148,20 @@ func (w *world) blackout() {
 	}
 }
 
+// secondLoss reports whether another of a shard's disks is lost already. A former
+// holder's counts too: two that forgot a move could revive the roster before it.
+func (w *world) secondLoss(m *member, shard charter.Shard) bool {
+	return slices.ContainsFunc(w.servers, func(o *member) bool {
+		_, held := w.charter.Held(shard, o.ID)
+		return o != m && held && o.behind && (!o.rogue && !o.retired || slices.Contains(w.seats(shard), o))
+	})
+}
+
 // loseDisk takes a server's disk, unless that could be more than the minority
 // which P1 allows for.
 func (w *world) loseDisk(m *member, old bool, down time.Duration) {
-	for _, shard := range w.charter.ShardsOf(m.ID) {
-		if slices.ContainsFunc(w.seats(shard), func(o *member) bool { return o != m && o.behind }) {
-			return
-		}
+	if m.retired || slices.ContainsFunc(w.charter.EverHeld(m.ID), func(shard charter.Shard) bool { return w.secondLoss(m, shard) }) {
+		return
 	}
 	w.crash(m, down)
 	m.disk, m.behind, m.lostDisk, m.lostAt = storage.NewMemory(), true, true, w.now
@@ -202,12 +210,68 @@ func (w *world) maroon() {
 	}
 }
 
+// absent keeps a server that holds a seat away for long enough to lose it.
+func (w *world) absent() {
+	m, d := pick(w, w.seats(charter.Shard(w.rand.IntN(w.shards)))...), w.between(3*sec, 12*sec)
+	if w.troubledTo = max(w.troubledTo, w.now+d); w.chance(0.5) {
+		w.crash(m, d)
+	} else {
+		w.sunder(&cut{inside: []*member{m, pick(w, w.clients...)}, out: true, in: true}, d)
+	}
+}
+
+// stop stops a server gracefully, and starts it again.
+func (w *world) stop() {
+	p := pick(w, w.servers...).process
+	if p == nil {
+		return
+	}
+	w.logf("%s is asked to stop", p.member)
+	w.count("graceful stops")
+	down := w.spell()
+	p.leaving = true
+	p.every(server.TickEvery, func() {
+		if p.leave() {
+			w.crash(p.member, down)
+		}
+	})
+}
+
+// waylay aims a fault at a move that has just been committed or certified.
+func (w *world) waylay(move *charter.Move) {
+	if w.healedAt != 0 || !w.chance(w.waylaying) {
+		return
+	}
+	stayers, leaver := move.Stayers(), w.member(move.From.Seats[move.Seat])
+	stayer := w.member(pick(w, stayers[:]...))
+	victim := pick(w, stayer, stayer, leaver, w.member(move.To))
+	w.after(w.between(0, pick(w, ms, 30*ms, 500*ms)), func() {
+		if w.healedAt != 0 {
+			return
+		}
+		switch w.count("moves waylaid"); w.rand.IntN(4) {
+		case 0:
+			w.crash(victim, w.spell())
+		case 1:
+			w.sunder(&cut{inside: []*member{victim}, out: true, in: true}, w.spell())
+		case 2:
+			w.loseDisk(victim, w.chance(0.7), w.spell()/4)
+		default: // a stayer forgets the move, and meets only the old holder and a client
+			w.loseDisk(stayer, true, 0)
+			leaver.start()
+			w.sunder(&cut{inside: []*member{stayer, leaver, pick(w, w.clients...)}, out: true, in: true}, w.between(2*sec, 6*sec))
+		}
+	})
+}
+
 // heal ends every fault.
 func (w *world) heal() {
 	w.logf("everything is healed")
 	w.healedAt, w.net.cuts = w.now, nil
 	for _, m := range w.members {
-		m.slowUntil = 0
+		if m.slowUntil = 0; m.process != nil && m.process.leaving {
+			w.crash(m, 0)
+		}
 		if m.start(); m.process != nil {
 			m.process.resume()
 		}

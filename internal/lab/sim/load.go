@@ -29,6 +29,7 @@ type operation struct {
 	shard charter.Shard
 	// repeated says that the network repeated the request or a refusal of it.
 	repeated bool
+	unlawful bool // it was answered, though it was forbidden
 }
 
 // An audit is one that a client runs from a receipt, as `ledgerwatch audit` does.
@@ -117,14 +118,16 @@ func (p *process) perform(op session.Op, timeout time.Duration, done func(*sessi
 	p.session.Start(op, timeout, func(r *session.Result, err error) {
 		if o.Return = w.now; err == nil {
 			o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
-			if op.Kind == replica.Get {
+			if o.unlawful = w.forbidden(o); op.Kind == replica.Get {
 				o.Value, w.load.revisions[o.Key] = string(r.Value), r.Revision
 			}
 			if w.healedAt == 0 && w.chance(0.005) {
 				p.after(w.between(0, 15*sec), func() { p.audit(r.Receipt()) })
 			}
 		} else if o.Error = err.Error(); errors.Is(err, session.ErrRefused) {
-			o.Outcome = history.Refused
+			if o.Outcome = history.Refused; errors.Is(err, session.ErrDenied) {
+				w.count("operations denied")
+			}
 		}
 		w.count("operations " + string(o.Outcome))
 		done(r)
@@ -133,7 +136,7 @@ func (p *process) perform(op session.Op, timeout time.Duration, done func(*sessi
 
 func (p *process) audit(file []byte) {
 	w := p.w
-	item, err := evidence.Decode(w.charter.Union(), file)
+	item, _, err := evidence.Open(p.checker.Charter(), file)
 	if err != nil {
 		w.breach(noError, "%s cannot read its own receipt: %v", p.member, err)
 		return

@@ -136,10 +136,16 @@ func (w *world) arrive(c *connection, way int, b []byte, sentAt time.Duration) {
 		}
 	}
 	to.do(func() {
+		if to.checker.Charter().Member(from.ID) == nil {
+			w.sever(c) // the handshake fails
+			return
+		}
 		f, err := frame.Decode(to.checker, from.ID, to.ID, slices.Clone(b))
 		if err != nil {
-			if _, err := frame.Decode(w.checker, from.ID, to.ID, b); err != nil && !from.rogue { // or it has yet to hear of a move
+			if _, err := frame.Decode(w.checker, from.ID, to.ID, b); err != nil && !from.rogue {
 				w.breach(noError, "%s cannot decode what %s sent: %v", to.member, from, err)
+			} else if err == nil {
+				w.count("frames dropped for want of news")
 			}
 			return
 		}

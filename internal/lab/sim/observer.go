@@ -33,7 +33,15 @@ type observer struct {
 	majorityLost map[charter.Shard]bool
 	// calmSince is when the promises first all held after the healing, or 0.
 	calmSince time.Duration
-	movedAt   time.Duration // the last time that a seat did
+	// encored holds the roster that a shard had when a client then read from it.
+	encored map[seat]charter.Roster
+	// mayLose says why a shard is beyond P1, if the firms or an exposure have put it there.
+	mayLose   map[charter.Shard]string
+	enactedAt map[charter.Shard][]time.Duration // by version, from 1
+	vacated   map[wire.Hash]bool                // the moves that have been committed
+	// intervened holds the shards that the firms have reseated since the healing.
+	intervened   map[charter.Shard]bool
+	intervenedAt time.Duration
 }
 
 func newObserver() observer {
@@ -41,6 +49,8 @@ func newObserver() observer {
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
+		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]string{},
+		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[wire.Hash]bool{}, intervened: map[charter.Shard]bool{},
 	}
 }
 
@@ -63,7 +73,8 @@ type shardIndex struct {
 type receipt struct {
 	place
 	client    *member
-	at        time.Duration // when it was sent, which a stray frame is long before it arrives
+	at        time.Duration  // when it was sent, which a stray frame is long before it arrives
+	roster    charter.Roster // as the client then knew it
 	confirmed []*member
 }
 
@@ -135,6 +146,7 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 		for i := range f.Items {
 			if !to.Server && !to.rogue {
 				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: sentAt}
+				r.roster = to.process.checker.Charter().Roster(r.stream.Shard)
 				w.seen.receipts, w.seen.byPlace[r.place] = append(w.seen.receipts, r), append(w.seen.byPlace[r.place], r)
 			}
 		}
@@ -186,6 +198,12 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 		w.count("checkpoints")
 	}
 	v := r.View()
+	w.enacted(shard, v.Enacted)
+	if move := r.Vacating(); move != nil && !w.seen.vacated[move.Digest()] {
+		w.seen.vacated[move.Digest()] = true
+		w.logf("shard %d vacates seat %d of %v for %s", shard, move.Seat, move.From, w.member(move.To))
+		w.waylay(move)
+	}
 	if spring := m.onVouched[shard]; spring != nil && !v.Waiting {
 		delete(m.onVouched, shard)
 		spring()
@@ -206,7 +224,7 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 func (w *world) ending(m *member) {
 	if m.rogue {
 		w.readLog(m, m.disk.Clone())
-	} else {
+	} else if m.process != nil {
 		w.checkNobodyFramed(m)
 		w.checkTruncation(m)
 	}
@@ -311,18 +329,4 @@ func (w *world) describe(item evidence.Item) string {
 		return text
 	}
 	return item.Kind().String()
-}
-
-// learn takes note of the moves that a server knows.
-func (w *world) learn(c *charter.Charter) {
-	if c.Digest() == w.charter.Digest() {
-		return
-	}
-	for _, shard := range c.MovedShards() {
-		w.charter, _ = w.charter.Moved(c.Moves(shard)...)
-	}
-	if w.charter != w.checker.Charter() {
-		w.checker.Learn(w.charter)
-		w.seen.movedAt = w.now
-	}
 }

@@ -92,7 +92,10 @@ func (o *oracle) misinforms(a *acceptance) bool { return a.succeeded && !o.outpu
 
 // readLog judges whatever is new on a copy of a rogue's disk.
 func (w *world) readLog(m *member, disk *storage.Memory) {
-	shards := w.charter.EverHeld(m.ID)
+	if m.process != nil {
+		w.learn(m.process)
+	}
+	shards := w.checker.Charter().EverHeld(m.ID)
 	_, logs, err := storage.OpenLog(disk, shards)
 	for s := 0; s < len(logs) && err == nil; s++ {
 		for _, start := range logs[s].Checkpoints {

@@ -38,6 +38,11 @@ type plan struct {
 
 	// linger makes the run go on until the history of its storm has been dropped.
 	linger bool
+
+	// waylaying is the chance that a fault is aimed at each step of a move.
+	waylaying float64
+	// attended says that the firms mend by amendments what does not heal by itself.
+	attended bool
 }
 
 func (w *world) drawPlan() {
@@ -64,12 +69,25 @@ func (w *world) drawPlan() {
 
 	p.linger = p.limits.Retention < time.Hour && w.result.Seed%3 == 0
 
+	if w.result.Seed >= ChangingFrom {
+		p.limits.Absence = pick(w, 2*sec, 2*sec, 4*sec, time.Hour)
+		p.waylaying, p.attended = pick(w, 0, 0.2, 0.6), w.chance(0.5)
+		for _, f := range upheavals {
+			if w.chance(0.4) {
+				p.faults = append(p.faults, f)
+			}
+		}
+	}
+
 	var names []string
 	for _, f := range p.faults {
 		names = append(names, f.name)
 	}
 	w.result.Plan = fmt.Sprintf("%d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
 		p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
+	if w.result.Seed >= ChangingFrom {
+		w.result.Plan += fmt.Sprintf("; moves waylaid %g, attended %t", p.waylaying, p.attended)
+	}
 }
 
 // clientCount gives a client to each of the first firms.
@@ -77,22 +95,23 @@ const clientCount = 4
 
 // found makes the union and starts its members.
 func (w *world) found() {
-	w.charter, w.keys = chartertest.New(w.firms, w.serverCount, clientCount, w.shards, func(d *charter.Draft) {
+	w.charter, _ = chartertest.New(w.firms, w.serverCount, clientCount, w.shards, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{
 			Retention: charter.Duration(w.limits.Retention), Grace: charter.Duration(w.limits.Grace), Patience: charter.Duration(w.limits.Patience),
+			Absence: charter.Duration(w.limits.Absence),
 		}
 	})
 	w.founding, w.checker = w.charter, chain.NewChecker(w.charter)
-	for id := 1; id < len(w.keys); id++ {
-		w.members = append(w.members, newMember(w, charter.ID(id)))
-	}
-	w.servers, w.clients = w.members[:w.serverCount], w.members[w.serverCount:]
+	w.enrol()
 	w.net, w.seen, w.oracle = newNetwork(), newObserver(), newOracle()
 	if rogueFirms(w.result.Seed) > 0 {
 		w.recruit()
 		w.result.Plan += fmt.Sprint("; rogues ", slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return !m.rogue }))
 	}
 	w.logf("%s", w.result.Plan)
+	if w.result.Seed >= ChangingFrom {
+		w.steward = pick(w, w.honest(w.clients)...)
+	}
 	for shard := range charter.Shard(w.shards) {
 		w.logf("shard %d is on %v", shard, w.charter.Seats(shard))
 	}

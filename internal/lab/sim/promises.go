@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -77,6 +78,8 @@ func (w *world) demand() {
 			logs: map[*member]map[charter.Shard]*storage.ShardLog{},
 		}
 		r.checkProgress(probes)
+		r.checkCharters(probes)
+		r.checkRefills(probes)
 		r.checkTrust()
 		r.checkReceipts(probes)
 		for _, m := range w.servers {
@@ -84,7 +87,10 @@ func (w *world) demand() {
 				r.checkRogue(m)
 			}
 		}
-		deadline := w.healedAt + recovery
+		if w.attended && w.now > w.healedAt+stillFor {
+			r.intervene(probes)
+		}
+		deadline := max(w.healedAt, w.seen.intervenedAt) + recovery
 		if w.linger && w.seen.calmSince != 0 && r.unmet == nil {
 			r.checkRelease(closed)
 			deadline += 3*w.limits.Retention + 2*w.limits.Grace
@@ -94,7 +100,7 @@ func (w *world) demand() {
 			r.checkHistories() // a lost write is the graver news, and often the cause
 			w.breach(r.unmet.Promise, "%s", r.unmet.Detail)
 			return
-		case r.unmet != nil || w.now < w.net.strayUntil:
+		case r.unmet != nil || w.now < w.net.strayUntil || w.now == w.seen.intervenedAt:
 			heldSince = 0
 		case heldSince == 0:
 			heldSince = w.now
@@ -118,8 +124,11 @@ func (w *world) encore(owed []int) {
 	for _, m := range w.honest(w.clients) {
 		for shard, keys := range w.load.hot {
 			if p := m.process; owed[shard] == 0 {
+				roster := w.charter.Roster(charter.Shard(shard))
 				p.do(func() {
-					p.perform(session.Op{Kind: replica.Get, Key: []byte(keys[0])}, 10*sec, func(*session.Result) {})
+					p.perform(session.Op{Kind: replica.Get, Key: []byte(keys[0])}, 10*sec, func(*session.Result) {
+						w.seen.encored[seat{m.ID, charter.Shard(shard)}] = roster
+					})
 				})
 			}
 		}
@@ -145,7 +154,7 @@ func (r *reckoning) conclude() {
 // of operations that each shard still owes.
 func (w *world) probe() (owed []int) {
 	owed = make([]int, w.shards)
-	p := pick(w, w.honest(w.clients)...).process
+	p := cmp.Or(w.steward, pick(w, w.honest(w.clients)...)).process
 	var insist func(op session.Op, then func())
 	insist = func(op session.Op, then func()) {
 		shard := w.shardOf(string(op.Key))
@@ -188,8 +197,9 @@ func (w *world) freshKey(shard charter.Shard) []byte {
 	}
 }
 
+// honest returns the members that keep the rules and are still listened to.
 func (w *world) honest(members []*member) []*member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.rogue })
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.rogue || m.standing() == charter.Evicted })
 }
 
 // checkProgress demands that the probes are answered, and that every honest
@@ -199,13 +209,13 @@ func (r *reckoning) checkProgress(owed []int) {
 		var commits []uint64
 		var views []string
 		for _, m := range r.honest(r.seats(shard)) {
-			v := m.replicas[shard].View()
+			v := m.view(shard)
 			commits = append(commits, v.Commit)
 			views = append(views, fmt.Sprintf("%s has term %d, leader %d, commit %d, last %d, waiting %t, below floor %t, bars an honest one %t",
 				m, v.Term, v.Lead, v.Commit, v.Last, v.Waiting, v.BelowFloor, r.barsHonest(m, shard)))
 		}
 		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
-		if owed[shard] == 0 && slices.Max(commits) <= slices.Min(commits)+1 {
+		if owed[shard] == 0 && (commits == nil || slices.Max(commits) <= slices.Min(commits)+1) {
 			continue
 		}
 		if why := r.mustWait(shard); why != "" && r.now > r.healedAt+stillFor {
@@ -221,25 +231,28 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 	seats := r.seats(shard)
 	var absent []int
 	for i, m := range seats {
-		if m.rogue && (m.acting && m.order.Ends != rogue.Harmless && m.withholds() || r.exposed(m)) {
+		if m.standing() == charter.Evicted || m.rogue && (m.acting && m.order.Ends != rogue.Harmless && m.withholds() || r.exposed(m)) {
 			absent = append(absent, i)
 		}
 	}
+	// A proof waives a voucher, and an evicted server's are still taken.
+	mute := len(absent) == 1 && (seats[absent[0]].rogue || seats[absent[0]].retired) && !r.exposed(seats[absent[0]])
 	switch {
 	case len(absent) > 1:
-		return "two of its three replicas are exposed or do not answer"
-	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
-		return "one rogue has restarted, and needs the voucher of another (R14)"
+		return "two of its three replicas are exposed, are evicted or do not answer"
+	case mute && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
+		return "a rogue has restarted, and needs the voucher of a server that does not answer (R14)"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
 	}
+	waived := r.charter.Roster(shard).Waiver() > 0 // which seats empty disks
 	for _, m := range r.honest(seats) {
-		switch v := m.replicas[shard].View(); {
+		switch v := m.view(shard); {
 		case len(absent) == 0:
-		case !v.Peers[absent[0]].Vouched:
-			return "a restarted replica lacks a rogue's voucher (R14)"
-		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return o.lostDisk && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
-			return "a replica lost its disk, and only a rogue holds its floor (R14)"
+		case mute && !v.Peers[absent[0]].Vouched:
+			return "a restarted replica needs the voucher of a server that does not answer (R14)"
+		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return (o.lostDisk || waived) && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
+			return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
 		}
 	}
 	for _, a := range r.lies {
@@ -253,7 +266,7 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 // barsHonest reports whether a replica refuses its vote to an honest one.
 func (w *world) barsHonest(m *member, shard charter.Shard) bool {
 	for seat, o := range w.seats(shard) {
-		if !o.rogue && m.replicas[shard].View().Peers[seat].Barred {
+		if !o.rogue && o.standing() != charter.Evicted && m.view(shard).Peers[seat].Barred {
 			return true
 		}
 	}
@@ -261,12 +274,12 @@ func (w *world) barsHonest(m *member, shard charter.Shard) bool {
 }
 
 func (w *world) exposed(m *member) bool {
-	return slices.ContainsFunc(w.honest(w.servers), func(h *member) bool { return h.process.docket().State(m.ID) == witness.Exposed })
+	return slices.ContainsFunc(w.honest(w.servers), func(h *member) bool { return h.process != nil && h.process.docket().State(m.ID) == witness.Exposed })
 }
 
 func (w *world) checkNobodyFramed(m *member) {
-	for _, s := range w.honest(w.servers) {
-		if proof := m.process.docket().Proof(s.ID); proof != nil {
+	for _, s := range w.servers {
+		if proof := m.process.docket().Proof(s.ID); proof != nil && !s.rogue {
 			guilt, _ := proof.(evidence.Proof).Convict(w.checker)
 			w.breach(noFraming, "%s holds a %s against %s: %+v", m, proof.Kind(), s, guilt)
 		}
@@ -286,7 +299,7 @@ func (r *reckoning) checkTrust() {
 					r.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", m, accused)
 				}
 			case *evidence.Challenge:
-				if accused.rogue {
+				if accused.rogue || accused.retired && len(r.charter.ShardsOf(accused.ID)) > 0 {
 					continue
 				}
 				challenged[accused] = true
@@ -317,7 +330,7 @@ func (r *reckoning) checkTrust() {
 // mustStand says what an honest server owes, if the design lets a challenge to it stand.
 func (r *reckoning) mustStand(ch *evidence.Challenge) string {
 	accused := r.member(ch.Accused)
-	if ch.Audit == nil || ch.Audit.Owed == nil || !r.hasLost(accused, &ch.Audit.Owed.Authenticator) && !r.hasLost(accused, &ch.Audit.Target) {
+	if ch.Audit == nil || ch.Audit.Owed == nil || r.charter.Closed(accused.ID, ch.Audit.Target.Stream.Incarnation) || !r.hasLost(accused, &ch.Audit.Owed.Authenticator) && !r.hasLost(accused, &ch.Audit.Target) {
 		return ""
 	}
 	return r.whyNotBorneOut(ch.Audit.Owed)
@@ -341,16 +354,20 @@ func (r *reckoning) log(m *member, shard charter.Shard) *storage.ShardLog {
 // closed when the union recovered.
 func (r *reckoning) checkRelease(closed map[seat]uint64) {
 	for _, m := range r.honest(r.servers) {
-		for _, shard := range r.charter.ShardsOf(m.ID) {
+		for _, shard := range r.charter.EverHeld(m.ID) {
 			at, checkpoints := seat{m.ID, shard}, r.log(m, shard).Checkpoints
-			if closed[at] == 0 {
+			if len(checkpoints) == 0 { // it has yet to hear of its seat
+				continue
+			} else if closed[at] == 0 {
 				closed[at] = checkpoints[len(checkpoints)-1].Position
 			}
 			witnesses := r.charter.Outside(shard)
 			for _, o := range r.seats(shard) {
 				witnesses = append(witnesses, o.ID)
 			}
-			witnesses = slices.DeleteFunc(witnesses, func(id charter.ID) bool { return id == m.ID || r.member(id).rogue })
+			witnesses = slices.DeleteFunc(witnesses, func(id charter.ID) bool {
+				return r.member(id).Firm == m.Firm || r.member(id).rogue || r.member(id).standing() == charter.Evicted
+			})
 			switch {
 			case checkpoints[0].Position >= closed[at]:
 			case len(witnesses) < 2:
@@ -362,18 +379,24 @@ func (r *reckoning) checkRelease(closed map[seat]uint64) {
 	}
 }
 
-// checkReceipts demands that every honest resident has confirmed every receipt
-// that an honest server gave an honest client.
+// checkReceipts demands that every receipt that an honest server gave an honest
+// client is confirmed from both other seats, by whoever held them since.
 func (r *reckoning) checkReceipts(owed []int) {
 	for _, p := range r.seen.receipts {
 		server := r.member(p.stream.Server)
-		if server.rogue || len(p.confirmed) == 2 {
+		if server.rogue || len(p.confirmed) >= 2 {
 			continue
 		}
-		for i, m := range r.seats(p.stream.Shard) {
+		for _, id := range r.charter.Residents(p.stream.Shard, server.ID) {
+			m := r.member(id)
+			holders, shuffled := r.holdersSince(p, m)
 			switch {
-			case m == server || m.rogue || slices.Contains(p.confirmed, m):
-			case (r.seen.calmSince == 0 || p.at < max(r.seen.calmSince, r.seen.movedAt+r.limits.Patience)) && r.tookOverFromRogue(p.stream.Shard, i):
+			case m.rogue || slices.Contains(p.confirmed, m):
+			case slices.ContainsFunc(holders, func(o *member) bool { return slices.Contains(p.confirmed, o) && (!shuffled || o.rogue) }):
+			case slices.ContainsFunc(holders, func(o *member) bool { return o.standing() == charter.Evicted || r.exposed(o) }):
+				r.exceptions["receipt confirmed from one seat: the client knew the other's holder as exposed or evicted"] = true
+			case server.standing() == charter.Evicted:
+				r.exceptions["receipt unconfirmed: its server was evicted first, which ends its audit"] = true
 			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
 			case owed[p.stream.Shard] > 0 && r.now-p.at > r.limits.Retention && r.mustWait(p.stream.Shard) != "":
 				r.exceptions["receipt unconfirmed: its retention ended while its shard waits"] = true
@@ -388,10 +411,31 @@ func (r *reckoning) checkReceipts(owed []int) {
 	}
 }
 
-// tookOverFromRogue reports whether a seat was a rogue's. A client asks no exposed
-// witness, and need not have heard of its successor until the move has had time to spread.
-func (w *world) tookOverFromRogue(shard charter.Shard, seat int) bool {
-	return slices.ContainsFunc(w.charter.Moves(shard), func(m charter.Move) bool { return m.Seat == seat && w.member(m.From.Seats[seat]).rogue })
+// holdersSince returns who has had a witness's seat, from the roster that a client
+// knew when it was given a receipt. If the witness or the receipt's server has had
+// another seat meanwhile, it returns the holders of all three.
+func (w *world) holdersSince(p *receipt, witness *member) (holders []*member, shuffled bool) {
+	shard := p.stream.Shard
+	seat, _ := w.charter.SeatOf(shard, witness.ID)
+	own, _ := w.charter.Held(shard, p.stream.Server)
+	var all []*member
+	for version := p.roster.Waiver(); version <= uint64(w.charter.Version()); version++ {
+		for number := max(version<<32, p.roster.Number); ; number++ {
+			roster, known := w.charter.Numbered(shard, number)
+			if !known {
+				break
+			}
+			holders = append(holders, w.member(roster.Seats[seat]))
+			for i, id := range roster.Seats {
+				all = append(all, w.member(id))
+				shuffled = shuffled || id == p.stream.Server && i != own || id == witness.ID && i != seat
+			}
+		}
+	}
+	if shuffled {
+		return all, true
+	}
+	return holders, false
 }
 
 func (r *reckoning) checkHistories() {
@@ -406,12 +450,21 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 	}
 	r.count("histories checked")
 	// A rogue may keep a write that it has refused, or has signed, and log it later.
-	kept := slices.ContainsFunc(r.seats(shard), func(m *member) bool { return m.rogue })
+	kept := slices.ContainsFunc(r.servers, func(m *member) bool {
+		_, held := r.charter.Held(shard, m.ID)
+		return m.rogue && held
+	})
 	var h history.History
 	for _, o := range r.load.operations {
 		if op := o.Operation; o.shard == shard {
 			if op.Outcome == history.Refused && (o.repeated || kept || r.member(charter.ID(o.Client)).rogue) || liedTo(r.lies, &op) {
 				op.Outcome = history.Unknown
+			}
+			if op.Outcome == history.Unknown && r.forbidden(o) {
+				op.Outcome = history.Refused
+			}
+			if o.unlawful && r.seen.mayLose[shard] == "" {
+				r.breach(lawful, "shard %d answered %s, at %v: %s", shard, r.member(charter.ID(o.Client)), o.Return, &op)
 			}
 			h.Operations = append(h.Operations, op)
 		}
@@ -421,7 +474,9 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 	if discord := r.seen.discord[shard]; err == nil && discord != "" {
 		err = errors.New(discord)
 	}
-	if err != nil {
+	if why := r.seen.mayLose[shard]; err != nil && why != "" {
+		r.exceptions["writes lost: "+why] = true
+	} else if err != nil {
 		summary, _, _ := strings.Cut(err.Error(), ": see")
 		for _, o := range h.Operations {
 			if strings.Contains(summary, fmt.Sprintf("%q", o.Key)) {

@@ -80,6 +80,10 @@ func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 		if ack.at > release.at || ack.Term != release.Term || ack.Answers+1 < release.Answers || ack.Reach().Index < release.Reach().Index {
 			continue
 		}
+		if ack.by.standing() == charter.Evicted {
+			why = "the honest have been evicted, or have lost theirs too"
+			continue
+		}
 		if !slices.ContainsFunc(ack.by.amnesia, func(s span) bool { return s.from <= ack.at && ack.at <= s.to }) {
 			return ""
 		}

@@ -111,7 +111,7 @@ func (d *driver) watchRogue() {
 func (w *world) wiped(m *member) {
 	m.behind = true
 	for _, shard := range w.charter.ShardsOf(m.ID) {
-		if slices.ContainsFunc(w.seats(shard), func(o *member) bool { return o != m && o.behind }) {
+		if w.secondLoss(m, shard) {
 			w.seen.majorityLost[shard] = true
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -56,7 +57,7 @@ func startServer(p *process) {
 	p.replicas = map[charter.Shard]*replica.Replica{}
 	sentBefore := w.net.dataSent[p.ID]
 	cfg := server.NodeConfig{
-		Checker: p.checker, Key: w.keys[p.ID], Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
+		Checker: p.checker, Key: p.key, Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
 		Usage: func() (time.Duration, transport.Tally) {
 			return 0, transport.Tally{Data: spotScale * (w.net.dataSent[p.ID] - sentBefore)}
 		},
@@ -74,7 +75,7 @@ func startServer(p *process) {
 		return
 	}
 	p.docket = func() *witness.Docket { return d.node.Docket() }
-	p.handle, p.pump = d.core.Handle, d.drive
+	p.handle, p.pump, p.leave = d.core.Handle, d.drive, d.core.Leave
 	p.every(server.TickEvery, d.core.Tick)
 	d.drive()
 }
@@ -101,6 +102,7 @@ func (d *driver) failed(err error) {
 }
 
 func (d *driver) drive() {
+	d.w.learn(d.process)
 	if !d.sealing && !d.core.Idle() {
 		d.sealing = true
 		d.after(d.w.between(0, 2*ms), d.seal)
@@ -121,6 +123,22 @@ func (d *driver) audit() {
 	})
 }
 
+// caughtUp reports whether the server knows where its shards are, and is at its floors.
+func (m *member) caughtUp() bool {
+	return !slices.ContainsFunc(m.w.charter.EverHeld(m.ID), func(shard charter.Shard) bool {
+		r, v := m.replicas[shard], m.view(shard)
+		return r == nil || r.Edition().Roster != m.w.charter.Roster(shard) || slices.Contains(m.w.seats(shard), m) && (v.Waiting || v.BelowFloor)
+	})
+}
+
+// view returns that of an honest server's replica, which it lacks until it hears of its seat.
+func (m *member) view(shard charter.Shard) replica.View {
+	if r := m.replicas[shard]; r != nil {
+		return r.View()
+	}
+	return replica.View{Lead: replica.NoSeat, Waiting: true}
+}
+
 // seal ends a moment. Its frames leave only once its batch is on disk.
 func (d *driver) seal() {
 	w := d.w
@@ -129,14 +147,10 @@ func (d *driver) seal() {
 		d.failed(err)
 		return
 	}
-	if w.learn(d.checker.Charter()); d.rogue {
+	if w.learn(d.process); d.rogue {
 		d.watchRogue()
 	}
-	caughtUp := d.behind && !d.rogue
-	for _, r := range d.replicas {
-		v := r.View()
-		caughtUp = caughtUp && !v.Waiting && !v.BelowFloor
-	}
+	caughtUp, knew := d.behind && !d.rogue && d.caughtUp(), w.charter
 	delay := w.between(0, w.sync)
 	if w.now < d.slowUntil {
 		delay = w.between(0, 1500*ms)
@@ -146,7 +160,7 @@ func (d *driver) seal() {
 			d.failed(err)
 			return
 		}
-		d.sealing, d.behind = false, d.behind && !caughtUp
+		d.sealing, d.behind = false, d.behind && (!caughtUp || w.charter.Version() != knew.Version())
 		for _, out := range batch.Frames {
 			d.send(out)
 		}

@@ -7,7 +7,9 @@
 // promises are demanded (promises.go), by an observer that sees every frame and
 // every disk and believes no witness (observer.go). In most seeds a firm or two
 // cheat (rogues.go, mischief.go), and an oracle that knows their every lie
-// (oracle.go) demands that each is caught (exposure.go).
+// (oracle.go) demands that each is caught (exposure.go). From the seed
+// [ChangingFrom] on, the firms amend the charter too (firms.go), and seats move
+// for every reason (moves.go).
 //
 // The same seed always gives the same run, on any machine.
 package sim
@@ -24,7 +26,6 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/keys"
 )
 
 // Options change what a run tells, and never what happens in it.
@@ -74,12 +75,13 @@ type world struct {
 	ended  bool
 
 	founding *charter.Charter
-	charter  *charter.Charter // with every move that any server has learnt
-	keys     []*keys.Private
-	checker  *chain.Checker // its memory is shared, so that each signature is verified once
-	members  []*member      // by ID, from 1: servers, then clients
-	servers  []*member
-	clients  []*member
+	charter  *charter.Charter // with every amendment, and every move that an honest server has learnt
+	// checker knows the rogues' moves too. Its memory is shared, so that each signature is verified once.
+	checker *chain.Checker
+	members []*member // by ID, from 1
+	servers []*member
+	clients []*member
+	steward *member // an honest client that the firms leave alone, and let read every key
 
 	net      network
 	seen     observer

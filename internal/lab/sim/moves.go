@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+)
+
+const (
+	oneRoster   = "no honest members hold conflicting rosters"
+	sameCharter = "everyone ends with the same charter"
+	refilled    = "every seat that should move does"
+	lawful      = "nothing forbidden is done once its rule is enacted"
+)
+
+// learn takes note of the moves that a server knows.
+func (w *world) learn(p *process) {
+	c := p.checker.Charter()
+	if c == p.noted {
+		return
+	}
+	p.noted = c
+	for _, shard := range c.MovedShards() {
+		all, _ := w.checker.Charter().Moved(c.Moves(shard)...) // it has every amendment
+		if w.checker.Learn(all); p.rogue {
+			continue
+		}
+		for _, move := range c.Moves(shard) {
+			if known, ok := w.charter.Numbered(shard, move.Next().Number); !ok {
+				w.moved(move)
+			} else if known != move.Next() {
+				w.breach(oneRoster, "%s has shard %d on %v, and another had it on %v", p.member, shard, move.Next(), known)
+			}
+		}
+	}
+}
+
+func (w *world) moved(move charter.Move) {
+	w.charter, _ = w.charter.Moved(move) // an honest member has checked it
+	w.logf("shard %d moves from %v to %v", move.Shard, move.From, move.Next().Seats)
+	switch leaver := w.member(move.From.Seats[move.Seat]); {
+	case move.From.Waiver() != w.charter.Roster(move.Shard).Waiver():
+		w.mayLose(move.Shard, "a seat moved after a waiver had been signed")
+	case w.exposed(leaver):
+		w.count("moves: from an exposed server")
+	case leaver.standing() != charter.Active:
+		w.count("moves: from a server that is " + leaver.standing().String())
+	case move.To == w.charter.Home(move.Shard)[move.Seat]:
+		w.count("moves: home")
+	default:
+		w.count("moves: from an absent server")
+	}
+	w.waylay(&move)
+}
+
+// mayLose notes that a shard has had more than the minority of failures that P1 allows for.
+func (w *world) mayLose(shard charter.Shard, why string) {
+	if w.seen.mayLose[shard] == "" {
+		w.seen.mayLose[shard] = why
+	}
+}
+
+// checkCharters demands that amendments and moves have reached everyone. A client
+// that does not poll hears only of the rosters that it uses.
+func (r *reckoning) checkCharters(owed []int) {
+	servers := r.honest(r.servers)
+	for _, m := range r.honest(r.members) {
+		c, polls := m.process.checker.Charter(), m.Server || m.watches()
+		if polls && (c.Version() != r.charter.Version() || c.Digest() != servers[0].process.checker.Charter().Digest()) {
+			r.lacks(sameCharter, "%s has version %d of %d, or other moves than %s", m, c.Version(), r.charter.Version(), servers[0])
+		}
+		for shard := range charter.Shard(r.shards) {
+			if c.Roster(shard) != r.charter.Roster(shard) && (polls || r.seen.encored[seat{m.ID, shard}] == r.charter.Roster(shard)) {
+				r.lacks(sameCharter, "%s has shard %d on %v, not %v", m, shard, c.Roster(shard), r.charter.Roster(shard))
+			}
+			if v := m.view(shard); m.Server && slices.Contains(r.seats(shard), m) && r.serves(owed, shard) && int(v.Enacted) != r.charter.Version() {
+				r.lacks(sameCharter, "%s has enacted amendment %d of %d on shard %d", m, v.Enacted, r.charter.Version(), shard)
+			}
+		}
+	}
+}
+
+// serves reports whether a shard has answered its probes, and has no excuse to stop.
+func (r *reckoning) serves(owed []int, shard charter.Shard) bool {
+	return owed[shard] == 0 && r.mustWait(shard) == ""
+}
+
+// checkRefills demands that a seat moves if it should, if the two that stay are
+// honest, and if an honest server could take it.
+func (r *reckoning) checkRefills(owed []int) {
+	honest := r.honest(r.servers)
+	for shard := range charter.Shard(r.shards) {
+		seats := r.seats(shard)
+		for i, holder := range seats {
+			stayers := r.honest(slices.Delete(slices.Clone(seats), i, i+1))
+			if len(stayers) < 2 || !r.serves(owed, shard) {
+				continue
+			}
+			due := holder.standing() != charter.Active || r.exposed(holder)
+			for _, m := range honest {
+				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
+				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue
+				if fits && (due || home) && !r.onFile(r.members, m, evidence.KindChallenge) {
+					r.lacks(refilled, "%s, which is %s, keeps seat %d of shard %d, on %v, though %s could take it", holder, holder.standing(), i, shard, seats, m)
+				}
+			}
+		}
+	}
+}
+
+// enacted notes when a shard first applied each amendment.
+func (w *world) enacted(shard charter.Shard, version uint64) {
+	for uint64(len(w.seen.enactedAt[shard])) < version {
+		w.seen.enactedAt[shard] = append(w.seen.enactedAt[shard], w.now)
+	}
+}
+
+// forbidden reports whether every version forbids an operation, from the one that
+// its shard had enacted at its call to the newest so far.
+func (w *world) forbidden(o *operation) bool {
+	first, _ := slices.BinarySearch(w.seen.enactedAt[o.shard], o.Call)
+	for v := first; v <= w.charter.Version(); v++ {
+		if w.charter.At(v).May(charter.ID(o.Client), o.Kind != replica.Get, []byte(o.Key)) {
+			return false
+		}
+	}
+	return true
+}
