@@ -63,13 +63,10 @@ func (f *Plea) read(r *wire.Reader, c *coder) {
 	f.Answer.Read(r)
 	must(r, func() error { return f.Challenge.Check(c.checker) })
 	must(r, func() error {
-		if f.Answer.Segment != nil {
-			return errors.New("a plea with a segment")
+		if a := f.Answer; a.Segment != nil || a.Loss == nil || a.BorneOut != nil || f.Challenge.Audit == nil || f.Challenge.Audit.Owed == nil {
+			return errors.New("a plea is not an admission of loss alone, with a reply owed")
 		}
-		outcome, err := f.Answer.Settle(c.checker, f.Challenge)
-		if outcome.Settled {
-			return errors.New("a plea for a challenge that is settled")
-		}
+		_, err := f.Answer.Settle(c.checker, f.Challenge) // an amendment that the sender lacks may settle it
 		return err
 	})
 }

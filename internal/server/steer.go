@@ -151,7 +151,7 @@ func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.se
 
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
-	if move := s.replica.Vacating(); move != nil {
+	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {
 		s.certify(v, *move, now)
 	}
 	// A leader that enacts no amendment would keep a revoked client writing, and one

@@ -205,6 +205,7 @@ func (d *Docket) Handle(from transport.Peer, f frame.Frame) bool {
 	case *frame.Summary:
 		d.Notice(from, f.Charter)
 		d.Consider(from, f)
+		d.tellRetired(from, f)
 	case *frame.CharterAsk:
 		d.tellNews(from, f)
 	case *frame.News:

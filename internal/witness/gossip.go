@@ -70,7 +70,8 @@ func (d *Docket) gossip(now time.Duration) {
 	}
 	hearers, alerted := map[charter.ID]bool{}, map[*dossier][]charter.ID{}
 	var known []*dossier
-	lasting := now < d.newsUntil
+	// A server with no seat hears no pings, and nobody gossips to one that has retired.
+	lasting := now < d.newsUntil || d.Checker.Charter().Member(d.Signer.Member).Server && d.seatless(d.Signer.Member)
 	for _, s := range d.accused {
 		if s.record() != (frame.Record{Server: s.server}) {
 			known, alerted[s] = append(known, s), d.toAlert(s)
@@ -97,6 +98,27 @@ func (d *Docket) gossip(now time.Duration) {
 			}
 		}
 		d.World.Send(transport.Peer{Member: id}, summary)
+	}
+}
+
+func (d *Docket) seatless(server charter.ID) bool {
+	return len(d.Checker.Charter().ShardsOf(server)) == 0
+}
+
+// tellRetired answers the gossip of a retired server with the proofs that it lacks.
+func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
+	c := d.Checker.Charter()
+	if !c.Member(to.Member).Server || !c.Retired(to.Member) || d.Shunned(to.Member) {
+		return
+	}
+	summary := &frame.Summary{Charter: c.Digest()}
+	for _, s := range d.accused {
+		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, func(rec frame.Record) bool { return rec.Server == s.server && rec.Exposed }) {
+			summary.Servers = append(summary.Servers, frame.Record{Server: s.server, Exposed: true})
+		}
+	}
+	if len(summary.Servers) > 0 && !c.Retired(d.Signer.Member) {
+		d.World.Send(to, summary)
 	}
 }
 

@@ -72,8 +72,9 @@ func (r *reckoning) checkCharters(owed []int) {
 			r.lacks(sameCharter, "%s has version %d of %d, or other moves than %s", m, c.Version(), r.charter.Version(), servers[0])
 		}
 		for shard := range charter.Shard(r.shards) {
-			if c.Roster(shard) != r.charter.Roster(shard) && (polls || r.seen.encored[seat{m.ID, shard}] == r.charter.Roster(shard)) {
-				r.lacks(sameCharter, "%s has shard %d on %v, not %v", m, shard, c.Roster(shard), r.charter.Roster(shard))
+			roster := r.charter.Roster(shard)
+			if polls && c.Roster(shard) != roster || r.seen.encored[seat{m.ID, shard}] == roster && c.Seats(shard) != roster.Seats {
+				r.lacks(sameCharter, "%s has shard %d on %v, not %v", m, shard, c.Roster(shard), roster)
 			}
 			if v := m.view(shard); m.Server && slices.Contains(r.seats(shard), m) && r.serves(owed, shard) && int(v.Enacted) != r.charter.Version() {
 				r.lacks(sameCharter, "%s has enacted amendment %d of %d on shard %d", m, v.Enacted, r.charter.Version(), shard)

@@ -249,6 +249,8 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 	for _, m := range r.honest(seats) {
 		switch v := m.view(shard); {
 		case len(absent) == 0:
+		case m.vacatesOtherThan(shard, absent[0]):
+			return "a replica that was to stay was lost while another seat was being vacated"
 		case mute && !v.Peers[absent[0]].Vouched:
 			return "a restarted replica needs the voucher of a server that does not answer (R14)"
 		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return (o.lostDisk || waived) && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
@@ -299,7 +301,7 @@ func (r *reckoning) checkTrust() {
 					r.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", m, accused)
 				}
 			case *evidence.Challenge:
-				if accused.rogue || accused.retired && len(r.charter.ShardsOf(accused.ID)) > 0 {
+				if accused.rogue || accused.standing() == charter.Evicted && !r.charter.Retired(accused.ID) {
 					continue
 				}
 				challenged[accused] = true
