@@ -450,6 +450,7 @@ inline judge() {
 	a.kind == Append && prefix(r[a.to].log, a.arg) == a.log && a.commit <= r[a.to].commit && \
 		(a.arg <= r[a.to].commit || point(a.log, a.arg) <= r[a.to].acked[a.from])))
 #define erase(x, when) x = ((when) -> 0 : x)
+#define mayAsk(t, s) (MOVE -> waiting(t) || t == LEAVER : r[t].awaited & one(s))
 #define known(s) (r[(s + 1) % 3].current[s] == incarnation[s] && r[(s + 2) % 3].current[s] == incarnation[s])
 
 /* tidy erases what can no longer matter, so that states which differ only there are one. */
@@ -462,7 +463,7 @@ inline tidy() {
 		j = point(r[s].log, r[s].commit);
 		erase(r[s].floor, r[s].floor <= j);
 		for (t : 0 .. SERVERS - 1) {
-			erase(r[s].acked[t], r[s].acked[t] <= j || restarts == RESTARTS && !(r[t].awaited & one(s)) && !(MOVE && t == LEAVER))
+			erase(r[s].acked[t], r[s].acked[t] <= j || restarts == RESTARTS && !mayAsk(t, s))
 		}
 #if MOVE
 		erase(r[s].mark, !r[s].leads)
