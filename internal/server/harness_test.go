@@ -157,7 +157,9 @@ func (u *union) deliver(from, to charter.ID, f frame.Frame) {
 	encoded, _ := frame.Encode(u.checkers[to], f)
 	decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
 	if sender := u.checkers[from]; err != nil && sender != nil && sender.Charter().Digest() != u.checkers[to].Charter().Digest() {
-		return // one of them has yet to hear some news
+		_, err = frame.Decode(sender, from, to, encoded)
+		u.must(err)
+		return // the receiver has yet to hear some news
 	}
 	u.must(err)
 	peer := transport.Peer{Member: from}

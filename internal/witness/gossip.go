@@ -71,11 +71,13 @@ func (d *Docket) gossip(now time.Duration) {
 	hearers, alerted := map[charter.ID]bool{}, map[*dossier][]charter.ID{}
 	var known []*dossier
 	// A server with no seat hears no pings, and nobody gossips to one that has retired.
-	lasting := now < d.newsUntil || d.Checker.Charter().Member(d.Signer.Member).Server && d.seatless(d.Signer.Member)
+	self := d.Checker.Charter().Member(d.Signer.Member)
+	lasting := now < d.newsUntil || self.Server && len(d.Checker.Charter().ShardsOf(self.ID)) == 0
 	for _, s := range d.accused {
 		if s.record() != (frame.Record{Server: s.server}) {
 			known, alerted[s] = append(known, s), d.toAlert(s)
-			lasting = lasting || s.proof != nil || len(s.losses) > 0
+			// A client hears no pings, and an amendment may have ended what it waits for.
+			lasting = lasting || s.proof != nil || len(s.losses) > 0 || !self.Server
 		}
 		for _, id := range alerted[s] {
 			hearers[id] = true
@@ -99,10 +101,6 @@ func (d *Docket) gossip(now time.Duration) {
 		}
 		d.World.Send(transport.Peer{Member: id}, summary)
 	}
-}
-
-func (d *Docket) seatless(server charter.ID) bool {
-	return len(d.Checker.Charter().ShardsOf(server)) == 0
 }
 
 // tellRetired answers the gossip of a retired server with the proofs that it lacks.

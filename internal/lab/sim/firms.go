@@ -149,15 +149,22 @@ func (w *world) reseatOne() {
 	shard := charter.Shard(w.rand.IntN(w.shards))
 	seats := w.charter.Seats(shard)
 	seats[w.rand.IntN(len(seats))] = pick(w, w.servers...).ID
+	if w.chance(0.3) {
+		w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	}
 	w.waive(shard, seats)
 }
 
 func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
+	// A move that only its certifier knows of may overtake it too.
+	_, moving := w.seen.certified[shardIndex{shard, w.charter.Roster(shard).Number}]
 	kept := slices.DeleteFunc(w.seats(shard), func(m *member) bool { return !slices.Contains(seats[:], m.ID) || m.behind || m.rogue && w.exposed(m) })
 	if !w.amend(w.charter.Waiver(shard, seats)) {
 		return
 	}
-	if len(kept) < 2 {
+	if moving {
+		w.mayLose(shard, overtaken)
+	} else if len(kept) < 2 {
 		w.mayLose(shard, "a waiver kept fewer than two sound replicas")
 	}
 	// Until it has caught up, a seat may need the one disk that shares a write with the old holder.

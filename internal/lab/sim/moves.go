@@ -15,7 +15,14 @@ const (
 	lawful      = "nothing forbidden is done once its rule is enacted"
 )
 
-// learn takes note of the moves that a server knows.
+// A sighting is the first of a certified move at an honest server.
+type sighting struct {
+	next charter.Roster
+	by   *member
+}
+
+// learn takes note of the moves that a server knows. One counts as made when a second
+// server knows it, since the first may yet lose it with its disk.
 func (w *world) learn(p *process) {
 	c := p.checker.Charter()
 	if c == p.noted {
@@ -28,21 +35,25 @@ func (w *world) learn(p *process) {
 			continue
 		}
 		for _, move := range c.Moves(shard) {
-			if known, ok := w.charter.Numbered(shard, move.Next().Number); !ok {
+			from, stayers := shardIndex{shard, move.From.Number}, move.Stayers()
+			first, seen := w.seen.certified[from]
+			if !seen {
+				first = sighting{move.Next(), p.member}
+				w.seen.certified[from] = first
 				w.moved(move)
-			} else if known != move.Next() {
-				w.breach(oneRoster, "%s has shard %d on %v, and another had it on %v", p.member, shard, move.Next(), known)
+			}
+			if first.next != move.Next() {
+				w.breach(oneRoster, "%s has shard %d on %v, and %s had it on %v", p.member, shard, move.Next(), first.by, first.next)
+			} else if first.by != p.member || !slices.Contains(stayers[:], p.ID) {
+				w.charter, _ = w.charter.Moved(move) // an honest member has checked it
 			}
 		}
 	}
 }
 
 func (w *world) moved(move charter.Move) {
-	w.charter, _ = w.charter.Moved(move) // an honest member has checked it
 	w.logf("shard %d moves from %v to %v", move.Shard, move.From, move.Next().Seats)
 	switch leaver := w.member(move.From.Seats[move.Seat]); {
-	case move.From.Waiver() != w.charter.Roster(move.Shard).Waiver():
-		w.mayLose(move.Shard, "a seat moved after a waiver had been signed")
 	case w.exposed(leaver):
 		w.count("moves: from an exposed server")
 	case leaver.standing() != charter.Active:
@@ -52,8 +63,13 @@ func (w *world) moved(move charter.Move) {
 	default:
 		w.count("moves: from an absent server")
 	}
+	if move.From.Waiver() != w.charter.Roster(move.Shard).Waiver() {
+		w.mayLose(move.Shard, overtaken)
+	}
 	w.waylay(&move)
 }
+
+const overtaken = "a seat moved while a waiver was being signed and published"
 
 // mayLose notes that a shard has had more than the minority of failures that P1 allows for.
 func (w *world) mayLose(shard charter.Shard, why string) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -142,7 +143,9 @@ func (w *world) arrive(c *connection, way int, b []byte, sentAt time.Duration) {
 		}
 		f, err := frame.Decode(to.checker, from.ID, to.ID, slices.Clone(b))
 		if err != nil {
-			if _, err := frame.Decode(w.checker, from.ID, to.ID, b); err != nil && !from.rogue {
+			// It must be sound by all that anyone knows, unless it is a revoked client's audit.
+			_, err := frame.Decode(w.checker, from.ID, to.ID, b)
+			if err != nil && !from.rogue && (from.standing() != charter.Revoked || !strings.Contains(err.Error(), "revoked")) {
 				w.breach(noError, "%s cannot decode what %s sent: %v", to.member, from, err)
 			} else if err == nil {
 				w.count("frames dropped for want of news")

@@ -39,6 +39,7 @@ type observer struct {
 	mayLose   map[charter.Shard]string
 	enactedAt map[charter.Shard][]time.Duration // by version, from 1
 	vacated   map[wire.Hash]bool                // the moves that have been committed
+	certified map[shardIndex]sighting           // by the number of the roster before
 	// intervened holds the shards that the firms have reseated since the healing.
 	intervened   map[charter.Shard]bool
 	intervenedAt time.Duration
@@ -49,7 +50,7 @@ func newObserver() observer {
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
-		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]string{},
+		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]string{}, certified: map[shardIndex]sighting{},
 		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[wire.Hash]bool{}, intervened: map[charter.Shard]bool{},
 	}
 }
@@ -75,6 +76,7 @@ type receipt struct {
 	client    *member
 	at        time.Duration  // when it was sent, which a stray frame is long before it arrives
 	roster    charter.Roster // as the client then knew it
+	seat      int            // and the server's seat, or its last
 	confirmed []*member
 }
 
@@ -147,6 +149,7 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 			if !to.Server && !to.rogue {
 				r := &receipt{place: place{f.Seal.Stream(i), f.Seal.Points[i].Position}, client: to, at: sentAt}
 				r.roster = to.process.checker.Charter().Roster(r.stream.Shard)
+				r.seat, _ = to.process.checker.Charter().Held(r.stream.Shard, from.ID)
 				w.seen.receipts, w.seen.byPlace[r.place] = append(w.seen.receipts, r), append(w.seen.byPlace[r.place], r)
 			}
 		}

@@ -226,6 +226,8 @@ func (r *reckoning) checkProgress(owed []int) {
 	}
 }
 
+const onlyCopy = "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
+
 // mustWait says why the design lets a shard stand still, if it does.
 func (r *reckoning) mustWait(shard charter.Shard) string {
 	seats := r.seats(shard)
@@ -242,6 +244,8 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "two of its three replicas are exposed, are evicted or do not answer"
 	case mute && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
 		return "a rogue has restarted, and needs the voucher of a server that does not answer (R14)"
+	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && m.lostDisk }):
+		return onlyCopy
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
 	}
@@ -254,7 +258,7 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		case mute && !v.Peers[absent[0]].Vouched:
 			return "a restarted replica needs the voucher of a server that does not answer (R14)"
 		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return (o.lostDisk || waived) && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
-			return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
+			return onlyCopy
 		}
 	}
 	for _, a := range r.lies {
@@ -291,7 +295,9 @@ func (w *world) checkNobodyFramed(m *member) {
 // checkTrust demands that no honest member suspects an honest server.
 func (r *reckoning) checkTrust() {
 	for _, m := range r.honest(r.members) {
-		r.checkNobodyFramed(m)
+		if r.checkNobodyFramed(m); m.standing() == charter.Revoked { // whose audits go unanswered
+			continue
+		}
 		challenged := map[*member]bool{}
 		for _, f := range m.process.docket().Files() {
 			accused := r.member(f.Server)
@@ -320,7 +326,7 @@ func (r *reckoning) checkTrust() {
 		}
 	}
 	for _, a := range r.load.audits {
-		if a.Done || a.by.process != a.by || a.by.rogue {
+		if a.Done || a.by.process != a.by || a.by.rogue || a.by.standing() == charter.Revoked {
 			continue
 		}
 		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.docket().State(accused.ID) != witness.Suspected {
@@ -419,7 +425,6 @@ func (r *reckoning) checkReceipts(owed []int) {
 func (w *world) holdersSince(p *receipt, witness *member) (holders []*member, shuffled bool) {
 	shard := p.stream.Shard
 	seat, _ := w.charter.SeatOf(shard, witness.ID)
-	own, _ := w.charter.Held(shard, p.stream.Server)
 	var all []*member
 	for version := p.roster.Waiver(); version <= uint64(w.charter.Version()); version++ {
 		for number := max(version<<32, p.roster.Number); ; number++ {
@@ -430,7 +435,7 @@ func (w *world) holdersSince(p *receipt, witness *member) (holders []*member, sh
 			holders = append(holders, w.member(roster.Seats[seat]))
 			for i, id := range roster.Seats {
 				all = append(all, w.member(id))
-				shuffled = shuffled || id == p.stream.Server && i != own || id == witness.ID && i != seat
+				shuffled = shuffled || id == p.stream.Server && i != p.seat || id == witness.ID && i != seat
 			}
 		}
 	}
