@@ -104,3 +104,21 @@ func TestGate(t *testing.T) {
 		}
 	}
 }
+
+// The gate goes by no roster, so it is the reference that must refuse these.
+func TestMessageOutsideTheRosterIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(h *replicatest.Shard, in *replica.Input){
+		"to another seat":       func(_ *replicatest.Shard, in *replica.Input) { in.Message.Seat = 2 },
+		"of another roster":     func(_ *replicatest.Shard, in *replica.Input) { in.Message.Roster++ },
+		"from the third's seat": func(h *replicatest.Shard, in *replica.Input) { in.From = h.Servers[2].Member },
+	} {
+		h := union.Elected(t, 0)
+		s := h.Servers[0]
+		in := h.Forge(1, replica.Message{Type: replica.Round, Term: 50}).Input
+		spoil(h, in)
+		out, err := s.Step(nil, in)
+		if err != nil || len(out) != 1 || !bytes.Equal(out[0].Entry, []byte{byte(replica.KindRefusal), byte(replica.OtherRoster)}) || s.View().Term == 50 {
+			t.Errorf("a message %s gives %v, %v", name, out, err)
+		}
+	}
+}

@@ -20,7 +20,9 @@ func simCommand() *cobra.Command {
 		Long: `Simulate unions under faults and rogues, and demand every promise.
 
 A seed fixes the union and all that befalls it, so a run repeats exactly. One
-seed tells its story; several give a summary, and name those that failed.`,
+seed tells its story; several give a summary, and name those that failed.
+From seed 1000000 on, the firms also amend the charter, and absent servers
+lose their seats.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if seeds < 1 || opts.Frames && seeds > 1 {

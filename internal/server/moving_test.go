@@ -285,3 +285,15 @@ func TestNewResidentKnowsTheRepliesThatItAuditedFromOutside(t *testing.T) {
 		t.Fatal("it can never confirm a receipt that it has audited")
 	}
 }
+
+func TestFormerHolderBearsOutALostReply(t *testing.T) {
+	u, spare := movingUnion(t)
+	former := u.nodes[u.seats[1]]
+	receipt := u.receipt()
+	u.run(time.Second)
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], spare, u.seats[2]}))
+	u.expectSeat(1, spare)
+	if !former.witness.BearsOut(receipt) {
+		t.Fatal("it has forgotten a reply that it audited")
+	}
+}

@@ -38,7 +38,7 @@ type observer struct {
 	// mayLose says why a shard is beyond P1, if the firms or an exposure have put it there.
 	mayLose   map[charter.Shard]string
 	enactedAt map[charter.Shard][]time.Duration // by version, from 1
-	vacated   map[wire.Hash]bool                // the moves that have been committed
+	vacated   map[shardIndex]*charter.Move      // committed, by the number of the roster before
 	certified map[shardIndex]sighting           // by the number of the roster before
 	// intervened holds the shards that the firms have reseated since the healing.
 	intervened   map[charter.Shard]bool
@@ -51,7 +51,7 @@ func newObserver() observer {
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
 		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]string{}, certified: map[shardIndex]sighting{},
-		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[wire.Hash]bool{}, intervened: map[charter.Shard]bool{},
+		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[shardIndex]*charter.Move{}, intervened: map[charter.Shard]bool{},
 	}
 }
 
@@ -202,8 +202,8 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 	}
 	v := r.View()
 	w.enacted(shard, v.Enacted)
-	if move := r.Vacating(); move != nil && !w.seen.vacated[move.Digest()] {
-		w.seen.vacated[move.Digest()] = true
+	if move := r.Vacating(); move != nil && w.seen.vacated[shardIndex{shard, move.From.Number}] == nil {
+		w.seen.vacated[shardIndex{shard, move.From.Number}] = move
 		w.logf("shard %d vacates seat %d of %v for %s", shard, move.Seat, move.From, w.member(move.To))
 		w.waylay(move)
 	}

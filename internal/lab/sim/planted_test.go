@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -46,6 +47,20 @@ var plants = []plant{
 	{"unfounded-stream-never-released", truncated, "internal/witness/release.go", " && !t.beyondComparison()", ""},
 }
 
+// These need the seeds from ChangingFrom on.
+var changingPlants = []plant{
+	{"certifies-at-once", "", "internal/server/moving.go", "v.Peers[stayer.seat].Commit < s.mark ||", "v.Peers[stayer.seat].Commit < s.mark && false ||"},
+	{"waiver-needs-no-vouchers", "", "replica/edition.go", "\t\t\tp.vouched = false\n", "p.vouched = true\n"},
+	{"rules-are-not-applied", lawful, "replica/serve.go", "case !r.gate.terms.May(", "case false && !r.gate.terms.May("},
+	{"rules-are-never-enacted", sameCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
+	{"draining-keeps-its-seats", refilled, "internal/server/moving.go", "\t\treturn draining\n", "return settled\n"},
+
+	// These were real.
+	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "t == nil || !held ||", "t == nil || !held || t.shard == nil ||"},
+	{"leaver-quits", progress, "replica/orders.go", "Seat(m.Seat) == seat && seat != r.seat && !r.belowFloor(r.log.last())", "(Seat(m.Seat) == seat || Seat(m.Seat) == r.seat)"},
+	{"retired-server-hears-no-proof", spread, "internal/witness/docket.go", "d.tellRetired(from, f)", ""},
+}
+
 const moduleRoot = "../../.."
 
 func (p plant) source(t *testing.T) string {
@@ -60,7 +75,7 @@ func (p plant) source(t *testing.T) string {
 }
 
 func TestPlantsFitTheSource(t *testing.T) {
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, changingPlants) {
 		p.source(t)
 	}
 }
@@ -71,10 +86,14 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
 		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
 	}
-	for _, p := range plants {
+	for i, p := range slices.Concat(plants, changingPlants) {
 		t.Run(p.name, func(t *testing.T) {
+			first := 1
+			if i >= len(plants) {
+				first = ChangingFrom
+			}
 			ctx, stop := context.WithCancel(t.Context())
-			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seeds", "10000")
+			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seed", fmt.Sprint(first), "--seeds", "10000")
 			out, err := lab.StdoutPipe()
 			if err == nil {
 				err = lab.Start()

@@ -237,11 +237,14 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 			absent = append(absent, i)
 		}
 	}
+	vacated := r.seen.vacated[shardIndex{shard, r.charter.Roster(shard).Number}]
 	// A proof waives a voucher, and an evicted server's are still taken.
 	mute := len(absent) == 1 && (seats[absent[0]].rogue || seats[absent[0]].retired) && !r.exposed(seats[absent[0]])
 	switch {
 	case len(absent) > 1:
 		return "two of its three replicas are exposed, are evicted or do not answer"
+	case len(absent) == 1 && vacated != nil && vacated.Seat != absent[0]:
+		return "a replica that was to stay was lost while another seat was being vacated"
 	case mute && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
 		return "a rogue has restarted, and needs the voucher of a server that does not answer (R14)"
 	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && m.lostDisk }):
@@ -253,8 +256,6 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 	for _, m := range r.honest(seats) {
 		switch v := m.view(shard); {
 		case len(absent) == 0:
-		case m.vacatesOtherThan(shard, absent[0]):
-			return "a replica that was to stay was lost while another seat was being vacated"
 		case mute && !v.Peers[absent[0]].Vouched:
 			return "a restarted replica needs the voucher of a server that does not answer (R14)"
 		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return (o.lostDisk || waived) && o != seats[absent[0]] }) && !r.barsHonest(m, shard):

@@ -139,11 +139,6 @@ func (m *member) view(shard charter.Shard) replica.View {
 	return replica.View{Lead: replica.NoSeat, Waiting: true}
 }
 
-func (m *member) vacatesOtherThan(shard charter.Shard, seat int) bool {
-	r := m.replicas[shard]
-	return r != nil && r.Vacating() != nil && r.Vacating().Seat != seat
-}
-
 // seal ends a moment. Its frames leave only once its batch is on disk.
 func (d *driver) seal() {
 	w := d.w
