@@ -10,6 +10,7 @@ A figure is measured unless it is marked as arithmetic.
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
+- [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
 
 **The store**
 
