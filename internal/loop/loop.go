@@ -98,6 +98,9 @@ func Open(cfg Config) (*Loop, error) {
 	if cfg.Closed != nil {
 		net.Closed = func(peer transport.Peer) { l.Post(Event{Call: func() { cfg.Closed(peer) }}) }
 	}
+	if l.self != nil && l.self.Server {
+		net.Refused = func(id charter.ID) { l.Post(Event{From: transport.Peer{Member: id}, Frame: new(frame.Ping)}) }
+	}
 	var err error
 	l.net, err = transport.Open(net)
 	close(l.opened)

@@ -297,3 +297,14 @@ func TestFormerHolderBearsOutALostReply(t *testing.T) {
 		t.Fatal("it has forgotten a reply that it audited")
 	}
 }
+
+func TestAClosedPortEndsTheWaitForSilence(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[0])
+	for seat := replica.Seat(1); seat < replica.NoSeat; seat++ {
+		u.deliver(u.seats[0], u.seats[seat], new(frame.Ping))
+	}
+	u.await(deadAfter/2, "seat 1 leads", func() bool { return u.view(2).Lead == 1 })
+	u.expectTruth()
+}

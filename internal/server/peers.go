@@ -102,9 +102,14 @@ func (n *Node) ping(now time.Duration) {
 }
 
 func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
-	n.docket.Notice(transport.Peer{Member: from}, ping.Charter)
 	p, now := n.byPeer[from], n.Host.Now()
-	if p == nil {
+	if ping.Incarnation == (chain.Incarnation{}) {
+		if p != nil && p.upSince != 0 { // its process has ended, so there is no need to wait for silence
+			p.upSince, p.heardAt, n.activeAt = 0, now-deadAfter, now
+		}
+		return
+	}
+	if n.docket.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
 		return
 	}
 	if !p.heard(now) || p.incarnation != ping.Incarnation {

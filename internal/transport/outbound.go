@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -63,6 +64,9 @@ func (l *link) run() {
 		}
 		if !l.t.self.Server && (lasted > 0 || !rerouted) {
 			l.t.reportClosed(Peer{Member: l.to.ID}, l.lane)
+		}
+		if l.lane == Fast && l.t.cfg.Refused != nil && errors.Is(err, syscall.ECONNREFUSED) {
+			l.t.cfg.Refused(l.to.ID)
 		}
 		// A server refuses a key only after the dialler's side of the handshake
 		// has succeeded, so a short-lived connection counts as a failure.

@@ -65,6 +65,9 @@ type Config struct {
 	// between a client and a server, and when a client fails to make one. It is
 	// not called for the connections that Close ends.
 	Closed func(Peer)
+	// Refused is optional. It is called when a server's machine says that nothing
+	// listens for a Fast connection.
+	Refused func(charter.ID)
 	// Logger is optional.
 	Logger *slog.Logger
 }
