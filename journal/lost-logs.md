@@ -29,10 +29,69 @@ version (877a837):
 Witnesses also keep 20 bytes on disk for each reply until it is released. Without that, a rogue client could produce a
 receipt half an hour after an honest server's disk was lost, and nobody could bear it out.
 
-**Not done: storing the feed before acknowledging.** The raw feed alone is no use after a restart. Replaying it needs
-the audited replica's state and the third replica's messages, so a witness would have to log both other streams whole.
-A server that loses its disk within a second of both witnesses failing can therefore stay suspected.
-[simulator.md](simulator.md) counts how often.
+## Acknowledging only what is promised
+
+All that was not enough. A follower acknowledged while its replay was stuck, and saved what it needed about a second
+late. In the simulator an honest server then stayed suspected in 614 of 10,000 runs, and in 173 of them both witnesses
+were honest and had their disks. A short chaos run on real processes left three servers suspected.
+
+- **Store the feed with the acknowledgement, and replay it when asked.** Not built. The raw feed is no use after a
+  restart without a checkpoint, every input since, and the third replica's messages, so a follower would log its
+  leader's stream whole. It would still depend on the third replica, and on roots that a lagging follower never has.
+- **Predict the third replica's acknowledgements,** which costs no bytes. Not built: the leader can predict them too, and
+  so could have one audited that was never sent.
+- **Hold the acknowledgement until the replay has reached its message, and store what it can release** (chosen; f888fc1,
+  `promise.go`). The message is acted on at once, so only the answer waits, and to the leader that is a slow follower.
+  A promise is 20 bytes of a reply's digest. It is dropped a second or two later, when the chain's prints cover it.
+
+That puts the replay on a request's way, and with it the third replica's feed, since the leader's points into it. So a
+follower's feed now goes to the other follower with each acknowledgement. If it does not come, the follower asks the
+leader to spell the messages out (`spelling.go`): for 250 ms at first, and for up to 8 s if it keeps asking. Otherwise a
+rogue follower could stall the shard with each acknowledgement that it gave and did not feed.
+
+Promises are made at the step that the authenticator confirms, before any more of the feed is replayed. Later would be
+simpler, but the third replica could then, by a false feed of its own, make a follower overlook a reply.
+
+Two things that we had wrong, both found by the simulator:
+
+1. We let acknowledgements go to a stream that only agreement could found, since agreeing needs catching up. Its replies
+   were then promised by a witness that would not speak for them. Now only those go that release nothing.
+2. We took an acknowledgement of a committed index to release nothing. After a double vote it can (02ef98d).
+
+Runs of `ledgerwatch-lab sim --seeds 1000` in which an honest server stays suspected:
+
+| | b665e70 | fddc9e0 |
+|---|---:|---:|
+| Both witnesses were honest and had their disks | 20 | 0 |
+| A witness was a rogue; since, the only one to acknowledge | 22 | 10 |
+| A witness lost its disk too; since, every honest one that acknowledged | 17 | 4 |
+| The reply rested on a lost handover | 1 | 0 |
+
+The first and last rows now count as a broken promise. Between the two commits seat moves and one-follower rounds came
+in too, and 13 runs at the second ended early on other checks. In 10 of the 14 cases that remain, no honest witness with
+its disk was fed anything after the reply. Six chaos runs of 30 to 40 s, with 29 disks wiped or rolled back, ended with
+everyone trusted.
+
+The price, between c02c6d4 and dc7233d, with both unions running at once on a 32-core AMD EPYC virtual machine that was
+busy with other work (load about 55), so only the differences mean anything. Two runs of
+`ledgerwatch-lab bench --servers 8 --shards 42 --rate 4000 --duration 12s --keys 10000 --uniform`:
+
+| | before | after |
+|---|---:|---:|
+| server CPU, µs an operation | 1,007 and 916 | 1,013 and 971 |
+| `audit_ratio` | 0.066 and 0.065 | 0.071 and 0.071 |
+| median read, ms | 14.9 and 17.0 | 15.6 and 17.4 |
+
+One run each, with 256 shards at 3,000 operations a second for 25 s, and no operation failed:
+
+| | `audit_ratio` before | after | slowest operation before | after |
+|---|---:|---:|---:|---:|
+| A firm is down throughout | 0.077 | 0.081 | 0.17 s | 0.16 s |
+| A server is killed | 0.136 | 0.092 | 1.57 s | 1.74 s |
+| Four are restarted, 3 s apart | 2.44 | 1.76 | 0.28 s | 0.29 s |
+| One returns after 10 s, and 2 s later another is killed | 0.59 | 0.51 | 2.47 s | 2.40 s |
+
+By arithmetic a follower writes about 50 bytes more for each reply that it acknowledges.
 
 ## Founding a restarted stream
 

@@ -26,6 +26,9 @@ other witness cannot point to, so the feed spells it out (5c1b82f). We did that 
 exposure, and had the main cause wrong: the exposed server, which gets no feed, keeps challenging for full forms, and
 must be answered. At 2,000 operations a second on 8 servers that still leaves audit at 70 to 125% of data.
 
+Since f888fc1 the first option exists too, for one case. A follower whose acknowledgement waits for its replay asks the
+leader to spell out what the feed points to. The full form remains the remedy if that fails. See [lost-logs.md](lost-logs.md).
+
 A witness has up to four such challenges before one server, and not one, so that catching up on hundreds of shards is
 not bound by round trips. Only one of them at a time is relayed.
 

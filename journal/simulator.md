@@ -75,11 +75,8 @@ Where a promise has a limit, the run is counted rather than passed in silence:
 | 1 | A shard waits: a false message misled a replica |
 | 81 | History is kept: two rogue firms leave a stream one honest witness |
 
-The first row is the one to improve. We had expected a witness to bear out every honest reply, but it acknowledges
-messages while its replay is stuck, so in 17 runs it failed with both witnesses up and frames in order. Fetching at once
-after a gap in the feed (d83005f) took seeds 20,001 to 20,300 from 27 such cases to 19. Next would be to have the leader
-spell out the third replica's acknowledgements for a witness that cannot hear it, and then to let a follower acknowledge
-only what it has replayed, at some cost in availability.
+The first row was a bug: a witness acknowledged messages while its replay was stuck. [lost-logs.md](lost-logs.md) has the
+cure, and the counts since. The second row went with it.
 
 ## Planted bugs
 
@@ -117,9 +114,13 @@ in the 75 and 130 s that we gave them, so nothing yet shows that their return wo
   receipts have no excuse. A shard that waits refuses without end, so only its first 20 s of refusals are followed. The
   waits of one rogue for another, the fork that one replica saw, and the reply that rests on a lost handover were
   breaches until we had read them and found them to be limits.
-- Independent reviews of these excuses found some still too wide. Any lost reply that nobody bears out is excused,
-  whatever the reason. A late receipt is excused without checking that its segment was dropped. And a shard escapes the
-  linearizability check even if only a rogue client accepted the lie (8 of 660 shards; all 8 pass when checked).
+- Independent reviews found three excuses too wide, and each is now narrower. Any lost reply that nobody bore out was
+  excused; now the observer records who acknowledged it, and every one of them must be a rogue or have lost that very
+  acknowledgement from its disk. A lie in a late receipt was excused outright; now not if a witness that is still
+  running was handed it in time. A shard escaped the linearizability check even if only a rogue client accepted a lie;
+  now only that operation's outcome counts as unknown.
+- The first of those at first counted an acknowledgement that left after the reply, which releases nothing and promises
+  nothing. Two seeds in 1,132 failed on that alone, and it now counts only those that left before.
 - The replica's own random test also had an excuse widened, in bcd4f0d: it allows a stop when some floor is out of
   everyone's reach, not only when all three are below theirs. Since 6da4a30 a second disk must really have been lost early.
 
