@@ -42,7 +42,6 @@ func serveCommand() *cobra.Command {
 		if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > serverProcs {
 			runtime.GOMAXPROCS(serverProcs)
 		}
-		thrift.HugePages(1 << 30)
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd
