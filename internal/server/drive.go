@@ -18,7 +18,7 @@ const (
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
-	// A seal waits at most so long for an audit that has gone unfinished for as long.
+	// An audit that has gone unfinished for so long gets as long between two seals.
 	auditFirst = 20 * time.Millisecond
 	// maxHandled bounds a batch. If the disk stalls, the server stops reading.
 	maxHandled = 4096
@@ -35,10 +35,11 @@ type driver struct {
 	synced  chan error
 	syncing bool
 
-	sealAt, tickAt, tickedAt time.Duration
-	unauditedSince           time.Duration // 0 if the audit has caught up
-	handled                  int           // events since the last seal
-	answering                int           // those of them that are not mere pings and the like
+	sealAt, sealedAt time.Duration
+	tickAt, tickedAt time.Duration
+	unauditedSince   time.Duration // 0 if the audit has caught up
+	handled          int           // events since the last seal
+	answering        int           // those of them that are not mere pings and the like
 
 	room int // for the next seal's requests
 	owed int // by which earlier seals exceeded theirs
@@ -149,7 +150,7 @@ func (d *driver) mayAudit() {
 
 func (d *driver) sealDue(now time.Duration) bool {
 	if d.unauditedSince != 0 && now-d.unauditedSince > auditFirst {
-		return now >= d.sealAt+auditFirst
+		return now >= max(d.sealAt, d.sealedAt+auditFirst)
 	}
 	return now >= d.sealAt
 }
@@ -167,6 +168,7 @@ func (d *driver) seal(now time.Duration) error {
 	batch, err := d.core.Seal()
 	if err == nil {
 		d.batches <- batch
+		d.sealedAt = d.loop.Now()
 		d.sealAt, d.syncing, d.handled, d.answering = now+gap, true, 0, 0
 	}
 	return err
@@ -178,7 +180,7 @@ func (d *driver) pace(p Pace) {
 	if p.Strained {
 		d.room = max(minRoom, min(d.room, max(d.used, d.room/2))*7/8)
 	} else {
-		d.room = min(maxRoom, d.room+d.room/8)
+		d.room = min(maxRoom, d.room+d.room/4)
 	}
 	d.used = 0
 }

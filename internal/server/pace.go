@@ -19,7 +19,7 @@ const (
 	// quietAfter a step, all that follows from it by the clock has been done.
 	quietAfter = 3 * time.Second
 	// A server is behind when it has had feeds to replay for so long without a break.
-	behindAfter = 100 * time.Millisecond
+	behindAfter = 200 * time.Millisecond
 	// One firm's word that it is behind may be a lie, or a feeble machine's. It is
 	// heeded for heedFor at a stretch, and for one part in heedShare of the time.
 	heedFor   = 2 * time.Second

@@ -189,7 +189,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	h.accepted = true
 	s.spot(p, i)
-	v.grow()
+	v.grow(v.heardAt)
 	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,

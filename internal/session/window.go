@@ -14,8 +14,9 @@ import (
 // not grow with the excess.
 const (
 	minWindow, maxWindow = 8, 4096
-	// The window grows by one for every so many successes.
-	growEvery = 16
+	// The window grows by one for each success, but for a while after it has shrunk
+	// only for every so many. A mere hiccup must not slow a client for long.
+	growEvery, waryFor = 16, 400 * time.Millisecond
 	// shardTurn is how many calls of one shard go ahead of another's.
 	shardTurn = 16
 	// maxBacklog bounds the calls that wait for one shard, so that it leaves room for others.
@@ -82,8 +83,8 @@ func (w *window) shrink(sentAt, now time.Duration) {
 	}
 }
 
-func (w *window) grow() {
-	if w.successes++; w.successes%growEvery == 0 && w.shrunkBy > 0 {
+func (w *window) grow(now time.Duration) {
+	if w.successes++; w.shrunkBy > 0 && (w.successes%growEvery == 0 || now-w.shrunkAt > waryFor) {
 		w.shrunkBy--
 	}
 }
