@@ -148,20 +148,28 @@ func (d *driver) mayAudit() {
 	}
 }
 
+func (d *driver) auditLate(now time.Duration) bool {
+	return d.unauditedSince != 0 && now-d.unauditedSince > auditFirst
+}
+
 func (d *driver) sealDue(now time.Duration) bool {
-	if d.unauditedSince != 0 && now-d.unauditedSince > auditFirst {
+	if d.auditLate(now) {
 		return now >= max(d.sealAt, d.sealedAt+auditFirst)
 	}
 	return now >= d.sealAt
 }
 
 func (d *driver) seal(now time.Duration) error {
-	weight, batches := d.loop.Admit(d.room-d.owed, d.core.Handle)
+	room := d.room
+	if d.auditLate(now) {
+		room = minRoom // so that it takes other servers' traffic to leave this one behind
+	}
+	weight, batches := d.loop.Admit(room-d.owed, d.core.Handle)
 	if batches > 0 {
 		d.stir()
 	}
 	gap := min(maxSealGap, time.Duration(max(0, d.answering+batches-loneFrames))*sealGapPerFrame)
-	d.used, d.owed = max(d.used, weight), max(0, d.owed+weight-d.room)
+	d.used, d.owed = max(d.used, weight), max(0, d.owed+weight-room)
 	if d.room < maxRoom && d.loop.Waiting() {
 		gap = maxSealGap // or less room would only mean more seals
 	}
