@@ -17,9 +17,6 @@ const remembered = 1 << 15
 // never changes an answer, as a member has one key for ever. It is safe for
 // concurrent use.
 type Checker struct {
-	// Verify may be replaced, before the first use, by a quicker way to the same answers.
-	Verify func(key *keys.Public, purpose keys.Purpose, union, digest wire.Hash, sig keys.Signature) bool
-
 	charter atomic.Pointer[charter.Charter]
 	*memory
 }
@@ -37,7 +34,7 @@ func NewChecker(c *charter.Charter) *Checker {
 // Beside returns a Checker that shares c's memory, and goes by an older or a newer
 // copy of the same charter.
 func (c *Checker) Beside(other *charter.Charter) *Checker {
-	checker := &Checker{Verify: (*keys.Public).Verify, memory: c.memory}
+	checker := &Checker{memory: c.memory}
 	checker.Learn(other)
 	return checker
 }
@@ -68,7 +65,7 @@ func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Ha
 	if known {
 		return true
 	}
-	if !c.Verify(m.Key, purpose, c.Charter().Union(), digest, sig) {
+	if !m.Key.Verify(purpose, c.Charter().Union(), digest, sig) {
 		return false
 	}
 	c.mu.Lock()

@@ -77,7 +77,7 @@ func (k *Private) Standard() ed25519.PrivateKey { return ed25519.PrivateKey(k.ke
 
 // Sign signs digest for one purpose in one union.
 func (k *Private) Sign(purpose Purpose, union, digest wire.Hash) Signature {
-	return Signature(voi.Sign(k.key, Message(purpose, union, digest)))
+	return Signature(voi.Sign(k.key, message(purpose, union, digest)))
 }
 
 // A Public key verifies.
@@ -117,11 +117,10 @@ func (p *Public) String() string { return hex.EncodeToString(p.bytes[:]) }
 
 // Verify reports whether sig is p's signature on digest, for that purpose and union.
 func (p *Public) Verify(purpose Purpose, union, digest wire.Hash, sig Signature) bool {
-	return voi.VerifyExpandedWithOptions(p.expanded, Message(purpose, union, digest), sig[:], rule)
+	return voi.VerifyExpandedWithOptions(p.expanded, message(purpose, union, digest), sig[:], rule)
 }
 
-// Message returns the bytes that a signature is over.
-func Message(purpose Purpose, union, digest wire.Hash) []byte {
+func message(purpose Purpose, union, digest wire.Hash) []byte {
 	b := make([]byte, 0, 96)
 	b = append(b, "ledgerwatch/1 "...)
 	b = append(b, purpose...)

@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/quick"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -90,7 +89,6 @@ func Open(cfg Config) (*Loop, error) {
 		opened: make(chan struct{}), self: cfg.Charter.WithKey(cfg.Key.Public().Bytes()), logger: cfg.Logger,
 		door: door{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
 	}
-	l.Checker.Verify = new(quick.Verifier).Verify
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
 		Receive: l.receive,
