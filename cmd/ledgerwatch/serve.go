@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"os"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,11 +14,6 @@ import (
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/thrift"
 )
-
-// serverProcs is as many processors as a server can use: one goroutine decides, and
-// connections, the disk and the collector together take about as much again. More
-// would only spin, and collect garbage in other servers' time.
-const serverProcs = 4
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -39,9 +32,7 @@ func serveCommand() *cobra.Command {
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
 		cfg.RefillBytes = int(*refillMiB) << 20
-		if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > serverProcs {
-			runtime.GOMAXPROCS(serverProcs)
-		}
+		cfg.Quiet = thrift.ForServer()
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd

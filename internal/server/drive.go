@@ -31,6 +31,10 @@ type driver struct {
 	core Core
 	loop *loop.Loop
 
+	quiet   bool
+	stirred bool // since the last Tick
+	onQuiet func(bool)
+
 	batches chan Batch
 	synced  chan error
 	syncing bool
@@ -46,8 +50,8 @@ type driver struct {
 	used int // the most that a seal has taken in since the last Tick
 }
 
-func newDriver(l *loop.Loop) *driver {
-	return &driver{loop: l, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1)}
+func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
+	return &driver{loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1)}
 }
 
 func (d *driver) drive(ctx context.Context) error {
@@ -138,7 +142,7 @@ func (d *driver) handle(e loop.Event) {
 
 // stir ends a quiet spell.
 func (d *driver) stir() {
-	d.tickAt = min(d.tickAt, d.tickedAt+TickEvery)
+	d.tickAt, d.stirred = min(d.tickAt, d.tickedAt+TickEvery), true
 	d.mayAudit()
 }
 
@@ -185,12 +189,16 @@ func (d *driver) seal(now time.Duration) error {
 // pace is the Node's way to set the next Tick, and the room for requests.
 func (d *driver) pace(p Pace) {
 	d.tickAt = d.tickedAt + p.TickIn
+	if quiet := p.TickIn > TickEvery && !d.stirred; quiet != d.quiet && d.onQuiet != nil {
+		d.quiet = quiet
+		d.onQuiet(quiet)
+	}
 	if p.Strained {
 		d.room = max(minRoom, min(d.room, max(d.used, d.room/2))*7/8)
 	} else {
 		d.room = min(maxRoom, d.room+d.room/4)
 	}
-	d.used = 0
+	d.used, d.stirred = 0, false
 }
 
 // dispatch sends each batch's frames once it is on disk (R5).

@@ -26,6 +26,8 @@ type Config struct {
 	CacheBytes     int // for records and values; 64 MiB if zero
 	RefillBytes    int // of snapshots fetched in a second; 64 MiB if zero
 	Logger         *slog.Logger
+	// Quiet, if set, is told when the server has had nothing to do for a while, and when that ends.
+	Quiet func(bool)
 	// NewCore is NewNode if nil, as it is in the released program.
 	NewCore func(NodeConfig) (Core, error)
 }
@@ -51,7 +53,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
-	d := newDriver(l)
+	d := newDriver(l, cfg.Quiet)
 	d.core, err = cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return thrift.ProcessorTime(), l.Sent() },

@@ -1,5 +1,5 @@
-// Package thrift fits Go's runtime to a process that handles many small events and
-// keeps little in memory. It changes nothing but speed.
+// Package thrift fits Go's runtime to a process that handles many small events.
+// It changes nothing but speed.
 package thrift
 
 import (
