@@ -110,7 +110,8 @@ that it was handed as a file: the saved answer clears its server offline. It nee
 any client key, but no gateway.
 
 Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
-8 if the challenge stays open.`,
+8 if the challenge stays open. An admission of loss that no witness bears out leaves
+it open, and is saved when the time is up.`,
 	})
 	m := memberFlags(cmd, "client")
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` for the answer (default CHALLENGE.answer)")
@@ -141,7 +142,7 @@ Exit status: 0 if the answer clears the server, 7 if it convicts the server, and
 		answer, err := cl.Retry(ctx, challenge)
 		if cmd.Context().Err() != nil {
 			return context.Cause(cmd.Context())
-		} else if err != nil {
+		} else if answer == nil {
 			r.Text = fmt.Sprintf("%s\nNo answer came this time either: %v.\n", v.Text, err)
 		} else {
 			if v, err = evidence.Judge(cl.Charter(), challenge, answer); err != nil {

@@ -26,6 +26,8 @@ func statusCommand() *cobra.Command {
 				figures = "-\t-\t-\tunreachable"
 			} else if s.Waiting > 0 {
 				figures += fmt.Sprintf("%d shards wait for a voucher from another replica", s.Waiting)
+			} else if s.Recovering > 0 {
+				figures += fmt.Sprintf("%d shards are recovering", s.Recovering)
 			}
 			state := s.State
 			if s.Standing != charter.Active.String() {

@@ -31,22 +31,23 @@ type Status struct {
 
 // ServerStatus is one server in a [Status].
 type ServerStatus struct {
-	Name      string  `json:"name"`
-	Firm      string  `json:"firm"`
-	State     string  `json:"state"`    // trusted, suspected or exposed
-	Standing  string  `json:"standing"` // active, draining or evicted
-	Reachable bool    `json:"reachable"`
-	Seats     int     `json:"seats"`
-	Leads     int     `json:"leads"`
-	Waiting   int     `json:"waiting"` // shards that lack a voucher
-	AuditLag  float64 `json:"audit_lag_s"`
-	Served    uint64  `json:"served"` // operations, since it started
-	Rate      float64 `json:"ops_s"`
-	CPU       float64 `json:"cpu_s"`
-	LogBytes  uint64  `json:"log_bytes"`
-	DiskFree  uint64  `json:"disk_free_bytes"`
-	DiskSize  uint64  `json:"disk_size_bytes"`
-	Sent      Traffic `json:"sent_bytes"`
+	Name       string  `json:"name"`
+	Firm       string  `json:"firm"`
+	State      string  `json:"state"`    // trusted, suspected or exposed
+	Standing   string  `json:"standing"` // active, draining or evicted
+	Reachable  bool    `json:"reachable"`
+	Seats      int     `json:"seats"`
+	Leads      int     `json:"leads"`
+	Waiting    int     `json:"waiting"`    // shards that lack a voucher
+	Recovering int     `json:"recovering"` // shards on which it has not caught up since it started
+	AuditLag   float64 `json:"audit_lag_s"`
+	Served     uint64  `json:"served"` // operations, since it started
+	Rate       float64 `json:"ops_s"`
+	CPU        float64 `json:"cpu_s"`
+	LogBytes   uint64  `json:"log_bytes"`
+	DiskFree   uint64  `json:"disk_free_bytes"`
+	DiskSize   uint64  `json:"disk_size_bytes"`
+	Sent       Traffic `json:"sent_bytes"`
 }
 
 // Traffic is bytes by class.
@@ -71,7 +72,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		}
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
-			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, AuditLag: s.AuditLag.Seconds(),
+			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen[s.ID].pace.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -207,6 +208,13 @@ func TestAmendmentClosesAChallenge(t *testing.T) {
 	u.lieAt(u.head(0).Position + 40)
 	u.start(u.seats[0], storage.NewMemory(), 2)
 	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+	docket := u.node(1).docket
+	u.await(promised, "a witness holds the admission that leaves its challenge open", func() bool {
+		return slices.ContainsFunc(docket.Files(), func(f witness.File) bool {
+			ch, ok := f.Item.(*evidence.Challenge)
+			return ok && docket.Admission(ch) != nil
+		})
+	})
 	u.amend(chartertest.Close(u.newest(), u.seats[0], lost))
 	u.expectHealth()
 }

@@ -46,9 +46,11 @@ type pending struct {
 	relayed                        bool // this member has asked others to try too
 	overdue, misanswered           bool
 	compared                       int // of the shard's moves: see rivals.go
-	// parked: the accused has admitted a loss, and only a witness's word is missing.
-	parked bool
+	// admission is the accused's of a loss, if only a witness's word is missing.
+	admission *evidence.Answer
 }
+
+func (p *pending) parked() bool { return p.admission != nil }
 
 func (p *pending) file() File {
 	return File{ID: fileID(p.id), Server: p.challenge.Accused, Item: p.challenge}
@@ -94,10 +96,19 @@ func (d *Docket) Overdue(ch *evidence.Challenge) *evidence.Challenge {
 	return nil
 }
 
+// Admission returns the admission of loss with which an open challenge was answered,
+// and which no witness has borne out; or nil.
+func (d *Docket) Admission(ch *evidence.Challenge) *evidence.Answer {
+	if p := d.cases[ch.ID()]; p != nil {
+		return p.admission
+	}
+	return nil
+}
+
 func (d *Docket) dequeue(s *dossier) {
 	room := ownWindow
 	for _, p := range s.open {
-		if p.own && !p.parked {
+		if p.own && !p.parked() {
 			room--
 		}
 	}
@@ -121,7 +132,7 @@ func (d *Docket) begin(p *pending) {
 
 func (d *Docket) deliver(p *pending) {
 	d.send(transport.Peer{Member: p.challenge.Accused}, p.challenge)
-	if p.overdue && !p.parked {
+	if p.overdue && !p.parked() {
 		d.askForRivals(p)
 	}
 	if p.relayed {
@@ -281,9 +292,9 @@ func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Ou
 	}
 	// The accused serves each challenger in order, so one that is being served
 	// does not count the time that earlier answers took.
-	if i := slices.Index(p.dossier.open, p); i >= 0 && !p.parked {
+	if i := slices.Index(p.dossier.open, p); i >= 0 && !p.parked() {
 		for _, later := range p.dossier.open[i+1:] {
-			if !later.parked {
+			if !later.parked() {
 				later.waitingSince = d.World.Now()
 			}
 		}
@@ -329,7 +340,7 @@ func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
 }
 
 func (d *Docket) plead(p *pending, answer *evidence.Answer) {
-	p.parked = true
+	p.admission = answer
 	d.dequeue(p.dossier)
 	// Whoever acknowledged the reply may have left the shard since.
 	asked, former := d.relays(p.challenge), d.Checker.Charter().Holders(p.challenge.Shard)[charter.Seats:]
