@@ -16,7 +16,7 @@ import (
 
 func outageCommand() *cobra.Command {
 	union, cfg := lab.Config{Logger: logger(), Rogues: []string{outage.Rogue}}, outage.Config{Load: bench.Config{Logger: logger()}}
-	var perServer int
+	var perServer float64
 	var onlyJSON bool
 	var dir string
 	cmd := &cobra.Command{
@@ -48,7 +48,7 @@ half of --for later. The return is when fewer than --down are silent.`,
 				return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Broken)
 			}
 			size := func(servers int) error {
-				cfg.Down, cfg.Load.Rate = cmp.Or(cfg.Down, servers*3/10), perServer*servers
+				cfg.Down, cfg.Load.Rate = cmp.Or(cfg.Down, servers*3/10), int(perServer*float64(servers))
 				return cfg.Load.Check()
 			}
 			bench.SpareTheCollector()
@@ -76,7 +76,7 @@ half of --for later. The return is when fewer than --down are silent.`,
 	f.DurationVar(&cfg.For, "for", 40*time.Second, "how long they stay away")
 	f.DurationVar(&cfg.Patience, "give-up", 3*time.Minute, "how long to wait for trust after their return")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "chooses the servers")
-	f.IntVar(&perServer, "rate-per-server", 20, "operations a second, for each server in the union")
+	f.Float64Var(&perServer, "rate-per-server", 20, "operations a second, for each server in the union")
 	f.DurationVar(&cfg.Load.Duration, "duration", 20*time.Second, "how long to measure the calm union")
 	f.StringVar(&dir, "dir", "", "measure the union that runs there, while you make the faults")
 	f.IntVar(&cfg.Load.Keys, "keys", 0, "keys stored beforehand (default as for bench)")
