@@ -54,16 +54,16 @@ func (u *Union) KillAll(servers []string) error { return each(servers, u.Kill) }
 
 // StartAll is Start for many servers, which load their disks at the same time.
 func (u *Union) StartAll(servers []string) error {
-	err := each(servers, func(server string) error {
-		return u.faultOn(server, func(n *node) error {
-			if n.run.alive() {
-				return nil
+	for i, server := range servers {
+		err := u.faultOn(server, func(n *node) error {
+			if err := stagger(u.ctx, i); err != nil || n.run.alive() {
+				return err
 			}
 			return u.launch(n)
 		})
-	})
-	if err != nil {
-		return err
+		if err != nil {
+			return err
+		}
 	}
 	return each(servers, u.Start)
 }

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 )
@@ -139,6 +140,16 @@ func (u *Union) planGateway(m *charter.Member, program string) error {
 	n.command = append(n.command, "--etcd", n.etcd, "--http", n.address)
 	u.gateways = append(u.gateways, n)
 	return nil
+}
+
+// stagger waits for the turn of one of many launches. Hundreds of servers that start
+// and hold their elections at once would swamp the machine.
+func stagger(ctx context.Context, turn int) error {
+	const atOnce = 64
+	if turn < atOnce {
+		return nil
+	}
+	return sleep(ctx, time.Second/time.Duration(runtime.NumCPU()))
 }
 
 // launch starts a new run of a node.

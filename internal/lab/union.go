@@ -90,8 +90,8 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	if u.network, err = newNetwork(u.ctx, u.Directory, cfg.RTT); err != nil {
 		return err
 	}
-	for _, n := range slices.Concat(u.servers, u.gateways) {
-		if err := u.launch(n); err != nil {
+	for i, n := range slices.Concat(u.servers, u.gateways) {
+		if err := cmp.Or(stagger(ctx, i), u.launch(n)); err != nil {
 			return err
 		}
 	}
