@@ -62,15 +62,17 @@ func (s *Session) amended() {
 		q.witness = s.witnessOf(q)
 		q.witness.queues = append(q.witness.queues, q)
 	}
+	// A witness that has changed seats must not count twice.
+	for _, q := range moved {
+		q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+			if h.confirmedBy == q.witness.id {
+				s.await(&q.sighted.queues[1-q.which], h)
+			}
+			return h.confirmedBy == q.witness.id
+		})
+	}
 }
 
-// witnessOf returns who should now compare a queue. A resident keeps its own whichever
-// seats it and the stream's server have, or its word could count twice.
 func (s *Session) witnessOf(q *queue) *server {
-	t := q.sighted
-	residents := s.charter().Residents(t.stream.Shard, t.stream.Server)
-	if t.queues[0].witness.id == residents[1] || t.queues[1].witness.id == residents[0] {
-		return s.server(residents[1-q.which])
-	}
-	return s.server(residents[q.which])
+	return s.server(s.charter().Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
 }

@@ -60,9 +60,10 @@ type held struct {
 	position    uint64
 	print       frame.Print
 	entry       []byte
-	left        int      // witnesses
-	accepted    bool     // the client acted on it
-	unconfirmed [2]uint8 // verdicts, by witness
+	left        int        // witnesses
+	confirmedBy charter.ID // the first of them
+	accepted    bool       // the client acted on it
+	unconfirmed [2]uint8   // verdicts, by witness
 }
 
 // sighted is the receipts of one stream that wait for each of its witnesses.
@@ -350,7 +351,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				}
 				confirmed := len(rest) > 0 && rest[0] == h
 				if confirmed {
-					rest = rest[1:]
+					rest, h.confirmedBy = rest[1:], v.id
 				}
 				return confirmed
 			})

@@ -84,13 +84,20 @@ func startServer(p *process) {
 func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	d.replicas[shard] = r
 	foreseen := d.w.foresee(r, state, in)
+	lacked := d.behind && in.Message != nil && in.Message.Type == replica.Voucher && !r.View().Peers[third(in)].Vouched
 	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
 	if err == nil {
+		if lacked && r.View().Peers[third(in)].Vouched {
+			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the one that shared them")
+		}
 		d.w.stepped(d.member, shard, r, in, outputs)
 		d.w.releasing(d.member, shard, in, outputs, foreseen)
 	}
 	return outputs, err
 }
+
+// third returns the seat that neither sends nor receives a message.
+func third(in *replica.Input) replica.Seat { return replica.NoSeat - in.Seat - in.Message.Seat }
 
 func (d *driver) failed(err error) {
 	if d.rogue {
