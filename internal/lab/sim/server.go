@@ -88,7 +88,7 @@ func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State,
 	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
 	if err == nil {
 		if lacked && r.View().Peers[third(in)].Vouched {
-			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the one that shared them")
+			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them")
 		}
 		d.w.stepped(d.member, shard, r, in, outputs)
 		d.w.releasing(d.member, shard, in, outputs, foreseen)
