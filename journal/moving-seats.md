@@ -24,6 +24,10 @@ shard would be a replica short for as long as an hour's log takes to replay.
 could then be on one stayer only, and a single lost disk would lose them. Now the leader adds an entry that the leaver
 is never sent, and certifies once the other stayer has committed that.
 
+**The leaver does not quit.** At first it fell silent once it knew of its move. But it can be elected while the entry
+is uncommitted, and commit it with one stayer. The other then followed it for ever; and if the first lost its disk, its
+floor was on the leaver alone. Now only the stayers part from it, each once it is at its floor ([simulator.md](simulator.md)).
+
 **A move is no waiver.** It needs a commit, so a shard that waits for an absent server's voucher cannot move that
 server's seat. That is on purpose: the absent disk may hold the only copy of a write.
 

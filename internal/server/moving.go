@@ -70,7 +70,8 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 	c, most := s.n.charter(), settled
 	for seat := range s.roster.Seats {
 		u := s.urgency(seat, now)
-		if u <= most {
+		// Among equals a suspect goes first, as it could stall the other's move.
+		if u < most || u == settled || u == most && s.n.trusts(s.roster.Seats[seat]) {
 			continue
 		}
 		wanted := 1

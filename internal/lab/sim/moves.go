@@ -51,6 +51,17 @@ func (w *world) learn(p *process) {
 	}
 }
 
+// vacating reports whether a replica is the first seen to have committed a move.
+func (w *world) vacating(r *replica.Replica) bool {
+	move := r.Vacating()
+	if move == nil || w.seen.vacated[shardIndex{move.Shard, move.From.Number}] != nil {
+		return false
+	}
+	w.seen.vacated[shardIndex{move.Shard, move.From.Number}] = move
+	w.logf("shard %d vacates seat %d of %v for %s", move.Shard, move.Seat, move.From, w.member(move.To))
+	return true
+}
+
 func (w *world) moved(move charter.Move) {
 	w.logf("shard %d moves from %v to %v", move.Shard, move.From, move.Next().Seats)
 	switch leaver := w.member(move.From.Seats[move.Seat]); {

@@ -202,10 +202,8 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 	}
 	v := r.View()
 	w.enacted(shard, v.Enacted)
-	if move := r.Vacating(); move != nil && w.seen.vacated[shardIndex{shard, move.From.Number}] == nil {
-		w.seen.vacated[shardIndex{shard, move.From.Number}] = move
-		w.logf("shard %d vacates seat %d of %v for %s", shard, move.Seat, move.From, w.member(move.To))
-		w.waylay(move)
+	if w.vacating(r) {
+		w.waylay(r.Vacating())
 	}
 	if spring := m.onVouched[shard]; spring != nil && !v.Waiting {
 		delete(m.onVouched, shard)

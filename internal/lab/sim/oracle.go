@@ -146,6 +146,9 @@ func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
 		head = head.Next(wire.Sum(entry))
 		o.logged[link{at, head.Hash}] = truthful
 	}
+	if truthful {
+		w.vacating(r)
+	}
 }
 
 // A tappedDisk lets the oracle read a rogue's log before any of it is deleted.
