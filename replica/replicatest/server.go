@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -26,6 +28,16 @@ func (s *Server) Prompt(p replica.Prompt, seat replica.Seat) {
 // Serve logs clients' requests.
 func (s *Server) Serve(requests ...replica.Request) {
 	s.step(&replica.Input{Kind: replica.KindRequests, Requests: requests}, 0)
+}
+
+// Vacate logs a move of a seat, with both other seats' consent.
+func (s *Server) Vacate(seat replica.Seat) {
+	c := s.shard.Charter()
+	m := charter.Move{Shard: s.shard.ID, From: c.Roster(s.shard.ID), Seat: int(seat), To: c.Outside(s.shard.ID)[0]}
+	for i, id := range m.Stayers() {
+		m.Signatures[i] = s.shard.Signer(id).Sign(keys.ForConsent, m.Digest())
+	}
+	s.step(&replica.Input{Kind: replica.KindMove, Move: &m}, 0)
 }
 
 // Restart starts a new incarnation from nothing but the chain.
