@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -62,6 +63,11 @@ func (r *Replica) Shuns(seat Seat) bool { return r.peers[seat].shunned }
 
 // Current returns the incarnation whose messages count for a seat.
 func (r *Replica) Current(seat Seat) chain.Incarnation { return r.peers[seat].current }
+
+// Displaced reports whether an incarnation of a seat has lately been replaced by another.
+func (r *Replica) Displaced(seat Seat, incarnation chain.Incarnation) bool {
+	return slices.Contains(r.peers[seat].displaced, incarnation)
+}
 
 // Within reports whether everything in r's state and log is in other's too.
 func (r *Replica) Within(other *Replica) bool {

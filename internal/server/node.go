@@ -286,6 +286,7 @@ func (n *Node) Tick() {
 			s.truncate(now)
 			s.planMove(now)
 			s.compareWithFellows(now)
+			s.warnOfDisplaced(now)
 		}
 		n.forgetPeers(now)
 		n.log.DropSeals()

@@ -32,6 +32,7 @@ type peer struct {
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
 	complaints
+	displacement
 
 	challenged bool // with a message that it left unanswered
 	asks       []*frame.SnapshotAsk
