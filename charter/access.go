@@ -76,9 +76,6 @@ func (t *terms) firmNamed(name string) (Firm, bool) {
 	return Firm(max(i, 0)), i >= 0
 }
 
-// Access returns the access rules in force.
-func (c *Charter) Access() []Rule { return slices.Clip(c.access.list) }
-
 // May reports whether a client may write, or else read, a key. The rule with the
 // longest matching prefix decides, and a key that matches none is open to all.
 // Whoever is not an active client may do nothing.

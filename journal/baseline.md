@@ -29,7 +29,7 @@ Three runs of 5a79cfa, which differs only in code for lost logs, were taken in t
 (462 to 487 µs) but read p99s of 85.7, 44.3 and 52.7 ms. So 40,000 a second is at the edge of the 50 ms limit, not
 safely within it: about **2,100 operations a second for each server core**.
 
-That is a fifth of the customer's peak, and dearer than etcd. Nothing has been tuned.
+That is a fifth of the peak that we aim for, and dearer than etcd. Nothing has been tuned.
 
 ## Since then
 

@@ -21,7 +21,7 @@ lab's named rogues nor the simulator had found them, since all of those sign whe
 | Challenge with a long-released receipt, after two disks were replaced | An honest server suspected for good | Cleared, by releases that residents lodge with outside witnesses |
 
 A second reviewer then attacked those fixes (a9a359b), and confirmed eight variations by test. We had mended each
-attack, and not its kind. `internal/server/attacks_test.go` holds attacks from both rounds.
+attack, and not its kind. `attacks_test.go`, `inventions_test.go` and `framing_test.go` in `internal/server` hold attacks from both rounds.
 
 | The variation | The gap | Now |
 |---|---|---|
@@ -47,7 +47,7 @@ positions, might remove the class, at 32 bytes a message.
 
 This one cannot be proven: the true history is gone, and nothing that a server signs about time can be held against it.
 
-- **Keep every reply's hash for ever.** 20 bytes a reply is 330 GB a day for each witness role at the customer's peak
+- **Keep every reply's hash for ever.** 20 bytes a reply is 330 GB a day for each witness role at the intended peak
   (arithmetic), and shows only that the receipt differs, not that the server signed the other.
 - **Have each request commit to a recent authenticator.** A client has none for a stream that it meets for the first time.
 - **Detect it afterwards.** Kept, as the verdict `TooLate`, but by then the client has acted.

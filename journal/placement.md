@@ -11,7 +11,7 @@ firm could grind one until it got the witnesses it wanted.
 
 Set aside on paper, and not built:
 
-- **Hashing each shard to servers.** At the customer's size a server has 25 seats, and so up to 50 peers
+- **Hashing each shard to servers.** At the intended size a server has 25 seats, and so up to 50 peers
   (arithmetic). Loads are even only on average.
 - **Fixed trios.** Two peers each, but a failed server's work lands on just those two, and the number of
   servers must divide by three.

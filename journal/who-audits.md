@@ -3,7 +3,7 @@
 ## The problem
 
 PeerReview (Haeberlen, Kouznetsov and Druschel, SOSP 2007) has each witness download a server's whole log and keep a
-copy of its state. The customer allows auditing 10% of the data traffic. At its load a shard sees only 95 operations a
+copy of its state. Auditing may cost 10% of the data traffic. At the intended load a shard sees only 95 operations a
 second, so nothing can be saved by batching within a shard.
 
 ## Options

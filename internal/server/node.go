@@ -7,15 +7,15 @@
 //
 // A write's way through a Node: Handle queues it (clients.go). Seal steps the
 // reference, which logs the input and its outputs (shard.go); signs everything
-// that the moment produced (outbox.go); and commits it as one batch. The batch's
-// frames leave only once it is on disk (R5). Audit then replays what the other
-// replicas sent meanwhile.
+// that the moment produced (messages.go, outbox.go); and commits it as one batch. The
+// batch's frames leave only once it is on disk (drive.go, R5). A follower's
+// acknowledgement waits for its witness to replay the leader that far, and Audit
+// replays the rest (witnessing.go).
 package server
 
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -149,59 +149,6 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 
 func (n *Node) charter() *charter.Charter { return n.Checker.Charter() }
 
-// claimDisk refuses a disk that belongs to another server or another union.
-func (n *Node) claimDisk() error {
-	row := []byte{storage.RowOwner}
-	owner := fmt.Sprintf("%s of union %s", n.charter().Member(n.signer.Member).Name, n.charter().Union())
-	found, err := n.Disk.Get(row)
-	if err == nil && found != nil && string(found) != owner {
-		return fmt.Errorf("the data directory belongs to server %s, not to %s: check --data, --key and --charter", found, owner)
-	}
-	n.Disk.Set(row, []byte(owner))
-	return err
-}
-
-func (n *Node) openWitness() error {
-	var files [][]byte
-	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
-		files = append(files, append([]byte(nil), file...))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	n.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
-	}, files)
-	n.witness, err = witness.New(witness.Config{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
-		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
-		Reachable: n.reaches,
-		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
-	})
-	if err == nil {
-		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
-	}
-	return err
-}
-
-// world is the Node as its witness and its docket see it.
-type world struct {
-	witness.Host
-	n *Node
-}
-
-func (w world) Send(to transport.Peer, f frame.Frame) { w.n.send(to, f) }
-
-type shelf struct{ n *Node }
-
-func (s shelf) Keep(id string, file []byte) {
-	s.n.Disk.Set(append([]byte{storage.RowEvidence}, id...), file)
-	s.n.wrote = true
-}
-
-func (s shelf) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
-
 // fail stops the Node: it signs nothing more, and Seal returns the error.
 func (n *Node) fail(err error) {
 	if n.err == nil {
@@ -327,48 +274,4 @@ func (n *Node) Seal() (Batch, error) {
 		f()
 	}
 	return Batch{Synced: synced, Frames: frames}, nil
-}
-
-// auditBudget is how many inputs are replayed between two looks at the network.
-const auditBudget = 256
-
-// Audit replays some of the feeds that have arrived, and reports whether more wait.
-func (n *Node) Audit() (more bool) {
-	if more = n.err == nil && n.witness.Replay(auditBudget); !more {
-		n.caughtUpAt = n.Host.Now()
-	}
-	return more
-}
-
-// Status returns the server's account of itself.
-func (n *Node) Status(round uint64) *frame.Status {
-	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Charter: n.charter().Hash(), Summary: n.docket.Summary()}
-	status.CPU, status.Sent = n.Usage()
-	status.Detained = uint64(n.docket.Detained())
-	if n.Space != nil {
-		status.DiskFree, status.DiskSize = n.Space()
-	}
-	status.AuditLag = n.witness.Lag(n.reaches)
-	for _, s := range n.shards {
-		if !s.seated {
-			continue
-		}
-		if !s.recovered {
-			status.Recovering++
-		}
-		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
-			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0]})
-		}
-		if v := s.replica.View(); v.Waiting {
-			status.Waiting++
-			for i := range s.fellows {
-				if f := &s.fellows[i]; !v.Peers[f.seat].Vouched && len(status.Waits) < frame.MaxWaits {
-					status.Waits = append(status.Waits, frame.Wait{Shard: s.id, For: f.peer.id})
-				}
-			}
-		} else if v.Lead == s.seat && (s.followed(&v, 0) || s.followed(&v, 1)) {
-			status.Leads++
-		}
-	}
-	return status
 }

@@ -60,7 +60,7 @@ func (n *Node) released(releases []evidence.Release) {
 	}
 }
 
-func (s *shard) addRelease(release evidence.Release) (news bool) {
+func (s *shard) addRelease(release evidence.Release) (added bool) {
 	incarnation := release.Stream.Incarnation
 	if _, _, known := s.log.Span(incarnation); !known {
 		return false

@@ -30,16 +30,6 @@ type Bench struct {
 	observer *client.Client
 }
 
-// Run measures the running union in a directory once.
-func Run(ctx context.Context, dir *lab.Directory, cfg Config) (*Report, error) {
-	b, err := Open(ctx, dir, cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer b.Close()
-	return b.Measure(ctx)
-}
-
 // Open connects to the running union in a directory, and stores the keys.
 func Open(ctx context.Context, dir *lab.Directory, cfg Config) (*Bench, error) {
 	b := &Bench{dir: dir}

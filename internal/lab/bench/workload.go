@@ -31,7 +31,7 @@ func (k kind) String() string { return [...]string{"get", "insert", "put", "swap
 // A Mix is the percentage of gets, inserts, puts and compare-and-swaps.
 type Mix [4]int
 
-// PeakMix is the customer's busiest hour.
+// PeakMix is the busiest hour of the load that Ledgerwatch is built for.
 var PeakMix = Mix{get: 79, insert: 11, put: 5, swap: 5}
 
 // ParseMix reads a mix written like "79,11,5,5".

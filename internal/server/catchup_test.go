@@ -1,0 +1,92 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The honest faults that look most like attacks.
+
+func TestWipedFollowerCatchesUpBySnapshot(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string]func(*union){
+		"of a leader that has its whole log": func(*union) {},
+		"of a leader that restarted before its retained log": func(u *union) {
+			u.start(u.seats[0], u.backup(0), 7)
+			opened := u.head(0).Position
+			u.expectHealth()
+			u.writeMuch()
+			u.await(10*shortRetention, "the restart is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > opened })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			u.writeMuch()
+			if history(u); u.view(0).Base == 0 {
+				t.Fatal("the leader still has every entry, so it would send no snapshot")
+			}
+			u.start(u.seats[2], storage.NewMemory(), 8)
+			u.expectHealth()
+
+			// With seat 1 cut off, the follower serves the truth from its own copy.
+			u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] || to == u.seats[1] }
+			u.shard(0).prompt(replica.Transfer, 2)
+			u.await(patience, "the follower leads", func() bool { return u.view(2).Lead == 2 })
+			u.expectTruth()
+		})
+	}
+}
+
+func TestServerRestoredFromABackupLeadsAgain(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"recent": 2 * time.Second, "older than retention": 5 * shortRetention} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			u.put(theKey, "outdated")
+			backup := u.backup(0)
+			u.writeMuch()
+			u.put(theKey, truth)
+			u.run(age)
+			u.expectTruth() // a reply that is lost with the disk
+			u.start(u.seats[0], backup, 7)
+			u.expectHealth()
+		})
+	}
+}
+
+func TestWitnessCutOffUnderLoadCatchesUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.everyMoment = func() {
+		op := session.Op{Kind: replica.Get, Key: []byte(theKey)}
+		if u.now%(200*time.Millisecond) == 0 {
+			op = session.Op{Kind: replica.Put, Key: fmt.Append(nil, "other ", u.now), Value: []byte("v")}
+		}
+		if u.now%(50*time.Millisecond) == 0 {
+			u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err) })
+		}
+	}
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[2] || to == u.seats[2] }
+	u.run(2 * time.Minute)
+	u.intercept = nil
+
+	// Challenges that went unanswered during the cut need a moment. After that nobody is suspected.
+	u.await(patience, "all are trusted", u.allTrusted)
+	for end := u.now + promised/2; u.now < end; u.step() {
+		if !u.heldAs(0, witness.Trusted) || !u.heldAs(1, witness.Trusted) || !u.heldAs(2, witness.Trusted) {
+			t.Fatalf("a server is suspected while the witness catches up\n%s", u)
+		}
+	}
+	u.everyMoment = nil
+	u.expectHealth()
+}

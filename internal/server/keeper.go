@@ -1,0 +1,46 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// keeper is the shard's records as its own replica uses them.
+type keeper struct {
+	*storage.State
+	shard *shard
+	// The values beside the input being stepped. There are none in a replay after
+	// a restart, which finds them stored.
+	requests []replica.Request
+	values   [][]byte
+	next     int
+}
+
+// Appended stores the value of a write. Writes enter the log in their input's order.
+func (k *keeper) Appended(index uint64, put *replica.Request) {
+	k.Expect(put.Key, false)
+	for ; k.next < len(k.requests); k.next++ {
+		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
+			k.PutValue(index, k.values[k.next])
+			return
+		}
+	}
+}
+
+// Rooted stores a root.
+func (k *keeper) Rooted(index uint64, root wire.Hash) error { return k.Keep(index, root) }
+
+// Discarded gives up the records. Those that the log still needs go when it does.
+func (k *keeper) Discarded() error {
+	k.shard.snapshot, k.shard.sweepNext, k.shard.sweptTo = snapshot{}, 0, 0
+	return k.Reset()
+}
+
+func (s *shard) value(index uint64) []byte {
+	value, err := s.state.Value(index)
+	if err != nil {
+		s.n.fail(err)
+	}
+	return value
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// claimDisk refuses a disk that belongs to another server or another union.
+func (n *Node) claimDisk() error {
+	row := []byte{storage.RowOwner}
+	owner := fmt.Sprintf("%s of union %s", n.charter().Member(n.signer.Member).Name, n.charter().Union())
+	found, err := n.Disk.Get(row)
+	if err == nil && found != nil && string(found) != owner {
+		return fmt.Errorf("the data directory belongs to server %s, not to %s: check --data, --key and --charter", found, owner)
+	}
+	n.Disk.Set(row, []byte(owner))
+	return err
+}
+
+func (n *Node) openShard(id charter.Shard) (err error) {
+	s := &shard{n: n, id: id, routes: map[route]transport.Peer{}}
+	s.state.shard = s
+	if s.state.State, err = n.store.State(id); err != nil {
+		return err
+	}
+	if s.log, err = n.log.Add(id); err != nil {
+		return err
+	}
+	s.reseat(n.charter().Roster(id))
+	n.shards, n.byShard[id] = append(n.shards, s), s
+	if err := s.recover(); err != nil {
+		return err
+	}
+	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, arrival{})
+	s.keepUp()
+	return nil
+}
+
+// recover replays the last segment. The stream is the Raft log: there is no other.
+func (s *shard) recover() error {
+	gate, err := replica.NewGate(s.n.Checker, s.id, s.n.signer.Member)
+	if err != nil {
+		return err
+	}
+	if s.log.Head.Position == 0 {
+		s.replica = replica.New(gate)
+		return nil
+	}
+	start, end, _ := s.log.SegmentAt(s.log.Head.Position)
+	entries, _, err := storage.ReadSegment(s.n.Disk, s.id, start, end.Position)
+	if err != nil {
+		return err
+	}
+	var due []replica.Output
+	s.replica, due, err = replica.Restore(&s.state, gate, start.Position, entries[0])
+	for i := 1; i < len(entries) && err == nil; i++ {
+		var in *replica.Input
+		if len(due) > 0 {
+			if !bytes.Equal(entries[i], due[0].Entry) {
+				err = fmt.Errorf("position %d does not replay", start.Position+uint64(i))
+			}
+			due = due[1:]
+		} else if in, err = replica.ParseInput(entries[i]); err == nil {
+			due, err = s.replica.Step(&s.state, in)
+		}
+	}
+	if err == nil && len(due) > 0 {
+		err = errors.New("it ends within a step")
+	}
+	if err != nil {
+		return fmt.Errorf("the log cannot be continued, so nothing will be signed on it; start with an empty data directory: %w", err)
+	}
+	return nil
+}

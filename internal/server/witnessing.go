@@ -1,0 +1,64 @@
+package server
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A Node's witness and docket are given its clock, its outbox and its disk.
+
+func (n *Node) openWitness() error {
+	var files [][]byte
+	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
+		files = append(files, append([]byte(nil), file...))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	n.docket = witness.NewDocket(witness.DocketConfig{
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
+	}, files)
+	n.witness, err = witness.New(witness.Config{
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
+		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
+		Reachable: n.reaches,
+		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
+	})
+	if err == nil {
+		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
+	}
+	return err
+}
+
+// world is the Node as its witness and its docket see it.
+type world struct {
+	witness.Host
+	n *Node
+}
+
+func (w world) Send(to transport.Peer, f frame.Frame) { w.n.send(to, f) }
+
+type shelf struct{ n *Node }
+
+func (s shelf) Keep(id string, file []byte) {
+	s.n.Disk.Set(append([]byte{storage.RowEvidence}, id...), file)
+	s.n.wrote = true
+}
+
+func (s shelf) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
+
+// auditBudget is how many inputs are replayed between two looks at the network.
+const auditBudget = 256
+
+// Audit replays some of the feeds that have arrived, and reports whether more wait.
+func (n *Node) Audit() (more bool) {
+	if more = n.err == nil && n.witness.Replay(auditBudget); !more {
+		n.caughtUpAt = n.Host.Now()
+	}
+	return more
+}
