@@ -40,7 +40,7 @@ func (u *Union) Await(ctx context.Context, check func() error) error {
 			u.log.Info("still waiting", "because", complaint)
 			reminded = time.Now()
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := Sleep(ctx, pollEvery); err != nil {
 			return fmt.Errorf("stopped waiting (%w): %w", err, complaint)
 		}
 	}
@@ -102,21 +102,11 @@ func (u *Union) AwaitTrusted(ctx context.Context) error {
 }
 
 func (u *Union) awaitViews(ctx context.Context, check func(View) error) error {
-	return u.Await(ctx, func() error {
-		for _, g := range u.Manifest().Gateways {
-			v, err := g.View(ctx)
-			if err == nil {
-				err = check(v)
-			}
-			if err != nil {
-				return fmt.Errorf("at the gateway of %s: %w", g.Firm, err)
-			}
-		}
-		return nil
-	})
+	return u.Await(ctx, func() error { return CheckViews(ctx, u.Manifest().Gateways, check) })
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
+// Sleep waits for so long, or returns the error of a context that ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
 		return nil

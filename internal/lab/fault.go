@@ -136,7 +136,7 @@ func (u *Union) SetCuts(wanted ...Cut) error {
 		if err := u.network.apply(cuts...); err != nil {
 			return err
 		}
-		return sleep(u.ctx, routesSettle)
+		return Sleep(u.ctx, routesSettle)
 	})
 }
 
@@ -150,7 +150,7 @@ func (u *Union) Rogue(server, behaviour string) error {
 		if err := replaceFile(u.OrdersFile(server), []byte(behaviour+"\n"), 0o644); err != nil {
 			return err
 		}
-		return sleep(u.ctx, ordersSettle)
+		return Sleep(u.ctx, ordersSettle)
 	})
 }
 

@@ -54,6 +54,20 @@ func (g Gateway) Call(ctx context.Context, method, path string, body []byte) ([]
 // View returns the gateway's status.
 func (g Gateway) View(ctx context.Context) (View, error) { return fetch[View](ctx, g, "/v1/status") }
 
+// CheckViews returns the first fault that check finds with any of the gateways' views.
+func CheckViews(ctx context.Context, gateways []Gateway, check func(View) error) error {
+	for _, g := range gateways {
+		v, err := g.View(ctx)
+		if err == nil {
+			err = check(v)
+		}
+		if err != nil {
+			return fmt.Errorf("at the gateway of %s: %w", g.Firm, err)
+		}
+	}
+	return nil
+}
+
 // Evidence returns the gateway's list of evidence.
 func (g Gateway) Evidence(ctx context.Context) ([]client.Evidence, error) {
 	return fetch[[]client.Evidence](ctx, g, "/v1/evidence")

@@ -149,7 +149,7 @@ func stagger(ctx context.Context, turn int) error {
 	if turn < atOnce {
 		return nil
 	}
-	return sleep(ctx, time.Second/time.Duration(runtime.NumCPU()))
+	return Sleep(ctx, time.Second/time.Duration(runtime.NumCPU()))
 }
 
 // launch starts a new run of a node.

@@ -23,7 +23,7 @@ func listen(ctx context.Context, handle func(net.Conn)) (address string, err err
 		for ctx.Err() == nil {
 			c, err := l.Accept()
 			if err != nil {
-				_ = sleep(ctx, pollEvery) // out of files, or closed
+				_ = Sleep(ctx, pollEvery) // out of files, or closed
 				continue
 			}
 			go func() {

@@ -175,7 +175,7 @@ func (u *Union) awaitListening(n *node) error {
 		if err == nil {
 			return c.Close()
 		}
-		if sleep(ctx, pollEvery) != nil {
+		if Sleep(ctx, pollEvery) != nil {
 			return fmt.Errorf("%s does not listen yet (%w): see %s", n.name, err, u.LogFile(n.name))
 		}
 	}

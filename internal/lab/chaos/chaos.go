@@ -34,7 +34,7 @@ func Run(ctx context.Context, union lab.Config, load Load, duration time.Duratio
 	schedule := Schedule(u.Charter, load.Seed, duration)
 	began := time.Now()
 	made, err := inflict(ctx, u, schedule, trial.Note)
-	sleep(ctx, duration-time.Since(began))
+	_ = lab.Sleep(ctx, duration-time.Since(began))
 	report := trial.Judge(ctx)
 	report.Faults = made
 	report.fail("the faults", err)
@@ -59,6 +59,6 @@ func Watch(ctx context.Context, dir *lab.Directory, load Load, duration time.Dur
 		return nil, err
 	}
 	defer trial.Close()
-	sleep(ctx, duration)
+	_ = lab.Sleep(ctx, duration)
 	return trial.Judge(ctx), ctx.Err()
 }

@@ -50,7 +50,7 @@ func inflict(ctx context.Context, u *lab.Union, schedule []Fault, note func(stri
 	start := time.Now()
 	for i := range schedule {
 		f := &schedule[i]
-		if !sleep(ctx, f.At-time.Since(start)) || u.Crashes() != nil {
+		if lab.Sleep(ctx, f.At-time.Since(start)) != nil || u.Crashes() != nil {
 			break
 		}
 		running.Go(func() {
@@ -68,16 +68,16 @@ func (s *storm) run(ctx context.Context, f *Fault) {
 	switch kind {
 	case Cut, Mute, Deafen:
 		s.check(s.cut(f, true))
-		sleep(ctx, f.For)
+		_ = lab.Sleep(ctx, f.For)
 		s.check(s.cut(f, false))
 	case Pause:
 		s.each(f, func(v *victim) error { v.paused++; return s.settle(v) })
-		sleep(ctx, f.For)
+		_ = lab.Sleep(ctx, f.For)
 		s.each(f, func(v *victim) error { v.paused--; return s.settle(v) })
 	case Flap:
 		for i := range time.Duration(4) {
 			s.each(f, func(v *victim) error { return errors.Join(u.Kill(v.name), s.settle(v)) })
-			sleep(ctx, f.For>>(7-2*i))
+			_ = lab.Sleep(ctx, f.For>>(7-2*i))
 		}
 	case Backup:
 		s.each(f, func(v *victim) (err error) {
@@ -92,7 +92,7 @@ func (s *storm) run(ctx context.Context, f *Fault) {
 			end = u.Stop
 		}
 		s.each(f, func(v *victim) error { v.down++; return end(v.name) })
-		sleep(ctx, f.For)
+		_ = lab.Sleep(ctx, f.For)
 		if (kind == Wipe || kind == Rollback) && !s.lose(ctx, f) {
 			kind = Kill
 		}
@@ -216,14 +216,4 @@ func (d *disks) claim(ctx context.Context, server string) error {
 	}
 	d.lost = append(d.lost, server)
 	return nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -156,7 +156,7 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 // await returns nil once check does, or its last complaint.
 func (t *Trial) await(ctx context.Context, check func() error) error {
 	for {
-		if err := check(); err == nil || !sleep(ctx, pollEvery) {
+		if err := check(); err == nil || lab.Sleep(ctx, pollEvery) != nil {
 			return err
 		}
 	}
@@ -202,7 +202,7 @@ func (t *Trial) trusting(ctx context.Context) error {
 			}
 		}
 	}
-	return t.views(ctx, func(v lab.View) error {
+	return lab.CheckViews(ctx, t.gateways, func(v lab.View) error {
 		for _, s := range v.Servers {
 			if s.State != "trusted" && !t.excused(s.Name) {
 				return fmt.Errorf("%s is %s", s.Name, s.State)
@@ -210,19 +210,6 @@ func (t *Trial) trusting(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-func (t *Trial) views(ctx context.Context, check func(lab.View) error) error {
-	for _, g := range t.gateways {
-		v, err := g.View(ctx)
-		if err == nil {
-			err = check(v)
-		}
-		if err != nil {
-			return fmt.Errorf("at the gateway of %s: %w", g.Firm, err)
-		}
-	}
-	return nil
 }
 
 // confirmed returns nil once witnesses have compared every receipt. One that escaped
@@ -239,7 +226,7 @@ func (t *Trial) confirmed(ctx context.Context) error {
 		})
 	}
 	err := t.await(ctx, func() error {
-		return t.views(context.WithoutCancel(ctx), func(v lab.View) error {
+		return lab.CheckViews(context.WithoutCancel(ctx), t.gateways, func(v lab.View) error {
 			if v.Receipts > 0 {
 				return fmt.Errorf("%d receipts are unconfirmed", v.Receipts)
 			}

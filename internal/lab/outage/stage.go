@@ -56,7 +56,7 @@ func (a awaited) begin(ctx context.Context) ([]string, error) {
 		if down := silent(a.poll(ctx)); len(down) >= a.Down {
 			return down, nil
 		}
-		if err := pause(ctx, lookEvery); err != nil {
+		if err := lab.Sleep(ctx, lookEvery); err != nil {
 			return nil, err
 		}
 	}

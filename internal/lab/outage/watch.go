@@ -52,7 +52,7 @@ func (w *watch) run(ctx context.Context) (err error) {
 	w.log.Info("the outage has begun", "servers", len(w.down))
 	r.Down = len(w.down)
 	began := time.Now()
-	if err := pause(ctx, w.For/2); err != nil {
+	if err := lab.Sleep(ctx, w.For/2); err != nil {
 		return err
 	}
 	if err := w.Inflict(ctx, lab.Fault{Action: "rogue", Server: Rogue, Behaviour: behaviour}); err != nil {
@@ -70,7 +70,7 @@ func (w *watch) run(ctx context.Context) (err error) {
 			suspected, _ := w.lookAtGateways(ctx)
 			r.Suspected = max(r.Suspected, suspected)
 		}
-		if err := pause(ctx, lookEvery); err != nil {
+		if err := lab.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
 		returned = time.Now()
@@ -122,7 +122,7 @@ func (w *watch) awaitClear(ctx context.Context, returned time.Time) error {
 				told = now
 			}
 		}
-		if err := errors.Join(pause(ctx, lookEvery), w.stage.crashes()); err != nil {
+		if err := errors.Join(lab.Sleep(ctx, lookEvery), w.stage.crashes()); err != nil {
 			return err
 		}
 	}
@@ -224,12 +224,3 @@ func (w *watch) judgeProof(ctx context.Context) error {
 }
 
 func tenths(d time.Duration) float64 { return math.Ceil(10*d.Seconds()) / 10 }
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
