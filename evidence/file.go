@@ -22,6 +22,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -112,7 +113,12 @@ func Open(c *charter.Charter, file []byte) (Item, *charter.Charter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if c, err = c.Moved(moves...); err != nil {
+	c, err = c.Moved(moves...)
+	// Those that the charter passes over count too, or damage would show with one copy of it and not another.
+	for i := 0; i < len(moves) && err == nil; i++ {
+		err = c.CheckMove(&moves[i], keys.ForMoved)
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("the file is damaged, or needs amendments that this charter lacks: %w", err)
 	}
 	return item, c, nil

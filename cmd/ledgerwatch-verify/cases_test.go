@@ -385,6 +385,7 @@ func (s *suite) amendments() {
 	moves := moved.Moves(s.ID)
 	moves[1].Signatures[1] = moves[1].Signatures[0]
 	basic(s.add("fork-move-one-consent", withMoves(moves), invalid("lacks the consent"), "one stayer has not consented"), amended, "guilty")
+	basic(s.again("fork-move-one-consent", "charter-moved.json", invalid("lacks the consent"), "the same, when the charter has the true move"), "charter-moved.json", "guilty")
 	moves[1].Seat = charter.Seats
 	s.add("fork-move-malformed", withMoves(moves), invalid("out of range"), "a move of seat 3").Charter = amended
 	old := signer(c, s.leader.Member)
