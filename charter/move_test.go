@@ -77,12 +77,22 @@ func TestWaiverSupersedesALineInEitherOrder(t *testing.T) {
 }
 
 func TestWaiverMayKeepADrainingServer(t *testing.T) {
-	c := oneShard(t)
-	c = chartertest.Amended(c, chartertest.RotateKey(c, "s1"))
-	c = chartertest.Amended(c, chartertest.Waive(c, 0, seats{1, 4, 5}))
-	if wellPlaced(t, c); c.Seats(0) != (seats{1, 4, 5}) || c.Home(0) != (seats{6, 4, 5}) {
-		t.Errorf("seats %v, home %v", c.Seats(0), c.Home(0))
+	founded := oneShard(t)
+	for _, leave := range []charter.Change{drain("s1"), chartertest.RotateKey(founded, "s1")} {
+		c := chartertest.Amended(founded, leave)
+		c = chartertest.Amended(c, chartertest.Waive(c, 0, seats{1, 4, 5}))
+		if wellPlaced(t, c); c.Seats(0) != (seats{1, 4, 5}) || c.Home(0) != (seats{6, 4, 5}) {
+			t.Errorf("after %s: seats %v, home %v", leave.Kind, c.Seats(0), c.Home(0))
+		}
 	}
+}
+
+// consented returns a move as the log holds it, before it is certified.
+func consented(c *charter.Charter, m charter.Move) charter.Move {
+	for i, id := range m.Stayers() {
+		m.Signatures[i] = chartertest.KeyOf(c, id).Sign(keys.ForConsent, c.Union(), m.Digest())
+	}
+	return m
 }
 
 func TestInvalidMoves(t *testing.T) {
@@ -92,12 +102,14 @@ func TestInvalidMoves(t *testing.T) {
 		edit(&m)
 		return m
 	}
-	signed := func(id charter.ID, purpose keys.Purpose) charter.Move {
-		return bent(func(m *charter.Move) { m.Signatures[0] = chartertest.KeyOf(c, id).Sign(purpose, c.Union(), m.Digest()) })
+	signed := func(i int, id charter.ID, purpose keys.Purpose) charter.Move {
+		return bent(func(m *charter.Move) { m.Signatures[i] = chartertest.KeyOf(c, id).Sign(purpose, c.Union(), m.Digest()) })
 	}
 	for i, m := range []charter.Move{
 		chartertest.Move(c, 0, 0, 0), chartertest.Move(c, 0, 0, 1), chartertest.Move(c, 0, 0, 2), chartertest.Move(c, 0, 0, 8),
-		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12), signed(1, keys.ForMoved), signed(4, keys.ForMoved), signed(2, keys.ForConsent),
+		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12),
+		signed(0, 1, keys.ForMoved), signed(0, 4, keys.ForMoved), signed(0, 3, keys.ForMoved), signed(0, 2, keys.ForConsent),
+		signed(1, 1, keys.ForMoved), signed(1, 4, keys.ForMoved), signed(1, 3, keys.ForConsent), consented(c, chartertest.Move(c, 0, 0, 4)),
 		bent(func(m *charter.Move) { m.Signatures[1] = m.Signatures[0] }),
 		bent(func(m *charter.Move) { m.Seat = -1 }),
 		bent(func(m *charter.Move) { m.From.Number = math.MaxUint64 }),
@@ -123,6 +135,7 @@ func FuzzMove(f *testing.F) {
 	c := oneShard(f)
 	good := chartertest.Move(c, 0, 0, 4)
 	f.Add(good.Append(nil))
+	f.Add(new(consented(c, good)).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var m charter.Move
 		r := wire.NewReader(b)
@@ -130,7 +143,7 @@ func FuzzMove(f *testing.F) {
 			return
 		}
 		next, _ := c.Moved(m)
-		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckMove(&m, keys.ForMoved) == nil) && m.Digest() != good.Digest() {
+		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckMove(&m, keys.ForConsent) == nil) && m.Digest() != good.Digest() {
 			t.Error("accepted what nobody signed, or another spelling")
 		}
 	})

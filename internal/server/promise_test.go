@@ -122,10 +122,15 @@ func (u *union) expectNotBorneOut(reply *replica.Reply) {
 
 func TestReadAfterTheLastRoundIsNotBorneOut(t *testing.T) {
 	t.Parallel()
+	readAfterTheLastRound(t, 0)
+	readAfterTheLastRound(t, 2*time.Second) // by when the stream is signed to its end
+}
+
+func readAfterTheLastRound(t *testing.T, pause time.Duration) {
 	u := newUnion(t, longRetention)
 	reply, err := replica.ParseReply(u.receipt().Entry)
 	u.must(err)
-	u.run(2 * time.Second)
+	u.run(pause)
 	// The next read is fed to the follower, but its round is kept back.
 	u.part(0, 2)
 	before := u.intercept

@@ -39,23 +39,39 @@ func (w *watcher) pass(d time.Duration) (asks int) {
 	return asks
 }
 
-func TestAThousandServersArePolledInTurnUntilSomebodyLooks(t *testing.T) {
-	c, _ := chartertest.New(8, 1000, 1, 8)
+func newWatcher(t *testing.T, servers int) *watcher {
+	c, _ := chartertest.New(8, servers, 1, 8)
 	w := &watcher{now: time.Second, asked: map[charter.ID]int{}}
 	var err error
 	w.Session, err = New(Config{Checker: chain.NewChecker(c), Key: chartertest.Key("c1"), Host: w, Logger: slog.New(slog.DiscardHandler), Watch: true})
 	if err != nil {
 		t.Fatal(err)
 	}
-	const turn = (1000 + maxTurns - 1) / maxTurns
-	for range maxTurns {
-		if asks := w.pass(time.Second); asks == 0 || asks > turn {
+	return w
+}
+
+// takeTurns demands that every server is asked once in seven seconds, and at most so many in one.
+// The figures are those of docs/monitoring.md, so that a changed constant does not change the test.
+func (w *watcher) takeTurns(t *testing.T, most int) {
+	t.Helper()
+	for range 7 {
+		if asks := w.pass(time.Second); asks == 0 || asks > most {
 			t.Fatalf("%d asks in a second", asks)
 		}
 	}
-	if len(w.asked) != 1000 {
-		t.Fatalf("only %d servers had their turn", len(w.asked))
+	for _, id := range w.charter().Servers() {
+		if w.asked[id] != 1 {
+			t.Fatalf("server %d had %d turns", id, w.asked[id])
+		}
 	}
+}
+
+func TestASmallerUnionIsPolledSixteenAtATime(t *testing.T) { newWatcher(t, 112).takeTurns(t, 16) }
+
+func TestAThousandServersArePolledInTurnUntilSomebodyLooks(t *testing.T) {
+	const turn = 143
+	w := newWatcher(t, 1000)
+	w.takeTurns(t, turn)
 
 	w.mute = 500
 	w.Refresh()
@@ -66,7 +82,7 @@ func TestAThousandServersArePolledInTurnUntilSomebodyLooks(t *testing.T) {
 	if w.pass(TickEvery); !w.Refreshed() {
 		t.Error("it waits too long for the mute server")
 	}
-	for _, id := range c.Servers() {
+	for _, id := range w.charter().Servers() {
 		if _, age, reachable := w.StatusOf(id); reachable != (id != w.mute) || reachable && age > statusFor {
 			t.Errorf("server %d: reachable is %v, as of %v ago", id, reachable, age)
 		}

@@ -159,7 +159,13 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	t.Log("a server lies about a hostile key")
 	check(t, u.Rogue("s1", "wrong-value"))
 	use("h1", "s1 is exposed")
-	b.await("#shards", "None is short") // its seats are refilled
+	b.await("#shards", "None is short")
+	check(t, u.Await(ctx, func() error {
+		if held := u.Current(ctx).ShardsOf(u.Charter.Named("s1").ID); len(held) > 0 {
+			return fmt.Errorf("none is shown as short, but s1 still holds %v", held)
+		}
+		return nil
+	}))
 	b.await("tbody", "exposed")
 	b.inspect(origin, "exposed")
 	b.click("#evidence a")
