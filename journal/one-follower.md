@@ -21,7 +21,12 @@ and under Zipf's law many reads already shared a round. The gain is mostly at th
 
 **Resting feeds is dropped** (04503bc). We guessed that cache misses made replay dear, as each of a server's 750 replicas
 is cold when its turn comes, and that fewer, longer replays would mend that. Nothing measurable changed, and the audit
-lag rose from 2.5 s to 3.5 s. Not sending a feed with each reply stays: it took `audit_ratio` from 0.0625 to 0.0596.
+lag rose from 2.5 s to 3.5 s.
+
+**Not sending a feed with each reply is dropped too.** It took `audit_ratio` from 0.0625 to 0.0596, and we kept it at first,
+thinking that only acknowledgements wait for feeds. But a proof does too: it needs the input just before the false reply.
+A check from outside found that `lie-then-silent` now ended in suspicion and not in a proof, against R8.
+`TestLieInTheLastBatchBeforeACrashIsProven` now holds that in the short suite.
 
 **Not built.**
 

@@ -69,6 +69,9 @@ func (s *shard) reply(out *replica.Output) {
 	if out.Reply.Found() {
 		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
 	}
+	for i := range s.fellows { // or a lie in the last batch before a silence could not be proven (R8)
+		s.urge(&s.fellows[i])
+	}
 	s.n.outbox.add(to, &s.log.Last, item)
 }
 

@@ -9,9 +9,9 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A feed goes out with any message to that witness other than an acknowledgement, so
-// a leader's feed is always ahead of what it asks. A follower's goes to the other
-// follower with each acknowledgement. The rest waits, and shares its framing.
+// A feed goes out with any reply, and with any message to that witness other than an
+// acknowledgement, so a leader's feed is always ahead of what it says. A follower's goes
+// to the other follower with each acknowledgement. The rest waits, and shares its framing.
 const (
 	lazyFeed = 250 * time.Millisecond
 	// markAfter is how long a stream's end may go unsigned to a witness.

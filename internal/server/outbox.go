@@ -73,7 +73,7 @@ func (o *outbox) add(to transport.Peer, point *chain.Point, item frame.Item) pos
 }
 
 // seal signs all the parcels at once, and empties the outbox. Servers' frames
-// come before clients', since more replies wait on them.
+// come before clients', so that a reply's feed is on its way before the reply.
 func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
 	for _, due := range o.feeds {
 		if !due.fellow.due { // its seat has moved since
