@@ -34,4 +34,5 @@ A figure is measured unless it is marked as arithmetic.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [baseline.md](baseline.md): the figures that later versions are measured against.
-- [when-to-seal.md](when-to-seal.md): spacing seals.
+- [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
+- [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
