@@ -106,7 +106,10 @@ func (t *track) detain(detained bool) {
 	}
 	s := t.w.Docket.dossier(t.stream.Server)
 	if t.detained = detained; detained {
-		s.detained++
+		if s.detained++; s.detained == 1 {
+			t.w.Docket.Logger.Warn("a server is dragging out an audit, and is suspected until that ends",
+				"server", t.w.Docket.name(s.server), "shard", t.stream.Shard)
+		}
 	} else {
 		s.detained--
 	}
