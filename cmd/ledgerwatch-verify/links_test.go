@@ -1,7 +1,11 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +15,9 @@ const module = "quayside.example/ledgerwatch/"
 
 // pure lists the packages on which a verdict rests.
 var pure = []string{"wire", "keys", "charter", "chain", "trie", "replica", "evidence"}
+
+// impure matches the I/O, clocks and goroutines that the allowed imports would still let in.
+var impure = regexp.MustCompile(`\bfmt\.(Print|Scan)|\btime\.(Now|Since|Until|Sleep|After|Tick|New)|(?m)^\s*go \w`)
 
 func list(t *testing.T, args ...string) []string {
 	t.Helper()
@@ -27,7 +34,7 @@ func under(path string, roots ...string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return path == root || strings.HasPrefix(path, root+"/") })
 }
 
-// Both tests list what is allowed, so that a new dependency is a decision.
+// The next two tests list what is allowed, so that a new dependency is a decision.
 
 func TestLinksNoNetworkOrStorage(t *testing.T) {
 	libraries := []string{
@@ -63,5 +70,32 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 				t.Errorf("%s imports %s; if that does no I/O and reads no clock or randomness, list it here", name, path)
 			}
 		}
+		for _, file := range list(t, "-f", `{{join .GoFiles " "}}`, module+name) {
+			if use := impure.FindString(readFromRoot(t, name, file)); use != "" {
+				t.Errorf("%s/%s has %q", name, file, use)
+			}
+		}
 	}
+}
+
+func TestReadmeCountsTheLinesToTrust(t *testing.T) {
+	lines := 0
+	for _, name := range append([]string{"cmd/ledgerwatch-verify"}, pure...) {
+		for _, file := range list(t, "-f", `{{join .GoFiles " "}}`, module+name) {
+			lines += strings.Count(readFromRoot(t, name, file), "\n")
+		}
+	}
+	claim := fmt.Sprintf("trust about %d,000 lines", (lines+500)/1000)
+	if !strings.Contains(readFromRoot(t, "README.md"), claim) {
+		t.Errorf("the verifier has %d lines, so the README should say %q", lines, claim)
+	}
+}
+
+func readFromRoot(t *testing.T, path ...string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join("../..", filepath.Join(path...)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
 }
