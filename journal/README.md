@@ -17,7 +17,9 @@ A figure is measured unless it is marked as arithmetic.
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
 - [at-most-once.md](at-most-once.md): sessions for signed writes.
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
-- [one-log.md](one-log.md): Pebble's log as the only one.
+- [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
+- [one-log.md](one-log.md): Pebble's log as the only one, since replaced by
+- [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
 - [placement.md](placement.md): which servers hold a shard.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.
 - [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.

@@ -1,5 +1,7 @@
 # One log: Pebble's
 
+This was the design until b2f3e9d. [own-log.md](own-log.md) says why it lost.
+
 ## The problem
 
 A server must sync its stream entries before it sends, once per moment for all shards. It also stores values and trie

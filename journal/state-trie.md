@@ -42,7 +42,7 @@ Measured at commit 6136573 on a 32-core AMD EPYC virtual machine, 128 GiB, one v
 | bytes of nodes, lists and deletions logged per write | 575 | 1,990 |
 
 At a million keys the trie logs twice as many bytes as a 1 KiB value does, because 128 random writes share few
-branches. Roots further apart would cut that and lengthen proofs. We have not measured the trade.
+branches. [trie-shape.md](trie-shape.md) measures other shapes, and roots further apart.
 
 ## Snapshots
 
@@ -55,7 +55,9 @@ applies the differences as ordinary changes. The staged trie is always whole and
 does. A newer root is just another comparison, and the end is two equal hashes.
 
 - Staged nodes take one reserved range of places, and staged values lie above the last slot that the log has used or
-  else wait aside. So abandoning a fetch, or cleaning up after a crash, is three range deletions.
+  else wait aside. So abandoning a fetch is three range deletions.
+- As the staged trie is whole after every batch, one row with its root lets a fetch go on after a restart. It is abandoned
+  if the replica reaches a root by its log, or if no offer comes in ten minutes.
 - If the replica keeps a root meanwhile, the staged trie copies the nodes that this made stale, and goes on.
 - A value that the sender has swept is skipped, and reported only at the end. Stopping at the first would let a few
   hot keys block all progress. The last attempt still has to finish before the sender's next sweep reaches its root,
@@ -64,13 +66,18 @@ does. A newer root is just another comparison, and the end is two equal hashes.
 200,000 values of 1 KiB reach an empty disk in 69 round trips and 6.2 s, with sender and receiver on one goroutine
 (same command).
 
+## Starting again
+
+A server that gives up a seat, or rebuilds a replica, resets the shard to the empty root at index 0. Its values go at once.
+Its old roots must stay, for the full form of the segments that read them, while the same indexes come round again. So
+roots and their garbage go by an *ordinal*, the index plus an offset that a reset raises. The last old root has no list of
+stale nodes, since all are; once released it is taken down from the top, a thousand branches at a time.
+
 ## Limits
 
-- A restart discards what was staged.
 - A rogue's snapshot may give a new key the revision of an old key that it also keeps. Seeing that would take an index
   by revision. Installing it overwrites that one value, in that shard only, and a later honest snapshot does not bring
   it back; the value's digest shows the damage. Nothing is harmed before the install.
-- Nothing deletes a whole shard at once. Fetching the empty root, then Release and Sweep, frees its nodes and values.
 
 ## Checks
 

@@ -23,7 +23,7 @@ type Config struct {
 	Dir     string
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
-	CacheBytes     int // for records and values; 64 MiB if zero
+	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero
 	RefillBytes    int // of snapshots fetched in a second; 64 MiB if zero
 	Logger         *slog.Logger
 	// Quiet, if set, is told when the server has had nothing to do for a while, and when that ends.
@@ -36,14 +36,14 @@ type Config struct {
 // it must not go on.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 64<<20)
+	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	if cfg.NewCore == nil {
 		cfg.NewCore = func(c NodeConfig) (Core, error) { return NewNode(c) }
 	}
 	if self := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); self == nil || !self.Server {
 		return errNotServer
 	}
-	disk, err := storage.OpenDisk(cfg.Dir, storage.Options{CacheBytes: int64(cfg.CacheBytes), Logger: cfg.Logger})
+	disk, err := storage.OpenDisk(cfg.Dir, storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}
