@@ -37,7 +37,7 @@ Only this design was built (1a832e1); the alternatives were rejected by reasonin
 - **Other servers' frames come first, then the audit, then requests** (`internal/server/drive.go`). While its replay has
   been unfinished for 20 ms, a server takes in only a trickle.
 - **A server that is still behind says so in its pings,** and its fellows take in less, down to a weight of 16 a seal.
-  Two firms' word is heeded for as long as it lasts. One firm's is heeded for 2 s at a stretch and a fifth of the time,
+  Two firms' word is heeded for as long as it lasts. One firm's is heeded for 2.5 s at a stretch and a fifth of the time,
   as it may be a lie or a feeble machine. A dead server says nothing.
 - **A client has a window for each server** (`internal/session/window.go`), retries included, which shrinks on `Busy`
   or a time-out. The excess waits unsigned in the client, shard by shard in turn, and is refused there at half its
@@ -47,8 +47,8 @@ Only this design was built (1a832e1); the alternatives were rejected by reasonin
 
 ## Wrong guesses
 
-- The first version let only pings and a timer shrink the intake. A server with a hot shard then admitted its way into
-  being behind, and told its neighbours to slow down for load that was not theirs (9946d76). It also counted the audit's
+- The first version let only pings and a timer shrink the intake. A server with a hot shard could then admit its way into
+  being behind, and tell its neighbours to slow down for load that was not theirs (9946d76). It also counted the audit's
   turn from the start of a seal, so long seals left it none (8e8b26f).
 - A client that looked at every waiting call on every tick spent a quarter of its time on that (3f91529).
 - A client that only ever retried after `Busy` could be pinned for good by one rogue follower.

@@ -53,11 +53,11 @@ With the second command, whose runs differ by a tenth or more:
 - **Tables of a key's multiples** (f3c5452, removed in 3d57ad6). A server hears from few keys, so verification can be
   all additions. In a loop that took 20 to 24 µs against 36. In a server, verification fell only from 11.2% of the
   profile to 10.2%, probably because a 161 KiB table is never in the cache. That is not worth curve arithmetic of our own.
-- **Batch verification** was not built. Verification is 4% of the profile at saturation, and under light load there is
-  nothing to batch without waiting.
+- **Batch verification** was not built. With the tables, verification was 4% of the profile at saturation, and under
+  light load there is nothing to batch without waiting.
 - **A larger heap.** 128 MiB more between collections took the collector from 5.1% to 4.0% at 4,000 operations a second
   for each server. Not kept.
-- **One processor** gave 719, 456 and 709 µs, but a sync or a full form then holds up everything else. A server uses
+- **One processor** gave 719, 456 and 709 µs, but a sync or a full form can then hold up everything else. A server uses
   four at most, and one while it is quiet.
 
 ## An idle server

@@ -21,7 +21,7 @@ const (
 	// A server is behind when it has had feeds to replay for so long without a break.
 	behindAfter = 200 * time.Millisecond
 	// One firm's word that it is behind may be a lie, or a feeble machine's. It is
-	// heeded for heedFor at a stretch, and for one part in heedShare of the time.
+	// heeded for about heedFor at a stretch, and for one part in heedShare of the time.
 	heedFor   = 2 * time.Second
 	heedShare = 5
 )
