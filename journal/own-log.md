@@ -18,7 +18,7 @@ of its own, is the index. All this is behind the same `Disk` interface, so the s
 unchanged.
 
 - **Pages.** An index row for each value and node would have kept most of Pebble's processor time, which is by the key: its
-  skip list alone took 8 µs an operation. Our bulk keys end in counters, so 256 neighbours share one row, at 6.5 bytes each.
+  skip list alone took 7 µs an operation. Our bulk keys end in counters, so 256 neighbours share one row, at 6.5 bytes each.
   Changes gather in memory and are appended to a page by Pebble's merge, so that a deletion reads nothing.
 - **A census, not bookkeeping.** A deletion does not know which file it empties. Now and then a goroutine adds up the index
   (0.26 s for 5.5 million rows), and copies the survivors out of files that are over half garbage. So a value that outlives
