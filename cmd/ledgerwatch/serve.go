@@ -24,7 +24,7 @@ func serveCommand() *cobra.Command {
 	m, d := memberFlags(cmd, "server"), daemonFlags(cmd)
 	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
-	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, in `MiB`, if not the default")
+	cacheMiB := cmd.Flags().Uint32("cache-mib", 128, "memory for cached records, with a quarter more for their index, in `MiB`")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
