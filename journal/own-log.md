@@ -48,7 +48,7 @@ Where the bytes of one file went, with later changes to the quorum round, at the
 
 Those shards are small. By [trie-shape.md](trie-shape.md) the trie's part is 440 at 8,000 keys a shard and 1,200 at two million,
 and the second copy of inserted values will add 340 once the retention has passed (arithmetic). So this one disk can carry the
-whole peak only while the data is young. The customer's 240 disks would each see under 3 MB/s.
+whole peak only while the data is young. The intended 240 disks would each see under 3 MB/s.
 
 ## What we tried or dropped
 

@@ -17,7 +17,7 @@ That overwrites random keys, 128 to a root, with all nodes cached. Time is for c
 the sync. Openings are those of 768 random keys, the most that a segment may touch. One run each, six at a time, on a 32-core
 AMD EPYC virtual machine that was very busy with other work: the bytes are exact, and the times good to perhaps a third.
 
-Each cell is for shards of 2,000 / 8,000 / 500,000 / 2,000,000 keys. The last is the customer's size.
+Each cell is for shards of 2,000 / 8,000 / 500,000 / 2,000,000 keys. The last is the intended size.
 
 | Fanout, leaf | Bytes logged a write | µs a write | Nodes a lookup | Openings, KiB |
 |---|---|---|---|---|
@@ -30,7 +30,7 @@ Each cell is for shards of 2,000 / 8,000 / 500,000 / 2,000,000 keys. The last is
 
 A fanout of 4 with leaves of 4 is the real rival. It saves a third of the bytes and of the proof. It costs twice the time,
 and twice the nodes on every lookup, which all three replicas make for every read, and which on a large shard are reads of
-the device, one after the other. Processor time is what limits us, while the customer's server logs under 3 MB/s and a proof
+the device, one after the other. Processor time is what limits us, while a server at the intended load logs under 3 MB/s and a proof
 may have 8 MiB. We kept 16 and 16.
 
 We had expected a binary trie to log least, since its proofs are the textbook's smallest. It does not: we store and open whole

@@ -23,14 +23,14 @@ disk, **busy with other work** throughout, so the tails say little. The small ru
 |---|---|---|---|
 | 50 | read median, ms | 4.8, 4.6, 4.3 | 4.9, 5.6, 5.2 |
 | | server µs an operation | 10,671, 9,598, 10,272 | 9,792, 9,439, 9,398 |
-| 3,200, the customer's load per server | read median, ms | 5.2, 7.5, 5.0 | 16.8, 23.0, 17.5 |
+| 3,200, the intended load per server | read median, ms | 5.2, 7.5, 5.0 | 16.8, 23.0, 17.5 |
 | | read p99, ms | 14.8, 24.7, 27.3 | 32.9, 45.3, 31.4 |
 | | server µs an operation | 1,350, 1,141, 1,310 | 852, 683, 731 |
 | | disk bytes an operation | 6,968, 5,557, 6,926 | 2,240, 1,936, 2,031 |
 | 40,000, one run each | read median and p99, ms | 23, 132 | 38, 293 |
 | | server µs an operation | 427 | 321 |
 
-At the customer's load, waiting saves two fifths of the processor time and two thirds of the disk's bytes, and triples
+At the intended load, waiting saves two fifths of the processor time and two thirds of the disk's bytes, and triples
 the median. The measure is operations per core under a p99 of 50 ms, so waiting wins. The gap stops at 8 ms because
 three gaps, three syncs and a client's own gap (up to 5 ms) must fit in that. The price falls on a few callers that
 each wait for an answer: their rate is the inverse of the median.

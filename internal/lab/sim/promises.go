@@ -228,7 +228,7 @@ func (r *reckoning) checkProgress(owed []int) {
 
 const onlyCopy = "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
 
-// mustWait says why the design lets a shard stand still, if it does.
+// mustWait says why the threat model lets a shard stand still, if it does.
 func (r *reckoning) mustWait(shard charter.Shard) string {
 	seats := r.seats(shard)
 	var absent []int
@@ -336,7 +336,7 @@ func (r *reckoning) checkTrust() {
 	}
 }
 
-// mustStand says what an honest server owes, if the design lets a challenge to it stand.
+// mustStand says what an honest server owes, if the threat model lets a challenge to it stand.
 func (r *reckoning) mustStand(ch *evidence.Challenge) string {
 	accused := r.member(ch.Accused)
 	if ch.Audit == nil || ch.Audit.Owed == nil || r.charter.Closed(accused.ID, ch.Audit.Target.Stream.Incarnation) || !r.hasLost(accused, &ch.Audit.Owed.Authenticator) && !r.hasLost(accused, &ch.Audit.Target) {
