@@ -26,6 +26,8 @@ type shard struct {
 	id     charter.Shard
 	seats  [charter.Seats]charter.ID
 	leader int // a guess
+	down   bool
+	tryAt  time.Duration // while it is down
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -189,6 +191,9 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	h.accepted = true
 	s.spot(p, i)
+	if c.shard.down {
+		c.shard.down, s.sendable = false, true
+	}
 	v.grow(v.heardAt)
 	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
 	result := &Result{
@@ -231,6 +236,7 @@ func (s *Session) refused(c *call, reply *replica.Reply) {
 	case replica.Denied:
 		s.denied(c, v)
 	case replica.NotLeader, replica.Waiting:
+		h.down = h.down || c.refusals+c.timeouts >= downAfter
 		if hint := reply.Index; reply.Status == replica.Waiting || hint == 0 || hint > charter.Seats {
 			h.moveOnFrom(v)
 		} else if h.leader = int(hint - 1); c.refusals <= 2 {
@@ -364,6 +370,7 @@ func (s *Session) unanswered(c *call, silent bool) {
 	c.doubt, c.why = true, s.charter().Member(v.id).Name+" did not answer"
 	c.shard.moveOnFrom(v)
 	v.silent = v.silent || silent
+	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter
 	s.inquireAnywhere()
 	s.challenge(v, c, silent)
 }

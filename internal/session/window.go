@@ -22,6 +22,10 @@ const (
 	// maxBacklog bounds the calls that wait for one shard, so that it leaves room for others.
 	maxBacklog = 1 << 14
 
+	// A shard is taken to be down once a call has found no leader so many times. It is
+	// then sent one call in downGap, or the retries of all would swamp the client.
+	downAfter, downGap = 4, 50 * time.Millisecond
+
 	// lookEvery is how often what waits is considered for another server, or for shedding.
 	lookEvery = 250 * time.Millisecond
 
@@ -145,12 +149,15 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes turns
 	for ; len(turns) > 0; turns = turns[1:] {
 		h := turns[0].shard
-		if v := turns[0].full; v != nil && !v.silent && !v.open(now) {
+		if v := turns[0].full; v != nil && !v.silent && !v.open(now) || h.down && now < h.tryAt {
 			s.backlogged = append(s.backlogged, turns[0])
 			continue
 		}
-		v, before := s.route(h, h.leader, now), len(sending)
-		for len(h.backlog) > 0 && len(sending)-before < shardTurn && (h.backlog[0].done == nil || v.open(now)) {
+		v, before, most := s.route(h, h.leader, now), len(sending), shardTurn
+		if h.down {
+			h.tryAt, most = now+downGap, 1
+		}
+		for len(h.backlog) > 0 && len(sending)-before < most && (h.backlog[0].done == nil || v.open(now)) {
 			c := h.backlog[0]
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
 				c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
