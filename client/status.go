@@ -16,6 +16,10 @@ import (
 // Traffic counts bytes sent, as Data, Commitment, Audit and Ping.
 type Traffic = transport.Tally
 
+// lagFor is how long a server's word on its lag counts. A client that does not watch
+// may have asked only once, at a bad moment.
+const lagFor = 10 * time.Second
+
 // Status is the union as one client sees it.
 type Status struct {
 	Servers []ServerStatus
@@ -106,7 +110,9 @@ func (c *Client) status(round uint64) (status Status) {
 		}
 		if server.Reachable && state != witness.Exposed {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
-			status.AuditLag, server.Recovering = max(status.AuditLag, s.AuditLag), int(s.Recovering)
+			if server.Recovering = int(s.Recovering); age < lagFor {
+				status.AuditLag = max(status.AuditLag, s.AuditLag)
+			}
 			server.Moves = slices.Clone(s.Moves)
 			server.Detained = int(s.Detained)
 			for _, record := range s.Summary.Servers {

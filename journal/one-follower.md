@@ -21,7 +21,8 @@ and under Zipf's law many reads already shared a round. The gain is mostly at th
 
 **Resting feeds is dropped** (04503bc). We guessed that cache misses made replay dear, as each of a server's 750 replicas
 is cold when its turn comes, and that fewer, longer replays would mend that. Nothing measurable changed, and the audit
-lag rose from 2.5 s to 3.5 s.
+lag rose from 2.5 s to 3.5 s. We kept the other half, not sending a feed with each reply, for 0.003 of `audit_ratio`, and
+ran only the short tests. That was wrong: a lie followed by silence was then only suspected, and not proven (5f1710d).
 
 **Not sending a feed with each reply is dropped too.** It took `audit_ratio` from 0.0625 to 0.0596, and we kept it at first,
 thinking that only acknowledgements wait for feeds. But a proof does too: it needs the input just before the false reply.
