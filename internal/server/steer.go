@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -140,6 +141,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		s.certify(v, *s.replica.Vacating(), now)
 	case s.yields(s.seat):
 		s.handOver(v, now)
+	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
 	case s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
 		s.transferAt = now + transferEvery

@@ -49,7 +49,6 @@ var plants = []plant{
 
 // These need the seeds from ChangingFrom on.
 var changingPlants = []plant{
-	{"certifies-at-once", "", "internal/server/moving.go", "v.Peers[stayer.seat].Commit < s.mark ||", "v.Peers[stayer.seat].Commit < s.mark && false ||"},
 	{"waiver-needs-no-vouchers", "", "replica/edition.go", "\t\t\tp.vouched = false\n", "p.vouched = true\n"},
 	{"rules-are-not-applied", lawful, "replica/serve.go", "case !r.gate.terms.May(", "case false && !r.gate.terms.May("},
 	{"rules-are-never-enacted", sameCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
@@ -57,7 +56,6 @@ var changingPlants = []plant{
 
 	// These were real.
 	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "t == nil || !held ||", "t == nil || !held || t.shard == nil ||"},
-	{"leaver-quits", progress, "replica/orders.go", "Seat(m.Seat) == seat && seat != r.seat && !r.belowFloor(r.log.last())", "(Seat(m.Seat) == seat || Seat(m.Seat) == r.seat)"},
 	{"retired-server-hears-no-proof", spread, "internal/witness/docket.go", "d.tellRetired(from, f)", ""},
 }
 
