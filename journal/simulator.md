@@ -78,6 +78,64 @@ Where a promise has a limit, the run is counted rather than passed in silence:
 The first row was a bug: a witness acknowledged messages while its replay was stuck. [lost-logs.md](lost-logs.md) has the
 cure, and the counts since. The second row went with it.
 
+## Amendments and moves
+
+From seed 1,000,000 on the firms drain, evict, add and rotate members, set access rules and waive vouchers in the midst
+of the other faults. Servers stop gracefully, and lose their seats after 2 or 4 s away. Faults are aimed at the moment
+when a move is committed or certified; one puts a stayer back on an old disk and leaves it alone with the old holder. In
+half of the runs the firms also reseat a shard that still waits, and close a challenge that still stands.
+
+    go run ./cmd/ledgerwatch-lab sim --seed 1000000 --seeds 1000
+
+Four promises are new. Every seat that should move does, if those that stay and some successor are honest. No two honest
+servers hold different rosters under one number. Everyone ends with the same charter. An operation that is called after
+its shard has enacted a rule against it is never answered, and counts as refused if its outcome is unknown.
+
+| symptom | cause | mended in |
+|---|---|---|
+| No leader ever again, with no disk lost (2 of the first 171 seeds) | The leaver was elected, committed its own move and fell silent. A stayer went on following it. | 4adfc9e |
+| The same, with one disk lost | The stayer that committed with it lost its disk, and its floor was on the leaver alone | 4adfc9e |
+| An honest server suspected for good after a lost disk | The follower that could bear out its reply had left the shard, was not asked, and would not have answered | d325ae8 |
+| A frame of releases thrown away whole | A server that had only learnt the shard released its stream | d325ae8 |
+| Servers with an old charter, or without a proof | Nobody gossips to a retired server, and one with no seat hears no pings | 0a147ea |
+| A client that suspects an evicted server for good | It was idle, and so never heard that the server had left | 3f5e331 |
+| One witness's word taken for two | It had changed seats, and was handed the other seat's receipts | 86b76fc |
+| A draining rogue keeps its seat | A lower seat was draining too, and that move waited for the rogue's log | 15ce9b7 |
+| An election every 4 s | A draining seat 0 handed over, and was handed back | after 45b7823 |
+
+Our first cure for the silent leaver was a message that told the stayer to forget it. The second row showed that to be
+beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in [model/](../model/README.md)),
+and finds five other planted faults in the move, but none in the rule as it now is. Two more faults were found by reading,
+and no seed has shown them: a replica that slept through a waiver kept the history which that gave up, and a waiver that
+reorders seats forgot to whom an entry had been acknowledged (4adfc9e).
+
+At 45b7823, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 1,500 and 1,003,000 to 1,004,499 broke no promise
+outside the limits below. The second range had 3,093 moves, 1,057 aimed faults and 4,234 changes to the charter. Its
+slowest recovery took 52 s, which includes 20 s before the firms step in.
+
+| runs from 1 | from 1,003,000 | limit |
+|---:|---:|---|
+| 584 | 767 | A receipt is confirmed from one seat only: its client knew the other's holder as exposed or evicted |
+| | 148, 2 | An eviction ends an audit: a receipt is unconfirmed; a lie is unproven |
+| | 21 | Writes are lost by a waiver that kept fewer than two sound replicas |
+| 56 | 86 | A shard waits: two of its replicas are exposed, are evicted or do not answer |
+| 0 | 11 | A shard waits: a stayer was lost while another seat was being vacated |
+| 14, 19 | 26, 3 | A shard waits: for the voucher of a server that is not exposed and does not answer; for a floor that only an absent one holds |
+| 27 | 19 | An honest server lost its disk and stays suspected |
+
+**A proof that waives a voucher can lose a write.** Seeds 1,000,368 and 1,000,480, as they then were, broke P1. A write was
+on a rogue and on one honest replica; the rogue was exposed for a lie on another shard; the honest one lost its disk, and
+needed only the third's voucher. The shard used to wait here, and now carries on without the write. That is two failures
+of three and the rule is as intended, so it is a limit, counted only when a replica that lost its disk did skip a voucher.
+In return no shard may now wait for an exposed server's voucher.
+
+Other checks were changed after seeds failed on them. A replica may log that it rebuilds, but only on a shard that is
+beyond P1; before, that was an error anywhere. A move counts as made once a second server knows it, since its certifier
+can lose it. Nobody owes an answer to a revoked client's audit, nor is an evicted server's trust looked at while it has a seat.
+
+Six plants in the new code were each noticed by seed 1,000,135. Two were not, in about 600 seeds each, and are not kept:
+certifying without the mark, and the leaver that quits. The model finds both, and the second has a test of its own.
+
 ## Planted bugs
 
 `planted_test.go` lists substitutions in the source. Each is built with `go build -overlay` and run until a seed breaks
