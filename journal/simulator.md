@@ -102,6 +102,7 @@ its shard has enacted a rule against it is never answered, and counts as refused
 | One witness's word taken for two | It had changed seats, and was handed the other seat's receipts | 86b76fc |
 | A draining rogue keeps its seat | A lower seat was draining too, and that move waited for the rogue's log | 15ce9b7 |
 | An election every 4 s | A draining seat 0 handed over, and was handed back | after 45b7823 |
+| A former holder's log never truncated (seed 1,005,303, the only one of 1,200 more to fail) | One resident withheld its release, the server itself had become the outside witness, and its successor was not asked | after 45b7823 |
 
 Our first cure for the silent leaver was a message that told the stayer to forget it. The second row showed that to be
 beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in [model/](../model/README.md)),
@@ -133,8 +134,8 @@ Other checks were changed after seeds failed on them. A replica may log that it 
 beyond P1; before, that was an error anywhere. A move counts as made once a second server knows it, since its certifier
 can lose it. Nobody owes an answer to a revoked client's audit, nor is an evicted server's trust looked at while it has a seat.
 
-Six plants in the new code were each noticed by seed 1,000,135. Two were not, in about 600 seeds each, and are not kept:
-certifying without the mark, and the leaver that quits. The model finds both, and the second has a test of its own.
+Six plants in the new code were each noticed by seed 1,000,135. Two were not, in 538 and 615 seeds, and are not kept:
+the leaver that quits, and certifying without the mark. The model finds both, and the first has a test of its own.
 
 ## Planted bugs
 

@@ -147,6 +147,9 @@ func (s *shard) remind() {
 	outside := c.Outside(s.id)
 	perGrace := int(c.Limits().Grace/remindEvery(c.Limits())) + 2
 	asked := append(outside[:min(len(outside), (s.reminded+perGrace-1)/perGrace)], s.fellows[0].peer.id, s.fellows[1].peer.id)
+	if !s.seated { // its successor's firm no longer gives an outside witness
+		asked = append(asked, s.roster.Seats[s.seat])
+	}
 	s.reminded++
 	for i, o := range s.log.Openings {
 		if !s.held(i, s.log.Head.Position) {
