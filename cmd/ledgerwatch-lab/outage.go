@@ -34,7 +34,7 @@ verifier got no proof of the fork.
 With --dir it makes no union and takes no server away. Run it on the host of s1,
 whose "up" needs --rogues s1. When it says so, cut off or crash at least --down
 servers yourself, and bring them back some time after the fork, which it orders
-half of --for later. The return is when fewer than --down are silent.`,
+half of --for later. Their return is counted from when it last found them silent.`,
 		Example: "  ledgerwatch-lab outage --servers 1000 --down 300",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -18,7 +18,8 @@ type stage interface {
 	begin(ctx context.Context) (down []string, err error)
 	// over reports whether the time for their return has come.
 	over(lasted time.Duration, status client.Status) bool
-	end() error
+	// end returns when they came back, given when they were last asked in vain.
+	end(missed time.Time) (returned time.Time, err error)
 	crashes() error
 }
 
@@ -39,11 +40,12 @@ func (m *made) begin(context.Context) ([]string, error) {
 func (m *made) over(lasted time.Duration, _ client.Status) bool { return lasted >= m.For }
 func (m *made) crashes() error                                  { return m.Crashes() }
 
-func (m *made) end() error {
+func (m *made) end(time.Time) (time.Time, error) {
+	now := time.Now()
 	if m.Crash {
-		return m.StartAll(m.down)
+		return now, m.StartAll(m.down)
 	}
-	return m.Heal()
+	return now, m.Heal()
 }
 
 // awaited is an outage that somebody else makes. It lasts while at least Down
@@ -67,8 +69,8 @@ func (a awaited) over(lasted time.Duration, status client.Status) bool {
 	return len(silent(status)) < a.Down || lasted > a.For+a.Patience
 }
 
-func (awaited) end() error     { return nil }
-func (awaited) crashes() error { return nil }
+func (awaited) end(missed time.Time) (time.Time, error) { return missed, nil }
+func (awaited) crashes() error                          { return nil }
 
 func silent(status client.Status) (names []string) {
 	for _, s := range status.Servers {

@@ -59,12 +59,12 @@ func (w *watch) run(ctx context.Context) (err error) {
 		return err
 	}
 	w.log.Info("the fork is ordered")
+	missed := time.Now()
 	status := w.poll(ctx)
 	if w.stage.over(0, status) {
 		return errors.New("the servers returned before the fork: keep them away longer, or lower --for")
 	}
-	returned := time.Now()
-	for ; !w.stage.over(time.Since(began), status); status = w.poll(ctx) {
+	for asked := missed; !w.stage.over(time.Since(began), status); status = w.poll(ctx) {
 		_, r.Suspicions = w.lookAtServers(ctx, status)
 		if r.Suspected == 0 || time.Since(began) > w.For-3*lookEvery {
 			suspected, _ := w.lookAtGateways(ctx)
@@ -73,11 +73,12 @@ func (w *watch) run(ctx context.Context) (err error) {
 		if err := lab.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
-		returned = time.Now()
+		missed, asked = asked, time.Now()
 	}
 
 	w.log.Info("the servers return", "suspected", r.Suspected, "suspicions", r.Suspicions)
-	if err := w.stage.end(); err != nil {
+	returned, err := w.stage.end(missed)
+	if err != nil {
 		return err
 	}
 	if err := w.awaitClear(ctx, returned); err != nil {
