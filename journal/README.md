@@ -11,6 +11,7 @@ A figure is measured unless it is marked as arithmetic.
 - [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
+- [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 
 **The store**
 
@@ -21,6 +22,7 @@ A figure is measured unless it is marked as arithmetic.
 - [one-log.md](one-log.md): Pebble's log as the only one, since replaced by
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
 - [placement.md](placement.md): which servers hold a shard.
+- [scatter.md](scatter.md): few peers against many.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.
 - [moving-seats.md](moving-seats.md): refilling a seat, and how a replay knows the charter.
 - [one-follower.md](one-follower.md): a read's quorum round, and replaying less.

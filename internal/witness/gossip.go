@@ -122,7 +122,7 @@ func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
 
 // toAlert returns whom to tell that a server is suspected: its fellows, and the outside
 // witnesses of the shard in question. That falls to the server that made a challenge and
-// to those that its maker asked to relay it, so it goes no further.
+// to those that had it from its maker.
 func (d *Docket) toAlert(s *dossier) []charter.ID {
 	c := d.Checker.Charter()
 	i := slices.IndexFunc(s.open, func(p *pending) bool {
