@@ -101,8 +101,8 @@ its shard has enacted a rule against it is never answered, and counts as refused
 | A client that suspects an evicted server for good | It was idle, and so never heard that the server had left | 3f5e331 |
 | One witness's word taken for two | It had changed seats, and was handed the other seat's receipts | 86b76fc |
 | A draining rogue keeps its seat | A lower seat was draining too, and that move waited for the rogue's log | 15ce9b7 |
-| An election every 4 s | A draining seat 0 handed over, and was handed back | after 45b7823 |
-| A former holder's log never truncated (seed 1,005,303, the only one of 1,200 more to fail) | One resident withheld its release, the server itself had become the outside witness, and its successor was not asked | after 45b7823 |
+| An election every 4 s | A draining seat 0 handed over, and was handed back | 34dbd52 |
+| A former holder's log never truncated (seed 1,005,303, the only one of 1,200 more to fail) | One resident withheld its release, the server itself had become the outside witness, and its successor was not asked | b42fef6 |
 
 Our first cure for the silent leaver was a message that told the stayer to forget it. The second row showed that to be
 beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in [model/](../model/README.md)),
@@ -112,7 +112,8 @@ reorders seats forgot to whom an entry had been acknowledged (4adfc9e).
 
 At 45b7823, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 1,500 and 1,003,000 to 1,004,499 broke no promise
 outside the limits below. The second range had 3,093 moves, 1,057 aimed faults and 4,234 changes to the charter. Its
-slowest recovery took 52 s, which includes 20 s before the firms step in.
+slowest recovery took 52 s, which includes 20 s before the firms step in. At b42fef6, 400 seeds from 2,001 and 900 from
+1,007,000 broke none either.
 
 | runs from 1 | from 1,003,000 | limit |
 |---:|---:|---|
