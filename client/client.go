@@ -62,7 +62,7 @@ type started struct {
 // the next one waits.
 const (
 	flushGapPerOp = 300 * time.Microsecond
-	maxFlushGap   = 5 * time.Millisecond
+	maxFlushGap   = 3 * time.Millisecond
 )
 
 // maxStarted bounds the operations that wait for the client's goroutine.

@@ -31,9 +31,13 @@ disk, **busy with other work** throughout, so the tails say little. The small ru
 | | server µs an operation | 427 | 321 |
 
 At the intended load, waiting saves two fifths of the processor time and two thirds of the disk's bytes, and triples
-the median. The measure is operations per core under a p99 of 50 ms, so waiting wins. The gap stops at 8 ms because
-three gaps, three syncs and a client's own gap (up to 5 ms) must fit in that. The price falls on a few callers that
-each wait for an answer: their rate is the inverse of the median.
+the median. The measure is operations per core under a p99 of 50 ms, so waiting wins. The price falls on a few
+callers that each wait for an answer: their rate is the inverse of the median.
+
+Three gaps, three syncs and a client's own gap must fit in those 50 ms. With the machine four fifths idle, the third
+command gave a median of 29 ms, a p99 of 54 ms and 414 µs. With gaps of at most 6 ms here and 3 ms (not 5) in the client
+it gave 23 ms, 51 ms and 409 µs (one run each, the second of 8 s on half the keys). **Those are now the limits.** The
+baseline's median at that load is 14 to 18 ms, so this is slower than it was, and still at the edge.
 
 What nobody is told of, such as a round's second acknowledgement, gets no seal of its own before the next tick.
 

@@ -13,7 +13,7 @@ import (
 // the next one waits: a lone client is served at once, and a crowd in batches.
 const (
 	sealGapPerFrame = 2 * time.Millisecond
-	maxSealGap      = 8 * time.Millisecond
+	maxSealGap      = 6 * time.Millisecond
 	loneFrames      = 3 // as many as a lone client causes between two seals
 
 	// Bounds on the weight of the requests that one seal takes in.
