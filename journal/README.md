@@ -34,6 +34,7 @@ A figure is measured unless it is marked as arithmetic.
 **Checking and measuring**
 
 - [lab.md](lab.md): faults, load and histories on real processes.
+- [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found.
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
