@@ -27,7 +27,9 @@ gives up when retention ends, only the Go clients'; and a cut ends connections, 
 | `--seed 4 --duration 1m`, before f888fc1 | One receipt was never confirmed | Not traced. It has not been seen since |
 | `--seed 7` and `8`, `--duration 1m --absence 4s` | Receipts expired unconfirmed | A server kept no prints of what it audited from outside a shard. Once it took a seat it was sent those receipts, compared them, and still could not say so. Mended in 934c06d |
 
-RUNS
+After that, 13 runs of two minutes on 24 servers ended, and all passed: seeds 1 and 2 at 934c06d and 3 and 4 at d3e777b; and with
+`--absence 4s`, which moved 88 to 154 seats in each, 101 to 104 at 934c06d and 105 to 109 at d3e777b. That is not yet the
+20 seeds on one commit that `chaos --seed 1 --seeds 20` runs in about 45 minutes.
 
 ## Hostile input
 
@@ -41,7 +43,8 @@ messages crashed nothing. Two attacks by a fellow replica made memory grow with 
 | 400 MiB of signed entries that can never be compared | 402 MiB | 99 MiB |
 
 The threat model had said "a few hundred bytes" for an incarnation, which was a guess and too low. The second had a bound, but
-in authenticators and not in bytes: 32,768 of 2 MiB each. Feeds had the same flaw, and a member could also fill the operator's log.
+in authenticators and not in bytes: 32,768 of 2 MiB each. Reading showed the same flaw in feeds. A member could also
+fill the operator's log with false answers.
 
 Forgetting the oldest streams would let a rogue shed its history by inventing new ones. Refusing new streams beyond a number would
 lock out an honest server after a long crash loop. Neither was built. Instead ([room.go](../internal/witness/room.go)) a quiet
@@ -54,4 +57,25 @@ any client can bring those, and must not be able to keep out an honest server's 
 Followers waited for 1.1 s of silence even when the leader's machine had already said that its port was closed. Since 3ad780c
 that ends the wait. A wrong signal costs an election and nothing else. A machine that loses power says nothing, and is like `pause`.
 
-BENCH
+`ledgerwatch-lab bench --servers 24 --shards 2000 --rate 40000 --duration 15s --keys 50000`, with these flags. No operation
+failed in these runs. The machine's load average was 28 to 60 as each began. "Other shards" is over the three seconds after the fault.
+
+| Fault | Commit | Its shards answer after | Other shards' p99 | Slowest request | Operations/s |
+|---|---|---|---|---|---|
+| None | 5814def | | 42 ms (all) | 0.10 s | 39,930 |
+| `--victim s1` | 32b93a2, before | 2.26 s | 109 ms | 2.51 s | 39,884 |
+| | 3ad780c | 1.14 s, 0.88 s | 197, 77 ms | 4.36 s, 0.73 s | 37,171, 39,905 |
+| | 5814def | 1.22 s, 0.93 s | 99, 72 ms | 1.19 s, 0.93 s | 39,925, 39,898 |
+| `--victim f1` | 32b93a2, before | 2.36 s | 240 ms | 2.35 s | 39,905 |
+| | 3ad780c | 2.76 s | 1,194 ms | 3.69 s | 38,349 |
+| | 5814def | 1.01 s | 151 ms | 0.96 s | 39,896 |
+| `--victim s1 --fault pause` | 3ad780c | 2.19 s | 159 ms | 2.16 s | 39,914 |
+| | 5814def | 1.90 s | 80 ms | 1.85 s | 39,912 |
+| `--victim f1 --fault pause` | 5814def | 1.90 s | 104 ms | 1.88 s | 39,877 |
+
+The first run of each kill at 3ad780c fell behind the load late in the run; other work is the likely cause, but that was not shown.
+Two more, begun at a load average above 100, were failing requests before their fault and are left out.
+
+So a killed leader's shards answer within the 2 s aimed for when the union keeps up, and a silent one's only just, and not always.
+**The other shards miss their 50 ms** in every run. One untested explanation is that a read's round asks one follower, and waits
+for a tick or two if that is the one that died. These runs should be repeated on a quiet machine.
