@@ -31,6 +31,11 @@ After that, 13 runs of two minutes on 24 servers ended, and all passed: seeds 1 
 `--absence 4s`, which moved 88 to 154 seats in each, 101 to 104 at 934c06d and 105 to 109 at d3e777b. That is not yet the
 20 seeds on one commit that `chaos --seed 1 --seeds 20` runs in about 45 minutes.
 
+One test was changed after it failed. `TestLongSeatsAreRefilled/drained` killed a drained server for good, wiped one of its
+witnesses, and demanded that every receipt be confirmed. The witness could only challenge the dead server for the log behind
+its last replies, which is why [founding.md](../docs/founding.md) says to keep a drained server running. The test now starts
+an absent or drained server again before the verdict, and no longer excuses it from any check.
+
 ## Hostile input
 
 `LEDGERWATCH_LONG=1 go test -v ./internal/lab/hostiletest` attacks a real server with members' keys, and reads its heap.

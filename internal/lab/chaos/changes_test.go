@@ -171,13 +171,19 @@ func TestLongSeatsAreRefilled(t *testing.T) {
 			s.vacated(1)
 			s.whole()
 
-			// With s1 gone for good, its shards have three replicas again only if the move was real.
+			// With s1 gone, its shards have three replicas again only if the move was real.
 			seats := s.Charter.Seats(s.Charter.ShardsOf(1)[0])
 			fellow := s.Charter.Member(slices.Max(seats[:])).Name
 			s.must(s.Kill("s1"))
 			s.wipe(fellow)
 			s.served()
 			s.must(s.Start(fellow))
+			// Only s1 can show the wiped witness the log behind its last replies. If it is
+			// still a member it must come back and do so, and then nothing is excused.
+			if how == "absent" || how == "drained" {
+				s.must(s.Start("s1"))
+				s.trial.Excused = nil
+			}
 			s.judge()
 		})
 	}
