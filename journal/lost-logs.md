@@ -29,7 +29,7 @@ version (877a837):
 Witnesses also keep 20 bytes on disk for each reply until it is released. Without that, a rogue client could produce a
 receipt half an hour after an honest server's disk was lost, and nobody could bear it out.
 
-## Acknowledging only what is promised
+## Acknowledging only what is pledged
 
 All that was not enough. A follower acknowledged while its replay was stuck, and saved what it needed about a second
 late. In the simulator an honest server then stayed suspected in 614 of 10,000 runs, and in 173 of them both witnesses
@@ -41,21 +41,21 @@ were honest and had their disks. A short chaos run on real processes left three 
 - **Predict the third replica's acknowledgements,** which costs no bytes. Not built: the leader can predict them too, and
   so could have one audited that was never sent.
 - **Hold the acknowledgement until the replay has reached its message, and store what it can release** (chosen; f888fc1,
-  `promise.go`). The message is acted on at once, so only the answer waits, and to the leader that is a slow follower.
-  A promise is 20 bytes of a reply's digest. It is dropped a second or two later, when the chain's prints cover it.
+  `pledge.go`). The message is acted on at once, so only the answer waits, and to the leader that is a slow follower.
+  A pledge is 20 bytes of a reply's digest. It is dropped a second or two later, when the chain's prints cover it.
 
 That puts the replay on a request's way, and with it the third replica's feed, since the leader's points into it. So a
 follower's feed now goes to the other follower with each acknowledgement. If it does not come, the follower asks the
 leader to spell the messages out (`spelling.go`): for 250 ms at first, and for up to 8 s if it keeps asking. Otherwise a
 rogue follower could stall the shard with each acknowledgement that it gave and did not feed.
 
-Promises are made at the step that the authenticator confirms, before any more of the feed is replayed. Later would be
+Pledges are made at the step that the authenticator confirms, before any more of the feed is replayed. Later would be
 simpler, but the third replica could then, by a false feed of its own, make a follower overlook a reply.
 
 Two things that we had wrong, both found by the simulator:
 
 1. We let acknowledgements go to a stream that only agreement could found, since agreeing needs catching up. Its replies
-   were then promised by a witness that would not speak for them. Now only those go that release nothing.
+   were then pledged by a witness that would not speak for them. Now only those go that release nothing.
 2. We took an acknowledgement of a committed index to release nothing. After a double vote it can (02ef98d).
 
 Runs of `ledgerwatch-lab sim --seeds 1000` in which an honest server stays suspected:

@@ -179,7 +179,7 @@ in the 75 and 130 s that we gave them, so nothing yet shows that their return wo
   acknowledgement from its disk. A lie in a late receipt was excused outright; now not if a witness that is still
   running was handed it in time. A shard escaped the linearizability check even if only a rogue client accepted a lie;
   now only that operation's outcome counts as unknown.
-- The first of those at first counted an acknowledgement that left after the reply, which releases nothing and promises
+- The first of those at first counted an acknowledgement that left after the reply, which releases nothing and pledges
   nothing. Two seeds in 1,132 failed on that alone, and it now counts only those that left before.
 - The replica's own random test also had an excuse widened, in bcd4f0d: it allows a stop when some floor is out of
   everyone's reach, not only when all three are below theirs. Since 6da4a30 a second disk must really have been lost early.

@@ -17,7 +17,7 @@ const (
 	rowOpening    = 'e' // shard, position → an Opening
 	rowBatch      = 'f' // no batch from this number on is used
 
-	RowPromises = 'P' // batch → a witness's newest promises of replies
+	RowPledges  = 'P' // batch → a witness's newest pledges of replies
 	RowPrints   = 'h' // a witness's prints of replies
 	RowTrack    = 'i' // how far a witness has audited a stream
 	RowEvidence = 'j' // evidence files

@@ -13,7 +13,7 @@ import (
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{RowPromises: 9, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13}
+var bulkLength = [256]int{RowPledges: 9, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13}
 
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 

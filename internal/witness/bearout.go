@@ -14,8 +14,8 @@ import (
 )
 
 // A server may reply and lose its disk before its witnesses see the last of its
-// stream. The follower whose acknowledgement released the reply has promised it
-// (promise.go). In case that follower is a rogue or loses its disk too, the other
+// stream. The follower whose acknowledgement released the reply has pledged it
+// (pledge.go). In case that follower is a rogue or loses its disk too, the other
 // works out what it can from the feed and from the acknowledgements that it knows
 // were on their way. Those release no stale or invented reply.
 
@@ -132,7 +132,7 @@ func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	if _, held := w.Checker.Charter().Held(a.Stream.Shard, w.Signer.Member); t == nil || !held || !w.independent(a.Stream) {
 		return false
 	}
-	if a.Position > t.confirmed.position && t.hasPromised(a.Digest) {
+	if a.Position > t.confirmed.position && t.hasPledged(a.Digest) {
 		return t.foundedAt(a.Position)
 	}
 	if p, ok := t.printAt(a.Position); ok {

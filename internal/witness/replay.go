@@ -72,7 +72,7 @@ func (t *track) advance(budget int) (spent int) {
 			break
 		}
 		t.step(&item.input, item.admitted)
-		// What the feed says next may be false, so promises are made before it is replayed.
+		// What the feed says next may be false, so pledges are made before it is replayed.
 		if len(t.held) > 0 && t.head.Position >= t.held[0].out.Message.Answers {
 			t.compareReached()
 			t.acknowledge()

@@ -96,12 +96,12 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
 	confirmed, floor, released, printed, kept, lodged, made uint64
-	foreseen, promised                                      int
+	foreseen, pledged                                       int
 	lost, founded                                           bool
 }
 
 func (t *track) toSave(founded bool) savedTrack {
-	return savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), t.made, len(t.foreseen), len(t.promised), t.lost, founded}
+	return savedTrack{t.confirmed.position, t.floor, t.released, t.printed, t.kept, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -128,7 +128,7 @@ func (t *track) save() {
 		b = t.parent.Append(b)
 	}
 	b = wire.AppendList(b, t.foreseen, func(p *frame.Print, b []byte) []byte { return append(b, p[:]...) })
-	b = wire.AppendList(b, t.promised, (*promise).append)
+	b = wire.AppendList(b, t.pledged, (*pledge).append)
 	t.w.Disk.Set(t.row(storage.RowTrack), wire.AppendList(b, t.lodged, (*evidence.Release).Append))
 }
 
@@ -161,7 +161,7 @@ func (w *Witness) loadTrack(row []byte) error {
 		t.parent.Read(r)
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
-	t.promised = wire.ReadList(r, len(row), (*promise).read)
+	t.pledged = wire.ReadList(r, len(row), (*pledge).read)
 	t.lodged = wire.ReadList(r, len(row), (*evidence.Release).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)

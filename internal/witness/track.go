@@ -55,7 +55,7 @@ type track struct {
 	floor uint64
 	ancestry
 	loss
-	promises
+	pledges
 	tenant
 
 	prints  []print // of replies and checkpoints, not yet on disk

@@ -5,7 +5,7 @@
 // authenticator that it hears of with the chain that results (compare.go,
 // report.go), asks for the full form whenever it is stuck or in doubt (fetch.go),
 // and releases what it has audited (release.go). It holds its own server's
-// acknowledgements until it could bear out the replies that they release (promise.go).
+// acknowledgements until it could bear out the replies that they release (pledge.go).
 //
 // A [Docket] delivers and relays challenges, forms suspicion and spreads proofs.
 // Clients have one too. An [Audit] walks a stream with no state of its own.
@@ -72,8 +72,8 @@ type Witness struct {
 	rooms  map[charter.ID]*room
 	dirty  []*track // those that may be able to replay further
 
-	holding []*track // those that hold acknowledgements, or lately did
-	journal journal
+	holding   []*track // those that hold acknowledgements, or lately did
+	pledgeLog pledgeLog
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
 	pastLinks int
@@ -112,7 +112,7 @@ func New(cfg Config) (*Witness, error) {
 	if err := storage.Each(w.Disk, storage.RowTrack, w.loadEarly); err != nil {
 		return nil, err
 	}
-	return w, storage.Each(w.Disk, storage.RowPromises, w.loadJournal)
+	return w, storage.Each(w.Disk, storage.RowPledges, w.loadPledgeLog)
 }
 
 func (w *Witness) audits(stream chain.Stream) bool {
@@ -299,7 +299,7 @@ func (w *Witness) Tick() {
 		w.tracks = slices.DeleteFunc(w.tracks, func(t *track) bool { return w.byName[t.stream] != t })
 	}
 	releases.send(w.World)
-	w.trimJournal(now)
+	w.trimPledgeLog(now)
 	w.forgetPast(now)
 }
 

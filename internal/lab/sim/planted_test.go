@@ -35,8 +35,8 @@ var plants = []plant{
 	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
 
 	// These were real, and the simulator found them.
-	{"acknowledges-at-once", cleared, "internal/witness/promise.go", "if t == nil { // the server", "if true { // the server"},
-	{"promises-only-in-memory", cleared, "internal/witness/promise.go", "w.Disk.Set(journalRow(j.next), j.row)", ""},
+	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
+	{"pledges-only-in-memory", cleared, "internal/witness/pledge.go", "w.Disk.Set(pledgeRow(j.next), j.row)", ""},
 	{"floor-on-one-disk", progress, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
 	{"old-segment-fetched-for-ever", noSpinning, "internal/witness/fetch.go", "end.shown = true", ""},
 	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},

@@ -190,7 +190,7 @@ func TestLeaderThatWithholdsItsLogGetsNoAcknowledgement(t *testing.T) {
 	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
 }
 
-func TestPromisesLeaveTheDisk(t *testing.T) {
+func TestPledgesLeaveTheDisk(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	size := func(kind byte) (bytes int) {
@@ -199,8 +199,8 @@ func TestPromisesLeaveTheDisk(t *testing.T) {
 	}
 	calm, far := size(storage.RowTrack), u.head(0).Position+5000
 	u.lengthen(func() bool { return u.head(0).Position > far })
-	if size(storage.RowPromises) == 0 {
-		t.Fatal("nothing was promised")
+	if size(storage.RowPledges) == 0 {
+		t.Fatal("nothing was pledged")
 	}
-	u.await(promised, "the promises are gone", func() bool { return size(storage.RowPromises) == 0 && size(storage.RowTrack) < calm+200 })
+	u.await(promised, "the promises are gone", func() bool { return size(storage.RowPledges) == 0 && size(storage.RowTrack) < calm+200 })
 }

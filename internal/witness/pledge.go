@@ -16,7 +16,7 @@ import (
 // Every successful reply is released by one follower's acknowledgement, and that
 // follower alone must be able to bear it out if the leader then loses its log. So
 // an acknowledgement is held until the leader's stream is audited up to the message
-// that it answers. It then leaves in the batch that stores a promise for each reply
+// that it answers. It then leaves in the batch that stores a pledge for each reply
 // that it can release. The message itself is acted on at once.
 
 const (
@@ -25,25 +25,25 @@ const (
 	heldFor = outputsFor / 2
 )
 
-// A promise is the print of a reply's entry, kept until the reply is in the audited chain.
-type promise struct {
+// A pledge is the print of a reply's entry, kept until the reply is in the audited chain.
+type pledge struct {
 	print frame.Print
 	reach replica.Reach // of the acknowledgement
 }
 
-// promises is what a track has of this server's acknowledgements to its stream.
-type promises struct {
+// pledges is what a track has of this server's acknowledgements to its stream.
+type pledges struct {
 	held     []heldAck
 	outdated bool // they are held because the stream ignores an amendment
 	holding  bool // the witness lists the track as such
-	// promised is in order of making. It is bounded, as the reference answers a request
+	// pledged is in order of making. It is bounded, as the reference answers a request
 	// within two segments and those that are answered go at the next save.
-	promised []promise
-	made     uint64
-	// The first so many promised are of requests that the stream answered by a position.
+	pledged []pledge
+	made    uint64
+	// The first so many pledged are of requests that the stream answered by a position.
 	fulfilled   int
 	fulfilledBy uint64
-	// All that is within this reach in this term has been promised.
+	// All that is within this reach in this term has been pledged.
 	term    uint64
 	reach   replica.Reach
 	stepped uint64 // the position of the last input replayed
@@ -56,7 +56,7 @@ type heldAck struct {
 }
 
 // Hold takes an acknowledgement that this server's replica has logged, and passes
-// it to Config.Acknowledge once the replies that it can release are promised.
+// it to Config.Acknowledge once the replies that it can release are pledged.
 func (w *Witness) Hold(to chain.Stream, point *chain.Point, out *replica.Output) {
 	t := w.resident(to)
 	if t == nil { // the server is exposed, or nothing is audited
@@ -93,7 +93,7 @@ func (t *track) acknowledge() {
 	t.foundByAgreement()
 	kept := t.held[:0]
 	for i := range t.held {
-		if h := &t.held[i]; h.out.Message.Answers <= t.confirmed.position && t.promise(h.out.Message) {
+		if h := &t.held[i]; h.out.Message.Answers <= t.confirmed.position && t.pledge(h.out.Message) {
 			t.w.Acknowledge(&h.point, &h.out)
 		} else {
 			kept = append(kept, *h)
@@ -109,9 +109,9 @@ func (w *Witness) Outdated(stream chain.Stream) bool {
 	return t != nil && t.outdated
 }
 
-// promise stores the prints of the replies that an acknowledgement can release. It
+// pledge stores the prints of the replies that an acknowledgement can release. It
 // fails if this server lacks the records that they depend on, or doubts the stream's.
-func (t *track) promise(ack *replica.Message) bool {
+func (t *track) pledge(ack *replica.Message) bool {
 	if !t.founded() {
 		// It may take agreement to found it, and acknowledgements to catch up and agree.
 		return !t.replica.Owes(ack.Reach())
@@ -119,35 +119,35 @@ func (t *track) promise(ack *replica.Message) bool {
 	if ack.Term > t.term {
 		t.term, t.reach = ack.Term, replica.Reach{}
 	}
-	// A restart must find what the promises rest on, and the prints of any replies
-	// that are too far behind the replay to be promised.
+	// A restart must find what the pledges rest on, and the prints of any replies
+	// that are too far behind the replay to be pledged.
 	if t.saved.confirmed == 0 || !t.saved.founded || ack.Answers < t.stepped {
 		t.save()
 	}
-	reach, had := ack.Reach(), len(t.promised)
+	reach, had := ack.Reach(), len(t.pledged)
 	err := t.replica.Foresee(t.shard.state, ack.Term, t.reach, reach, func(digest wire.Hash) {
-		t.promised = append(t.promised, promise{frame.PrintOf(digest), reach})
+		t.pledged = append(t.pledged, pledge{frame.PrintOf(digest), reach})
 	})
 	if err != nil {
-		t.promised = t.promised[:had]
+		t.pledged = t.pledged[:had]
 		return false
 	}
 	if ack.Term == t.term {
 		t.reach = replica.Reach{Answers: max(t.reach.Answers, reach.Answers), Index: max(t.reach.Index, reach.Index)}
 	}
-	if len(t.promised) > had {
+	if len(t.pledged) > had {
 		t.made++
-		t.w.journal.row = wire.AppendList(t.stream.Append(t.w.journal.row), t.promised[had:], (*promise).append)
+		t.w.pledgeLog.row = wire.AppendList(t.stream.Append(t.w.pledgeLog.row), t.pledged[had:], (*pledge).append)
 	}
 	return true
 }
 
-// noteFulfilled counts the promises whose requests the stream has now answered.
+// noteFulfilled counts the pledges whose requests the stream has now answered.
 func (t *track) noteFulfilled() {
-	if t.fulfilled == len(t.promised) || !t.certain() || t.fulfilledBy > t.confirmed.position {
+	if t.fulfilled == len(t.pledged) || !t.certain() || t.fulfilledBy > t.confirmed.position {
 		return
 	}
-	for _, p := range t.promised[t.fulfilled:] {
+	for _, p := range t.pledged[t.fulfilled:] {
 		if p.reach.Answers > t.confirmed.position || t.replica.Owes(p.reach) {
 			return
 		}
@@ -159,22 +159,22 @@ func (t *track) noteFulfilled() {
 	}
 }
 
-// dropFulfilled forgets the promises that the saved prints of the chain stand for.
+// dropFulfilled forgets the pledges that the saved prints of the chain stand for.
 func (t *track) dropFulfilled() {
 	if t.fulfilled > 0 && t.fulfilledBy <= t.confirmed.position {
-		t.promised, t.fulfilled = slices.Delete(t.promised, 0, t.fulfilled), 0
+		t.pledged, t.fulfilled = slices.Delete(t.pledged, 0, t.fulfilled), 0
 	}
 }
 
-func (t *track) hasPromised(digest wire.Hash) bool {
-	return slices.ContainsFunc(t.promised, func(p promise) bool { return p.print == frame.PrintOf(digest) })
+func (t *track) hasPledged(digest wire.Hash) bool {
+	return slices.ContainsFunc(t.pledged, func(p pledge) bool { return p.print == frame.PrintOf(digest) })
 }
 
-func (p *promise) append(b []byte) []byte {
+func (p *pledge) append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(append(b, p.print[:]...), p.reach.Answers), p.reach.Index)
 }
 
-func (p *promise) read(r *wire.Reader) {
+func (p *pledge) read(r *wire.Reader) {
 	r.Fill(p.print[:])
 	p.reach = replica.Reach{Answers: r.Uint(), Index: r.Uint()}
 }
@@ -192,7 +192,7 @@ func (w *Witness) Holding() bool { return len(w.holding) > 0 }
 const hastenBudget = 2048
 
 // EndBatch replays what the held acknowledgements wait for, as far as it has come,
-// and writes the batch's promises. Call it just before the outbox is sealed.
+// and writes the batch's pledges. Call it just before the outbox is sealed.
 func (w *Witness) EndBatch() {
 	budget := hastenBudget
 	for _, t := range w.holding {
@@ -213,47 +213,47 @@ func (w *Witness) EndBatch() {
 		t.holding = len(t.held) > 0
 		return !t.holding
 	})
-	if j := &w.journal; len(j.row) > 0 {
-		w.Disk.Set(journalRow(j.next), j.row)
+	if j := &w.pledgeLog; len(j.row) > 0 {
+		w.Disk.Set(pledgeRow(j.next), j.row)
 		j.row, j.next = j.row[:0], j.next+1
 	}
 }
 
-// The journal has a row for each batch's promises, until the tracks' own rows have them.
-type journal struct {
+// The pledgeLog has a row for each batch's pledges, until the tracks' own rows have them.
+type pledgeLog struct {
 	row                []byte
 	first, saved, next uint64 // rows below saved may go at dropAt
 	dropAt             time.Duration
 }
 
-func journalRow(n uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{storage.RowPromises}, n)
+func pledgeRow(n uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{storage.RowPledges}, n)
 }
 
-// trimJournal is called when every track that was due has been saved.
-func (w *Witness) trimJournal(now time.Duration) {
-	if j := &w.journal; now >= j.dropAt {
+// trimPledgeLog is called when every track that was due has been saved.
+func (w *Witness) trimPledgeLog(now time.Duration) {
+	if j := &w.pledgeLog; now >= j.dropAt {
 		if j.saved > j.first {
-			w.Disk.DeleteRange(journalRow(j.first), journalRow(j.saved))
+			w.Disk.DeleteRange(pledgeRow(j.first), pledgeRow(j.saved))
 		}
 		j.first, j.saved, j.dropAt = j.saved, j.next, now+saveEvery
 	}
 }
 
-func (w *Witness) loadJournal(key, row []byte) error {
-	w.journal.next = binary.BigEndian.Uint64(key[1:]) + 1
+func (w *Witness) loadPledgeLog(key, row []byte) error {
+	w.pledgeLog.next = binary.BigEndian.Uint64(key[1:]) + 1
 	r := wire.NewReader(row)
 	for len(r.Rest()) > 0 && r.Err() == nil {
 		var stream chain.Stream
 		stream.Read(r)
-		list := wire.ReadList(r, len(row), (*promise).read)
+		list := wire.ReadList(r, len(row), (*pledge).read)
 		if t := w.known(stream); t != nil {
-			t.promised = append(t.promised, list...)
+			t.pledged = append(t.pledged, list...)
 			t.made++
 		}
 	}
 	if err := r.Done(); err != nil {
-		return fmt.Errorf("the record of promised replies: %w", err)
+		return fmt.Errorf("the record of pledged replies: %w", err)
 	}
 	return nil
 }
