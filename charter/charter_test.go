@@ -187,7 +187,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(d.Encode())
 	c, _ := d.Charter()
 	c = chartertest.Amended(c, chartertest.AddServer("s5", "f1"))
-	c = chartertest.Moved(c, 0, 0, c.Line(0, 0)[0])
+	c = chartertest.Moved(c, 0, 0, c.Successors(0, 0)[0])
 	f.Add(c.File())
 	signed := []uint64{c.Digest(), c.At(0).Digest(), chartertest.Amended(c.At(0), chartertest.AddServer("s5", "f1")).Digest()}
 	f.Fuzz(func(t *testing.T, file []byte) {

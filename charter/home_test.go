@@ -41,10 +41,10 @@ func wellPlaced(t interface{ Fatalf(string, ...any) }, c *charter.Charter) {
 		for seat := range charter.Seats {
 			stay := (&charter.Move{From: c.Roster(s), Seat: seat}).Stayers()
 			may := slices.DeleteFunc(slices.Clone(live), func(id charter.ID) bool { return id == seats[seat] || len(firmsOf(id, stay[0], stay[1])) != 3 })
-			line := c.Line(s, seat)
-			if len(line) < min(3, len(may)) || len(slices.Compact(slices.Sorted(slices.Values(line)))) != len(line) ||
-				slices.ContainsFunc(line, func(id charter.ID) bool { return !slices.Contains(may, id) }) || slices.Contains(may, home[seat]) && line[0] != home[seat] {
-				t.Fatalf("shard %d, seat %d of %v: the line is %v", s, seat, seats, line)
+			order := c.Successors(s, seat)
+			if len(order) < min(3, len(may)) || len(slices.Compact(slices.Sorted(slices.Values(order)))) != len(order) ||
+				slices.ContainsFunc(order, func(id charter.ID) bool { return !slices.Contains(may, id) }) || slices.Contains(may, home[seat]) && order[0] != home[seat] {
+				t.Fatalf("shard %d, seat %d of %v: the order is %v", s, seat, seats, order)
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func TestAnyHistoryKeepsShardsWellPlaced(t *testing.T) {
 			before := c
 			if rapid.Bool().Draw(t, "move") {
 				s, seat := charter.Shard(rapid.IntRange(0, c.Shards()-1).Draw(t, "shard")), rapid.IntRange(0, 2).Draw(t, "seat")
-				c = chartertest.Moved(c, s, seat, rapid.SampledFrom(c.Line(s, seat)).Draw(t, "to"))
+				c = chartertest.Moved(c, s, seat, rapid.SampledFrom(c.Successors(s, seat)).Draw(t, "to"))
 			} else {
 				var changes []change
 				for i := range rapid.IntRange(1, 3).Draw(t, "changes") {

@@ -82,7 +82,7 @@ func (r *rosters) record(s Shard, next Roster, move *Move) {
 	for _, id := range next.Seats {
 		r.everHeld[id] = including(r.everHeld[id], s)
 	}
-	if i < len(eras) { // a waiver has superseded this line
+	if i < len(eras) { // a waiver has superseded this lineage
 		return
 	}
 	for _, id := range r.newest[s].Seats {

@@ -37,7 +37,7 @@ type hoard struct {
 	segments [][]byte // files, in full form
 	seals    []chain.Authenticator
 	entries  [][]byte
-	openings [][]byte
+	exhibits [][]byte
 }
 
 func newHoard(t testing.TB) *hoard {
@@ -52,7 +52,7 @@ func newHoard(t testing.TB) *hoard {
 			bounds := append(l.Starts(), l.Head().Position)
 			for i, first := range bounds[:len(bounds)-1] {
 				if s := l.Full(first, bounds[i+1]); len(s.Entries) < 100 {
-					d.segments, d.openings = append(d.segments, encode(union, s)), append(d.openings, s.Openings...)
+					d.segments, d.exhibits = append(d.segments, encode(union, s)), append(d.exhibits, s.Exhibits...)
 					for j, entry := range s.Entries {
 						d.entries, d.seals = append(d.entries, entry), append(d.seals, l.Authenticator(first+uint64(j)))
 					}
@@ -101,7 +101,7 @@ func (d *hoard) doctor(c *choices, s *evidence.Segment) {
 		s.Entries = slices.Insert(s.Entries, i, pick(c, d.entries))
 	case 5:
 		other := d.segment(c)
-		s.Entries, s.Openings = append(s.Entries[:j], other.Entries[c.below(2):]...), append(s.Openings, other.Openings...)
+		s.Entries, s.Exhibits = append(s.Entries[:j], other.Entries[c.below(2):]...), append(s.Exhibits, other.Exhibits...)
 	case 6:
 		s.End = pick(c, d.seals)
 		return
@@ -113,7 +113,7 @@ func (d *hoard) doctor(c *choices, s *evidence.Segment) {
 	case 9:
 		s.Full = nil
 	case 10:
-		s.Openings = append(s.Openings[:c.below(len(s.Openings)+1)], pick(c, d.openings))
+		s.Exhibits = append(s.Exhibits[:c.below(len(s.Exhibits)+1)], pick(c, d.exhibits))
 	case 11:
 		if other := d.segment(c).Full; s.Full != nil {
 			s.Full.Senders, s.Full.Handover = append(s.Full.Senders[:c.below(len(s.Full.Senders)+1)], other.Senders...), other.Handover
@@ -222,7 +222,7 @@ func FuzzJudge(f *testing.F) {
 	})
 }
 
-// FuzzHostileSegment is a rogue that signs any checkpoint and any openings, and
+// FuzzHostileSegment is a rogue that signs any checkpoint and any exhibits, and
 // then follows the reference from there for as long as it can, to take the
 // verifier as deep as possible.
 func FuzzHostileSegment(f *testing.F) {
@@ -243,24 +243,24 @@ func FuzzHostileSegment(f *testing.F) {
 	for p := replica.Tick; p <= replica.Checkpoint; p++ {
 		inputs = append(inputs, &replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: 1})
 	}
-	root, openings := s.View().Root, h.log.Segment(h.start, h.end).Openings
+	root, exhibits := s.View().Root, h.log.Segment(h.start, h.end).Exhibits
 	for _, start := range s.Starts()[1:] {
 		script := make([]byte, len(inputs))
 		for i := range script {
 			script[i] = byte(len(inputs) - 1 - i)
 		}
-		f.Add(s.Entries[start-1].Bytes, openings[0], start, script)
+		f.Add(s.Entries[start-1].Bytes, exhibits[0], start, script)
 		slices.Reverse(script)
-		f.Add(s.Entries[start-1].Bytes, openings[0], start, script)
+		f.Add(s.Entries[start-1].Bytes, exhibits[0], start, script)
 	}
 
 	f.Fuzz(func(t *testing.T, checkpoint, top []byte, position uint64, script []byte) {
 		position = 1 + (position-1)%(chain.MaxPosition-1<<20)
 		hash := wire.Sum(top)
 		checkpoint = bytes.ReplaceAll(checkpoint, root[:], hash[:])
-		segment := &evidence.Segment{Entries: [][]byte{checkpoint}, Openings: append([][]byte{top}, openings[1:]...)}
+		segment := &evidence.Segment{Entries: [][]byte{checkpoint}, Exhibits: append([][]byte{top}, exhibits[1:]...)}
 		stream := h.stream()
-		if state, err := trie.Open(segment.Openings); err == nil {
+		if state, err := trie.Open(segment.Exhibits); err == nil {
 			r, out, err := replica.Restore(state, h.Gate(0), position, checkpoint)
 			for _, i := range append(script[:min(len(script), 100):min(len(script), 100)], 0) {
 				if err != nil {
@@ -295,7 +295,7 @@ func TestFloodsOfNothing(t *testing.T) {
 		for _, item := range []evidence.Item{
 			&evidence.Segment{Entries: make([][]byte, n), End: h.log.Authenticator(1)},
 			h.lie(h.put, make([][]byte, min(n, 1<<16-100))...),
-			&evidence.Segment{Entries: [][]byte{nil}, Openings: slices.Repeat([][]byte{leaf}, min(n, 1<<17)), End: h.log.Authenticator(1)},
+			&evidence.Segment{Entries: [][]byte{nil}, Exhibits: slices.Repeat([][]byte{leaf}, min(n, 1<<17)), End: h.log.Authenticator(1)},
 		} {
 			file := encode(union, item)
 			_, _ = frugally(t, file, nil)

@@ -15,8 +15,8 @@ import (
 // Bounds on decoding, far above what the reference lets a segment reach.
 const (
 	maxEntries  = 1 << 16
-	maxOpenings = 1 << 16
-	maxOpening  = 1 << 13
+	maxExhibits = 1 << 16
+	maxExhibit  = 1 << 13
 )
 
 // A Segment is a run of entries from a checkpoint, or from the very beginning, up
@@ -26,7 +26,7 @@ type Segment struct {
 	Prev     wire.Hash // the chain's hash before the first entry
 	Entries  [][]byte
 	End      chain.Authenticator
-	Openings [][]byte // trie nodes, which the state roots bind
+	Exhibits [][]byte // trie nodes, which the state roots bind
 	Full     *Full    // only the server itself can add this
 }
 
@@ -62,7 +62,7 @@ func (*Segment) Kind() Kind { return KindDeviation }
 // Append appends the segment's encoding.
 func (s *Segment) Append(b []byte) []byte {
 	b = wire.AppendStrings(append(b, s.Prev[:]...), s.Entries)
-	b = wire.AppendStrings(s.End.Append(b), s.Openings)
+	b = wire.AppendStrings(s.End.Append(b), s.Exhibits)
 	return appendOptional(b, s.Full, func(f *Full, b []byte) []byte { return append(f.appendBody(b), f.Signature[:]...) })
 }
 
@@ -71,7 +71,7 @@ func (s *Segment) Read(r *wire.Reader) {
 	s.Prev = r.Hash()
 	s.Entries = r.Strings(maxEntries, replica.MaxEntry)
 	s.End.Read(r)
-	s.Openings = r.Strings(maxOpenings, maxOpening)
+	s.Exhibits = r.Strings(maxExhibits, maxExhibit)
 	s.Full = readOptional(r, func(f *Full, r *wire.Reader) {
 		f.Senders = wire.ReadList(r, maxEntries, (*Sender).Read)
 		f.Handover = readOptional(r, (*chain.Authenticator).Read)
@@ -138,17 +138,17 @@ func (p *Replay) Contradicts(a *chain.Authenticator) *Fork {
 }
 
 // Replay checks that the segment is signed, and runs the reference over it with
-// its own openings. An error means that it shows nothing, either way.
+// its own exhibits. An error means that it shows nothing, either way.
 func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
-	state, err := trie.Open(s.Openings)
+	state, err := trie.Open(s.Exhibits)
 	if err != nil {
-		return nil, fmt.Errorf("the openings: %w", err)
+		return nil, fmt.Errorf("the exhibits: %w", err)
 	}
 	return s.ReplayOn(c, state)
 }
 
 // ReplayOn is Replay with records read from state, for whoever must find out
-// which openings the segment needs.
+// which exhibits the segment needs.
 func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) {
 	p := &Replay{Segment: s}
 	if err := p.link(c); err != nil {

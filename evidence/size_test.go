@@ -51,8 +51,8 @@ func largestProof(t *testing.T, keys int, sieges ...siege) {
 			convicts(t, one, segment, log.Member)
 		}
 		size := len(encode(one, segment))
-		t.Logf("%+v: %d bytes, with %d entries (the first of %d bytes), %d senders and %d openings",
-			s, size, len(segment.Entries), len(segment.Entries[0]), len(segment.Full.Senders), len(segment.Openings))
+		t.Logf("%+v: %d bytes, with %d entries (the first of %d bytes), %d senders and %d exhibits",
+			s, size, len(segment.Entries), len(segment.Entries[0]), len(segment.Full.Senders), len(segment.Exhibits))
 		largest = max(largest, size)
 	}
 	if t.Logf("the largest proof with %d keys takes %d bytes", keys, largest); largest >= replicatest.MaxProof {
@@ -65,7 +65,7 @@ var one = replicatest.NewUnion("test", 1)
 // A siege is one way to spend a segment.
 type siege struct {
 	heavy  bool // the first checkpoint is as large as can be
-	short  bool // the uncommitted writes are many and short, so that the last step needs more openings
+	short  bool // the uncommitted writes are many and short, so that the last step needs more exhibits
 	reads  int  // of fresh keys
 	offers int  // of snapshots with the largest table
 }

@@ -21,7 +21,7 @@ a proof against an honest server. Each row has a test that failed before its fix
 | Two firms could | Now | Commit |
 |---|---|---|
 | Make every member keep any number of moves | 1,024 between waivers | c3f8b41 |
-| Get any server suspected for good, by seating it on one line of rosters and showing it another | A rival move excuses it | 75854bd |
+| Get any server suspected for good, by seating it on one lineage of rosters and showing it another | A rival move excuses it | 75854bd |
 | Hide all later moves from a member, since members compared only counts | They compare roster numbers too | 75854bd |
 
 Two more were closed on reading alone, with no test: a former holder could stand as the third replica that backs a
@@ -35,8 +35,8 @@ Two stayers can always sign two moves, so the question is what members do then. 
 
 - **Follow the rival with the lower digest, or go back to the roster before both.** All members would agree. But two
   servers that left years ago could then take a shard back from three honest ones.
-- **Keep every line as known, and follow the first.** Anyone could answer anything, but memory is unbounded; with a bound,
-  members keep different lines again.
+- **Keep every lineage as known, and follow the first.** Anyone could answer anything, but memory is unbounded; with a bound,
+  members keep different lineages again.
 - **Make a rival a third kind of proof.** An honest stayer that loses its disk can certify twice.
 - **Follow the first, and excuse silence once a rival is seen** (chosen; `internal/witness/rivals.go`). The split lasts
   until a waiver, and [the threat model](../docs/threat-model.md) says so. We first stopped delivering the shard's

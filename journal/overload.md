@@ -25,7 +25,7 @@ In the last row the generator takes a growing part of the four cores. No answer 
 
 Only this design was built (1a832e1); the alternatives were rejected by reasoning.
 
-- **Requests wait at a door, in a line for each firm** (`internal/loop/door.go`). Each seal takes from the lines in
+- **Requests wait in a lobby, in a line for each firm** (`internal/loop/lobby.go`). Each seal takes from the lines in
   turn, by weight: a call, or a KiB, is one. A batch whose line holds 4,096, or has not moved for 150 ms, is turned away
   before it is parsed or any signature checked.
 - **The refusal is neither logged nor signed.** A logged one is replayed twice and reported, so it costs much of what a
@@ -59,4 +59,4 @@ Only this design was built (1a832e1); the alternatives were rejected by reasonin
 - A server slows down as a whole, not just on the shards that it shares with whoever is behind.
 - Shares are by firm, so one client can crowd out the others of its own firm.
 - Pings leave with a seal, so a disk that stalls for over a second costs a server its leaderships, as is meant.
-- The simulator has no door, so only `internal/lab/overloadtest` and the door's own tests exercise it.
+- The simulator has no lobby, so only `internal/lab/overloadtest` and the lobby's own tests exercise it.

@@ -84,7 +84,7 @@ sixth minute, and 171 after it.
 
 ## What went wrong
 
-- The first version struck shards that had taken no state root yet, so its proofs (under 80 kB) needed no openings.
+- The first version struck shards that had taken no state root yet, so its proofs (under 80 kB) needed no exhibits.
   The tests now fill every shard first.
 - `ledgerwatch audit` gave a clean bill to a receipt from a private branch, just before the witnesses exposed its
   server. It meant to wait for their comparison, but looked only at receipts older than that one (fixed in 22cc461).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A witness must compare a root with its own, and a verifier must replay from a root with a few openings. Any root of
+A witness must compare a root with its own, and a verifier must replay from a root with a few exhibits. Any root of
 the last hour may be asked for. Three replays (the replica's and its two witnesses') read the same shard on one
 server, a few roots apart. And a replica that falls behind needs a snapshot from a sender that does not stand still.
 
@@ -18,7 +18,7 @@ There is no path compression. Keys ground to share a prefix make a chain of one-
 possible, which nobody can afford to grind, opens in under 4 KiB (`TestGroundKeysOpenSmall`). That was not worth a
 third kind of node in the verifier.
 
-The recorder is the verifier's own `State` with a store behind its misses. So openings are sufficient and minimal by
+The recorder is the verifier's own `State` with a store behind its misses. So exhibits are sufficient and minimal by
 construction, and there is no second walk to keep in step with the first.
 
 ## Storing it

@@ -14,12 +14,12 @@ other constants.
     go test ./internal/storage -run - -bench Shape -benchtime 100x
 
 That overwrites random keys, 128 to a root, with all nodes cached. Time is for computing, storing and deleting nodes, without
-the sync. Openings are those of 768 random keys, the most that a segment may touch. One run each, six at a time, on a 32-core
+the sync. Exhibits are those of 768 random keys, the most that a segment may touch. One run each, six at a time, on a 32-core
 AMD EPYC virtual machine that was very busy with other work: the bytes are exact, and the times good to perhaps a third.
 
 Each cell is for shards of 2,000 / 8,000 / 500,000 / 2,000,000 keys. The last is the intended size.
 
-| Fanout, leaf | Bytes logged a write | µs a write | Nodes a lookup | Openings, KiB |
+| Fanout, leaf | Bytes logged a write | µs a write | Nodes a lookup | Exhibits, KiB |
 |---|---|---|---|---|
 | **16, 16** | 541 / 702 / 1,764 / 1,944 | 8 / 13 / 26 / 43 | 3 / 4 / 5 / 6 | 138 / 249 / 948 / 998 |
 | 16, 4 | 395 / 691 / 1,534 / 1,932 | 13 / 15 / 49 / 51 | 4 / 4 / 6 / 6 | 116 / 241 / 748 / 985 |

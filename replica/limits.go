@@ -26,7 +26,7 @@ const RootEvery = 128
 const (
 	segmentEntries = 4096
 	segmentBytes   = 1 << 20
-	segmentKeys    = 768 // each needs an opening
+	segmentKeys    = 768 // each needs an exhibit
 	// Reached together, the three above would allow a proof of 10 MB. This bounds
 	// their sum, and leaves room under 8 MiB for the step that crosses it.
 	segmentCost = 5 << 20
@@ -35,7 +35,7 @@ const (
 // What a message and a key may add to a segment's full form, beyond its entries.
 const (
 	senderCost  = 1200 // a signature under the longest path
-	openingCost = 2048
+	exhibitCost = 2048
 )
 
 // These bound a checkpoint. See [weight] for the unit.

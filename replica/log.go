@@ -35,7 +35,7 @@ type logged struct {
 	total int     // the weight of the log up to here, from an arbitrary origin
 }
 
-// weight is what a write costs in a checkpoint, in openings and in values held.
+// weight is what a write costs in a checkpoint, in exhibits and in values held.
 func weight(encoded []byte, q *Request) int {
 	if len(encoded) == 0 {
 		return 0

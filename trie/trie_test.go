@@ -92,7 +92,7 @@ func TestRootDependsOnContentsAlone(t *testing.T) {
 	})
 }
 
-func TestOpeningsAreEnoughAndAllNeeded(t *testing.T) {
+func TestExhibitsAreEnoughAndAllNeeded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		full := must(Open(nil))
 		start := must(full.Advance(Empty, drawChanges(t)))
@@ -110,16 +110,16 @@ func TestOpeningsAreEnoughAndAllNeeded(t *testing.T) {
 			return root, nil
 		}
 		r := RecordOpened(full)
-		want, openings := must(replay(r)), r.Openings()
-		if got := must(replay(must(Open(openings)))); got != want {
-			t.Fatal("the openings give another root")
+		want, exhibits := must(replay(r)), r.Exhibits()
+		if got := must(replay(must(Open(exhibits)))); got != want {
+			t.Fatal("the exhibits give another root")
 		}
-		if len(openings) == 0 {
+		if len(exhibits) == 0 {
 			return
 		}
-		i := rapid.IntRange(0, len(openings)-1).Draw(t, "opening")
-		if _, err := replay(must(Open(slices.Delete(slices.Clone(openings), i, i+1)))); !errors.Is(err, ErrMissing) {
-			t.Fatalf("without opening %d: %v", i, err)
+		i := rapid.IntRange(0, len(exhibits)-1).Draw(t, "exhibit")
+		if _, err := replay(must(Open(slices.Delete(slices.Clone(exhibits), i, i+1)))); !errors.Is(err, ErrMissing) {
+			t.Fatalf("without exhibit %d: %v", i, err)
 		}
 	})
 }
@@ -145,15 +145,15 @@ func TestEveryCorruptByteIsNoticed(t *testing.T) {
 	full, records := must(Open(nil)), numbered(400)
 	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
 	must(r.Get(root, records[7].Key))
-	for i, opening := range r.Openings() {
-		for j := range opening {
-			opening[j] ^= 1
-			if s, err := Open(r.Openings()); err == nil {
+	for i, exhibit := range r.Exhibits() {
+		for j := range exhibit {
+			exhibit[j] ^= 1
+			if s, err := Open(r.Exhibits()); err == nil {
 				if _, err := s.Get(root, records[7].Key); !errors.Is(err, ErrMissing) {
-					t.Fatalf("opening %d, byte %d: %v", i, j, err)
+					t.Fatalf("exhibit %d, byte %d: %v", i, j, err)
 				}
 			}
-			opening[j] ^= 1
+			exhibit[j] ^= 1
 		}
 	}
 }
@@ -166,7 +166,7 @@ func TestGroundKeysOpenSmall(t *testing.T) {
 	full := must(Open(nil))
 	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
 	must(r.Get(root, records[0].Key))
-	if size := len(bytes.Join(r.Openings(), nil)); size > 4096 {
+	if size := len(bytes.Join(r.Exhibits(), nil)); size > 4096 {
 		t.Fatalf("the longest possible path opens in %d bytes", size)
 	}
 }
@@ -199,11 +199,11 @@ func TestHostileNodes(t *testing.T) {
 		"misplaced":      {over(2, leaf(record(0), record(0x10))), ErrShape},
 		"too deep":       {deep, ErrShape},
 	} {
-		var openings [][]byte
+		var exhibits [][]byte
 		for _, n := range c.nodes {
-			openings = append(openings, n.Append(nil))
+			exhibits = append(exhibits, n.Append(nil))
 		}
-		s, err := Open(openings)
+		s, err := Open(exhibits)
 		advanceErr := err
 		if err == nil {
 			_, err = s.Get(c.nodes[0].Hash(), wire.Hash{})

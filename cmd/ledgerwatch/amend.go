@@ -152,7 +152,7 @@ func waiving(c *charter.Charter, shard, server string, chosen []string) (charter
 	if seat < 0 {
 		return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
 	}
-	seats[seat] = c.Line(ch.Shard, seat)[0] // four firms have active servers, so there is one
+	seats[seat] = c.Successors(ch.Shard, seat)[0] // four firms have active servers, so there is one
 	if ch.Seats = c.Waiver(ch.Shard, seats).Seats; chosen != nil {
 		ch.Seats = chosen
 	}

@@ -58,7 +58,7 @@ type Loop struct {
 	opened  chan struct{} // closed once net is set
 	self    *charter.Member
 	logger  *slog.Logger
-	door    door
+	lobby   lobby
 	sources sync.Map // a sourceName to its *source
 	bad     rateLimit
 	start   time.Time
@@ -87,7 +87,7 @@ func Open(cfg Config) (*Loop, error) {
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.WithKey(cfg.Key.Public().Bytes()), logger: cfg.Logger,
-		door: door{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
+		lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
@@ -127,9 +127,9 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 // request puts a batch of requests in its firm's line, or turns it away before any
 // of its signatures or digests is checked.
 func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
-	if line := l.door.reserve(sender.Firm, w.weight, w.since); line != nil {
+	if line := l.lobby.reserve(sender.Firm, w.weight, w.since); line != nil {
 		w.Frame = l.decode(sender, b)
-		l.door.join(line, w)
+		l.lobby.join(line, w)
 		return
 	}
 	<-l.opened

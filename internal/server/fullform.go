@@ -38,7 +38,7 @@ func (s *shard) buildFullForm(stream chain.Stream, start storage.Checkpoint, end
 }
 
 // fill reads a segment's entries and senders, and judges it as the verifier will,
-// which also shows what openings it needs. It touches nothing that changes.
+// which also shows what exhibits it needs. It touches nothing that changes.
 func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storage.Checkpoint) error {
 	shard := segment.End.Stream.Shard
 	entries, beside, err := storage.ReadSegment(view, shard, start, segment.End.Position)
@@ -61,7 +61,7 @@ func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storag
 	if replay.Guilt != nil && n.Step == nil {
 		return errors.New("the disk has damaged a sender's signature, so the full form is withheld")
 	}
-	segment.Openings = recorder.Openings()
+	segment.Exhibits = recorder.Exhibits()
 	return nil
 }
 

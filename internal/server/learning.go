@@ -56,7 +56,7 @@ func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 		return
 	}
 	seat, seated := c.SeatOf(id, from.Member)
-	if !seated || n.docket.Shunned(from.Member) || !slices.Contains(c.Line(id, f.Seat), n.signer.Member) || n.leaving() {
+	if !seated || n.docket.Shunned(from.Member) || !slices.Contains(c.Successors(id, f.Seat), n.signer.Member) || n.leaving() {
 		return
 	}
 	l := n.learning.of[id]

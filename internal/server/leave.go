@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	handOverEvery = 400 * time.Millisecond
+	passLeadEvery = 400 * time.Millisecond
 	// lingerFor is time for the clients of the last shard to be told where it went.
 	lingerFor = 200 * time.Millisecond
 	maxLeave  = 3 * time.Second
@@ -29,15 +29,15 @@ func (n *Node) Leave() (left bool) {
 		}
 	}
 	for _, s := range n.shards {
-		if v := s.replica.View(); s.seated && v.Lead == s.seat && s.handOver(&v, now) {
+		if v := s.replica.View(); s.seated && v.Lead == s.seat && s.passLead(&v, now) {
 			n.ledAt = now
 		}
 	}
 	return now-n.ledAt >= lingerFor || now-n.leavingSince >= maxLeave
 }
 
-// handOver gives up leadership, and reports whether there is anyone to take it.
-func (s *shard) handOver(v *replica.View, now time.Duration) bool {
+// passLead gives up leadership, and reports whether there is anyone to take it.
+func (s *shard) passLead(v *replica.View, now time.Duration) bool {
 	var heir *fellow
 	for i := range s.fellows {
 		f := &s.fellows[i]
@@ -46,8 +46,8 @@ func (s *shard) handOver(v *replica.View, now time.Duration) bool {
 			heir = f
 		}
 	}
-	if heir != nil && now >= s.handOverAt {
-		s.handOverAt = now + handOverEvery
+	if heir != nil && now >= s.passLeadAt {
+		s.passLeadAt = now + passLeadEvery
 		s.prompt(replica.Transfer, heir.seat)
 	}
 	return heir != nil

@@ -15,7 +15,7 @@ import (
 // A seat moves with no master, one in a shard at a time:
 //
 //  1. Each replica decides for itself that a seat is due, and invites the first
-//     server in the charter's line that answers; and in time the next ones too, since a
+//     of the charter's successors that answers; and in time the next ones too, since a
 //     rogue could keep a shard short by learning it for ever.
 //  2. That server fetches the records and audits the logs (learning.go).
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
@@ -35,8 +35,8 @@ type moving struct {
 	mark, markTerm uint64
 }
 
-// A candidate is a server that this one has invited.
-type candidate struct{ unansweredSince, probeAt time.Duration }
+// An invitee is a server that this one has invited.
+type invitee struct{ unansweredSince, probeAt time.Duration }
 
 // An urgency says why a seat should move. The higher goes first.
 type urgency int
@@ -79,7 +79,7 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 			wanted += int((now - s.dueAt) / max(6*c.Limits().Absence, 10*time.Minute))
 		}
 		var found []charter.ID
-		for _, id := range c.Line(s.id, seat) {
+		for _, id := range c.Successors(s.id, seat) {
 			if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
 				found = append(found, id)
 			}
@@ -95,7 +95,7 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 // fallen silent is passed over, but invited now and then.
 func (s *shard) available(move *charter.Move, now time.Duration) bool {
 	n := s.n
-	k, patience := n.candidates[move.To], n.charter().Limits().Patience
+	k, patience := n.invitees[move.To], n.charter().Limits().Patience
 	switch {
 	case !n.trusts(move.To):
 		return false
@@ -103,7 +103,7 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 		return true
 	case now >= k.probeAt:
 		k.probeAt = now + patience
-		n.candidates[move.To] = k
+		n.invitees[move.To] = k
 		s.invite(move, now)
 	}
 	return false
@@ -111,9 +111,9 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 
 func (s *shard) invite(move *charter.Move, now time.Duration) {
 	n, v := s.n, s.replica.View()
-	if k := n.candidates[move.To]; k.unansweredSince == 0 {
+	if k := n.invitees[move.To]; k.unansweredSince == 0 {
 		k.unansweredSince = now
-		n.candidates[move.To] = k
+		n.invitees[move.To] = k
 	}
 	n.send(transport.Peer{Member: move.To}, &frame.Invite{
 		Head: s.authenticate(n.incarnation, s.log.Last), Roster: s.roster.Number, Seat: move.Seat,
@@ -137,7 +137,7 @@ func (s *shard) planMove(now time.Duration) {
 }
 
 func (n *Node) progressed(from charter.ID, f *frame.Progress) {
-	delete(n.candidates, from)
+	delete(n.invitees, from)
 	if s := n.byShard[f.Shard]; s != nil && slices.Contains(s.successors, from) {
 		if s.ready = slices.DeleteFunc(s.ready, func(id charter.ID) bool { return id == from }); f.Ready {
 			s.ready = append(s.ready, from)

@@ -89,9 +89,9 @@ type Node struct {
 	docket  *witness.Docket
 	defence defence
 
-	candidates map[charter.ID]candidate
-	learning   learning
-	refillAt   time.Duration // when the next part of a snapshot may be asked for
+	invitees map[charter.ID]invitee
+	learning learning
+	refillAt time.Duration // when the next part of a snapshot may be asked for
 	departure
 
 	asked       []*shard // those with requests that wait for the next seal
@@ -120,7 +120,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{},
-		candidates: map[charter.ID]candidate{}, learning: learning{of: map[charter.Shard]*learner{}},
+		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())

@@ -40,7 +40,7 @@ type steering struct {
 	// While this replica leads.
 	owed                   uint64
 	tickAt                 time.Duration
-	transferAt, handOverAt time.Duration
+	transferAt, passLeadAt time.Duration
 }
 
 // lagging is a leader's watch on a follower that lacks something.
@@ -140,7 +140,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	case s.replica.Vacating() != nil && !s.vacates(s.seat):
 		s.certify(v, *s.replica.Vacating(), now)
 	case s.yields(s.seat):
-		s.handOver(v, now)
+		s.passLead(v, now)
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
 	case s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):

@@ -65,7 +65,7 @@ func TestColludersCannotMoveASeatForEver(t *testing.T) {
 	u.expectHealth()
 }
 
-// Two stayers can give members different lines of rosters. That is a limit, but it convicts nobody.
+// Two stayers can give members different lineages of rosters. That is a limit, but it convicts nobody.
 func TestRivalMovesFrameNobody(t *testing.T) {
 	u, spare := movingUnion(t)
 	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))
@@ -77,7 +77,7 @@ func TestRivalMovesFrameNobody(t *testing.T) {
 		if e, ok := f.(*frame.Evidence); ok && from == spare {
 			if answer, ok := e.Item.(*evidence.Answer); ok && answer.Segment != nil {
 				if _, err := answer.Segment.Convict(chain.NewChecker(chartertest.Moved(rival, 0, 2, spare))); err == nil {
-					t.Error("the successor's log convicts it under the rival line")
+					t.Error("the successor's log convicts it under the rival lineage")
 				}
 				answers++
 			}
@@ -103,7 +103,7 @@ func TestServerOnARivalLineIsNotSuspectedForGood(t *testing.T) {
 	}
 }
 
-// Colluders can go on moving seats on a line that a waiver has superseded.
+// Colluders can go on moving seats on a lineage that a waiver has superseded.
 func TestRivalLinesDoNotHideTheMovesAfterAWaiver(t *testing.T) {
 	u, spare := movingUnion(t)
 	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))

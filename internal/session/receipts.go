@@ -26,8 +26,8 @@ const (
 	maxHeld = 1 << 20
 	// A receipt is handed over after so many rounds with no verdict on it, and then
 	// again every so many; but only maxShown in a round.
-	handOverAfter, handOverEvery = 4, 16
-	maxShown                     = 1 << 14
+	showAfter, showEvery = 4, 16
+	maxShown             = 1 << 14
 	// reportPositions bounds one frame of a report.
 	reportPositions = 1 << 15
 )
@@ -334,7 +334,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				if !h.accepted {
 					continue // or junk could crowd out what matters
 				}
-				if count := &h.unconfirmed[sent.queue.which]; *count%handOverEvery != handOverAfter {
+				if count := &h.unconfirmed[sent.queue.which]; *count%showEvery != showAfter {
 					*count++
 				} else if overdue++; overdue <= maxShown {
 					*count++

@@ -181,7 +181,7 @@ func (m *logMachine) readAll(t *rapid.T) {
 		for n, first := range c.starts {
 			last := append(c.starts[1:len(c.starts):len(c.starts)], uint64(len(c.entries)))[n]
 			start, end, ok := m.shards[i].SegmentAt(max(first, last-1))
-			if !ok || start.Point != c.entries[first-1].Point || end != c.entries[last-1].Point || first > 1 && start.RootIndex != first {
+			if !ok || start.Point != c.entries[first-1].Point || end != c.entries[last-1].Point || first > 1 && start.RootOrdinal != first {
 				t.Fatalf("shard %d's segment from %d to %d is given as %+v to %+v", i, first, last, start, end)
 			}
 			for _, last := range []uint64{last, (first + last) / 2} {
@@ -280,23 +280,23 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	}
 	unopened := disk.Clone()
 	unopened.Delete(positionRow(rowOpening, 0, 1))
-	if _, _, err := OpenLog(unopened, logShards[:1]); !errors.Is(err, errDamaged) {
+	if _, _, err := OpenLog(unopened, logShards[:1]); !errors.Is(err, errHole) {
 		t.Errorf("without its opening: %v", err)
 	}
 
 	holed := disk.Clone()
 	holed.Delete(positionRow(rowPiece, 0, 6))
-	if _, _, err := OpenLog(holed, logShards[:1]); !errors.Is(err, errDamaged) {
+	if _, _, err := OpenLog(holed, logShards[:1]); !errors.Is(err, errHole) {
 		t.Errorf("without a late piece: %v", err)
 	}
 	disk.Delete(positionRow(rowPiece, 0, 3))
-	if _, _, err := ReadSegment(disk, 0, s.Checkpoints[0], 4); !errors.Is(err, errDamaged) {
+	if _, _, err := ReadSegment(disk, 0, s.Checkpoints[0], 4); !errors.Is(err, errHole) {
 		t.Errorf("reading across a missing piece: %v", err)
 	}
-	if _, _, err := OpenLog(disk, logShards[:1]); !errors.Is(err, errDamaged) {
+	if _, _, err := OpenLog(disk, logShards[:1]); !errors.Is(err, errHole) {
 		t.Errorf("without a piece: %v", err)
 	}
-	if _, err := ReadSenders(disk, [][]byte{{besidePointer, 1, 0, 0}}); !errors.Is(err, errDamaged) {
+	if _, err := ReadSenders(disk, [][]byte{{besidePointer, 1, 0, 0}}); !errors.Is(err, errHole) {
 		t.Errorf("a pointer into missing seals: %v", err)
 	}
 }

@@ -82,7 +82,7 @@ func ReadSenders(disk Reader, beside [][]byte) ([]evidence.Sender, error) {
 			sender = evidence.Sender{Path: path.Then(seal.sender.Path), Signature: seal.sender.Signature}
 		}
 		if r.Done() != nil {
-			return nil, errDamaged
+			return nil, errHole
 		}
 		senders = append(senders, sender)
 	}
@@ -97,7 +97,7 @@ func readSeals(disk Reader, batch uint64) (seals []storedSeal, err error) {
 	for r := wire.NewReader(row); len(seals) == 0 || len(r.Rest()) > 0; {
 		seal := storedSeal{leaves: r.Hashes(chain.MaxPoints)}
 		if seal.sender.Read(r); r.Err() != nil || len(seal.leaves) == 0 {
-			return nil, errDamaged
+			return nil, errHole
 		}
 		seals = append(seals, seal)
 	}

@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-var errDamaged = fmt.Errorf("the log has a hole: %w", ErrDamaged)
+var errHole = fmt.Errorf("the log has a hole: %w", ErrDamaged)
 
 // A ShardLog is one shard's chain, across the incarnations that extended it.
 type ShardLog struct {
@@ -32,9 +32,9 @@ type ShardLog struct {
 // counts as one.
 type Checkpoint struct {
 	chain.Point
-	RootIndex uint64 // the [State.Ordinal] of the oldest root that the segment reads
-	batch     uint64
-	bytes     uint64
+	RootOrdinal uint64 // the [State.Ordinal] of the oldest root that the segment reads
+	batch       uint64
+	bytes       uint64
 }
 
 // An Opening is the first entry of an incarnation.
@@ -63,13 +63,13 @@ func (s *ShardLog) load() error {
 	err = errors.Join(err, s.rows(rowCheckpoint, 0, func(position uint64, row []byte) error {
 		r := wire.NewReader(row)
 		point := chain.Point{Shard: s.shard, Position: position, Prev: r.Hash(), Digest: r.Hash()}
-		s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: point, RootIndex: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
+		s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: point, RootOrdinal: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
 		return r.Done()
 	}))
 	if err != nil {
 		return err
 	} else if (len(s.Checkpoints) == 0) != (len(s.Openings) == 0) {
-		return errDamaged
+		return errHole
 	} else if len(s.Checkpoints) == 0 {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (s *ShardLog) load() error {
 	s.Head = chain.Head{Position: last.Position - 1, Hash: last.Prev}
 	last.bytes, err = readRecords(s.log.disk, s.shard, last.Position, chain.MaxPosition-1, func(entry, _ []byte) { s.extend(entry) })
 	if err == nil && s.Head.Position < max(last.Position, s.Openings[len(s.Openings)-1].Position()) {
-		err = errDamaged
+		err = errHole
 	}
 	return err
 }
@@ -106,20 +106,20 @@ func (s *ShardLog) Append(entry, beside []byte) {
 }
 
 // AppendCheckpoint is Append for the entry that starts a segment.
-func (s *ShardLog) AppendCheckpoint(entry []byte, rootIndex uint64) {
+func (s *ShardLog) AppendCheckpoint(entry []byte, rootOrdinal uint64) {
 	if s.Flush(); len(s.Checkpoints) > 0 {
 		s.saveCheckpoint() // with its final size
 	}
 	s.records.restart()
 	s.Append(entry, nil)
-	s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: s.Last, RootIndex: rootIndex, batch: s.log.batch})
+	s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: s.Last, RootOrdinal: rootOrdinal, batch: s.log.batch})
 	s.saveCheckpoint()
 	s.received = 0
 }
 
 func (s *ShardLog) saveCheckpoint() {
 	c := s.Checkpoints[len(s.Checkpoints)-1]
-	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(append(c.Prev[:], c.Digest[:]...), c.RootIndex), c.batch), c.bytes)
+	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(append(c.Prev[:], c.Digest[:]...), c.RootOrdinal), c.batch), c.bytes)
 	s.log.disk.Set(positionRow(rowCheckpoint, s.shard, c.Position), row)
 }
 
@@ -195,7 +195,7 @@ func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (e
 		entries, beside = append(entries, entry), append(beside, b)
 	})
 	if err == nil && len(entries) != int(end-start.Position+1) {
-		err = errDamaged
+		err = errHole
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("shard %d, positions %d to %d: %w", shard, start.Position, end, err)
@@ -210,13 +210,13 @@ func readRecords(r Reader, shard charter.Shard, position, end uint64, visit func
 	err = each(r, positionRow(rowPiece, shard, position), positionRow(rowPiece, shard, end+1), func(key, piece []byte) error {
 		before, ok := len(records), false
 		if records, ok = unpack(records, piece); !ok || lastNumber(key) != position {
-			return errDamaged
+			return errHole
 		}
 		size += uint64(len(piece))
 		for in := wire.NewReader(records[before:]); len(in.Rest()) > 0 && position <= end; position++ {
 			entry, beside := in.Bytes(len(records)), in.Bytes(len(records))
 			if in.Err() != nil {
-				return errDamaged
+				return errHole
 			}
 			visit(entry, beside)
 		}

@@ -110,7 +110,7 @@ func (t *track) vouches(handover *chain.Authenticator, predates bool) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case predates && c.position <= t.floor && t.confirmed.position < c.position:
+	case predates && c.position <= t.horizon && t.confirmed.position < c.position:
 		// This witness never knew the stream that far, as after losing its own disk. It
 		// has the word of two others for where its own audit begins, here as anywhere.
 		return true
@@ -135,7 +135,7 @@ func (t *track) lostAncestor(position uint64) (*track, claim) {
 	if parent == nil && position <= t.agreedAt {
 		parent, handover = t.w.track(t.doubted.Stream), t.doubted
 	}
-	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= max(parent.floor, parent.released) {
+	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= max(parent.horizon, parent.released) {
 		return nil, claim{}
 	}
 	return parent, claimOf(handover, nil, t.w.World.Now())
@@ -166,5 +166,5 @@ func (t *track) foundByAgreement() {
 // beyondComparison reports whether the handover in doubt is released or lost.
 func (t *track) beyondComparison() bool {
 	parent, handover := t.doubtfulAncestor()
-	return parent != nil && (handover.Position <= max(parent.floor, parent.released) || parent.handovers[handover.Hash()] == handoverLost)
+	return parent != nil && (handover.Position <= max(parent.horizon, parent.released) || parent.handovers[handover.Hash()] == handoverLost)
 }

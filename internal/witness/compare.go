@@ -19,7 +19,7 @@ func (t *track) expect(c claim) bool {
 		t.heard = c.at
 		t.enliven()
 	}
-	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= max(t.floor, t.released) {
+	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= max(t.horizon, t.released) {
 		return false
 	} else if !inMemory && c.position <= t.head.Position {
 		if limit := maxOld; len(t.old) >= 8*limit || len(t.old) >= limit && !c.weighty() || t.room.behind >= maxBacklog {
@@ -180,7 +180,7 @@ func (t *track) accuse(now time.Duration) {
 		if replay, err := s.ReplayOn(w.Checker, recorder); err != nil || replay.Guilt == nil {
 			return nil
 		}
-		s.Openings = recorder.Openings()
+		s.Exhibits = recorder.Exhibits()
 		return func() { w.Docket.Accuse(s) }
 	})
 }

@@ -48,7 +48,7 @@ func (t *track) pursue(now time.Duration) {
 	if t.plead(); t.fetching {
 		return
 	}
-	from := max(t.confirmed.position, t.floor)
+	from := max(t.confirmed.position, t.horizon)
 	switch {
 	case len(t.disputed) > 0:
 		t.fetch(&t.disputed[0], from)
@@ -123,7 +123,7 @@ func (t *track) ask(target *claim, from uint64, owed *evidence.Receipt, done fun
 }
 
 func (t *track) progress() [4]uint64 {
-	p := [4]uint64{t.confirmed.position, t.floor, uint64(len(t.claims) + len(t.disputed) + len(t.old) + len(t.owed))}
+	p := [4]uint64{t.confirmed.position, t.horizon, uint64(len(t.claims) + len(t.disputed) + len(t.old) + len(t.owed))}
 	for _, c := range t.old {
 		p[3] += c.position
 	}
@@ -136,11 +136,11 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 		t.examine(replay)
 	}
 	if len(answer.Releases) == 2 {
-		t.floor = max(t.floor, min(answer.Releases[0].Position, answer.Releases[1].Position))
+		t.horizon = max(t.horizon, min(answer.Releases[0].Position, answer.Releases[1].Position))
 		for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
-			*list = slices.Delete(*list, 0, findClaim(*list, t.floor+1))
+			*list = slices.Delete(*list, 0, findClaim(*list, t.horizon+1))
 		}
-		t.owed = slices.DeleteFunc(t.owed, func(o owedReply) bool { return o.target.position <= t.floor })
+		t.owed = slices.DeleteFunc(t.owed, func(o owedReply) bool { return o.target.position <= t.horizon })
 		t.refused = 0
 	}
 	if answer.Loss != nil {
@@ -159,7 +159,7 @@ func (t *track) examine(replay *evidence.Replay) {
 		return
 	}
 	opens := audited == 0 && replay.Opened != 0
-	joined := opens || s.First() <= max(audited, t.floor)
+	joined := opens || s.First() <= max(audited, t.horizon)
 	if t.linkBack(replay, joined); !joined {
 		return
 	}

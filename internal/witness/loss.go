@@ -147,7 +147,7 @@ func (t *track) nextFrom(target *claim, s *evidence.Segment) uint64 {
 	switch {
 	case target.position <= t.confirmed.position:
 		return s.End.Position
-	case s.First() > max(t.confirmed.position, t.floor, 1):
+	case s.First() > max(t.confirmed.position, t.horizon, 1):
 		return s.First() - 1
 	}
 	return target.position - 1

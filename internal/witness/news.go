@@ -87,7 +87,7 @@ func (d *Docket) tellNews(to transport.Peer, ask *frame.CharterAsk) {
 }
 
 // lacked returns the moves of a shard that a member may lack. Its count alone does not
-// show that, if it has been told a longer line than this member from before a waiver.
+// show that, if it has been told a longer lineage than this member from before a waiver.
 func lacked(c *charter.Charter, shard charter.Shard, kept int, theirs frame.MoveCount) []charter.Move {
 	if theirs.Newest >= c.Roster(shard).Number && int(theirs.Count) >= kept {
 		return nil

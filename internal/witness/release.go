@@ -37,7 +37,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 	if n := len(t.audited); n > 0 {
 		last = t.audited[n-1]
 	}
-	position := max(t.confirmed.position, t.floor)
+	position := max(t.confirmed.position, t.horizon)
 	if t.lost {
 		position = max(position, t.printed)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Two replicas that collude can certify rival moves from one roster, and each member
-// keeps to the line that it met first. An honest server on the other line finds this
+// keeps to the lineage that it met first. An honest server on the other lineage finds this
 // member's challenges about the shard invalid, or answers them by rosters that this
 // member lacks. So a suspect is asked for its moves, and once a rival is seen, only the
 // firms that signed are suspected over that shard (R11).

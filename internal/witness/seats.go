@@ -64,7 +64,7 @@ func (w *Witness) Study(a *chain.Authenticator) {
 // need not, as the log of a shard that has long been idle is released to its end.
 func (w *Witness) Studied(a *chain.Authenticator) bool {
 	t := w.byName[a.Stream]
-	return !chain.Accountable || t != nil && max(t.confirmed.position, t.floor) >= a.Position
+	return !chain.Accountable || t != nil && max(t.confirmed.position, t.horizon) >= a.Position
 }
 
 // Audited returns a stream's replica, if all that was replayed of it is signed.

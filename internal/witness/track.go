@@ -51,8 +51,8 @@ type track struct {
 	oldAt    time.Duration
 	spellAt  time.Duration
 	deadline
-	// floor is how far two witnesses have released the stream, as far as is known.
-	floor uint64
+	// horizon is how far two witnesses have released the stream, as far as is known.
+	horizon uint64
 	ancestry
 	loss
 	pledges

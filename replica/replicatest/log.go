@@ -92,7 +92,7 @@ func (h *Shard) Sender(e Envelope) evidence.Sender {
 	return evidence.Sender{Path: path, Signature: h.Signer(member).Sign(keys.ForSeal, signed)}
 }
 
-// Segment returns positions first to last, with the openings that they need.
+// Segment returns positions first to last, with the exhibits that they need.
 func (l Log) Segment(first, last uint64) *evidence.Segment {
 	s := &evidence.Segment{Prev: l.headAt(first - 1).Hash, End: l.Authenticator(last)}
 	for _, e := range l.Entries[first-1 : last] {
@@ -100,7 +100,7 @@ func (l Log) Segment(first, last uint64) *evidence.Segment {
 	}
 	recorder := trie.RecordOpened(l.shard.State)
 	_, _ = s.ReplayOn(l.shard.Checker, recorder) // whoever judges the segment meets the same error
-	s.Openings = recorder.Openings()
+	s.Exhibits = recorder.Exhibits()
 	return s
 }
 

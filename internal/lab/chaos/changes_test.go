@@ -273,7 +273,7 @@ func TestLongAWaiverEndsTheWait(t *testing.T) {
 		if _, holds := c.SeatOf(shard, 2); holds {
 			seat, _ := c.SeatOf(shard, 1)
 			seats := c.Seats(shard)
-			seats[seat] = c.Line(shard, seat)[0]
+			seats[seat] = c.Successors(shard, seat)[0]
 			waivers = append(waivers, c.Waiver(shard, seats))
 		}
 	}

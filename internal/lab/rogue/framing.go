@@ -90,7 +90,7 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 	items := []evidence.Item{genuine}
 	alter := func(change func(s *evidence.Segment)) {
 		s := *genuine
-		s.Entries, s.Openings, s.Full = slices.Clone(s.Entries), slices.Clone(s.Openings), nil
+		s.Entries, s.Exhibits, s.Full = slices.Clone(s.Entries), slices.Clone(s.Exhibits), nil
 		change(&s)
 		items = append(items, &s)
 	}
@@ -115,9 +115,9 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 		alter(func(s *evidence.Segment) { s.Entries[i-1], s.Entries[i] = s.Entries[i], s.Entries[i-1] })
 		items = append(items, &evidence.Fork{A: p.Trail(genuine.First()), B: p.Trail(genuine.First() + uint64(i))})
 	}
-	alter(func(s *evidence.Segment) { s.Openings = nil })
-	if len(genuine.Openings) > 0 {
-		alter(func(s *evidence.Segment) { i := r.below(len(s.Openings)); s.Openings[i] = r.flip(s.Openings[i]) })
+	alter(func(s *evidence.Segment) { s.Exhibits = nil })
+	if len(genuine.Exhibits) > 0 {
+		alter(func(s *evidence.Segment) { i := r.below(len(s.Exhibits)); s.Exhibits[i] = r.flip(s.Exhibits[i]) })
 	}
 	if len(genuine.Full.Senders) > 0 {
 		alter(func(s *evidence.Segment) { // as if it had logged a message that nobody signed
@@ -127,7 +127,7 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 		})
 	}
 	if earlier != nil {
-		alter(func(s *evidence.Segment) { s.Openings = earlier.Openings })
+		alter(func(s *evidence.Segment) { s.Exhibits = earlier.Exhibits })
 		alter(func(s *evidence.Segment) { copy(s.Entries[n/2:], earlier.Entries) })
 		items = append(items, &evidence.Fork{A: evidence.TrailOf(genuine.End), B: evidence.TrailOf(earlier.End)})
 	}

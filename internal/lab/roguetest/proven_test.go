@@ -54,7 +54,7 @@ func proven(t *testing.T, behaviour string, patience time.Duration) {
 }
 
 // The lie comes amid reads of keys that are all different, which is what makes a
-// segment's openings many.
+// segment's exhibits many.
 func TestLongProofIsSmallOnALargeShard(t *testing.T) {
 	long(t)
 	tr := begin(t, lab.Terms{})

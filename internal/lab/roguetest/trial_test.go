@@ -66,7 +66,7 @@ func begin(t *testing.T, terms lab.Terms) *trial {
 	for _, name := range tr.LoadClients()[:loadClients] {
 		tr.clients = append(tr.clients, labtest.Client(t, tr.Union, name))
 	}
-	// With a few state roots behind it, a shard's proofs need openings.
+	// With a few state roots behind it, a shard's proofs need exhibits.
 	tr.apply(client.Put, 400*terms.Shards, func(n int) []byte { return fmt.Append(nil, "filler/", n) })
 	seed := rand.Uint64()
 	t.Logf("the load's seed is %d", seed)

@@ -30,7 +30,7 @@ type oracle struct {
 }
 
 func newOracle() oracle {
-	state, _ := trie.Open(nil) // there are no openings to be malformed
+	state, _ := trie.Open(nil) // there are no exhibits to be malformed
 	return oracle{state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}}
 }
 

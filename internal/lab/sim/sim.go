@@ -45,7 +45,7 @@ type Result struct {
 	// Broken is nil if every promise was kept.
 	Broken *Breach
 	// Counts says what happened. Exceptions lists the cases, each named by the
-	// design, in which a promise stopped short.
+	// threat model, in which a promise stopped short.
 	Counts, Exceptions map[string]int
 	// Recovery is how long after the healing every promise had come true.
 	Recovery time.Duration

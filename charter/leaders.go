@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// orderSeats sorts each shard's servers into their order of succession. Servers
+// orderSeats sorts each shard's servers into the order in which they lead. Servers
 // lead equally many shards, and each one's shards fall evenly to its peers.
 func orderSeats(seats [][Seats]ID, servers int) {
 	led := make([][]Shard, servers+1)
@@ -56,11 +56,11 @@ func orderSeats(seats [][Seats]ID, servers int) {
 // shiftLead looks for a chain of servers, each of which can hand a shard to the
 // next, from busy to one that leads at least two fewer, and hands them on.
 func shiftLead(seats [][Seats]ID, led [][]Shard, busy ID) bool {
-	type handover struct {
+	type shift struct {
 		from  ID
 		shard Shard
 	}
-	reached := map[ID]handover{busy: {}}
+	reached := map[ID]shift{busy: {}}
 	for queue := []ID{busy}; len(queue) > 0; queue = queue[1:] {
 		at := queue[0]
 		if len(led[at])+2 <= len(led[busy]) {
@@ -74,7 +74,7 @@ func shiftLead(seats [][Seats]ID, led [][]Shard, busy ID) bool {
 		for _, s := range led[at] {
 			for _, id := range seats[s] {
 				if _, ok := reached[id]; !ok {
-					reached[id] = handover{at, s}
+					reached[id] = shift{at, s}
 					queue = append(queue, id)
 				}
 			}

@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// Clients' requests wait at a server's door, in a line for each firm, until the
+// Clients' requests wait in a server's lobby, in a line for each firm, until the
 // owner has room for them. A batch that finds its line long is turned away unread,
 // so a flood costs little, and fills no line but its own firm's.
 const (
@@ -20,8 +20,8 @@ const (
 // weight is about what a batch of requests costs a server, in reads.
 func weight(calls, bytes int) int { return 1 + calls + bytes>>10 }
 
-type door struct {
-	knock chan struct{} // signalled when the door stops being empty
+type lobby struct {
+	knock chan struct{} // signalled when the lobby stops being empty
 
 	mu    sync.Mutex
 	lines map[charter.Firm]*line
@@ -41,13 +41,13 @@ type waiter struct {
 }
 
 // reserve returns a firm's line with room made in it, or nil if it is too long.
-func (d *door) reserve(firm charter.Firm, weight int, now time.Duration) *line {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	l := d.lines[firm]
+func (y *lobby) reserve(firm charter.Firm, weight int, now time.Duration) *line {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	l := y.lines[firm]
 	if l == nil {
 		l = new(line)
-		d.lines[firm] = l
+		y.lines[firm] = l
 	}
 	if l.weight >= maxLineWeight || len(l.waiting) > 0 && now-l.waiting[0].since > maxLineWait {
 		return nil
@@ -57,57 +57,57 @@ func (d *door) reserve(firm charter.Firm, weight int, now time.Duration) *line {
 }
 
 // join takes up the room that was reserved.
-func (d *door) join(l *line, w waiter) {
-	d.mu.Lock()
-	first := len(d.turns) == 0
+func (y *lobby) join(l *line, w waiter) {
+	y.mu.Lock()
+	first := len(y.turns) == 0
 	if l.waiting = append(l.waiting, w); len(l.waiting) == 1 {
-		d.turns = append(d.turns, l)
+		y.turns = append(y.turns, l)
 	}
-	d.mu.Unlock()
+	y.mu.Unlock()
 	if first {
 		select {
-		case d.knock <- struct{}{}:
+		case y.knock <- struct{}{}:
 		default:
 		}
 	}
 }
 
 // next returns the batch whose turn it is, by deficit round robin.
-func (d *door) next() (w waiter, ok bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.turns) == 0 {
+func (y *lobby) next() (w waiter, ok bool) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if len(y.turns) == 0 {
 		return w, false
 	}
-	for d.turns[0].credit <= 0 {
-		l := d.turns[0]
+	for y.turns[0].credit <= 0 {
+		l := y.turns[0]
 		l.credit += share
-		d.turns[copy(d.turns, d.turns[1:])] = l
+		y.turns[copy(y.turns, y.turns[1:])] = l
 	}
-	l := d.turns[0]
+	l := y.turns[0]
 	w, l.waiting[0], l.waiting = l.waiting[0], waiter{}, l.waiting[1:]
 	l.weight, l.credit = l.weight-w.weight, l.credit-w.weight
 	if len(l.waiting) == 0 {
-		l.credit, d.turns = min(l.credit, 0), d.turns[:copy(d.turns, d.turns[1:])]
+		l.credit, y.turns = min(l.credit, 0), y.turns[:copy(y.turns, y.turns[1:])]
 	}
 	return w, true
 }
 
-// Knock is signalled when requests begin to wait at a server's door.
-func (l *Loop) Knock() <-chan struct{} { return l.door.knock }
+// Knock is signalled when requests begin to wait in a server's lobby.
+func (l *Loop) Knock() <-chan struct{} { return l.lobby.knock }
 
-// Waiting reports whether requests wait at a server's door.
+// Waiting reports whether requests wait in a server's lobby.
 func (l *Loop) Waiting() bool {
-	l.door.mu.Lock()
-	defer l.door.mu.Unlock()
-	return len(l.door.turns) > 0
+	l.lobby.mu.Lock()
+	defer l.lobby.mu.Unlock()
+	return len(l.lobby.turns) > 0
 }
 
 // Admit passes waiting requests to handle, the firms' in turn, until their weight
 // reaches room. It returns that weight, and the number of batches.
 func (l *Loop) Admit(room int, handle Handler) (weight, batches int) {
 	for ; weight < room; batches++ {
-		w, ok := l.door.next()
+		w, ok := l.lobby.next()
 		if !ok {
 			break
 		}

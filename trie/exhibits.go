@@ -16,15 +16,15 @@ type State interface {
 	Advance(root wire.Hash, changes []Record) (wire.Hash, error)
 }
 
-// Open returns the State that openings reveal. An opening is an encoded node.
+// Open returns the State that exhibits reveal. An exhibit is an encoded node.
 // It is found by its hash, so a false one is simply never used. Open(nil) knows
 // only the empty trie, and like any opened State keeps every root it computes.
-func Open(openings [][]byte) (State, error) {
-	s := &opened{nodes: make(map[wire.Hash]*Node, len(openings))}
-	for i, b := range openings {
+func Open(exhibits [][]byte) (State, error) {
+	s := &opened{nodes: make(map[wire.Hash]*Node, len(exhibits))}
+	for i, b := range exhibits {
 		n, err := Decode(b)
 		if err != nil {
-			return nil, fmt.Errorf("opening %d: %w", i, err)
+			return nil, fmt.Errorf("exhibit %d: %w", i, err)
 		}
 		s.nodes[wire.Sum(b)] = n
 	}
@@ -49,7 +49,7 @@ func (s *opened) Load(ref Ref) (*Node, error) {
 		return n, nil
 	}
 	if s.fallback == nil {
-		return nil, fmt.Errorf("%w: no opening for node %s", ErrMissing, ref.Hash.Short())
+		return nil, fmt.Errorf("%w: no exhibit for node %s", ErrMissing, ref.Hash.Short())
 	}
 	n, err := s.fallback(ref)
 	if err == nil {
@@ -68,10 +68,10 @@ func (*opened) Displace(*Record) {}
 
 // A Recorder is a State that notes which stored nodes its calls needed. It is
 // the verifier's own State with a store behind it, so the same calls succeed on
-// Open(r.Openings()), and fail if any one opening is taken away.
+// Open(r.Exhibits()), and fail if any one exhibit is taken away.
 type Recorder struct {
 	State
-	openings [][]byte
+	exhibits [][]byte
 }
 
 // NewRecorder returns a Recorder over stored nodes. It asks for a root by a Ref
@@ -81,7 +81,7 @@ func NewRecorder(src Source) *Recorder {
 	r.State = &opened{nodes: map[wire.Hash]*Node{}, fallback: func(ref Ref) (*Node, error) {
 		n, err := src.Load(ref)
 		if err == nil {
-			r.openings = append(r.openings, n.Append(nil))
+			r.exhibits = append(r.exhibits, n.Append(nil))
 		}
 		return n, err
 	}}
@@ -91,5 +91,5 @@ func NewRecorder(src Source) *Recorder {
 // RecordOpened returns a Recorder over a State that [Open] returned.
 func RecordOpened(s State) *Recorder { return NewRecorder(s.(*opened)) }
 
-// Openings returns the nodes needed so far, in order of first use.
-func (r *Recorder) Openings() [][]byte { return r.openings }
+// Exhibits returns the nodes needed so far, in order of first use.
+func (r *Recorder) Exhibits() [][]byte { return r.exhibits }
