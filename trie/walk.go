@@ -48,24 +48,3 @@ func Lookup(src Source, root Ref, key wire.Hash) (Record, error) {
 	}
 	return Record{}, nil
 }
-
-// Walk visits every node of the subtree at a path, parents first and in order
-// of keys.
-func Walk(src Source, ref Ref, at Path, visit func(Ref, *Node)) error {
-	if ref.IsEmpty() {
-		return nil
-	}
-	n, err := load(src, ref, at)
-	if err != nil {
-		return err
-	}
-	visit(ref, n)
-	if n.Children != nil {
-		for i, child := range n.Children {
-			if err := Walk(src, child, at.Child(i), visit); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}

@@ -1,14 +1,11 @@
 package session
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -165,127 +162,6 @@ func (h *shard) moveOnFrom(v *server) {
 	h.leader = (slices.Index(h.seats[:], v.id) + 1) % len(h.seats)
 }
 
-// replied acts on one item of a parcel.
-func (s *Session) replied(p *frame.Parcel, h *held) {
-	i := h.point
-	item, v := &p.Items[i], s.server(p.Seal.Server)
-	reply := item.Reply
-	if reply == nil {
-		return
-	}
-	q := &reply.Request
-	c := s.calls[callKey{p.Seal.Points[i].Shard, q.Nonce, q.Session, q.Seq}]
-	var mine, theirs [160]byte
-	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
-		return
-	}
-	if !reply.Status.Succeeded() {
-		if c.at == v {
-			s.refused(c, reply)
-		}
-		return
-	}
-	// A former holder's witnesses need not be of other firms than its own.
-	if c.doubt = true; !slices.Contains(c.shard.seats[:], v.id) || chain.Accountable && !s.vetted(p, h, c) {
-		return
-	}
-	h.accepted = true
-	s.spot(p, i)
-	if c.shard.down {
-		c.shard.down, s.sendable = false, true
-	}
-	v.grow(v.heardAt)
-	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
-	result := &Result{
-		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
-		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
-		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry,
-	}
-	if !item.Whole {
-		// Bytes that miss their digest are no value at all, but any replica may have it.
-		c.partial, c.digest, c.why = result, reply.Record.Value, "no replica supplied the value that the reply named"
-		for _, id := range c.shard.seats {
-			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Key: q.Key, Revision: result.Revision, Digest: c.digest})
-		}
-		return
-	}
-	if reply.Found() {
-		result.Value = item.Values[0]
-	}
-	s.finish(c, result, nil)
-}
-
-func (s *Session) supplied(f *frame.Value) {
-	for _, c := range s.active {
-		if c.done != nil && c.partial != nil && c.digest == f.Digest {
-			c.partial.Value = f.Value
-			s.finish(c, c.partial, nil)
-		}
-	}
-}
-
-func (s *Session) refused(c *call, reply *replica.Reply) {
-	h, v := c.shard, c.at
-	s.land(c)
-	c.why = s.charter().Member(v.id).Name + " answered: " + reply.Status.String()
-	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
-	if c.refusals++; c.refusals > 2 || reply.Status == replica.Waiting || reply.Status == replica.Denied {
-		s.inquire(v)
-	}
-	switch reply.Status {
-	case replica.Denied:
-		s.denied(c, v)
-	case replica.NotLeader, replica.Waiting:
-		h.down = h.down || c.refusals+c.timeouts >= downAfter
-		if hint := reply.Index; reply.Status == replica.Waiting || hint == 0 || hint > charter.Seats {
-			h.moveOnFrom(v)
-		} else if h.leader = int(hint - 1); c.refusals <= 2 {
-			s.enqueue(c)
-		}
-	case replica.Busy:
-		if c.refusals > 1 { // a new leader says it once
-			v.shrink(c.sentAt, s.Host.Now())
-		}
-	case replica.Unknown:
-		c.doubt = true
-	case replica.Expired:
-		s.expired(c, reply.Index)
-	}
-}
-
-// denied ends a call if this client's charter forbids it too. If not, one of the
-// two has yet to hear of an amendment, or the server is lying.
-func (s *Session) denied(c *call, v *server) {
-	q := &c.request
-	switch {
-	case s.charter().May(q.Client, q.Op != replica.Get, q.Key):
-		c.shard.moveOnFrom(v)
-	case c.doubt && q.Op != replica.Get:
-		s.giveUp(c) // an earlier copy may have applied
-	default:
-		s.finish(c, nil, ErrDenied)
-	}
-}
-
-// expired handles a write whose session the shard has closed, to make room for
-// others under the same key.
-func (s *Session) expired(c *call, closed uint64) {
-	h := c.shard
-	if closed >= 1<<62-1<<41 || closed < c.request.Session {
-		return // no honest server says so
-	}
-	if h.session <= closed {
-		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
-	}
-	if c.doubt {
-		s.giveUp(c) // an earlier copy may have applied, so it cannot be signed anew
-		return
-	}
-	delete(s.calls, c.key())
-	c.actAt, h.waiting = 0, append(h.waiting, c)
-	s.number(h)
-}
-
 func (s *Session) finish(c *call, result *Result, err error) {
 	done := c.done
 	s.underWay--
@@ -361,35 +237,4 @@ func (s *Session) Closed(id charter.ID) {
 			c.refusals++
 		}
 	}
-}
-
-// unanswered ends an attempt with a challenge (R11).
-func (s *Session) unanswered(c *call, silent bool) {
-	v := c.at
-	s.land(c)
-	c.doubt, c.why = true, s.charter().Member(v.id).Name+" did not answer"
-	c.shard.moveOnFrom(v)
-	v.silent = v.silent || silent
-	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter
-	s.inquireAnywhere()
-	s.challenge(v, c, silent)
-}
-
-// challenge has a server log a call, unless it owes this client an answer already.
-func (s *Session) challenge(v *server, c *call, silent bool) {
-	if v.challenged || !chain.Accountable {
-		return
-	}
-	c.doubt = true
-	q, value := c.request, c.value
-	if silent && q.Op != replica.Get {
-		// A challenge travels far with its value. For mere silence a read does as well.
-		q, value = replica.Request{Op: replica.Get, Client: q.Client, Key: q.Key, Nonce: s.Host.Random()}, nil
-	}
-	in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{q}}
-	demand := &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{slices.Clone(value)}}
-	v.challenged = true
-	s.docket.Ask(&evidence.Challenge{Accused: v.id, Shard: c.shard.id, Send: demand}, func(*evidence.Answer, evidence.Outcome) {
-		v.challenged = false
-	})
 }

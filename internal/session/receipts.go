@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -80,24 +79,6 @@ type queue struct {
 	expired bool   // and that was logged
 	which   int    // of the two
 	cohort  uint64 // the last position of the oldest sighting that is not confirmed
-}
-
-// reports is a client's dealings with one witness.
-type reports struct {
-	queues   []*queue
-	reportAt time.Duration
-	sent     []sentReport // those of the last round that have no verdicts yet
-	judgedAt time.Duration
-}
-
-type sentReport struct {
-	salt      uint64
-	sightings []sentSighting
-}
-
-type sentSighting struct {
-	queue *queue
-	held  []*held
 }
 
 func (s *Session) hold(p *frame.Parcel) []held {
@@ -222,16 +203,6 @@ func (q *queue) oldest(now time.Duration) time.Duration {
 	return now
 }
 
-func (s *Session) report(now time.Duration) {
-	for _, v := range s.servers {
-		if len(v.queues) > 0 && now >= v.reportAt {
-			v.reportAt = now + reportEvery
-			s.prune(v, now)
-			s.reportTo(v, now)
-		}
-	}
-}
-
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
 	retention := s.charter().Limits().Retention
@@ -265,115 +236,6 @@ func (s *Session) prune(v *server, now time.Duration) {
 	})
 	// A server's streams go together, which names it once.
 	slices.SortStableFunc(v.queues, func(a, b *queue) int { return cmp.Compare(a.sighted.stream.Server, b.sighted.stream.Server) })
-}
-
-func (s *Session) reportTo(v *server, now time.Duration) {
-	// A witness that left the last round unanswered is only probed.
-	probing := len(v.sent) > 0 && len(v.queues) > 0
-	if v.sent = nil; probing {
-		s.inquire(s.server(v.queues[0].sighted.stream.Server))
-	}
-	var report *frame.Report
-	var positions int
-	for _, q := range v.queues {
-		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.parcel.at < reportAfter })
-		for _, chunk := range q.sightings(due) {
-			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
-				if report != nil && probing {
-					return
-				}
-				report, positions = &frame.Report{Salt: s.Host.Random()}, 0
-				v.sent = append(v.sent, sentReport{salt: report.Salt})
-				s.send(v.id, report)
-			}
-			sighting := frame.Sighting{Stream: q.sighted.stream, Positions: make([]uint64, len(chunk))}
-			prints := make([]frame.Print, len(chunk))
-			for i, h := range chunk {
-				sighting.Positions[i], prints[i] = h.position, h.print
-			}
-			sighting.Digest = frame.DigestOf(report.Salt, prints)
-			report.Streams, positions = append(report.Streams, sighting), positions+len(chunk)
-			sent := &v.sent[len(v.sent)-1]
-			sent.sightings = append(sent.sightings, sentSighting{q, chunk})
-		}
-	}
-}
-
-// sightings divides the receipts that are due. A sighting is confirmed whole or not
-// at all, so one that has failed takes in no newer receipts: under steady load, a
-// witness that is always a little behind would otherwise never confirm any.
-func (q *queue) sightings(due []*held) [][]*held {
-	old := 0
-	for old < len(due) && due[old].position <= q.cohort {
-		old++
-	}
-	if old == 0 && len(due) > 0 {
-		q.cohort = due[len(due)-1].position
-	}
-	return slices.AppendSeq(slices.Collect(slices.Chunk(due[:old], frame.MaxPositions)), slices.Chunk(due[old:], frame.MaxPositions))
-}
-
-// judged acts on a witness's verdicts.
-func (s *Session) judged(v *server, f *frame.Verdicts) {
-	i := slices.IndexFunc(v.sent, func(r sentReport) bool { return r.salt == f.Salt && len(r.sightings) == len(f.Verdicts) })
-	if i < 0 {
-		return
-	}
-	sightings := v.sent[i].sightings
-	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
-	var show []*held
-	var overdue int
-	for i, sent := range sightings {
-		if sent.queue.witness != v {
-			continue
-		}
-		// A server can spoil a sighting with one position that is always too old or too
-		// new. So an accepted reply that stays unconfirmed is handed over whatever the verdict.
-		if verdict := f.Verdicts[i]; verdict == frame.Ahead || verdict == frame.TooLate {
-			for _, h := range sent.held {
-				if !h.accepted {
-					continue // or junk could crowd out what matters
-				}
-				if count := &h.unconfirmed[sent.queue.which]; *count%showEvery != showAfter {
-					*count++
-				} else if overdue++; overdue <= maxShown {
-					*count++
-					show = append(show, h)
-				}
-			}
-		}
-		switch f.Verdicts[i] {
-		case frame.Confirmed:
-			rest := sent.held
-			s.strike(sent.queue, func(h *held) bool {
-				for len(rest) > 0 && rest[0].position < h.position {
-					rest = rest[1:]
-				}
-				confirmed := len(rest) > 0 && rest[0] == h
-				if confirmed {
-					rest, h.confirmedBy = rest[1:], v.id
-				}
-				return confirmed
-			})
-		case frame.Ahead:
-			s.inquire(v) // it may have left the shard
-			show = append(show, sent.held[len(sent.held)-1])
-		case frame.Differs:
-			show = append(show, sent.held...)
-		case frame.TooLate:
-			s.send(v.id, &frame.AgeAsk{Stream: sent.queue.sighted.stream})
-		case frame.Exposed:
-			claim := frame.Record{Server: sent.queue.sighted.stream.Server, Exposed: true}
-			s.docket.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Record{claim}})
-		}
-	}
-	for chunk := range slices.Chunk(show, frame.MaxPositions) {
-		receipts := make([]evidence.Receipt, len(chunk))
-		for i, h := range chunk {
-			receipts[i] = evidence.Receipt{Authenticator: h.parcel.seal.Authenticator(h.point), Entry: h.entry}
-		}
-		s.send(v.id, &frame.Receipts{Receipts: receipts})
-	}
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of

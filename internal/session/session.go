@@ -1,6 +1,8 @@
 // Package session is a client's side of the protocol: routing, signing, safe
-// retries (calls.go), and keeping receipts until witnesses have compared them
-// (receipts.go). Like a server's Node it is driven by one goroutine and has no
+// retries (calls.go, window.go, replies.go), and keeping receipts until witnesses
+// have compared them (receipts.go, reports.go).
+//
+// Like a server's Node it is driven by one goroutine and has no
 // clock or socket of its own, so the simulator runs it as it is. Package client
 // wraps it for programs.
 package session

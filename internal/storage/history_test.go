@@ -181,12 +181,22 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	for index := range tail {
 		want[string(slotKey(testShard, index))] = true
 	}
-	orPanic(trie.Walk(keptNodes{r.disk, testShard}, r.latest.Ref, trie.Path{}, func(ref trie.Ref, n *trie.Node) {
+	var walk func(trie.Ref, trie.Path)
+	walk = func(ref trie.Ref, at trie.Path) {
+		if ref.IsEmpty() {
+			return
+		}
+		n := got(readNode(r.disk, ref))
+		orPanic(n.Check(ref, at))
 		want[string(nodeKey(ref.Place))] = true
 		for _, c := range n.Records {
 			want[string(slotKey(testShard, c.Revision))] = true
 		}
-	}))
+		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+			walk(n.Children[i], at.Child(i))
+		}
+	}
+	walk(r.latest.Ref, trie.Path{})
 	orPanic(r.disk.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
 		if _, ok := want[string(key)]; !ok {
 			t.Fatalf("leaked key %c %x", key[0], key[1:])

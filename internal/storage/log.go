@@ -3,7 +3,6 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -97,17 +96,6 @@ func (l *Log) Add(shard charter.Shard) (*ShardLog, error) {
 	}
 	l.shards, l.byShard[shard] = append(l.shards, s), s
 	return s, nil
-}
-
-// Shards returns the shards whose chains have an entry, ascending.
-func (l *Log) Shards() (list []charter.Shard) {
-	for _, s := range l.shards {
-		if s.Head.Position > 0 {
-			list = append(list, s.shard)
-		}
-	}
-	slices.Sort(list)
-	return list
 }
 
 // each is Scan for a function that can fail.

@@ -275,7 +275,7 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	flush(disk)
 	if other, _, err := OpenLog(disk.Clone(), logShards[1:]); err != nil {
 		t.Fatalf("with other seats: %v", err)
-	} else if !slices.Equal(other.Shards(), logShards[:1]) || got(other.Add(0)).Last != s.Last {
+	} else if other.byShard[0] == nil || got(other.Add(0)).Last != s.Last {
 		t.Errorf("with other seats, the chain of the former one is not whole")
 	}
 	unopened := disk.Clone()

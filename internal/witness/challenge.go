@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
@@ -253,129 +251,5 @@ func (d *Docket) Retry(server charter.ID) {
 		for _, p := range s.open {
 			p.retryAt, p.backoff = 0, d.patience/5
 		}
-	}
-}
-
-// answered checks an answer. That replays a segment, so it is done aside, and for
-// one answer from each sender at a time, so that false ones crowd out no true one.
-func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
-	p := d.cases[answer.Challenge]
-	if p == nil || slices.Contains(p.checking, from.Member) {
-		return
-	}
-	p.checking = append(p.checking, from.Member)
-	ch := p.challenge
-	d.World.Go(func() func() {
-		outcome, err := answer.Settle(d.Checker, ch)
-		return func() {
-			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
-			if err != nil {
-				if !p.misanswered { // once, or anyone could fill the log
-					d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
-				}
-				p.misanswered = true
-				d.Inquire(from) // it may rest on amendments or moves that this member lacks
-			} else if d.cases[p.id] == p {
-				d.settle(p, answer, outcome)
-			}
-		}
-	})
-}
-
-func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
-	if outcome.Proof != nil {
-		d.Accuse(outcome.Proof)
-		return
-	}
-	if answer.Loss != nil {
-		d.recordLoss(answer.Loss)
-	}
-	// The accused serves each challenger in order, so one that is being served
-	// does not count the time that earlier answers took.
-	if i := slices.Index(p.dossier.open, p); i >= 0 && !p.parked() {
-		for _, later := range p.dossier.open[i+1:] {
-			if !later.parked() {
-				later.waitingSince = d.World.Now()
-			}
-		}
-	}
-	if !outcome.Settled {
-		word := d.bearOut(p.challenge)
-		if word == nil {
-			d.plead(p, answer)
-			return
-		}
-		answer = new(*answer)
-		answer.BorneOut = word
-	}
-	if answer.Logged != nil {
-		d.compare(answer.Logged)
-	}
-	d.close(p, answer, outcome)
-}
-
-// compare has an authenticator compared, by the stream's residents if this member
-// is not one.
-func (d *Docket) compare(a *chain.Authenticator) {
-	if _, resident := d.Checker.Charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
-		d.Compare(a)
-	} else {
-		d.toResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
-	}
-}
-
-func (d *Docket) toResidents(stream chain.Stream, f frame.Frame) {
-	for _, id := range d.Checker.Charter().Residents(stream.Shard, stream.Server) {
-		if id != d.Signer.Member {
-			d.World.Send(transport.Peer{Member: id}, f)
-		}
-	}
-}
-
-func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
-	if d.BearsOut == nil || !d.BearsOut(ch.Audit.Owed) {
-		return nil
-	}
-	return evidence.BearOut(d.Signer, ch.Audit.Owed)
-}
-
-func (d *Docket) plead(p *pending, answer *evidence.Answer) {
-	p.admission = answer
-	d.dequeue(p.dossier)
-	// Whoever acknowledged the reply may have left the shard since.
-	asked, former := d.relays(p.challenge), d.Checker.Charter().Holders(p.challenge.Shard)[charter.Seats:]
-	for _, id := range former[:min(len(former), maxFormer)] {
-		if id != p.challenge.Accused && id != d.Signer.Member && !d.Shunned(id) && !slices.Contains(asked, id) {
-			asked = append(asked, id)
-		}
-	}
-	for _, id := range asked {
-		d.World.Send(transport.Peer{Member: id}, &frame.Plea{Challenge: p.challenge, Answer: answer})
-	}
-}
-
-// close ends a challenge, with its answer or because its server is exposed.
-func (d *Docket) close(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
-	s := p.dossier
-	delete(d.cases, p.id)
-	same := func(q *pending) bool { return q == p }
-	s.open, s.queued = slices.DeleteFunc(s.open, same), slices.DeleteFunc(s.queued, same)
-	if p.overdue {
-		d.Shelf.Drop(fileID(p.id))
-		if s.overdue--; answer != nil {
-			d.cleared = append(d.cleared[max(0, len(d.cleared)+1-maxCleared):], clearance{p.file(), answer})
-		}
-		if d.State(s.server) == Trusted {
-			d.Logger.Info("a suspected server has cleared itself", "server", d.name(s.server))
-		}
-	}
-	if answer != nil {
-		for _, peer := range p.interested {
-			d.send(peer, answer)
-		}
-	}
-	d.dequeue(s)
-	for _, done := range p.done {
-		done(answer, outcome)
 	}
 }

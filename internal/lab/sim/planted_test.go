@@ -23,7 +23,7 @@ var plants = []plant{
 	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
 	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
-	{"witness-bears-out-anything", caught, "internal/witness/challenge.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
+	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
 	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", ""},
 	{"verifier-accepts-unsigned-tail", noFraming, "evidence/segment.go", "if head.Hash != s.End.Hash() {", "if false {"},
 	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
