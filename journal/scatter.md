@@ -42,7 +42,7 @@ lower throughout. Failover showed no clear difference. Wide refilled about a sec
 ## What this does not show
 
 - I expected narrow to win by more, through batching. These loads are 10 to 250 operations a second for each server,
-  against the customer's 790, and little batches either way. The gap at 96 is probably pings to 30 peers and not 4.
+  against the intended 790, and little batches either way. The gap at 96 is probably pings to 30 peers and not 4.
 - Shards held a few hundred kilobytes at most, so refill measured the protocol and not the copying. With 50 GB a server,
   narrow has 4 sources and wide about 30, and wide should refill several times sooner. That is reasoning, not a measurement.
 - Arithmetic: two dead servers stop a shard if they share one. Of 240, a given second server does so for 4 of 239 choices
