@@ -57,6 +57,8 @@ func (b bare) read() replica.Request {
 // it once it has turned some away. It counts both kinds of answer.
 func (b bare) flood(ctx context.Context, server charter.ID, busy, answered *atomic.Int64) {
 	to := transport.Peer{Member: server}
+	lull := time.NewTicker(250 * time.Millisecond)
+	defer lull.Stop()
 	for outstanding := 0; ; {
 		for ; outstanding < 1<<15; outstanding += 256 {
 			batch := &frame.Requests{Calls: make([]frame.Call, 256)}
@@ -68,6 +70,9 @@ func (b bare) flood(ctx context.Context, server charter.ID, busy, answered *atom
 		select {
 		case <-ctx.Done():
 			return
+		case <-lull.C:
+			// Replies that are read slowly, or dropped for it, must not end the flood.
+			outstanding = 0
 		case e := <-b.Events:
 			switch f := e.Frame.(type) {
 			case *frame.Parcel:
@@ -75,6 +80,7 @@ func (b bare) flood(ctx context.Context, server charter.ID, busy, answered *atom
 			case *frame.Evidence:
 				answered.Add(1)
 			case *frame.Busy:
+				lull.Reset(250 * time.Millisecond)
 				if outstanding -= 256; busy.Add(1)%100 == 0 {
 					in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{b.read()}}
 					ch := &evidence.Challenge{Accused: server, Send: &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{nil}}}
