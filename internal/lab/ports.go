@@ -4,14 +4,24 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
+	"sync"
 )
 
 const loopback = "127.0.0.1"
 
-// Kernels give outgoing connections ports from 32768 up, so none of those can
-// take the port of a server while it is down.
-const firstPort, endPort = 10000, 32768
+const firstPort, endPort = 10000, 1 << 16
+
+// outgoing is the range of ports that the kernel gives to outgoing connections,
+// any of which could take the port of a server while it is down.
+var outgoing = sync.OnceValues(func() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return 32768, endPort - 1 // covers the other kernels' defaults
+	}
+	return low, high
+})
 
 // ports reserves TCP ports against other labs by holding the UDP port of the
 // same number. That lasts while a server is down, and ends when the lab dies.
@@ -39,10 +49,12 @@ func (p *ports) reserve(port int) error {
 	return probe.Close()
 }
 
-// pick reserves any port.
+// pick reserves any port: one outside the outgoing range, if that leaves some.
 func (p *ports) pick() (port int, err error) {
-	for range 1000 {
-		if port = firstPort + rand.IntN(endPort-firstPort); p.held[port] != nil {
+	low, high := outgoing()
+	for try := range 2000 {
+		port = firstPort + rand.IntN(endPort-firstPort)
+		if p.held[port] != nil || try < 1000 && low <= port && port <= high {
 			continue
 		}
 		if err = p.reserve(port); err == nil {
