@@ -178,6 +178,8 @@ func TestLongSeatsAreRefilled(t *testing.T) {
 			s.wipe(fellow)
 			s.served()
 			s.must(s.Start(fellow))
+			s.whole() // with no help from s1
+			s.served()
 			// Only s1 can show the wiped witness the log behind its last replies. If it is
 			// still a member it must come back and do so, and then nothing is excused.
 			if how == "absent" || how == "drained" {
