@@ -135,6 +135,18 @@ Other checks were changed after seeds failed on them. A replica may log that it 
 beyond P1; before, that was an error anywhere. A move counts as made once a second server knows it, since its certifier
 can lose it. Nobody owes an answer to a revoked client's audit, nor is an evicted server's trust looked at while it has a seat.
 
+A review found each of these changes to follow a real limit, but three excuses wider than their reasons:
+
+- Any skipped voucher passed for one that a proof had waived. With a plant that always skips one, 150 seeds showed no lost
+  write: nine were excused, and four runs broke only progress. The server must now be exposed, and ten break P1.
+- A risky waiver excused its shard's whole run, and even a search that timed out. Now the history up to it must be
+  linearizable, with no rebuild, differing root or forbidden answer. What follows it is still not checked on that shard.
+- A revoked client could hold a false admission of loss unnoticed. Now only its suspicions are passed over.
+
+With those narrowed, 400 seeds from 1, and 600 each from 1,000,000 and 1,003,000, broke no promise. Two things stay wide. The
+wait for a floor does not check that the absent server alone holds it, nor, if a second rogue lost its disk, that any floor
+is unmet; that could hide a stall, though not a wrong answer. And an evicted server's own files are searched only for proofs.
+
 Six plants in the new code were each noticed by seed 1,000,135. Two were not, in 538 and 615 seeds, and are not kept:
 the leaver that quits, and certifying without the mark. The model finds both, and the first has a test of its own.
 

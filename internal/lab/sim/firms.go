@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -162,6 +163,7 @@ func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	if !w.amend(w.charter.Waiver(shard, seats)) {
 		return
 	}
+	w.seen.waivedAt[shard] = cmp.Or(w.seen.waivedAt[shard], w.now)
 	if moving {
 		w.mayLose(shard, overtaken)
 	} else if len(kept) < 2 {

@@ -75,7 +75,7 @@ func (w *world) moved(move charter.Move) {
 		w.count("moves: from an absent server")
 	}
 	if move.From.Waiver() != w.charter.Roster(move.Shard).Waiver() {
-		w.mayLose(move.Shard, overtaken)
+		keepFirst(w.seen.mayLose, move.Shard, mishap{overtaken, w.seen.waivedAt[move.Shard]})
 	}
 	w.waylay(&move)
 }
@@ -84,9 +84,7 @@ const overtaken = "a seat moved while a waiver was being signed and published"
 
 // mayLose notes that a shard has had more than the minority of failures that P1 allows for.
 func (w *world) mayLose(shard charter.Shard, why string) {
-	if w.seen.mayLose[shard] == "" {
-		w.seen.mayLose[shard] = why
-	}
+	keepFirst(w.seen.mayLose, shard, mishap{why, w.now})
 }
 
 // checkCharters demands that amendments and moves have reached everyone. A client

@@ -28,7 +28,7 @@ type observer struct {
 	handed map[place][]handing
 	quorums
 	// discord holds, for a shard, the first sign that its replicas disagree.
-	discord map[charter.Shard]string
+	discord map[charter.Shard]mishap
 	// majorityLost holds the shards of which a rogue wiped a second disk.
 	majorityLost map[charter.Shard]bool
 	// calmSince is when the promises first all held after the healing, or 0.
@@ -36,7 +36,8 @@ type observer struct {
 	// encored holds the roster that a shard had when a client then read from it.
 	encored map[seat]charter.Roster
 	// mayLose says why a shard is beyond P1, if the firms or an exposure have put it there.
-	mayLose   map[charter.Shard]string
+	mayLose   map[charter.Shard]mishap
+	waivedAt  map[charter.Shard]time.Duration   // when its first waiver was signed
 	enactedAt map[charter.Shard][]time.Duration // by version, from 1
 	vacated   map[shardIndex]*charter.Move      // committed, by the number of the roster before
 	certified map[shardIndex]sighting           // by the number of the roster before
@@ -48,10 +49,24 @@ type observer struct {
 func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
-		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]string{}, showings: map[showing]int{},
+		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]mishap{}, showings: map[showing]int{},
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
-		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]string{}, certified: map[shardIndex]sighting{},
+		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]mishap{}, certified: map[shardIndex]sighting{},
 		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[shardIndex]*charter.Move{}, intervened: map[charter.Shard]bool{},
+		waivedAt: map[charter.Shard]time.Duration{},
+	}
+}
+
+// A mishap is something that befell a shard, and when.
+type mishap struct {
+	what string
+	at   time.Duration
+}
+
+// keepFirst records a mishap, unless the shard has had an earlier one.
+func keepFirst(byShard map[charter.Shard]mishap, shard charter.Shard, m mishap) {
+	if first, had := byShard[shard]; !had || m.at < first.at {
+		byShard[shard] = m
 	}
 }
 
@@ -216,8 +231,8 @@ func (w *world) stepped(m *member, shard charter.Shard, r *replica.Replica, in *
 	if root, known := w.seen.roots[at]; !known {
 		w.seen.roots[at] = v.Root
 		w.count("roots")
-	} else if root != v.Root && w.seen.discord[shard] == "" {
-		w.seen.discord[shard] = fmt.Sprintf("%s has another root at index %d than an honest replica had before", m, v.RootIndex)
+	} else if root != v.Root {
+		keepFirst(w.seen.discord, shard, mishap{fmt.Sprintf("%s has another root at index %d than an honest replica had before", m, v.RootIndex), w.now})
 	}
 }
 

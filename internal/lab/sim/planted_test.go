@@ -20,6 +20,7 @@ type plant struct{ name, breaks, file, sound, buggy string }
 var plants = []plant{
 	{"no-quorum-round", linearizable, "replica/serve.go", "r.reads = append(r.reads, pendingRead{reply: p, after: asked})\n\t\t\tr.readBytes += readSize(q)", "_ = asked\nr.reply(p)"},
 	{"no-floor", linearizable, "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
+	{"voucher-waived-without-proof", linearizable, "replica/vouch.go", "m.Flag && third.condemned {", "true {"},
 	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
 	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},

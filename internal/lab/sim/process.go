@@ -147,7 +147,8 @@ func (l listener) Handle(_ context.Context, r slog.Record) error {
 	r.Attrs(func(a slog.Attr) bool {
 		text, proof = fmt.Sprint(text, " ", a), proof || a.Key == "proof"
 		if shard, ok := a.Value.Any().(charter.Shard); ok && strings.HasPrefix(r.Message, "rebuilding") && !l.m.rogue {
-			w.seen.discord[shard], rebuilds = fmt.Sprint(l.m, " has rebuilt its replica"), true
+			keepFirst(w.seen.discord, shard, mishap{fmt.Sprint(l.m, " has rebuilt its replica"), w.now})
+			rebuilds = true
 		}
 		return true
 	})

@@ -296,9 +296,8 @@ func (w *world) checkNobodyFramed(m *member) {
 // checkTrust demands that no honest member suspects an honest server.
 func (r *reckoning) checkTrust() {
 	for _, m := range r.honest(r.members) {
-		if r.checkNobodyFramed(m); m.standing() == charter.Revoked { // whose audits go unanswered
-			continue
-		}
+		r.checkNobodyFramed(m)
+		revoked := m.standing() == charter.Revoked // so its audits go unanswered
 		challenged := map[*member]bool{}
 		for _, f := range m.process.docket().Files() {
 			accused := r.member(f.Server)
@@ -308,7 +307,7 @@ func (r *reckoning) checkTrust() {
 					r.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", m, accused)
 				}
 			case *evidence.Challenge:
-				if accused.rogue || accused.standing() == charter.Evicted && !r.charter.Retired(accused.ID) {
+				if revoked || accused.rogue || accused.standing() == charter.Evicted && !r.charter.Retired(accused.ID) {
 					continue
 				}
 				challenged[accused] = true
@@ -321,7 +320,7 @@ func (r *reckoning) checkTrust() {
 			}
 		}
 		for _, s := range r.honest(r.servers) {
-			if m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
+			if !revoked && m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
 				r.lacks(cleared, "%s still suspects %s, with no challenge overdue", m, s)
 			}
 		}
@@ -462,6 +461,8 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 		_, held := r.charter.Held(shard, m.ID)
 		return m.rogue && held
 	})
+	limit, limited := r.seen.mayLose[shard]
+	beyond := func(at time.Duration) bool { return limited && at >= limit.at }
 	var h history.History
 	for _, o := range r.load.operations {
 		if op := o.Operation; o.shard == shard {
@@ -471,7 +472,7 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 			if op.Outcome == history.Unknown && r.forbidden(o) {
 				op.Outcome = history.Refused
 			}
-			if o.unlawful && r.seen.mayLose[shard] == "" {
+			if o.unlawful && !beyond(o.Return) {
 				r.breach(lawful, "shard %d answered %s, at %v: %s", shard, r.member(charter.ID(o.Client)), o.Return, &op)
 			}
 			h.Operations = append(h.Operations, op)
@@ -479,12 +480,15 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 	}
 	// The seed repeats the history, so no copy is kept.
 	err := h.Check(os.DevNull, time.Minute)
-	if discord := r.seen.discord[shard]; err == nil && discord != "" {
-		err = errors.New(discord)
+	discord, disagreed := r.seen.discord[shard]
+	if limited && (disagreed || errors.Is(err, history.ErrNotLinearizable)) {
+		r.exceptions["writes lost: "+limit.what] = true
+		err = until(h, limit.at).Check(os.DevNull, time.Minute) // which excuses nothing before it
 	}
-	if why := r.seen.mayLose[shard]; err != nil && why != "" {
-		r.exceptions["writes lost: "+why] = true
-	} else if err != nil {
+	if err == nil && disagreed && !beyond(discord.at) {
+		err = errors.New(discord.what)
+	}
+	if err != nil {
 		summary, _, _ := strings.Cut(err.Error(), ": see")
 		for _, o := range h.Operations {
 			if strings.Contains(summary, fmt.Sprintf("%q", o.Key)) {
@@ -493,4 +497,17 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 		}
 		r.breach(linearizable, "shard %d: %s", shard, summary)
 	}
+}
+
+// until returns a history as it stood at a time.
+func until(h history.History, at time.Duration) (before history.History) {
+	for _, o := range h.Operations {
+		if o.Outcome == history.Answered && o.Return >= at {
+			o = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, If: o.If, Expect: o.Expect, Outcome: history.Unknown}
+		}
+		if o.Call < at {
+			before.Operations = append(before.Operations, o)
+		}
+	}
+	return before
 }

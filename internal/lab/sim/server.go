@@ -87,7 +87,8 @@ func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State,
 	lacked := d.behind && in.Message != nil && in.Message.Type == replica.Voucher && !r.View().Peers[third(in)].Vouched
 	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
 	if err == nil {
-		if lacked && r.View().Peers[third(in)].Vouched {
+		// A voucher that is skipped for any other reason than a proof excuses nothing.
+		if lacked && r.View().Peers[third(in)].Vouched && d.w.exposed(d.w.member(r.Edition().Roster.Seats[third(in)])) {
 			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them")
 		}
 		d.w.stepped(d.member, shard, r, in, outputs)
