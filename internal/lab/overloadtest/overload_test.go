@@ -55,10 +55,27 @@ func (b bare) read() replica.Request {
 
 // flood keeps far more reads before a server than its line holds, and challenges
 // it once it has turned some away. It counts both kinds of answer.
-func (b bare) flood(ctx context.Context, server charter.ID, busy, answered *atomic.Int64) {
+func (b bare) flood(ctx context.Context, t *testing.T, server charter.ID, busy, answered *atomic.Int64) {
 	to := transport.Peer{Member: server}
 	lull := time.NewTicker(250 * time.Millisecond)
 	defer lull.Stop()
+	owed := 0 // calls that were neither answered nor turned away
+	defer func() {
+		for owed > 0 {
+			select {
+			case <-time.After(10 * time.Second):
+				t.Errorf("%d calls were neither answered nor turned away", owed)
+				return
+			case e := <-b.Events:
+				switch f := e.Frame.(type) {
+				case *frame.Parcel:
+					owed -= len(f.Items)
+				case *frame.Busy:
+					owed -= 256
+				}
+			}
+		}
+	}()
 	for outstanding := 0; ; {
 		for ; outstanding < 1<<15; outstanding += 256 {
 			batch := &frame.Requests{Calls: make([]frame.Call, 256)}
@@ -66,20 +83,23 @@ func (b bare) flood(ctx context.Context, server charter.ID, busy, answered *atom
 				batch.Calls[i].Request = b.read()
 			}
 			b.Send(to, batch)
+			owed += 256
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-lull.C:
-			// Replies that are read slowly, or dropped for it, must not end the flood.
+			// Replies that are read slowly must not end the flood.
 			outstanding = 0
 		case e := <-b.Events:
 			switch f := e.Frame.(type) {
 			case *frame.Parcel:
 				outstanding -= len(f.Items)
+				owed -= len(f.Items)
 			case *frame.Evidence:
 				answered.Add(1)
 			case *frame.Busy:
+				owed -= 256
 				lull.Reset(250 * time.Millisecond)
 				if outstanding -= 256; busy.Add(1)%100 == 0 {
 					in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{b.read()}}
@@ -100,7 +120,7 @@ func TestOneFirmsFloodStarvesNobodyAndChallengesAreAnswered(t *testing.T) {
 	floodCtx, stop := context.WithCancel(ctx)
 	defer flooding.Wait()
 	defer stop()
-	flooding.Go(func() { flooder.flood(floodCtx, u.Charter.Seats(0)[0], &busy, &answered) })
+	flooding.Go(func() { flooder.flood(floodCtx, t, u.Charter.Seats(0)[0], &busy, &answered) })
 
 	for served := 0; served < 20 || answered.Load() < 3; {
 		turnedAway, key := busy.Load(), fmt.Append(nil, "key ", served)
