@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/trie"
@@ -41,6 +42,7 @@ type oracle struct {
 
 	leaders   map[uint64]replica.Seat
 	roots     map[uint64]wire.Hash
+	tails     [charter.Seats]tail
 	committed []replica.LogEntry // index 1 first
 	versions  map[string][]version
 	decided   map[string]replica.Reply // by a write's body
@@ -51,6 +53,12 @@ type oracle struct {
 type version struct {
 	index  uint64
 	record trie.Record
+}
+
+// A tail is the end of a leader's log, as of its last step, that nobody had committed.
+type tail struct {
+	term, after uint64
+	entries     []replica.LogEntry
 }
 
 func newOracle(t *testing.T) *oracle {
@@ -76,6 +84,15 @@ func (o *oracle) observe(s *replicatest.Server, in *replica.Input, _ []replicate
 		o.t.Fatalf("index %d has two roots", v.RootIndex)
 	}
 	o.roots[v.RootIndex] = v.Root
+	// One step can commit an entry, take a root and drop the entry. A leader's log
+	// only grows during its term, so the entry is what it held before that step.
+	was := &o.tails[s.Seat]
+	for n := uint64(len(o.committed)); n < v.Base; n++ {
+		if v.Lead != s.Seat || v.Term != was.term || n-was.after >= uint64(len(was.entries)) {
+			o.t.Fatalf("%s dropped index %d, which it was never seen to hold as leader", s.Name(), n+1)
+		}
+		o.commit(was.entries[n-was.after])
+	}
 	for index := v.Base + 1; index <= v.Commit; index++ {
 		if e := s.EntryAt(index); index > uint64(len(o.committed)) {
 			o.commit(e)
@@ -83,8 +100,9 @@ func (o *oracle) observe(s *replicatest.Server, in *replica.Input, _ []replicate
 			o.t.Fatalf("%s commits another entry at index %d", s.Name(), index)
 		}
 	}
-	if v.Commit > uint64(len(o.committed)) {
-		o.t.Fatalf("%s dropped index %d in the step that first committed it, so it cannot be checked", s.Name(), v.Commit)
+	*was = tail{term: v.Term, after: uint64(len(o.committed)), entries: was.entries[:0]}
+	for index := was.after + 1; v.Lead == s.Seat && index <= v.Last; index++ {
+		was.entries = append(was.entries, s.EntryAt(index))
 	}
 	for ; o.checked < len(o.Replies); o.checked++ {
 		o.check(o.Replies[o.checked].Reply)
