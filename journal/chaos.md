@@ -28,8 +28,17 @@ gives up when retention ends, only the Go clients'; and a cut ends connections, 
 | `--seed 7` and `8`, `--duration 1m --absence 4s` | Receipts expired unconfirmed | A server kept no prints of what it audited from outside a shard. Once it took a seat it was sent those receipts, compared them, and still could not say so. Mended in 934c06d |
 
 After that, 13 runs of two minutes on 24 servers ended, and all passed: seeds 1 and 2 at 934c06d and 3 and 4 at d3e777b; and with
-`--absence 4s`, which moved 88 to 154 seats in each, 101 to 104 at 934c06d and 105 to 109 at d3e777b. That is not yet the
-20 seeds on one commit that `chaos --seed 1 --seeds 20` runs in about 45 minutes.
+`--absence 4s`, which moved 88 to 154 seats in each, 101 to 104 at 934c06d and 105 to 109 at d3e777b.
+
+At f310bc8, on virtual machines of 8 cores, **seeds 1 to 20 all passed**. A first attempt at f63b143 had lost five of them to
+"address already in use": those machines give outgoing connections the ports from 16384, which the lab had taken to be safe.
+It now asks the kernel. With `--absence 5s`, 18 of seeds 21 to 40 passed, and **seeds 22 and 36 failed**: an honest server
+stayed suspected by one other, and a client's receipts were not confirmed. Nothing was lost or stale, and there was no proof.
+
+Two other tests were replaced after they failed, and each was reviewed. The replica's oracle could not see an entry that one
+step commits and drops (seed 1473), and now takes it from the leader's log before the step. The flood's test stalled under
+the race detector, whose flooder was too slow to be turned away. Its first replacement forgave calls that got no answer;
+the review noticed, and b7b72c8 demands them again.
 
 One test was changed after it failed. `TestLongSeatsAreRefilled/drained` killed a drained server for good, wiped one of its
 witnesses, and demanded that every receipt be confirmed. The witness could only challenge the dead server for the log behind
@@ -37,6 +46,17 @@ its last replies, which is why [founding.md](../docs/founding.md) says to keep a
 an absent or drained server again before the verdict, and no longer excuses it from any check.
 A review found the old test wrong and the new verdict stricter, but one demand gone, from `absent` too, which had not
 failed: that the wiped replica catches up while the old holder is dead. The test now awaits that first.
+
+## Real power cuts
+
+24 servers on eight virtual machines of two cores, under `chaos --dir DIR --no-faults --duration 170s --rate 3000` from a ninth.
+One machine lost power, and then all eight three times, the last while they were starting; unsynced writes were dropped. Two were
+cut off, two clocks jumped by hours both ways, and one disk was filled. At f63b143 it passed: 411,910 operations answered,
+167,606 writes acknowledged, none lost. The three servers on the full disk said "the server has stopped signing: cannot write
+the log", and came back once there was room.
+
+The first such run, on an earlier commit, failed to recover: a power cut undid the removal of the file that filled the disk.
+The plan now syncs that directory, and nothing else.
 
 ## Hostile input
 

@@ -41,6 +41,18 @@ baseline's median at that load is 14 to 18 ms, so this is slower than it was, an
 
 What nobody is told of, such as a round's second acknowledgement, gets no seal of its own before the next tick.
 
+## How long the gap may be
+
+Measured later on quiet machines, with `compare -rate 30000` and with 240 servers on 32 machines at 190,000 a second:
+
+| Longest gap | Beside etcd: µs an operation | write p99, ms | 240 servers: µs | p99, ms |
+|---|---|---|---|---|
+| 8 ms (910d2a6; a543551) | 360, 406, 426 | 48 to 57 | 482 | 45 to 73 |
+| 6 ms, and 3 in the client (f310bc8, kept) | 425, 427, 439 | 40 to 44 | not run | |
+| 5 ms (4441940) | 433, 447, 449 | 41 to 42 | 510 | 41 to 68 |
+
+No gap gives both etcd's cost and a p99 under 50 ms. The limit on latency is the condition and cost the measure, so 6 ms stays.
+
 ## The wrong guess
 
 The first comparison set a gap of 2 ms (507c4ca) against 0.4 ms a frame up to 5 ms (34c5662), found no saving at 40,000
@@ -59,6 +71,8 @@ With the second command, whose runs differ by a tenth or more:
   profile to 10.2%, probably because a 161 KiB table is never in the cache. That is not worth curve arithmetic of our own.
 - **Batch verification** was not built. With the tables, verification was 4% of the profile at saturation, and under
   light load there is nothing to batch without waiting.
+- **Huge pages for the heap** (537db04, removed in a543551) gave 229, 231 and 238 µs against 241, 241 and 251, with 24 servers
+  at 80,000 a second. Four per cent did not justify the code.
 - **A larger heap.** 128 MiB more between collections took the collector from 5.1% to 4.0% at 4,000 operations a second
   for each server. Not kept.
 - **One processor** gave 719, 456 and 709 µs, but a sync or a full form can then hold up everything else. A server uses
