@@ -50,7 +50,7 @@ failed: that the wiped replica catches up while the old holder is dead. The test
 ## Real power cuts
 
 24 servers on eight virtual machines of two cores, under `chaos --dir DIR --no-faults --duration 170s --rate 3000` from a ninth.
-One machine lost power, and then all eight three times, the last while they were starting; unsynced writes were dropped. Two were
+One machine lost power, and then all eight three times, the last 3 s after a restart; unsynced writes were dropped. Two were
 cut off, two clocks jumped by hours both ways, and one disk was filled. At f63b143 it passed: 411,910 operations answered,
 167,606 writes acknowledged, none lost. The three servers on the full disk said "the server has stopped signing: cannot write
 the log", and came back once there was room.
