@@ -103,6 +103,7 @@ its shard has enacted a rule against it is never answered, and counts as refused
 | A draining rogue keeps its seat | A lower seat was draining too, and that move waited for the rogue's log | 15ce9b7 |
 | An election every 4 s | A draining seat 0 handed over, and was handed back | 34dbd52 |
 | A former holder's log never truncated (seed 1,005,303, the only one of 1,200 more to fail) | One resident withheld its release, the server itself had become the outside witness, and its successor was not asked | b42fef6 |
+| A client that keeps an old roster, and gives up every receipt (seed 1,001,922 at f310bc8) | It knew both witnesses as evicted and the leader stayed, so nothing made it ask for their successors | `Session.prune` |
 
 Our first cure for the silent leaver was a message that told the stayer to forget it. The second row showed that to be
 beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in [model/](../model/README.md)),

@@ -209,8 +209,14 @@ func (s *Session) prune(v *server, now time.Duration) {
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		switch {
 		case len(q.held) == 0:
-		case s.docket.Ended(q.sighted.stream.Server) || s.shunned(q.sighted.queues[0].witness.id) && s.shunned(q.sighted.queues[1].witness.id):
+		case s.docket.Ended(q.sighted.stream.Server):
 			s.miss(q, func(*held) bool { return true })
+		case s.shunned(q.sighted.queues[0].witness.id) && s.shunned(q.sighted.queues[1].witness.id):
+			s.miss(q, func(*held) bool { return true })
+			// Nothing else would tell of their successors while the server goes on
+			// answering. It gains by keeping them secret, so others are asked too.
+			s.inquire(s.server(q.sighted.stream.Server))
+			s.inquireAnywhere()
 		case s.shunned(v.id):
 			s.strike(q, func(*held) bool { return true })
 			s.inquire(s.server(q.sighted.stream.Server)) // for its successor
