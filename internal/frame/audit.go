@@ -76,6 +76,8 @@ func (f *Plea) read(r *wire.Reader, c *coder) {
 type Summary struct {
 	Servers []Record
 	Charter uint64 // the digest of the amendments and moves that the sender knows
+
+	unknown []Record // received, of servers that this member's charter lacks
 }
 
 // A Record is one line of a Summary or of a Want.
@@ -88,7 +90,7 @@ type Record struct {
 func (*Summary) kind() kind { return kindSummary }
 
 func (f *Summary) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(rec *Record, b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(b, f.Charter), slices.Concat(f.Servers, f.unknown), func(rec *Record, b []byte) []byte {
 		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, rec.Server), rec.Exposed), rec.Suspected), rec.Losses)
 	})
 }
@@ -104,7 +106,10 @@ func (f *Summary) read(r *wire.Reader, c *coder) {
 		last = rec.Server
 	})
 	// The sender may know of more servers, and its digest is how this member finds out.
-	f.Servers = slices.DeleteFunc(f.Servers, func(rec Record) bool { return !c.isServer(rec.Server) })
+	// They come last, as members are numbered in order of joining.
+	if i := slices.IndexFunc(f.Servers, func(rec Record) bool { return !c.isServer(rec.Server) }); i >= 0 {
+		f.Servers, f.unknown = f.Servers[:i:i], f.Servers[i:]
+	}
 }
 
 // A Want asks for the evidence behind some lines of a Summary.

@@ -2,7 +2,6 @@ package frame
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -59,7 +58,8 @@ type Status struct {
 	Summary      Summary
 }
 
-// A Wait says that a server's replica of a shard waits for another server.
+// A Wait says that a server's replica of a shard waits for another server, which
+// the receiver's charter may lack.
 type Wait struct {
 	Shard charter.Shard
 	For   charter.ID
@@ -95,7 +95,6 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
 	for _, waits := range []*[]Wait{&f.Waits, &f.Moves} {
 		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
-		*waits = slices.DeleteFunc(*waits, func(w Wait) bool { return !c.isServer(w.For) })
 	}
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)

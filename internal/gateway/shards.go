@@ -50,6 +50,9 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 		}
 		for condition, waits := range map[Condition][]client.Wait{Waiting: s.Waits, Moving: s.Moves} {
 			for _, wait := range waits {
+				if m := c.Member(wait.For); m == nil || !m.Server {
+					continue
+				}
 				// A server is believed only about its own shards, and a move is over once it is known.
 				_, holds := c.SeatOf(wait.Shard, s.ID)
 				if _, seated := c.SeatOf(wait.Shard, wait.For); holds && seated == (condition == Waiting) {
