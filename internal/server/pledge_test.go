@@ -78,6 +78,33 @@ func TestFollowerThatAcknowledgedBearsOutALostReplyAlone(t *testing.T) {
 	}
 }
 
+// A client shows a whole sighting again while any of it is unconfirmed. If each reply
+// in it were pleaded for again, those that are still owed would wait behind them.
+func TestReplyThatWasBorneOutIsNotOwedAgain(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.part(0, 2)
+	u.part(1, 2)
+	u.put(theKey, truth)
+	var owed *evidence.Receipt
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if plea, ok := f.(*frame.Plea); ok && from == u.seats[2] {
+			owed = plea.Challenge.Audit.Owed
+		}
+		return false
+	}
+	u.start(u.seats[0], storage.NewMemory(), 3)
+	u.expectHealth()
+	shown := owed
+	if owed = nil; shown == nil {
+		t.Fatal("the witness that was cut off pleaded for no reply")
+	}
+	u.deliver(u.client, u.seats[2], &frame.Receipts{Receipts: []evidence.Receipt{*shown}})
+	if u.run(5 * time.Second); owed != nil {
+		t.Fatal("the witness pleaded for the reply again")
+	}
+}
+
 // Each time, the third replica gets an acknowledgement in that the follower cannot
 // replay, and then leaves the shard to that follower.
 func TestWithheldFeedOfTheThirdReplicaCostsNoFullFormOfTheLeader(t *testing.T) {

@@ -104,11 +104,15 @@ func succeeded(receipt *evidence.Receipt) bool {
 // owe has a receipt borne out, or else a challenge stand for the part of the log
 // that would join target to the audited chain.
 func (t *track) owe(target claim, receipt *evidence.Receipt) {
+	a := &receipt.Authenticator
+	if own := t.w.byName[a.Stream]; own != nil && own.excused[a.Position] == frame.PrintOf(a.Hash()) {
+		return // it was borne out, and comes again with others that are not yet
+	}
 	from := target.position - 1
 	if target.position <= t.confirmed.position && t.kept < t.confirmed.position {
 		target, from = t.confirmed, t.kept
 	}
-	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == receipt.Authenticator.Hash() })
+	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == a.Hash() })
 	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
 		t.owed = append(t.owed, owedReply{target: target, from: from, receipt: receipt, at: t.w.World.Now()})
 	}
