@@ -72,7 +72,7 @@ With the second command, whose runs differ by a tenth or more:
 - **Batch verification** was not built. With the tables, verification was 4% of the profile at saturation, and under
   light load there is nothing to batch without waiting.
 - **Huge pages for the heap** (537db04, removed in a543551) gave 229, 231 and 238 µs against 241, 241 and 251, with 24 servers
-  at 80,000 a second. Four per cent did not justify the code.
+  at 80,000 a second. Four per cent was not worth a trick that depends on how Go lays out its heap.
 - **A larger heap.** 128 MiB more between collections took the collector from 5.1% to 4.0% at 4,000 operations a second
   for each server. Not kept.
 - **One processor** gave 719, 456 and 709 µs, but a sync or a full form can then hold up everything else. A server uses
