@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -39,6 +41,18 @@ const faint = `{
   const behind = e => (colour => colour === "rgba(0, 0, 0, 0)" ? behind(e.parentElement) : colour)(getComputedStyle(e).backgroundColor);
   $$("body *").filter(e => e.checkVisibility() && [...e.childNodes].some(n => n.nodeType === Node.TEXT_NODE && n.data.trim()))
     .filter(e => Math.abs(Math.log(luminance(getComputedStyle(e).color) / luminance(behind(e)))) < Math.log(4.5)).map(e => e.outerHTML);
+}`
+
+// roomy shows the page each server's real free space as the share freeShare of its
+// disk. The disks are all the host's, and how full that is must not decide the test.
+const roomy = `{
+  globalThis.freeShare = 0.16;
+  const json = Response.prototype.json;
+  Response.prototype.json = async function () {
+    const body = await json.call(this);
+    for (const s of body.servers ?? []) s.disk_size_bytes &&= Math.ceil((s.disk_free_bytes + 1) / freeShare);
+    return body;
+  };
 }`
 
 // inspect checks what must hold of every page: in the light, in the dark and on a telephone.
@@ -130,11 +144,22 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 		}))
 	}
 
+	b.do("Page.addScriptToEvaluateOnNewDocument", object{"source": roomy})
 	b.do("Page.navigate", object{"url": origin})
 	b.await("h1", "Every server is trusted")
 	b.await("#firms", "f1", "s1", "f4", "s4")
 	use("#charts figure:nth-child(2) .series0 dd", ".") // a latency
 	b.inspect(origin, "healthy")
+
+	t.Log("the disks fill up, and are cleared")
+	_, size := storage.Space(u.Path)
+	if told := string(must(g.Call(ctx, http.MethodGet, "/v1/status", nil))); !regexp.MustCompile(fmt.Sprintf(`"disk_size_bytes": ?%d\b`, size)).MatchString(told) {
+		t.Errorf("the disk holds %d bytes, but the gateway says %s", size, told)
+	}
+	eval[any](b, `freeShare = 0.14`)
+	b.await("h1", "4 servers are short of disk space")
+	eval[any](b, `freeShare = 0.16`)
+	b.await("h1", "Every server is trusted")
 
 	t.Log("a server restarts while its fellow is silent, and then that one returns")
 	check(t, u.Pause("s3"))
