@@ -156,7 +156,7 @@ func (r *revision) make(ch Change) (err error) {
 	case CloseChallenge:
 		takes.Incarnation, err = ch.Incarnation, r.close(ch)
 	default:
-		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer release")
+		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer version of this program")
 	}
 	if err == nil && !bytes.Equal(ch.append(nil), takes.append(nil)) {
 		return errors.New("it has a field that such a change does not take: remove it")

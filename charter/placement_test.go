@@ -138,7 +138,7 @@ func TestSmallFirmIsNotLeftUntilTooLate(t *testing.T) {
 	}
 }
 
-// Evidence names seats, so every release must place shards alike. With -v this
+// Evidence names seats, so every build must place shards alike. With -v this
 // prints the table in journal/placement.md.
 func TestPlacementIsPinned(t *testing.T) {
 	equal := func(size int) []int { return slices.Repeat([]int{size}, 8) }

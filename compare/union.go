@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/internal/lab"
 )
 
-// startUnion runs the released program. The gateways count as servers: they sign,
+// startUnion runs the unmodified program. The gateways count as servers: they sign,
 // verify and report, which an etcd client does not have to.
 func startUnion(ctx context.Context, dir string, o options) (*system, error) {
 	u, err := lab.Up(ctx, lab.Config{Dir: dir, Terms: lab.Terms{Servers: o.servers, Shards: o.shards}, Procs: o.procs, Logger: o.load.Logger})

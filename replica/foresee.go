@@ -11,11 +11,11 @@ import (
 // A witness must know what a leader will reply before the leader does, in case the
 // leader then loses its log. Nothing here changes a replica or bears on a verdict.
 
-// A Reach is how far acknowledgements go in releasing a leader's replies: to the
+// A Reach is which of a leader's replies acknowledgements let go: those to the
 // reads logged before the position Answers, and the writes up to the Raft Index.
 type Reach struct{ Answers, Index uint64 }
 
-// Acknowledges reports whether a message of this type can release replies.
+// Acknowledges reports whether a message of this type can let replies go.
 func (t Type) Acknowledges() bool { return t == RoundAck || t == AppendAck }
 
 // Reach returns how far an acknowledgement goes, in its term.
@@ -32,7 +32,7 @@ func (r *Replica) Owes(within Reach) bool {
 }
 
 // Foresee calls each with the digest of every reply that acknowledgements in a term
-// would release if they went as far as to, but not if they stopped at from.
+// would let go if they reached as far as to, but not if they stopped at from.
 func (r *Replica) Foresee(state trie.State, term uint64, from, to Reach, each func(wire.Hash)) error {
 	if term != r.term || !r.Owes(to) {
 		return nil

@@ -75,7 +75,7 @@ type kept struct {
 
 	term       uint64
 	vote, lead Seat
-	quick      Seat // the follower that last released a reply of this leader's
+	quick      Seat // the follower whose acknowledgement last let a reply of this leader's go
 	log        raftLog
 	commit     uint64 // also the applied index: a step applies all that it can
 

@@ -105,7 +105,7 @@ func (r *Replica) ask(seat Seat, heartbeat bool) {
 	r.tell(seat, &Message{Type: Round, Term: r.term, Commit: min(r.commit, r.peers[seat].match), Flag: heartbeat})
 }
 
-// confirm releases the reads that were logged before a position which a follower
+// confirm answers the reads that were logged before a position which a follower
 // has answered in this term: with the leader, that follower is a quorum (R4).
 func (r *Replica) confirm(answered uint64) {
 	for len(r.reads) > 0 && r.reads[0].after < answered {

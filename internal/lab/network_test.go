@@ -82,7 +82,7 @@ func TestRelayDelaysAndKeepsOrder(t *testing.T) {
 
 func TestPortsAreReservedWithoutListening(t *testing.T) {
 	var ours, theirs ports
-	defer theirs.release()
+	defer theirs.free()
 	port, err := ours.pick()
 	if err != nil {
 		t.Fatal(err)
@@ -95,7 +95,7 @@ func TestPortsAreReservedWithoutListening(t *testing.T) {
 		t.Fatalf("a server cannot use its own port: %v", err)
 	}
 	defer l.Close()
-	if ours.release(); theirs.reserve(port) == nil {
+	if ours.free(); theirs.reserve(port) == nil {
 		t.Error("a lab took a port that is in use")
 	}
 }

@@ -64,7 +64,7 @@ func (p *ports) pick() (port int, err error) {
 	return 0, fmt.Errorf("found no free port from %d to %d (%w): stop other unions, or raise the limit on open files", firstPort, endPort-1, err)
 }
 
-func (p *ports) release() {
+func (p *ports) free() {
 	for _, token := range p.held {
 		_ = token.Close()
 	}

@@ -47,7 +47,7 @@ func Prepare(path string, terms Terms) (*Directory, error) {
 	}
 	defer held.Close()
 	var reserved ports
-	defer reserved.release()
+	defer reserved.free()
 	return prepare(path, terms, &reserved)
 }
 

@@ -145,7 +145,7 @@ func (u *Union) close() error {
 		u.removeRunningFiles()
 	}
 	u.dismissSweeper()
-	u.ports.release()
+	u.ports.free()
 	return errors.Join(u.Crashes(), u.held.Close())
 }
 

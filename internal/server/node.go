@@ -49,7 +49,7 @@ type NodeConfig struct {
 	Space func() (free, size uint64)
 	// Pace, if set, is told at the end of each Tick how the Node wants to be driven.
 	Pace func(Pace)
-	// Step runs the reference. It is nil in the released program; the lab puts its
+	// Step runs the reference. It is nil in the unmodified program; the lab puts its
 	// rogues' deviations here. A Node that has one also shows a log that deviates.
 	Step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)
 }

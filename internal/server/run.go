@@ -28,7 +28,7 @@ type Config struct {
 	Logger         *slog.Logger
 	// Quiet, if set, is told when the server has had nothing to do for a while, and when that ends.
 	Quiet func(bool)
-	// NewCore is NewNode if nil, as it is in the released program.
+	// NewCore is NewNode if nil, as it is in the unmodified program.
 	NewCore func(NodeConfig) (Core, error)
 }
 

@@ -125,7 +125,7 @@ func (s *shard) truncate(now time.Duration) {
 		s.reminded = 0
 	}
 	if drop > 0 || !s.seated { // the records of a seat that has moved take many calls to free
-		if err := s.state.Release(s.log.Checkpoints[0].RootOrdinal); err != nil {
+		if err := s.state.DropRoots(s.log.Checkpoints[0].RootOrdinal); err != nil {
 			s.n.fail(err)
 		}
 	}

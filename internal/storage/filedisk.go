@@ -104,7 +104,7 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 		return nil, errors.Join(fmt.Errorf("cannot open %s; if it is damaged, move it aside and start with an empty directory, which the other replicas will refill: %w", dir, err), lock.Close())
 	}
 	if err := d.recover(o.Logger); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.release())
+		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.closeFiles())
 	}
 	go d.maintain()
 	return d, nil
@@ -266,9 +266,9 @@ func (d *fileDisk) Close() error {
 			err = d.flushIndex()
 		}
 	}
-	return errors.Join(err, d.release())
+	return errors.Join(err, d.closeFiles())
 }
 
-func (d *fileDisk) release() error {
+func (d *fileDisk) closeFiles() error {
 	return errors.Join(d.index.Close(), d.files.close(), d.lock.Close())
 }

@@ -28,12 +28,12 @@ type backlog struct {
 	next, due uint64 // lists at indexes below next are gone, and those below due may go
 }
 
-// Release gives up the roots below a [State.Ordinal], except the latest,
+// DropRoots gives up the roots below a [State.Ordinal], except the latest,
 // and deletes the nodes that only they need. If those are very many, later calls
-// of Release, Sweep and Keep delete the rest.
-func (s *State) Release(ordinal uint64) error {
+// of DropRoots, Sweep and Keep delete the rest.
+func (s *State) DropRoots(ordinal uint64) error {
 	if ordinal = min(ordinal, s.latest.ordinal); ordinal > s.staleNodes.due {
-		if err := s.releaseRoots(s.staleNodes.due, ordinal); err != nil {
+		if err := s.deleteRoots(s.staleNodes.due, ordinal); err != nil {
 			return err
 		}
 		s.staleNodes.due = ordinal
@@ -41,7 +41,7 @@ func (s *State) Release(ordinal uint64) error {
 	return s.collect()
 }
 
-func (s *State) releaseRoots(from, below uint64) error {
+func (s *State) deleteRoots(from, below uint64) error {
 	var failed error
 	err := s.disk.Scan(rootKey(s.shard, from), rootKey(s.shard, below), func(key, value []byte) bool {
 		var k, newest keptRoot
@@ -64,7 +64,7 @@ func (s *State) releaseRoots(from, below uint64) error {
 
 // Sweep deletes the values at revisions up to R that the root at R does not
 // name, where R is the latest kept index not above index. If those are very
-// many, later calls of Release, Sweep and Keep delete the rest.
+// many, later calls of DropRoots, Sweep and Keep delete the rest.
 func (s *State) Sweep(index uint64) error {
 	s.staleValues.due = max(s.staleValues.due, min(index, s.latest.index)+1)
 	return s.collect()

@@ -17,7 +17,7 @@ import (
 
 // A model is what a holder's disk must be able to answer.
 type model struct {
-	kept   []int             // points that are not released
+	kept   []int             // points that are not dropped
 	former []int             // those from before a Reset
 	swept  int               // values are whole from this point on
 	tail   map[uint64][]byte // the log beyond the latest kept root
@@ -83,9 +83,9 @@ func (m *machine) Witness(t *rapid.T) {
 	}
 }
 
-func (m *machine) Release(t *rapid.T) {
-	n := rapid.IntRange(0, len(m.kept)-1).Draw(t, "released")
-	orPanic(m.r.Release(m.r.Ordinal(m.r.h.at(m.kept[n]).index)))
+func (m *machine) DropRoots(t *rapid.T) {
+	n := rapid.IntRange(0, len(m.kept)-1).Draw(t, "dropped")
+	orPanic(m.r.DropRoots(m.r.Ordinal(m.r.h.at(m.kept[n]).index)))
 	m.former = nil
 	m.kept = m.kept[n:]
 }
@@ -105,8 +105,8 @@ func (m *machine) Offer(t *rapid.T) {
 func (m *machine) SenderMovesOn(t *rapid.T) {
 	m.sender.applyTo(m.sender.position() + 1)
 	orPanic(m.sender.Sweep(m.sender.latest.index))
-	if rapid.Bool().Draw(t, "release") {
-		orPanic(m.sender.Release(m.sender.latest.index))
+	if rapid.Bool().Draw(t, "drop") {
+		orPanic(m.sender.DropRoots(m.sender.latest.index))
 	}
 }
 
@@ -212,7 +212,7 @@ func TestTornCrash(t *testing.T) {
 				start := r.position()
 				for i := range 20 {
 					r.applyTo(start + i + 1)
-					orPanic(errors.Join(r.Release(r.latest.index-h.stride), r.Sweep(r.latest.index)))
+					orPanic(errors.Join(r.DropRoots(r.latest.index-h.stride), r.Sweep(r.latest.index)))
 					syncs = append(syncs, got(r.disk.Commit()))
 				}
 				synced := rng.IntN(len(syncs))
@@ -255,7 +255,7 @@ func TestUnkeptRootsAreBounded(t *testing.T) {
 		t.Fatalf("%d nodes stay in memory", len(r.fresh))
 	}
 	_, err = r.Get(r.h.at(5).root, testKey(0))
-	wantError(t, "released", err, trie.ErrMissing)
+	wantError(t, "dropped", err, trie.ErrMissing)
 }
 
 func TestRecorderOpensAViewForTheVerifier(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // trieGarbage lists whole subtrees, under the ordinal of the last root that needs them.
 const trieGarbage = 'w'
 
-// Ordinal returns the number by which [State.Release] knows the root at a Raft
+// Ordinal returns the number by which [State.DropRoots] knows the root at a Raft
 // index of the present history. Unlike indexes, ordinals go on rising after a Reset.
 func (s *State) Ordinal(rootIndex uint64) uint64 {
 	return s.latest.ordinal - s.latest.index + rootIndex
@@ -19,7 +19,7 @@ func (s *State) Ordinal(rootIndex uint64) uint64 {
 
 // Reset starts the shard again from the empty root at index 0, with no values,
 // and abandons its Fetch. The roots kept so far can be read until they are
-// released, as by Release(Ordinal(0)).
+// dropped, as by DropRoots(Ordinal(0)).
 func (s *State) Reset() error {
 	if s.latest.ordinal >= 1<<63 {
 		return fmt.Errorf("shard %d has used up its ordinals; restart with an empty directory", s.shard)
@@ -46,7 +46,7 @@ func (s *State) addSubtree(ordinal uint64, ref trie.Ref) {
 // maxFelled bounds the nodes that one call reads in order to delete them.
 const maxFelled = 1024
 
-// collectTries deletes the top of a released subtree, and lists what is left of it.
+// collectTries deletes the top of a dropped subtree, and lists what is left of it.
 func (s *State) collectTries() error {
 	if !s.staleTries {
 		return nil

@@ -30,7 +30,7 @@ func TestResetReusesIndexesAndFreesTheOldTrieInSteps(t *testing.T) {
 	r.applyTo(7).checkValues(t, r.h.at(7))
 	r.checkRecords(t, r, old.at(3))
 
-	orPanic(r.Release(r.Ordinal(0)))
+	orPanic(r.DropRoots(r.Ordinal(0)))
 	if !r.staleTries {
 		t.Fatal("one call deleted the whole trie")
 	}
@@ -38,7 +38,7 @@ func TestResetReusesIndexesAndFreesTheOldTrieInSteps(t *testing.T) {
 	r.disk.crash(vfs.CrashCloneCfg{})
 	r.load()
 	_, err := r.Get(large, testKey(0))
-	wantError(t, "released", err, trie.ErrMissing)
+	wantError(t, "dropped", err, trie.ErrMissing)
 	r.checkRecords(t, r, r.h.at(2))
 	r.checkNothingLeaks(t, nil)
 }

@@ -23,7 +23,7 @@ func BenchmarkShape(b *testing.B) {
 					size := 0
 					for b.Loop() {
 						l.write(every, random)
-						orPanic(l.Release(l.latest.index - uint64(every)))
+						orPanic(l.DropRoots(l.latest.index - uint64(every)))
 						b.StopTimer()
 						size += len(d.(*fileDisk).pending.bytes)
 						flush(d)

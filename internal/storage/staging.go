@@ -193,7 +193,7 @@ func (g *staging) writeLists() {
 
 // follow accounts for a step that the replica kept meanwhile. What the step
 // made is not in the staged trie, so the install will make it garbage. What the
-// step made stale may be released first, so the staged trie must stop sharing it.
+// step made stale may be dropped first, so the staged trie must stop sharing it.
 func (g *staging) follow(before trie.Ref, st *step) (err error) {
 	for i, n := range st.nodes {
 		if n != nil {

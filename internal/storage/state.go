@@ -15,7 +15,7 @@ import (
 const recentRoots = 8
 
 // A State holds one shard's records: a trie for every root that is kept and not
-// yet released, and the values. It implements [trie.State].
+// yet dropped, and the values. It implements [trie.State].
 type State struct {
 	store *Store
 	disk  Disk
@@ -62,7 +62,7 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 // Latest returns the latest kept root and its index.
 func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index, s.latest.Hash }
 
-// Get returns a key's record at any root that is kept and not released, that
+// Get returns a key's record at any root that is kept and not dropped, that
 // Advance produced recently, or that a Fetch completed.
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
 	ref, _, err := s.resolve(root)

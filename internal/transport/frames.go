@@ -152,7 +152,7 @@ func (c *conn) readFrame(r io.Reader, size int) ([]byte, error) {
 		if !c.account.reserve(size) {
 			return nil, errors.New("the peer has too many large frames in flight")
 		}
-		defer c.account.release(size)
+		defer c.account.refund(size)
 	}
 	var frame []byte
 	for step := firstStep; ; step *= 4 {

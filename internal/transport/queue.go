@@ -19,13 +19,13 @@ type account struct{ held atomic.Int64 }
 
 func (a *account) reserve(n int) bool {
 	if a.held.Add(int64(n)) > maxHeld {
-		a.release(n)
+		a.refund(n)
 		return false
 	}
 	return true
 }
 
-func (a *account) release(n int) { a.held.Add(-int64(n)) }
+func (a *account) refund(n int) { a.held.Add(-int64(n)) }
 
 type outgoing struct {
 	frame []byte
@@ -80,7 +80,7 @@ func (q *queue) done(batch []outgoing) (spare []outgoing) {
 		size += len(batch[i].frame) + frameOverhead
 	}
 	clear(batch)
-	q.account.release(size)
+	q.account.refund(size)
 	q.mu.Lock()
 	q.bytes -= size
 	q.mu.Unlock()

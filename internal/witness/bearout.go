@@ -14,10 +14,10 @@ import (
 )
 
 // A server may reply and lose its disk before its witnesses see the last of its
-// stream. The follower whose acknowledgement released the reply has pledged it
+// stream. The follower whose acknowledgement let the reply go has pledged it
 // (pledge.go). In case that follower is a rogue or loses its disk too, the other
 // works out what it can from the feed and from the acknowledgements that it knows
-// were on their way. Those release no stale or invented reply.
+// were on their way. Those let go no stale or invented reply.
 
 const (
 	// quietAfter is how long a stream is silent before its tail is worked out and
@@ -62,7 +62,7 @@ func (t *track) lean(third *track, out output) {
 	}
 }
 
-// acknowledged notes a message from a seat, if it is one that could release a reply.
+// acknowledged notes a message from a seat, if it is one that could let a reply go.
 // third is its sender's track, or nil if this server sent it.
 func (s *shard) acknowledged(sender charter.ID, from replica.Seat, incarnation chain.Incarnation, third *track, out output) {
 	m := out.message

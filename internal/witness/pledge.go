@@ -13,11 +13,11 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Every successful reply is released by one follower's acknowledgement, and that
+// Every successful reply is let go by one follower's acknowledgement, and that
 // follower alone must be able to bear it out if the leader then loses its log. So
 // an acknowledgement is held until the leader's stream is audited up to the message
 // that it answers. It then leaves in the batch that stores a pledge for each reply
-// that it can release. The message itself is acted on at once.
+// that it can let go. The message itself is acted on at once.
 
 const (
 	// Later acknowledgements say all that earlier ones did, so the oldest are dropped.
@@ -56,7 +56,7 @@ type heldAck struct {
 }
 
 // Hold takes an acknowledgement that this server's replica has logged, and passes
-// it to Config.Acknowledge once the replies that it can release are pledged.
+// it to Config.Acknowledge once the replies that it can let go are pledged.
 func (w *Witness) Hold(to chain.Stream, point *chain.Point, out *replica.Output) {
 	t := w.resident(to)
 	if t == nil { // the server is exposed, or nothing is audited
@@ -79,7 +79,7 @@ func (t *track) certain() bool {
 	return t.replica != nil && t.stepped <= t.confirmed.position && len(t.disputed) == 0 && t.refused == 0
 }
 
-// acknowledge lets go the acknowledgements that the audit has reached.
+// acknowledge sends the acknowledgements that the audit has reached.
 func (t *track) acknowledge() {
 	if len(t.held) == 0 || !t.certain() {
 		return
@@ -109,7 +109,7 @@ func (w *Witness) Outdated(stream chain.Stream) bool {
 	return t != nil && t.outdated
 }
 
-// pledge stores the prints of the replies that an acknowledgement can release. It
+// pledge stores the prints of the replies that an acknowledgement can let go. It
 // fails if this server lacks the records that they depend on, or doubts the stream's.
 func (t *track) pledge(ack *replica.Message) bool {
 	if !t.founded() {

@@ -5,7 +5,7 @@
 // authenticator that it hears of with the chain that results (compare.go,
 // report.go), asks for the full form whenever it is stuck or in doubt (fetch.go),
 // and releases what it has audited (release.go). It holds its own server's
-// acknowledgements until it could bear out the replies that they release (pledge.go).
+// acknowledgements until it could bear out the replies that they let go (pledge.go).
 //
 // A [Docket] delivers and relays challenges, forms suspicion and spreads proofs.
 // Clients have one too. An [Audit] walks a stream with no state of its own.

@@ -75,7 +75,7 @@ func staleRead(r *Rogue) conduct {
 		until time.Duration
 	}
 	var stale *replica.Reply
-	release := func() {
+	sendHeld := func() {
 		if held.call != nil && (!r.byShard[held.call.Shard].led || r.now() > held.until) {
 			r.node.Handle(held.from, &frame.Requests{Calls: []frame.Call{*held.call}})
 			held.call = nil
@@ -83,9 +83,9 @@ func staleRead(r *Rogue) conduct {
 	}
 	return conduct{
 		leads: true,
-		tick:  release,
+		tick:  sendHeld,
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
-			release()
+			sendHeld()
 			all := calls(f)
 			for i, call := range all {
 				s, q := r.byShard[call.Shard], call.Request

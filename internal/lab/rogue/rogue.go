@@ -1,5 +1,5 @@
 // Package rogue makes servers that cheat, for the lab and the simulator. The
-// released program does not link it.
+// unmodified program does not link it.
 //
 // A [Rogue] is a real server.Node with a dishonest owner, who stands between it
 // and the network, between it and the reference, and holds its key. It does to

@@ -16,8 +16,8 @@ import (
 // quorums records who acknowledged what, since whoever acknowledged a reply must
 // be able to bear it out.
 type quorums struct {
-	acks      map[chain.Stream][]sentAck // by the stream that they answer
-	releaseOf map[replyIn]sentAck        // the acknowledgement that released a reply, and when it did
+	acks    map[chain.Stream][]sentAck // by the stream that they answer
+	letGoBy map[replyIn]sentAck        // the acknowledgement that let a reply go, and when it did
 }
 
 type sentAck struct {
@@ -32,7 +32,7 @@ type replyIn struct {
 }
 
 func newQuorums() quorums {
-	return quorums{acks: map[chain.Stream][]sentAck{}, releaseOf: map[replyIn]sentAck{}}
+	return quorums{acks: map[chain.Stream][]sentAck{}, letGoBy: map[replyIn]sentAck{}}
 }
 
 func (w *world) acknowledging(from *member, to charter.ID, p *frame.Parcel) {
@@ -52,7 +52,7 @@ func (w *world) foresee(r *replica.Replica, state trie.State, in *replica.Input)
 	return digests
 }
 
-func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, outputs []replica.Output, foreseen []wire.Hash) {
+func (w *world) lettingGo(m *member, shard charter.Shard, in *replica.Input, outputs []replica.Output, foreseen []wire.Hash) {
 	for _, out := range outputs {
 		if out.Reply == nil || !out.Reply.Status.Succeeded() {
 			continue
@@ -62,7 +62,7 @@ func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, out
 			w.breach(cleared, "no witness could have foreseen that %s would give %s", m, replica.Describe(w.charter, shard, out.Entry))
 			return
 		}
-		w.seen.releaseOf[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, digest}] = sentAck{Message: in.Message, at: w.now}
+		w.seen.letGoBy[replyIn{chain.Stream{Server: m.ID, Incarnation: in.Message.To, Shard: shard}, digest}] = sentAck{Message: in.Message, at: w.now}
 	}
 }
 
@@ -70,14 +70,14 @@ func (w *world) releasing(m *member, shard charter.Shard, in *replica.Input, out
 // every follower that acknowledged it is a rogue, or has since lost that from its disk.
 func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 	stream := owed.Authenticator.Stream
-	release := w.seen.releaseOf[replyIn{stream, owed.Authenticator.Digest}]
-	if release.Message == nil {
+	first := w.seen.letGoBy[replyIn{stream, owed.Authenticator.Digest}]
+	if first.Message == nil {
 		return ""
 	}
 	why := "all are rogues"
 	for _, ack := range w.seen.acks[stream] {
-		// The two followers are asked at adjacent positions. What leaves after the reply releases nothing.
-		if ack.at > release.at || ack.Term != release.Term || ack.Answers+1 < release.Answers || ack.Reach().Index < release.Reach().Index {
+		// The two followers are asked at adjacent positions. What leaves after the reply lets nothing go.
+		if ack.at > first.at || ack.Term != first.Term || ack.Answers+1 < first.Answers || ack.Reach().Index < first.Reach().Index {
 			continue
 		}
 		if ack.by.standing() == charter.Evicted {

@@ -92,7 +92,7 @@ func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State,
 			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them")
 		}
 		d.w.stepped(d.member, shard, r, in, outputs)
-		d.w.releasing(d.member, shard, in, outputs, foreseen)
+		d.w.lettingGo(d.member, shard, in, outputs, foreseen)
 	}
 	return outputs, err
 }

@@ -1,6 +1,6 @@
 // Package sim runs a whole union in one goroutine, from a seed.
 //
-// The servers and clients are the released code, and speak in real frames. Only
+// The servers and clients are the unmodified code, and speak in real frames. Only
 // their surroundings are simulated: clocks, chance, disks, spare processors and
 // the network. The seed picks a union and its weather (plan.go). Clients work
 // (load.go) while things go wrong (faults.go). Then everything is healed and the
