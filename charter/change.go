@@ -86,8 +86,8 @@ type incarnation struct {
 // incarnation of a server, so that its admission of loss alone settles them.
 func (c *Charter) Closed(server ID, id [16]byte) bool { return c.closed[incarnation{server, id}] }
 
-// A revision is the next version while an amendment's changes are made to it.
-type revision struct {
+// An amending is the next version while an amendment's changes are made to it.
+type amending struct {
 	*Charter
 	taken  claims
 	heirs  map[ID]ID // of the servers whose keys were rotated
@@ -105,7 +105,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	next.named, next.withKey, next.closed = maps.Clone(c.named), maps.Clone(c.withKey), map[incarnation]bool{}
 	maps.Copy(next.closed, c.closed)
 
-	r := &revision{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}}
+	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}}
 	for _, f := range c.firms {
 		r.taken[[2]string{"name", f.name}], r.taken[[2]string{"key", f.key.String()}] = f.name, f.name
 	}
@@ -132,7 +132,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	return &next, nil
 }
 
-func (r *revision) make(ch Change) (err error) {
+func (r *amending) make(ch Change) (err error) {
 	takes := Change{Kind: ch.Kind, Name: ch.Name, Key: ch.Key}
 	switch ch.Kind {
 	case AddServer:
@@ -164,7 +164,7 @@ func (r *revision) make(ch Change) (err error) {
 	return err
 }
 
-func (r *revision) add(ch Change, server bool) error {
+func (r *amending) add(ch Change, server bool) error {
 	firm, ok := r.firmNamed(ch.Firm)
 	if !ok {
 		return fmt.Errorf("there is no firm %q: name one of the union's", ch.Firm)
@@ -188,7 +188,7 @@ func (r *revision) add(ch Change, server bool) error {
 }
 
 // subject returns the server or client that a change is about.
-func (r *revision) subject(ch Change, server bool) (*Member, error) {
+func (r *amending) subject(ch Change, server bool) (*Member, error) {
 	m := r.Named(ch.Name)
 	if key := [32]byte{}; unhex(key[:], ch.Key) {
 		m = r.WithKey(key)
@@ -201,7 +201,7 @@ func (r *revision) subject(ch Change, server bool) (*Member, error) {
 	return m, nil
 }
 
-func (r *revision) retire(ch Change, to Standing) error {
+func (r *amending) retire(ch Change, to Standing) error {
 	m, err := r.subject(ch, to != Revoked)
 	if err != nil {
 		return err
@@ -213,7 +213,7 @@ func (r *revision) retire(ch Change, to Standing) error {
 	return nil
 }
 
-func (r *revision) rotate(ch Change) error {
+func (r *amending) rotate(ch Change) error {
 	old := r.Named(ch.Name)
 	switch {
 	case old == nil || old.Standing != Active:
@@ -229,7 +229,7 @@ func (r *revision) rotate(ch Change) error {
 	return r.add(Change{Name: ch.Name, Firm: r.FirmName(old.Firm), Key: ch.Key, Address: cmp.Or(ch.Address, old.Address)}, old.Server)
 }
 
-func (r *revision) waive(ch Change) error {
+func (r *amending) waive(ch Change) error {
 	var seats [Seats]ID
 	for i := range min(Seats, len(ch.Seats)) {
 		var key [32]byte
@@ -244,7 +244,7 @@ func (r *revision) waive(ch Change) error {
 	return nil
 }
 
-func (r *revision) close(ch Change) error {
+func (r *amending) close(ch Change) error {
 	m, err := r.subject(ch, true)
 	if err != nil {
 		return err
@@ -258,7 +258,7 @@ func (r *revision) close(ch Change) error {
 }
 
 // check judges the union that all the changes together leave.
-func (r *revision) check() error {
+func (r *amending) check() error {
 	if len(r.servers) > MaxServers || len(r.clients) > MaxClients {
 		return fmt.Errorf("a union can enrol %d servers and %d clients in its life: found another", MaxServers, MaxClients)
 	}

@@ -25,7 +25,7 @@ func (c *Charter) Home(s Shard) [Seats]ID {
 // A mover changes homes. To spare a server one more peer, it gives up a
 // twentieth of a fair share in balance.
 type mover struct {
-	*revision
+	*amending
 	home [][Seats]ID
 	load []int // by ID
 	fair int
@@ -34,9 +34,9 @@ type mover struct {
 func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*strangers }
 
 // place returns the layout after the changes, having moved few seats.
-func (r *revision) place() *layout {
+func (r *amending) place() *layout {
 	active := r.active()
-	m := &mover{revision: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
+	m := &mover{amending: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
 	for s, seats := range r.waived {
 		m.home[s] = seats
 	}
@@ -66,7 +66,7 @@ func (r *revision) place() *layout {
 }
 
 // heir returns the active server that a server now is, or 0.
-func (r *revision) heir(id ID) ID {
+func (r *amending) heir(id ID) ID {
 	for r.heirs[id] != 0 {
 		id = r.heirs[id]
 	}

@@ -53,7 +53,7 @@ func TestMovesFormALine(t *testing.T) {
 
 func TestWaiverSupersedesALineInEitherOrder(t *testing.T) {
 	c0 := oneShard(t)
-	old, waiver := chartertest.Move(c0, 0, 0, 6), chartertest.Amend(c0, chartertest.Waive(c0, 0, seats{1, 4, 5}))
+	old, waiver := chartertest.Move(c0, 0, 0, 6), chartertest.Amend(c0, c0.Waiver(0, seats{1, 4, 5}))
 	waived, _ := c0.Amend(waiver)
 	if waived.Roster(0) != (charter.Roster{Number: 1 << 32, Seats: seats{1, 4, 5}}) || waived.Home(0) != waived.Seats(0) || waived.MovedShards() != nil {
 		t.Fatalf("the waiver gives %v", waived.Roster(0))
@@ -80,7 +80,7 @@ func TestWaiverMayKeepADrainingServer(t *testing.T) {
 	founded := oneShard(t)
 	for _, leave := range []charter.Change{drain("s1"), chartertest.RotateKey(founded, "s1")} {
 		c := chartertest.Amended(founded, leave)
-		c = chartertest.Amended(c, chartertest.Waive(c, 0, seats{1, 4, 5}))
+		c = chartertest.Amended(c, c.Waiver(0, seats{1, 4, 5}))
 		if wellPlaced(t, c); c.Seats(0) != (seats{1, 4, 5}) || c.Home(0) != (seats{6, 4, 5}) {
 			t.Errorf("after %s: seats %v, home %v", leave.Kind, c.Seats(0), c.Home(0))
 		}

@@ -44,7 +44,7 @@ func (h *history) tried(ch *evidence.Challenge, member charter.ID) evidence.Word
 func (h *history) stream() chain.Stream { return h.log.Authenticator(h.start).Stream }
 
 func (h *history) loss(kept uint64) *evidence.Loss {
-	return evidence.Admit(h.Signer(h.log.Member), h.stream(), kept)
+	return evidence.NewLoss(h.Signer(h.log.Member), h.stream(), kept)
 }
 
 func (h *history) releases(position uint64, members ...charter.ID) (list []evidence.Release) {
@@ -217,8 +217,8 @@ func TestAnswers(t *testing.T) {
 
 		"a loss":                    {audit, answer{Loss: h.loss(0)}, "CLEARED"},
 		"a loss of less":            {audit, answer{Loss: h.loss(h.start + 1)}, "does not cover"},
-		"another stream's loss":     {audit, answer{Loss: evidence.Admit(union.Signer(accused), later, 0)}, "does not cover"},
-		"a loss in another's name":  {audit, answer{Loss: evidence.Admit(union.Signer(second), h.stream(), 0)}, "not signed"},
+		"another stream's loss":     {audit, answer{Loss: evidence.NewLoss(union.Signer(accused), later, 0)}, "does not cover"},
+		"a loss in another's name":  {audit, answer{Loss: evidence.NewLoss(union.Signer(second), h.stream(), 0)}, "not signed"},
 		"a reply lost":              {owed, answer{Loss: h.loss(0)}, "OPEN"},
 		"a reply lost, with a part": {owed, answer{Segment: short, Loss: h.loss(h.read)}, "CLEARED"},
 		"and then the rest of it":   {rest, answer{Loss: h.loss(h.read)}, "OPEN"},

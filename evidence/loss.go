@@ -17,8 +17,8 @@ type Loss struct {
 	Signature keys.Signature
 }
 
-// Admit returns the signer's admission of loss.
-func Admit(s chain.Signer, stream chain.Stream, kept uint64) *Loss {
+// NewLoss returns the signer's admission of loss.
+func NewLoss(s chain.Signer, stream chain.Stream, kept uint64) *Loss {
 	return &Loss{Stream: stream, Kept: kept, Signature: s.Sign(keys.ForLoss, positionDigest(stream, kept))}
 }
 

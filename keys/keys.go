@@ -34,9 +34,9 @@ const (
 	ForAmendment Purpose = "amendment" // a firm agrees to an amendment
 	ForConsent   Purpose = "consent"   // a replica agrees that another seat of its shard may move
 	ForMoved     Purpose = "moved"     // a replica certifies that it has committed such a move
-	ForSeal      Purpose = "seal"      // a server vouches for stream positions
+	ForSeal      Purpose = "seal"      // a server commits to stream positions
 	ForRequests  Purpose = "requests"  // a client asks for a batch of operations
-	ForFullForm  Purpose = "full form" // a server vouches for a whole segment
+	ForFullForm  Purpose = "full form" // a server commits to a whole segment
 	ForChallenge Purpose = "challenge" // a member originates a challenge
 	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log

@@ -37,11 +37,6 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 	return charter.Change{Kind: charter.RotateKey, Name: name, Key: Key(next).Public().String()}
 }
 
-// Waive returns the change that reseats a shard.
-func Waive(c *charter.Charter, s charter.Shard, seats [charter.Seats]charter.ID) charter.Change {
-	return c.Waiver(s, seats)
-}
-
 // Close returns the change that closes the challenges about an incarnation.
 func Close(c *charter.Charter, server charter.ID, incarnation [16]byte) charter.Change {
 	m := c.Member(server)

@@ -309,9 +309,9 @@ func (s *suite) challenges() {
 		"challenge-audit": challenge(&evidence.AuditDemand{Target: target, From: 2, Owed: s.leader.Receipt(s.got)}, nil),
 		"challenge-send":  challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{[]byte("f2 pays f3 EUR 100")}}),
 	}
-	open, cleared, loss := s.is("open"), s.is("cleared"), evidence.Admit(accused, target.Stream, 0)
+	open, cleared, loss := s.is("open"), s.is("cleared"), evidence.NewLoss(accused, target.Stream, 0)
 	s.add("loss", s.file(loss), s.is("genuine"), "an admission of loss")
-	s.add("loss-by-another", s.file(evidence.Admit(resident, target.Stream, 0)), invalid("not signed"), "signed by another server")
+	s.add("loss-by-another", s.file(evidence.NewLoss(resident, target.Stream, 0)), invalid("not signed"), "signed by another server")
 	s.add("challenge-audit", s.file(asked["challenge-audit"]), open, "for the log on which a reply rests")
 	s.add("challenge-send", s.file(asked["challenge-send"]), open, "to log a write")
 	s.add("challenge-no-value", s.file(challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{nil}})), invalid("do not match"), "to log a write without its value")

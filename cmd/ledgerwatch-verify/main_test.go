@@ -50,7 +50,7 @@ func files(t *testing.T) string {
 	write("deviation", segment(reply))
 	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Incarnation: stream.Incarnation}).Append(nil)))
 	write("future", segment([]byte{byte(replica.KindOpen), replica.Rules + 1}))
-	write("loss", file(evidence.Admit(server, stream, 0)))
+	write("loss", file(evidence.NewLoss(server, stream, 0)))
 
 	fork := file(&evidence.Fork{A: evidence.TrailOf(first([]byte("a"))), B: evidence.TrailOf(first([]byte("b")))})
 	write("fork", fork)

@@ -68,7 +68,7 @@ func (s *scene) challenge() *evidence.Challenge {
 }
 
 func (s *scene) loss() *evidence.Loss {
-	return evidence.Admit(s.Signer(s.leader), s.Servers[0].Authenticator(1).Stream, 0)
+	return evidence.NewLoss(s.Signer(s.leader), s.Servers[0].Authenticator(1).Stream, 0)
 }
 
 // frames returns a frame of every kind for the follower. All but Requests are from the leader.

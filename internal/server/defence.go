@@ -141,7 +141,7 @@ func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*e
 	stream := demand.Target.Stream
 	first, last, known := s.log.Span(stream.Incarnation)
 	if !known || demand.From >= last.Position {
-		return &evidence.Answer{Loss: evidence.Admit(n.signer, stream, last.Position)}, nil
+		return &evidence.Answer{Loss: evidence.NewLoss(n.signer, stream, last.Position)}, nil
 	}
 	start, end, retained := s.log.SegmentAt(max(demand.From, first-1, 1))
 	if !retained {
@@ -150,7 +150,7 @@ func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*e
 	answer := new(evidence.Answer)
 	if end.Position >= last.Position {
 		if end = last; end.Position < demand.Target.Position {
-			answer.Loss = evidence.Admit(n.signer, stream, end.Position)
+			answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
 		}
 	}
 	return nil, func(done func(*evidence.Answer)) {

@@ -132,7 +132,7 @@ func TestShardThatWaitsForAVoucherMovesOnlyByAmendment(t *testing.T) {
 	if u.run(3 * absence); !u.view(1).Waiting || u.node(0).charter().Roster(0).Number != 0 {
 		t.Fatalf("the shard has gone on without a voucher\n%s", u)
 	}
-	u.amend(chartertest.Waive(u.newest(), 0, [...]charter.ID{u.seats[0], u.seats[1], spare}))
+	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], spare}))
 	u.expectSeat(2, spare)
 	u.expectSpare(0)
 	u.expectHealth()

@@ -61,7 +61,7 @@ func TestColludersCannotMoveASeatForEver(t *testing.T) {
 	if u.node(2).docket.Learn(news) == nil || u.node(2).charter().Roster(0).Number != charter.MaxMoves {
 		t.Fatal("an honest server keeps every move")
 	}
-	u.amend(chartertest.Waive(u.newest(), 0, u.seats))
+	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectHealth()
 }
 
@@ -108,7 +108,7 @@ func TestRivalLinesDoNotHideTheMovesAfterAWaiver(t *testing.T) {
 	u, spare := movingUnion(t)
 	u.amend(chartertest.AddServer("rival", u.charter.FirmName(u.charter.Member(spare).Firm)))
 	old := u.newest()
-	u.amend(chartertest.Waive(old, 0, u.seats))
+	u.amend(old.Waiver(0, u.seats))
 	u.expectTruth()
 	u.run(patience)
 	u.deliver(u.seats[0], u.seats[1], &frame.News{Moves: []charter.Move{chartertest.Move(old, 0, 2, spare)}})
@@ -207,7 +207,7 @@ func TestSuccessorCannotKeepAShardShort(t *testing.T) {
 func TestWaiverThatReordersSeatsLosesNothing(t *testing.T) {
 	u, _ := movingUnion(t)
 	u.seats = [...]charter.ID{u.seats[1], u.seats[2], u.seats[0]}
-	u.amend(chartertest.Waive(u.newest(), 0, u.seats))
+	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectHealth()
 	u.expectSpare(0)
 }

@@ -93,7 +93,7 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 			return u, u.parent // the server is exposed, or out of room
 		}
 		parent.seenAt = t.w.World.Now()
-		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.vouches(u.parent, u.predates) {
+		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(u.parent, u.predates) {
 			return parent, u.parent
 		}
 		u = parent
@@ -101,9 +101,9 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 	return nil, nil
 }
 
-// vouches reports whether a handover is on the audited chain, and sees to it that
+// leadsTo reports whether a handover is on the audited chain, and sees to it that
 // it is compared if it still can be.
-func (t *track) vouches(handover *chain.Authenticator, predates bool) bool {
+func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
 	c := claimOf(handover, nil, t.w.World.Now())
 	if c.handover = true; t.handovers == nil {
 		t.handovers = map[wire.Hash]handoverState{}

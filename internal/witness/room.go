@@ -154,9 +154,9 @@ func (t *track) dormant(now time.Duration) bool {
 	return !working && !damning
 }
 
-// retire reports whether a track that was just counted and saved leaves memory.
+// unload reports whether a track that was just counted and saved leaves memory.
 // One with history to release stays as long as it can, since the wait would start again.
-func (t *track) retire(now time.Duration) bool {
+func (t *track) unload(now time.Duration) bool {
 	w, n := t.w, t.room.tracks[t.stream.Shard]
 	spent := now-t.namedAt > pastFor && len(t.audited) == 0
 	if t.busy || n <= fewTracks || n <= maxTracks && !spent {

@@ -151,12 +151,12 @@ func (t *track) enliven() {
 	// Each server has its own share, or a former holder could crowd out its successor.
 	if own := slices.DeleteFunc(slices.Clone(*live), func(u *track) bool { return u.stream.Server != t.stream.Server }); len(own) > maxLive {
 		// Not simply the oldest, or a rogue could shed its history by inventing a few.
-		slices.MinFunc(own[:maxLive], func(a, b *track) int { return cmp.Compare(a.audits(), b.audits()) }).sleep()
+		slices.MinFunc(own[:maxLive], func(a, b *track) int { return cmp.Compare(a.inMemory(), b.inMemory()) }).sleep()
 	}
 }
 
-// audits returns how many entries of the stream are in memory.
-func (t *track) audits() uint64 {
+// inMemory returns how many entries of the stream are in memory.
+func (t *track) inMemory() uint64 {
 	if len(t.pieces) == 0 {
 		return 0
 	}

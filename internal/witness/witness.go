@@ -276,7 +276,7 @@ func (w *Witness) Replay(budget int) (more bool) {
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()
-	releases, retired := releaseBatch{}, false
+	releases, unloaded := releaseBatch{}, false
 	for _, t := range w.tracks {
 		if w.Docket.Ended(t.stream.Server) {
 			t.abandon()
@@ -292,10 +292,10 @@ func (w *Witness) Tick() {
 			t.release(now, &releases)
 			t.save()
 			t.recount(now)
-			retired = t.retire(now) || retired
+			unloaded = t.unload(now) || unloaded
 		}
 	}
-	if retired {
+	if unloaded {
 		w.tracks = slices.DeleteFunc(w.tracks, func(t *track) bool { return w.byName[t.stream] != t })
 	}
 	releases.send(w.World)

@@ -51,7 +51,7 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 	send.Sign(a.Signer)
 	write := replica.Request{Op: replica.Delete, Client: a.Member, Key: read.Key, Session: a.Uint64N(1 << 62), Seq: position, Done: position}
 	replica.SignWrites(a.Signer, []*replica.Request{&write})
-	loss := evidence.Admit(a.Signer, own.Stream, position)
+	loss := evidence.NewLoss(a.Signer, own.Stream, position)
 	summary := frame.Summary{Servers: []frame.Record{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
 	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server}
 	move.Signatures = [2]keys.Signature{a.Sign(keys.ForConsent, move.Digest()), a.Sign(keys.ForMoved, move.Digest())}

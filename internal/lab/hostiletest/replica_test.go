@@ -136,7 +136,7 @@ func TestLongInventedIncarnations(t *testing.T) {
 			a := s.as("s1", func(a *attacker, f frame.Frame) {
 				if e, ok := f.(*frame.Evidence); ok && admits {
 					if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil {
-						a.offer(a.encode(&frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Loss: evidence.Admit(a.Signer, ch.Audit.Target.Stream, 0)}}))
+						a.offer(a.encode(&frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Loss: evidence.NewLoss(a.Signer, ch.Audit.Target.Stream, 0)}}))
 					}
 				}
 			})

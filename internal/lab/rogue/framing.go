@@ -133,7 +133,7 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 	}
 	end := genuine.End
 	ownSeal := r.signer.Authenticate(end.Stream, end.Position, end.Prev, wire.Sum(extra))
-	return append(items, &evidence.Fork{A: evidence.TrailOf(end), B: evidence.TrailOf(ownSeal)}, evidence.Admit(r.signer, end.Stream, 0))
+	return append(items, &evidence.Fork{A: evidence.TrailOf(end), B: evidence.TrailOf(ownSeal)}, evidence.NewLoss(r.signer, end.Stream, 0))
 }
 
 // impossible returns challenges that a segment's server could never answer, and a
