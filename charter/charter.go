@@ -141,6 +141,9 @@ func (c *Charter) Named(name string) *Member { return c.Member(c.named[name]) }
 // WithKey returns the member with that public key, or nil.
 func (c *Charter) WithKey(key [32]byte) *Member { return c.Member(c.withKey[key]) }
 
+// Owner returns the member whose private key that is, or nil.
+func (c *Charter) Owner(key *keys.Private) *Member { return c.WithKey(key.Public().Bytes()) }
+
 // Servers returns every server ever enrolled, in order.
 func (c *Charter) Servers() []ID { return slices.Clip(c.servers) }
 

@@ -87,7 +87,7 @@ func ReadConfig(charterFile, keyFile string) (cfg Config, err error) {
 // Open returns a client. It connects to servers as it needs them.
 func Open(cfg Config) (*Client, error) {
 	logger := cmp.Or(cfg.Logger, slog.Default())
-	if m := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); m == nil || m.Server {
+	if m := cfg.Charter.Owner(cfg.Key); m == nil || m.Server {
 		return nil, session.ErrNotClient
 	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}

@@ -46,6 +46,9 @@ type Sender struct {
 	Signature keys.Signature
 }
 
+// SenderOf returns what is kept of the authenticator that a message came with.
+func SenderOf(a chain.Authenticator) *Sender { return &Sender{Path: a.Path, Signature: a.Signature} }
+
 // Append appends the sender's encoding.
 func (s *Sender) Append(b []byte) []byte { return append(s.Path.Append(b), s.Signature[:]...) }
 

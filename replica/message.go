@@ -14,6 +14,12 @@ type Seat uint8
 // NoSeat stands for nobody.
 const NoSeat Seat = charter.Seats
 
+// Others returns the shard's two other seats, in order.
+func (s Seat) Others() [2]Seat { return [...][2]Seat{{1, 2}, {0, 2}, {0, 1}}[s] }
+
+// Third returns the seat that is neither s nor other, which must differ.
+func (s Seat) Third(other Seat) Seat { return 0 + 1 + 2 - s - other }
+
 func readSeat(r *wire.Reader) Seat { return Seat(r.UintBelow(charter.Seats)) }
 
 // A Type says what a message between replicas is for.

@@ -213,9 +213,6 @@ func (r *Replica) refuse(why Reason) {
 // others returns the two other seats, in order.
 func (r *Replica) others() [2]Seat { return r.seat.Others() }
 
-// Others returns the shard's two other seats, in order.
-func (s Seat) Others() [2]Seat { return [...][2]Seat{{1, 2}, {0, 2}, {0, 1}}[s] }
-
 func (r *Replica) leads() bool { return r.lead == r.seat }
 
 // segmentSize measures the entries since the last checkpoint.

@@ -75,7 +75,7 @@ func (r *Replica) serve(requests []Request) {
 // canvass stops relying on one follower, and asks the other for the reads that wait.
 func (r *Replica) canvass() {
 	if r.quick != NoSeat && len(r.reads) > 0 {
-		r.ask(r.third(r.quick), false)
+		r.ask(r.seat.Third(r.quick), false)
 	}
 	r.quick = NoSeat
 }

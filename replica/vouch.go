@@ -70,13 +70,11 @@ func (r *Replica) introduce(in *Input) {
 	default:
 		// A proof waives its server's voucher. It is too large to log, so it takes the
 		// word of both other seats that they hold one.
-		if third := &r.peers[r.third(in.Seat)]; m.Flag && third.condemned {
+		if third := &r.peers[r.seat.Third(in.Seat)]; m.Flag && third.condemned {
 			third.vouched = true
 		}
 	}
 }
-
-func (r *Replica) third(other Seat) Seat { return NoSeat - r.seat - other }
 
 // hailed issues a voucher, unless the hail is a late one from a dead incarnation.
 func (r *Replica) hailed(in *Input) {
@@ -107,7 +105,7 @@ func (r *Replica) hailed(in *Input) {
 	}
 	shown := r.floorFor(in.Seat)
 	r.tell(in.Seat, &Message{
-		Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term, Flag: r.peers[r.third(in.Seat)].condemned,
+		Type: Voucher, Answers: in.Position, Term: r.term, Index: shown.index, LogTerm: shown.term, Flag: r.peers[r.seat.Third(in.Seat)].condemned,
 	})
 }
 

@@ -39,7 +39,7 @@ func (m *member) load() (*charter.Charter, *keys.Private, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if self := c.WithKey(key.Public().Bytes()); self == nil || self.Server != (m.role == "server") {
+	if self := c.Owner(key); self == nil || self.Server != (m.role == "server") {
 		return nil, nil, fmt.Errorf("the key in %s is not that of a %s in the charter: `ledgerwatch charter show` lists them, and this one is %s", m.key, m.role, key.Public())
 	}
 	return c, key, nil

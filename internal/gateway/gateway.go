@@ -68,7 +68,7 @@ func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
 func Open(cfg Config) (*Gateway, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{cfg: cfg, self: cfg.Charter.WithKey(cfg.Key.Public().Bytes())}
+	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key)}
 	listen := ListenOnLoopback
 	switch {
 	case g.self == nil || g.self.Server:

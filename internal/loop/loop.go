@@ -86,7 +86,7 @@ func Open(cfg Config) (*Loop, error) {
 		Events: make(chan Event, queued), Checker: chain.NewChecker(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
-		opened: make(chan struct{}), self: cfg.Charter.WithKey(cfg.Key.Public().Bytes()), logger: cfg.Logger,
+		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
 		lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
 	}
 	net := transport.Config{

@@ -49,10 +49,7 @@ func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storag
 	if segment.Full.Senders, err = storage.ReadSenders(view, beside); err != nil {
 		return err
 	}
-	recorder, err := storage.Recorder(view, shard)
-	if err != nil {
-		return err
-	}
+	recorder := storage.Recorder(view, shard)
 	segment.SignFull(n.signer)
 	replay, err := segment.ReplayOn(n.Checker, recorder)
 	if err != nil {

@@ -76,8 +76,7 @@ func (n *Node) receive(p *frame.Parcel) {
 		}
 		s.prepare(in, true)
 		if from.shunned() {
-			a := p.Seal.Authenticator(i)
-			s.step(in, alone(&evidence.Sender{Path: a.Path, Signature: a.Signature}))
+			s.step(in, alone(evidence.SenderOf(p.Seal.Authenticator(i))))
 		} else {
 			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i), seal: p.Seal, index: i}, p.Items[i].Values)
 		}

@@ -113,7 +113,7 @@ var errNotServer = errors.New("the key is not that of a server in the charter: c
 // NewNode recovers what the disk holds, and opens a new incarnation on it.
 func NewNode(cfg NodeConfig) (*Node, error) {
 	c := cfg.Checker.Charter()
-	self := c.WithKey(cfg.Key.Public().Bytes())
+	self := c.Owner(cfg.Key)
 	if self == nil || !self.Server {
 		return nil, errNotServer
 	}

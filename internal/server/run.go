@@ -40,7 +40,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.NewCore == nil {
 		cfg.NewCore = func(c NodeConfig) (Core, error) { return NewNode(c) }
 	}
-	if self := cfg.Charter.WithKey(cfg.Key.Public().Bytes()); self == nil || !self.Server {
+	if self := cfg.Charter.Owner(cfg.Key); self == nil || !self.Server {
 		return errNotServer
 	}
 	disk, err := storage.OpenDisk(cfg.Dir, storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger})
@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
-	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.WithKey(cfg.Key.Public().Bytes()).Name)
+	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)
 
 	if err := d.drive(ctx); err != nil {
 		return fmt.Errorf("the server has stopped signing: %w", err)

@@ -48,8 +48,7 @@ func (f *fellow) spelling(in *replica.Input, from arrival, now time.Duration) *e
 	if from.seal == nil || now >= f.spellUntil || in.Seat == f.seat {
 		return from.sender
 	}
-	a := from.seal.Authenticator(from.index)
-	return &evidence.Sender{Path: a.Path, Signature: a.Signature}
+	return evidence.SenderOf(from.seal.Authenticator(from.index))
 }
 
 // respell feeds the messages that are already logged again, from the disk.

@@ -149,7 +149,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	}
 }
 
-func (s *shard) third(f *fellow) *fellow { return s.fellow(replica.NoSeat - s.seat - f.seat) }
+func (s *shard) third(f *fellow) *fellow { return s.fellow(s.seat.Third(f.seat)) }
 
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer

@@ -49,7 +49,7 @@ func (s *shard) challenge(to *peer, p posted) {
 		Position: a.Position, Prev: a.Prev, Message: p.item.Message,
 	}
 	ch := &evidence.Challenge{Accused: to.id, Shard: s.id, Send: &evidence.SendDemand{
-		Entry: in.Append(nil), Sender: &evidence.Sender{Path: a.Path, Signature: a.Signature}, Values: p.item.Values,
+		Entry: in.Append(nil), Sender: evidence.SenderOf(a), Values: p.item.Values,
 	}}
 	// With a value missing the challenge would be invalid, and no answer would come.
 	if ch.Sign(s.n.signer); ch.Check(s.n.Checker) == nil {

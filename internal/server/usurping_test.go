@@ -222,7 +222,7 @@ func TestEvictedServerCannotForceItsWayIntoRaft(t *testing.T) {
 	a := u.forge(2, u.node(2).incarnation, u.head(2).Position+100, frame.Item{Entry: m.Append(nil)}).Seal.Authenticator(0)
 	in := replica.Input{Kind: replica.KindReceive, From: u.seats[2], Seat: 2, Incarnation: a.Stream.Incarnation, Position: a.Position, Message: m}
 	u.challenge(2, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{
-		Entry: in.Append(nil), Sender: &evidence.Sender{Path: a.Path, Signature: a.Signature},
+		Entry: in.Append(nil), Sender: evidence.SenderOf(a),
 	}})
 	if v := u.view(0); v.Term != term || v.Lead != 0 {
 		t.Fatalf("it has unseated the leader\n%s", u)

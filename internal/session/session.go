@@ -88,7 +88,7 @@ var ErrNotClient = errors.New("the key is not that of a client in the charter: c
 // New returns a client's session.
 func New(cfg Config) (*Session, error) {
 	c := cfg.Checker.Charter()
-	self := c.WithKey(cfg.Key.Public().Bytes())
+	self := c.Owner(cfg.Key)
 	if self == nil || self.Server {
 		return nil, ErrNotClient
 	}

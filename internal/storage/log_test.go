@@ -123,7 +123,7 @@ func (m *logMachine) Receive(t *rapid.T) {
 	commitAt := rapid.IntRange(0, 200).Draw(t, "commit at")
 	for j := range p.Points {
 		i, a, entry := (first+j%spread)%len(logShards), p.Authenticator(j), m.random(90)
-		sender := &evidence.Sender{Path: a.Path, Signature: a.Signature}
+		sender := evidence.SenderOf(a)
 		if m.note(i, entry, sender.Append(nil)); j%10 == 9 {
 			m.shards[i].Append(entry, BesideWhole(sender))
 		} else {

@@ -31,8 +31,7 @@ func (s *ShardLog) Beside(p *chain.Parcel, i int) []byte {
 		return nil
 	}
 	if s.received++; s.received <= wholeSenders || len(p.Points) > maxStoredLeaves {
-		a := p.Authenticator(i)
-		return BesideWhole(&evidence.Sender{Path: a.Path, Signature: a.Signature})
+		return BesideWhole(evidence.SenderOf(p.Authenticator(i)))
 	}
 	l := s.log
 	if p != l.lastSeal {

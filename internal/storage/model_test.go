@@ -174,7 +174,7 @@ func (m *machine) Check(t *rapid.T) {
 	if len(m.former) > 0 {
 		p := m.r.h.at(rapid.SampledFrom(m.former).Draw(t, "former"))
 		m.r.checkRecords(t, m.r, p)
-		m.r.checkRecords(t, got(Recorder(m.r.disk, testShard)), p)
+		m.r.checkRecords(t, Recorder(m.r.disk, testShard), p)
 	}
 	for index, want := range m.tail {
 		if value := got(m.r.Value(index)); !bytes.Equal(value, want) {
@@ -193,7 +193,7 @@ func TestStateAgainstModel(t *testing.T) {
 		m.Abandon(t)
 		orPanic(m.r.store.AbandonLeftFetches())
 		for _, i := range m.kept {
-			m.r.checkRecords(t, got(Recorder(m.r.disk, testShard)), h.at(i))
+			m.r.checkRecords(t, Recorder(m.r.disk, testShard), h.at(i))
 		}
 		m.r.checkNothingLeaks(t, m.tail)
 	})
@@ -275,14 +275,14 @@ func TestRecorderOpensAViewForTheVerifier(t *testing.T) {
 			}
 		}
 	}
-	recorder, reference := got(Recorder(view, testShard)), trie.RecordOpened(h.reference)
+	recorder, reference := Recorder(view, testShard), trie.RecordOpened(h.reference)
 	replay(recorder)
 	replay(reference)
 	replay(got(trie.Open(recorder.Exhibits())))
 	if !slices.EqualFunc(recorder.Exhibits(), reference.Exhibits(), bytes.Equal) {
 		t.Fatal("the exhibits depend on how the trie is stored")
 	}
-	_, err := got(Recorder(view, testShard+1)).Get(h.at(8).root, testKey(0))
+	_, err := Recorder(view, testShard+1).Get(h.at(8).root, testKey(0))
 	wantError(t, "another shard's root", err, trie.ErrMissing)
 }
 

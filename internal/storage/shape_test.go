@@ -38,7 +38,7 @@ func BenchmarkShape(b *testing.B) {
 				const segmentKeys = 768
 				var size, depth int
 				for b.Loop() {
-					recorder := got(Recorder(d, 1))
+					recorder := Recorder(d, 1)
 					for range segmentKeys {
 						key := benchKey(random(0))
 						got(recorder.Get(l.latest.Hash, key))

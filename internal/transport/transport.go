@@ -109,7 +109,7 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	if cfg.Charter == nil || cfg.Key == nil || cfg.Receive == nil {
 		return nil, errors.New("a transport needs Charter, Key and Receive")
 	}
-	self := cfg.Charter.WithKey(cfg.Key.Public().Bytes())
+	self := cfg.Charter.Owner(cfg.Key)
 	if self == nil {
 		return nil, fmt.Errorf("no server or client of union %q has the key %s: check that the key file and the charter belong together", cfg.Charter.Name(), cfg.Key.Public())
 	}

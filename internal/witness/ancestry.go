@@ -135,7 +135,7 @@ func (t *track) lostAncestor(position uint64) (*track, claim) {
 	if parent == nil && position <= t.agreedAt {
 		parent, handover = t.w.track(t.doubted.Stream), t.doubted
 	}
-	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= max(parent.horizon, parent.released) {
+	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= parent.releasedTo() {
 		return nil, claim{}
 	}
 	return parent, claimOf(handover, nil, t.w.World.Now())
@@ -166,5 +166,5 @@ func (t *track) foundByAgreement() {
 // beyondComparison reports whether the handover in doubt is released or lost.
 func (t *track) beyondComparison() bool {
 	parent, handover := t.doubtfulAncestor()
-	return parent != nil && (handover.Position <= max(parent.horizon, parent.released) || parent.handovers[handover.Hash()] == handoverLost)
+	return parent != nil && (handover.Position <= parent.releasedTo() || parent.handovers[handover.Hash()] == handoverLost)
 }

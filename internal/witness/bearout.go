@@ -138,7 +138,7 @@ func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	if p, ok := t.printAt(a.Position); ok {
 		return p == frame.PrintOf(a.Hash()) && t.foundedAt(a.Position)
 	}
-	if a.Position <= max(t.horizon, t.released, t.lodgedBy(w.Signer.Member)) {
+	if a.Position <= max(t.releasedTo(), t.lodgedBy(w.Signer.Member)) {
 		return true // it comes too late (R15)
 	}
 	t.foresee()

@@ -19,7 +19,7 @@ func (t *track) expect(c claim) bool {
 		t.heard = c.at
 		t.enliven()
 	}
-	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= max(t.horizon, t.released) {
+	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= t.releasedTo() {
 		return false
 	} else if !inMemory && c.position <= t.head.Position {
 		if limit := maxOld; len(t.old) >= 8*limit || len(t.old) >= limit && !c.weighty() || t.room.behind >= maxBacklog {
@@ -170,10 +170,7 @@ func (t *track) accuse(now time.Duration) {
 	w, gate, view := t.w, t.gate, t.w.Disk.View()
 	w.World.Go(func() func() {
 		defer view.Close()
-		recorder, err := storage.Recorder(view, s.End.Stream.Shard)
-		if err != nil {
-			return func() { w.Fail(err) }
-		}
+		recorder := storage.Recorder(view, s.End.Stream.Shard)
 		if fillOutputs(s, gate, recorder) != nil {
 			return nil
 		}

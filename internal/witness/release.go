@@ -18,6 +18,10 @@ type auditedAt struct {
 	at       time.Duration
 }
 
+// releasedTo returns how far the stream is released, by this witness or by any two.
+// Its server may have dropped that much, so nothing there can be compared any more.
+func (t *track) releasedTo() uint64 { return max(t.horizon, t.released) }
+
 // releaseSteps is in how many steps a retention's worth of history is released.
 const releaseSteps = 8
 

@@ -25,7 +25,7 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	if t == nil || t.shard == nil {
 		return frame.Ahead
 	}
-	if s.Positions[0] <= max(t.horizon, t.released) {
+	if s.Positions[0] <= t.releasedTo() {
 		return frame.TooLate
 	}
 	// A receipt that matches the replay is not safe to forget until the server has
@@ -68,7 +68,7 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 		return age
 	}
 	// A fresh reply is from the incarnation that this server has vouched for.
-	age.Released = max(t.horizon, t.released)
+	age.Released = t.releasedTo()
 	if w.Own(stream.Shard).Current(t.seat) == stream.Incarnation && w.Founded(stream) {
 		age.Old = max(age.Released, t.lately[0].position)
 	}

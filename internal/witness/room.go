@@ -120,7 +120,7 @@ func (t *track) recount(now time.Duration) {
 	if now-t.confirmed.at > stuckFor {
 		t.confirmed.detach()
 	}
-	if t.agreedAt > max(t.horizon, t.released) {
+	if t.agreedAt > t.releasedTo() {
 		if ancestor := t.w.byName[t.doubted.Stream]; ancestor != nil {
 			ancestor.seenAt = now // it remembers that the handover was lost
 		}
@@ -150,7 +150,7 @@ func (t *track) dormant(now time.Duration) bool {
 		return false
 	}
 	working := t.dirty || t.holding || t.fetching || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0
-	damning := t.refused != 0 || t.contradicted || t.agreedAt > max(t.horizon, t.released)
+	damning := t.refused != 0 || t.contradicted || t.agreedAt > t.releasedTo()
 	return !working && !damning
 }
 

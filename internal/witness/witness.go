@@ -196,7 +196,7 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
 		return false
 	}
-	third := replica.NoSeat - t.shard.seat - t.seat
+	third := t.shard.seat.Third(t.seat)
 	holder := w.Checker.Charter().Seats(stream.Shard)[third] // a former one may be of the offerer's firm
 	return t.foundedAt(position) || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
 		return u.stream.Server == holder && u.replica != nil && u.replica.WouldOffer(offer.Message)

@@ -73,7 +73,7 @@ func (s *seat) mutateMessage(m replica.Message) replica.Message {
 	case choice == len(numbers):
 		m.Flag = !m.Flag
 	case choice == len(numbers)+1:
-		m.Seat = replica.NoSeat - s.number - m.Seat
+		m.Seat = s.number.Third(m.Seat)
 		m.To = s.replica.Current(m.Seat)
 	case choice == len(numbers)+2 || len(m.Entries) == 0:
 		m.Type, m.Entries = replica.Round+replica.Type(r.below(int(replica.Current))), nil

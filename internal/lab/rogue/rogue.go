@@ -58,7 +58,7 @@ type Rogue struct {
 // between a deviation and its next Tick.
 func New(cfg server.NodeConfig) (*Rogue, error) {
 	r := &Rogue{cfg: cfg, askedAt: map[charter.ID]time.Duration{}}
-	if self := r.charter().WithKey(cfg.Key.Public().Bytes()); self != nil {
+	if self := r.charter().Owner(cfg.Key); self != nil {
 		r.signer = chain.Signer{Member: self.ID, Union: r.charter().Union(), Key: cfg.Key}
 	}
 	if err := r.start(); err != nil {

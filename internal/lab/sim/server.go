@@ -98,7 +98,7 @@ func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State,
 }
 
 // third returns the seat that neither sends nor receives a message.
-func third(in *replica.Input) replica.Seat { return replica.NoSeat - in.Seat - in.Message.Seat }
+func third(in *replica.Input) replica.Seat { return in.Seat.Third(in.Message.Seat) }
 
 func (d *driver) failed(err error) {
 	if d.rogue {
