@@ -115,7 +115,7 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves = slices.Clone(s.Moves)
 			server.Detained = int(s.Detained)
-			for _, record := range s.Summary.Servers {
+			for _, record := range s.Summary.Known(c.Charter()) {
 				if record.Exposed {
 					server.Proofs++
 				}

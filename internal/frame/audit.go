@@ -74,10 +74,8 @@ func (f *Plea) read(r *wire.Reader, c *coder) {
 // A Summary lists the servers against which the sender holds evidence. It is
 // never believed: the receiver asks for what it lacks, and checks that.
 type Summary struct {
-	Servers []Record
-	Charter uint64 // the digest of the amendments and moves that the sender knows
-
-	unknown []Record // received, of servers that this member's charter lacks
+	Servers []Record // as sent: see Known
+	Charter uint64   // the digest of the amendments and moves that the sender knows
 }
 
 // A Record is one line of a Summary or of a Want.
@@ -90,7 +88,7 @@ type Record struct {
 func (*Summary) kind() kind { return kindSummary }
 
 func (f *Summary) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Charter), slices.Concat(f.Servers, f.unknown), func(rec *Record, b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(rec *Record, b []byte) []byte {
 		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, rec.Server), rec.Exposed), rec.Suspected), rec.Losses)
 	})
 }
@@ -105,11 +103,15 @@ func (f *Summary) read(r *wire.Reader, c *coder) {
 		}
 		last = rec.Server
 	})
-	// The sender may know of more servers, and its digest is how this member finds out.
-	// They come last, as members are numbered in order of joining.
-	if i := slices.IndexFunc(f.Servers, func(rec Record) bool { return !c.isServer(rec.Server) }); i >= 0 {
-		f.Servers, f.unknown = f.Servers[:i:i], f.Servers[i:]
-	}
+}
+
+// Known returns the lines about servers that a charter has. The sender may know of
+// more, which the receiver learns of by the digest.
+func (f *Summary) Known(c *charter.Charter) []Record {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(rec Record) bool {
+		m := c.Member(rec.Server)
+		return m == nil || !m.Server
+	})
 }
 
 // A Want asks for the evidence behind some lines of a Summary.

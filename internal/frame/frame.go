@@ -159,13 +159,8 @@ func readShard(r *wire.Reader, c *coder) charter.Shard {
 
 func readServer(r *wire.Reader, c *coder) charter.ID {
 	id := charter.ID(r.Uint32())
-	if !c.isServer(id) {
+	if m := c.checker.Charter().Member(id); m == nil || !m.Server {
 		r.Fail("no such server")
 	}
 	return id
-}
-
-func (c *coder) isServer(id charter.ID) bool {
-	m := c.checker.Charter().Member(id)
-	return m != nil && m.Server
 }

@@ -137,7 +137,7 @@ func (d *Docket) toAlert(s *dossier) []charter.ID {
 // Consider asks a member for the evidence in its summary that this docket lacks.
 func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 	want, now := new(frame.Want), d.World.Now()
-	for _, theirs := range summary.Servers {
+	for _, theirs := range summary.Known(d.Checker.Charter()) {
 		s := d.dossier(theirs.Server)
 		lack := frame.Record{
 			Server:    s.server,
