@@ -152,7 +152,9 @@ func waiving(c *charter.Charter, shard, server string, chosen []string) (charter
 	if seat < 0 {
 		return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
 	}
-	seats[seat] = c.Successors(ch.Shard, seat)[0] // four firms have active servers, so there is one
+	// A shard that has used up its moves has no successors. It has an outside witness
+	// all the same, since four firms have active servers.
+	seats[seat] = slices.Concat(c.Successors(ch.Shard, seat), c.Outside(ch.Shard))[0]
 	if ch.Seats = c.Waiver(ch.Shard, seats).Seats; chosen != nil {
 		ch.Seats = chosen
 	}

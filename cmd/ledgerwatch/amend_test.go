@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 )
 
 // agree has three firms sign the pending amendment in turn, and returns the charter.
@@ -154,4 +155,15 @@ func TestConfiguration(t *testing.T) {
 	sh.want(exitError, "serve --config conf --key c2.key", "the key in c2.key")
 	sh.want(0, "completion bash", "__start_ledgerwatch")
 	sh.want(0, "__complete charter amend union.json r", "rotate-key")
+}
+
+// A shard that has used up its moves has no successors, and only a waiver can help it.
+func TestAShardThatHasUsedUpItsMovesCanBeReseated(t *testing.T) {
+	sh := newShell(t)
+	c, _ := chartertest.New(4, 4, 1, 1)
+	for range charter.MaxMoves {
+		c = chartertest.Moved(c, 0, 2, c.Successors(0, 2)[0])
+	}
+	sh.write("union.json", c.File())
+	sh.want(0, "charter amend union.json waive-voucher 0 s3 --accept-possible-loss", "Seat s1, s2, s4 in shard 0")
 }
