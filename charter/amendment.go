@@ -121,6 +121,8 @@ func (c *Charter) Adopt(a *Amendment) (*Charter, error) {
 	return next, nil
 }
 
+// adopt refuses a second amendment with a number that is taken, however well it is
+// signed.
 func (c *Charter) adopt(a *Amendment) (*Charter, error) {
 	before := c.At(a.Number - 1)
 	if before == nil {

@@ -95,6 +95,7 @@ type amending struct {
 	waived map[Shard][Seats]ID
 }
 
+// apply returns the version that an amendment's changes make. It checks no signature.
 func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	next := *c
 	next.past, next.hash, next.signed = append(slices.Clip(c.past), c), c.hashOf(a), a.Encode()
@@ -132,6 +133,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	return &next, nil
 }
 
+// make makes one change, and refuses any field that its kind does not take.
 func (r *amending) make(ch Change) (err error) {
 	takes := Change{Kind: ch.Kind, Name: ch.Name, Key: ch.Key}
 	switch ch.Kind {
@@ -213,6 +215,7 @@ func (r *amending) retire(ch Change, to Standing) error {
 	return nil
 }
 
+// rotate enrols the new key as a new member, since an ID keeps its key for ever.
 func (r *amending) rotate(ch Change) error {
 	old := r.Named(ch.Name)
 	switch {

@@ -22,8 +22,7 @@ func (c *Charter) Home(s Shard) [Seats]ID {
 	return c.layout.home[s]
 }
 
-// A mover changes homes. To spare a server one more peer, it gives up a
-// twentieth of a fair share in balance.
+// A mover works out the shards' homes after an amendment.
 type mover struct {
 	*amending
 	home [][Seats]ID
@@ -31,6 +30,9 @@ type mover struct {
 	fair int
 }
 
+// cost rates a server for a seat: the lower, the better. strangers is how many new peers
+// the seat would give it, and each weighs as much as a twentieth of a fair share of
+// seats. Callers double it, and add 1 to break ties.
 func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*strangers }
 
 // place returns the layout after the changes, having moved few seats.
@@ -167,6 +169,7 @@ func (r ring) with(p place) ring {
 	return slices.Insert(r, at, p)
 }
 
+// count returns how many of the facts are true.
 func count(facts ...bool) (n int) {
 	for _, fact := range facts {
 		if fact {

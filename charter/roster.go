@@ -72,6 +72,8 @@ func (r *rosters) clone(members int) rosters {
 	return c
 }
 
+// record adds a roster to a shard's history. It becomes the newest, unless a later
+// waiver is known.
 func (r *rosters) record(s Shard, next Roster, move *Move) {
 	eras := r.history[s]
 	if eras == nil {

@@ -117,6 +117,8 @@ func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Sha
 	return head, shown, nil
 }
 
+// audit runs an audit up to target, until it ends in a clean bill, a proof or an overdue
+// challenge.
 func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, inspect func(*evidence.Replay) evidence.Proof, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
 	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}

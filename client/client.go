@@ -148,6 +148,7 @@ func (c *Client) Close() error {
 	return errors.Join(c.loop.Close(), c.dir.close())
 }
 
+// run is the client's one goroutine, which owns the session.
 func (c *Client) run() {
 	defer close(c.stopped)
 	ticker, timer := time.NewTicker(session.TickEvery), time.NewTimer(0)

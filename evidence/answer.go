@@ -83,6 +83,8 @@ func (a *Answer) Settle(c *chain.Checker, ch *Challenge) (Outcome, error) {
 
 func settledUnless(err error) (Outcome, error) { return Outcome{Settled: err == nil}, err }
 
+// checkReleases accepts two firms' words that the server may drop what is asked for
+// (R15).
 func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) error {
 	for i := range releases {
 		if err := releases[i].Check(c); err != nil {
@@ -98,6 +100,8 @@ func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) er
 	return nil
 }
 
+// settleBySegment accepts the full form of the segment that follows From. One that
+// deviates, or contradicts the target, is a proof instead.
 func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
 	s := a.Segment
 	if s.Full == nil || s.End.Stream != demand.Target.Stream {
@@ -128,6 +132,8 @@ func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome
 	return Outcome{Settled: true, Replay: replay}, nil
 }
 
+// settleByLoss accepts an admission of loss. If a reply is owed, that settles the
+// challenge only with a witness's word, or by an amendment.
 func (a *Answer) settleByLoss(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
 	if err := a.Loss.covers(c, demand, demand.From); err != nil {
 		return Outcome{}, err

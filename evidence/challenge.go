@@ -143,6 +143,7 @@ func (ch *Challenge) Check(c *chain.Checker) error {
 	return ch.checkSend(gate)
 }
 
+// checkAudit makes sure that the accused has signed what it is asked to show.
 func (ch *Challenge) checkAudit(c *chain.Checker) error {
 	a := ch.Audit
 	about := func(s chain.Stream) bool { return s.Server == ch.Accused && s.Shard == ch.Shard }
@@ -164,6 +165,8 @@ func (ch *Challenge) checkAudit(c *chain.Checker) error {
 	return a.Target.Check(c)
 }
 
+// checkSend makes sure that the accused may log the input, and is given all that it
+// needs to.
 func (ch *Challenge) checkSend(gate replica.Gate) error {
 	s := ch.Send
 	in, err := gate.Admit(s.Entry)

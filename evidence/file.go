@@ -79,6 +79,7 @@ func File(c *charter.Charter, item Item) []byte {
 	return file
 }
 
+// shardOf returns the shard that an item is about, or else one that no union has.
 func shardOf(item Item) charter.Shard {
 	switch item := item.(type) {
 	case *Fork:

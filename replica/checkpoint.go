@@ -44,6 +44,8 @@ func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*
 	return r, out, err
 }
 
+// restore replaces all state by a checkpoint's, and applies again what was committed
+// since its root.
 func (r *Replica) restore(checkpoint []byte) {
 	k, err := parseCheckpoint(checkpoint)
 	if err == nil {

@@ -133,6 +133,8 @@ func (r *Replica) round(from Seat, m *Message) {
 	r.tell(from, &Message{Type: RoundAck, Answers: r.answering, Term: r.term, Commit: r.commit, Flag: m.Flag})
 }
 
+// acknowledged counts a follower's answer for the reads that it confirms, and passes
+// Raft those that concern the log or the term.
 func (r *Replica) acknowledged(from Seat, m *Message) {
 	if r.leads() && m.Term == r.term {
 		p := &r.peers[from]
@@ -155,6 +157,8 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 	}
 }
 
+// ballot lets Raft answer a request for a vote, unless the candidate is below this
+// replica's floor (R14) or is barred.
 func (r *Replica) ballot(from Seat, m *Message) {
 	if from == r.lead && m.Term > r.term {
 		r.forget() // the leader itself says that it no longer leads

@@ -47,6 +47,7 @@ func (r *Replica) sayCurrent(in *Input) {
 	}
 }
 
+// introduce handles a hail, or an answer to one.
 func (r *Replica) introduce(in *Input) {
 	m, p := in.Message, &r.peers[in.Seat]
 	switch {

@@ -29,6 +29,7 @@ func Apply(e Editor, root Ref, changes []Record) (Ref, error) {
 	return apply(e, root, Path{}, changes)
 }
 
+// apply is Apply for the subtree at a path. It copies only the nodes that change.
 func apply(e Editor, ref Ref, at Path, changes []Record) (Ref, error) {
 	if len(changes) == 0 {
 		return ref, nil

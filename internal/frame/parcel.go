@@ -152,6 +152,7 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	}
 }
 
+// admit sets Input, if the receiver may log the message.
 func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 	item.Message, _ = replica.ParseMessage(item.Entry)
 	gate, err := replica.NewGate(c.checker, point.Shard, c.self)

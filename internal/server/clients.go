@@ -33,6 +33,8 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 	}
 }
 
+// serve steps the reference on the requests that have queued since the last seal, in as
+// few inputs for each shard as the gate allows.
 func (n *Node) serve() {
 	for _, s := range n.asked {
 		for calls := s.calls; len(calls) > 0; {

@@ -47,6 +47,8 @@ type recentAnswer struct {
 	at     time.Duration
 }
 
+// challenged answers a send challenge at once, and queues an audit challenge behind the
+// others of the member who delivered it.
 func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	ch, ok := item.(*evidence.Challenge)
 	if !ok {

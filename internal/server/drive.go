@@ -54,6 +54,9 @@ func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
 	return &driver{loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1)}
 }
 
+// drive runs until ctx ends and the server has left, or until a batch fails. Each turn
+// handles what has arrived, and then does the first of these that is due: a Tick, a
+// seal, some audit. If none is, it sleeps.
 func (d *driver) drive(ctx context.Context) error {
 	go d.dispatch()
 	defer func() {
@@ -163,6 +166,8 @@ func (d *driver) sealDue(now time.Duration) bool {
 	return now >= d.sealAt
 }
 
+// seal takes in as many requests as there is room for, hands the batch to dispatch, and
+// sets the earliest time for the next.
 func (d *driver) seal(now time.Duration) error {
 	room := d.room
 	if d.auditLate(now) {

@@ -49,6 +49,8 @@ func (g *learning) forget(l *learner) {
 	g.queue = slices.DeleteFunc(g.queue, func(o *learner) bool { return o == l })
 }
 
+// invited begins or goes on learning a shard, if the sender holds it and the charter
+// lets this server succeed to that seat. It answers with how far it has come.
 func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 	c, id := n.charter(), f.Head.Stream.Shard
 	if f.Roster != c.Roster(id).Number {

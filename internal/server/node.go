@@ -11,6 +11,10 @@
 // batch's frames leave only once it is on disk (drive.go, R5). A follower's
 // acknowledgement waits for its witness to replay the leader that far, and Audit
 // replays the rest (witnessing.go).
+//
+// All else is off that way: elections and resending (steer.go), catching up
+// (snapshot.go), answering challenges (defence.go), dropping history (truncate.go),
+// and moving seats (moving.go, learning.go).
 package server
 
 import (

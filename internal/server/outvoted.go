@@ -17,6 +17,8 @@ type doubting struct {
 	compareAt time.Duration
 }
 
+// compareWithFellows discards this replica's records if they have been outvoted for
+// twice the patience. It goes only by what it has audited of the other two.
 func (s *shard) compareWithFellows(now time.Duration) {
 	v := s.replica.View()
 	// A replica whose log cannot be continued commits nothing, so it looks now and then too.

@@ -102,6 +102,8 @@ func (n *Node) ping(now time.Duration) {
 	}
 }
 
+// pinged notes that a peer is alive. It counts as usable only once it says that it hears
+// this server too.
 func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	p, now := n.byPeer[from], n.Host.Now()
 	if ping.Incarnation == (chain.Incarnation{}) {

@@ -23,6 +23,7 @@ func (n *Node) claimDisk() error {
 	return err
 }
 
+// openShard recovers a shard from the disk, and logs this incarnation's opening on it.
 func (n *Node) openShard(id charter.Shard) (err error) {
 	s := &shard{n: n, id: id, routes: map[route]transport.Peer{}}
 	s.state.shard = s

@@ -83,6 +83,8 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 	}
 }
 
+// fetched takes in a part of a snapshot, for a seat that is held or one that is being
+// learnt, and asks for the next.
 func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	var f *snapshot
 	s, l, now := n.byShard[part.Shard], n.learning.of[part.Shard], n.Host.Now()

@@ -55,6 +55,7 @@ func (s *shard) backOff(wait *time.Duration, least time.Duration) time.Duration 
 	return *wait + time.Duration(s.n.Host.Random()%uint64(*wait/2))
 }
 
+// steer is called every tick, and acts on the role that the replica has just now.
 func (s *shard) steer(now time.Duration) {
 	if !s.seated {
 		return
@@ -83,6 +84,7 @@ func (s *shard) steer(now time.Duration) {
 	s.fetchSnapshot(now)
 }
 
+// rehail asks again, less and less often, for the vouchers that the replica lacks.
 func (s *shard) rehail(v *replica.View, now time.Duration) {
 	if now < s.hailAt {
 		return
@@ -103,6 +105,8 @@ func (s *shard) followed(v *replica.View, i int) bool {
 	return s.fellows[i].peer.usable() && v.Peers[s.fellows[i].seat].Commit > 0
 }
 
+// lead asks both followers if the one that it relies on is slow, resends what a follower
+// lacks, completes a move, and hands leadership back to seat 0.
 func (s *shard) lead(v *replica.View, now time.Duration) {
 	if v.Quick != replica.NoSeat {
 		if p := s.fellow(v.Quick).peer; v.Owed != 0 && v.Owed == s.owed || !p.usable() || p.leaving {
@@ -151,6 +155,9 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 
 func (s *shard) third(f *fellow) *fellow { return s.fellow(s.seat.Third(f.seat)) }
 
+// follow watches the leader. One that is dead or shunned is forgotten, which leads to an
+// election. One that is suspected or ignores the charter is deposed, if the third
+// replica is there to vote.
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
 	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {
@@ -180,6 +187,8 @@ func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	}
 }
 
+// campaign stands for election. The seats take turns, the lowest first, so that votes
+// seldom split.
 func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
 	for i := range s.fellows {

@@ -60,6 +60,7 @@ func (n *Node) released(releases []evidence.Release) {
 	}
 }
 
+// addRelease keeps a release if it goes further than any other of its firm.
 func (s *shard) addRelease(release evidence.Release) (added bool) {
 	incarnation := release.Stream.Incarnation
 	if _, _, known := s.log.Span(incarnation); !known {
@@ -108,6 +109,8 @@ func (s *shard) held(i int, position uint64) bool {
 	return end > s.log.Checkpoints[0].Position && (best == nil || best[1].Position < end)
 }
 
+// truncate drops the segments that two firms have released, and asks for the releases
+// that are overdue.
 func (s *shard) truncate(now time.Duration) {
 	retention := s.n.charter().Limits().Retention
 	if s.log.Refers() && now-s.closed[len(s.closed)-1] > retention/4 {

@@ -196,6 +196,8 @@ func (s *Session) Abandon() {
 	}
 }
 
+// tickCalls retries the calls whose attempt or pause is over, and gives up those whose
+// time is.
 func (s *Session) tickCalls(now time.Duration) {
 	s.active = slices.DeleteFunc(s.active, func(c *call) bool {
 		if c.active = c.done != nil && (c.at != nil || c.actAt != 0); !c.active && c.done != nil && !c.dormant {

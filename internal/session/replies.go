@@ -73,6 +73,7 @@ func (s *Session) supplied(f *frame.Value) {
 	}
 }
 
+// refused sets when and where to try a call again, by the reason for its refusal.
 func (s *Session) refused(c *call, reply *replica.Reply) {
 	h, v := c.shard, c.at
 	s.land(c)

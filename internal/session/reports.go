@@ -40,6 +40,7 @@ func (s *Session) report(now time.Duration) {
 	}
 }
 
+// reportTo sends a witness the positions of all receipts that it has had time to audit.
 func (s *Session) reportTo(v *server, now time.Duration) {
 	// A witness that left the last round unanswered is only probed.
 	probing := len(v.sent) > 0 && len(v.queues) > 0

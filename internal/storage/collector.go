@@ -53,6 +53,7 @@ func (c *collector) run() error {
 	return c.collect()
 }
 
+// collect takes a census, and frees the files that are more than half garbage.
 func (c *collector) collect() error {
 	d, start := c.d, time.Now()
 	// The log's files from here on can still gain rows that the census misses.

@@ -4,6 +4,10 @@
 // Everything that a server did in a moment is one atomic batch with one sync, so
 // after a crash its state is never ahead of its streams or behind them. One
 // goroutine owns the [Disk], the [Store] and every [State]; others read a [View].
+//
+// There are two halves. A Disk is an ordered map, on files (filedisk.go) or in memory
+// (memory.go). On it are built the [Log] of streams (log.go), and the Store of records
+// (state.go), which can also fetch a snapshot from another replica (fetch.go).
 package storage
 
 // A Reader reads keys and values.

@@ -164,6 +164,8 @@ func (s *State) Keep(index uint64, root wire.Hash) error {
 	return s.collect()
 }
 
+// keepStep stores the step that leads from the latest kept root to the next, and lists
+// the garbage that this makes.
 func (s *State) keepStep(index uint64, root wire.Hash) error {
 	s.abandonLeftFetch() // the log turns out to suffice
 	st := &step{root: s.latest.Ref}

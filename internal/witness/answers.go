@@ -38,6 +38,8 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 	})
 }
 
+// settle acts on a genuine answer. It ends the challenge, unless it is an admission of
+// loss that still needs a witness's word.
 func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
 	if outcome.Proof != nil {
 		d.Accuse(outcome.Proof)
@@ -95,6 +97,8 @@ func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
 	return evidence.BearOut(d.Signer, ch.Audit.Owed)
 }
 
+// plead asks those who may have acknowledged a lost reply to bear it out. The challenge
+// stays open meanwhile, but makes room for the next.
 func (d *Docket) plead(p *pending, answer *evidence.Answer) {
 	p.admission = answer
 	d.dequeue(p.dossier)

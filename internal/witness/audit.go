@@ -70,6 +70,8 @@ func (a *Audit) ask(from uint64) {
 	})
 }
 
+// answered counts an answer, and asks for the next segment, or else for the stream that
+// this one continues.
 func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 	var from uint64
 	switch {

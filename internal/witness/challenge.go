@@ -103,6 +103,7 @@ func (d *Docket) Admission(ch *evidence.Challenge) *evidence.Answer {
 	return nil
 }
 
+// dequeue delivers as many of this member's own waiting challenges as ownWindow allows.
 func (d *Docket) dequeue(s *dossier) {
 	room := ownWindow
 	for _, p := range s.open {

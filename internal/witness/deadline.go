@@ -36,6 +36,8 @@ func (t *track) heeds(c claim) bool {
 	return t.expect(c) && !t.lost && !falls && c.position > t.opened && (inMemory || c.position > t.head.Position)
 }
 
+// watchDeadline suspects the server while something of this stream has waited too long,
+// and probes for the oldest claim.
 func (t *track) watchDeadline(now time.Duration) {
 	if t.shard == nil {
 		return
@@ -100,6 +102,7 @@ func (t *track) waitingSince(now time.Duration) time.Duration {
 	return now
 }
 
+// detain begins or ends a suspicion that has no challenge to show for it.
 func (t *track) detain(detained bool) {
 	if detained == t.detained {
 		return

@@ -61,6 +61,8 @@ func (s *dossier) record() frame.Record {
 	return frame.Record{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
 }
 
+// gossip sends summaries: of suspicions to those near the suspect, and of proofs, losses
+// and news to this member's neighbours.
 func (d *Docket) gossip(now time.Duration) {
 	if now < d.gossipAt {
 		return

@@ -59,6 +59,8 @@ func (d *Docket) askCharter(to transport.Peer, mutual bool) {
 	d.World.Send(to, ask)
 }
 
+// tellNews sends a member the amendments and moves that it lacks, and asks in return if
+// it seems to know more.
 func (d *Docket) tellNews(to transport.Peer, ask *frame.CharterAsk) {
 	c, f := d.Checker.Charter(), new(frame.News)
 	behind := ask.Version > uint64(c.Version())

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// hearFeed queues a run of the feed, for advance to replay.
 func (t *track) hearFeed(run []byte, now time.Duration) {
 	t.heard = now
 	t.enliven()

@@ -17,6 +17,7 @@ func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
 	return verdicts
 }
 
+// judge compares one sighting with the prints of the audited chain.
 func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	if w.Docket.State(s.Stream.Server) == Exposed {
 		return frame.Exposed

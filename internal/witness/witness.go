@@ -7,7 +7,12 @@
 // and releases what it has audited (release.go). It holds its own server's
 // acknowledgements until it could bear out the replies that they let go (pledge.go).
 //
-// A [Docket] delivers and relays challenges, forms suspicion and spreads proofs.
+// That is the usual way, and track.go has its state. The other files are for when a
+// server restarts (ancestry.go), loses its log (loss.go, bearout.go), drags out an
+// audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
+//
+// A [Docket] delivers and relays challenges and forms suspicion (challenge.go,
+// answers.go), and spreads proofs (gossip.go) and changes to the charter (news.go).
 // Clients have one too. An [Audit] walks a stream with no state of its own.
 //
 // Nothing here has a clock, a socket or a goroutine: the [World] is passed in, and
