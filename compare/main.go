@@ -62,11 +62,12 @@ func show(name string, r *bench.Report) error {
 	for _, note := range r.Notes {
 		fmt.Fprintln(os.Stderr, "note:", note)
 	}
-	fmt.Fprintf(os.Stderr, "%-11s %.0f of %d operations/s, %d failed, %d wrong; p99 %.1f ms for reads, %.1f ms for writes; %.0f µs of server-side CPU each\n",
-		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP99, r.WriteP99, r.ServerCPU)
+	fmt.Fprintf(os.Stderr, "%-11s %.0f of %d operations/s, %d failed, %d wrong; p99 %.1f ms for reads, %.1f ms for writes; %.0f µs of server-side CPU each, %.0f of it in gateways\n",
+		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP99, r.WriteP99, r.ServerCPU, r.GatewayCPU)
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{
 		"system": name, "servers": r.Servers, "rate": r.Rate, "duration_s": r.Seconds, "ops_s": r.OpsPerSecond, "failed": r.Failed, "wrong": r.Wrong,
 		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "worst_ms": r.Worst,
-		"server_cpu_us_per_op": r.ServerCPU, "client_cpu_us_per_op": r.ClientCPU, "disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag,
+		"server_cpu_us_per_op": r.ServerCPU, "gateway_cpu_us_per_op": r.GatewayCPU, "client_cpu_us_per_op": r.ClientCPU,
+		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag,
 	})
 }

@@ -19,6 +19,7 @@ type system struct {
 	servers   int
 	endpoints []string
 	pids      []int // of everything on the servers' side of the API
+	gateways  []int // those of them that are gateways
 	auditLag  func(context.Context) time.Duration
 	close     func() error
 }
@@ -83,8 +84,9 @@ func compare(ctx context.Context, name string, o options) (err error) {
 }
 
 func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, error) {
-	var used bench.Processes
+	var used, byGateways bench.Processes
 	used.Sample(s.pids)
+	byGateways.Sample(s.gateways)
 	running, stop := context.WithCancel(ctx)
 	lag := make(chan time.Duration)
 	go func() { lag <- s.worstLag(running) }()
@@ -96,10 +98,12 @@ func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, 
 	}
 	time.Sleep(settle)
 	used.Sample(s.pids)
+	byGateways.Sample(s.gateways)
 	if used.CPU == 0 {
 		r.Notes = append(r.Notes, "processor time is read from /proc, which only Linux has")
 	}
 	r.Charge(used.CPU, &used)
+	r.GatewayCPU = r.MicrosEach(byGateways.CPU)
 	r.Servers, r.AuditLag = s.servers, worst.Round(time.Millisecond).Seconds()
 	load.Verify(r)
 	return r, nil

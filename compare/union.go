@@ -20,7 +20,7 @@ func startUnion(ctx context.Context, dir string, o options) (*system, error) {
 		s.pids = append(s.pids, server.PID)
 	}
 	for _, g := range m.Gateways {
-		s.pids, s.endpoints = append(s.pids, g.PID), append(s.endpoints, g.Etcd)
+		s.pids, s.gateways, s.endpoints = append(s.pids, g.PID), append(s.gateways, g.PID), append(s.endpoints, g.Etcd)
 	}
 	return s, nil
 }

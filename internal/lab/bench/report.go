@@ -33,6 +33,9 @@ type Report struct {
 	Conflicts     int     `json:"conflicts"`
 	Keys          int     `json:"keys"`
 
+	// GatewayCPU is the gateways' part of ServerCPU, if the load went through any.
+	GatewayCPU float64 `json:"gateway_cpu_us_per_op,omitempty"`
+
 	// The run.
 	Rate    int     `json:"rate"` // without the hot key's
 	Seconds float64 `json:"duration_s"`
@@ -113,9 +116,12 @@ func (r *Report) String() string {
 
 // Charge records what the servers used to answer the run's operations.
 func (r *Report) Charge(cpu time.Duration, p *Processes) {
-	r.ServerCPU, r.OpsPerCore = ratio(micros(cpu), r.answered), ratio(r.answered, cpu.Seconds())
+	r.ServerCPU, r.OpsPerCore = r.MicrosEach(cpu), ratio(r.answered, cpu.Seconds())
 	r.DiskWritten, r.DiskRead, r.ServerMemory = ratio(p.Written, r.answered), ratio(p.Read, r.answered), mebibytes(p.PeakMemory)
 }
+
+// MicrosEach divides processor time among the run's operations.
+func (r *Report) MicrosEach(cpu time.Duration) float64 { return ratio(micros(cpu), r.answered) }
 
 func mebibytes(n uint64) float64 { return float64(n >> 20) }
 
