@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/thrift"
 )
 
 // To wake for a request costs more than to serve it, and a busy client sends its
@@ -25,7 +27,7 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gatheringConn{Conn: conn, underWay: l.underWay}, nil
+	return &gatheringConn{Conn: thrift.Conn(conn), underWay: l.underWay}, nil
 }
 
 type gatheringConn struct {

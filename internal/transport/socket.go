@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/thrift"
 )
 
 const bufferSize = 256 << 10
@@ -35,7 +37,7 @@ type socket struct {
 func newSocket(c net.Conn, stall time.Duration) *socket {
 	// Go has already set TCP_NODELAY, and keep-alives that end idle connections
 	// to dead peers.
-	s := &socket{Conn: c, stall: stall}
+	s := &socket{Conn: thrift.Conn(c), stall: stall}
 	if tcp, ok := c.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
 	}

@@ -3,6 +3,8 @@ package transport
 import (
 	"syscall"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/thrift"
 )
 
 const tcpUserTimeout = 18 // TCP_USER_TIMEOUT, which package syscall lacks
@@ -22,9 +24,9 @@ func boundUnacknowledged(raw syscall.RawConn, limit time.Duration) {
 // writeNow writes as much as the kernel takes at once. It leaves errors for a
 // write that waits to find.
 func writeNow(raw syscall.RawConn, p []byte) (sent int) {
-	if raw != nil {
+	if raw != nil && len(p) > 0 {
 		// Unlike Write, Control pays no heed to the deadline of an earlier write.
-		_ = raw.Control(func(fd uintptr) { sent, _ = syscall.SendmsgN(int(fd), p, nil, nil, syscall.MSG_NOSIGNAL) })
+		_ = raw.Control(func(fd uintptr) { sent = thrift.WriteNow(fd, p) })
 	}
-	return max(sent, 0)
+	return sent
 }

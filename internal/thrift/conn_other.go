@@ -1,0 +1,8 @@
+//go:build !linux || race
+
+package thrift
+
+import "net"
+
+// Conn returns c. The race detector must see reads and writes, as they order goroutines.
+func Conn(c net.Conn) net.Conn { return c }
