@@ -101,7 +101,7 @@ func amendCommand() *cobra.Command {
 			return err
 		}
 		d.Pending.Signatures, d.Pending.Changes = nil, append(d.Pending.Changes, changes...)
-		s := standingOf(d)
+		s := readinessOf(d)
 		if s.proposed == nil {
 			return errors.New(s.Pending.Problem)
 		}

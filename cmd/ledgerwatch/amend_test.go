@@ -73,7 +73,7 @@ func TestEveryChange(t *testing.T) {
 func TestFirmsSignAnAmendmentApart(t *testing.T) {
 	sh := newShell(t)
 	union, founded := sh.found().Union(), sh.read("union.json")
-	hash := decode[standing](sh, sh.ok("charter amend union.json add-client c5 %s --firm f4 --json", sh.ok("keygen c5.key"))).Pending.Hash
+	hash := decode[readiness](sh, sh.ok("charter amend union.json add-client c5 %s --firm f4 --json", sh.ok("keygen c5.key"))).Pending.Hash
 	sh.want(0, "charter show union.json --pending", hash)
 	sh.want(exitError, "charter sign union.json --key f1.key --amendment 00", "read it again")
 	sh.want(exitError, fmt.Sprint("charter sign union.json --key f1.key --union ", union), "read it again")

@@ -35,7 +35,7 @@ each on a copy, and the copies are merged. Amendments are signed in the same way
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(draftCommand(), addCommand("firm"), addCommand("server"), addCommand("client"), setAccessCommand(),
-		amendCommand(), signCommand(), mergeCommand(), showCommand(), checkCommand(), publishCommand(), fetchCharterCommand())
+		amendCommand(), signCommand(), mergeCommand(), showCharterCommand(), checkCommand(), publishCommand(), fetchCharterCommand())
 	return cmd
 }
 

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -109,26 +108,6 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return exitOf[p.Outcome]
 	}
 	return exitError
-}
-
-// reporting gives a command the --json flag that [report] obeys.
-func reporting(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool("json", false, "report in JSON")
-	return cmd
-}
-
-func wantsJSON(cmd *cobra.Command) bool {
-	wanted, _ := cmd.Flags().GetBool("json")
-	return wanted
-}
-
-// report prints v as one line of JSON if that was asked for, and otherwise text.
-func report(cmd *cobra.Command, v any, text string) error {
-	if wantsJSON(cmd) {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(v)
-	}
-	_, err := io.WriteString(cmd.OutOrStdout(), text)
-	return err
 }
 
 // required adds a string flag that must be given.

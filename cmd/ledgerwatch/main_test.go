@@ -172,7 +172,7 @@ func TestFoundingAUnion(t *testing.T) {
 		t.Fatal("a refused command changed the draft")
 	}
 
-	union := decode[standing](sh, sh.want(0, "charter show union.json --json", "s4")).Union
+	union := decode[readiness](sh, sh.want(0, "charter show union.json --json", "s4")).Union
 	for i := 1; i <= 3; i++ {
 		sh.write(fmt.Sprintf("f%d.json", i), unsigned)
 		sh.ok("charter sign f%d.json --key f%d.key --union %s", i, i, union)

@@ -38,7 +38,7 @@ func merged(d, other *charter.Draft) (*charter.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	theirs := standingOf(other)
+	theirs := readinessOf(other)
 	if theirs.Union != union.String() {
 		return nil, errors.New("it has other terms: have that firm sign a fresh copy")
 	}

@@ -120,7 +120,7 @@ func publishCommand() *cobra.Command {
 		Long: "Send the amendments in FILE to the servers, and wait until all that answer have them.\nThe others, and the gateways, learn them from those.",
 	}
 	return canvassing(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
-		if s := standingOf(d); s.Pending != nil {
+		if s := readinessOf(d); s.Pending != nil {
 			return fmt.Errorf("amendment %d is not in force: %s", s.Pending.Number, s.Pending.Problem)
 		}
 		_, cl, err := m.openClient(cmd)

@@ -2,108 +2,166 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"net/url"
-	"os"
-	"regexp"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/trace"
+	"quayside.example/ledgerwatch/charter"
 )
 
-func showEvidenceCommand() *cobra.Command {
-	cmd := reporting(&cobra.Command{
-		Use: "show --charter FILE (FILE | ID)", Short: "Say what a piece of evidence shows, and whom a proof touches", Args: cobra.ExactArgs(1),
-		Long: `Check a file, or the one that the gateway lists under an ID, and say what it shows.
-For a proof, also list the keys and clients that the deviation touches.
-
-Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine file.`,
-	})
-	r := remoteFlags(cmd)
-	var charterPath string
-	required(cmd, &charterPath, "charter", "the union's charter `FILE`")
+func showCharterCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{Use: "show FILE", Short: "Print a charter's terms and amendments, and who has signed them", Args: cobra.ExactArgs(1)})
+	onlyPending := cmd.Flags().Bool("pending", false, "leave out what is already in force")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := readCharter(charterPath)
+		d, err := readDraft(args[0])
 		if err != nil {
 			return err
 		}
-		file, answer, err := findEvidence(cmd.Context(), r, args[0])
-		if err != nil {
-			return err
+		s := readinessOf(d)
+		s.Terms = d
+		var parts []string
+		if !*onlyPending || !s.InForce {
+			parts = append(parts, describeTerms(d))
 		}
-		v, err := evidence.Judge(c, file, answer)
-		if err != nil {
-			return fmt.Errorf("%s shows nothing (%w): check the charter, or get the file again from its source", args[0], err)
-		}
-		shown := struct {
-			Verdict string        `json:"verdict"` // proof, open, cleared or genuine
-			Kind    string        `json:"kind"`
-			Server  string        `json:"server"`
-			Touched *trace.Damage `json:"touched,omitempty"`
-			Text    string        `json:"text"`
-		}{Verdict: verdictOf(v), Kind: v.Kind.String(), Server: c.Member(v.Server).Name, Text: v.Text + "\n"}
-		if v.Guilt != nil && answer == nil {
-			if shown.Touched, err = trace.Touched(c, file); err != nil {
-				return err
+		if !*onlyPending && s.InForce && len(d.Amendments)+len(d.Moves) > 0 {
+			for i, a := range d.Amendments {
+				parts = append(parts, fmt.Sprintf("Amendment %d:\n%s", a.Number, describeChanges(s.now.At(i), a.Changes)))
 			}
-			shown.Text += "\n" + describeDamage(shown.Touched, v.Guilt)
+			parts = append(parts, describeServers(s.now))
 		}
-		return cmp.Or(report(cmd, shown, shown.Text), findings[shown.Verdict])
+		if s.proposed != nil {
+			parts = append(parts, describePending(s, d.Pending))
+		}
+		return report(cmd, s, strings.Join(append(parts, s.String()), "\n"))
 	}
 	return cmd
 }
 
-var evidenceID = regexp.MustCompile(`^[0-9a-f]{24}$`)
-
-// findEvidence reads a file, or fetches what the gateway holds under an ID: a file
-// and, if that is a challenge that was cleared, its answer.
-func findEvidence(ctx context.Context, r *remote, name string) (file, answer []byte, err error) {
-	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) || !evidenceID.MatchString(name) {
-		file, err = readEvidence("the evidence", name)
-		return file, nil, err
+func describeTerms(d *charter.Draft) string {
+	rows := []string{plainRow("ROLE", "NAME", "FIRM", "ADDRESS", "PUBLIC KEY")}
+	for _, f := range d.Firms {
+		rows = append(rows, plainRow("firm", f.Name, "", "", f.Key))
 	}
-	if file, err = r.fetch(ctx, "/v1/evidence/"+url.PathEscape(name)); err != nil {
-		return nil, nil, err
-	}
-	answer, _ = r.fetch(ctx, "/v1/evidence/"+url.PathEscape(name)+"/answer") // most have none
-	return file, answer, nil
-}
-
-func verdictOf(v *evidence.Verdict) string {
-	switch {
-	case v.Guilt != nil:
-		return "proof"
-	case v.Open:
-		return "open"
-	case v.Kind == evidence.KindChallenge:
-		return "cleared"
-	}
-	return "genuine"
-}
-
-var places = map[trace.Place]string{
-	trace.Signed: "in the false entry", trace.Required: "in what the rules required",
-	trace.Cause: "in the input before it", trace.Later: "logged after it",
-}
-
-func describeDamage(d *trace.Damage, guilt *evidence.Guilt) (text string) {
-	if len(d.Touches) > 0 {
-		rows := []string{"KEY\tCLIENT\tFIRM\tOPERATION\tWHERE"}
-		for _, t := range d.Touches {
-			rows = append(rows, fmt.Sprintf("%q\t%s\t%s\t%s\t%s", t.Key, t.Client, t.Firm, t.Op, places[t.Place]))
+	for i, m := range slices.Concat(d.Servers, d.Clients) {
+		role := "client"
+		if i < len(d.Servers) {
+			role = "server"
 		}
-		text = table(rows) + "\nClients to tell: " + strings.Join(d.Clients, ", ") + ".\n"
-	} else {
-		text = "The proof names no key and no client.\n"
+		rows = append(rows, plainRow(role, m.Name, m.Firm, m.Address, m.Key))
 	}
-	if d.WholeShard {
-		text += fmt.Sprintf("Any key of shard %d may be affected, and any client that used it.\n", guilt.Stream.Shard)
+	limit := func(set charter.Duration, otherwise time.Duration) time.Duration {
+		return cmp.Or(time.Duration(set), otherwise)
 	}
-	return text + "A proof shows one offence, and there may be more. `ledgerwatch trace KEY` gives a key's true history.\n"
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
+		cmp.Or(d.Scatter, charter.DefaultScatter), limit(d.Limits.Retention, charter.DefaultRetention), limit(d.Limits.Grace, charter.DefaultGrace),
+		limit(d.Limits.Patience, charter.DefaultPatience), limit(d.Limits.Absence, charter.DefaultAbsence), table(rows), describeRules("", d.Access))
+}
+
+func describeRules(indent string, rules []charter.Rule) string {
+	if len(rules) == 0 {
+		return indent + "Every client may read and write every key.\n"
+	}
+	names := func(list []string) string { return cmp.Or(strings.Join(list, " "), "(nobody)") }
+	rows := []string{indent + "PREFIX\tREAD\tWRITE"}
+	for _, r := range rules {
+		rows = append(rows, indent+plainRow(fmt.Sprintf("%+q", r.Prefix), names(r.Read), names(r.Write)))
+	}
+	if !slices.ContainsFunc(rules, func(r charter.Rule) bool { return r.Prefix == "" }) {
+		rows = append(rows, indent+"(any other)\t*\t*")
+	}
+	return table(rows)
+}
+
+// describeChanges says in words what valid changes do to c.
+func describeChanges(c *charter.Charter, changes []charter.Change) string {
+	var b strings.Builder
+	for _, ch := range changes {
+		who := ch.Name
+		if m := c.Named(ch.Name); m != nil {
+			who += " of firm " + c.FirmName(m.Firm)
+		}
+		withKey := who
+		if ch.Key != "" {
+			withKey += " with the key " + ch.Key
+		}
+		switch ch.Kind {
+		case charter.AddServer:
+			fmt.Fprintf(&b, "  Add server %s of firm %s at %s, with the key %s.\n", ch.Name, ch.Firm, ch.Address, ch.Key)
+		case charter.AddClient:
+			fmt.Fprintf(&b, "  Add client %s of firm %s, with the key %s.\n", ch.Name, ch.Firm, ch.Key)
+		case charter.DrainServer:
+			fmt.Fprintf(&b, "  Drain server %s: it serves until its seats have moved.\n", withKey)
+		case charter.EvictServer:
+			fmt.Fprintf(&b, "  Evict server %s: its seats move without its help.\n", withKey)
+		case charter.RevokeClient:
+			fmt.Fprintf(&b, "  Revoke client %s.\n", withKey)
+		case charter.RotateKey:
+			if ch.Address != "" {
+				who += " the address " + ch.Address + " and"
+			}
+			fmt.Fprintf(&b, "  Give %s the new key %s.\n", who, ch.Key)
+		case charter.SetAccess:
+			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
+		case charter.WaiveVoucher:
+			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for its vouchers. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
+		case charter.CloseChallenge:
+			fmt.Fprintf(&b, "  Take the word of %s for having lost the log of its incarnation %s. A LIE IN THAT LOG MAY GO UNPROVEN.\n", withKey, ch.Incarnation)
+		}
+	}
+	return b.String()
+}
+
+// seatsApart counts the seats on which two placements of c's shards differ.
+func seatsApart(c *charter.Charter, a, b func(charter.Shard) [charter.Seats]charter.ID) (n int) {
+	for shard := range charter.Shard(c.Shards()) {
+		for seat, id := range a(shard) {
+			if id != b(shard)[seat] {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func describePending(s readiness, a *charter.Amendment) string {
+	// A waiver changes a roster, and may leave the home as it was.
+	goingBy := func(c *charter.Charter) func(charter.Shard) [charter.Seats]charter.ID {
+		return func(shard charter.Shard) [charter.Seats]charter.ID {
+			if s.now.Roster(shard) != s.proposed.Roster(shard) {
+				return c.Seats(shard)
+			}
+			return c.Home(shard)
+		}
+	}
+	moving := seatsApart(s.now, goingBy(s.now), goingBy(s.proposed))
+	text := fmt.Sprintf("Proposed, as amendment %d:\n%s", a.Number, describeChanges(s.now, a.Changes))
+	for _, ch := range a.Changes {
+		if ch.Kind != charter.WaiveVoucher {
+			continue
+		}
+		for _, id := range s.now.Seats(ch.Shard) {
+			if _, stays := s.proposed.SeatOf(ch.Shard, id); !stays {
+				text += fmt.Sprintf("Shard %d would go on without the copy at %s.\n", ch.Shard, s.now.Member(id).Name)
+			}
+		}
+	}
+	return fmt.Sprintf("%s%d of the %d seats would move.\n", text, moving, charter.Seats*s.now.Shards())
+}
+
+func describeServers(c *charter.Charter) string {
+	due := map[charter.ID]int{}
+	for s := range charter.Shard(c.Shards()) {
+		for _, id := range c.Home(s) {
+			due[id]++
+		}
+	}
+	rows := []string{"SERVER\tFIRM\tSTANDING\tSEATS\tDUE\tADDRESS\tPUBLIC KEY"}
+	for _, id := range c.Servers() {
+		m := c.Member(id)
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s", m.Name, c.FirmName(m.Firm), m.Standing, len(c.ShardsOf(id)), due[id], m.Address, m.Key))
+	}
+	return "The servers now, by the moves in this file:\n" + table(rows)
 }

@@ -37,7 +37,7 @@ key, in a file whose name ends in .signed. Keep the two together.`,
 		if err != nil {
 			return err
 		}
-		s, expects := standingOf(d), cmd.Flags().Changed
+		s, expects := readinessOf(d), cmd.Flags().Changed
 		switch {
 		case expects("union") && s.Union != "" && s.Union != *union:
 			return fmt.Errorf("these terms have the hash %s, not the one you gave: read them again before you sign", s.Union)

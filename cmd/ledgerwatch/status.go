@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -55,13 +54,4 @@ func troubles(list []gateway.Trouble) string {
 		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+shards)
 	}
 	return "\n" + table(rows)
-}
-
-// table lines up rows whose cells are separated by tabs.
-func table(rows []string) string {
-	var b strings.Builder
-	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, strings.Join(rows, "\n"))
-	_ = w.Flush() // a Builder does not fail
-	return b.String()
 }

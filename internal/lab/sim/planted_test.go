@@ -26,7 +26,7 @@ var plants = []plant{
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
 	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
 	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", ""},
-	{"verifier-accepts-unsigned-tail", noFraming, "evidence/segment.go", "if head.Hash != s.End.Hash() {", "if false {"},
+	{"verifier-accepts-unsigned-tail", noFraming, "evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"},
 	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
 	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
 	{"loss-settles-without-a-word", caught, "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},

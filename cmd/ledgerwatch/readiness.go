@@ -15,8 +15,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A standing says how far a charter is from being in force.
-type standing struct {
+// A readiness says how far a charter is from being in force.
+type readiness struct {
 	Union   string         `json:"union,omitempty"` // once the terms are valid
 	InForce bool           `json:"in_force"`
 	Problem string         `json:"problem,omitempty"`
@@ -30,7 +30,7 @@ type standing struct {
 	now, proposed *charter.Charter // if in force; if the pending amendment is valid
 }
 
-// pending is the standing of an amendment that is not yet in force.
+// pending is the readiness of an amendment that is not yet in force.
 type pending struct {
 	Number  int      `json:"number"`
 	Hash    string   `json:"hash,omitempty"` // if it is valid
@@ -38,7 +38,7 @@ type pending struct {
 	Problem string   `json:"problem"`
 }
 
-func (s *standing) consider(a *charter.Amendment) {
+func (s *readiness) consider(a *charter.Amendment) {
 	var err error
 	s.Pending = &pending{Number: a.Number, Problem: "it has all the signatures that it needs: put it in force with `ledgerwatch charter merge FILE FILE`"}
 	if s.proposed, err = s.now.Preview(a); err == nil {
@@ -50,17 +50,17 @@ func (s *standing) consider(a *charter.Amendment) {
 	}
 }
 
-// save writes a charter's file and reports its standing.
+// save writes a charter's file and reports its readiness.
 func save(cmd *cobra.Command, path string, d *charter.Draft) error {
 	if err := writeFile(path, d.Encode()); err != nil {
 		return err
 	}
-	s := standingOf(d)
+	s := readinessOf(d)
 	return report(cmd, s, s.String())
 }
 
-func standingOf(d *charter.Draft) standing {
-	s := standing{InForce: true, Signed: []string{}, Quorum: d.Quorum()}
+func readinessOf(d *charter.Draft) readiness {
+	s := readiness{InForce: true, Signed: []string{}, Quorum: d.Quorum()}
 	var err error
 	if s.now, err = d.Charter(); err != nil {
 		s.InForce, s.Problem = false, err.Error()
@@ -83,7 +83,7 @@ func standingOf(d *charter.Draft) standing {
 	return s
 }
 
-func (s standing) String() string {
+func (s readiness) String() string {
 	if s.Union == "" {
 		return "Not ready to sign: " + s.Problem + ".\n"
 	}
@@ -114,7 +114,7 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			s := standingOf(d)
+			s := readinessOf(d)
 			if err := report(cmd, s, s.String()); err != nil || s.InForce && s.Pending == nil {
 				return err
 			}
