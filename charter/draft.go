@@ -2,6 +2,7 @@ package charter
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,9 @@ import (
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
+
+// MaxFile is above the size of a charter's file with every list full.
+const MaxFile = 64 << 20
 
 // A Draft is the content of a charter's file, which may still lack signatures
 // or be invalid. Keys and signatures are in lower-case hexadecimal.
@@ -53,6 +57,16 @@ type DraftLimits struct {
 	Grace     Duration `json:"grace,omitzero"`
 	Patience  Duration `json:"patience,omitzero"`
 	Absence   Duration `json:"absence,omitzero"`
+}
+
+// WithDefaults returns the limits with their defaults filled in.
+func (l DraftLimits) WithDefaults() Limits {
+	return Limits{
+		Retention: cmp.Or(time.Duration(l.Retention), DefaultRetention),
+		Grace:     cmp.Or(time.Duration(l.Grace), DefaultGrace),
+		Patience:  cmp.Or(time.Duration(l.Patience), DefaultPatience),
+		Absence:   cmp.Or(time.Duration(l.Absence), DefaultAbsence),
+	}
 }
 
 // A Duration is written like "1h30m".
@@ -186,10 +200,8 @@ func (c *Charter) Draft() *Draft {
 	for i, signed := range c.Amendments(0) {
 		d.Amendments[i].read(wire.NewReader(signed))
 	}
-	for _, s := range c.MovedShards() {
-		for _, m := range c.Moves(s) {
-			d.Moves = append(d.Moves, hex.EncodeToString(m.Append(nil)))
-		}
+	for _, m := range c.AllMoves() {
+		d.Moves = append(d.Moves, hex.EncodeToString(m.Append(nil)))
 	}
 	return d
 }

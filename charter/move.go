@@ -136,6 +136,15 @@ func (c *Charter) Moves(s Shard) []Move {
 	return moves
 }
 
+// AllMoves returns every shard's known moves, in an order that [Charter.Moved] accepts.
+func (c *Charter) AllMoves() []Move {
+	var moves []Move
+	for _, s := range c.MovedShards() {
+		moves = append(moves, c.Moves(s)...)
+	}
+	return moves
+}
+
 // MovedShards returns the shards with any known move, in order.
 func (c *Charter) MovedShards() []Shard {
 	var shards []Shard

@@ -66,12 +66,7 @@ func (d *Draft) terms() (*terms, error) {
 		withKey: map[[32]byte]ID{},
 		shards:  d.Shards,
 		scatter: cmp.Or(d.Scatter, DefaultScatter),
-		limits: Limits{
-			Retention: cmp.Or(time.Duration(d.Limits.Retention), DefaultRetention),
-			Grace:     cmp.Or(time.Duration(d.Limits.Grace), DefaultGrace),
-			Patience:  cmp.Or(time.Duration(d.Limits.Patience), DefaultPatience),
-			Absence:   cmp.Or(time.Duration(d.Limits.Absence), DefaultAbsence),
-		},
+		limits:  d.Limits.WithDefaults(),
 	}
 	switch {
 	case d.Name == "" || len(d.Name) > 128 || strings.ContainsFunc(d.Name, unprintable):

@@ -83,7 +83,7 @@ func (d describer) receiver(m *Message) string {
 }
 
 func (d describer) request(q *Request) string {
-	text := fmt.Sprintf("%s's %s of key %q", d.member(q.Client), [...]string{Get: "get", Put: "put", Delete: "delete"}[q.Op], q.Key)
+	text := fmt.Sprintf("%s's %s of key %q", d.member(q.Client), q.Op, q.Key)
 	if q.Op == Put {
 		text += fmt.Sprintf(" with value digest %s", q.Value.Short())
 	}

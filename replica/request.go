@@ -21,6 +21,14 @@ const (
 	Delete
 )
 
+// String returns "get", "put" or "delete".
+func (op Op) String() string {
+	if op < Get || op > Delete {
+		return "no operation"
+	}
+	return [...]string{Get: "get", Put: "put", Delete: "delete"}[op]
+}
+
 // A Request is one operation on one key.
 type Request struct {
 	Op     Op

@@ -38,9 +38,6 @@ const (
 	exitGenuine
 )
 
-// maxCharter is above the size of a charter with every list full.
-const maxCharter = 64 << 20
-
 // A report is the verdict, in the form that --json prints.
 type report struct {
 	Verdict string  `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
@@ -97,7 +94,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 }
 
 func verify(charterPath string, paths []string) report {
-	text, err := read(charterPath, maxCharter)
+	text, err := read(charterPath, charter.MaxFile)
 	if err != nil {
 		return noVerdict(err)
 	}

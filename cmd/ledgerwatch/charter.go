@@ -39,31 +39,6 @@ each on a copy, and the copies are merged. Amendments are signed in the same way
 	return cmd
 }
 
-func readDraft(path string) (*charter.Draft, error) {
-	file, err := readFile("the charter", path, maxCharter)
-	if err != nil {
-		return nil, err
-	}
-	d, err := charter.ParseDraft(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return d, nil
-}
-
-// readInForce reads a charter that must be in force.
-func readInForce(path string) (*charter.Draft, *charter.Charter, error) {
-	d, err := readDraft(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	c, err := d.Charter()
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return d, c, nil
-}
-
 func draftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "draft FILE --name NAME", Short: "Begin a charter in a new file", Args: cobra.ExactArgs(1)}
 	d, flags := &charter.Draft{Firms: []charter.DraftFirm{}, Servers: []charter.DraftMember{}}, cmd.Flags()
@@ -123,7 +98,7 @@ func setAccessCommand() *cobra.Command {
 }
 
 func readRules(path string) ([]charter.Rule, error) {
-	file, err := readFile("the access rules", path, maxCharter)
+	file, err := readFile("the access rules", path, charter.MaxFile)
 	if err != nil {
 		return nil, err
 	}

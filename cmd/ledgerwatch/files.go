@@ -13,9 +13,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 )
 
-// maxCharter is above the size of a charter with every list full.
-const maxCharter = 64 << 20
-
 var errTooLarge = errors.New("too large")
 
 func readFile(what, path string, limit int) ([]byte, error) {
@@ -38,16 +35,34 @@ func readAll(what string, r io.Reader, limit int) ([]byte, error) {
 	return b, nil
 }
 
-func readCharter(path string) (*charter.Charter, error) {
-	file, err := readFile("the charter", path, maxCharter)
+func readDraft(path string) (*charter.Draft, error) {
+	file, err := readFile("the charter", path, charter.MaxFile)
 	if err != nil {
 		return nil, err
 	}
-	c, err := charter.Parse(file)
+	d, err := charter.ParseDraft(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return c, nil
+	return d, nil
+}
+
+// readInForce reads a charter that must be in force.
+func readInForce(path string) (*charter.Draft, *charter.Charter, error) {
+	d, err := readDraft(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := d.Charter()
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, c, nil
+}
+
+func readCharter(path string) (*charter.Charter, error) {
+	_, c, err := readInForce(path)
+	return c, err
 }
 
 // readEvidence also takes base64, in which HTTP gives receipts.

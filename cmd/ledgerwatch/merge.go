@@ -95,9 +95,5 @@ func learn(c, other *charter.Charter) (_ *charter.Charter, err error) {
 			return nil, err
 		}
 	}
-	var moves []charter.Move
-	for _, s := range other.MovedShards() {
-		moves = append(moves, other.Moves(s)...)
-	}
-	return c.Moved(moves...)
+	return c.Moved(other.AllMoves()...)
 }

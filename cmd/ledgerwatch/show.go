@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,12 +51,10 @@ func describeTerms(d *charter.Draft) string {
 		}
 		rows = append(rows, plainRow(role, m.Name, m.Firm, m.Address, m.Key))
 	}
-	limit := func(set charter.Duration, otherwise time.Duration) time.Duration {
-		return cmp.Or(time.Duration(set), otherwise)
-	}
+	limits := d.Limits.WithDefaults()
 	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
-		cmp.Or(d.Scatter, charter.DefaultScatter), limit(d.Limits.Retention, charter.DefaultRetention), limit(d.Limits.Grace, charter.DefaultGrace),
-		limit(d.Limits.Patience, charter.DefaultPatience), limit(d.Limits.Absence, charter.DefaultAbsence), table(rows), describeRules("", d.Access))
+		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention, limits.Grace,
+		limits.Patience, limits.Absence, table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {

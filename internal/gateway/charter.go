@@ -9,9 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// maxCharter is above the size of a charter's file with every list full.
-const maxCharter = 64 << 20
-
 // amend adopts and spreads the amendments in a charter's file. It needs no right of
 // the caller's, as the firms' signatures are the authority.
 func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
@@ -20,7 +17,7 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusForbidden, Invalid, "another site's page may not do that: use curl, or `ledgerwatch charter publish`")
 		return
 	}
-	switch err := g.adopt(http.MaxBytesReader(w, r.Body, maxCharter)); {
+	switch err := g.adopt(http.MaxBytesReader(w, r.Body, charter.MaxFile)); {
 	case errors.Is(err, charter.ErrConflict):
 		fail(w, http.StatusConflict, Conflict, err.Error())
 	case err != nil:

@@ -17,8 +17,8 @@ var web = &http.Client{Timeout: 30 * time.Second}
 // A View is the union as one gateway sees it.
 type View struct {
 	Servers []struct {
-		Name, Firm, State string
-		Leads             int
+		Name, State string
+		Leads       int
 	}
 	AuditLag float64 `json:"audit_lag_s"`
 	Receipts int     `json:"unconfirmed_receipts"`

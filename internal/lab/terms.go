@@ -154,16 +154,17 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 	if err != nil {
 		return err
 	}
+	limits := d.Limits.WithDefaults()
 	err = cmp.Or(
 		agree("firms", t.Firms, len(d.Firms)),
 		agree("servers", t.Servers, len(d.Servers)),
 		agree("shards", t.Shards, d.Shards),
 		agree("scatter", t.Scatter, cmp.Or(d.Scatter, charter.DefaultScatter)),
 		agree("clients", t.Clients, len(d.Clients)-len(d.Firms)-1),
-		agree("retention", t.Retention, cmp.Or(time.Duration(d.Limits.Retention), charter.DefaultRetention)),
-		agree("grace", t.Grace, cmp.Or(time.Duration(d.Limits.Grace), charter.DefaultGrace)),
-		agree("patience", t.Patience, cmp.Or(time.Duration(d.Limits.Patience), charter.DefaultPatience)),
-		agree("absence", t.Absence, cmp.Or(time.Duration(d.Limits.Absence), charter.DefaultAbsence)),
+		agree("retention", t.Retention, limits.Retention),
+		agree("grace", t.Grace, limits.Grace),
+		agree("patience", t.Patience, limits.Patience),
+		agree("absence", t.Absence, limits.Absence),
 	)
 	_, port, _ := net.SplitHostPort(d.Servers[0].Address)
 	first, _ := strconv.Atoi(port) // the charter has checked it

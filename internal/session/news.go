@@ -32,11 +32,7 @@ func (s *Session) inquireAnywhere() {
 
 // Learn takes over the amendments and moves of another copy of the charter, and spreads them.
 func (s *Session) Learn(other *charter.Charter) error {
-	news := &frame.News{Amendments: other.Amendments(0)}
-	for _, shard := range other.MovedShards() {
-		news.Moves = append(news.Moves, other.Moves(shard)...)
-	}
-	return s.docket.Learn(news)
+	return s.docket.Learn(&frame.News{Amendments: other.Amendments(0), Moves: other.AllMoves()})
 }
 
 // amended follows the seats that have moved. A new holder takes over the receipts

@@ -105,7 +105,7 @@ func (o onlooker) Decided(position, index uint64, outcome replica.Reply) {
 	if !h.see(index) || q.Op == 0 || !bytes.Equal(q.Key, h.Key) {
 		return
 	}
-	w := Write{Revision: index, Op: opName(q.Op), Size: q.Size, position: position}
+	w := Write{Revision: index, Op: q.Op.String(), Size: q.Size, position: position}
 	w.Client, w.Firm = names(h.Checker.Charter(), q.Client)
 	// A write in a segment's first checkpoint has not passed the gate in this replay.
 	w.Signed = o.gate.Request(q) == nil
@@ -164,10 +164,6 @@ func (h *History) Writes() []Write {
 		slices.Sort(w.AuditedBy)
 	}
 	return writes
-}
-
-func opName(op replica.Op) string {
-	return [...]string{replica.Get: "get", replica.Put: "put", replica.Delete: "delete"}[op]
 }
 
 // names returns the names of a member and its firm. A rogue's entry may name nobody.

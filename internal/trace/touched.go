@@ -74,7 +74,7 @@ func Touched(c *charter.Charter, file []byte) (*Damage, error) {
 		d.WholeShard = d.WholeShard || state && place == Signed
 		for _, q := range requests {
 			if id := (identity{string(q.Key), q.Client, q.Op}); !listed[id] {
-				t := Touch{Key: q.Key, Op: opName(q.Op), Place: place}
+				t := Touch{Key: q.Key, Op: q.Op.String(), Place: place}
 				t.Client, t.Firm = names(c, q.Client)
 				listed[id], d.Touches, d.Clients = true, append(d.Touches, t), append(d.Clients, t.Client)
 			}

@@ -123,7 +123,7 @@ func TestWhatAProofTouches(t *testing.T) {
 	}
 	fork := &evidence.Fork{A: evidence.TrailOf(leader.Authenticator(arrival)), B: evidence.TrailOf(deviate(arrival, forgery).End)}
 	touch := func(q replica.Request, client, firm string, place Place) string {
-		return fmt.Sprint(Touch{q.Key, client, firm, opName(q.Op), place})
+		return fmt.Sprint(Touch{q.Key, client, firm, q.Op.String(), place})
 	}
 
 	for name, c := range map[string]struct {

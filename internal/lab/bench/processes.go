@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime/debug"
 	"strconv"
-	"syscall"
 	"time"
 )
 
@@ -69,13 +68,6 @@ func usageOf(pid int) (u usage, ok bool) {
 		}
 	}
 	return u, true
-}
-
-// ownCPU returns the processor time that this process has used.
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // SpareTheCollector has this process collect garbage less often, unless GOGC says

@@ -138,9 +138,7 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
 		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
 	}
-	for _, shard := range t.observer.Charter().MovedShards() {
-		r.Moves += len(t.observer.Charter().Moves(shard))
-	}
+	r.Moves = len(t.observer.Charter().AllMoves())
 	h := t.History()
 	var err error
 	r.Acknowledged, err = h.Kept()
