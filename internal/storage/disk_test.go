@@ -68,6 +68,7 @@ func contents(r Reader, lo, hi string, limit int) (list []string) {
 }
 
 func TestDiskIsAnOrderedMap(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		d := newTestDisk(rapid.Bool().Draw(t, "pebble"))
 		defer func() { orPanic(d.Close()) }()

@@ -37,6 +37,7 @@ func (r *holder) install(t *testing.T, p point, from *holder) int {
 }
 
 func TestLargeSnapshotThenSmallDifferenceThenEmpty(t *testing.T) {
+	t.Parallel()
 	const keys = maxCollect + 2*maxPart
 	h := newHistory(1, 1000, keys)
 	all, few := h.write(0, keys), h.write(5, 10)

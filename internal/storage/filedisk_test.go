@@ -87,6 +87,7 @@ func (s scribbler) compare(t failer, what string, r, model Reader) {
 
 // Views are held, and syncs run behind, while the index and the collector work.
 func TestFilesAgainstMemory(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s, d, model := newScribbler(rapid.Uint64().Draw(t, "seed")), newTestDisk(true), NewMemory()
 		var views [][2]View

@@ -251,6 +251,7 @@ func (m *logMachine) checkNothingLeaks(t *rapid.T) {
 }
 
 func TestLogAgainstModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &logMachine{disk: NewMemory(), noise: rand.NewChaCha8([32]byte{})}
 		m.start(t)

@@ -184,6 +184,7 @@ func (m *machine) Check(t *rapid.T) {
 }
 
 func TestStateAgainstModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(rapid.Uint64().Draw(t, "seed"), rapid.SampledFrom([]int{90, 30, 300, 3}).Draw(t, "keys"), 32)
 		m := &machine{r: newHolder(t, h, rapid.IntRange(0, 3).Draw(t, "disk") == 3), sender: newHolder(t, h, false)}
