@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -9,8 +10,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// remembered is the size of each of a Checker's two generations.
-const remembered = 1 << 15
+// remembered is how many good signatures a Checker can hold.
+const remembered = 1 << 13
 
 // A Checker verifies members' signatures under the newest charter that its owner
 // knows. One signature covers many entries, so it remembers recent good ones; that
@@ -19,16 +20,35 @@ const remembered = 1 << 15
 type Checker struct {
 	charter atomic.Pointer[charter.Charter]
 	*memory
+	batch *Batch // nil but in [Batch.Checker]
 }
 
 type memory struct {
-	mu           sync.Mutex
-	young, older map[wire.Hash]struct{}
+	mu   sync.Mutex
+	good [remembered]wire.Hash // each name has one place
+}
+
+func (m *memory) place(name wire.Hash) *wire.Hash {
+	return &m.good[binary.LittleEndian.Uint32(name[:])%remembered]
+}
+
+func (m *memory) knows(name wire.Hash) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return *m.place(name) == name
+}
+
+func (m *memory) remember(names ...wire.Hash) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range names {
+		*m.place(name) = name
+	}
 }
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	return (&Checker{memory: &memory{young: map[wire.Hash]struct{}{}}}).Beside(c)
+	return (&Checker{memory: new(memory)}).Beside(c)
 }
 
 // Beside returns a Checker that shares c's memory, and goes by an older or a newer
@@ -54,25 +74,14 @@ func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Ha
 	var buf [128]byte
 	b := wire.AppendUint(buf[:0], member)
 	b = append(append(b, digest[:]...), sig[:]...)
-	id := wire.Sum(append(b, purpose...))
-
-	c.mu.Lock()
-	_, known := c.young[id]
-	if !known {
-		_, known = c.older[id]
-	}
-	c.mu.Unlock()
-	if known {
-		return true
-	}
-	if !m.Key.Verify(purpose, c.Charter().Union(), digest, sig) {
+	switch name := wire.Sum(append(b, purpose...)); {
+	case c.knows(name):
+	case c.batch != nil:
+		c.batch.add(name, keys.Claim{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig})
+	case m.Key.Verify(purpose, c.Charter().Union(), digest, sig):
+		c.remember(name)
+	default:
 		return false
 	}
-	c.mu.Lock()
-	if len(c.young) >= remembered {
-		c.older, c.young = c.young, map[wire.Hash]struct{}{}
-	}
-	c.young[id] = struct{}{}
-	c.mu.Unlock()
 	return true
 }

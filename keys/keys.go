@@ -14,10 +14,12 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -118,6 +120,28 @@ func (p *Public) String() string { return hex.EncodeToString(p.bytes[:]) }
 // Verify reports whether sig is p's signature on digest, for that purpose and union.
 func (p *Public) Verify(purpose Purpose, union, digest wire.Hash, sig Signature) bool {
 	return voi.VerifyExpandedWithOptions(p.expanded, message(purpose, union, digest), sig[:], rule)
+}
+
+// A Claim is that a key has signed a digest.
+type Claim struct {
+	Key       *Public
+	Purpose   Purpose
+	Digest    wire.Hash
+	Signature Signature
+}
+
+// VerifyAll reports whether Verify holds for every claim. It errs once in 2^128 times,
+// provided that no signer can predict the seed.
+func VerifyAll(union wire.Hash, claims []Claim, seed [32]byte) bool {
+	if len(claims) < 3 { // too few to gain by it
+		return !slices.ContainsFunc(claims, func(c Claim) bool { return !c.Key.Verify(c.Purpose, union, c.Digest, c.Signature) })
+	}
+	batch := voi.NewBatchVerifierWithCapacity(len(claims))
+	for i := range claims {
+		c := &claims[i]
+		batch.AddExpandedWithOptions(c.Key.expanded, message(c.Purpose, union, c.Digest), c.Signature[:], rule)
+	}
+	return batch.VerifyBatchOnly(bytes.NewReader(seed[:]))
 }
 
 func message(purpose Purpose, union, digest wire.Hash) []byte {

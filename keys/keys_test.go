@@ -93,7 +93,17 @@ func rule(sig keys.Signature) bool {
 	return left.MultByCofactor(left).Equal(right.MultByCofactor(right.Add(right, r))) == 1
 }
 
-func verify(sig keys.Signature) bool { return key.Public().Verify(keys.ForSeal, union, digest, sig) }
+// verify also demands the same answer from a batch.
+func verify(sig keys.Signature) bool {
+	honest := keys.Claim{Key: key.Public(), Purpose: keys.ForSeal, Digest: digest, Signature: key.Sign(keys.ForSeal, union, digest)}
+	claims := slices.Repeat([]keys.Claim{honest}, 8)
+	claims[sig[0]%8].Signature = sig
+	good := key.Public().Verify(keys.ForSeal, union, digest, sig)
+	if keys.VerifyAll(union, claims, seed) != good {
+		panic("a batch disagrees about " + hex.EncodeToString(sig[:]))
+	}
+	return good
+}
 
 func TestHonestSignaturesArePlainEd25519(t *testing.T) {
 	standard := ed25519.NewKeyFromSeed(seed[:])

@@ -9,6 +9,7 @@ package frame
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -135,7 +136,7 @@ func Encode(checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
 	b := f.append(append(make([]byte, 0, size), byte(f.kind())), &c)
 	own := [...]*uint64{data: &c.tally.Data, audit: &c.tally.Audit, ping: &c.tally.Ping}[kinds[f.kind()].class]
 	*own += uint64(len(b)) - c.tally.Total()
-	if p, ok := f.(*Parcel); ok && !p.carriesEntry() {
+	if p, ok := f.(*Parcel); ok && !p.CarriesEntry() {
 		return b, transport.Tally{Audit: uint64(len(b))}
 	}
 	return b, c.tally
@@ -151,6 +152,21 @@ func Decode(checker *chain.Checker, from, self charter.ID, b []byte) (Frame, err
 		return nil, fmt.Errorf("%T: %w", f, r.Err())
 	}
 	return f, nil
+}
+
+// Routine reports whether a frame claims to be of a type that a busy member gets all
+// the time. Decoding those has no signature checked but by the Checker.
+func Routine(b []byte) bool {
+	routine := [...]kind{kindRequests, kindParcel, kindPing, kindReport, kindVerdicts, kindAgeAsk, kindAge, kindBusy}
+	return len(b) > 0 && slices.Contains(routine[:], kind(b[0]))
+}
+
+// Sound reports whether a frame was decoded, and no message in it failed the gate.
+func Sound(f Frame) bool {
+	if p, ok := f.(*Parcel); ok {
+		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil })
+	}
+	return f != nil
 }
 
 func readShard(r *wire.Reader, c *coder) charter.Shard {

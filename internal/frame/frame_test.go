@@ -195,7 +195,7 @@ func TestClasses(t *testing.T) {
 	}
 	for _, f := range s.frames() {
 		tally, class := count(f), kinds[f.kind()].class
-		if p, ok := f.(*Parcel); ok && !p.carriesEntry() {
+		if p, ok := f.(*Parcel); ok && !p.CarriesEntry() {
 			class = audit
 		}
 		if _, ok := f.(*Requests); ok && tally.Commitment != signature {

@@ -41,7 +41,8 @@ type Item struct {
 
 func (*Parcel) kind() kind { return kindParcel }
 
-func (f *Parcel) carriesEntry() bool {
+// CarriesEntry reports whether the parcel holds more than feeds and marks.
+func (f *Parcel) CarriesEntry() bool {
 	return slices.ContainsFunc(f.Items, func(item Item) bool { return item.Entry != nil })
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -17,13 +18,16 @@ import (
 	"quayside.example/ledgerwatch/keys"
 )
 
-// An Event is a frame that arrived, or else a function to call.
+// An Event is a frame that arrived, a beat with its frames, or else a function to call.
 type Event struct {
 	From  transport.Peer
 	Frame frame.Frame
 	Call  func()
+	Beat  bool
 
 	source *source // at a server, if a frame
+	events []Event // of a beat
+	unrun  *atomic.Bool
 }
 
 // A Handler acts on a frame.
@@ -35,9 +39,15 @@ func (e Event) Run(handle Handler) {
 	if e.source != nil {
 		defer e.source.leave(e.source.loop.Now())
 	}
-	if e.Call != nil {
+	switch {
+	case e.Beat:
+		for _, each := range e.events {
+			each.Run(handle)
+		}
+		e.unrun.Store(false)
+	case e.Call != nil:
 		e.Call()
-	} else {
+	default:
 		handle(e.From, e.Frame)
 	}
 }
@@ -59,6 +69,7 @@ type Loop struct {
 	self    *charter.Member
 	logger  *slog.Logger
 	lobby   lobby
+	beats   beats
 	sources sync.Map // a sourceName to its *source
 	bad     rateLimit
 	start   time.Time
@@ -80,11 +91,9 @@ type Config struct {
 
 // Open connects a member to its union.
 func Open(cfg Config) (*Loop, error) {
-	var seed [32]byte
-	_, _ = crand.Read(seed[:]) // it never fails
 	l := &Loop{
 		Events: make(chan Event, queued), Checker: chain.NewChecker(cfg.Charter),
-		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
+		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(secret()),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
 		lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
@@ -102,7 +111,17 @@ func Open(cfg Config) (*Loop, error) {
 	var err error
 	l.net, err = transport.Open(net)
 	close(l.opened)
+	if err == nil {
+		l.beats.changed, l.beats.batch = make(chan struct{}, 1), l.Checker.NewBatch()
+		l.beats.spent, l.beats.keptOut = make([]spent, cfg.Charter.Firms()), map[charter.ID]time.Duration{}
+		l.jobs.Go(l.beat)
+	}
 	return l, err
+}
+
+func secret() (seed [32]byte) {
+	_, _ = crand.Read(seed[:]) // it never fails
+	return seed
 }
 
 // receive runs on a connection's goroutine, and holds the sender back while it waits.

@@ -57,6 +57,19 @@ func (s *source) enter() bool {
 	return true
 }
 
+// enterNow is enter if that needs no waiting.
+func (s *source) enterNow() bool {
+	if time.Duration(s.paidAt.Load()) > s.loop.Now()+timeSaved {
+		return false
+	}
+	select {
+	case s.places <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // leave gives up a place, and charges for the time since its event began to run.
 func (s *source) leave(began time.Duration) {
 	if s.metered {

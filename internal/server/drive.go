@@ -6,15 +6,16 @@ import (
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
-// however little it covers. So the more frames the last one answered, the longer
-// the next one waits: a lone client is served at once, and a crowd in batches.
+// however little it covers. So a lone client is served at once, and a crowd in beats:
+// the server sleeps, reads all that has come, and answers it under one seal.
 const (
-	sealGapPerFrame = 2 * time.Millisecond
-	maxSealGap      = 6 * time.Millisecond
-	loneFrames      = 3 // as many as a lone client causes between two seals
+	beat       = 6 * time.Millisecond
+	loneFrames = 3 // as many as a lone client causes between two seals
+	calmBeats  = 8 // in a row with no more than that, and the beats stop
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
@@ -39,11 +40,13 @@ type driver struct {
 	synced  chan error
 	syncing bool
 
-	sealAt, sealedAt time.Duration
+	sealedAt         time.Duration
 	tickAt, tickedAt time.Duration
 	unauditedSince   time.Duration // 0 if the audit has caught up
 	handled          int           // events since the last seal
-	answering        int           // those of them that are not mere pings and the like
+	answering        int           // frames among them that call for an answer
+	beatsLeft        int           // 0 while each frame is answered at once
+	beaten           bool          // a beat has come since the last seal
 
 	room int // for the next seal's requests
 	owed int // by which earlier seals exceeded theirs
@@ -84,17 +87,20 @@ func (d *driver) drive(ctx context.Context) error {
 			d.core.Tick()
 			d.mayAudit()
 		}
-		wakeAt, knock := d.tickAt, d.loop.Knock()
-		if d.syncing {
+		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
+		switch due := d.beatsLeft == 0 || d.beaten; {
+		case !due: // the next beat will do for all three
+			wakeAt, knock, synced = wakeAt+beat, nil, nil
+		case d.syncing:
 			knock = nil
-		} else if !d.core.Idle() || d.loop.Waiting() {
-			if d.sealDue(now) {
-				if err := d.seal(now); err != nil {
-					return err
-				}
-				continue
+		case d.core.Idle() && !d.loop.Waiting():
+			d.keepTime(0)
+		case d.auditLate(now) && now < d.sealedAt+auditFirst:
+		default:
+			if err := d.seal(now); err != nil {
+				return err
 			}
-			wakeAt, knock = min(wakeAt, d.sealAt), nil
+			continue
 		}
 		if d.unauditedSince != 0 {
 			if !d.core.Audit() {
@@ -106,7 +112,7 @@ func (d *driver) drive(ctx context.Context) error {
 		select {
 		case e := <-d.events():
 			d.handle(e)
-		case err := <-d.synced:
+		case err := <-synced:
 			if err := d.endSync(err); err != nil {
 				return err
 			}
@@ -133,13 +139,33 @@ func (d *driver) events() <-chan loop.Event {
 }
 
 func (d *driver) handle(e loop.Event) {
-	e.Run(d.core.Handle)
+	e.Run(d.handleFrame)
 	d.handled++
-	switch e.Frame.(type) {
-	case *frame.Ping, *frame.StatusAsk:
-	default:
-		d.answering++
+	if d.beaten = d.beaten || e.Beat; e.Call != nil {
 		d.stir()
+	}
+}
+
+func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
+	d.core.Handle(from, f)
+	switch f := f.(type) {
+	case *frame.Ping, *frame.StatusAsk:
+		return
+	case *frame.Parcel:
+		if f.CarriesEntry() {
+			d.answering++
+		}
+	}
+	d.stir()
+}
+
+// keepTime starts or stops the beats, by how many frames a seal has just answered.
+func (d *driver) keepTime(frames int) {
+	if d.beaten = false; frames > loneFrames {
+		d.beatsLeft = calmBeats
+		d.loop.SetBeat(beat)
+	} else if d.beatsLeft = max(0, d.beatsLeft-1); d.beatsLeft == 0 {
+		d.loop.SetBeat(0)
 	}
 }
 
@@ -159,15 +185,7 @@ func (d *driver) auditLate(now time.Duration) bool {
 	return d.unauditedSince != 0 && now-d.unauditedSince > auditFirst
 }
 
-func (d *driver) sealDue(now time.Duration) bool {
-	if d.auditLate(now) {
-		return now >= max(d.sealAt, d.sealedAt+auditFirst)
-	}
-	return now >= d.sealAt
-}
-
-// seal takes in as many requests as there is room for, hands the batch to dispatch, and
-// sets the earliest time for the next.
+// seal takes in as many requests as there is room for, and hands the batch to dispatch.
 func (d *driver) seal(now time.Duration) error {
 	room := d.room
 	if d.auditLate(now) {
@@ -177,16 +195,16 @@ func (d *driver) seal(now time.Duration) error {
 	if batches > 0 {
 		d.stir()
 	}
-	gap := min(maxSealGap, time.Duration(max(0, d.answering+batches-loneFrames))*sealGapPerFrame)
 	d.used, d.owed = max(d.used, weight), max(0, d.owed+weight-room)
 	if d.room < maxRoom && d.loop.Waiting() {
-		gap = maxSealGap // or less room would only mean more seals
+		batches += loneFrames + 1 // or less room would only mean more seals
 	}
+	d.keepTime(d.answering + batches)
 	batch, err := d.core.Seal()
 	if err == nil {
 		d.batches <- batch
 		d.sealedAt = d.loop.Now()
-		d.sealAt, d.syncing, d.handled, d.answering = now+gap, true, 0, 0
+		d.syncing, d.handled, d.answering = true, 0, 0
 	}
 	return err
 }

@@ -47,3 +47,15 @@ func WriteNow(fd uintptr, b []byte) (sent int) {
 	}
 	return int(t.n)
 }
+
+// ReadNow reads what has come to a socket. If nothing has, the error is syscall.EAGAIN.
+func ReadNow(fd uintptr, b []byte) (int, error) {
+	t := transfer{trap: syscall.SYS_READ, bytes: b}
+	switch t.attempt(fd); {
+	case t.errno != 0:
+		return 0, t.errno
+	case t.n == 0:
+		return 0, io.EOF
+	}
+	return int(t.n), nil
+}

@@ -37,12 +37,19 @@ type conn struct {
 	// sendOnly marks a server's connection to a server. It is read all the same,
 	// to learn of its end before a frame is lost to it.
 	sendOnly bool
+	queue    *queue // nil if nothing is ever sent on it
+
+	// These belong to whoever reads: the connection's goroutine, or a sweep.
+	in      *bufio.Reader
+	partial []byte // a frame that has begun to come, with room for the rest
+	loan    loan
 }
 
 // exchange reads and writes frames until the connection ends, and says why it
 // did. If idle is not zero, a connection unused for that long ends too.
 func (c *conn) exchange(q *queue, idle time.Duration) error {
 	var reader sync.WaitGroup
+	c.queue = q
 	reader.Go(func() { c.end(c.read()) })
 	q.writeTo(c)
 	c.end(c.write(q, idle))
@@ -122,42 +129,73 @@ func (c *conn) pack(batch []outgoing) error {
 
 func (c *conn) read() error {
 	// TLS holds a whole record already. This only spares a call per prefix byte.
-	r := bufio.NewReaderSize(c.tls, 512)
+	c.in = bufio.NewReaderSize(c.tls, 512)
 	for c.ctx.Err() == nil {
-		size, err := binary.ReadUvarint(r)
+		frame, err := c.nextFrame()
+		for ; err == nil && frame != nil; frame, err = c.lend() {
+			if c.lane == Bulk {
+				c.used.Store(true)
+			}
+			c.t.cfg.Receive(c.peer, c.lane, frame)
+		}
 		if err != nil {
 			return err
 		}
-		if c.sendOnly {
-			return errBackwards
-		}
-		if size > MaxFrame {
-			return fmt.Errorf("the peer announced a frame of %d bytes; the most is %d", size, MaxFrame)
-		}
-		frame, err := c.readFrame(r, int(size))
-		if err != nil {
-			return err
-		}
-		if c.lane == Bulk {
-			c.used.Store(true)
-		}
-		c.t.cfg.Receive(c.peer, c.lane, frame)
 	}
 	return nil
 }
 
-// readFrame lets a frame grow only in proportion to the bytes that have come.
-func (c *conn) readFrame(r io.Reader, size int) ([]byte, error) {
-	if size > firstStep {
-		if !c.account.reserve(size) {
-			return nil, errors.New("the peer has too many large frames in flight")
+// nextFrame reads a frame. After errNothing or errLarge it can be called again.
+func (c *conn) nextFrame() ([]byte, error) {
+	if c.partial == nil {
+		size, prefix, err := c.peekSize()
+		switch {
+		case err != nil:
+			return nil, err
+		case size > firstStep && c.socket.hurried:
+			return nil, errLarge
 		}
-		defer c.account.refund(size)
+		if _, _ = c.in.Discard(prefix); size > firstStep {
+			return c.largeFrame(size)
+		}
+		c.partial = make([]byte, 0, size)
 	}
+	n, err := io.ReadFull(c.in, c.partial[len(c.partial):cap(c.partial)])
+	frame := c.partial[:len(c.partial)+n]
+	if c.partial = frame; err != nil {
+		return nil, err
+	}
+	c.partial = nil
+	return frame, nil
+}
+
+// peekSize returns the size of the next frame, and that of the prefix that gives it.
+func (c *conn) peekSize() (size, prefix int, err error) {
+	for n := 1; ; n++ {
+		b, err := c.in.Peek(n)
+		switch size, prefix := binary.Uvarint(b); {
+		case err != nil:
+			return 0, 0, err
+		case c.sendOnly:
+			return 0, 0, errBackwards
+		case prefix < 0 || size > MaxFrame:
+			return 0, 0, fmt.Errorf("the peer announced a frame of more than %d bytes", MaxFrame)
+		case prefix > 0:
+			return int(size), prefix, nil
+		}
+	}
+}
+
+// largeFrame lets a frame grow only in proportion to the bytes that have come.
+func (c *conn) largeFrame(size int) ([]byte, error) {
+	if !c.account.reserve(size) {
+		return nil, errors.New("the peer has too many large frames in flight")
+	}
+	defer c.account.refund(size)
 	var frame []byte
 	for step := firstStep; ; step *= 4 {
 		longer := make([]byte, min(size, step))
-		if _, err := io.ReadFull(r, longer[copy(longer, frame):]); err != nil {
+		if _, err := io.ReadFull(c.in, longer[copy(longer, frame):]); err != nil {
 			return nil, err
 		}
 		if frame = longer; len(frame) == size {

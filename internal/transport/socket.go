@@ -27,6 +27,8 @@ type socket struct {
 	behind bool // the last read filled its buffer, so more is probably waiting
 	in     *[bufferSize]byte
 	unread []byte
+	// A sweep hurries the socket, which then never waits. It shuts writers out meanwhile.
+	hurried, drained bool
 
 	// TLS also writes from the reading goroutine: alerts and key updates.
 	mu      sync.Mutex
@@ -47,13 +49,13 @@ func newSocket(c net.Conn, stall time.Duration) *socket {
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.in == nil {
-		if !s.behind {
+		if !s.behind && !s.hurried {
 			n, err := s.Conn.Read(p)
 			s.behind = n == len(p)
 			return n, err
 		}
 		in := buffers.Get().(*[bufferSize]byte)
-		n, err := s.Conn.Read(in[:])
+		n, err := s.receive(in[:])
 		if n == 0 {
 			buffers.Put(in)
 			return 0, err
@@ -66,6 +68,18 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.in, s.unread = nil, nil
 	}
 	return n, nil
+}
+
+func (s *socket) receive(p []byte) (int, error) {
+	switch {
+	case !s.hurried:
+		return s.Conn.Read(p)
+	case s.drained: // asking again would nearly always be in vain
+		return 0, errNothing
+	}
+	n, err := readNow(s.raw, p)
+	s.drained = n < len(p)
+	return n, err
 }
 
 // cork holds writes back until uncork, or until the buffer is full.
@@ -112,6 +126,9 @@ func (s *socket) uncork() error {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if s.hurried {
+		return 0, errHurried
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.out == nil {

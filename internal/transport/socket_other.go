@@ -11,3 +11,8 @@ import (
 func boundUnacknowledged(syscall.RawConn, time.Duration) {}
 
 func writeNow(syscall.RawConn, []byte) int { return 0 }
+
+// wakeAt fails, so that no connection is lent to sweeps.
+func wakeAt(syscall.RawConn, int) bool { return false }
+
+func readNow(syscall.RawConn, []byte) (int, error) { return 0, errNothing }

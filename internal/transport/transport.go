@@ -94,6 +94,7 @@ type Transport struct {
 	routesFile *routesFile                   // or nil
 	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
 	inbound    inbound
+	sweeps     sweeps
 	sent       counters
 
 	ctx      context.Context

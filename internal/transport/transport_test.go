@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
@@ -364,8 +365,8 @@ func TestBadLengths(t *testing.T) {
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	c := &conn{account: new(account)}
-	_, err := c.readFrame(strings.NewReader("a few bytes"), MaxFrame)
+	c := &conn{account: new(account), in: bufio.NewReader(strings.NewReader("a few bytes"))}
+	_, err := c.largeFrame(MaxFrame)
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > MaxFrame/16 || c.account.held.Load() != 0 {
 		t.Errorf("a claimed length cost %d bytes; error %v", spent, err)

@@ -1,0 +1,136 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A busy owner answers in batches, so it may as well hear in batches. At each beat
+// one goroutine reads all that has come, and checks its signatures together. It does
+// a bounded amount for each firm. The rest is left to the connections' own goroutines,
+// where it holds up nobody else.
+const (
+	bytesEach      = 512 << 10
+	signaturesEach = 128
+	// A bad signature spoils the batch, so its sender is kept out of beats for a while.
+	keptOutFor = 10 * time.Second
+)
+
+type beats struct {
+	every   atomic.Int64
+	changed chan struct{}
+	unrun   atomic.Bool // the owner has yet to run the last one
+
+	// These belong to the goroutine that beats.
+	batch   *chain.Batch
+	heard   []heard
+	spent   []spent // by firm
+	keptOut map[charter.ID]time.Duration
+}
+
+type heard struct {
+	waiter
+	bytes []byte
+	line  *line // in which room is reserved, if it is a server's batch of requests
+}
+
+type spent struct{ bytes, signatures int }
+
+// SetBeat has most frames come together, in an event with Beat set, once in every so
+// long. Such an event comes even if it is empty. With 0, frames come as they arrive.
+func (l *Loop) SetBeat(every time.Duration) {
+	if l.beats.every.Swap(int64(every)) != int64(every) {
+		select {
+		case l.beats.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (l *Loop) beat() {
+	defer l.net.EndSweeps()
+	b, timer, take, deliver := &l.beats, time.NewTimer(0), l.take, l.deliver
+	for last := l.Now(); ; {
+		if every := time.Duration(b.every.Load()); every == 0 {
+			timer.Stop()
+			l.net.EndSweeps()
+		} else {
+			timer.Reset(last + every - l.Now())
+		}
+		select {
+		case <-l.stop:
+			return
+		case <-b.changed:
+			last = l.Now()
+		case <-timer.C:
+			if last = l.Now(); !b.unrun.Load() {
+				clear(b.spent)
+				l.net.Sweep(take, deliver)
+			}
+		}
+	}
+}
+
+// take decodes a frame on the assumption that its signatures are good.
+func (l *Loop) take(from transport.Peer, bytes []byte) bool {
+	b, sender, now := &l.beats, l.Checker.Charter().Member(from.Member), l.Now()
+	spent, before := &b.spent[sender.Firm], b.batch.Len()
+	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
+		return false
+	}
+	f, err := frame.Decode(b.batch.Checker(), sender.ID, l.self.ID, bytes)
+	h := heard{waiter: waiter{Event: Event{From: from, Frame: f}, since: now}, bytes: bytes}
+	spent.signatures += b.batch.Len() - before
+	ok := err == nil && spent.signatures <= signaturesEach
+	if requests, is := f.(*frame.Requests); ok && l.self.Server && is {
+		h.weight = weight(len(requests.Calls), len(bytes))
+		h.line = l.lobby.reserve(sender.Firm, h.weight, now)
+		ok = h.line != nil
+	} else if ok && l.self.Server {
+		h.source = l.sourceOf(sender)
+		ok = h.source.enterNow()
+	}
+	if !ok {
+		b.batch.Truncate(before)
+		return false
+	}
+	b.heard = append(b.heard, h)
+	return true
+}
+
+// deliver checks the signatures that take assumed, before anything is acted on.
+func (l *Loop) deliver() {
+	b := &l.beats
+	good, events := b.batch.Verify(secret()), make([]Event, 0, len(b.heard))
+	for i := range b.heard {
+		h := &b.heard[i]
+		if !good {
+			l.decodeAgain(h)
+		}
+		switch {
+		case h.line != nil:
+			l.lobby.join(h.line, h.waiter)
+		case h.Frame != nil:
+			events = append(events, h.Event)
+		case h.source != nil:
+			<-h.source.places
+		}
+	}
+	clear(b.heard)
+	b.heard = b.heard[:0]
+	b.unrun.Store(true)
+	l.Post(Event{Beat: true, events: events, unrun: &b.unrun})
+}
+
+func (l *Loop) decodeAgain(h *heard) {
+	sender := l.Checker.Charter().Member(h.From.Member)
+	h.Frame = l.decode(sender, h.bytes)
+	if !frame.Sound(h.Frame) {
+		l.beats.keptOut[sender.ID] = l.Now() + keptOutFor
+	}
+}

@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Waking a thread for a frame costs more than most frames do, and an owner that
+// works in batches gains nothing by hearing of one early. So a busy Fast connection
+// is lent to whoever calls Sweep, and the kernel wakes nobody for it meanwhile. It
+// goes back to its own goroutine for anything that may wait or take long.
+const (
+	maxSwept    = 256 << 10 // bytes from one connection in one sweep
+	maxLentEach = 4         // connections of one member
+	idleSweeps  = 16        // that find nothing, before a connection goes back
+)
+
+var (
+	// TLS takes a deadline for an error that leaves the connection sound.
+	errNothing = os.ErrDeadlineExceeded
+	errLarge   = errors.New("a frame is too large for a sweep")
+	errHurried = errors.New("the peer's TLS called for an answer during a sweep")
+)
+
+type sweeps struct {
+	open atomic.Bool // changed under mu
+	mu   sync.Mutex
+	lent []*conn
+
+	round []*conn // the sweeper's own copy of lent
+}
+
+// A loan is a connection's state while it is lent.
+type loan struct {
+	back  chan struct{}
+	idle  int
+	frame []byte // for its own goroutine to deliver
+	err   error  // or to end with
+}
+
+// lend waits while sweeps read the connection, if any are wanted. It returns what
+// the last one left.
+func (c *conn) lend() (frame []byte, err error) {
+	s := &c.t.sweeps
+	if !s.open.Load() || c.lane != Fast || c.socket.behind || c.in.Buffered() > 0 || !s.admit(c) {
+		return nil, nil
+	}
+	<-c.loan.back
+	wakeAt(c.socket.raw, 1)
+	return c.loan.frame, c.loan.err
+}
+
+func (s *sweeps) admit(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	same := 0
+	for _, other := range s.lent {
+		if other.peer.Member == c.peer.Member {
+			same++
+		}
+	}
+	if !s.open.Load() || same == maxLentEach || !wakeAt(c.socket.raw, maxSwept/4) {
+		return false
+	}
+	c.loan, s.lent = loan{back: make(chan struct{})}, append(s.lent, c)
+	return true
+}
+
+// Sweep reads the frames that have come on busy connections, and never waits for a
+// peer. It offers each to take, and then calls deliver. A frame that is not taken goes
+// to Config.Receive after that, so a connection's frames keep their order. One goroutine
+// sweeps, every few milliseconds until it calls EndSweeps, which Close waits for.
+func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func()) {
+	s := &t.sweeps
+	s.mu.Lock()
+	s.open.Store(true)
+	s.round = append(s.round[:0], s.lent...)
+	s.mu.Unlock()
+	done := slices.DeleteFunc(s.round, func(c *conn) bool { return c.sweep(take) })
+	if deliver(); len(done) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lent = slices.DeleteFunc(s.lent, func(c *conn) bool { return slices.Contains(done, c) })
+	giveBack(done)
+}
+
+// EndSweeps gives every connection back to its own goroutine.
+func (t *Transport) EndSweeps() {
+	s := &t.sweeps
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open.Store(false)
+	giveBack(s.lent)
+	s.lent = nil
+}
+
+func giveBack(list []*conn) {
+	for _, c := range list {
+		close(c.loan.back)
+	}
+	clear(list)
+}
+
+// sweep reports whether the connection stays lent.
+func (c *conn) sweep(take func(Peer, []byte) bool) (stays bool) {
+	c.loan.idle++
+	c.socket.drained = false
+	for bytes := 0; bytes < maxSwept && c.ctx.Err() == nil; {
+		frame, err := c.frameNow()
+		switch {
+		case errors.Is(err, errNothing):
+			return c.loan.idle < idleSweeps
+		case errors.Is(err, errLarge) || err == nil && frame == nil:
+			return false
+		case err != nil || !take(c.peer, frame):
+			c.loan.frame, c.loan.err = frame, err
+			return false
+		}
+		c.loan.idle, bytes = 0, bytes+frameOverhead+len(frame)
+	}
+	return false
+}
+
+// frameNow is nextFrame with no waiting, or nothing if that cannot be promised. A peer
+// can make TLS write from within a read, which would wait for any write under way.
+func (c *conn) frameNow() ([]byte, error) {
+	if c.queue != nil {
+		if !c.queue.writing.TryLock() {
+			return nil, nil
+		}
+		defer c.queue.writing.Unlock()
+	}
+	c.socket.hurried = true
+	defer func() { c.socket.hurried = false }()
+	return c.nextFrame()
+}
