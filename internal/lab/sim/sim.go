@@ -4,7 +4,9 @@
 // their surroundings are simulated: clocks, chance, disks, spare processors and
 // the network. The seed picks a union and its weather (plan.go). Clients work
 // (load.go) while things go wrong (faults.go). Then everything is healed and the
-// promises are demanded (promises.go), by an observer that sees every frame and
+// promises are demanded (promises.go): every shard moves (progress.go), nobody
+// honest is suspected (trust.go), every receipt is compared (receipts.go) and no
+// write is lost (histories.go). The judge is an observer that sees every frame and
 // every disk and believes no witness (observer.go). In most seeds a firm or two
 // cheat (rogues.go, mischief.go), and an oracle that knows their every lie
 // (oracle.go) demands that each is caught (exposure.go). From the seed

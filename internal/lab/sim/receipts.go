@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// checkReceipts demands that every receipt that an honest server gave an honest
+// client is confirmed from both other seats, by whoever held them since.
+func (r *reckoning) checkReceipts(owed []int) {
+	for _, p := range r.seen.receipts {
+		server := r.member(p.stream.Server)
+		if server.rogue || len(p.confirmed) >= 2 {
+			continue
+		}
+		for _, id := range r.charter.Residents(p.stream.Shard, server.ID) {
+			m := r.member(id)
+			holders, shuffled := r.holdersSince(p, m)
+			switch {
+			case m.rogue || slices.Contains(p.confirmed, m):
+			case slices.ContainsFunc(holders, func(o *member) bool { return slices.Contains(p.confirmed, o) && (!shuffled || o.rogue) }):
+			case slices.ContainsFunc(holders, func(o *member) bool { return o.standing() == charter.Evicted || r.exposed(o) }):
+				r.exceptions["receipt confirmed from one seat: the client knew the other's holder as exposed or evicted"] = true
+			case server.standing() == charter.Evicted:
+				r.exceptions["receipt unconfirmed: its server was evicted first, which ends its audit"] = true
+			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
+			case owed[p.stream.Shard] > 0 && r.now-p.at > r.limits.Retention && r.mustWait(p.stream.Shard) != "":
+				r.exceptions["receipt unconfirmed: its retention ended while its shard waits"] = true
+			case r.standing[seat{server.ID, p.stream.Shard}]:
+				r.exceptions["receipt unconfirmed: a challenge stands over a lost disk"] = true
+			case r.now-p.at > r.limits.Retention && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
+				r.exceptions["receipt unconfirmed: its retention ended before the union had recovered"] = true
+			default:
+				r.lacks(compared, "%s has not confirmed position %d of %v, which %s was sent at %v", m, p.position, p.stream, p.client, p.at)
+			}
+		}
+	}
+}
+
+// holdersSince returns who has had a witness's seat, from the roster that a client
+// knew when it was given a receipt. If the witness or the receipt's server has had
+// another seat meanwhile, it returns the holders of all three.
+func (w *world) holdersSince(p *receipt, witness *member) (holders []*member, shuffled bool) {
+	shard := p.stream.Shard
+	seat, _ := w.charter.SeatOf(shard, witness.ID)
+	var all []*member
+	for version := p.roster.Waiver(); version <= uint64(w.charter.Version()); version++ {
+		for number := max(version<<32, p.roster.Number); ; number++ {
+			roster, known := w.charter.Numbered(shard, number)
+			if !known {
+				break
+			}
+			holders = append(holders, w.member(roster.Seats[seat]))
+			for i, id := range roster.Seats {
+				all = append(all, w.member(id))
+				shuffled = shuffled || id == p.stream.Server && i != p.seat || id == witness.ID && i != seat
+			}
+		}
+	}
+	if shuffled {
+		return all, true
+	}
+	return holders, false
+}
