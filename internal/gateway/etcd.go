@@ -1,19 +1,17 @@
 package gateway
 
 import (
-	"context"
 	"encoding/binary"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/gateway/unary"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -22,38 +20,53 @@ const (
 	// somewhat too large is refused in our words and not in gRPC's.
 	maxMessage = 8 * replica.MaxValue
 	maxStreams = 4096 // calls under way on one connection
-	workers    = 128  // calls beyond these get a goroutine of their own
 )
 
-// kv serves the part of etcd's KV service that concerns one key at a time.
-type kv struct {
-	pb.UnimplementedKVServer
-	*Gateway
+// An rpc is a call of the part of etcd's KV service that concerns one key at a time.
+type rpc struct {
+	call
+	*unary.Call
 }
 
-func (g *Gateway) etcdServer() *grpc.Server {
-	options := []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(maxMessage),
-		grpc.MaxConcurrentStreams(maxStreams),
-		grpc.ConnectionTimeout(headerTimeout),
-		// etcd's clients ping more often than gRPC tolerates by default.
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
-		// A new goroutine for each call would grow a new stack for each.
-		grpc.NumStreamWorkers(workers),
-		// Windows that size themselves cost a ping and its answer for every burst of calls.
-		grpc.StaticStreamWindowSize(2 * replica.MaxValue),
-		grpc.StaticConnWindowSize(maxMessage),
-		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			method, _ := grpc.MethodFromServerStream(stream)
-			return unsupported(method, "it offers Range, Put, DeleteRange and Txn, on one key at a time")
-		}),
+func (g *Gateway) etcdServer() *unary.Server {
+	s := &unary.Server{
+		Methods: map[string]func(*unary.Call){
+			pb.KV_Range_FullMethodName:       method(g, (*rpc).get),
+			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
+			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
+			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
+		},
+		Unknown: unknownMethod, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
 	}
 	if g.cfg.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(g.cfg.TLS)))
+		s.Credentials = credentials.NewTLS(g.cfg.TLS)
 	}
-	s := grpc.NewServer(options...)
-	pb.RegisterKVServer(s, kv{Gateway: g})
 	return s
+}
+
+// method decodes a request for serve, which either refuses it or sees that the call ends.
+func method[T any, Request interface {
+	*T
+	proto.Message
+}](g *Gateway, serve func(*rpc, Request) error) func(*unary.Call) {
+	return func(c *unary.Call) {
+		q := Request(new(T))
+		if err := proto.Unmarshal(c.Request, q); err != nil {
+			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
+		} else if err := serve(&rpc{call{g, etcdDoor, c, g.deadlineFor(c.Deadline)}, c}, q); err != nil {
+			c.End(nil, err)
+		}
+	}
+}
+
+func unknownMethod(path string) error {
+	switch path {
+	case pb.KV_RangeStream_FullMethodName:
+		return unsupported("RangeStream", "use Range, on one key")
+	case pb.KV_Compact_FullMethodName:
+		return unsupported("Compact", "old revisions are not kept, so there is no need for it")
+	}
+	return unsupported(path, "it offers Range, Put, DeleteRange and Txn, on one key at a time")
 }
 
 func unsupported(what, instead string) error {
@@ -72,32 +85,30 @@ var codeOf = map[Outcome]codes.Code{
 	Invalid: codes.InvalidArgument, Denied: codes.PermissionDenied, Refused: codes.Unavailable, Unknown: codes.Unknown,
 }
 
-// rpc is do, with gRPC's errors.
-func (c call) rpc(op client.Op) (*client.Result, error) {
-	result, problem := c.do(op)
-	if problem != nil {
-		return nil, status.Error(codeOf[problem.Outcome], problem.Reason)
-	}
-	return result, nil
+// perform starts an operation. A problem ends the call, and a result is left to then.
+func (r *rpc) perform(op client.Op, then func(*client.Result)) {
+	r.start(op, func(result *client.Result, problem *Problem) {
+		if problem != nil {
+			r.End(nil, status.Error(codeOf[problem.Outcome], problem.Reason))
+		} else {
+			then(result)
+		}
+	})
 }
 
-func (s kv) header(result *client.Result) *pb.ResponseHeader {
-	union := s.cfg.Charter.Union()
-	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(s.self.ID), Revision: int64(result.Index)}
+func (g *Gateway) header(result *client.Result) *pb.ResponseHeader {
+	union := g.cfg.Charter.Union()
+	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(result.Index)}
 }
 
-// Range reads one key. Limits and orders cannot change the answer, and a
+// get reads one key. Limits and orders cannot change the answer, and a
 // serializable read is served as a linearizable one.
-func (s kv) Range(ctx context.Context, q *pb.RangeRequest) (*pb.RangeResponse, error) {
+func (r *rpc) get(q *pb.RangeRequest) error {
 	op, err := getOp(q)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.perform(op, func(result *client.Result) { r.End(r.got(q, result), nil) })
 	}
-	result, err := s.begin(ctx, etcdDoor).rpc(op)
-	if err != nil {
-		return nil, err
-	}
-	return s.got(q, result), nil
+	return err
 }
 
 func getOp(q *pb.RangeRequest) (op client.Op, err error) {
@@ -112,8 +123,8 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	return client.Op{Kind: client.Get, Key: q.Key}, err
 }
 
-func (s kv) got(q *pb.RangeRequest, result *client.Result) *pb.RangeResponse {
-	response := &pb.RangeResponse{Header: s.header(result)}
+func (g *Gateway) got(q *pb.RangeRequest, result *client.Result) *pb.RangeResponse {
+	response := &pb.RangeResponse{Header: g.header(result)}
 	if !result.Found {
 		return response
 	}
@@ -127,17 +138,12 @@ func (s kv) got(q *pb.RangeRequest, result *client.Result) *pb.RangeResponse {
 	return response
 }
 
-// Put writes one key.
-func (s kv) Put(ctx context.Context, q *pb.PutRequest) (*pb.PutResponse, error) {
+func (r *rpc) put(q *pb.PutRequest) error {
 	op, err := putOp(q)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.perform(op, func(result *client.Result) { r.End(&pb.PutResponse{Header: r.header(result)}, nil) })
 	}
-	result, err := s.begin(ctx, etcdDoor).rpc(op)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.PutResponse{Header: s.header(result)}, nil
+	return err
 }
 
 func putOp(q *pb.PutRequest) (op client.Op, err error) {
@@ -152,17 +158,12 @@ func putOp(q *pb.PutRequest) (op client.Op, err error) {
 	return client.Op{Kind: client.Put, Key: q.Key, Value: q.Value}, err
 }
 
-// DeleteRange deletes one key.
-func (s kv) DeleteRange(ctx context.Context, q *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+func (r *rpc) delete(q *pb.DeleteRangeRequest) error {
 	op, err := deleteOp(q)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.perform(op, func(result *client.Result) { r.End(r.deleted(result), nil) })
 	}
-	result, err := s.begin(ctx, etcdDoor).rpc(op)
-	if err != nil {
-		return nil, err
-	}
-	return s.deleted(result), nil
+	return err
 }
 
 func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
@@ -175,20 +176,10 @@ func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
 	return client.Op{Kind: client.Delete, Key: q.Key}, err
 }
 
-func (s kv) deleted(result *client.Result) *pb.DeleteRangeResponse {
-	response := &pb.DeleteRangeResponse{Header: s.header(result)}
+func (g *Gateway) deleted(result *client.Result) *pb.DeleteRangeResponse {
+	response := &pb.DeleteRangeResponse{Header: g.header(result)}
 	if result.Found {
 		response.Deleted = 1
 	}
 	return response
-}
-
-// RangeStream is refused.
-func (kv) RangeStream(*pb.RangeRequest, grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {
-	return unsupported("RangeStream", "use Range, on one key")
-}
-
-// Compact is refused.
-func (kv) Compact(context.Context, *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	return nil, unsupported("Compact", "old revisions are not kept, so there is no need for it")
 }

@@ -19,8 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/keys"
@@ -115,9 +113,12 @@ func (g *Gateway) HTTPAddress() string { return g.http.Addr().String() }
 // the gateway.
 func (g *Gateway) Run(ctx context.Context) error {
 	g.look()
-	rpc, web := g.etcdServer(), g.httpServer()
+	// A write that was cut off would leave its caller not knowing the outcome, so
+	// each gets its full time.
+	web, patience := g.httpServer(), g.cfg.Timeout+time.Second
+	ctx, shut := context.WithCancel(ctx)
 	stopped := make(chan error, 2)
-	go func() { stopped <- rpc.Serve(gatheringListener{g.etcd, &g.underWay}) }()
+	go func() { stopped <- g.etcdServer().Serve(ctx, gatheringListener{g.etcd, &g.underWay}, patience) }()
 	go func() {
 		if web.TLSConfig != nil {
 			stopped <- web.ServeTLS(g.http, "", "")
@@ -138,26 +139,18 @@ func (g *Gateway) Run(ctx context.Context) error {
 			running--
 		}
 	}
-	drain(rpc, web, g.cfg.Timeout+time.Second)
+	shut()
+	drain(web, patience)
 	for range running {
 		<-stopped //nolint:errcheck // it only says that the door was shut
 	}
 	return errors.Join(err, g.client.Close())
 }
 
-// drain shuts both doors at once. A write that was cut off would leave its
-// caller not knowing the outcome, so each gets its full time.
-func drain(rpc *grpc.Server, web *http.Server, patience time.Duration) {
+func drain(web *http.Server, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	defer context.AfterFunc(ctx, rpc.Stop)()
-	shut := make(chan struct{})
-	go func() {
-		defer close(shut)
-		if web.Shutdown(ctx) != nil {
-			_ = web.Close() // it can only say that the listener is closed already
-		}
-	}()
-	rpc.GracefulStop()
-	<-shut
+	if web.Shutdown(ctx) != nil {
+		_ = web.Close() // it can only say that the listener is closed already
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -56,75 +55,82 @@ const (
 type call struct {
 	*Gateway
 	door     door
-	gone     <-chan struct{} // closed when the caller has given up
+	caller   interface{ Gone() bool }
 	deadline time.Time
 }
 
-// begin bounds a call. It ends a little before the caller would give up, so that the
-// caller hears whether a write was refused or is in doubt. The client keeps that
-// time for all its operations with one ticker, so a call needs no timer.
-func (g *Gateway) begin(ctx context.Context, door door) call {
+// An ending is told how an operation ended. A conflict or an absent key is a result,
+// with a receipt, and no problem. It runs on the client's goroutine, and must not wait.
+type ending func(*client.Result, *Problem)
+
+// deadlineFor bounds a call whose caller gives up at a time, unless that is zero. It
+// ends a little sooner, so that the caller hears whether a write was refused or is in
+// doubt. The client keeps that time with one ticker, so a call needs no timer.
+func (g *Gateway) deadlineFor(givesUp time.Time) time.Time {
 	now, timeout := time.Now(), g.cfg.Timeout
-	if deadline, ok := ctx.Deadline(); ok {
-		left := deadline.Sub(now)
+	if !givesUp.IsZero() {
+		left := givesUp.Sub(now)
 		timeout = min(timeout, left-min(left/10, 250*time.Millisecond))
 	}
-	return call{g, door, ctx.Done(), now.Add(timeout - min(timeout/4, 2*session.TickEvery))}
+	return now.Add(timeout - min(timeout/4, 2*session.TickEvery))
 }
 
-// do carries out one operation, whose bytes the caller must not change afterwards.
-// A conflict or an absent key is a result, with a receipt, and no problem.
-func (c call) do(op client.Op) (result *client.Result, problem *Problem) {
-	start := time.Now()
-	if problem = check(op); problem == nil {
-		problem = c.probe(op)
+// start begins one operation, whose bytes must not change afterwards.
+func (c *call) start(op client.Op, then ending) {
+	began := time.Now()
+	end := func(result *client.Result, problem *Problem) {
+		took := time.Since(began)
+		c.metrics.observe(c.door, op.Kind, outcomeOf(op.Kind, result, problem), took)
+		c.history.observe(op.Kind, problem, took)
+		then(result, problem)
 	}
-	if problem == nil {
-		result, problem = c.send(op)
+	switch problem := check(op); {
+	case problem != nil:
+		end(nil, problem)
+	case op.Kind != client.Get && !c.seemsQuorate(op.Key):
+		c.probe(op, end)
+	default:
+		c.send(op, end)
 	}
-	took := time.Since(start)
-	c.metrics.observe(c.door, op.Kind, outcomeOf(op, result, problem), took)
-	c.history.observe(op.Kind, problem, took)
-	return result, problem
 }
 
-// A waiter carries an operation's end from the client's goroutine to the caller's.
-type waiter struct {
-	ended  chan struct{}
-	end    func(*client.Result, error)
-	result *client.Result
-	err    error
-}
-
-var waiters = sync.Pool{New: func() any {
-	w := &waiter{ended: make(chan struct{}, 1)}
-	w.end = func(result *client.Result, err error) {
-		w.result, w.err = result, err
-		w.ended <- struct{}{}
-	}
-	return w
-}}
-
-func (c call) send(op client.Op) (*client.Result, *Problem) {
-	timeout := time.Until(c.deadline)
-	if timeout <= 0 {
-		return nil, explain(op, fmt.Errorf("%w (its time ran out before it was sent)", client.ErrRefused))
+func (c *call) send(op client.Op, then ending) {
+	kind, timeout := op.Kind, time.Until(c.deadline)
+	if timeout <= 0 || c.caller.Gone() {
+		then(nil, explain(kind, fmt.Errorf("%w (its time ran out before it was sent)", client.ErrRefused)))
+		return
 	}
 	c.underWay.Add(1)
-	defer c.underWay.Add(-1)
-	w := waiters.Get().(*waiter)
-	c.client.Start(op, timeout, w.end)
+	c.client.Start(op, timeout, func(result *client.Result, err error) {
+		if c.underWay.Add(-1); err != nil {
+			then(nil, explain(kind, err))
+		} else {
+			then(result, nil)
+		}
+	})
+}
+
+// webCaller is whoever sent an HTTP request.
+type webCaller struct{ context.Context }
+
+func (w webCaller) Gone() bool { return w.Err() != nil }
+
+// do carries out an operation for the HTTP door, and waits for it.
+func (g *Gateway) do(ctx context.Context, op client.Op) (*client.Result, *Problem) {
+	var result *client.Result
+	ended := make(chan *Problem, 1)
+	givesUp, _ := ctx.Deadline()
+	c := &call{g, httpDoor, webCaller{ctx}, g.deadlineFor(givesUp)}
+	c.start(op, func(r *client.Result, problem *Problem) {
+		result = r
+		ended <- problem
+	})
 	select {
-	case <-w.ended:
-	case <-c.gone: // the client still holds w, so it is not reused
-		return nil, explain(op, errors.New("outcome unknown: the caller gave up"))
+	case problem := <-ended:
+		return result, problem
+	case <-ctx.Done():
+		return nil, explain(op.Kind, errors.New("outcome unknown: the caller gave up"))
 	}
-	result, err := w.result, w.err
-	w.result, w.err = nil, nil
-	if waiters.Put(w); err != nil {
-		return nil, explain(op, err)
-	}
-	return result, nil
 }
 
 func check(op client.Op) *Problem {
@@ -140,25 +146,25 @@ func check(op client.Op) *Problem {
 }
 
 // explain calls a write refused only when the client is certain of it.
-func explain(op client.Op, err error) *Problem {
+func explain(kind client.Kind, err error) *Problem {
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		return &Problem{Invalid, err.Error()}
 	case errors.Is(err, client.ErrDenied):
 		return &Problem{Denied, err.Error()}
-	case errors.Is(err, client.ErrRefused) || op.Kind == client.Get:
+	case errors.Is(err, client.ErrRefused) || kind == client.Get:
 		return &Problem{Refused, fmt.Sprintf("%v; it is safe to send again", err)}
 	}
 	return &Problem{Unknown, fmt.Sprintf("%v; repeat it only with a condition on the key's revision", err)}
 }
 
-func outcomeOf(op client.Op, result *client.Result, problem *Problem) Outcome {
+func outcomeOf(kind client.Kind, result *client.Result, problem *Problem) Outcome {
 	switch {
 	case problem != nil:
 		return problem.Outcome
 	case result.Conflict:
 		return Conflict
-	case !result.Found && op.Kind != client.Put:
+	case !result.Found && kind != client.Put:
 		return Absent
 	}
 	return OK

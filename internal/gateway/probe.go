@@ -6,25 +6,27 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// probe holds a write back until its key can be read, if its shard seems to lack
-// a quorum. A write that is sent into an outage stays in doubt, but one that was
-// never sent can be refused. Seeming wrongly costs one read.
-func (c call) probe(op client.Op) *Problem {
-	if op.Kind == client.Get {
-		return nil
-	}
-	terms, seen, answering := c.charter(), *c.seen.Load(), 0
-	for _, id := range terms.Seats(terms.ShardOf(wire.Sum(op.Key))) {
+// seemsQuorate reports whether most of a key's shard answered at the last look.
+func (g *Gateway) seemsQuorate(key []byte) bool {
+	terms, seen, answering := g.charter(), *g.seen.Load(), 0
+	for _, id := range terms.Seats(terms.ShardOf(wire.Sum(key))) {
 		if seen[id].reachable {
 			answering++
 		}
 	}
-	if answering > charter.Seats/2 {
-		return nil
-	}
-	// A client that may write a key but not read it cannot tell, and has to try.
-	if _, problem := c.send(client.Op{Kind: client.Get, Key: op.Key}); problem != nil && problem.Outcome != Denied {
-		return problem
-	}
-	return nil
+	return answering > charter.Seats/2
+}
+
+// probe holds a write back until its key can be read. A write that is sent into an
+// outage stays in doubt, but one that was never sent can be refused. Suspecting an
+// outage wrongly costs one read.
+func (c *call) probe(write client.Op, then ending) {
+	c.send(client.Op{Kind: client.Get, Key: write.Key}, func(_ *client.Result, problem *Problem) {
+		// A client that may write a key but not read it cannot tell, and has to try.
+		if problem != nil && problem.Outcome != Denied {
+			then(nil, problem)
+		} else {
+			c.send(write, then)
+		}
+	})
 }

@@ -46,7 +46,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	if op.Kind == client.Get {
 		op.If, op.Expect = false, 0
 	}
-	result, problem := g.begin(r.Context(), httpDoor).do(op)
+	result, problem := g.do(r.Context(), op)
 	if problem != nil {
 		sendProblem(w, problem)
 		return

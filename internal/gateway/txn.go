@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -17,43 +16,52 @@ const maxSwaps = 64
 
 const txnShape = "send one comparison (mod revision = N, or create revision or version = 0), one put or delete on success, and at most one get on failure, all on one key"
 
-// Txn is a conditional write, and then a get if the condition did not hold.
+// txn is a conditional write, and then a get if the condition did not hold.
 //
 // Those are two operations, yet must seem one. A write that conflicts changes
 // nothing, so the Txn can be said to happen at the get, provided that the
 // comparison is false there too. If it is true there, the write is tried again.
-func (s kv) Txn(ctx context.Context, q *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (r *rpc) txn(q *pb.TxnRequest) error {
 	write, orGet, err := parseTxn(q)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.swap(write, orGet, maxSwaps)
 	}
-	call := s.begin(ctx, etcdDoor)
-	for range maxSwaps {
-		result, err := call.rpc(write)
-		switch {
-		case err != nil:
-			return nil, err
-		case !result.Conflict:
-			return &pb.TxnResponse{Header: s.header(result), Succeeded: true, Responses: []*pb.ResponseOp{s.wrote(write, result)}}, nil
-		case orGet == nil:
-			return &pb.TxnResponse{Header: s.header(result)}, nil
-		}
-		if result, err = call.rpc(client.Op{Kind: client.Get, Key: write.Key}); err != nil {
-			return nil, err
-		}
-		if result.Revision != write.Expect {
-			got := &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: s.got(orGet, result)}}
-			return &pb.TxnResponse{Header: s.header(result), Responses: []*pb.ResponseOp{got}}, nil
-		}
-	}
-	return nil, status.Error(codes.Unavailable, "refused, with no effect (other writers kept creating and deleting the key); it is safe to send again")
+	return err
 }
 
-func (s kv) wrote(write client.Op, result *client.Result) *pb.ResponseOp {
-	if write.Kind == client.Delete {
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: s.deleted(result)}}
+var errContended = status.Error(codes.Unavailable, "refused, with no effect (other writers kept creating and deleting the key); it is safe to send again")
+
+func (r *rpc) swap(write client.Op, orGet *pb.RangeRequest, tries int) {
+	respond := func(result *client.Result, succeeded bool, responses ...*pb.ResponseOp) {
+		r.End(&pb.TxnResponse{Header: r.header(result), Succeeded: succeeded, Responses: responses}, nil)
 	}
-	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: s.header(result)}}}
+	looked := func(result *client.Result) {
+		switch {
+		case result.Revision != write.Expect:
+			respond(result, false, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: r.got(orGet, result)}})
+		case tries > 1:
+			r.swap(write, orGet, tries-1)
+		default:
+			r.End(nil, errContended)
+		}
+	}
+	r.perform(write, func(result *client.Result) {
+		switch {
+		case !result.Conflict:
+			respond(result, true, r.wrote(write, result))
+		case orGet == nil:
+			respond(result, false)
+		default:
+			r.perform(client.Op{Kind: client.Get, Key: write.Key}, looked)
+		}
+	})
+}
+
+func (g *Gateway) wrote(write client.Op, result *client.Result) *pb.ResponseOp {
+	if write.Kind == client.Delete {
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: g.deleted(result)}}
+	}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: g.header(result)}}}
 }
 
 // parseTxn returns a Txn's conditional write, and its get if it has one.

@@ -1,0 +1,241 @@
+package unary
+
+import (
+	"encoding/binary"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// prefixSize is of what goes before a message: whether it is compressed, and its length.
+const prefixSize = 5
+
+var (
+	errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlow     = http2.ConnectionError(http2.ErrCodeFlowControl)
+	errCalm     = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+)
+
+// reader is the part of a connection that only its reading goroutine touches.
+type reader struct {
+	from     *http2.Framer
+	decoder  *hpack.Decoder
+	heading  heading
+	received int // bytes of the connection's window that have not been given back
+}
+
+// A heading is what matters of the block of headers that is being read.
+type heading struct {
+	bytes                              int
+	endsStream                         bool
+	method, path, contentType, timeout string
+}
+
+func (h *heading) note(f hpack.HeaderField) {
+	switch f.Name {
+	case ":method":
+		h.method = f.Value
+	case ":path":
+		h.path = f.Value
+	case "content-type":
+		h.contentType = f.Value
+	case "grpc-timeout":
+		h.timeout = f.Value
+	}
+}
+
+// read acts on frames until the connection fails.
+func (c *conn) read() error {
+	for {
+		f, err := c.from.ReadFrame()
+		if errors.Is(err, http2.ErrFrameTooLarge) {
+			return http2.ConnectionError(http2.ErrCodeFrameSize)
+		} else if bad, ok := errors.AsType[http2.StreamError](err); ok {
+			return http2.ConnectionError(bad.Code) // its headers may be lost to the decoder
+		} else if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		whole, err := c.act(f)
+		if c.out.Len() > maxUnsent {
+			err = errCalm // it asks for answers, and does not read them
+		} else if c.out.Len() > 0 || c.draining {
+			c.signal()
+		}
+		c.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		if whole != nil {
+			whole.handle(whole)
+		}
+	}
+}
+
+// act returns the call whose request a frame completes, if any.
+func (c *conn) act(f http2.Frame) (whole *Call, err error) {
+	call := c.open[f.Header().StreamID]
+	switch f := f.(type) {
+	case *http2.HeadersFrame:
+		c.heading = heading{endsStream: f.StreamEnded()}
+		return nil, c.headers(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.ContinuationFrame: // the Framer has checked that it follows its HEADERS
+		return nil, c.headers(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.DataFrame:
+		if c.received += int(f.Length); c.received >= connWindow/4 {
+			_ = c.to.WriteWindowUpdate(0, uint32(c.received))
+			c.received = 0
+		}
+		if call != nil {
+			return c.data(call, f)
+		}
+	case *http2.RSTStreamFrame:
+		if call != nil {
+			c.forget(call)
+		}
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 {
+			return nil, c.widen(&c.window, int64(f.Increment))
+		} else if call != nil {
+			return nil, c.widen(&call.window, int64(f.Increment))
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			return nil, c.settings(f)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			_ = c.to.WritePing(true, f.Data)
+		}
+	case *http2.PushPromiseFrame:
+		return nil, errProtocol
+	}
+	return nil, nil
+}
+
+func (c *conn) widen(window *int64, by int64) error {
+	if *window += by; *window > maxWindow {
+		return errFlow
+	}
+	if len(c.unsent) > 0 {
+		c.signal()
+	}
+	return nil
+}
+
+func (c *conn) settings(f *http2.SettingsFrame) error {
+	first := c.firstWindow
+	err := f.ForeachSetting(func(s http2.Setting) error {
+		switch s.ID {
+		case http2.SettingInitialWindowSize:
+			c.firstWindow = int64(s.Val)
+		case http2.SettingHeaderTableSize:
+			c.encoder.SetMaxDynamicTableSize(s.Val)
+		}
+		return s.Valid()
+	})
+	for _, call := range c.open {
+		if err == nil {
+			err = c.widen(&call.window, c.firstWindow-first)
+		}
+	}
+	if err == nil {
+		_ = c.to.WriteSettingsAck()
+	}
+	return err
+}
+
+// headers decodes part of a block. Even a stream that is refused changes the decoder's table.
+func (c *conn) headers(id uint32, part []byte, last bool) error {
+	if c.heading.bytes += len(part) + 1; c.heading.bytes > maxHeaders {
+		return errCalm
+	}
+	if _, err := c.decoder.Write(part); err != nil || last && c.decoder.Close() != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	switch {
+	case !last:
+	case id%2 == 0 || id <= c.last: // a request has no trailers
+		return errProtocol
+	case c.draining:
+	// Calls that were cancelled count until they end, or a caller could start any number.
+	case len(c.open) >= c.MaxCalls || c.handling >= 2*c.MaxCalls:
+		c.last = id
+		_ = c.to.WriteRSTStream(id, http2.ErrCodeRefusedStream)
+	default:
+		c.last = id
+		c.begin(id, &c.heading)
+	}
+	return nil
+}
+
+func (c *conn) begin(id uint32, h *heading) {
+	call := &Call{conn: c, id: id, handle: c.Methods[h.path], window: c.firstWindow, heardOut: h.endsStream}
+	c.open[id] = call
+	timeout, ok := parseTimeout(h.timeout)
+	switch {
+	case h.method != "POST" || !strings.HasPrefix(h.contentType, contentType):
+		c.header(":status", "415")
+		c.finish(call)
+	case call.handle == nil:
+		c.fail(call, c.Unknown(h.path[:min(len(h.path), maxReason)]))
+	case h.endsStream:
+		c.fail(call, errNotOne)
+	case ok:
+		call.Deadline = time.Now().Add(timeout)
+	case h.timeout != "":
+		c.fail(call, status.Error(codes.Internal, "grpc-timeout is malformed: send up to eight digits and a unit"))
+	}
+}
+
+var units = [256]time.Duration{'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond}
+
+func parseTimeout(text string) (timeout time.Duration, ok bool) {
+	const longest = 1 << 62
+	if len(text) < 2 || len(text) > 9 {
+		return 0, false
+	}
+	unit := units[text[len(text)-1]]
+	n, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	if err != nil || unit == 0 {
+		return 0, false
+	}
+	return min(time.Duration(n), longest/unit) * unit, true
+}
+
+var errNotOne = status.Error(codes.Internal, "the call does not hold exactly one request: send one whole message")
+
+// data takes in part of a request, which grows only as its bytes come.
+func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
+	if call.heardOut {
+		return nil, http2.ConnectionError(http2.ErrCodeStreamClosed)
+	}
+	body := f.Data()
+	if call.heardOut = f.StreamEnded(); call.Request != nil || !call.heardOut {
+		call.Request = append(call.Request, body...)
+		body = call.Request
+	}
+	var size int64
+	if len(body) >= prefixSize {
+		size = int64(binary.BigEndian.Uint32(body[1:]))
+	}
+	switch missing := prefixSize + size - int64(len(body)); {
+	case len(body) > 0 && body[0] != 0:
+		c.fail(call, status.Error(codes.Unimplemented, "the request is compressed: send it without compression"))
+	case size > int64(c.MaxRequest):
+		c.fail(call, status.Errorf(codes.ResourceExhausted, "the request has %d bytes and the limit is %d: send less", size, c.MaxRequest))
+	case missing < 0 || missing > 0 && call.heardOut:
+		c.fail(call, errNotOne)
+	case call.heardOut:
+		call.Request = body[prefixSize:]
+		c.handling++
+		return call, nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,158 @@
+package unary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	contentType = "application/grpc"
+	// writeSize is how much of the replies is gathered for one write.
+	writeSize = 128 << 10
+	maxUnsent = 8 * writeSize
+	// maxReason bytes of an error fit one frame, however they are escaped.
+	maxReason = frameSize / 4
+)
+
+// writer is what is on its way to the caller. The connection's lock guards it.
+type writer struct {
+	answered []*Call // whose replies are not begun
+	unsent   []*Call // whose replies are begun, and wait for room
+
+	window      int64 // bytes of all replies that the caller has room for
+	firstWindow int64 // and of a new stream's
+
+	to      *http2.Framer
+	out     bytes.Buffer // frames
+	encoder *hpack.Encoder
+	block   bytes.Buffer // headers for the next frame
+	encoded []byte       // scratch space
+}
+
+// write sends all that has gathered with one system call, until the connection ends.
+func (c *conn) write() {
+	var sending bytes.Buffer
+	for done := false; !done; {
+		c.mu.Lock()
+		more := c.compose()
+		done = c.ended || c.draining && len(c.open) == 0
+		sending, c.out = c.out, sending
+		c.mu.Unlock()
+		if _, err := sending.WriteTo(c.socket); err != nil {
+			_ = c.socket.Close() // which stops the reader
+			return
+		}
+		if !more && !done {
+			<-c.wake
+		}
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(linger))
+}
+
+// compose turns answers into frames, and reports whether it stopped for want of space.
+func (c *conn) compose() (more bool) {
+	c.unsent = slices.DeleteFunc(c.unsent, c.send)
+	begun := 0
+	for ; begun < len(c.answered) && c.out.Len() < writeSize; begun++ {
+		c.answer(c.answered[begun])
+	}
+	c.answered, c.handling = slices.Delete(c.answered, 0, begun), c.handling-begun
+	if cap(c.encoded) > writeSize {
+		c.encoded = nil
+	}
+	return c.out.Len() >= writeSize
+}
+
+func (c *conn) answer(call *Call) {
+	if call.Gone() {
+		return
+	}
+	if call.err != nil {
+		c.fail(call, call.err)
+		return
+	}
+	b, err := proto.MarshalOptions{}.MarshalAppend(append(c.encoded[:0], make([]byte, prefixSize)...), call.reply)
+	if err != nil {
+		c.fail(call, status.Errorf(codes.Internal, "the reply cannot be encoded: %v", err))
+		return
+	}
+	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-prefixSize))
+	c.encoded, call.unsent, call.reply = b, b, nil
+	c.beginReply()
+	c.writeBlock(call, false)
+	if !c.send(call) {
+		call.unsent, c.unsent = slices.Clone(call.unsent), append(c.unsent, call)
+	}
+}
+
+// send frames as much of a reply as there is room for, and reports whether it is done with.
+func (c *conn) send(call *Call) (done bool) {
+	for len(call.unsent) > 0 && !call.Gone() {
+		n := min(int64(len(call.unsent)), frameSize, call.window, c.window)
+		if n <= 0 || c.out.Len() >= writeSize {
+			return false
+		}
+		_ = c.to.WriteData(call.id, false, call.unsent[:n])
+		call.unsent, call.window, c.window = call.unsent[n:], call.window-n, c.window-n
+	}
+	if !call.Gone() {
+		c.header("grpc-status", "0")
+		c.finish(call)
+	}
+	return true
+}
+
+// fail ends a call whose reply has not begun.
+func (c *conn) fail(call *Call, err error) {
+	s := status.Convert(err)
+	c.beginReply()
+	c.header("grpc-status", strconv.Itoa(int(s.Code())))
+	c.header("grpc-message", escape(s.Message()))
+	c.finish(call)
+}
+
+func (c *conn) beginReply() {
+	c.header(":status", "200")
+	c.header("content-type", contentType)
+}
+
+func (c *conn) header(name, value string) {
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
+}
+
+func (c *conn) writeBlock(call *Call, last bool) {
+	_ = c.to.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: last})
+	c.block.Reset()
+}
+
+// finish sends a call's last headers, and stops a caller that is still sending.
+func (c *conn) finish(call *Call) {
+	if c.writeBlock(call, true); !call.heardOut {
+		_ = c.to.WriteRSTStream(call.id, http2.ErrCodeNo)
+	}
+	c.forget(call)
+}
+
+// escape writes a reason as gRPC's header demands.
+func escape(reason string) string {
+	var b strings.Builder
+	for _, c := range []byte(reason[:min(len(reason), maxReason)]) {
+		if c < ' ' || c > '~' || c == '%' {
+			fmt.Fprintf(&b, "%%%02X", c)
+		} else {
+			b.WriteByte(c)
+		}
+	}
+	return b.String()
+}
