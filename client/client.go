@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -47,6 +48,8 @@ type Client struct {
 
 	// These belong to the client's goroutine.
 	session *session.Session
+	flushAt time.Duration
+	spare   []started
 	missed  int // receipts given up, as far as Confirm has said
 	waiters []func() (done bool)
 }
@@ -58,10 +61,10 @@ type started struct {
 }
 
 // A batch of requests costs a signature here, and a verification at every replica
-// that its writes reach. So the more operations the last one started, the longer
-// the next one waits.
+// that its writes reach. So the more operations are under way, the longer the next
+// batch waits. A lone caller's never does.
 const (
-	flushGapPerOp = 300 * time.Microsecond
+	flushGapPerOp = 150 * time.Microsecond
 	maxFlushGap   = 3 * time.Millisecond
 )
 
@@ -153,18 +156,21 @@ func (c *Client) run() {
 	defer close(c.stopped)
 	ticker, timer := time.NewTicker(session.TickEvery), time.NewTimer(0)
 	defer ticker.Stop()
-	var flushAt time.Duration
-	var spare []started
 	for timed, woken := false, false; ; {
-		switch wait := flushAt - c.loop.Now(); {
+		switch wait := c.flushAt - c.loop.Now(); {
+		case len(c.loop.Events) == 0 && thrift.Doze(wait):
+			for range len(c.loop.Events) {
+				(<-c.loop.Events).Run(c.session.Handle)
+			}
+			c.flush()
+			signal(c.wake) // to doze again, and not wait for a packet
 		case timed || !woken && c.session.Idle():
 		case wait > 0:
 			timer.Reset(wait)
 			timed = true
 		default:
-			spare, woken = c.take(spare), false
-			c.loop.SendAll(c.session.Flush())
-			flushAt = c.loop.Now() + min(maxFlushGap, time.Duration(len(spare)-1)*flushGapPerOp)
+			c.flush()
+			woken = false
 		}
 		select {
 		case <-c.wake:
@@ -178,25 +184,38 @@ func (c *Client) run() {
 			c.checkWaiters()
 			c.dir.tick()
 		case <-c.stop:
-			c.take(nil)
+			c.take()
 			c.session.Abandon()
 			return
 		}
 	}
 }
 
-// take hands the session the operations that were started, and returns their
-// slice for reuse.
-func (c *Client) take(spare []started) []started {
+func (c *Client) flush() {
+	began := c.loop.Now()
+	c.take()
+	c.loop.SendAll(c.session.Flush())
+	c.flushAt = began + min(maxFlushGap, time.Duration(c.session.UnderWay()-1)*flushGapPerOp)
+}
+
+// take hands the session the operations that were started.
+func (c *Client) take() {
 	c.mu.Lock()
 	batch := c.started
-	c.started = spare[:0]
+	c.started = c.spare[:0]
 	c.mu.Unlock()
 	for _, s := range batch {
 		c.session.Start(s.op, s.timeout, s.done)
 	}
 	clear(batch)
-	return batch
+	c.spare = batch
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // Start begins an operation and returns at once. It retries for up to timeout,
@@ -221,10 +240,7 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) 
 	if err != nil {
 		done(nil, err)
 	} else if first {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		signal(c.wake)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // operations in batches anyway. So a busy gateway lets requests gather in the
 // socket for a moment. A few callers that each wait for their answer never wait for this.
 const (
-	busyFrom  = 8 // operations under way
+	busyFrom  = 800000 // operations under way
 	gatherFor = time.Millisecond
 )
 

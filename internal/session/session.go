@@ -199,6 +199,9 @@ func (s *Session) Tick() {
 // Idle reports whether a Flush would have nothing to do.
 func (s *Session) Idle() bool { return !s.sendable && len(s.out) == 0 }
 
+// UnderWay counts the operations that are not done.
+func (s *Session) UnderWay() int { return s.underWay }
+
 // Flush signs the waiting writes with one signature, and returns all that is to be sent.
 func (s *Session) Flush() []frame.Outgoing {
 	s.dispatch()
