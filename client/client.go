@@ -14,7 +14,6 @@ import (
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -45,10 +44,11 @@ type Client struct {
 	wake    chan struct{}
 	stop    chan struct{}
 	stopped chan struct{}
+	beat    chan struct{} // closed at the next beat; nil if there is to be none
 
 	// These belong to the client's goroutine.
 	session *session.Session
-	flushAt time.Duration
+	busyFor int // beats more; 0 while each operation is sent at once
 	spare   []started
 	missed  int // receipts given up, as far as Confirm has said
 	waiters []func() (done bool)
@@ -59,14 +59,6 @@ type started struct {
 	timeout time.Duration
 	done    func(*Result, error)
 }
-
-// A batch of requests costs a signature here, and a verification at every replica
-// that its writes reach. So the more operations are under way, the longer the next
-// batch waits. A lone caller's never does.
-const (
-	flushGapPerOp = 150 * time.Microsecond
-	maxFlushGap   = 3 * time.Millisecond
-)
 
 // maxStarted bounds the operations that wait for the client's goroutine.
 const maxStarted = 1 << 16
@@ -154,31 +146,19 @@ func (c *Client) Close() error {
 // run is the client's one goroutine, which owns the session.
 func (c *Client) run() {
 	defer close(c.stopped)
-	ticker, timer := time.NewTicker(session.TickEvery), time.NewTimer(0)
+	defer c.announceBeat(false)
+	ticker := time.NewTicker(session.TickEvery)
 	defer ticker.Stop()
-	for timed, woken := false, false; ; {
-		switch wait := c.flushAt - c.loop.Now(); {
-		case len(c.loop.Events) == 0 && thrift.Doze(wait):
-			for range len(c.loop.Events) {
-				(<-c.loop.Events).Run(c.session.Handle)
-			}
-			c.flush()
-			signal(c.wake) // to doze again, and not wait for a packet
-		case timed || !woken && c.session.Idle():
-		case wait > 0:
-			timer.Reset(wait)
-			timed = true
-		default:
-			c.flush()
-			woken = false
-		}
+	for handle := c.session.Handle; ; {
 		select {
 		case <-c.wake:
-			woken = true
+			c.take()
 		case e := <-c.loop.Events:
-			e.Run(c.session.Handle)
-		case <-timer.C:
-			timed = false
+			if e.Beat && c.busyFor > 0 {
+				c.runBeat(e)
+			} else {
+				e.Run(handle)
+			}
 		case <-ticker.C:
 			c.session.Tick()
 			c.checkWaiters()
@@ -188,14 +168,10 @@ func (c *Client) run() {
 			c.session.Abandon()
 			return
 		}
+		if c.busyFor == 0 && !c.session.Idle() {
+			c.flush()
+		}
 	}
-}
-
-func (c *Client) flush() {
-	began := c.loop.Now()
-	c.take()
-	c.loop.SendAll(c.session.Flush())
-	c.flushAt = began + min(maxFlushGap, time.Duration(c.session.UnderWay()-1)*flushGapPerOp)
 }
 
 // take hands the session the operations that were started.
@@ -233,7 +209,7 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) 
 			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
 		default:
 			c.started = append(c.started, started{op, timeout, done})
-			first = len(c.started) == 1
+			first = len(c.started) == 1 && c.beat == nil
 		}
 		c.mu.Unlock()
 	}

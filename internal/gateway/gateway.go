@@ -54,7 +54,6 @@ type Gateway struct {
 	metrics    *metrics
 	etcd, http net.Listener
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
-	underWay   atomic.Int64                         // operations
 	history    *history
 	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
 }
@@ -118,7 +117,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	web, patience := g.httpServer(), g.cfg.Timeout+time.Second
 	ctx, shut := context.WithCancel(ctx)
 	stopped := make(chan error, 2)
-	go func() { stopped <- g.etcdServer().Serve(ctx, gatheringListener{g.etcd, &g.underWay}, patience) }()
+	go func() { stopped <- g.etcdServer().Serve(ctx, gatheringListener{g.etcd, g.client}, patience) }()
 	go func() {
 		if web.TLSConfig != nil {
 			stopped <- web.ServeTLS(g.http, "", "")

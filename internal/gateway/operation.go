@@ -100,9 +100,8 @@ func (c *call) send(op client.Op, then ending) {
 		then(nil, explain(kind, fmt.Errorf("%w (its time ran out before it was sent)", client.ErrRefused)))
 		return
 	}
-	c.underWay.Add(1)
 	c.client.Start(op, timeout, func(result *client.Result, err error) {
-		if c.underWay.Add(-1); err != nil {
+		if err != nil {
 			then(nil, explain(kind, err))
 		} else {
 			then(result, nil)

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,8 +16,7 @@ const ballastBytes = 64 << 20
 
 var (
 	once    sync.Once
-	ballast []byte      //nolint:unused // it only has to be alive
-	single  atomic.Bool // Begin has left the process one processor
+	ballast []byte //nolint:unused // it only has to be alive
 )
 
 // Begin starts fitting the runtime, for as long as the process lives. GOMAXPROCS as
@@ -41,7 +39,6 @@ func follow() {
 		if f.next(float64(nowUsed-used)/float64(now.Sub(at)), waits.tooLong()) != procs {
 			runtime.GOMAXPROCS(f.procs)
 		}
-		single.Store(f.procs == 1)
 		used, at = nowUsed, now
 	}
 }

@@ -1,0 +1,68 @@
+package thrift
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+const (
+	// idleBeats in a row bring nothing, and a connection waits for its socket again.
+	idleBeats = 8
+	// hushedUpTo is how many bytes may come before the kernel wakes a thread after all.
+	hushedUpTo = 128 << 10
+)
+
+// Paced is [Conn] for a reader that gains nothing by hearing of bytes before the next
+// beat. next returns a channel that is closed then, which must be soon, or else nil.
+// Read does not wait for one while there is more to read, so it does not limit throughput.
+func Paced(c net.Conn, next func() <-chan struct{}) net.Conn {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c
+	}
+	raw, _ := tcp.SyscallConn() // it fails only for a nil connection
+	return &paced{Conn: Conn(c), raw: raw, next: next}
+}
+
+type paced struct {
+	net.Conn
+	raw     syscall.RawConn
+	next    func() <-chan struct{}
+	drained bool // the last Read left nothing behind
+	hushed  bool
+}
+
+func (p *paced) Read(b []byte) (n int, err error) {
+	defer func() { p.drained = n < len(b) }()
+	for idle := 0; idle < idleBeats && len(b) > 0; idle++ {
+		beat := p.next()
+		if beat == nil {
+			break
+		}
+		if p.hush(true); p.drained {
+			<-beat
+		}
+		if closed := p.raw.Control(func(fd uintptr) { n, err = ReadNow(fd, b) }); closed != nil {
+			return 0, closed
+		}
+		if p.drained = true; !errors.Is(err, syscall.EAGAIN) {
+			return n, err
+		}
+	}
+	p.hush(false)
+	return p.Conn.Read(b)
+}
+
+// hush has the kernel wake nobody for a few bytes. It does so even if nobody is reading.
+func (p *paced) hush(on bool) {
+	if p.hushed == on {
+		return
+	}
+	bytes := 1
+	if p.hushed = on; on {
+		bytes = hushedUpTo
+	}
+	// It fails only on a socket that is closed, as the next read will find.
+	_ = p.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+}

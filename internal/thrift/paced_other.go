@@ -1,0 +1,8 @@
+//go:build !linux
+
+package thrift
+
+import "net"
+
+// Paced returns c.
+func Paced(c net.Conn, _ func() <-chan struct{}) net.Conn { return c }
