@@ -1,0 +1,205 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+var portsTaken atomic.Int32
+
+// freePort returns the first of two ports, below those that the lab and the kernel pick.
+func freePort() int {
+	for range 1000 {
+		port := 5000 + os.Getpid()%100*40 + 2*int(portsTaken.Add(1))
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			l.Close()
+			return port
+		}
+	}
+	panic("no port from 5000 on is free")
+}
+
+func freeAddress() string { return fmt.Sprint("127.0.0.1:", freePort()) }
+
+func (u *union) keygen(name string) string {
+	return strings.TrimSpace(string(must(program("ledgerwatch", "keygen", u.key(name)).Output())))
+}
+
+func (u *union) addServer(name, firm string) string {
+	return fmt.Sprintf("add-server %s %s --firm %s --address %s", name, u.keygen(name), firm, freeAddress())
+}
+
+// amend does as docs/founding.md says, and on the way tries to pass the changes with too few firms.
+func (u *union) amend(changes ...string) {
+	u.fetchCharter()
+	for _, change := range changes {
+		u.command("ledgerwatch", append([]string{"charter", "amend", u.charter}, strings.Fields(change)...)...)
+	}
+	sign := func(firm string) { u.command("ledgerwatch", "charter", "sign", u.charter, "--key", u.key(firm)) }
+	sign("f2")
+	sign("f3")
+	before, pending := u.view(1).Version, must(os.ReadFile(u.charter))
+	run("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"), "--timeout", "2s")
+	if r, err := u.doors[1].web.Post(u.doors[1].url+"/v1/charter", "application/json", bytes.NewReader(pending)); err == nil {
+		r.Body.Close()
+	}
+	var file struct{ Amendments []any }
+	check(json.Unmarshal(pending, &file))
+	if after := u.view(1).Version; after > before && after >= len(file.Amendments) {
+		u.verdict(false, "an amendment needs a quorum", "two firms of four passed %v", changes)
+	}
+	if sign("f4"); strings.Contains(strings.Join(changes, " "), "--firm f1 ") {
+		sign("f1")
+	}
+	u.command("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"))
+}
+
+func (u *union) expectUnseated(server, how string) {
+	u.expect("seats leave a server that is "+how, func() bool { return u.view(1).server(server).Seats == 0 && u.whole() })
+	sleep(3)
+}
+
+// theseus replaces every server, each in another way and each with a fault in the middle,
+// so that the records are read back from no server that they were written to.
+func (u *union) theseus(r *rand.Rand) {
+	join := func(name, firm, change string) {
+		u.amend(u.addServer(name, firm), change)
+		u.spawn(name, "serve")
+		sleep(r.Float64() * 1.5)
+	}
+	join("n1", "f1", "drain-server s1")
+	u.slay("n1")
+	u.spawn("n1", "serve")
+	u.expectUnseated("s1", "drained, while its successor crashes")
+
+	u.fault("kill", "s2")
+	u.wipe("s2")
+	u.gone["s2"] = true
+	join("n2", "f2", "evict-server s2")
+	u.hold("pause", "resume", "s3", 2)
+	u.expectUnseated("s2", "dead and evicted, while a stayer is paused")
+
+	join("n3", "f3", "drain-server s3")
+	u.slay("n1")
+	u.slay("n2")
+	u.fault("kill", "s3")
+	u.fault("kill", "s4")
+	u.spawn("n1", "serve")
+	u.spawn("n2", "serve")
+	u.fault("start", "s3")
+	u.fault("start", "s4")
+	u.expectUnseated("s3", "drained, while all others crash")
+
+	u.amend(fmt.Sprintf("rotate-key s4 %s --address %s", u.keygen("s4new"), freeAddress()))
+	u.spawn("s4new", "serve")
+	u.expect("seats follow a rotated key", func() bool { return strings.Contains(u.fetchCharter(), "Every seat is at home") && u.whole() })
+	sleep(3)
+	u.slay("n2")
+	u.wipe("n2")
+	u.spawn("n2", "serve")
+	u.recover("wiping a newcomer")
+}
+
+// absences lets seats move away from servers that then return with an empty disk or their own.
+func (u *union) absences(r *rand.Rand) {
+	order := r.Perm(len(u.Servers))
+	for i, fault := range []string{"kill", "kill", "partition"} {
+		server := u.Servers[order[i]].Name
+		had := u.view(0).server(server).Seats
+		u.fault(fault, server)
+		u.expect("seats leave an absent server", func() bool {
+			v := u.view(0)
+			return v.Shards > 0 && v.Serving == v.Shards && v.server(server).Seats == 0
+		})
+		if i == 0 {
+			u.wipe(server)
+		}
+		u.fault("heal")
+		u.fault("start", server)
+		u.expect("seats come home", func() bool { return u.view(0).server(server).Seats == had && u.whole() })
+		u.recover("an absence")
+	}
+}
+
+// relapse restores a disk from before seats moved to its server, and from it.
+func (u *union) relapse(*rand.Rand) {
+	u.whileDown("s2", u.backUp, "copying a disk")
+	u.amend("drain-server s1", u.addServer("n2", "f2"))
+	u.spawn("n2", "serve")
+	u.expectUnseated("s1", "drained")
+	u.recover("the moves")
+	u.whileDown("s2", u.rollBack, "a rollback to before an amendment and its moves")
+}
+
+// waiver has one replica gone and another restarted. Their shards must wait and say so,
+// and a waiver must then lose nothing, since the restarted one kept its disk.
+func (u *union) waiver(*rand.Rand) {
+	u.fault("kill", "s1")
+	u.gone["s1"] = true
+	sleep(3)
+	u.hold("kill", "start", "s2", 0)
+	sleep(6)
+	var shards []string
+	v := u.view(1)
+	for _, t := range v.Troubles {
+		for _, shard := range t.Shards {
+			if t.Condition == "waiting" && t.Server == "s1" {
+				shards = append(shards, fmt.Sprint(shard))
+			}
+		}
+	}
+	u.verdict(len(shards) > 0 && v.Serving <= v.Shards-len(shards), "R14 shards wait for a voucher, and say so", "%v; %d of %d serve", shards, v.Serving, v.Shards)
+	u.amend("waive-voucher "+strings.Join(shards, ",")+" s1 --accept-possible-loss", "evict-server s1")
+	u.expect("a waiver ends the wait", u.whole)
+	sleep(4)
+}
+
+// access amends who may do what, and records the calls with the rest.
+func (u *union) access(*rand.Rand) {
+	rules := u.write("rules.json", []byte(`[{"prefix": "locked/", "read": ["f1", "f2"], "write": ["f1"]}]`))
+	u.amend("set-access "+rules, "add-client extra "+u.keygen("extra")+" --firm f2")
+	sleep(2)
+	var wrong []*call
+	tries := []call{{Kind: "put", Outcome: "ok"}, {Door: 1, Kind: "put", Outcome: "denied"}, {Door: 1, Kind: "delete", Outcome: "denied"},
+		{Door: 1, Kind: "get", Outcome: "ok"}, {Door: 2, Kind: "get", Outcome: "denied"}}
+	probe := func() {
+		for i := range 16 {
+			for _, want := range tries {
+				c := &call{Door: want.Door, Etcd: i%2 == 0, Kind: want.Kind, Key: fmt.Sprint("locked/", i)}
+				var value []byte
+				if c.Kind == "put" {
+					value = fmt.Append(nil, secret, u.now())
+				}
+				if u.load.do(c, value, 12*time.Second); c.Outcome != want.Outcome {
+					wrong = append(wrong, c)
+				}
+			}
+		}
+	}
+	probe()
+	u.whileDown("s3", u.wipe, "a wipe")
+	u.crashAll()
+	u.faultAll("start")
+	u.recover("killing all")
+	probe()
+	u.verdict(len(wrong) == 0, "access rules bind, also after restarts from the founding file", "160 calls %v", few(wrong))
+
+	address := freeAddress()
+	u.spawn("extra", "gateway", "--http", address, "--etcd", freeAddress(), "--timeout", "2s")
+	works := func(args ...string) bool {
+		_, exit := run("ledgerwatch", append(args, "--gateway", address)...)
+		return exit == 0
+	}
+	u.expect("an added client can write", func() bool { return works("put", "extra", "1") })
+	u.amend("revoke-client extra")
+	sleep(2)
+	u.verdict(!works("put", "extra", "2") && !works("get", "extra") && string(u.doors[0].get("/v1/kv/extra")) == "1", "a revoked client can neither read nor write", "")
+	u.slay("extra")
+}

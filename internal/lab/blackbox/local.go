@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A scene is something that befalls an honest union under load.
+type scene func(*union, *rand.Rand)
+
+// local plays every scenario at once, each on a small union of this machine.
+func local(wanted func(string) bool) {
+	fmt.Println("seed", *seed)
+	var all sync.WaitGroup
+	honest := func(name, flags string, scenes ...scene) {
+		if wanted(name) {
+			all.Go(func() { playHonest(name, flags, scenes) })
+		}
+	}
+	honest("crashes", "--servers 4 --shards 4 --rtt 2ms", (*union).crashes, (*union).disks)
+	honest("amnesia", "--servers 4 --shards 2", (*union).amnesia)
+	honest("storm", "--servers 8 --shards 12 --retention 10s --absence 3s", (*union).storm)
+	honest("steady", "--servers 4 --shards 4 --retention 5s", (*union).steady)
+	honest("theseus", "--servers 4 --shards 6", (*union).theseus)
+	honest("absences", "--servers 5 --shards 6 --absence 4s", (*union).absences, (*union).relapse)
+	honest("amendments", "--servers 5 --shards 6", (*union).access, (*union).waiver)
+	honest("operator", "--servers 4 --shards 8", (*union).limits, (*union).rolling, (*union).accusation, (*union).trace, (*union).damage, (*union).idle)
+	room := make(chan struct{}, 4)
+	for _, r := range rogueRuns() {
+		if wanted(r.behaviour + r.twist) {
+			room <- struct{}{}
+			all.Go(func() {
+				r.play()
+				<-room
+			})
+		}
+	}
+	all.Wait()
+}
+
+// up starts a union of four firms, or returns nil.
+func up(name, flags string) *union {
+	u := newUnion(name, filepath.Join(*out, name))
+	if !u.startLab(strings.Fields("--firms 4 " + flags)...) {
+		u.stopLab()
+		return nil
+	}
+	u.charter = u.write("charter.json", must(os.ReadFile(u.charter)))
+	for _, g := range u.Gateways {
+		u.addDoor("gateway-"+g.Firm, g.HTTP, g.Etcd, nil)
+	}
+	return u
+}
+
+func playHonest(name, flags string, scenes []scene) {
+	u := up(name, flags)
+	if u == nil {
+		return
+	}
+	defer u.stopLab()
+	if name == "operator" { // where no call may fail, callers wait as long as the gateway does
+		u.patiences = []time.Duration{15 * time.Second}
+	}
+	u.startLoad(300)
+	sleep(4)
+	r := rand.New(rand.NewPCG(*seed, uint64(len(name))))
+	for _, play := range scenes {
+		play(u, r)
+	}
+	u.settle()
+	u.judgeEvidence()
+	u.auditReceipts(strings.Contains(flags, "--retention"))
+}
+
+// recover waits as an operator must before the next fault.
+func (u *union) recover(from string) {
+	sleep(2)
+	took, ok := await(30*time.Second, u.whole)
+	if u.note("whole after %s: %v in %v", from, ok, took); !ok {
+		u.verdict(false, "the union recovers", "not within 30 s of %s: %+v", from, u.view(1))
+	}
+	sleep(3)
+}

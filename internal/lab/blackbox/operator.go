@@ -1,0 +1,112 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/status"
+)
+
+func (u *union) limits(*rand.Rand) {
+	var got []any
+	d := u.doors[0]
+	for _, size := range []struct{ key, value int }{{1024, 1 << 20}, {1025, 1}, {1, 1<<20 + 1}} {
+		if r, err := d.web.Do(must(http.NewRequest("PUT", d.url+"/v1/kv/"+strings.Repeat("k", size.key), bytes.NewReader(make([]byte, size.value))))); err == nil {
+			got = append(got, r.StatusCode)
+			r.Body.Close()
+		}
+	}
+	_, err := d.etcd.Get(context.Background(), "hot", etcd.WithPrefix())
+	got = append(got, status.Code(err), len(u.doors[1].get("/v1/kv/"+strings.Repeat("k", 1024))))
+	u.verdict(fmt.Sprint(got) == "[200 414 413 Unimplemented 1048576]", "keys up to 1 KiB, values up to 1 MiB, and no scans", "%v", got)
+}
+
+// rolling stops each server as an operator would, and then kills one. No call may fail.
+func (u *union) rolling(*rand.Rand) {
+	var slowest time.Duration
+	for _, s := range u.Servers {
+		began := time.Now()
+		u.fault("stop", s.Name)
+		slowest = max(slowest, time.Since(began).Round(time.Millisecond))
+		u.fault("start", s.Name)
+		u.recover("a graceful restart")
+	}
+	killed := u.now()
+	calls := u.load.tally(0, killed)
+	u.verdict(calls.unanswered == 0 && slowest < 4*time.Second, "a rolling restart fails no call", "%d failed; the slowest stop took %v", calls.unanswered, slowest)
+	u.hold("kill", "start", "s1", 8)
+	calls = u.load.tally(killed, never)
+	u.verdict(calls.unanswered == 0, "a leader's death fails no call", "%d failed; the longest took %v", calls.unanswered, calls.longest)
+	u.recover("a crash")
+}
+
+// accusation has an honest server suspected, and cleared offline by its answer.
+func (u *union) accusation(*rand.Rand) {
+	u.fault("partition", "f4")
+	var open string
+	u.expect("R12 silence leaves a challenge that anyone can check", func() bool {
+		if u.view(1).server("s4").State == "suspected" {
+			for _, f := range u.evidence() {
+				if f.Server == "s4" && f.exit == genuine && strings.HasPrefix(f.said, "OPEN") {
+					open = f.path
+				}
+			}
+		}
+		return open != ""
+	})
+	u.command("ledgerwatch", "evidence", "retry", "--charter", u.charter, "--key", u.key("c4"), "--routes", u.dir+"/routes/c4.json", open)
+	said, exit := u.verify(open, open+".answer")
+	answer, err := os.ReadFile(open + ".answer")
+	u.verdict(err == nil && exit == genuine && strings.HasPrefix(said, "CLEARED") && !bytes.Contains(answer, []byte(secret)), "R11 its answer clears it offline, and holds no value", "%.60q", said)
+	u.fault("heal")
+	u.expect("it is trusted again", u.allTrusted)
+	u.recover("an accusation")
+}
+
+// trace has every firm write to a key, and looks for each write in its history.
+func (u *union) trace(*rand.Rand) {
+	var puts []*call
+	for door := range u.doors {
+		puts = append(puts, &call{Door: door, Kind: "put", Key: "traced"})
+		u.load.do(puts[door], fmt.Append(nil, secret, "traced", door), 0)
+	}
+	lines := strings.Split(u.command("ledgerwatch", "trace", "--charter", u.charter, "--key", u.key("c2"), "traced"), "\n")
+	missing := slices.DeleteFunc(puts, func(c *call) bool {
+		return slices.ContainsFunc(lines, func(line string) bool {
+			return strings.HasPrefix(line, fmt.Sprint(c.Revision, " ")) && strings.Contains(line, c.Value[:16]) && strings.Contains(line, u.doors[c.Door].client)
+		})
+	})
+	u.verdict(len(missing) == 0, "trace lists each write, with its revision, digest and signer", "%v", missing)
+}
+
+// damage spoils every value on one disk, which the reads that follow must not return.
+func (u *union) damage(*rand.Rand) {
+	u.fault("stop", "s2")
+	for _, path := range must(filepath.Glob(u.disk("s2") + "/*.batches")) {
+		check(os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(secret), []byte(strings.ToLower(secret))), 0o600))
+	}
+	run("ledgerwatch-lab", "fault", "--dir", u.dir, "start", "s2") // it may notice at once
+	u.expect("a server with a damaged disk stops, and says why", func() bool {
+		u.load.readBack()
+		return bytes.Contains(must(os.ReadFile(u.dir+"/logs/s2.log")), []byte("the data directory is damaged"))
+	})
+	u.whileDown("s2", u.wipe, "damage")
+}
+
+func (u *union) idle(*rand.Rand) {
+	u.load.halt()
+	sleep(8)
+	before := u.view(0).logBytes()
+	sleep(12)
+	after := u.view(0).logBytes()
+	u.verdict(0 < after && after <= before, "an idle union logs nothing", "%d and then %d bytes", before, after)
+}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// A rogueRun turns s1 of a fresh union. With a twist, something else happens as it lies.
+type rogueRun struct {
+	behaviour, twist string
+	end              string // proven, suspected or harmless
+}
+
+// rogueRuns covers every behaviour that the lab lists, so a new one cannot be missed.
+func rogueRuns() []rogueRun {
+	listed, _ := run("ledgerwatch-lab", "rogues")
+	var runs []rogueRun
+	for line := range strings.Lines(listed) {
+		fields := strings.Fields(line)
+		runs = append(runs, rogueRun{behaviour: fields[0], end: fields[1]})
+	}
+	slices.Reverse(runs) // the slowest first
+	return append(runs, rogueRun{"wrong-value", "+cut", "proven"}, rogueRun{"wrong-value", "+moved", "proven"}, rogueRun{"fork", "+moved", "proven"},
+		rogueRun{"wrong-value", "+leaves", "proven"}, rogueRun{"wrong-value", "+crash", "proven"})
+}
+
+func (r rogueRun) play() {
+	flags := "--shards 8 --rogues s1 --servers 4"
+	if r.twist != "" { // or no server could be drained or evicted
+		flags = "--shards 8 --rogues s1 --servers 6"
+	}
+	if r.behaviour == "withhold-release" || r.behaviour == "lazy-witness" { // or no release falls due
+		flags += " --retention 3s --grace 6s"
+	}
+	u := up(r.behaviour+r.twist, flags)
+	if u == nil {
+		return
+	}
+	defer u.stopLab()
+	u.rogues = []string{"s1"}
+	u.startLoad(150)
+	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
+	sleep(2)
+	ordered := r.turn(u)
+
+	var took time.Duration
+	var ok bool
+	switch r.end {
+	case "proven":
+		took, ok = await(time.Minute, func() bool { return u.holdThat("s1", "exposed") == len(u.doors) })
+		u.sprees, u.gone["s1"] = []spree{{ordered, u.now()}}, true
+		u.expect("an exposed server's seats are refilled", func() bool { return u.view(1).server("s1").Seats == 0 && u.whole() })
+	case "suspected":
+		doubted := func() bool { return u.holdThat("s1", "suspected", "exposed") > 0 }
+		took, ok = await(time.Minute, doubted)
+		sleep(12)
+		u.sprees, ok = []spree{{ordered, u.now()}}, ok && doubted()
+	default: // give it an honest suspect to harm
+		sleep(8)
+		u.hold("partition", "heal", "f3", 7)
+		took, ok = await(30*time.Second, u.allTrusted)
+	}
+	u.load.stopped.Store(true)
+	await(30*time.Second, u.allTrusted)
+	files := slices.DeleteFunc(u.judgeEvidence("s1"), func(f file) bool {
+		return f.Server != "s1" || !f.proof() && (r.end == "proven" || f.Kind != "challenge")
+	})
+	u.verdict(ok && u.struck("s1", r.behaviour) && (len(files) > 0 || r.end == "harmless"), "P3 it ends "+r.end, "in %v, with %d files", took, len(files))
+	if r.twist != "" && len(files) > 0 {
+		u.amend("evict-server s1")
+		_, exit := u.verify(files[0].path)
+		u.verdict(exit == guilty, "R6 a proof outlives an amendment", "exit %d", exit)
+	}
+
+	u.load.halt()
+	var unread int64
+	if r.end != "suspected" { // such a server may keep its shards from serving
+		unread = u.load.readBack()
+	}
+	u.saveRecord()
+	blamed, liedAbout := u.anomalies()
+	noticed := len(liedAbout) > 0 || r.behaviour+r.twist != "wrong-value" // which shows that the checker can fail
+	u.verdict(len(blamed) == 0 && unread == 0 && noticed, "P2 but for its lies, all is linearizable", "%d calls, %d keys lied about, %d unread %v",
+		len(u.load.calls()), len(liedAbout), unread, few(blamed))
+}
+
+// turn gives the order, amid whatever else the run needs, and returns when it did.
+func (r rogueRun) turn(u *union) time.Duration {
+	switch r.twist {
+	case "+cut":
+		u.fault("partition", "s2")
+		sleep(3)
+	case "+moved": // it lies about shards whose other seats have changed hands
+		u.amend("drain-server s2")
+		u.expectUnseated("s2", "drained")
+	}
+	ordered := u.now()
+	u.fault("rogue", "s1", r.behaviour)
+	if r.behaviour == "false-voucher" {
+		u.hold("kill", "start", "s2", 0)
+	}
+	if r.twist != "" {
+		await(10*time.Second, func() bool { return u.struck("s1", r.behaviour) })
+	}
+	switch r.twist {
+	case "+cut":
+		u.fault("heal")
+	case "+crash":
+		u.crashAll()
+		u.fault("rogue", "s1", "honest")
+		u.faultAll("start")
+	case "+leaves":
+		u.amend("drain-server s1")
+	}
+	return ordered
+}
