@@ -54,7 +54,7 @@ func playHost(t timetable, name string) {
 		case <-interrupted.Done():
 			p.verdict(false, "the timetable was played", "interrupted before %+v", s)
 			return
-		case <-time.After(time.Duration(s.At*float64(time.Second)) - p.now()):
+		case <-time.After(seconds(s.At) - p.now()):
 		}
 		p.play(s)
 		progress.Steps++

@@ -97,10 +97,13 @@ func (l *load) choose(r *rand.Rand, door, n int) (*call, func()) {
 	case p < 25: // a record that is written once
 		c.Key, c.If = fmt.Sprintf("once/%d/%d", door, n), p < 8
 		return c, func() {}
-	case p < 29:
+	case p < 33 && len(l.record) > 0: // a key that some door has just used, so that every shard has readers
+		c.Kind, c.Key = "get", l.record[len(l.record)-1-r.IntN(min(len(l.record), 1000))].Key
+		return c, func() {}
+	case p < 36:
 		c.Kind, c.Key = "get", hotName(slot, r.IntN(h.generation+1))
 		return c, func() {}
-	case p < 55 || h.unsettled[door] >= doubtsPerDoor:
+	case p < 57 || h.unsettled[door] >= doubtsPerDoor:
 		c.Kind = "get"
 	case p < 72:
 	case p < 87:

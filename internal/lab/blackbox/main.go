@@ -83,7 +83,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+func sleep(s float64)                 { time.Sleep(seconds(s)) }
 
 // await reports whether a condition came to hold within a limit, and how long that took.
 func await(limit time.Duration, holds func() bool) (time.Duration, bool) {

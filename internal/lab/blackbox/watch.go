@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
@@ -49,14 +50,15 @@ func (u *union) watchAct(a act) {
 	}
 	from, before, signs := u.now(), u.view(1), map[string]bool{}
 	var exposed, ailed time.Duration
-	var well bool
+	var well, silenced bool
 	var doubts []string
 	// The last look must be over before the next act's first fault.
 	for door := 0; u.now().Seconds() < a.To-1.5; door = (door + 1) % len(u.doors) {
 		v := u.view(door)
 		for _, s := range v.Servers {
 			if s.State != "trusted" && !u.gone[s.Name] {
-				signs[s.Name+" "+s.State] = true
+				signs["servers "+s.State] = true
+				silenced = silenced || s.Name == a.Silent && s.State == "suspected"
 			} else if s.Reachable && s.CPU < before.server(s.Name).CPU/2 {
 				signs["restarts"] = true
 			}
@@ -82,15 +84,15 @@ func (u *union) watchAct(a act) {
 		u.note("after %s: %+v", a.Name, u.view(1))
 	}
 	if a.Silent != "" {
-		u.verdict(signs[a.Silent+" suspected"], "P3 a silent server is suspected", "%s", a.Silent)
+		u.verdict(silenced, "P3 a silent server is suspected", "%s", a.Silent)
 	}
 	if a.Liar != "" {
 		if exposed == 0 { // P3 allows a minute, at the price of overlapping the next act
-			if _, ok := await(time.Duration((a.Reunited+60)*float64(time.Second))-u.now(), func() bool { return u.holdThat(a.Liar, "exposed") == len(u.doors) }); ok {
+			if _, ok := await(seconds(a.Reunited+60)-u.now(), func() bool { return u.holdThat(a.Liar, "exposed") == len(u.doors) }); ok {
 				exposed = u.now()
 			}
 		}
 		u.verdict(exposed > 0, "P3 a liar is exposed at every gateway", "%s, %.1f s after its order or its return", a.Liar, exposed.Seconds()-a.Reunited)
-		u.sprees = append(u.sprees, spree{from, exposed})
+		u.sprees = append(u.sprees, spree{seconds(a.From), cmp.Or(exposed, u.now())})
 	}
 }
