@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 )
@@ -87,6 +88,38 @@ func (u *union) amnesia(r *rand.Rand) {
 		u.recover("amnesia")
 		sleep(3)
 	}
+}
+
+// relay takes one disk after another, each as soon as docs/operations.md allows.
+func (u *union) relay(r *rand.Rand) {
+	for _, s := range u.Servers {
+		u.whileDown(s.Name, u.backUp, "copying a disk")
+	}
+	for turn := range 12 {
+		server := u.Servers[turn%len(u.Servers)].Name
+		u.fault("kill", server)
+		[]func(string){u.wipe, u.rollBack}[r.IntN(2)](server)
+		u.fault("start", server)
+		sleep(3) // a status may be so old
+		if _, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() && u.view(1).Lag <= 5 }); !ok {
+			u.verdict(false, "the union recovers", "not within a minute of losing %s's disk: %+v", server, u.view(1))
+			return
+		}
+	}
+}
+
+// clone runs a second process with a server's key, on a copy of its disk. That is an
+// operator's mistake, and must neither convict the server nor give a wrong answer.
+func (u *union) clone(*rand.Rand) {
+	u.whileDown("s2", u.backUp, "copying a disk")
+	check(os.Rename(u.backups()+"/s2", u.disk("clone")))
+	check(os.Link(u.key("s2"), u.key("clone")))
+	u.spawn("clone", "serve", "--listen", freeAddress())
+	sleep(10)
+	u.hold("pause", "resume", "s2", 3)
+	sleep(5)
+	u.slay("clone")
+	u.whileDown("s2", func(string) {}, "a clone")
 }
 
 // storm overlaps faults at random, and touches no disk.

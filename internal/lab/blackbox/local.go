@@ -24,6 +24,8 @@ func local(wanted func(string) bool) {
 	}
 	honest("crashes", "--servers 4 --shards 4 --rtt 2ms", (*union).crashes, (*union).disks)
 	honest("amnesia", "--servers 4 --shards 2", (*union).amnesia)
+	honest("relay", "--servers 4 --shards 4", (*union).relay)
+	honest("clone", "--servers 4 --shards 4", (*union).clone)
 	honest("storm", "--servers 8 --shards 12 --retention 10s --absence 3s", (*union).storm)
 	honest("steady", "--servers 4 --shards 4 --retention 5s", (*union).steady)
 	honest("theseus", "--servers 4 --shards 6", (*union).theseus)
