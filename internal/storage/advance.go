@@ -93,9 +93,7 @@ func (s *State) findStep(base trie.Ref, root wire.Hash) *step {
 }
 
 func (s *State) compute(base trie.Ref, parent *step, changes []trie.Record) (*step, error) {
-	for i := 0; i < len(changes) && s.store.isCold(); i++ {
-		s.expect(base, changes[i].Key, false)
-	}
+	s.readPaths(base, changes)
 	st := &step{base: base, parent: parent, firstPlace: s.store.nextPlace}
 	var err error
 	if st.root, err = trie.Apply(stepEditor{source{s}, st}, base, changes); err != nil {

@@ -1,72 +1,132 @@
 package storage
 
+import "math/bits"
+
 // A cache holds at most limit bytes, and evicts by the clock algorithm: a hit
 // only sets a flag, and a hand passes over the entries, clearing flags and
 // taking the first entry that had none.
-type cache[K comparable, V any] struct {
+//
+// Hundreds of shards take turns, so what a hit costs is the lines of memory that it
+// touches. A map touches three or four; here key, flag and value lie together in a
+// table with linear probing. There are several tables so that none takes long to grow.
+type cache[V any] struct {
 	limit, size int
-	entries     map[K]cacheEntry[V]
-	// The clock's face. The flags are apart so that a hit touches little memory.
-	keys  []K
-	flags []cacheFlag
-	free  []int32 // vacant positions
-	hand  int
+	tables      [1 << tableBits]table[V]
+}
+
+const tableBits = 5
+
+type table[V any] struct {
+	entries     []cacheEntry[V] // a power of two of them
+	count, hand int
 }
 
 type cacheEntry[V any] struct {
-	value          V
-	position, size int32
+	key   cacheKey
+	size  int32 // 0 if the entry is vacant
+	used  bool
+	value V
 }
 
-type cacheFlag byte
-
-const (
-	vacant cacheFlag = iota
-	unused
-	used
-)
+type cacheKey struct{ series, number uint64 }
 
 // cacheOverhead is about what an entry costs beside its value.
 const cacheOverhead = 128
 
-func newCache[K comparable, V any](limit int) *cache[K, V] {
-	return &cache[K, V]{limit: limit, entries: map[K]cacheEntry[V]{}}
+func newCache[V any](limit int) *cache[V] { return &cache[V]{limit: limit} }
+
+func (k cacheKey) hash() uint64 {
+	high, low := bits.Mul64(k.number^0xa0761d6478bd642f, k.series^0xe7037ed1a0b428db)
+	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
-func (c *cache[K, V]) get(key K) (value V, ok bool) {
-	e, ok := c.entries[key]
-	if ok {
-		c.flags[e.position] = used
+func (c *cache[V]) table(key cacheKey) *table[V] { return &c.tables[key.hash()>>(64-tableBits)] }
+
+func (t *table[V]) home(key cacheKey) int { return int(key.hash()>>24) & (len(t.entries) - 1) }
+
+// find returns where a key is, or else the vacant entry that would take it.
+func (t *table[V]) find(key cacheKey) (i int, found bool) {
+	if len(t.entries) == 0 {
+		return 0, false
 	}
-	return e.value, ok
+	for i = t.home(key); t.entries[i].size > 0; i = (i + 1) & (len(t.entries) - 1) {
+		if t.entries[i].key == key {
+			return i, true
+		}
+	}
+	return i, false
 }
 
-func (c *cache[K, V]) put(key K, value V, size int) {
+// get returns nil, or a value that is valid until the cache next changes.
+func (c *cache[V]) get(key cacheKey) *V {
+	t := c.table(key)
+	i, found := t.find(key)
+	if !found {
+		return nil
+	}
+	t.entries[i].used = true
+	return &t.entries[i].value
+}
+
+func (c *cache[V]) put(key cacheKey, value V, size int) {
 	c.remove(key)
 	if size += cacheOverhead; size > c.limit/4 {
 		return
 	}
-	for c.size+size > c.limit {
-		if c.hand = (c.hand + 1) % len(c.keys); c.flags[c.hand] == used {
-			c.flags[c.hand] = unused
-		} else if c.flags[c.hand] == unused {
-			c.remove(c.keys[c.hand])
-		}
+	for i := key.hash() >> (64 - tableBits); c.size+size > c.limit; i++ {
+		c.size -= c.tables[i%(1<<tableBits)].evict()
 	}
-	i := int32(len(c.keys))
-	if last := len(c.free) - 1; last >= 0 {
-		i, c.free = c.free[last], c.free[:last]
-	} else {
-		c.keys, c.flags = append(c.keys, key), append(c.flags, vacant)
+	t := c.table(key)
+	if t.count++; 4*t.count > 3*len(t.entries) {
+		t.grow()
 	}
-	c.keys[i], c.flags[i], c.entries[key] = key, unused, cacheEntry[V]{value, i, int32(size)}
+	i, _ := t.find(key)
+	t.entries[i] = cacheEntry[V]{key: key, size: int32(size), value: value}
 	c.size += size
 }
 
-func (c *cache[K, V]) remove(key K) {
-	if e, ok := c.entries[key]; ok {
-		c.size -= int(e.size)
-		c.flags[e.position], c.free = vacant, append(c.free, e.position)
-		delete(c.entries, key)
+func (c *cache[V]) remove(key cacheKey) {
+	t := c.table(key)
+	if i, found := t.find(key); found {
+		c.size -= t.vacate(i)
 	}
+}
+
+func (t *table[V]) grow() {
+	old := t.entries
+	t.entries = make([]cacheEntry[V], max(4, 2*len(old)))
+	for j := range old {
+		if old[j].size > 0 {
+			i, _ := t.find(old[j].key)
+			t.entries[i] = old[j]
+		}
+	}
+}
+
+// evict removes an entry, if there is one, and returns its size. The hand leaps:
+// by steps it would leave the table empty behind it and crowded ahead.
+func (t *table[V]) evict() (size int) {
+	for leap := int(0.618*float64(len(t.entries))) | 1; t.count > 0; { // odd, so it reaches every entry
+		t.hand = (t.hand + leap) & (len(t.entries) - 1)
+		if e := &t.entries[t.hand]; e.used {
+			e.used = false
+		} else if e.size > 0 {
+			return t.vacate(t.hand)
+		}
+	}
+	return 0
+}
+
+// vacate removes an entry and returns its size. Later ones that find would no
+// longer reach move back into the gap.
+func (t *table[V]) vacate(gap int) (size int) {
+	size, mask := int(t.entries[gap].size), len(t.entries)-1
+	for i := (gap + 1) & mask; t.entries[i].size > 0; i = (i + 1) & mask {
+		if (i-t.home(t.entries[i].key))&mask >= (i-gap)&mask {
+			t.entries[gap], gap = t.entries[i], i
+		}
+	}
+	t.entries[gap] = cacheEntry[V]{}
+	t.count--
+	return size
 }

@@ -49,6 +49,8 @@ func (d *testDisk) open() { d.Disk = got(OpenDisk(testDir, tiny(d.fs))) }
 // cold has every test on files read ahead.
 func (d *testDisk) cold() bool { return d.fs != nil }
 
+func (d *testDisk) send(e errand) { d.Disk.(*fileDisk).send(e) }
+
 func (d *testDisk) crash(cfg vfs.CrashCloneCfg) {
 	if d.fs == nil {
 		d.Disk = d.Disk.(*Memory).Crash()

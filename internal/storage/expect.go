@@ -1,36 +1,46 @@
 package storage
 
 import (
-	"bytes"
-	"sync"
-	"sync/atomic"
-
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
 // When the data is far larger than memory, a key costs two or three reads of the
 // device, one after the other, and the server has one goroutine. But it knows most
-// keys a moment before it needs them. So it names them, and at the first miss all
-// that are named are read at once. The owner waits meanwhile, so the readers need
-// no locks and nothing that they find can be stale.
-const (
-	maxExpected = 1024
-	maxReaders  = 32
-)
+// keys a moment before it needs them. So it names them, and other goroutines read
+// what the caches lack while it goes on. It waits only for the key that it has come to.
+//
+// Those goroutines may see an older disk. That does no harm: a place never holds
+// another node, and a value is taken only if its slot has not been written since
+// it was asked for, and it has the digest that its record gives.
+const maxExpected = 2048
 
-// A coldDisk may be slow to read, and lets many goroutines Get while its owner
-// does nothing. On any other Disk nothing is read ahead, and no goroutine starts.
+// A coldDisk may be slow to read, and runs errands. On any other Disk nothing is
+// read ahead, and no goroutine starts.
 type coldDisk interface {
 	// cold reports whether reads have lately had to wait for the device.
 	cold() bool
+	send(errand)
 }
 
-// An expectation is the part of a lookup that the caches cannot answer.
+// readAhead is what a Store has asked for and not yet taken in.
+type readAhead struct {
+	disk   coldDisk // nil unless the Disk is one
+	keys   map[wire.Hash]*expectation
+	values map[cacheKey]*expectation
+	out    int // errands
+	back   chan *expectation
+}
+
+// An expectation is the part of a lookup that the caches cannot answer or, if the
+// lookup is over when it is sent, the value. It is an errand.
 type expectation struct {
 	state     *State
+	life      uint64 // the state's, when the lookup began
 	lookup    lookup
 	withValue bool
+	slot      cacheKey // zero unless it is for the value
+	back      chan<- *expectation
 
 	nodes []placedNode
 	value []byte
@@ -41,37 +51,7 @@ type placedNode struct {
 	node  *trie.Node
 }
 
-// A lookup is a key on its way down a trie. It is over when next is empty.
-type lookup struct {
-	key    wire.Hash
-	next   trie.Ref
-	depth  int
-	record trie.Record
-}
-
-// step goes through the node at next. A store's own nodes were built by
-// [trie.Apply] and are checked against their hashes, so their shape is sound.
-func (l *lookup) step(n *trie.Node) {
-	if n.Children != nil {
-		l.next = n.Children[trie.Nibble(&l.key, l.depth)]
-		l.depth++
-		return
-	}
-	// Keys are spread evenly, so the next nibble says about where this one would be.
-	list := n.Records
-	i := trie.Nibble(&l.key, l.depth) * len(list) / trie.Fanout
-	for i > 0 && bytes.Compare(list[i].Key[:], l.key[:]) > 0 {
-		i--
-	}
-	for i+1 < len(list) && bytes.Compare(list[i].Key[:], l.key[:]) < 0 {
-		i++
-	}
-	if l.next = (trie.Ref{}); list[i].Key == l.key {
-		l.record = list[i]
-	}
-}
-
-func (s *Store) isCold() bool { return s.cold != nil && s.cold.cold() }
+func (s *Store) isCold() bool { return s.ahead.disk != nil && s.ahead.disk.cold() }
 
 // Expect says that a key's record will soon be read, and perhaps its value. It
 // changes no result, and costs nothing while the data is in memory.
@@ -81,70 +61,115 @@ func (s *State) Expect(key []byte, withValue bool) {
 	}
 }
 
-func (s *State) expect(root trie.Ref, key wire.Hash, withValue bool) {
-	l := lookup{key: key, next: root}
-	for !l.next.IsEmpty() {
-		n := s.inMemory(l.next.Place)
-		if n == nil {
-			break
-		}
-		l.step(n)
+// readPaths brings the nodes that changes will need into the cache, all at once.
+func (s *State) readPaths(root trie.Ref, changes []trie.Record) {
+	if !s.store.isCold() {
+		return
 	}
-	if l.next.IsEmpty() {
-		if _, cached := s.store.values.get(s.slot(l.record.Revision)); cached || !withValue || l.record.Revision == 0 {
-			return
-		}
+	for i := range changes {
+		s.expect(root, changes[i].Key, false)
 	}
-	if len(s.store.expected) == maxExpected {
-		s.store.readExpected()
+	for i := range changes {
+		s.store.awaitKey(&changes[i].Key)
 	}
-	s.store.expected = append(s.store.expected, expectation{state: s, lookup: l, withValue: withValue})
 }
 
-// readExpected fills the caches, and reports whether there was anything to read.
-func (s *Store) readExpected() bool {
-	list := s.expected
-	if len(list) == 0 {
-		return false
+func (s *State) expect(root trie.Ref, key wire.Hash, withValue bool) {
+	a := &s.store.ahead
+	if a.back == nil {
+		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cacheKey]*expectation{}, make(chan *expectation, maxExpected)
 	}
-	var taken atomic.Int32
-	work := func() {
-		for i := taken.Add(1); int(i) <= len(list); i = taken.Add(1) {
-			list[i-1].read()
+	for len(a.back) > 0 || a.out == maxExpected {
+		s.store.takeIn()
+	}
+	if e := a.keys[key]; e != nil {
+		e.withValue = e.withValue || withValue
+		return
+	}
+	if l := (lookup{key: key, next: root}); !s.walk(&l) {
+		a.keys[key] = &expectation{state: s, life: s.life, lookup: l, withValue: withValue, back: a.back}
+		a.send(a.keys[key])
+	} else if withValue {
+		s.expectValue(&l.record)
+	}
+}
+
+func (s *State) expectValue(c *trie.Record) {
+	a, slot := &s.store.ahead, s.slot(c.Revision)
+	if c.Revision > 0 && c.Revision <= s.high && s.store.values.get(slot) == nil && a.values[slot] == nil {
+		a.values[slot] = &expectation{state: s, lookup: lookup{record: *c}, slot: slot, back: a.back}
+		a.send(a.values[slot])
+	}
+}
+
+func (a *readAhead) send(e *expectation) {
+	a.out++
+	a.disk.send(e)
+}
+
+// awaitKey waits until an expected key's nodes have been read, and reports whether it was one.
+func (s *Store) awaitKey(key *wire.Hash) (waited bool) {
+	for ; len(s.ahead.keys) > 0 && s.ahead.keys[*key] != nil; waited = true {
+		s.takeIn()
+	}
+	return waited
+}
+
+func (s *Store) awaitValue(slot cacheKey) {
+	for len(s.ahead.values) > 0 && s.ahead.values[slot] != nil {
+		s.takeIn()
+	}
+}
+
+func (s *Store) forgetValue(slot cacheKey) {
+	s.values.remove(slot)
+	delete(s.ahead.values, slot)
+}
+
+// takeIn waits for an errand, and caches what it has brought.
+func (s *Store) takeIn() {
+	a := &s.ahead
+	e := <-a.back
+	if a.out--; e.isForValue() {
+		if a.values[e.slot] == e {
+			if delete(a.values, e.slot); e.value != nil {
+				s.values.put(e.slot, e.value, len(e.value))
+			}
 		}
+		return
 	}
-	var readers sync.WaitGroup
-	for range min(len(list), maxReaders) - 1 {
-		readers.Go(work)
-	}
-	work()
-	readers.Wait()
-	for i := range list {
-		e := &list[i]
-		for _, n := range e.nodes {
+	delete(a.keys, e.lookup.key)
+	for _, n := range e.nodes {
+		if s.nodes.get(cacheKey{number: n.place}) == nil {
 			s.cacheNode(n.place, n.node)
 		}
-		if e.value != nil {
-			s.values.put(e.state.slot(e.lookup.record.Revision), e.value, len(e.value))
-		}
 	}
-	clear(list)
-	s.expected = list[:0]
-	return true
+	if e.withValue && e.life == e.state.life {
+		e.state.expectValue(&e.lookup.record)
+	}
 }
 
-// read gives up at an error, which whoever needs the node will meet again.
-func (e *expectation) read() {
-	s, l := e.state, &e.lookup
-	for !l.next.IsEmpty() {
-		n, err := readNode(s.disk, l.next)
-		if err != nil {
-			return
+func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
+
+func (e *expectation) wants() bulkKey {
+	if e.isForValue() {
+		return bulkKey{rowValue<<32 | uint64(e.state.shard), e.slot.number}
+	}
+	return bulkKey{rowNode << 32, e.lookup.next.Place}
+}
+
+// take gives up at an error, which whoever needs the node will meet again.
+func (e *expectation) take(row []byte) (more bool) {
+	if l := &e.lookup; e.isForValue() {
+		if wire.Sum(row) == l.record.Value {
+			e.value = row
 		}
+	} else if n, err := decodeNode(row, l.next); err == nil {
 		e.nodes = append(e.nodes, placedNode{l.next.Place, n})
-		l.step(n)
+		if l.step(n); !l.over() {
+			return true
+		}
 	}
-	if revision := l.record.Revision; e.withValue && revision > 0 && revision <= s.high {
-		e.value, _ = s.disk.Get(slotKey(s.shard, revision))
-	}
+	e.back <- e
+	return false
 }

@@ -18,19 +18,18 @@ func (d *countedDisk) Get(key []byte) ([]byte, error) {
 	return d.Disk.Get(key)
 }
 
-func TestExpectedKeysAreReadAtTheFirstMiss(t *testing.T) {
+func TestExpectedKeysAreNotReadByTheOwner(t *testing.T) {
 	r := newHolder(t, newHistory(1, 300, 32), true).applyTo(30)
 	flush(r.disk)
 	r.disk.crash(vfs.CrashCloneCfg{})
 	d, p := &countedDisk{testDisk: r.disk}, r.h.at(30)
 	s := got(got(NewStore(d, 1<<20)).State(testShard))
+	before := d.gets.Load()
 	for i := range r.h.keys {
 		if i%4 != 0 { // those are ground, and have no preimage
 			s.Expect(fmt.Append(nil, i), true)
 		}
 	}
-	got(s.Get(p.root, testKey(1)))
-	before := d.gets.Load()
 	for i := range r.h.keys {
 		if i%4 == 0 {
 			continue

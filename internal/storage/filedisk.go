@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,6 +43,12 @@ const (
 	layerAge    = 20 * time.Second
 )
 
+// One batch is built while another syncs, so two buffers take turns.
+const (
+	maxSpares     = 2
+	maxSpareBytes = 4 << 20
+)
+
 // A fileDisk is the Disk of a real server. A Commit appends one batch to the log
 // and syncs it (batch.go), and that is the only time that most bytes are written.
 // What a key holds is found in the layers, newest first (layer.go), or else in the
@@ -64,6 +71,8 @@ type fileDisk struct {
 	unflushed int64
 	collector collector
 
+	errands errands
+
 	wake                        chan struct{}
 	stopped, maintained, failed chan struct{}
 	chill                       atomic.Int32 // rises with each read that waits for the device, and falls with the others
@@ -73,7 +82,7 @@ type fileDisk struct {
 	layers   []*layer // frozen, oldest first
 	unsynced []*batch
 	synced   address
-	spare    []byte        // for the next batch
+	spare    [][]byte      // for the next batches
 	readers  *atomic.Int32 // that began since files were last retired
 	err      error         // the first failure; no later batch is written
 }
@@ -130,9 +139,13 @@ func (d *fileDisk) failure() error {
 
 func (d *fileDisk) batch() *batch {
 	if d.pending == nil {
+		var room []byte
 		d.mu.Lock()
-		d.pending, d.spare = &batch{d.next, d.committed, append(d.spare, make([]byte, headerSize)...)}, nil
+		if last := len(d.spare) - 1; last >= 0 {
+			room, d.spare = d.spare[last], slices.Delete(d.spare, last, last+1)
+		}
 		d.mu.Unlock()
+		d.pending = &batch{d.next, d.committed, append(room, make([]byte, headerSize)...)}
 	}
 	return d.pending
 }
@@ -246,8 +259,9 @@ func (d *fileDisk) sync(b *batch) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.unsynced[0], d.unsynced, d.synced = nil, d.unsynced[1:], b.end(); cap(b.bytes) <= 1<<20 {
-		d.spare = b.bytes[:0]
+	d.unsynced, d.synced = slices.Delete(d.unsynced, 0, 1), b.end()
+	if len(d.spare) < maxSpares && cap(b.bytes) <= maxSpareBytes {
+		d.spare = append(d.spare, b.bytes[:0])
 	}
 	if len(d.layers) > 0 {
 		d.rouse()
@@ -260,6 +274,7 @@ func (d *fileDisk) sync(b *batch) error {
 func (d *fileDisk) Close() error {
 	close(d.stopped)
 	<-d.maintained
+	d.errands.runners.Wait()
 	var err error
 	if d.freeze(); d.failure() == nil {
 		if err = d.catchUp(); err == nil {

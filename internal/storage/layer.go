@@ -2,8 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
@@ -14,7 +16,7 @@ import (
 // reader sees the disk as it was at any address by ignoring what lies beyond.
 type layer struct {
 	rows   *btreemap.BTreeMap[string, *[]rowWrite]
-	pages  map[bulkKey]*[]extent
+	bulk   [len(bulkKinds)]bulkWrites
 	ranges []deletedRange
 
 	writes  int
@@ -24,6 +26,47 @@ type layer struct {
 	resume  address // once it is in the index, recovery can start here
 }
 
+// bulkWrites are a layer's writes to one kind of bulk row. Most are never read
+// before they reach the index. So they are only listed as they come, and the first
+// reader sorts them into pages, all at once and seldom on the owner's goroutine.
+type bulkWrites struct {
+	mu     sync.Mutex
+	loose  []bulkWrite
+	sorted map[bulkKey]*[]extent
+}
+
+type bulkWrite struct {
+	page bulkKey
+	extent
+}
+
+// pages returns the changes to each page, oldest first.
+func (w *bulkWrites) pages() map[bulkKey]*[]extent {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.loose) > 0 && w.sorted == nil {
+		w.sorted = map[bulkKey]*[]extent{}
+	}
+	var list *[]extent
+	for i, write := range w.loose {
+		if i == 0 || write.page != w.loose[i-1].page {
+			if list = w.sorted[write.page]; list == nil {
+				list = new([]extent)
+				w.sorted[write.page] = list
+			}
+		}
+		*list = append(*list, write.extent)
+	}
+	if w.loose = w.loose[:0]; cap(w.loose) > 4096 {
+		w.loose = nil
+	}
+	return w.sorted
+}
+
+func (l *layer) ofKind(kind byte) *bulkWrites {
+	return &l.bulk[slices.Index(bulkKinds[:], kind)]
+}
+
 type rowWrite struct {
 	at    address
 	value []byte // nil for a deletion
@@ -31,12 +74,21 @@ type rowWrite struct {
 
 // A deletedRange covers a page wholly, if it covers its name, or not at all.
 type deletedRange struct {
-	at     address
-	lo, hi []byte
+	at             address
+	lo, hi         []byte
+	loHead, hiHead uint64
+}
+
+// headOf returns a number that rises with the key. It tells most keys from most
+// ranges without a look at the ranges' bytes.
+func headOf(key []byte) uint64 {
+	var head [8]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func newLayer() *layer {
-	return &layer{rows: btreemap.New[string, *[]rowWrite](16, strings.Compare), pages: map[bulkKey]*[]extent{}}
+	return &layer{rows: btreemap.New[string, *[]rowWrite](16, strings.Compare)}
 }
 
 func (l *layer) setRow(at address, key, value []byte) {
@@ -55,18 +107,17 @@ func (l *layer) row(key []byte) *[]rowWrite {
 }
 
 func (l *layer) setBulk(k bulkKey, e extent) {
-	list := l.pages[k.with(0)]
-	if list == nil {
-		list = new([]extent)
-		l.pages[k.with(0)] = list
+	w := l.ofKind(k.kind())
+	if len(w.loose) == cap(w.loose) {
+		w.loose = slices.Grow(w.loose, len(w.loose)) // append alone would copy five times as much
 	}
-	*list = append(*list, e)
+	w.loose = append(w.loose, bulkWrite{k.with(0), e})
 	l.writes, l.last, l.deletes = l.writes+1, e.at, l.deletes || e.size == deleted
 }
 
 // deleteRange deletes key by key in the pages at the range's ends.
 func (l *layer) deleteRange(at address, lo, hi []byte) {
-	r := deletedRange{at, owned(lo), owned(hi)}
+	r := deletedRange{at, owned(lo), owned(hi), headOf(lo), headOf(hi)}
 	var key []byte
 	for _, bound := range [...][]byte{lo, hi} {
 		page, ok := pageAround(bound)
@@ -84,14 +135,15 @@ func (l *layer) deleteRange(at address, lo, hi []byte) {
 		l.ranges = append(l.ranges, r)
 	}
 	// Every read looks at every range, so they count for more.
-	l.writes, l.last, l.deletes = l.writes+layerWrites/256, at, true
+	l.writes, l.last, l.deletes = l.writes+layerWrites/1024, at, true
 }
 
 // cut returns the address of the last deletion before limit of a range that holds
 // a row or a page, or 0.
 func (l *layer) cut(key []byte, limit address) address {
+	head := headOf(key)
 	for i := len(l.ranges) - 1; i >= 0; i-- {
-		if r := &l.ranges[i]; r.at < limit && within(key, r.lo, r.hi) {
+		if r := &l.ranges[i]; r.loHead <= head && head <= r.hiHead && r.at < limit && within(key, r.lo, r.hi) {
 			return r.at
 		}
 	}
@@ -115,7 +167,7 @@ func (l *layer) findRow(key []byte, limit address) (value []byte, touched bool) 
 // began by emptying it.
 func (l *layer) changes(page bulkKey, name []byte, limit address) (list []extent, emptied bool) {
 	cut := l.cut(name, limit)
-	if all := l.pages[page]; all != nil {
+	if all := l.ofKind(page.kind()).pages()[page]; all != nil {
 		list = *all
 	}
 	for len(list) > 0 && list[0].at <= cut {
@@ -132,13 +184,15 @@ func (l *layer) appendKeys(keys [][]byte, lo, hi []byte) [][]byte {
 	for key := range l.rows.Ascend(btreemap.GE(string(lo)), btreemap.LT(string(hi))) {
 		keys = append(keys, []byte(key))
 	}
-	if len(lo) > 0 && lo[0] == hi[0] && bulkLength[lo[0]] == 0 {
-		return keys
-	}
 	var name []byte
-	for page := range l.pages {
-		if name = page.append(name[:0]); within(name, lo, hi) {
-			keys = append(keys, owned(name))
+	for _, kind := range bulkKinds {
+		if len(lo) > 0 && kind < lo[0] || kind > hi[0] {
+			continue
+		}
+		for page := range l.ofKind(kind).pages() {
+			if name = page.append(name[:0]); within(name, lo, hi) {
+				keys = append(keys, owned(name))
+			}
 		}
 	}
 	return keys

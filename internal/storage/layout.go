@@ -117,25 +117,31 @@ func appendNode(b []byte, n *trie.Node) []byte {
 	return b
 }
 
-// readNode checks the node against its hash: a server that answered from a
-// damaged node would sign what the reference would not.
 func readNode(d Reader, ref trie.Ref) (*trie.Node, error) {
-	n := new(trie.Node)
-	found, err := decode(d, nodeKey(ref.Place), func(r *wire.Reader) {
-		all := r.Rest()
-		if n.Read(r); wire.Sum(all[:len(all)-len(r.Rest())]) != ref.Hash {
-			r.Fail("a node with the wrong hash")
-		}
-		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
-			if !n.Children[i].IsEmpty() {
-				n.Children[i].Place = r.Uint()
-			}
-		}
-	})
+	row, err := d.Get(nodeKey(ref.Place))
 	if err != nil {
 		return nil, err
-	} else if !found {
+	}
+	return decodeNode(row, ref)
+}
+
+// decodeNode checks the node against its hash: a server that answered from a
+// damaged node would sign what the reference would not.
+func decodeNode(row []byte, ref trie.Ref) (*trie.Node, error) {
+	if row == nil {
 		return nil, fmt.Errorf("%w: node %s is not stored", trie.ErrMissing, ref.Hash.Short())
+	}
+	n, r := new(trie.Node), wire.NewReader(row)
+	if n.Read(r); wire.Sum(row[:len(row)-len(r.Rest())]) != ref.Hash {
+		r.Fail("a node with the wrong hash")
+	}
+	for i := 0; n.Children != nil && i < trie.Fanout; i++ {
+		if !n.Children[i].IsEmpty() {
+			n.Children[i].Place = r.Uint()
+		}
+	}
+	if r.Done() != nil {
+		return nil, damaged(nodeKey(ref.Place), r.Err())
 	}
 	return n, nil
 }

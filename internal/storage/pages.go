@@ -15,6 +15,9 @@ import (
 // that byte is an ordinary one, and there is none longer.
 var bulkLength = [256]int{RowPledges: 9, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13}
 
+// bulkKinds lists those first bytes.
+var bulkKinds = [...]byte{rowPiece, rowValue, rowNode, rowSeals, RowPledges}
+
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 
 // A bulkKey is a bulk row's key, taken apart.

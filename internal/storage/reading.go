@@ -41,6 +41,16 @@ func (d *fileDisk) beginOwn(room []*layer) reading {
 	return r
 }
 
+// beginSynced starts a reading that any goroutine may make at any time. The index
+// may move on under it, so it is of no one moment, and it misses the top layer.
+func (d *fileDisk) beginSynced(room []*layer) reading {
+	r := d.begin(0, room)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r.limit = d.synced
+	return r
+}
+
 func (r *reading) end() { r.readers.Add(-1) }
 
 func (d *fileDisk) Get(key []byte) ([]byte, error) {
@@ -147,17 +157,17 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 // shorter than a read of a device.
 const slowRead = 50 * time.Microsecond
 
-// The disk counts as cold while more than about one read in sixteen is slow. A
-// lost update does not matter.
+// The disk counts as cold while more than about one read in 64 is slow: of those
+// that are asked for together, often only the first is. A lost update does not matter.
 func (d *fileDisk) noteRead(slow bool) {
 	if chill := d.chill.Load(); slow {
-		d.chill.Store(min(chill+16, 256))
+		d.chill.Store(min(chill+64, 2048))
 	} else if chill > 0 {
 		d.chill.Store(chill - 1)
 	}
 }
 
-func (d *fileDisk) cold() bool { return d.chill.Load() > 64 }
+func (d *fileDisk) cold() bool { return d.chill.Load() > 512 }
 
 // load reads and checks a value, and reports whether that was slow.
 func (r *reading) load(k bulkKey, e extent) (value []byte, slow bool, err error) {

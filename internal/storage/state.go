@@ -20,6 +20,7 @@ type State struct {
 	store *Store
 	disk  Disk
 	shard charter.Shard
+	life  uint64 // names its values in the cache, and changes when its history is replaced
 
 	latest keptRoot
 	recent []recentRoot // those before latest, newest first
@@ -44,6 +45,7 @@ var _ trie.State = (*State)(nil)
 
 func loadState(store *Store, shard charter.Shard) (*State, error) {
 	s := &State{store: store, disk: store.disk, shard: shard, fresh: map[uint64]*trie.Node{}, staleTries: true}
+	s.beginLife()
 	s.staleNodes.kind, s.staleValues.kind = nodeGarbage, valueGarbage
 	if _, err := decode(s.disk, latestKey(shard), s.latest.read); err != nil {
 		return nil, err
@@ -67,13 +69,27 @@ func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index,
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
 	ref, _, err := s.resolve(root)
 	l := lookup{key: key, next: ref}
-	for err == nil && !l.next.IsEmpty() {
-		var n *trie.Node
-		if n, err = (source{s}).Load(l.next); err == nil {
-			l.step(n)
+	for err == nil && !s.walk(&l) {
+		if !s.store.awaitKey(&key) {
+			var n *trie.Node
+			if n, err = (source{s}).Load(l.next); err == nil {
+				l.step(n)
+			}
 		}
 	}
 	return l.record, err
+}
+
+// walk goes on as far as the nodes are in memory, and reports whether that is the end.
+func (s *State) walk(l *lookup) (over bool) {
+	for !l.over() {
+		n := s.inMemory(l.next.Place)
+		if n == nil {
+			return false
+		}
+		l.step(n)
+	}
+	return true
 }
 
 // resolve finds a root, and the step that made it if it is only in memory. A
@@ -126,10 +142,7 @@ type source struct{ s *State }
 func (src source) Load(ref trie.Ref) (*trie.Node, error) {
 	s := src.s
 	if n := s.inMemory(ref.Place); n != nil {
-		return n, nil
-	}
-	if s.store.readExpected() {
-		return src.Load(ref)
+		return new(*n), nil
 	}
 	n, err := readNode(s.disk, ref)
 	if err == nil {
@@ -138,8 +151,9 @@ func (src source) Load(ref trie.Ref) (*trie.Node, error) {
 	return n, err
 }
 
+// inMemory returns nil, or a node that is valid until the cache next changes.
 func (s *State) inMemory(place uint64) *trie.Node {
-	if n, ok := s.store.nodes.get(place); ok {
+	if n := s.store.nodes.get(cacheKey{number: place}); n != nil {
 		return n
 	}
 	return s.fresh[place]
@@ -214,7 +228,7 @@ func (s *State) setLatest(k keptRoot, stale []uint64) {
 	if len(s.recent) > recentRoots {
 		// Left to age out, these would push live nodes from the cache.
 		for _, place := range s.recent[recentRoots].stale {
-			s.store.nodes.remove(place)
+			s.store.nodes.remove(cacheKey{number: place})
 		}
 		s.recent = slices.Delete(s.recent, recentRoots, len(s.recent))
 	}

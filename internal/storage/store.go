@@ -13,12 +13,12 @@ import (
 // pending batch and never commits.
 type Store struct {
 	disk         Disk
-	nodes        *cache[uint64, *trie.Node] // by place
-	values       *cache[slot, []byte]
+	nodes        *cache[trie.Node] // by place
+	values       *cache[[]byte]
 	states       map[charter.Shard]*State
-	nextPlace    uint64   // places rise, so nodes are appended to the key space
-	cold         coldDisk // nil unless disk is one
-	expected     []expectation
+	nextPlace    uint64 // places rise, so nodes are appended to the key space
+	lives        uint64 // given out to States
+	ahead        readAhead
 	key, scratch []byte
 }
 
@@ -27,12 +27,12 @@ type Store struct {
 func NewStore(d Disk, cacheBytes int) (*Store, error) {
 	s := &Store{
 		disk:      d,
-		nodes:     newCache[uint64, *trie.Node](cacheBytes / 4 * 3),
-		values:    newCache[slot, []byte](cacheBytes / 4),
+		nodes:     newCache[trie.Node](cacheBytes / 4 * 3),
+		values:    newCache[[]byte](cacheBytes / 4),
 		states:    map[charter.Shard]*State{},
 		nextPlace: 1,
 	}
-	s.cold, _ = d.(coldDisk)
+	s.ahead.disk, _ = d.(coldDisk)
 	if _, err := decode(d, placesKey, func(r *wire.Reader) { s.nextPlace = r.Uint() }); err != nil {
 		return nil, err
 	}
@@ -78,13 +78,19 @@ func (s *Store) savePlaces() { s.disk.Set(placesKey, wire.AppendUint(nil, s.next
 
 func (s *Store) writeNode(place uint64, n *trie.Node) {
 	s.scratch = appendNode(s.scratch[:0], n)
-	s.disk.Set(nodeKey(place), s.scratch)
+	s.disk.Set(s.nodeKey(place), s.scratch)
 	s.cacheNode(place, n)
 }
 
 func (s *Store) deleteNode(place uint64) {
-	s.disk.Delete(nodeKey(place))
-	s.nodes.remove(place)
+	s.disk.Delete(s.nodeKey(place))
+	s.nodes.remove(cacheKey{number: place})
+}
+
+// nodeKey returns a key that is valid until the next.
+func (s *Store) nodeKey(place uint64) []byte {
+	s.key = numbered(append(s.key[:0], rowNode), place)
+	return s.key
 }
 
 func (s *Store) cacheNode(place uint64, n *trie.Node) {
@@ -92,5 +98,5 @@ func (s *Store) cacheNode(place uint64, n *trie.Node) {
 	if n.Children != nil {
 		size = int(unsafe.Sizeof(*n.Children))
 	}
-	s.nodes.put(place, n, size)
+	s.nodes.put(cacheKey{number: place}, *n, size)
 }

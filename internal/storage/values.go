@@ -1,17 +1,14 @@
 package storage
 
-import "quayside.example/ledgerwatch/charter"
-
 // A slot is where the value written at a Raft index is kept. A record's
 // revision is that index, so a value is written once, when it enters the log,
 // and never moves.
-type slot struct {
-	shard    charter.Shard
-	life     uint64 // differs after a Reset
-	revision uint64
-}
+func (s *State) slot(revision uint64) cacheKey { return cacheKey{s.life, revision} }
 
-func (s *State) slot(revision uint64) slot { return slot{s.shard, s.Ordinal(0), revision} }
+func (s *State) beginLife() {
+	s.store.lives++
+	s.life = s.store.lives
+}
 
 // PutValue stores the value of a write that has entered the Raft log, and
 // replaces any earlier one at that index. A value put at an index that has been
@@ -24,17 +21,15 @@ func (s *State) PutValue(index uint64, value []byte) {
 		s.fetch.staged.save()
 	}
 	s.disk.Set(s.key(index), value)
-	s.store.values.remove(s.slot(index))
+	s.store.forgetValue(s.slot(index))
 }
 
 // Value returns the value at an index, or nil if there is none. The caller
 // checks it against its digest, and must not change it.
 func (s *State) Value(index uint64) ([]byte, error) {
-	if value, ok := s.store.values.get(s.slot(index)); ok {
-		return value, nil
-	}
-	if s.store.readExpected() {
-		return s.Value(index)
+	s.store.awaitValue(s.slot(index))
+	if value := s.store.values.get(s.slot(index)); value != nil {
+		return *value, nil
 	}
 	value, err := s.Logged(index)
 	if value != nil {
@@ -60,7 +55,7 @@ func (s *State) key(revision uint64) []byte {
 
 func (s *State) deleteValue(revision uint64) {
 	s.disk.Delete(s.key(revision))
-	s.store.values.remove(s.slot(revision))
+	s.store.forgetValue(s.slot(revision))
 }
 
 // claimSlots makes the slots up to index the replica's own. It can fail only

@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A cache may forget, but only when it is full, and never gives another key's value.
+func TestCacheAgainstMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const keys = 600
+		s, roomy := newScribbler(rapid.Uint64().Draw(t, "seed")), rapid.Bool().Draw(t, "roomy")
+		c, model := newCache[int](40*cacheOverhead), map[cacheKey]int{}
+		if roomy {
+			c.limit = 2 * keys * cacheOverhead
+		}
+		for i := range 3000 {
+			key := cacheKey{s.Uint64N(2), s.Uint64N(keys / 2)}
+			want, present := model[key]
+			if value := c.get(key); value != nil && (!present || *value != want) || value == nil && present && roomy {
+				t.Fatalf("step %d: %v has %v, want %d, %v", i, key, value, want, present)
+			}
+			if s.IntN(3) == 0 {
+				c.remove(key)
+				delete(model, key)
+			} else {
+				c.put(key, i, s.IntN(cacheOverhead))
+				model[key] = i
+			}
+		}
+		size := 0
+		for _, table := range c.tables {
+			for _, e := range table.entries {
+				size += int(e.size)
+			}
+		}
+		if size != c.size || size > c.limit {
+			t.Fatalf("it holds %d bytes, counts %d and may hold %d", size, c.size, c.limit)
+		}
+	})
+}

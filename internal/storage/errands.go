@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+)
+
+// An errand reads bulk rows, each chosen by the last, away from the owner's goroutine.
+type errand interface {
+	wants() bulkKey
+	// take is given nil if the row cannot be had. It may also be given what the row
+	// held some time ago, since the top layer is the owner's alone.
+	take(row []byte) (more bool)
+}
+
+// A goroutine that waits for the device costs two turns of the kernel's scheduler and
+// two of Go's. So a runner asks for many rows before it waits for the first.
+const (
+	maxRunners    = 3
+	runnerErrands = 24
+)
+
+// errands are those that wait for a runner. Their sender bounds them.
+type errands struct {
+	mu      sync.Mutex
+	waiting []errand
+	running int
+	runners sync.WaitGroup
+}
+
+func (d *fileDisk) send(e errand) {
+	q := &d.errands
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting = append(q.waiting, e); q.running < maxRunners && len(q.waiting) > q.running*runnerErrands/4 {
+		q.running++
+		q.runners.Go(d.runErrands)
+	}
+}
+
+// refill adds waiting errands to a runner's own. If it then has none, it must end.
+func (q *errands) refill(own []errand) []errand {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := min(len(q.waiting), runnerErrands-len(own))
+	own = append(own, q.waiting[:n]...)
+	if q.waiting = slices.Delete(q.waiting, 0, n); len(own) == 0 {
+		q.running--
+	}
+	return own
+}
+
+func (d *fileDisk) runErrands() {
+	var room [maxLayers]*layer
+	for own := d.errands.refill(nil); len(own) > 0; own = d.errands.refill(own) {
+		r := d.beginSynced(room[:0])
+		own = r.round(own)
+		r.end()
+	}
+}
+
+// round reads a row for each errand, and returns those that want more.
+func (r *reading) round(list []errand) []errand {
+	var extents [runnerErrands]extent
+	for i, e := range list {
+		found, err := r.find(e.wants())
+		if r.d.cannotRead(err) == nil && found.at != 0 {
+			extents[i] = found
+			r.d.files.prefetch(found.at, int64(found.size)+checksumSize)
+		}
+	}
+	more := list[:0]
+	for i, e := range list {
+		var row []byte
+		if extents[i].at != 0 {
+			var err error
+			row, _, err = r.load(e.wants(), extents[i])
+			_ = r.d.cannotRead(err) // which stops the server
+		}
+		if e.take(row) {
+			more = append(more, e)
+		}
+	}
+	return more
+}
