@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ func benchCommand() *cobra.Command {
 	var startAt int64
 	var out benchOutput
 	var sweep bool
+	var then []int
 	var clientProcs int
 	cmd := &cobra.Command{
 		Use:   "bench [--dir DIR] --rate N",
@@ -73,6 +75,8 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 			switch {
 			case sweep && load.Victim != "":
 				return errors.New("a sweep runs many times on one union: name a victim in a single run")
+			case len(then) > 0 && (sweep || load.Victim != "" || slices.Min(then) <= 0):
+				return errors.New("--then takes rates above zero, and goes with neither --sweep nor --victim")
 			case accountability != "on" && accountability != "off":
 				return errors.New("write --accountability=on or --accountability=off")
 			case accountability == "off" && union.Dir != "":
@@ -83,7 +87,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 			out.cmd = cmd
 			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error {
 				runtime.GOMAXPROCS(clientProcs) // only now, as the servers' share is worked out from it
-				return measure(cmd.Context(), dir, load, sweep, &out)
+				return measure(cmd.Context(), dir, load, sweep, then, &out)
 			})
 		},
 	}
@@ -104,6 +108,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
 	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default every core)")
+	f.IntSliceVar(&then, "then", nil, "rates for further runs on the same keys")
 	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
 	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
 	f.StringVar(&out.timeline, "timeline", "", "write a line of JSON for each second to this file")
@@ -162,7 +167,7 @@ func inNewUnion(ctx context.Context, union lab.Config, use func(*lab.Union) erro
 	return cmp.Or(u.Close(), err) // a crash explains whatever else went wrong
 }
 
-func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep bool, out *benchOutput) error {
+func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep bool, then []int, out *benchOutput) error {
 	bench.SpareTheCollector()
 	b, err := bench.Open(ctx, dir, load)
 	if err != nil {
@@ -190,7 +195,9 @@ func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep b
 	}
 	var report *bench.Report
 	if !sweep {
-		report, err = at(load.Rate)
+		for report, err = at(load.Rate); err == nil && report.Wrong == 0 && len(then) > 0 && ctx.Err() == nil; then = then[1:] {
+			report, err = at(then[0])
+		}
 	} else if report, err = bench.Sweep(load.Rate, at); err == nil {
 		err = out.print(report)
 	}
