@@ -107,12 +107,11 @@ func (a *readAhead) send(e *expectation) {
 	a.disk.send(e)
 }
 
-// awaitKey waits until an expected key's nodes have been read, and reports whether it was one.
-func (s *Store) awaitKey(key *wire.Hash) (waited bool) {
-	for ; len(s.ahead.keys) > 0 && s.ahead.keys[*key] != nil; waited = true {
+// awaitKey waits until an expected key's nodes have been read, and its value is on its way.
+func (s *Store) awaitKey(key *wire.Hash) {
+	for len(s.ahead.keys) > 0 && s.ahead.keys[*key] != nil {
 		s.takeIn()
 	}
-	return waited
 }
 
 func (s *Store) awaitValue(slot cacheKey) {

@@ -69,12 +69,10 @@ func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index,
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
 	ref, _, err := s.resolve(root)
 	l := lookup{key: key, next: ref}
-	for err == nil && !s.walk(&l) {
-		if !s.store.awaitKey(&key) {
-			var n *trie.Node
-			if n, err = (source{s}).Load(l.next); err == nil {
-				l.step(n)
-			}
+	for s.store.awaitKey(&key); err == nil && !s.walk(&l); {
+		var n *trie.Node
+		if n, err = (source{s}).Load(l.next); err == nil {
+			l.step(n)
 		}
 	}
 	return l.record, err
