@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// roundFiles is how many files' worth of survivors may be copied before any
 	// space is freed.
 	roundFiles = 16
+	// In a file with less than one live byte in sparse, rows are read one by one.
+	sparse = 32
 )
 
 var errStopped = errors.New("the disk is being closed")
@@ -37,6 +40,7 @@ type collector struct {
 	eager     bool
 	notBefore time.Time
 	next      address // where the next survivors go; 0 for a new file
+	copies    []byte  // of survivors, which the step will write
 	retired   []retirement
 }
 
@@ -59,14 +63,14 @@ func (c *collector) collect() error {
 	// The log's files from here on can still gain rows that the census misses.
 	indexed := d.indexed.file()
 	c.due = false
-	live, err := c.census()
+	holdings, err := c.census()
 	if err != nil {
 		return err
 	}
 	c.notBefore = time.Now().Add(max(collectEvery, censusShare*time.Since(start)))
 
 	sizes := d.files.sizes()
-	for number := range live {
+	for number := range holdings {
 		if sizes[number] == 0 {
 			return damage("%s is missing or empty", fileName(number))
 		}
@@ -79,12 +83,12 @@ func (c *collector) collect() error {
 	var victims []uint32
 	var survivors int64
 	for _, number := range slices.Sorted(maps.Keys(sizes)) {
-		switch {
-		case isLog(number) && number >= indexed || 2*live[number] > sizes[number]:
-		case live[number] > 0 && survivors >= roundFiles*d.files.full:
+		switch live := holdings[number].live; {
+		case isLog(number) && number >= indexed || 2*live > sizes[number]:
+		case live > 0 && survivors >= roundFiles*d.files.full:
 			c.due, c.notBefore = true, time.Time{}
 		default:
-			victims, survivors = append(victims, number), survivors+live[number]
+			victims, survivors = append(victims, number), survivors+live
 		}
 	}
 	if len(victims) == 0 {
@@ -93,11 +97,12 @@ func (c *collector) collect() error {
 	if slices.Contains(victims, c.next.file()) {
 		c.next = 0
 	}
-	if survivors > 0 {
-		if err := c.evacuate(victims); err != nil {
+	for _, number := range victims {
+		if err := c.evacuate(number, holdings[number], sizes[number]); err != nil {
 			return err
 		}
 	}
+	c.copies = nil
 	// A restart must neither replay these files nor find an index that names them.
 	if err := d.flushIndex(); err != nil {
 		return err
@@ -119,13 +124,37 @@ func (c *collector) removeRetired() error {
 	return nil
 }
 
-// census returns the live bytes of each file. On the way it rewrites the pages
-// that mostly tell of deleted keys.
-func (c *collector) census() (map[uint32]int64, error) {
-	live := map[uint32]int64{}
-	return live, c.walk(func(b *pebble.Batch, name []byte, list []extent, changes int) (bool, error) {
-		for _, e := range list {
-			live[e.at.file()] += int64(e.size) + checksumSize
+// A holding is what is live in a file.
+type holding struct {
+	live  int64  // bytes
+	spans []span // that take in every page that names the file, ascending
+}
+
+// A span is the pages from one name to another.
+type span struct{ first, last bulkKey }
+
+// census returns each file's holding. On the way it rewrites the pages that mostly
+// tell of deleted keys.
+func (c *collector) census() (map[uint32]holding, error) {
+	var all []span
+	for _, kind := range slices.Sorted(slices.Values(bulkKinds[:])) {
+		all = append(all, span{bulkKey{uint64(kind) << 32, 0}, bulkKey{uint64(kind)<<32 | math.MaxUint32, math.MaxUint64}})
+	}
+	holdings := map[uint32]holding{}
+	return holdings, c.walk(all, func(b *pebble.Batch, name []byte, list []extent, changes int) (bool, error) {
+		page := parseBulk(name)
+		for rest := list; len(rest) > 0; {
+			number := rest[0].at.file()
+			h := holdings[number]
+			for ; len(rest) > 0 && rest[0].at.file() == number; rest = rest[1:] {
+				h.live += int64(rest[0].size) + checksumSize
+			}
+			if n := len(h.spans); n > 0 && h.spans[n-1].last.series == page.series {
+				h.spans[n-1].last = page
+			} else {
+				h.spans = append(h.spans, span{page, page})
+			}
+			holdings[number] = h
 		}
 		if len(list) == 0 {
 			return true, b.Delete(name, nil)
@@ -136,41 +165,44 @@ func (c *collector) census() (map[uint32]int64, error) {
 	}, nothingToSync)
 }
 
-// evacuate copies what is live in the victims, which ascend, and points the index
-// at the copies. They go in order of keys, so a shard's values end up together.
-func (c *collector) evacuate(victims []uint32) error {
+// evacuate copies what is live in a file, and points the index at the copies. They
+// go in order of keys, which is not the file's. So the file is first read through:
+// if it has left the system's cache, that spares the device a read for each row.
+func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 	d := c.d
+	if h.live > size/sparse {
+		d.files.warm(victim, size)
+	}
 	r := reading{d: d} // this goroutine alone deletes files
-	var copies []byte
-	return c.walk(func(b *pebble.Batch, name []byte, list []extent, _ int) (bool, error) {
+	var leaving []extent
+	return c.walk(h.spans, func(b *pebble.Batch, name []byte, list []extent, _ int) (bool, error) {
 		var p page
-		var leaving []extent
+		leaving = leaving[:0]
 		for _, e := range list {
-			if _, found := slices.BinarySearch(victims, e.at.file()); found {
+			if p.note(e); e.at.file() == victim {
 				leaving = append(leaving, e)
 			}
-			p.note(e)
 		}
 		if len(leaving) == 0 {
 			return true, nil
 		}
-		if len(copies) == 0 && (c.next == 0 || c.next.offset() >= d.files.full) {
+		if len(c.copies) == 0 && (c.next == 0 || c.next.offset() >= d.files.full) {
 			c.next = d.files.unused(false)
 		}
 		_, err := r.loadAll(parseBulk(name), leaving, func(k bulkKey, value []byte) bool {
-			p[byte(k.number)].at = c.next + address(len(copies))
-			copies = appendChecked(copies, k, value)
-			return len(copies) < stepBytes
+			p[byte(k.number)].at = c.next + address(len(c.copies))
+			c.copies = appendChecked(c.copies, k, value)
+			return len(c.copies) < stepBytes
 		})
-		return len(copies) < stepBytes, cmp.Or(err, b.Set(name, appendExtents(nil, p.live(nil)), nil))
+		return len(c.copies) < stepBytes, cmp.Or(err, b.Set(name, appendExtents(nil, p.live(leaving[:0])), nil))
 	}, func() error {
-		if len(copies) == 0 {
+		if len(c.copies) == 0 {
 			return nil
 		}
-		if err := d.files.append(c.next, copies); err != nil {
+		if err := d.files.append(c.next, c.copies); err != nil {
 			return cannotWrite("the survivors of old files", err)
 		}
-		c.next, copies = c.next+address(len(copies)), copies[:0]
+		c.next, c.copies = c.next+address(len(c.copies)), c.copies[:0]
 		return nil
 	})
 }
@@ -179,61 +211,65 @@ func (c *collector) evacuate(victims []uint32) error {
 // and may rewrite it. If it is not done, the next step starts with that page again.
 type pageVisit func(b *pebble.Batch, name []byte, live []extent, changes int) (done bool, err error)
 
-// walk visits every page of the index, in steps. No layer enters the index
-// within a step, whose batch is committed after prepare.
-func (c *collector) walk(visit pageVisit, prepare func() error) error {
-	for kind, length := range bulkLength {
-		for from := []byte{byte(kind)}; length > 0 && from != nil; {
-			b := c.d.index.NewBatch()
-			var err error
-			if from, err = c.step(b, from, visit); err != nil {
-				return err
-			}
-			if err := prepare(); err != nil {
-				return err
-			}
-			if err := c.d.commitIndex(b); err != nil {
-				return err
-			}
-			if err := c.d.catchUp(); err != nil {
-				return err
-			}
-			select {
-			case <-c.d.stopped:
-				return errStopped
-			case <-c.d.failed:
-				return errStopped
-			default:
-			}
+// walk visits the pages of the spans, which it uses up, in steps. No layer enters
+// the index within a step, whose batch is committed after prepare.
+func (c *collector) walk(spans []span, visit pageVisit, prepare func() error) (err error) {
+	for len(spans) > 0 {
+		b := c.d.index.NewBatch()
+		if spans, err = c.step(b, spans, visit); err != nil {
+			return err
+		}
+		if err := prepare(); err != nil {
+			return err
+		}
+		if err := c.d.commitIndex(b); err != nil {
+			return err
+		}
+		if err := c.d.catchUp(); err != nil {
+			return err
+		}
+		select {
+		case <-c.d.stopped:
+			return errStopped
+		case <-c.d.failed:
+			return errStopped
+		default:
 		}
 	}
 	return nil
 }
 
-// step returns where the next one starts, or nil at the end of a kind.
-func (c *collector) step(b *pebble.Batch, from []byte, visit pageVisit) (next []byte, err error) {
-	it, err := c.d.index.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{from[0] + 1}})
+// step returns what is left of the spans.
+func (c *collector) step(b *pebble.Batch, spans []span, visit pageVisit) (_ []span, err error) {
+	it, err := c.d.index.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = cmp.Or(err, it.Close()) }()
 	var list []extent
-	pages := 0
-	for it.First(); it.Valid(); it.Next() {
-		if pages++; pages > stepPages {
-			return owned(it.Key()), nil
-		} else if !isBulk(it.Key()) {
-			continue
+	for pages := 0; len(spans) > 0; spans = spans[1:] {
+		it.SetBounds(spans[0].first.append(nil), append(spans[0].last.append(nil), 0))
+		for it.First(); it.Valid(); it.Next() {
+			if !isBulk(it.Key()) {
+				continue
+			}
+			spans[0].first = parseBulk(it.Key())
+			if pages++; pages > stepPages {
+				return spans, nil
+			}
+			var p page
+			changes := 0
+			stored, err := it.ValueAndErr()
+			if err = cmp.Or(err, eachExtent(stored, func(e extent) { p.note(e); changes++ })); err != nil {
+				return nil, err
+			}
+			list = p.live(list[:0])
+			if done, err := visit(b, it.Key(), list, changes); err != nil || !done {
+				return spans, err
+			}
 		}
-		var p page
-		changes := 0
-		stored, err := it.ValueAndErr()
-		if err = cmp.Or(err, eachExtent(stored, func(e extent) { p.note(e); changes++ })); err != nil {
+		if err := it.Error(); err != nil { // the next span would clear it
 			return nil, err
-		}
-		list = p.live(list[:0])
-		if done, err := visit(b, it.Key(), list, changes); err != nil || !done {
-			return owned(it.Key()), err
 		}
 	}
 	return nil, nil

@@ -74,7 +74,7 @@ func (r *reading) round(list []errand) []errand {
 		var row []byte
 		if extents[i].at != 0 {
 			var err error
-			row, _, err = r.load(e.wants(), extents[i])
+			row, _, err = r.load(e.wants(), extents[i], nil)
 			_ = r.d.cannotRead(err) // which stops the server
 		}
 		if e.take(row) {

@@ -165,6 +165,15 @@ func (f *files) prefetch(at address, size int64) {
 	}
 }
 
+// warm reads a file into the operating system's cache, in pieces that keep no sync
+// waiting for long. An error is left for the reader of a row to find.
+func (f *files) warm(number uint32, size int64) {
+	piece := make([]byte, min(size, 256<<10))
+	for at := int64(0); at < size; at += int64(len(piece)) {
+		_ = f.read(startOf(number)+address(at), piece)
+	}
+}
+
 func (f *files) remove(number uint32) error {
 	f.mu.Lock()
 	file := f.open[number]

@@ -94,7 +94,7 @@ func (r *reading) Get(key []byte) (value []byte, err error) {
 		k := parseBulk(key)
 		var e extent
 		if e, err = r.find(k); err == nil && e.at != 0 {
-			value, _, err = r.load(k, e)
+			value, _, err = r.load(k, e, nil)
 		}
 		return value, r.d.cannotRead(err)
 	}
@@ -158,7 +158,8 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 const slowRead = 50 * time.Microsecond
 
 // The disk counts as cold while more than about one read in 64 is slow: of those
-// that are asked for together, often only the first is. A lost update does not matter.
+// that are asked for together, often only the first is. So does a read of a node, which
+// takes long to find, check and decode even from memory. A lost update does not matter.
 func (d *fileDisk) noteRead(slow bool) {
 	if chill := d.chill.Load(); slow {
 		d.chill.Store(min(chill+64, 2048))
@@ -169,18 +170,20 @@ func (d *fileDisk) noteRead(slow bool) {
 
 func (d *fileDisk) cold() bool { return d.chill.Load() > 512 }
 
-// load reads and checks a value, and reports whether that was slow.
-func (r *reading) load(k bulkKey, e extent) (value []byte, slow bool, err error) {
-	b := make([]byte, e.size+checksumSize)
+// load reads and checks a value, in room if that suffices, and reports whether it was slow.
+func (r *reading) load(k bulkKey, e extent, room []byte) (value []byte, slow bool, err error) {
+	b := slices.Grow(room[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
 	if !r.pending.copyTo(b, e.at) && !r.d.copyUnsynced(b, e.at) {
 		start := time.Now()
 		if err := r.d.files.read(e.at, b); err != nil {
 			return nil, false, err
 		}
 		slow = time.Since(start) > slowRead
-		r.d.noteRead(slow)
+		if r.index != nil { // the collector's reads say nothing of the owner's
+			r.d.noteRead(slow || k.kind() == rowNode)
+		}
 	}
-	if value = b[:e.size:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
+	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {
 		return nil, false, damage("the row at %v fails its checksum", e.at)
 	}
 	return value, slow, nil
@@ -199,10 +202,11 @@ func (d *fileDisk) copyUnsynced(to []byte, at address) bool {
 // loadAll visits the values of some of a page's keys. Once one has to wait for
 // the device, it asks for all the others at once.
 func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, value []byte) bool) (more bool, err error) {
+	var room []byte
 	asked := false
 	for i, e := range list {
-		value, slow, err := r.load(page.with(e.last), e)
-		if err != nil || !each(page.with(e.last), value) {
+		value, slow, err := r.load(page.with(e.last), e, room)
+		if room = value; err != nil || !each(page.with(e.last), value) {
 			return false, err
 		}
 		if slow && !asked {
