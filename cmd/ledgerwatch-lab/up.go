@@ -36,6 +36,7 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	f := pflag.NewFlagSet("union", pflag.ContinueOnError)
 	termsFlags(f, &cfg.Terms)
 	f.DurationVar(&cfg.RTT, "rtt", 0, "time added to each round trip between firms, such as 2ms")
+	f.Uint32Var(&cfg.CacheMiB, "cache-mib", 0, "each server's memory for cached records (default the server's own)")
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	f.BoolVar(&cfg.Pprof, "pprof", false, "serve Go's profiles from each server, at the addresses in lab.json")
 	return f
