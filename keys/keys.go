@@ -43,6 +43,7 @@ const (
 	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForBorneOut  Purpose = "borne out" // a witness bears out a reply whose log is lost
+	ForTestimony Purpose = "testimony" // a witness lists the replies that it can bear out, for its own later use
 	ForRelease   Purpose = "release"   // a witness lets a server drop audited history
 )
 

@@ -61,6 +61,8 @@ const (
 	kindProgress
 	kindConsent
 	kindSpellAsk
+	kindTestimonyAsk
+	kindTestimonyPart
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -77,34 +79,36 @@ var kinds = [...]struct {
 	class class
 	lane  transport.Lane
 }{
-	kindRequests:     {func() Frame { return new(Requests) }, data, transport.Fast},
-	kindParcel:       {func() Frame { return new(Parcel) }, data, transport.Fast},
-	kindPing:         {func() Frame { return new(Ping) }, ping, transport.Fast},
-	kindStatusAsk:    {func() Frame { return new(StatusAsk) }, ping, transport.Fast},
-	kindStatus:       {func() Frame { return new(Status) }, ping, transport.Fast},
-	kindReport:       {func() Frame { return new(Report) }, audit, transport.Fast},
-	kindVerdicts:     {func() Frame { return new(Verdicts) }, audit, transport.Fast},
-	kindReceipts:     {func() Frame { return new(Receipts) }, audit, transport.Bulk},
-	kindEvidence:     {func() Frame { return new(Evidence) }, audit, transport.Bulk},
-	kindPlea:         {func() Frame { return new(Plea) }, audit, transport.Bulk},
-	kindSummary:      {func() Frame { return new(Summary) }, audit, transport.Fast},
-	kindWant:         {func() Frame { return new(Want) }, audit, transport.Bulk},
-	kindReleases:     {func() Frame { return new(Releases) }, audit, transport.Fast},
-	kindTip:          {func() Frame { return new(Tip) }, audit, transport.Fast},
-	kindHeadAsk:      {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
-	kindSnapshotAsk:  {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
-	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
-	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
-	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
-	kindAgeAsk:       {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
-	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
-	kindAge:          {func() Frame { return new(Age) }, audit, transport.Fast},
-	kindCharterAsk:   {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
-	kindNews:         {func() Frame { return new(News) }, audit, transport.Fast},
-	kindInvite:       {func() Frame { return new(Invite) }, audit, transport.Fast},
-	kindProgress:     {func() Frame { return new(Progress) }, audit, transport.Fast},
-	kindConsent:      {func() Frame { return new(Consent) }, audit, transport.Fast},
-	kindSpellAsk:     {func() Frame { return new(SpellAsk) }, audit, transport.Fast},
+	kindRequests:      {func() Frame { return new(Requests) }, data, transport.Fast},
+	kindParcel:        {func() Frame { return new(Parcel) }, data, transport.Fast},
+	kindPing:          {func() Frame { return new(Ping) }, ping, transport.Fast},
+	kindStatusAsk:     {func() Frame { return new(StatusAsk) }, ping, transport.Fast},
+	kindStatus:        {func() Frame { return new(Status) }, ping, transport.Fast},
+	kindReport:        {func() Frame { return new(Report) }, audit, transport.Fast},
+	kindVerdicts:      {func() Frame { return new(Verdicts) }, audit, transport.Fast},
+	kindReceipts:      {func() Frame { return new(Receipts) }, audit, transport.Bulk},
+	kindEvidence:      {func() Frame { return new(Evidence) }, audit, transport.Bulk},
+	kindPlea:          {func() Frame { return new(Plea) }, audit, transport.Bulk},
+	kindSummary:       {func() Frame { return new(Summary) }, audit, transport.Fast},
+	kindWant:          {func() Frame { return new(Want) }, audit, transport.Bulk},
+	kindReleases:      {func() Frame { return new(Releases) }, audit, transport.Fast},
+	kindTip:           {func() Frame { return new(Tip) }, audit, transport.Fast},
+	kindHeadAsk:       {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
+	kindSnapshotAsk:   {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
+	kindSnapshotPart:  {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
+	kindValueAsk:      {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
+	kindValue:         {func() Frame { return new(Value) }, data, transport.Bulk},
+	kindAgeAsk:        {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
+	kindBusy:          {func() Frame { return new(Busy) }, data, transport.Fast},
+	kindAge:           {func() Frame { return new(Age) }, audit, transport.Fast},
+	kindCharterAsk:    {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
+	kindNews:          {func() Frame { return new(News) }, audit, transport.Fast},
+	kindInvite:        {func() Frame { return new(Invite) }, audit, transport.Fast},
+	kindProgress:      {func() Frame { return new(Progress) }, audit, transport.Fast},
+	kindConsent:       {func() Frame { return new(Consent) }, audit, transport.Fast},
+	kindSpellAsk:      {func() Frame { return new(SpellAsk) }, audit, transport.Fast},
+	kindTestimonyAsk:  {func() Frame { return new(TestimonyAsk) }, audit, transport.Bulk},
+	kindTestimonyPart: {func() Frame { return new(TestimonyPart) }, audit, transport.Bulk},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/wire"
@@ -71,6 +72,12 @@ func (s *scene) loss() *evidence.Loss {
 	return evidence.NewLoss(s.Signer(s.leader), s.Servers[0].Authenticator(1).Stream, 0)
 }
 
+func (s *scene) testimony() *Testimony {
+	t := &Testimony{Stream: s.loss().Stream, Witness: s.follower, After: 2, Positions: []uint64{3, 300}, Prints: []Print{{1}, {2}}}
+	t.Signature = s.Signer(s.follower).Sign(keys.ForTestimony, t.Digest())
+	return t
+}
+
 // frames returns a frame of every kind for the follower. All but Requests are from the leader.
 func (s *scene) frames() []Frame {
 	l, feeds := s.Servers[0], []Feed{{Shard: 0, Run: []byte("run")}, {Shard: 3, Run: []byte("another")}}
@@ -106,6 +113,9 @@ func (s *scene) frames() []Frame {
 		&Tip{Why: ToRelease, Authenticator: a},
 		&HeadAsk{Server: 5, Shard: 3},
 		&SpellAsk{Shard: 3, From: 7},
+		&TestimonyAsk{Shard: 3, Round: 1 << 63, Spans: []Span{{l.Incarnation(), chain.MaxPosition}}, Known: []uint64{1, 1 << 63}},
+		&TestimonyPart{Shard: 3, Round: 1},
+		&TestimonyPart{Testimony: s.testimony()},
 		&AgeAsk{Stream: a.Stream},
 		&Age{Stream: a.Stream, Old: 300, Released: 200},
 		&SnapshotAsk{Shard: 3, Want: []byte("want")},

@@ -197,6 +197,10 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.witness.Lodge(f.Releases)
 	case *frame.SpellAsk:
 		n.spell(from.Member, f)
+	case *frame.TestimonyAsk:
+		n.testify(from, f)
+	case *frame.TestimonyPart:
+		n.testified(from.Member, f)
 	case *frame.HeadAsk:
 		n.showHead(from, f)
 	case *frame.SnapshotAsk:
@@ -225,6 +229,7 @@ func (n *Node) Tick() {
 	n.ping(now)
 	for _, s := range n.shards {
 		s.steer(now)
+		s.regain(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
 	}

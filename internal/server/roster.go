@@ -45,6 +45,9 @@ func (s *shard) keepUp() {
 func (s *shard) reseat(roster charter.Roster) {
 	n := s.n
 	seat, _ := n.charter().Held(s.id, n.signer.Member)
+	if s.sources == nil || !s.seated && roster.Seats[seat] == n.signer.Member {
+		s.regaining = regaining{sources: map[charter.ID]*source{}}
+	}
 	s.roster, s.seat, s.seated = roster, replica.Seat(seat), roster.Seats[seat] == n.signer.Member
 	for i, other := range s.seat.Others() {
 		if f, p := &s.fellows[i], n.peer(roster.Seats[other]); f.peer != p || f.seat != other {

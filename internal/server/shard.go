@@ -29,6 +29,7 @@ type shard struct {
 	routes map[route]transport.Peer
 
 	steering
+	regaining
 	moving
 	doubting
 	snapshot snapshot

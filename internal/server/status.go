@@ -14,11 +14,11 @@ func (n *Node) Status(round uint64) *frame.Status {
 	}
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
+		if s.recovering() {
+			status.Recovering++
+		}
 		if !s.seated {
 			continue
-		}
-		if !s.recovered {
-			status.Recovering++
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0]})

@@ -29,7 +29,6 @@ const (
 
 type steering struct {
 	hailAt, hailWait time.Duration
-	recovered        bool // this incarnation has caught up once, so another disk may go
 
 	// While there is no leader.
 	leaderlessSince, campaignAt, campaignWait time.Duration
@@ -61,7 +60,7 @@ func (s *shard) steer(now time.Duration) {
 		return
 	}
 	v := s.replica.View()
-	if s.recovered = s.recovered || v.CaughtUp; v.Lead != replica.NoSeat {
+	if s.caughtUp = s.caughtUp || v.CaughtUp; v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
 	for i := range s.fellows {

@@ -16,12 +16,13 @@ const (
 	rowOpening    = 'e' // shard, position → an Opening
 	rowBatch      = 'f' // no batch from this number on is used
 
-	RowPledges  = 'P' // batch → a witness's newest pledges of replies
-	RowPrints   = 'h' // a witness's prints of replies
-	RowTrack    = 'i' // how far a witness has audited a stream
-	RowEvidence = 'j' // evidence files
-	RowRelease  = 'k' // releases of this server's streams
-	RowOwner    = 'l' // whose disk this is
+	RowPledges   = 'P' // batch → a witness's newest pledges of replies
+	RowPrints    = 'h' // a witness's prints of replies
+	RowTrack     = 'i' // how far a witness has audited a stream
+	RowEvidence  = 'j' // evidence files
+	RowRelease   = 'k' // releases of this server's streams
+	RowOwner     = 'l' // whose disk this is
+	RowTestimony = 'T' // what witnesses have signed that they bear out
 )
 
 // batchNumbers is how many numbers are reserved for batches at a time.

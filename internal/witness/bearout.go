@@ -128,17 +128,21 @@ func (t *track) addForeseen(digest wire.Hash) {
 // what the rules required. It still can after its seat has moved.
 func (w *Witness) BearsOut(receipt *evidence.Receipt) bool {
 	a := &receipt.Authenticator
-	t := w.known(a.Stream)
-	if _, held := w.Checker.Charter().Held(a.Stream.Shard, w.Signer.Member); t == nil || !held || !w.independent(a.Stream) {
+	if _, held := w.Checker.Charter().Held(a.Stream.Shard, w.Signer.Member); !held || !w.independent(a.Stream) {
 		return false
 	}
+	t := w.known(a.Stream)
+	return t != nil && t.bearsOut(a) || w.hasTestified(a)
+}
+
+func (t *track) bearsOut(a *chain.Authenticator) bool {
 	if a.Position > t.confirmed.position && t.hasPledged(a.Digest) {
 		return t.foundedAt(a.Position)
 	}
 	if p, ok := t.printAt(a.Position); ok {
 		return p == frame.PrintOf(a.Hash()) && t.foundedAt(a.Position)
 	}
-	if a.Position <= max(t.releasedTo(), t.lodgedBy(w.Signer.Member)) {
+	if a.Position <= max(t.releasedTo(), t.lodgedBy(t.w.Signer.Member)) {
 		return true // it comes too late (R15)
 	}
 	t.foresee()

@@ -25,6 +25,8 @@ const (
 type loss struct {
 	lost bool
 	kept uint64 // the server has nothing beyond this
+	// firstHeard is the first position that the server sent to this run of the witness.
+	firstHeard uint64
 
 	// forgone holds the first lost authenticators, since two may still be a fork.
 	forgone []claim
@@ -112,7 +114,10 @@ func (t *track) owe(target claim, receipt *evidence.Receipt) {
 	if target.position <= t.confirmed.position && t.kept < t.confirmed.position {
 		target, from = t.confirmed, t.kept
 	}
-	known := slices.ContainsFunc(t.owed, func(o owedReply) bool { return o.receipt.Authenticator.Hash() == a.Hash() })
+	known := slices.ContainsFunc(t.owed, func(o owedReply) bool {
+		b := &o.receipt.Authenticator // there are thousands, so they are not hashed
+		return b.Position == a.Position && b.Digest == a.Digest && b.Prev == a.Prev
+	})
 	if !known && len(t.owed) < frame.MaxPositions { // the client keeps it, and will bring it again
 		t.owed = append(t.owed, owedReply{target: target, from: from, receipt: receipt, at: t.w.World.Now()})
 	}

@@ -72,11 +72,7 @@ func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
 	if row := w.row; w.rowOf != t || len(row) == 0 || position < w.rowFrom || position > row[len(row)-1].position {
 		w.row, w.rowOf, w.rowFrom = nil, t, position
 		err := w.Disk.Scan(t.printsRow(position), t.printsRow(chain.MaxPosition), func(_, row []byte) bool {
-			var p print
-			for r := wire.NewReader(row); len(r.Rest()) > 0; w.row = append(w.row, p) {
-				p.position += r.Uint()
-				r.Fill(p.print[:])
-			}
+			w.row = parsePrints(row)
 			return false
 		})
 		if err != nil {
@@ -84,6 +80,31 @@ func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
 		}
 	}
 	return findPrint(w.row, position)
+}
+
+func parsePrints(row []byte) (list []print) {
+	var p print
+	for r := wire.NewReader(row); len(r.Rest()) > 0; list = append(list, p) {
+		p.position += r.Uint()
+		r.Fill(p.print[:])
+	}
+	return list
+}
+
+// eachPrint visits the prints of the audited chain after a position, until visit returns false.
+func (t *track) eachPrint(after uint64, visit func(print) bool) {
+	t.savePrints(t.confirmed.position)
+	err := t.w.Disk.Scan(t.printsRow(after+1), t.printsRow(chain.MaxPosition), func(_, row []byte) bool {
+		for _, p := range parsePrints(row) {
+			if p.position > t.confirmed.position || p.position > after && !visit(p) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		t.w.Fail(err)
+	}
 }
 
 func findPrint(list []print, position uint64) (found frame.Print, ok bool) {

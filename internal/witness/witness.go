@@ -8,8 +8,8 @@
 // acknowledgements until it could bear out the replies that they let go (pledge.go).
 //
 // That is the usual way, and track.go has its state. The other files are for when a
-// server restarts (ancestry.go), loses its log (loss.go, bearout.go), drags out an
-// audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
+// server restarts (ancestry.go), loses its log (loss.go, bearout.go, testimony.go),
+// drags out an audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
 //
 // A [Docket] delivers and relays challenges and forms suspicion (challenge.go,
 // answers.go), and spreads proofs (gossip.go) and changes to the charter (news.go).
@@ -77,8 +77,9 @@ type Witness struct {
 	rooms  map[charter.ID]*room
 	dirty  []*track // those that may be able to replay further
 
-	holding   []*track // those that hold acknowledgements, or lately did
-	pledgeLog pledgeLog
+	holding     []*track // those that hold acknowledgements, or lately did
+	pledgeLog   pledgeLog
+	testimonies testimonies
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
 	pastLinks int
@@ -115,6 +116,10 @@ func New(cfg Config) (*Witness, error) {
 		}
 	}
 	if err := storage.Each(w.Disk, storage.RowTrack, w.loadEarly); err != nil {
+		return nil, err
+	}
+	w.testimonies.byShard = map[charter.Shard][]filed{}
+	if err := storage.Each(w.Disk, storage.RowTestimony, w.loadTestimony); err != nil {
 		return nil, err
 	}
 	return w, storage.Each(w.Disk, storage.RowPledges, w.loadPledgeLog)
@@ -164,6 +169,9 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if t == nil {
 			item.Input = nil
 			continue
+		}
+		if t.firstHeard == 0 {
+			t.firstHeard = point.Position
 		}
 		if seat := t.seat; !t.shard.heard[seat] {
 			t.shard.heard[seat], t.predates = true, true
@@ -305,6 +313,7 @@ func (w *Witness) Tick() {
 	}
 	releases.send(w.World)
 	w.trimPledgeLog(now)
+	w.sweepTestimonies(now)
 	w.forgetPast(now)
 }
 

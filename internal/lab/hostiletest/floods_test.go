@@ -87,6 +87,8 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		&frame.Age{Stream: stream, Old: position},
 		&frame.Busy{Batch: position},
 		&frame.SpellAsk{Shard: shard, From: position},
+		&frame.TestimonyAsk{Shard: shard, Spans: []frame.Span{{Incarnation: stream.Incarnation, Through: position}}, Known: []uint64{position}},
+		&frame.TestimonyPart{Shard: shard, Round: position},
 		&frame.CharterAsk{Version: a.Uint64N(2), Moves: []frame.MoveCount{{Shard: shard, Count: a.Uint32()}}, Mutual: true},
 		&frame.News{Amendments: [][]byte{a.noise(a.IntN(80))}},
 		&frame.News{Moves: []charter.Move{move}},

@@ -38,6 +38,7 @@ var plants = []plant{
 	// These were real, and the simulator found them.
 	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
 	{"pledges-only-in-memory", cleared, "internal/witness/pledge.go", "w.Disk.Set(pledgeRow(j.next), j.row)", ""},
+	{"no-testimony", cleared, "internal/witness/bearout.go", " || w.hasTestified(a)", ""},
 	{"floor-on-one-disk", progress, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
 	{"old-segment-fetched-for-ever", noSpinning, "internal/witness/fetch.go", "end.shown = true", ""},
 	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},
@@ -56,7 +57,7 @@ var changingPlants = []plant{
 	{"draining-keeps-its-seats", refilled, "internal/server/moving.go", "\t\treturn draining\n", "return settled\n"},
 
 	// These were real.
-	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "t == nil || !held ||", "t == nil || !held || t.shard == nil ||"},
+	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "; !held ||", "; !held || w.shards[a.Stream.Shard] == nil ||"},
 	{"retired-server-hears-no-proof", spread, "internal/witness/docket.go", "d.tellRetired(from, f)", ""},
 }
 

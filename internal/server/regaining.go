@@ -1,0 +1,101 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A lost disk takes three things with it, and each must be on two disks again before
+// the next may go: the shard's writes, what bears out this server's replies, and what
+// this server knew of its fellows'. A server cannot tell that its disk is an old one,
+// so at every start it gathers the other holders' testimonies, and audits its fellows
+// up to the present. Nothing waits for that but the end of "recovering" in its status.
+
+// maxSources is how many of a shard's holders are asked, the latest first.
+const maxSources = charter.Seats + 16
+
+type regaining struct {
+	caughtUp bool // with a leader, once in this incarnation
+	regained bool // the rest
+	sources  map[charter.ID]*source
+	// giveUpAt ends the wait for former holders, who may be gone for good.
+	giveUpAt time.Duration
+}
+
+// A source is another holder of the shard, past or present.
+type source struct {
+	round       uint64
+	askAt, wait time.Duration
+	drained     bool
+}
+
+func (s *shard) recovering() bool { return s.seated && !s.caughtUp || !s.regained }
+
+func (s *shard) regain(now time.Duration) {
+	if s.regained = s.regained || !chain.Accountable; s.regained {
+		return
+	}
+	var present, former bool // that are still awaited
+	holders := s.n.charter().Holders(s.id)
+	for i, id := range holders[:min(len(holders), maxSources)] {
+		seated := i < charter.Seats
+		if id == s.n.signer.Member || s.n.docket.Shunned(id) {
+			continue
+		}
+		if s.sources[id] == nil {
+			s.sources[id] = new(source)
+		}
+		from, fellow := s.sources[id], seated && s.seated
+		if !from.drained && now >= from.askAt && (!fellow || s.n.reaches(id)) {
+			s.askForTestimony(id, from)
+		}
+		behind := fellow && !s.n.witness.Abreast(chain.Stream{Server: id, Incarnation: s.n.peer(id).incarnation, Shard: s.id})
+		present, former = present || seated && (!from.drained || behind), former || !from.drained
+	}
+	if present || s.giveUpAt == 0 {
+		s.giveUpAt = now + s.n.charter().Limits().Patience
+	}
+	s.regained = !present && (!former || now >= s.giveUpAt)
+}
+
+func (s *shard) askForTestimony(id charter.ID, from *source) {
+	logged := make([]frame.Span, len(s.log.Openings))
+	for i, o := range s.log.Openings {
+		if logged[i] = (frame.Span{Incarnation: o.Incarnation, Through: s.log.LastOf(i).Position}); o.Incarnation == s.n.incarnation {
+			logged[i].Through = chain.MaxPosition
+		}
+	}
+	if from.round == 0 { // a repeated request keeps its round, or a slow answer would never count
+		from.round = s.n.Host.Random() | 1
+	}
+	ask := s.n.witness.AskFor(id, s.id, logged)
+	ask.Round, from.askAt = from.round, s.n.Host.Now()+s.backOff(&from.wait, 2*resendAfter)
+	s.n.send(transport.Peer{Member: id}, ask)
+}
+
+func (n *Node) testify(to transport.Peer, ask *frame.TestimonyAsk) {
+	if n.byShard[ask.Shard] != nil && slices.Contains(n.charter().Holders(ask.Shard), to.Member) && !n.docket.Shunned(to.Member) {
+		n.send(to, &frame.TestimonyPart{Shard: ask.Shard, Round: ask.Round, Testimony: n.witness.Testify(to.Member, ask)})
+	}
+}
+
+func (n *Node) testified(id charter.ID, part *frame.TestimonyPart) {
+	s := n.byShard[part.Shard]
+	if s == nil || s.sources[id] == nil || s.sources[id].drained || s.sources[id].round != part.Round || part.Round == 0 {
+		return
+	}
+	from := s.sources[id]
+	if from.round = 0; part.Testimony == nil {
+		from.drained = true
+	} else if added, full := n.witness.Keep(part.Testimony); added {
+		from.wait = 0
+		s.askForTestimony(id, from)
+	} else { // one that another holder has brought meanwhile is no reason to hurry
+		from.drained = full
+	}
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Disks are lost one after another, each as soon as the last server says that it has
+// recovered. Only seat 1 has seen seat 0's last replies, and the client is slow to report.
+
+// serveWithOneWitness returns once seat 0 has given replies that only seat 1 has audited,
+// and one that it has only pledged. The client's reports are lost until intercept is cleared.
+func (u *union) serveWithOneWitness(replies int, last session.Op) {
+	delete(u.nodes, u.seats[2])
+	unreported := func(_, _ charter.ID, f frame.Frame) bool { _, report := f.(*frame.Report); return report }
+	u.intercept = unreported
+	for before := u.node(0).replies; u.node(0).replies < before+uint64(replies); u.step() {
+		for range min(replies, 100) {
+			u.session.Start(session.Op{Kind: replica.Get, Key: []byte(theKey)}, promised, func(*session.Result, error) {})
+		}
+	}
+	u.run(2 * time.Second)
+	before := u.node(0).replies
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && to != u.client && u.node(0).replies > before || unreported(from, to, f)
+	}
+	u.do(last)
+	u.intercept = unreported
+}
+
+// loseDisk starts a seat on a disk, and returns as soon as it says that it has recovered.
+func (u *union) loseDisk(seat replica.Seat, disk storage.Disk, seed uint64) {
+	u.t.Helper()
+	u.start(u.seats[seat], disk, seed)
+	u.await(promised, "it has recovered", func() bool { return u.node(seat).Status(0).Recovering == 0 })
+	u.step() // a status leaves with the next batch
+}
+
+func TestRepliesAreBorneOutAfterDisksAreLostInTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		seats   []replica.Seat
+		old     bool
+		replies int
+	}{
+		"leader, then follower":      {seats: []replica.Seat{0, 1}, replies: 10},
+		"the same, with old disks":   {seats: []replica.Seat{0, 1}, replies: 10, old: true},
+		"the same, with much served": {seats: []replica.Seat{0, 1}, replies: frame.MaxTestified + 500},
+		"all, and again":             {seats: []replica.Seat{0, 1, 2, 0, 1, 0, 2, 1}, replies: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			backups := [...]*storage.Memory{u.backup(0), u.backup(1), u.backup(2)}
+			u.serveWithOneWitness(c.replies, session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)})
+			u.start(u.seats[2], backups[2].Clone(), 2)
+			for i, seat := range c.seats {
+				disk := storage.NewMemory()
+				if c.old {
+					disk = backups[seat]
+				}
+				u.loseDisk(seat, disk, uint64(3+i))
+			}
+			u.intercept = nil
+			u.expectHealth()
+		})
+	}
+}
+
+// The follower's copy goes first. It has the writes again long before it has the audit.
+func TestFollowerHasNotRecoveredUntilItHasAuditedAgain(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	third := u.backup(2)
+	u.serveWithOneWitness(10, session.Op{Kind: replica.Get, Key: []byte(theKey)})
+	u.start(u.seats[2], third, 2)
+	unreported, slowUntil := u.intercept, u.now+10*time.Second
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, answer := f.(*frame.Evidence)
+		return answer && from == u.seats[0] && u.now < slowUntil || unreported(from, to, f)
+	}
+	u.losePower(0, 2) // so that another leads
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.loseDisk(0, storage.NewMemory(), 4)
+	u.intercept = nil
+	u.expectHealth()
+}
+
+func TestTestimonyBearsOutNoOtherReply(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	genuine := u.receipt()
+	u.run(2 * time.Second)
+	reply, err := replica.ParseReply(genuine.Entry)
+	u.must(err)
+	reply.Request.Nonce++
+	stale, forked := u.signed(reply), u.signed(reply)
+	a := &genuine.Authenticator
+	forked.Authenticator = u.node(0).signer.Authenticate(a.Stream, a.Position, a.Prev, stale.Authenticator.Digest)
+
+	// The third replica is in league with the leader, and testifies to the stale read.
+	perjury := &frame.Testimony{Stream: a.Stream, Witness: u.seats[2], Prints: []frame.Print{frame.PrintOf(stale.Authenticator.Digest)}}
+	perjury.Signature = u.node(2).signer.Sign(keys.ForTestimony, perjury.Digest())
+	u.node(2).witness.Keep(perjury)
+	u.loseDisk(0, storage.NewMemory(), 3)
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.losePower(1, 4)
+	if w := u.node(1).witness; !w.BearsOut(genuine) || w.BearsOut(stale) || w.BearsOut(forked) {
+		t.Fatalf("borne out: the true reply %t, a stale one %t, a forked one %t", w.BearsOut(genuine), w.BearsOut(stale), w.BearsOut(forked))
+	}
+}
+
+func TestTestimoniesLeaveTheDisk(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	rows := func() (n int) {
+		u.must(storage.Each(u.node(0).Disk, storage.RowTestimony, func(_, _ []byte) error { n++; return nil }))
+		return n
+	}
+	u.loseDisk(0, storage.NewMemory(), 3)
+	had := rows()
+	if u.loseDisk(0, u.backup(0), 4); had == 0 || rows() != had {
+		t.Fatalf("it kept %d testimonies, and %d after a restart", had, rows())
+	}
+	u.await(5*shortRetention, "they are gone", func() bool { return rows() == 0 })
+}
