@@ -203,23 +203,29 @@ func (q *queue) oldest(now time.Duration) time.Duration {
 	return now
 }
 
+// forsake does without a shunned witness, but only for the receipts that the other has
+// confirmed and is not shunned itself. The rest wait for that, or for a successor.
+func (s *Session) forsake(q *queue) {
+	s.strike(q, func(h *held) bool { return h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
+	// Nothing else would tell of a successor while the server goes on answering. It
+	// gains by keeping two secret, so then others are asked too.
+	s.inquire(s.server(q.sighted.stream.Server))
+	if other := &q.sighted.queues[1-q.which]; s.shunned(s.witnessOf(other).id) {
+		s.inquireAnywhere()
+	}
+}
+
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
 	retention := s.charter().Limits().Retention
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
+		if len(q.held) > 0 && s.shunned(v.id) {
+			s.forsake(q)
+		}
 		switch {
 		case len(q.held) == 0:
 		case s.docket.Ended(q.sighted.stream.Server):
 			s.miss(q, func(*held) bool { return true })
-		case s.shunned(q.sighted.queues[0].witness.id) && s.shunned(q.sighted.queues[1].witness.id):
-			s.miss(q, func(*held) bool { return true })
-			// Nothing else would tell of their successors while the server goes on
-			// answering. It gains by keeping them secret, so others are asked too.
-			s.inquire(s.server(q.sighted.stream.Server))
-			s.inquireAnywhere()
-		case s.shunned(v.id):
-			s.strike(q, func(*held) bool { return true })
-			s.inquire(s.server(q.sighted.stream.Server)) // for its successor
 		case now-q.oldest(now) > retention:
 			if !q.expired {
 				q.expired = true

@@ -34,8 +34,9 @@ func (s *Session) report(now time.Duration) {
 	for _, v := range s.servers {
 		if len(v.queues) > 0 && now >= v.reportAt {
 			v.reportAt = now + reportEvery
-			s.prune(v, now)
-			s.reportTo(v, now)
+			if s.prune(v, now); !s.shunned(v.id) {
+				s.reportTo(v, now)
+			}
 		}
 	}
 }
@@ -90,7 +91,7 @@ func (q *queue) sightings(due []*held) [][]*held {
 // judged acts on a witness's verdicts.
 func (s *Session) judged(v *server, f *frame.Verdicts) {
 	i := slices.IndexFunc(v.sent, func(r sentReport) bool { return r.salt == f.Salt && len(r.sightings) == len(f.Verdicts) })
-	if i < 0 {
+	if i < 0 || s.shunned(v.id) {
 		return
 	}
 	sightings := v.sent[i].sightings
