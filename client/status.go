@@ -37,8 +37,8 @@ type ServerStatus struct {
 	Reachable  bool
 	Leads      int // shards that it leads and can serve
 	Waiting    int // shards on which it lacks a voucher
-	// Recovering counts the shards on which it has not caught up with a leader since
-	// it started. If it lost its disk, no other disk of those shards may be lost yet.
+	// Recovering counts the shards on which it has not caught up, with a leader and with its
+	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
 	Suspects   []string // the servers that it suspects for an unanswered challenge
 	Detained   int      // counts those that it suspects for dragging out an audit

@@ -9,6 +9,7 @@ A figure is measured unless it is marked as arithmetic.
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
+- [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.

@@ -35,11 +35,10 @@ At f310bc8, on virtual machines of 8 cores, **seeds 1 to 20 all passed**. A firs
 It now asks the kernel. With `--absence 5s`, 18 of seeds 21 to 40 passed, and **seeds 22 and 36 failed**: an honest server
 stayed suspected by one other, and a client's receipts were not confirmed. Nothing was lost or stale, and there was no proof.
 
-**That is not mended, and `chaos --seed 36` fails most times**, with or without moves. One follower is away, so only the other
+**`chaos --seed 36` then failed most times**, with or without moves. One follower is away, so only the other
 acknowledges the leader. The leader is wiped and catches up, and about a second later that follower is killed and wiped in turn,
-0.2 s before the first plea reaches it. Nobody can then bear the reply out, and the challenge stands until the firms close it. The threat
-model states that limit; the schedule waits only for P1's condition, and has been left so. A follower could pass on its pledges as soon as a
-loss is admitted, which would narrow the window but not close it.
+0.2 s before the first plea reaches it. Nobody could then bear the reply out. The schedule is unchanged: it is the server that
+said too soon that it had recovered. [testimony.md](testimony.md) has the cure.
 
 Ten more runs of those two seeds, on a machine with a load above 150, twice let receipts expire unconfirmed for another reason. Once a
 witness that had just taken a seat needed a plea for every receipt; it was also pleading again for replies already borne out, which is

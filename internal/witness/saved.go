@@ -99,6 +99,7 @@ func (t *track) eachPrint(after uint64, visit func(print) bool) {
 			if p.position > t.confirmed.position || p.position > after && !visit(p) {
 				return false
 			}
+			after = max(after, p.position) // rows overlap if a restart undid the audit, and not its prints
 		}
 		return true
 	})

@@ -1,0 +1,42 @@
+# Two lost disks in turn
+
+## The problem
+
+`ledgerwatch-lab chaos --seed 36` failed most times. One follower was away, so only the other had audited the leader. The
+leader was wiped, caught up, and said that it had recovered. A second later that follower was wiped too. Every write was safe,
+but nobody could bear out the leader's last replies, and an honest server stayed suspected for good.
+
+"Recovered" had meant that the shard's writes were on two disks again. A disk holds two more things that another must not be
+alone with: the log behind the server's own replies, and its audit of its fellows'.
+
+## Options
+
+Only the last was built.
+
+- **Plead sooner.** It narrows the window. But a client may show a receipt at any time within `retention`, and until then nobody
+  knows what to plead for.
+- **The follower hands its prints to the other witness, which then speaks for them.** An honest server would sign, as its own word, what
+  a rogue had told it.
+- **A word that anyone can pass on:** the follower signs a Merkle root of its prints, and an answer carries a path. That would also
+  outlive the follower. It changes the evidence format and both verifiers, and is the next step if followers that are gone for good come to matter.
+- **The follower signs its prints and pledges, others keep them, and it gets them back** (chosen; `testimony.go`, `regaining.go`). This
+  is what was already done with releases. The verifier is unchanged, and a word is still given only by the witness that audited the reply.
+
+A server cannot know that its disk is old, so it does the same at every start. It tells the shard's other holders how far its log has
+each incarnation. They testify to what they have beyond that, and pass on the testimonies that they keep and it lacks. After a plain
+restart that is the last few pledges, or nothing. A server is *recovering* until the present holders have no more, and until it has
+audited both fellows as far as it first heard from them. Former holders are asked too, and awaited for `patience`. Service does not
+wait for any of this.
+
+By arithmetic a testimony takes about 21 bytes for each reply of the last `retention`: 7 MB from each witness for a shard that
+serves 95 operations a second. It is kept for `grace`, or two retentions if that is longer.
+
+## What we had missed
+
+- **The other order fails too.** A wiped follower has the writes long before it has audited a fellow that does not lead. If that
+  one had led, and is wiped next, the same happens. `TestFollowerHasNotRecoveredUntilItHasAuditedAgain` holds it.
+- **Owing a reply hashed every other that was owed.** With 4,700 receipts for a lost log, the new test spent 26 of its 29 s there, on
+  what is a server's only goroutine. It now takes 3 s in all.
+- A follower that starts again does not learn the other follower's incarnation until that one has something to say. So the
+  audit is of the incarnation that pings.
+- Rows of prints overlap when a restart undoes an audit but not its prints. The simulator found it, as a testimony that did not decode.
