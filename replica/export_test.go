@@ -18,9 +18,6 @@ func (r *Replica) EntryAt(index uint64) LogEntry {
 // TermAt returns the term of an entry of the Raft log, or of its base.
 func (r *Replica) TermAt(index uint64) uint64 { return r.log.termAt(index) }
 
-// Reaches reports whether r's log is at or beyond another replica's floor.
-func (r *Replica) Reaches(other *Replica) bool { return !other.belowFloor(r.log.last()) }
-
 // Enact sets the amendment in force, as an invented checkpoint can.
 func (r *Replica) Enact(version uint64) { r.table.version = version }
 

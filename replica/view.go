@@ -55,6 +55,9 @@ func (r *Replica) View() View {
 	return v
 }
 
+// Reaches reports whether r's log is at or beyond a replica's floor, as that one's vote demands.
+func (r *Replica) Reaches(voter *Replica) bool { return !voter.belowFloor(r.log.last()) }
+
 // Incarnation returns the incarnation that wrote the last entry.
 func (r *Replica) Incarnation() chain.Incarnation { return r.incarnation }
 

@@ -27,7 +27,9 @@ func boundUnacknowledged(raw syscall.RawConn, limit time.Duration) {
 // whether it will. A read that does not wait still gets whatever there is.
 func wakeAt(raw syscall.RawConn, bytes int) (ok bool) {
 	if raw != nil {
-		_ = raw.Control(func(fd uintptr) { ok = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) == nil })
+		_ = raw.Control(func(fd uintptr) {
+			ok = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) == nil
+		})
 	}
 	return ok
 }

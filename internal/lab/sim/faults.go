@@ -166,6 +166,9 @@ func (w *world) loseDisk(m *member, old bool, down time.Duration) {
 	w.crash(m, down)
 	m.disk, m.behind, m.lostDisk, m.lostAt = storage.NewMemory(), true, true, w.now
 	m.amnesia = append(m.amnesia, span{0, w.now})
+	if !m.stillRegaining() {
+		m.regaining = append(m.regaining, span{w.now, forever})
+	}
 	if old && len(m.backups) > 0 {
 		i := w.rand.IntN(len(m.backups))
 		m.disk, m.amnesia[len(m.amnesia)-1].from = m.backups[i].disk.Clone(), m.backups[i].at

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -163,11 +162,12 @@ func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	if !w.amend(w.charter.Waiver(shard, seats)) {
 		return
 	}
-	w.seen.waivedAt[shard] = cmp.Or(w.seen.waivedAt[shard], w.now)
+	waiver := rupture{mishap{overtaken, w.now}, uint64(w.charter.Version())}
+	w.seen.waivers[shard] = append(w.seen.waivers[shard], waiver)
 	if moving {
-		w.mayLose(shard, overtaken)
+		w.mayLose(shard, overtaken, w.now, waiver.waiver)
 	} else if len(kept) < 2 {
-		w.mayLose(shard, "a waiver kept fewer than two sound replicas")
+		w.mayLose(shard, "a waiver kept fewer than two sound replicas", w.now, waiver.waiver)
 	}
 	// Until it has caught up, a seat may need the one disk that shares a write with the old holder.
 	for _, m := range w.seats(shard) {

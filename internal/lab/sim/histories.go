@@ -28,9 +28,9 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 		_, held := r.charter.Held(shard, m.ID)
 		return m.rogue && held
 	})
-	limit, limited := r.seen.mayLose[shard]
-	beyond := func(at time.Duration) bool { return limited && at >= limit.at }
+	limit, limited := r.firstRupture(shard)
 	var h history.History
+	var eras []era
 	for _, o := range r.load.operations {
 		if op := o.Operation; o.shard == shard {
 			if op.Outcome == history.Refused && (o.repeated || kept || r.member(charter.ID(o.Client)).rogue) || liedTo(r.lies, &op) {
@@ -39,10 +39,10 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 			if op.Outcome == history.Unknown && r.forbidden(o) {
 				op.Outcome = history.Refused
 			}
-			if o.unlawful && !beyond(o.Return) {
+			if o.unlawful {
 				r.breach(lawful, "shard %d answered %s, at %v: %s", shard, r.member(charter.ID(o.Client)), o.Return, &op)
 			}
-			h.Operations = append(h.Operations, op)
+			h.Operations, eras = append(h.Operations, op), append(eras, r.eraOf(o))
 		}
 	}
 	// The seed repeats the history, so no copy is kept.
@@ -50,9 +50,14 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 	discord, disagreed := r.seen.discord[shard]
 	if limited && (disagreed || errors.Is(err, history.ErrNotLinearizable)) {
 		r.exceptions["writes lost: "+limit.what] = true
-		err = until(h, limit.at).Check(os.DevNull, time.Minute) // which excuses nothing before it
+		err = nil
+		for _, e := range slices.Compact(slices.Sorted(slices.Values(eras))) {
+			if err == nil && e != unclear {
+				err = within(h, eras, e).Check(os.DevNull, time.Minute)
+			}
+		}
 	}
-	if err == nil && disagreed && !beyond(discord.at) {
+	if err == nil && disagreed && (!limited || discord.at < limit.at) {
 		err = errors.New(discord.what)
 	}
 	if err != nil {
@@ -64,17 +69,4 @@ func (r *reckoning) checkHistory(shard charter.Shard) {
 		}
 		r.breach(linearizable, "shard %d: %s", shard, summary)
 	}
-}
-
-// until returns a history as it stood at a time.
-func until(h history.History, at time.Duration) (before history.History) {
-	for _, o := range h.Operations {
-		if o.Outcome == history.Answered && o.Return >= at {
-			o = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, If: o.If, Expect: o.Expect, Outcome: history.Unknown}
-		}
-		if o.Call < at {
-			before.Operations = append(before.Operations, o)
-		}
-	}
-	return before
 }

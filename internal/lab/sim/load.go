@@ -30,6 +30,7 @@ type operation struct {
 	// repeated says that the network repeated the request or a refusal of it.
 	repeated bool
 	unlawful bool // it was answered, though it was forbidden
+	result   *session.Result
 }
 
 // An audit is one that a client runs from a receipt, as `ledgerwatch audit` does.
@@ -117,6 +118,7 @@ func (p *process) perform(op session.Op, timeout time.Duration, done func(*sessi
 	w.load.operations = append(w.load.operations, o)
 	p.session.Start(op, timeout, func(r *session.Result, err error) {
 		if o.Return = w.now; err == nil {
+			o.result = r
 			o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
 			if o.unlawful = w.forbidden(o); op.Kind == replica.Get {
 				o.Value, w.load.revisions[o.Key] = string(r.Value), r.Revision

@@ -74,18 +74,14 @@ func (w *world) moved(move charter.Move) {
 	default:
 		w.count("moves: from an absent server")
 	}
-	if move.From.Waiver() != w.charter.Roster(move.Shard).Waiver() {
-		keepFirst(w.seen.mayLose, move.Shard, mishap{overtaken, w.seen.waivedAt[move.Shard]})
+	if i := slices.IndexFunc(w.seen.waivers[move.Shard], func(r rupture) bool { return r.waiver > move.From.Waiver() }); i >= 0 {
+		next := w.seen.waivers[move.Shard][i]
+		w.mayLose(move.Shard, overtaken, next.at, next.waiver)
 	}
 	w.waylay(&move)
 }
 
 const overtaken = "a seat moved while a waiver was being signed and published"
-
-// mayLose notes that a shard has had more than the minority of failures that P1 allows for.
-func (w *world) mayLose(shard charter.Shard, why string) {
-	keepFirst(w.seen.mayLose, shard, mishap{why, w.now})
-}
 
 // checkCharters demands that amendments and moves have reached everyone. A client
 // that does not poll hears only of the rosters that it uses.

@@ -34,12 +34,13 @@ type observer struct {
 	calmSince time.Duration
 	// encored holds the roster that a shard had when a client then read from it.
 	encored map[seat]charter.Roster
-	// mayLose says why a shard is beyond P1, if the firms or an exposure have put it there.
-	mayLose   map[charter.Shard]mishap
-	waivedAt  map[charter.Shard]time.Duration   // when its first waiver was signed
-	enactedAt map[charter.Shard][]time.Duration // by version, from 1
-	vacated   map[shardIndex]*charter.Move      // committed, by the number of the roster before
-	certified map[shardIndex]sighting           // by the number of the roster before
+	// ruptures say why a shard is beyond P1, if the firms or an exposure have put it there.
+	ruptures     map[charter.Shard][]rupture
+	waivers      map[charter.Shard][]rupture       // every one, as if a move had overtaken it
+	repliedUnder map[wire.Hash][]uint64            // the last waiver that a replica knew, each time it gave a reply
+	enactedAt    map[charter.Shard][]time.Duration // by version, from 1
+	vacated      map[shardIndex]*charter.Move      // committed, by the number of the roster before
+	certified    map[shardIndex]sighting           // by the number of the roster before
 	// intervened holds the shards that the firms have reseated since the healing.
 	intervened   map[charter.Shard]bool
 	intervenedAt time.Duration
@@ -50,9 +51,9 @@ func newObserver() observer {
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]mishap{}, showings: map[showing]int{},
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
-		encored: map[seat]charter.Roster{}, mayLose: map[charter.Shard]mishap{}, certified: map[shardIndex]sighting{},
+		encored: map[seat]charter.Roster{}, ruptures: map[charter.Shard][]rupture{}, certified: map[shardIndex]sighting{},
 		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[shardIndex]*charter.Move{}, intervened: map[charter.Shard]bool{},
-		waivedAt: map[charter.Shard]time.Duration{},
+		waivers: map[charter.Shard][]rupture{}, repliedUnder: map[wire.Hash][]uint64{},
 	}
 }
 
@@ -192,7 +193,7 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 
 func (w *world) judged(by, client *member, f *frame.Verdicts) {
 	report := w.seen.reports[f.Salt]
-	if report == nil || len(report.Streams) != len(f.Verdicts) {
+	if report == nil || len(report.Streams) != len(f.Verdicts) || client.process.docket().Shunned(by.ID) {
 		return
 	}
 	for i, s := range report.Streams {

@@ -19,6 +19,7 @@ import (
 // own disks, which no witness can, runs the unmodified reference over the inputs
 // there, and compares. It shares no code with witnesses or with the verifier.
 type oracle struct {
+	latest map[seat]*replica.Replica // as at the end of each rogue's log
 	// state holds every root that any honest replica, or the oracle, has reached.
 	state trie.State
 	// logged holds every link found on a rogue's disk, and says whether the reference
@@ -31,7 +32,7 @@ type oracle struct {
 
 func newOracle() oracle {
 	state, _ := trie.Open(nil) // there are no exhibits to be malformed
-	return oracle{state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}}
+	return oracle{state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}, latest: map[seat]*replica.Replica{}}
 }
 
 type link struct {
@@ -136,6 +137,7 @@ func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
 		case malformed == nil:
 			truthful = truthful && len(due) == 0 && gate.Input(in) == nil
 			due, err = r.Step(o.state, in)
+			w.replying(r, due)
 			for _, out := range due {
 				o.outputs[wire.Sum(out.Entry)] = true
 			}
@@ -146,7 +148,7 @@ func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
 		head = head.Next(wire.Sum(entry))
 		o.logged[link{at, head.Hash}] = truthful
 	}
-	if truthful {
+	if o.latest[at] = r; truthful {
 		w.vacating(r)
 	}
 }

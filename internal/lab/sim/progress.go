@@ -86,8 +86,6 @@ func (r *reckoning) checkProgress(owed []int) {
 	}
 }
 
-const onlyCopy = "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
-
 // mustWait says why the threat model lets a shard stand still, if it does.
 func (r *reckoning) mustWait(shard charter.Shard) string {
 	seats := r.seats(shard)
@@ -105,22 +103,12 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "two of its three replicas are exposed, are evicted or do not answer"
 	case len(absent) == 1 && vacated != nil && vacated.Seat != absent[0]:
 		return "a replica that was to stay was lost while another seat was being vacated"
-	case mute && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && (m.crashes > 0 || m.lostDisk) }):
-		return "a rogue has restarted, and needs the voucher of a server that does not answer (R14)"
-	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m.rogue && m != seats[absent[0]] && m.lostDisk }):
-		return onlyCopy
+	case mute && slices.ContainsFunc(seats, func(m *member) bool { return m != seats[absent[0]] && !m.view(shard).Peers[absent[0]].Vouched }):
+		return "a restarted replica needs the voucher of a server that does not answer (R14)"
+	case len(absent) == 1 && r.holdsFloorAlone(seats[absent[0]], shard):
+		return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
-	}
-	waived := r.charter.Roster(shard).Waiver() > 0 // which seats empty disks
-	for _, m := range r.honest(seats) {
-		switch v := m.view(shard); {
-		case len(absent) == 0:
-		case mute && !v.Peers[absent[0]].Vouched:
-			return "a restarted replica needs the voucher of a server that does not answer (R14)"
-		case v.BelowFloor && slices.ContainsFunc(seats, func(o *member) bool { return (o.lostDisk || waived) && o != seats[absent[0]] }) && !r.barsHonest(m, shard):
-			return onlyCopy
-		}
 	}
 	for _, a := range r.lies {
 		if a.stream.Shard == shard && a.by.Server && replica.KindOf(a.entry) == replica.KindMessage && !r.oracle.outputs[wire.Sum(a.entry)] {
@@ -128,6 +116,17 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		}
 	}
 	return ""
+}
+
+// holdsFloorAlone reports whether one of a shard's other two replicas has a floor that
+// only this server's log reaches, after one of them began again from an empty or old disk.
+func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
+	others := slices.DeleteFunc(w.seats(shard), func(o *member) bool { return o == m })
+	own, a, b := m.replicaOf(shard), others[0].replicaOf(shard), others[1].replicaOf(shard)
+	if waived := w.charter.Roster(shard).Waiver() > 0; own == nil || a == nil || b == nil || !waived && !others[0].lostDisk && !others[1].lostDisk {
+		return false
+	}
+	return slices.ContainsFunc([]*replica.Replica{a, b}, func(r *replica.Replica) bool { return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) })
 }
 
 // barsHonest reports whether a replica refuses its vote to an honest one.

@@ -14,14 +14,17 @@ func (r *reckoning) checkReceipts(owed []int) {
 		if server.rogue || len(p.confirmed) >= 2 {
 			continue
 		}
-		for _, id := range r.charter.Residents(p.stream.Shard, server.ID) {
+		residents := r.charter.Residents(p.stream.Shard, server.ID)
+		for _, id := range residents {
 			m := r.member(id)
 			holders, shuffled := r.holdersSince(p, m)
 			switch {
 			case m.rogue || slices.Contains(p.confirmed, m):
 			case slices.ContainsFunc(holders, func(o *member) bool { return slices.Contains(p.confirmed, o) && (!shuffled || o.rogue) }):
-			case slices.ContainsFunc(holders, func(o *member) bool { return o.standing() == charter.Evicted || r.exposed(o) }):
+			case len(p.confirmed) == 1 && slices.ContainsFunc(holders, func(o *member) bool { return o != p.confirmed[0] && p.forsaken(o) }):
 				r.exceptions["receipt confirmed from one seat: the client knew the other's holder as exposed or evicted"] = true
+			case p.forsaken(r.member(residents[0])) && p.forsaken(r.member(residents[1])) && p.client.session.Awaits(r.now):
+				r.exceptions["receipt unconfirmed: both witnesses are exposed or evicted, and its client waits for their successors"] = true
 			case server.standing() == charter.Evicted:
 				r.exceptions["receipt unconfirmed: its server was evicted first, which ends its audit"] = true
 			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
@@ -36,6 +39,11 @@ func (r *reckoning) checkReceipts(owed []int) {
 			}
 		}
 	}
+}
+
+// forsaken reports whether the receipt's client knows a server as exposed or evicted.
+func (p *receipt) forsaken(witness *member) bool {
+	return p.client.process != nil && p.client.process.docket().Shunned(witness.ID)
 }
 
 // holdersSince returns who has had a witness's seat, from the roster that a client

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,10 +20,12 @@ type machine struct {
 	backups []backup
 	// behind is set from the loss of a disk until the server has again, on disk,
 	// all that it may have acknowledged.
-	behind    bool
-	lostDisk  bool
-	lostAt    time.Duration // the last time
-	amnesia   []span        // what each loss undid
+	behind   bool
+	lostDisk bool
+	lostAt   time.Duration // the last time
+	amnesia  []span        // what each loss undid
+	// regaining holds the time from each loss until the server said that it had recovered.
+	regaining []span
 	crashes   int
 	slowUntil time.Duration
 	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
@@ -35,6 +38,12 @@ type backup struct {
 }
 
 type span struct{ from, to time.Duration }
+
+const forever = time.Duration(math.MaxInt64)
+
+func (m *machine) stillRegaining() bool {
+	return len(m.regaining) > 0 && m.regaining[len(m.regaining)-1].to == forever
+}
 
 func newMachine() machine {
 	return machine{disk: storage.NewMemory(), onVouched: map[charter.Shard]func(){}}
@@ -89,8 +98,9 @@ func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State,
 	if err == nil {
 		// A voucher that is skipped for any other reason than a proof excuses nothing.
 		if lacked && r.View().Peers[third(in)].Vouched && d.w.exposed(d.w.member(r.Edition().Roster.Seats[third(in)])) {
-			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them")
+			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them", d.w.now, 0)
 		}
+		d.w.replying(r, outputs)
 		d.w.stepped(d.member, shard, r, in, outputs)
 		d.w.lettingGo(d.member, shard, in, outputs, foreseen)
 	}
@@ -139,9 +149,17 @@ func (m *member) caughtUp() bool {
 	})
 }
 
-// view returns that of an honest server's replica, which it lacks until it hears of its seat.
+// replicaOf returns a server's replica, which it lacks until it hears of its seat. A
+// rogue's is what the reference made of its log when the oracle last read that.
+func (m *member) replicaOf(shard charter.Shard) *replica.Replica {
+	if m.rogue {
+		return m.w.oracle.latest[seat{m.ID, shard}]
+	}
+	return m.replicas[shard]
+}
+
 func (m *member) view(shard charter.Shard) replica.View {
-	if r := m.replicas[shard]; r != nil {
+	if r := m.replicaOf(shard); r != nil {
 		return r.View()
 	}
 	return replica.View{Lead: replica.NoSeat, Waiting: true}
@@ -159,6 +177,7 @@ func (d *driver) seal() {
 		d.watchRogue()
 	}
 	caughtUp, knew := d.behind && !d.rogue && d.caughtUp(), w.charter
+	regained := d.stillRegaining() && !d.rogue && d.checker.Charter().Digest() == w.charter.Digest() && d.node.Status(0).Recovering == 0
 	delay := w.between(0, w.sync)
 	if w.now < d.slowUntil {
 		delay = w.between(0, 1500*ms)
@@ -169,6 +188,9 @@ func (d *driver) seal() {
 			return
 		}
 		d.sealing, d.behind = false, d.behind && (!caughtUp || w.charter.Version() != knew.Version())
+		if regained {
+			d.regaining[len(d.regaining)-1].to = w.now
+		}
 		for _, out := range batch.Frames {
 			d.send(out)
 		}

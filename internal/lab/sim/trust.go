@@ -20,36 +20,39 @@ func (w *world) checkNobodyFramed(m *member) {
 			w.breach(noFraming, "%s holds a %s against %s: %+v", m, proof.Kind(), s, guilt)
 		}
 	}
+	for _, f := range m.process.docket().Files() {
+		if accused := w.member(f.Server); f.Item.Kind() == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
+			w.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", m, accused)
+		}
+	}
 }
 
 // checkTrust demands that no honest member suspects an honest server.
 func (r *reckoning) checkTrust() {
-	for _, m := range r.honest(r.members) {
-		r.checkNobodyFramed(m)
-		revoked := m.standing() == charter.Revoked // so its audits go unanswered
+	for _, m := range r.members {
+		if m.rogue || m.process == nil { // what it held was checked as it ended
+			continue
+		}
+		if r.checkNobodyFramed(m); m.standing() == charter.Revoked { // so its audits go unanswered
+			continue
+		}
 		challenged := map[*member]bool{}
 		for _, f := range m.process.docket().Files() {
 			accused := r.member(f.Server)
-			switch item := f.Item.(type) {
-			case *evidence.Loss:
-				if !accused.rogue && !accused.lostDisk {
-					r.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", m, accused)
-				}
-			case *evidence.Challenge:
-				if revoked || accused.rogue || accused.standing() == charter.Evicted && !r.charter.Retired(accused.ID) {
-					continue
-				}
-				challenged[accused] = true
-				if why := r.mustStand(item); why == "" {
-					r.lacks(cleared, "%s still suspects %s, over %s", m, accused, r.describe(item))
-				} else {
-					r.standing[seat{accused.ID, item.Shard}] = true
-					r.exceptions["suspected for good: it lost its disk, and of those who acknowledged a reply "+why] = true
-				}
+			ch, ok := f.Item.(*evidence.Challenge)
+			if !ok || accused.rogue || accused.standing() == charter.Evicted && !r.charter.Retired(accused.ID) {
+				continue
+			}
+			challenged[accused] = true
+			if why := r.mustStand(ch); why == "" {
+				r.lacks(cleared, "%s still suspects %s, over %s", m, accused, r.describe(ch))
+			} else {
+				r.standing[seat{accused.ID, ch.Shard}] = true
+				r.exceptions["suspected for good: it lost its disk, and of those who acknowledged a reply "+why] = true
 			}
 		}
 		for _, s := range r.honest(r.servers) {
-			if !revoked && m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
+			if m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
 				r.lacks(cleared, "%s still suspects %s, with no challenge overdue", m, s)
 			}
 		}
