@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // A batch of requests costs a signature here, and a verification at every replica
@@ -44,7 +45,9 @@ func (c *Client) runBeat(e loop.Event) {
 	e.Run(c.session.Handle)
 	runtime.Gosched() // on one processor, those that were woken have yet to run
 	c.take()
-	c.flush()
+	if c.flush(); c.loop.Now() >= c.tickedAt+session.TickEvery-beat/2 {
+		c.tick()
+	}
 }
 
 // flush sends what waits, and starts or stops the beats.
@@ -55,12 +58,14 @@ func (c *Client) flush() {
 		if c.busyFor == 0 {
 			c.announceBeat(true)
 			c.loop.SetBeat(beat)
+			c.ticker.Stop()
 		}
 		c.busyFor = calmBeats
 	case c.busyFor > 0:
 		if c.busyFor--; c.busyFor == 0 {
 			c.announceBeat(false)
 			c.loop.SetBeat(0)
+			c.ticker.Reset(session.TickEvery)
 		}
 	}
 }

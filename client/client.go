@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/loop"
@@ -29,7 +30,10 @@ type Config struct {
 	// to dial in place of the charter's.
 	Routes string
 	// Watch polls the servers in turn, each at least every 7 s, for [Client.Status] and for evidence.
-	Watch  bool
+	Watch bool
+	// Beside is optionally another client of the union in this process. A server signs
+	// its replies to all clients at once, so they need verify each signature only once.
+	Beside *Client
 	Logger *slog.Logger
 }
 
@@ -47,11 +51,13 @@ type Client struct {
 	beat    chan struct{} // closed at the next beat; nil if there is to be none
 
 	// These belong to the client's goroutine.
-	session *session.Session
-	busyFor int // beats more; 0 while each operation is sent at once
-	spare   []started
-	missed  int // receipts given up, as far as Confirm has said
-	waiters []func() (done bool)
+	session  *session.Session
+	busyFor  int // beats more; 0 while each operation is sent at once
+	spare    []started
+	ticker   *time.Ticker // stopped while there are beats
+	tickedAt time.Duration
+	missed   int // receipts given up, as far as Confirm has said
+	waiters  []func() (done bool)
 }
 
 type started struct {
@@ -85,6 +91,10 @@ func Open(cfg Config) (*Client, error) {
 	if m := cfg.Charter.Owner(cfg.Key); m == nil || m.Server {
 		return nil, session.ErrNotClient
 	}
+	var beside *chain.Checker
+	if cfg.Beside != nil && cfg.Beside.Charter().Union() == cfg.Charter.Union() {
+		beside = cfg.Beside.loop.Checker
+	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
 	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
 	var err error
@@ -95,7 +105,7 @@ func Open(cfg Config) (*Client, error) {
 		sc.Spool, sc.Shelf = spooler{c.dir}, c.dir
 	}
 	c.loop, err = loop.Open(loop.Config{
-		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger,
+		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger, Beside: beside,
 		Closed: func(peer transport.Peer) { c.session.Closed(peer.Member) },
 	})
 	if err != nil {
@@ -108,7 +118,7 @@ func Open(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.loop.Close(), c.dir.close())
 	}
-	c.session.OnStatus = c.checkWaiters
+	c.session.OnStatus, c.ticker = c.checkWaiters, time.NewTicker(session.TickEvery)
 	go c.run()
 	return c, nil
 }
@@ -147,8 +157,7 @@ func (c *Client) Close() error {
 func (c *Client) run() {
 	defer close(c.stopped)
 	defer c.announceBeat(false)
-	ticker := time.NewTicker(session.TickEvery)
-	defer ticker.Stop()
+	defer c.ticker.Stop()
 	for handle := c.session.Handle; ; {
 		select {
 		case <-c.wake:
@@ -159,10 +168,8 @@ func (c *Client) run() {
 			} else {
 				e.Run(handle)
 			}
-		case <-ticker.C:
-			c.session.Tick()
-			c.checkWaiters()
-			c.dir.tick()
+		case <-c.ticker.C:
+			c.tick()
 		case <-c.stop:
 			c.take()
 			c.session.Abandon()
@@ -172,6 +179,13 @@ func (c *Client) run() {
 			c.flush()
 		}
 	}
+}
+
+func (c *Client) tick() {
+	c.tickedAt = c.loop.Now()
+	c.session.Tick()
+	c.checkWaiters()
+	c.dir.tick()
 }
 
 // take hands the session the operations that were started.
@@ -187,10 +201,13 @@ func (c *Client) take() {
 	c.spare = batch
 }
 
-func signal(c chan struct{}) {
+// signal fills a channel of capacity one, and reports whether it was empty.
+func signal(c chan struct{}) bool {
 	select {
 	case c <- struct{}{}:
+		return true
 	default:
+		return false
 	}
 }
 

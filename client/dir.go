@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,22 +16,31 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+// maxUnwritten bounds the bytes of receipts that wait for a slow disk. Beyond it the
+// client waits too.
+const maxUnwritten = 64 << 20
+
 // A dir is where a client keeps evidence, a file each, and unconfirmed receipts,
-// in a file for each second. Receipts are synced once a second, in the background:
-// a power cut loses the last of them, and never delays a reply.
+// in a file for each second. Receipts are written at every tick and synced once a
+// second, both in the background: a power cut loses the last of them, and the disk
+// delays no reply.
 type dir struct {
 	path      string
 	retention time.Duration
 	logger    *slog.Logger
 	lock      io.Closer
+	failed    sync.Once
 
-	current *os.File
-	writer  *bufio.Writer
-	opened  time.Time
-	number  uint64 // of the current or next file; it is the ticket of its records
-	spools  map[uint64]*spool
-	syncing chan struct{}
-	failed  bool
+	// These belong to the client's goroutine.
+	unwritten []byte
+	opened    time.Time
+	number    uint64 // of the current or next file; it is the ticket of its records
+	spools    map[uint64]*spool
+
+	// Each of these is full while a goroutine does that. The writer has the rest.
+	writing, syncing chan struct{}
+	written          []byte
+	current          *os.File
 }
 
 type spool struct {
@@ -40,7 +49,8 @@ type spool struct {
 }
 
 func openDir(path string, retention time.Duration, logger *slog.Logger) (*dir, [][]byte, error) {
-	d := &dir{path: path, retention: retention, logger: logger, spools: map[uint64]*spool{}, syncing: make(chan struct{}, 1)}
+	d := &dir{path: path, retention: retention, logger: logger, spools: map[uint64]*spool{}}
+	d.writing, d.syncing = make(chan struct{}, 1), make(chan struct{}, 1)
 	for _, sub := range []string{"evidence", "receipts"} {
 		if err := os.MkdirAll(filepath.Join(path, sub), 0o700); err != nil {
 			return nil, nil, fmt.Errorf("the client's directory: %w", err)
@@ -70,9 +80,10 @@ func (d *dir) spoolPath(number uint64) string {
 
 // check reports the first failure. The client goes on: what it holds is still in memory.
 func (d *dir) check(err error) {
-	if err != nil && !d.failed {
-		d.failed = true
-		d.logger.Error("cannot keep receipts or evidence on disk; they will not survive a restart", "error", err)
+	if err != nil {
+		d.failed.Do(func() {
+			d.logger.Error("cannot keep receipts or evidence on disk; they will not survive a restart", "error", err)
+		})
 	}
 }
 
@@ -107,14 +118,11 @@ type spooler struct{ *dir }
 func (d spooler) Keep(record []byte) uint64 {
 	if d.spools[d.number] == nil {
 		d.spools[d.number], d.opened = &spool{written: time.Now()}, time.Now()
-		file, err := os.OpenFile(d.spoolPath(d.number), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if d.check(err); err == nil {
-			d.current, d.writer = file, bufio.NewWriterSize(file, 64<<10)
-		}
 	}
-	if d.spools[d.number].records++; d.current != nil {
-		_, _ = d.writer.Write(wire.AppendCount(d.writer.AvailableBuffer(), len(record))) // Flush reports errors
-		_, _ = d.writer.Write(record)
+	d.spools[d.number].records++
+	if d.unwritten = wire.AppendBytes(d.unwritten, record); len(d.unwritten) > maxUnwritten {
+		d.writing <- struct{}{}
+		d.write(false)
 	}
 	return d.number
 }
@@ -129,28 +137,45 @@ func (d *dir) tick() {
 	if d == nil {
 		return
 	}
-	if d.current != nil {
-		d.check(d.writer.Flush()) // so that killing the process loses next to nothing
+	// While the disk is slow more receipts gather, and the file grows longer.
+	if due := time.Since(d.opened) >= time.Second; (due || len(d.unwritten) > 0) && signal(d.writing) {
+		d.write(due && signal(d.syncing))
 	}
-	if time.Since(d.opened) < time.Second {
-		return
+}
+
+// write hands what has gathered to a goroutine, which also ends the file if that is
+// the last of it. The caller has filled writing, and in that case syncing.
+func (d *dir) write(last bool) {
+	path, spent := d.spoolPath(d.number), []string(nil)
+	if d.unwritten, d.written = d.written[:0], d.unwritten; last {
+		spent = d.rotate()
 	}
-	select {
-	case d.syncing <- struct{}{}:
-	default:
-		return // the disk is slow, so the file grows longer
-	}
-	file, spent := d.rotate()
 	go func() {
-		defer func() { <-d.syncing }()
-		if err := finish(file, spent); err != nil {
-			d.logger.Error("cannot sync receipts", "error", err)
+		d.check(d.appendTo(path))
+		if !last {
+			<-d.writing
+			return
 		}
+		file := d.current
+		d.current = nil
+		<-d.writing
+		d.check(finish(file, spent))
+		<-d.syncing
 	}()
 }
 
-// rotate ends the current file, and returns it with the paths that are needed no more.
-func (d *dir) rotate() (file *os.File, spent []string) {
+func (d *dir) appendTo(path string) (err error) {
+	if len(d.written) > 0 && d.current == nil {
+		d.current, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	}
+	if len(d.written) > 0 && err == nil {
+		_, err = d.current.Write(d.written)
+	}
+	return err
+}
+
+// rotate goes on to the next file, and returns the paths that are needed no more.
+func (d *dir) rotate() (spent []string) {
 	if d.spools[d.number] != nil {
 		d.number++
 	}
@@ -160,8 +185,8 @@ func (d *dir) rotate() (file *os.File, spent []string) {
 			delete(d.spools, number)
 		}
 	}
-	file, d.current, d.opened = d.current, nil, time.Now()
-	return file, spent
+	d.opened = time.Now()
+	return spent
 }
 
 func finish(file *os.File, spent []string) (err error) {
@@ -178,10 +203,11 @@ func (d *dir) close() (err error) {
 	if d == nil {
 		return nil
 	}
-	if d.syncing <- struct{}{}; d.current != nil {
-		err = d.writer.Flush()
-	}
-	return errors.Join(err, finish(d.rotate()), d.lock.Close())
+	d.writing <- struct{}{}
+	d.syncing <- struct{}{}
+	d.written = d.unwritten
+	err = d.appendTo(d.spoolPath(d.number))
+	return errors.Join(err, finish(d.current, d.rotate()), d.lock.Close())
 }
 
 // Keep stores an evidence file.

@@ -132,16 +132,21 @@ func must(r *wire.Reader, check func() error) {
 
 // Encode returns a frame's bytes, and their count by class.
 func Encode(checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
-	c := coder{checker: checker}
 	size := 128
 	if s, ok := f.(interface{ size() int }); ok {
 		size += s.size()
 	}
-	b := f.append(append(make([]byte, 0, size), byte(f.kind())), &c)
+	return Append(make([]byte, 0, size), checker, f)
+}
+
+// Append is Encode to the end of b.
+func Append(b []byte, checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
+	c, start := coder{checker: checker}, len(b)
+	b = f.append(append(b, byte(f.kind())), &c)
 	own := [...]*uint64{data: &c.tally.Data, audit: &c.tally.Audit, ping: &c.tally.Ping}[kinds[f.kind()].class]
-	*own += uint64(len(b)) - c.tally.Total()
+	*own += uint64(len(b)-start) - c.tally.Total()
 	if p, ok := f.(*Parcel); ok && !p.CarriesEntry() {
-		return b, transport.Tally{Audit: uint64(len(b))}
+		return b, transport.Tally{Audit: uint64(len(b) - start)}
 	}
 	return b, c.tally
 }

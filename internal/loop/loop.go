@@ -3,6 +3,7 @@
 package loop
 
 import (
+	"cmp"
 	crand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
@@ -85,6 +86,8 @@ type Config struct {
 	Key            *keys.Private
 	Listen, Routes string
 	Logger         *slog.Logger
+	// Beside, if set, shares its memory of good signatures. It must be of the same union.
+	Beside *chain.Checker
 	// Closed, if set, is called by way of Events when a connection ends.
 	Closed func(transport.Peer)
 }
@@ -92,7 +95,7 @@ type Config struct {
 // Open connects a member to its union.
 func Open(cfg Config) (*Loop, error) {
 	l := &Loop{
-		Events: make(chan Event, queued), Checker: chain.NewChecker(cfg.Charter),
+		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(secret()),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,

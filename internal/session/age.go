@@ -40,6 +40,14 @@ type word struct {
 	at  time.Duration
 }
 
+// A clearance repeats a witness's word for as long as that is sure to suffice.
+type clearance struct {
+	stream chain.Stream
+	by     charter.ID
+	old    uint64
+	until  time.Duration
+}
+
 type parkedReply struct {
 	parcel  *frame.Parcel
 	receipt *held
@@ -49,6 +57,11 @@ type parkedReply struct {
 // to say, replied is called for it again later.
 func (s *Session) vetted(p *frame.Parcel, h *held, c *call) bool {
 	stream, now := p.Seal.Stream(h.point), s.Host.Now()
+	cleared := &c.shard.cleared
+	if cleared.stream == stream && h.position > cleared.old && now < cleared.until && !s.shunned(cleared.by) {
+		return true
+	}
+	*cleared = clearance{}
 	a := s.ages[stream]
 	if a == nil {
 		if len(s.ages) == maxAges {
@@ -70,8 +83,11 @@ func (s *Session) vetted(p *frame.Parcel, h *held, c *call) bool {
 	// One witness's doubt does not outweigh the other's word, or a rogue follower
 	// could stop the shard.
 	maps.DeleteFunc(a.words, func(id charter.ID, w word) bool { return now-w.at > 2*s.renewEvery() || s.shunned(id) })
-	for _, w := range a.words {
+	for id, w := range a.words {
 		if h.position > w.old {
+			if !a.doubted {
+				*cleared = clearance{stream, id, w.old, min(a.validUntil, a.askedAt+s.renewEvery(), w.at+2*s.renewEvery())}
+			}
 			return true
 		}
 	}
@@ -110,6 +126,7 @@ func (s *Session) aged(v *server, f *frame.Age) {
 		return
 	}
 	a.words[v.id] = word{f.Old, s.Host.Now()}
+	s.shards[f.Stream.Shard].cleared = clearance{} // a call made the shard before its stream had an age
 	if a.awaited = slices.DeleteFunc(a.awaited, func(id charter.ID) bool { return id == v.id }); len(a.awaited) == 0 {
 		s.unpark(a)
 	}

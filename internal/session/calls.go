@@ -30,6 +30,12 @@ type shard struct {
 	numbered      []*call // this session's writes, from the first that is undecided
 	waiting       []*call // for a number
 	backlog       []*call // for room in a server's window
+
+	// A client with thousands of shards finds each cold, and what lies elsewhere in memory
+	// colder still. So short lists start here, beside what nearly every reply needs.
+	few     struct{ numbered, waiting, backlog [2]*call }
+	cleared clearance
+	sighted *sighted // that was used last, or nil
 }
 
 type callKey struct {
@@ -63,6 +69,14 @@ type call struct {
 
 	partial *Result // a reply whose value is being fetched
 	digest  wire.Hash
+}
+
+// push appends a call to a list that is used up from its front.
+func push(list []*call, c *call, few *[2]*call) []*call {
+	if len(list) == 0 {
+		list = few[:0]
+	}
+	return append(list, c)
 }
 
 func (c *call) key() callKey {
@@ -100,7 +114,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		c.request.Nonce = s.Host.Random()
 		s.launch(c)
 	} else {
-		c.shard.waiting = append(c.shard.waiting, c)
+		c.shard.waiting = push(c.shard.waiting, c, &c.shard.few.waiting)
 		s.number(c.shard)
 	}
 }
@@ -128,7 +142,7 @@ func (s *Session) number(h *shard) {
 		}
 		q := &c.request
 		q.Session, q.Seq, q.Done, q.Signature = h.session, h.next, h.next-uint64(len(h.numbered)), nil
-		h.next, h.numbered = h.next+1, append(h.numbered, c)
+		h.next, h.numbered = h.next+1, push(h.numbered, c, &h.few.numbered)
 		s.launch(c)
 	}
 }

@@ -41,7 +41,7 @@ func (s *Session) amended() {
 	c := s.charter()
 	for _, h := range s.shards {
 		if h != nil {
-			h.seats = c.Seats(h.id)
+			h.seats, h.cleared = c.Seats(h.id), clearance{}
 		}
 	}
 	var moved []*queue
@@ -60,7 +60,7 @@ func (s *Session) amended() {
 	}
 	// A witness that has changed seats must not count twice.
 	for _, q := range moved {
-		q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+		q.remove(func(h *held) bool {
 			if h.confirmedBy == q.witness.id {
 				s.await(&q.sighted.queues[1-q.which], h)
 			}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -27,13 +28,16 @@ const (
 	// again every so many; but only maxShown in a round.
 	showAfter, showEvery = 4, 16
 	maxShown             = 1 << 14
+	// reportsAtOnce is how many receipts are reported in one tick, or rather after which
+	// no other witness's are. Replies wait meanwhile, and again for the verdicts.
+	reportsAtOnce = 1 << 10
 	// reportPositions bounds one frame of a report.
 	reportPositions = 1 << 15
 )
 
 // A Spool keeps parcels of receipts on disk.
 type Spool interface {
-	// Keep stores a record, and returns a ticket for it.
+	// Keep stores a copy of a record, and returns a ticket for it.
 	Keep(record []byte) uint64
 	// Done says that a ticket's record is needed no more.
 	Done(ticket uint64)
@@ -43,11 +47,16 @@ type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
 	missed  int // receipts that were given up without both witnesses' word
+
+	reportTurn int // the server whose reports are looked at next
+
+	// Scratch space.
+	bare   []frame.Item
+	record []byte
 }
 
 type heldParcel struct {
 	seal    *chain.Parcel
-	at      time.Duration
 	ticket  uint64
 	earlier bool // from an earlier run
 	left    int  // receipts that are not confirmed twice
@@ -55,6 +64,7 @@ type heldParcel struct {
 
 type held struct {
 	parcel      *heldParcel
+	at          time.Duration // when it came
 	point       int
 	position    uint64
 	print       frame.Print
@@ -74,7 +84,9 @@ type sighted struct {
 type queue struct {
 	sighted *sighted
 	witness *server
-	held    []*held // by ascending position
+	held    []*held       // by ascending position
+	highest uint64        // no position in held is higher
+	oldest  time.Duration // when the first of them came; a server chooses its positions
 	listed  bool
 	expired bool   // and that was logged
 	which   int    // of the two
@@ -84,12 +96,14 @@ type queue struct {
 func (s *Session) hold(p *frame.Parcel) []held {
 	var ticket uint64
 	if s.Spool != nil {
-		bare := frame.Parcel{Seal: p.Seal, Items: make([]frame.Item, len(p.Items))}
+		l := &s.ledger
 		for i := range p.Items {
-			bare.Items[i].Entry = p.Items[i].Entry
+			l.bare = append(l.bare, frame.Item{Entry: p.Items[i].Entry})
 		}
-		record, _ := frame.Encode(s.Checker, &bare)
-		ticket = s.Spool.Keep(append(wire.AppendUint(nil, p.Seal.Server), record...))
+		l.record, _ = frame.Append(wire.AppendUint(l.record[:0], p.Seal.Server), s.Checker, &frame.Parcel{Seal: p.Seal, Items: l.bare})
+		ticket = s.Spool.Keep(l.record)
+		clear(l.bare)
+		l.bare = l.bare[:0]
 	}
 	return s.holdSpooled(p, ticket, false)
 }
@@ -112,11 +126,11 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 }
 
 func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []held {
-	parcel := &heldParcel{earlier: earlier, seal: p.Seal, at: s.Host.Now(), ticket: ticket, left: len(p.Items)}
-	all := make([]held, len(p.Items))
+	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, left: len(p.Items)}
+	all, now := make([]held, len(p.Items)), s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = held{parcel: parcel, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2, accepted: earlier}
+		*h = held{parcel: parcel, at: now, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2, accepted: earlier}
 		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
 			h.entry = entry
 		}
@@ -129,6 +143,10 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 }
 
 func (s *Session) sighted(stream chain.Stream) *sighted {
+	h := s.shards[stream.Shard]
+	if h != nil && h.sighted != nil && h.sighted.stream == stream && (h.sighted.queues[0].listed || h.sighted.queues[1].listed) {
+		return h.sighted // the ledger keeps it until neither is listed
+	}
 	t := s.ledger.streams[stream]
 	if t == nil {
 		t = &sighted{stream: stream}
@@ -137,13 +155,19 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 		}
 		s.ledger.streams[stream] = t
 	}
+	if h != nil {
+		h.sighted = t
+	}
 	return t
 }
 
 func (s *Session) await(q *queue, h *held) {
 	i := len(q.held)
-	for i > 0 && q.held[i-1].position > h.position {
+	for h.position < q.highest && i > 0 && q.held[i-1].position > h.position {
 		i--
+	}
+	if q.highest = max(q.highest, h.position); len(q.held) == 0 || h.at < q.oldest {
+		q.oldest = h.at
 	}
 	if q.held = slices.Insert(q.held, i, h); !q.listed {
 		q.witness = s.witnessOf(q)
@@ -151,9 +175,20 @@ func (s *Session) await(q *queue, h *held) {
 	}
 }
 
+func (q *queue) remove(gone func(*held) bool) {
+	q.oldest = math.MaxInt64
+	q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+		if gone(h) {
+			return true
+		}
+		q.oldest = min(q.oldest, h.at)
+		return false
+	})
+}
+
 // strike removes from a queue the receipts that its witness need not compare.
 func (s *Session) strike(q *queue, gone func(*held) bool) {
-	q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+	q.remove(func(h *held) bool {
 		if !gone(h) {
 			return false
 		}
@@ -194,15 +229,6 @@ func (s *Session) strikeReleased(v *server, age *frame.Age) {
 // Missed counts the receipts of this run that were given up unconfirmed.
 func (s *Session) Missed() int { return s.ledger.missed }
 
-// oldest returns when a queue's oldest receipt came. It need not be the first: a
-// server chooses its positions.
-func (q *queue) oldest(now time.Duration) time.Duration {
-	for _, h := range q.held {
-		now = min(now, h.parcel.at)
-	}
-	return now
-}
-
 // forsake does without a shunned witness, but only for the receipts that the other has
 // confirmed and is not shunned itself. The rest wait for that, or for a successor.
 func (s *Session) forsake(q *queue) {
@@ -226,13 +252,13 @@ func (s *Session) prune(v *server, now time.Duration) {
 		case len(q.held) == 0:
 		case s.docket.Ended(q.sighted.stream.Server):
 			s.miss(q, func(*held) bool { return true })
-		case now-q.oldest(now) > retention:
+		case now-q.oldest > retention:
 			if !q.expired {
 				q.expired = true
 				s.Logger.Warn("retention ended before a witness confirmed receipts", "witness", s.charter().Member(v.id).Name,
 					"stream", q.sighted.stream.Describe(s.charter()), "from", q.held[0].position, "accepted", q.held[0].accepted)
 			}
-			s.miss(q, func(h *held) bool { return now-h.parcel.at > retention })
+			s.miss(q, func(h *held) bool { return now-h.at > retention })
 		case s.ledger.count > maxHeld:
 			s.miss(q, func(h *held) bool {
 				if h.left == 1 {
@@ -257,7 +283,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
 			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.docket.State(q.sighted.stream.Server) == witness.Trusted {
-				oldest = max(oldest, now-q.oldest(now))
+				oldest = max(oldest, now-q.oldest)
 			}
 		}
 	}
@@ -268,7 +294,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 func (s *Session) Awaits(by time.Duration) bool {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
-			if q.oldest(by+1) <= by {
+			if len(q.held) > 0 && q.oldest <= by {
 				return true
 			}
 		}

@@ -31,9 +31,13 @@ type sentSighting struct {
 }
 
 func (s *Session) report(now time.Duration) {
-	for _, v := range s.servers {
-		if len(v.queues) > 0 && now >= v.reportAt {
+	for looked, receipts := 0, 0; looked < len(s.servers) && receipts < reportsAtOnce; looked++ {
+		v := s.servers[s.ledger.reportTurn]
+		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues) > 0 && now >= v.reportAt {
 			v.reportAt = now + reportEvery
+			for _, q := range v.queues {
+				receipts += len(q.held)
+			}
 			if s.prune(v, now); !s.shunned(v.id) {
 				s.reportTo(v, now)
 			}
@@ -51,7 +55,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var report *frame.Report
 	var positions int
 	for _, q := range v.queues {
-		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.parcel.at < reportAfter })
+		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.at < reportAfter })
 		for _, chunk := range q.sightings(due) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {

@@ -99,7 +99,7 @@ func (s *Session) enqueue(c *call) {
 	if c.actAt, s.sendable = 0, true; c.queued {
 		return
 	}
-	if c.queued, h.backlog = true, append(h.backlog, c); len(h.backlog) == 1 {
+	if c.queued, h.backlog = true, push(h.backlog, c, &h.few.backlog); len(h.backlog) == 1 {
 		s.backlogged = append(s.backlogged, turn{shard: h})
 	}
 }

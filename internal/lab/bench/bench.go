@@ -61,7 +61,9 @@ func (b *Bench) open(ctx context.Context, cfg Config) (err error) {
 		if err != nil {
 			return err
 		}
-		clientCfg.Dir = filepath.Join(b.disks, name)
+		if clientCfg.Dir = filepath.Join(b.disks, name); len(b.clients) > 0 {
+			clientCfg.Beside = b.clients[0]
+		}
 		c, err := client.Open(clientCfg)
 		if err != nil {
 			return err

@@ -21,6 +21,9 @@ const (
 
 var errOverrun = errors.New("not sent, because too many operations were unanswered")
 
+// A pacedDoor has the NextBeat of [client.Client].
+type pacedDoor interface{ NextBeat() <-chan struct{} }
+
 // A driver sends one client's share of the load.
 type driver struct {
 	*Load
@@ -53,6 +56,23 @@ func (d *driver) drain(to int64) {
 	}
 }
 
+// sleep returns the time since start, once that is due or later. A door that sends in
+// beats is given at each all that is due by then.
+func (d *driver) sleep(start time.Time, now, due time.Duration) time.Duration {
+	for paced, _ := d.door.(pacedDoor); now < due; now = time.Since(start) {
+		var beat <-chan struct{}
+		if paced != nil {
+			beat = paced.NextBeat()
+		}
+		if beat != nil {
+			<-beat
+		} else {
+			time.Sleep(max(due-now, leastSleep))
+		}
+	}
+	return now
+}
+
 // follow sends every operation of the schedule whose number is turn modulo the
 // number of drivers, and returns how far into the schedule it came. A driver that
 // falls behind catches up and skips nothing, and its lateness counts as wait.
@@ -65,8 +85,7 @@ func (d *driver) follow(ctx context.Context, o *outcomes, turn int) (reached tim
 		due := time.Duration(float64(n) * gap)
 		if due > now {
 			if now = time.Since(o.start); due > now {
-				time.Sleep(max(due-now, leastSleep))
-				now = time.Since(o.start)
+				now = d.sleep(o.start, now, due)
 			}
 			select {
 			case <-ctx.Done():

@@ -24,7 +24,7 @@ func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: shelf{}} }
 // Keep implements [session.Spool].
 func (d *desk) Keep(record []byte) uint64 {
 	d.tickets++
-	d.spool[d.tickets] = record
+	d.spool[d.tickets] = slices.Clone(record)
 	return d.tickets
 }
 
