@@ -206,7 +206,7 @@ func parseTimeout(text string) (timeout time.Duration, ok bool) {
 	if err != nil || unit == 0 {
 		return 0, false
 	}
-	return min(time.Duration(n), longest/unit) * unit, true
+	return time.Duration(min(n, uint64(longest/unit))) * unit, true
 }
 
 var errNotOne = status.Error(codes.Internal, "the call does not hold exactly one request: send one whole message")

@@ -19,7 +19,7 @@ import (
 // acceptPause is how long to wait for files to be closed, when there are too many.
 const acceptPause = 100 * time.Millisecond
 
-// A Server's fields are set before it serves.
+// A Server answers unary calls. Its fields are set before it serves.
 type Server struct {
 	// Methods has a handler for each path, like "/package.Service/Method". It runs on
 	// the connection's goroutine, so it must not wait. It sees to it that the call ends.
