@@ -1,10 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"maps"
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quayside.example/ledgerwatch/trie"
@@ -21,8 +17,8 @@ type Onlooker interface {
 
 // Lookup returns the key's record as of the applied index, changing nothing.
 func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
-	if record, ok := r.overlay[key]; ok {
-		return record, nil
+	if record := r.overlay.find(key); record != nil {
+		return *record, nil
 	}
 	return state.Get(r.root, key)
 }
@@ -39,16 +35,15 @@ func (r *Replica) get(key wire.Hash) trie.Record {
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
 	r.commit = index
-	q, res := &r.log.at(index).write, r.decide(index, r.log.at(index))
+	q, res := r.decide(index, r.log.at(index))
 	if q.Op != 0 && len(r.writes) > 0 && r.writes[0].index == index {
 		r.reply(res.reply(r.takeWrite()))
 	}
 	if o, ok := r.state.(Onlooker); ok {
-		o.Decided(r.position, index, *res.reply(*q))
+		o.Decided(r.position, index, *res.reply(q))
 	}
 	if index%RootEvery == 0 && r.err == nil {
-		changes := slices.SortedFunc(maps.Values(r.overlay), func(a, b trie.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-		root, err := r.state.Advance(r.root, changes)
+		root, err := r.state.Advance(r.root, r.overlay.sorted())
 		if err != nil {
 			r.fail(err)
 			return
@@ -58,19 +53,19 @@ func (r *Replica) apply(index uint64) {
 }
 
 // decide gives an entry its effect on the table and the records.
-func (r *Replica) decide(index uint64, e *logged) (res result) {
-	if q := &e.write; isOrder(e.entry.Data) {
-		o, _ := parseOrder(e.entry.Data) // it came through the gate
+func (r *Replica) decide(index uint64, e *logged) (q Request, res result) {
+	if q = e.write(); isOrder(e.data) {
+		o, _ := parseOrder(e.data) // it came through the gate
 		r.table.obey(o)
 	} else if q.Op != 0 {
 		// Every replica checks the rules, so a leader cannot wave a write through.
 		if terms := r.gate.terms.At(int(r.table.version)); terms == nil { // only after an invented checkpoint
 			r.fail(ErrUnknownCharter)
 		} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
-			res = r.table.once(q, func() result { return r.write(index, q) })
+			res = r.table.once(&q, func() result { return r.write(index, &q) })
 		}
 	}
-	return res
+	return q, res
 }
 
 func (res result) reply(q Request) *Reply {
@@ -87,20 +82,20 @@ func (r *Replica) write(index uint64, q *Request) result {
 	case q.If && q.Expect != old.Revision:
 		res.status = Conflict
 	case q.Op == Delete:
-		r.overlay[key] = trie.Record{Key: key}
+		r.overlay.set(trie.Record{Key: key})
 	default:
 		record := trie.Record{Key: key, Value: q.Value, Revision: index, Created: index, Version: 1, Writer: uint32(q.Client)}
 		if old.Revision != 0 {
 			record.Created, record.Version = old.Created, old.Version+1
 		}
-		r.overlay[key] = record
+		r.overlay.set(record)
 	}
 	return res
 }
 
 func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte) {
 	r.rootIndex, r.root, r.rootTable = index, root, table
-	clear(r.overlay)
+	r.overlay.clear()
 	if r.keeper != nil {
 		if err := r.keeper.Rooted(index, root); err != nil {
 			r.fail(err)

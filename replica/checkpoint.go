@@ -3,8 +3,6 @@ package replica
 import (
 	"fmt"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -16,9 +14,9 @@ import (
 func (r *Replica) checkpoint() {
 	r.age()
 	r.compact(r.rootIndex)
-	r.scratch = r.kept.append(r.scratch[:0])
+	r.scratch.entry = r.kept.append(r.scratch.entry[:0])
 	r.emit(Output{})
-	r.restore(r.out[len(r.out)-1].Entry)
+	r.restore(r.scratch.out[len(r.scratch.out)-1].Entry)
 }
 
 // compact drops the log through an index at or before the root, but for what a
@@ -39,7 +37,7 @@ func (r *Replica) compact(through uint64) {
 // Restore returns the replica that carries on from a checkpoint at a position,
 // and the outputs that follow the checkpoint before any input.
 func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*Replica, []Output, error) {
-	r := &Replica{gate: gate, position: position, overlay: map[wire.Hash]trie.Record{}}
+	r := &Replica{gate: gate, position: position, scratch: new(Scratch)}
 	out, err := r.run(state, func() { r.restore(checkpoint) })
 	return r, out, err
 }
@@ -56,7 +54,7 @@ func (r *Replica) restore(checkpoint []byte) {
 		return
 	}
 	r.kept, r.segment = k, segmentSize{start: len(checkpoint)}
-	clear(r.overlay)
+	r.overlay.clear()
 	if r.goBy(k.edition); r.err != nil {
 		return
 	}
@@ -92,7 +90,7 @@ func (k *kept) append(b []byte) []byte {
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
 	b = wire.AppendList(k.log.base.append(b), k.log.entries, func(e *logged, b []byte) []byte {
-		return (&LogEntry{Term: e.entry.GetTerm(), Write: e.entry.Data}).append(b)
+		return (&LogEntry{Term: e.term, Write: e.data}).append(b)
 	})
 	b = append(wire.AppendUint(b, k.commit), k.root[:]...)
 	b = wire.AppendBytes(b, k.rootTable)
@@ -130,7 +128,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	k.quick = Seat(r.UintBelow(uint64(NoSeat) + 1))
 	k.log.base.read(r)
 	for _, e := range wire.ReadList(r, 4*maxTail, (*LogEntry).read) {
-		k.log.put(&pb.Entry{Term: new(e.Term), Index: new(k.log.lastIndex() + 1), Data: e.Write})
+		k.log.put(k.log.lastIndex()+1, e)
 	}
 	k.commit, k.root = r.UintBelow(k.log.lastIndex()+1), r.Hash()
 	k.rootIndex = k.commit - k.commit%RootEvery
@@ -151,11 +149,11 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	previous := k.commit
 	k.writes = wire.ReadList(r, maxTail, func(w *pendingWrite, r *wire.Reader) {
 		index := r.Uint()
-		if index <= previous || index > k.log.lastIndex() || k.log.at(index).write.Op == 0 {
+		if index <= previous || index > k.log.lastIndex() || k.log.at(index).write().Op == 0 {
 			r.Fail("a pending write that is not in the log")
 			return
 		}
-		*w, previous = pendingWrite{request: k.log.at(index).write, index: index, aged: true}, index
+		*w, previous = pendingWrite{request: k.log.at(index).write(), index: index, aged: true}, index
 	})
 	if err := r.Done(); err != nil {
 		return k, fmt.Errorf("checkpoint: %w", err)

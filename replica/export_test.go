@@ -11,8 +11,8 @@ const (
 
 // EntryAt returns an entry of the Raft log, beyond its base.
 func (r *Replica) EntryAt(index uint64) LogEntry {
-	e := r.log.at(index).entry
-	return LogEntry{Term: e.GetTerm(), Write: e.Data}
+	e := r.log.at(index)
+	return LogEntry{Term: e.term, Write: e.data}
 }
 
 // TermAt returns the term of an entry of the Raft log, or of its base.

@@ -47,10 +47,11 @@ func (r *Replica) Foresee(state trie.State, term uint64, from, to Reach, each fu
 		return nil
 	}
 	through := min(to.Index, r.log.lastIndex())
-	ahead := Replica{gate: r.gate, state: applied{state, r}, overlay: map[wire.Hash]trie.Record{}}
+	ahead := Replica{gate: r.gate, state: applied{state, r}, overlay: r.scratch.ahead}
+	defer func() { r.scratch.ahead = ahead.overlay; r.scratch.ahead.clear() }()
 	ahead.table = table{r.table.order, r.table.copyFor(&r.log, r.commit+1, through)}
 	for index, writes := r.commit+1, r.writes; index <= through && len(writes) > 0; index++ {
-		res := ahead.decide(index, r.log.at(index))
+		q, res := ahead.decide(index, r.log.at(index))
 		if ahead.err != nil {
 			return ahead.err
 		}
@@ -58,7 +59,7 @@ func (r *Replica) Foresee(state trie.State, term uint64, from, to Reach, each fu
 			continue
 		}
 		if writes = writes[1:]; index > from.Index {
-			each(wire.Sum(res.reply(r.log.at(index).write).Append(buf[:0])))
+			each(wire.Sum(res.reply(q).Append(buf[:0])))
 		}
 	}
 	return nil
@@ -91,7 +92,7 @@ func (t *sessions) copyFor(log *raftLog, first, last uint64) sessions {
 		}
 	}
 	for index := first; index <= last; index++ {
-		if i, found := slices.BinarySearchFunc(t.clients, log.at(index).write.Client, byClient); found {
+		if i, found := slices.BinarySearchFunc(t.clients, log.at(index).write().Client, byClient); found {
 			add(&t.clients[i])
 		}
 	}

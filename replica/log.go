@@ -28,11 +28,21 @@ type raftLog struct {
 	entries []logged
 }
 
+// A logged entry is small and has one pointer, as a server holds a few hundred thousand.
 type logged struct {
-	entry *pb.Entry
-	term  uint64  // the entry's, two pointers nearer
-	write Request // Op is 0 in an empty entry or an order
-	total int     // the weight of the log up to here, from an arbitrary origin
+	term   uint64
+	data   []byte // a write, an order, or nothing
+	size   int32  // of the write's value
+	weight int32
+	total  int // the weight of the log up to here, from an arbitrary origin
+}
+
+// write decodes the entry, which has been parsed before. Op is 0 unless it is a write.
+func (e *logged) write() (q Request) {
+	if len(e.data) > 0 && !isOrder(e.data) {
+		q, _ = ParseWrite(e.data)
+	}
+	return q
 }
 
 // weight is what a write costs in a checkpoint, in exhibits and in values held.
@@ -69,21 +79,20 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 		return 0
 	}
 	first := l.at(after + 1)
-	return l.at(upTo).total - first.total + weight(first.entry.Data, &first.write)
+	return l.at(upTo).total - first.total + int(first.weight)
 }
 
-// put stores an entry, dropping any that it replaces. Its write has been parsed before.
-func (l *raftLog) put(e *pb.Entry) *logged {
-	l.entries = l.entries[:e.GetIndex()-l.base.index-1]
-	item := logged{entry: e, term: e.GetTerm()}
-	if len(e.Data) > 0 && !isOrder(e.Data) {
-		item.write, _ = ParseWrite(e.Data)
-	}
-	if item.total = weight(e.Data, &item.write); len(l.entries) > 0 {
+// put stores an entry, dropping any that it replaces, and returns its write.
+func (l *raftLog) put(index uint64, e LogEntry) Request {
+	l.entries = l.entries[:index-l.base.index-1]
+	item := logged{term: e.Term, data: e.Write}
+	q := item.write()
+	item.size, item.weight = int32(q.Size), int32(weight(e.Write, &q))
+	if item.total = int(item.weight); len(l.entries) > 0 {
 		item.total += l.entries[len(l.entries)-1].total
 	}
 	l.entries = append(l.entries, item)
-	return &l.entries[len(l.entries)-1]
+	return q
 }
 
 func (l *raftLog) dropThrough(index uint64) {
@@ -122,13 +131,27 @@ func (s storage) Entries(lo, hi, _ uint64) ([]*pb.Entry, error) {
 	if lo <= l.base.index {
 		return nil, raft.ErrCompacted
 	}
-	hi = min(hi, lo+MaxRequests)
-	entries := make([]*pb.Entry, 0, hi-lo)
-	for size := 0; lo < hi && size < MaxValue; lo++ {
-		entries = append(entries, l.at(lo).entry)
-		size += int(l.at(lo).write.Size)
+	end := lo
+	for size := 0; end < min(hi, lo+MaxRequests) && size < MaxValue; end++ {
+		size += int(l.at(end).size)
 	}
-	return entries, nil
+	return raftEntries(lo, int(end-lo), func(i int) LogEntry { e := l.at(lo + uint64(i)); return LogEntry{e.term, e.data} }), nil
+}
+
+// raftEntries returns n entries from an index on, in Raft's form.
+func raftEntries(first uint64, n int, entry func(i int) LogEntry) []*pb.Entry {
+	boxes := make([]struct {
+		pb.Entry
+		term, index uint64
+	}, n)
+	entries := make([]*pb.Entry, n)
+	for i := range boxes {
+		b, e := &boxes[i], entry(i)
+		b.term, b.index = e.Term, first+uint64(i)
+		b.Term, b.Index, b.Data = &b.term, &b.index, e.Write
+		entries[i] = &b.Entry
+	}
+	return entries
 }
 
 func (s storage) Snapshot() (*pb.Snapshot, error) {

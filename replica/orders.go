@@ -142,7 +142,7 @@ func (r *Replica) vacate(m *charter.Move) {
 // order proposes an entry, if there is room and none like it is waiting.
 func (r *Replica) order(entry []byte, like func(order) bool) {
 	for index := r.commit + 1; index <= r.log.lastIndex(); index++ {
-		if data := r.log.at(index).entry.Data; isOrder(data) {
+		if data := r.log.at(index).data; isOrder(data) {
 			if o, _ := parseOrder(data); like(o) {
 				return
 			}

@@ -51,10 +51,7 @@ func (r *Replica) step(from Seat, m *Message) {
 	msg.Term, msg.Index, msg.LogTerm, msg.Commit = &box.term, &box.index, &box.logTerm, &box.commit
 	switch m.Type {
 	case Append:
-		msg.Entries = make([]*pb.Entry, len(m.Entries))
-		for i, e := range m.Entries {
-			msg.Entries[i] = &pb.Entry{Term: new(e.Term), Index: new(m.Index + 1 + uint64(i)), Data: e.Write}
-		}
+		msg.Entries = raftEntries(m.Index+1, len(m.Entries), func(i int) LogEntry { return m.Entries[i] })
 	case AppendAck, PreVoteAck, VoteAck:
 		msg.Reject, msg.RejectHint = &box.flag, &box.hint
 	case Vote:
@@ -84,8 +81,8 @@ func (r *Replica) drain(keep func(*pb.Message) bool) {
 			r.install(ready.Snapshot)
 		}
 		for _, e := range ready.Entries {
-			if item := r.log.put(e); item.write.Op == Put && r.keeper != nil {
-				r.keeper.Appended(e.GetIndex(), &item.write)
+			if q := r.log.put(e.GetIndex(), LogEntry{e.GetTerm(), e.Data}); q.Op == Put && r.keeper != nil {
+				r.keeper.Appended(e.GetIndex(), q)
 			}
 		}
 		for _, e := range ready.CommittedEntries {
@@ -161,7 +158,7 @@ func (r *Replica) send(msg *pb.Message) {
 func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 	size := 0
 	for _, e := range entries {
-		value := int(r.log.at(e.GetIndex()).write.Size)
+		value := int(r.log.at(e.GetIndex()).size)
 		if len(m.Entries) == MaxRequests || size+value > MaxValues {
 			r.tell(to, m)
 			m = &Message{Type: Append, Term: m.Term, Commit: m.Commit, Index: e.GetIndex() - 1, LogTerm: r.log.termAt(e.GetIndex() - 1)}

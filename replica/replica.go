@@ -16,7 +16,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -30,7 +29,7 @@ import (
 type Keeper interface {
 	trie.State
 	// Appended says that a Put has entered the Raft log at index.
-	Appended(index uint64, put *Request)
+	Appended(index uint64, put Request)
 	// Rooted says that the state at index has that root.
 	Rooted(index uint64, root wire.Hash) error
 	// Discarded says that the replica starts again from the empty root at index 0.
@@ -52,7 +51,7 @@ type Replica struct {
 	seated  bool
 	node    *raft.RawNode
 	table   table
-	overlay map[wire.Hash]trie.Record // writes applied since the root
+	overlay overlay
 	segment segmentSize
 
 	// For the length of one step.
@@ -60,8 +59,7 @@ type Replica struct {
 	keeper    Keeper
 	answering uint64 // position of the message being handled, in its sender's stream
 	quiet     bool   // an acknowledgement is being handled: see send
-	out       []Output
-	scratch   []byte
+	scratch   *Scratch
 	err       error
 }
 
@@ -106,7 +104,7 @@ type peer struct {
 // New returns the replica with which every chain begins. Its first input must be
 // of KindOpen.
 func New(gate Gate) *Replica {
-	r := &Replica{gate: gate, overlay: map[wire.Hash]trie.Record{}}
+	r := &Replica{gate: gate, scratch: new(Scratch)}
 	founding := gate.Checker.Charter().At(0)
 	r.goBy(Edition{Hash: founding.Hash(), Roster: charter.Roster{Seats: founding.Home(gate.Shard)}})
 	r.term, r.vote, r.lead, r.quick = 1, NoSeat, NoSeat, NoSeat
@@ -159,7 +157,7 @@ func (r *Replica) run(state trie.State, step func()) (out []Output, err error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	r.state, r.out = state, r.out[:0]
+	r.state, r.scratch.out = state, r.scratch.out[:0]
 	r.keeper, _ = state.(Keeper)
 	defer func() {
 		if p := recover(); p != nil {
@@ -170,7 +168,7 @@ func (r *Replica) run(state trie.State, step func()) (out []Output, err error) {
 		}
 	}()
 	step()
-	return r.out, nil
+	return r.scratch.out, nil
 }
 
 func (r *Replica) fail(err error) {
@@ -179,10 +177,10 @@ func (r *Replica) fail(err error) {
 	}
 }
 
-// emit logs the output whose entry is in r.scratch.
+// emit logs the output whose entry is being encoded.
 func (r *Replica) emit(out Output) {
-	out.Entry = slices.Clone(r.scratch)
-	r.out = append(r.out, out)
+	out.Entry = r.scratch.keep()
+	r.scratch.out = append(r.scratch.out, out)
 	r.position++
 	r.segment.add(len(out.Entry))
 }
@@ -195,18 +193,18 @@ func (r *Replica) tell(seat Seat, m *Message) {
 	if m.To == (chain.Incarnation{}) {
 		m.To = r.peers[seat].current
 	}
-	r.scratch = m.Append(r.scratch[:0])
+	r.scratch.entry = m.Append(r.scratch.entry[:0])
 	r.emit(Output{Message: m})
 }
 
 func (r *Replica) reply(p *Reply) {
 	p.Request.Signature, p.Record.Key = nil, wire.Hash{}
-	r.scratch = p.Append(r.scratch[:0])
+	r.scratch.entry = p.Append(r.scratch.entry[:0])
 	r.emit(Output{Reply: p})
 }
 
 func (r *Replica) refuse(why Reason) {
-	r.scratch = append(r.scratch[:0], byte(KindRefusal), byte(why))
+	r.scratch.entry = append(r.scratch.entry[:0], byte(KindRefusal), byte(why))
 	r.emit(Output{})
 }
 

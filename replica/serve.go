@@ -40,10 +40,10 @@ func (r *Replica) serve(requests []Request) {
 		case !r.leads():
 			r.reply(&Reply{Request: *q, Status: NotLeader, Index: raftID(r.lead)})
 		case q.Op != Get:
-			data := q.Append(nil)
-			if w := weight(data, q); tail+w <= maxUncommitted {
+			r.scratch.entry = q.Append(r.scratch.entry[:0])
+			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
 				tail += w
-				entries = append(entries, &pb.Entry{Data: data})
+				entries = append(entries, &pb.Entry{Data: r.scratch.keep()})
 				r.writes = append(r.writes, pendingWrite{request: *q, index: r.log.lastIndex() + uint64(len(entries))})
 			} else {
 				r.reply(&Reply{Request: *q, Status: Busy})
@@ -57,7 +57,7 @@ func (r *Replica) serve(requests []Request) {
 		}
 	}
 
-	sent := len(r.out)
+	sent := len(r.scratch.out)
 	if len(entries) > 0 {
 		r.propose(entries)
 	}
@@ -65,7 +65,7 @@ func (r *Replica) serve(requests []Request) {
 		// One follower makes a quorum, and each message is logged twice and replayed four
 		// times. So only the one that lately answered first is asked, unless it is in arrears.
 		for _, seat := range r.others() {
-			if (seat == r.quick || r.quick == NoSeat || reads > 0) && !appendsTo(r.out[sent:], seat) { // an append is a round too
+			if (seat == r.quick || r.quick == NoSeat || reads > 0) && !appendsTo(r.scratch.out[sent:], seat) { // an append is a round too
 				r.ask(seat, false)
 			}
 		}
@@ -115,15 +115,23 @@ func (r *Replica) confirm(answered uint64) {
 
 func (r *Replica) takeRead() *Reply {
 	p := r.reads[0].reply
-	r.reads = r.reads[1:]
+	r.reads = rest(r.reads)
 	r.readBytes -= readSize(&p.Request)
 	return p
 }
 
 func (r *Replica) takeWrite() Request {
 	q := r.writes[0].request
-	r.writes = r.writes[1:]
+	r.writes = rest(r.writes)
 	return q
+}
+
+// rest drops the first of a queue. One that empties, as most do, keeps its last place.
+func rest[T any](queue []T) []T {
+	if clear(queue[:1]); len(queue) == 1 {
+		return queue[:0]
+	}
+	return queue[1:]
 }
 
 // resign refuses everything that a leader owed.

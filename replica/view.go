@@ -103,5 +103,5 @@ func (r *Replica) Agrees(other *Replica) (agrees, known bool) {
 }
 
 func sameEntry(a, b *logged) bool {
-	return a.entry.GetTerm() == b.entry.GetTerm() && bytes.Equal(a.entry.Data, b.entry.Data)
+	return a.term == b.term && bytes.Equal(a.data, b.data)
 }

@@ -11,11 +11,14 @@ import (
 // A route names a request, so that its reply finds the connection that it came on.
 // The reference answers every request exactly once, which bounds their number.
 type route struct {
+	shard               charter.Shard
 	client              charter.ID
 	nonce, session, seq uint64
 }
 
-func routeOf(q *replica.Request) route { return route{q.Client, q.Nonce, q.Session, q.Seq} }
+func (s *shard) routeOf(q *replica.Request) route {
+	return route{s.id, q.Client, q.Nonce, q.Session, q.Seq}
+}
 
 // request queues a client's requests. All that a shard gets within one seal are
 // one input, and share one quorum round.
@@ -29,7 +32,7 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 		if len(s.calls) == 0 {
 			n.asked = append(n.asked, s)
 		}
-		s.calls, s.routes[routeOf(&call.Request)] = append(s.calls, *call), from
+		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), from
 	}
 }
 
@@ -58,12 +61,12 @@ func (n *Node) serve() {
 
 // reply sends the reply that was just logged.
 func (s *shard) reply(out *replica.Output) {
-	route := routeOf(&out.Reply.Request)
-	to, ok := s.routes[route]
+	route := s.routeOf(&out.Reply.Request)
+	to, ok := s.n.routes[route]
 	if !ok {
 		return // it came in a challenge, or twice
 	}
-	delete(s.routes, route)
+	delete(s.n.routes, route)
 	if out.Reply.Status.Succeeded() {
 		s.n.replies++
 	}

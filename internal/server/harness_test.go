@@ -284,7 +284,7 @@ func (u *union) lengthen(until func() bool) {
 		for range 50 {
 			u.node(0).request(transport.Peer{Member: u.client, Conn: 1}, read)
 			u.node(0).serve()
-			clear(u.shard(0).routes)
+			clear(u.shard(0).n.routes)
 		}
 		u.step()
 	}

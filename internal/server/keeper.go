@@ -18,7 +18,7 @@ type keeper struct {
 }
 
 // Appended stores the value of a write. Writes enter the log in their input's order.
-func (k *keeper) Appended(index uint64, put *replica.Request) {
+func (k *keeper) Appended(index uint64, put replica.Request) {
 	k.Expect(put.Key, false)
 	for ; k.next < len(k.requests); k.next++ {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {

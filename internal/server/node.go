@@ -99,9 +99,11 @@ type Node struct {
 	departure
 
 	asked       []*shard // those with requests that wait for the next seal
+	routes      map[route]transport.Peer
 	outbox      outbox
 	afterCommit []func()
 	scratch     []byte
+	steps       replica.Scratch
 	replies     uint64 // that succeeded
 
 	pacing
@@ -123,7 +125,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{},
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())

@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -25,7 +24,7 @@ func (n *Node) claimDisk() error {
 
 // openShard recovers a shard from the disk, and logs this incarnation's opening on it.
 func (n *Node) openShard(id charter.Shard) (err error) {
-	s := &shard{n: n, id: id, routes: map[route]transport.Peer{}}
+	s := &shard{n: n, id: id}
 	s.state.shard = s
 	if s.state.State, err = n.store.State(id); err != nil {
 		return err

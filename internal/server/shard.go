@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -25,8 +24,7 @@ type shard struct {
 	state   keeper
 	fellows [2]fellow
 
-	calls  []frame.Call // requests that wait for the next seal
-	routes map[route]transport.Peer
+	calls []frame.Call // requests that wait for the next seal
 
 	steering
 	regaining
@@ -97,6 +95,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		return logged
 	}
 	current := in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat)
+	s.replica.Share(&n.steps)
 	var outputs []replica.Output
 	var err error
 	if n.Step == nil {

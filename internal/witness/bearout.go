@@ -95,8 +95,7 @@ func (t *track) foresee() {
 		return
 	}
 	for _, p := range t.prints[searchPrints(t.prints, t.confirmed.position+1):] {
-		piece := t.pieces[t.index(p.position)]
-		t.addForeseen(piece.links[p.position-piece.before.Position-1].Digest)
+		t.addForeseen(t.pieces[t.index(p.position)].link(p.position).Digest)
 	}
 	for seat := range t.acks {
 		for _, ack := range t.acks[seat] {

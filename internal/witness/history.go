@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -21,13 +22,45 @@ const (
 // A piece is a segment of a replayed chain, short of the checkpoint that ends it.
 type piece struct {
 	before chain.Head
-	links  []evidence.Link
-	// The checkpoint and the inputs, end to end, until the whole piece is confirmed.
-	// An output takes no bytes, since it can be made again.
-	data []byte
-	ends []uint32
+	length uint64
+	links  blocks[evidence.Link]
+	// The checkpoint and the inputs, until the whole piece is confirmed, each as a string
+	// after its place in the piece. Outputs can be made again.
+	inputs blocks[byte]
 	// seal is the highest authenticator in the piece that met the chain, if any.
 	seal claim
+}
+
+func (p *piece) link(position uint64) *evidence.Link {
+	i := position - p.before.Position - 1
+	if full := uint64(len(p.links.full)); i/linksInBlock < full {
+		return &p.links.full[i/linksInBlock][i%linksInBlock]
+	}
+	return &p.links.open[i%linksInBlock]
+}
+
+const (
+	linksInBlock = 64
+	bytesInBlock = 4 << 10
+)
+
+// blocks is a list that grows without being copied.
+type blocks[T any] struct {
+	open []T
+	full [][]T
+}
+
+// room is how many fit in the blocks, if all are of one size.
+func (b *blocks[T]) room() int { return (len(b.full) + 1) * cap(b.open) }
+
+// reserve makes room for n more in the open block.
+func (b *blocks[T]) reserve(n, block int) {
+	if len(b.open)+n > cap(b.open) {
+		if len(b.open) > 0 {
+			b.full = append(b.full, b.open)
+		}
+		b.open = make([]T, 0, max(n, block))
+	}
 }
 
 type pastPiece struct {
@@ -50,20 +83,13 @@ func (h *history) push(entry []byte, digest wire.Hash) {
 	}
 	p := h.pieces[len(h.pieces)-1]
 	h.head = h.head.Next(digest)
-	p.links = append(roomy(p.links, 1), evidence.Link{Digest: digest, Hash: h.head.Hash})
+	p.links.reserve(1, linksInBlock)
+	p.links.open = append(p.links.open, evidence.Link{Digest: digest, Hash: h.head.Hash})
 	if kind := replica.KindOf(entry); kind.IsInput() || kind == replica.KindCheckpoint {
-		p.data = append(roomy(p.data, len(entry)), entry...)
+		p.inputs.reserve(len(entry)+8, bytesInBlock)
+		p.inputs.open = wire.AppendBytes(wire.AppendUint(p.inputs.open, p.length), entry)
 	}
-	p.ends = append(roomy(p.ends, 1), uint32(len(p.data)))
-}
-
-// roomy makes room for n more by doubling. Append's smaller steps would copy a
-// segment five times over.
-func roomy[T any](list []T, n int) []T {
-	if len(list)+n <= cap(list) {
-		return list
-	}
-	return append(make([]T, 0, 2*len(list)+n), list...)
+	p.length++
 }
 
 // index returns which piece holds a position, or -1.
@@ -80,8 +106,7 @@ func (h *history) index(position uint64) int {
 // hashAt returns the chain's hash at a position, if that is in memory.
 func (h *history) hashAt(position uint64) (wire.Hash, bool) {
 	if i := h.index(position); i >= 0 {
-		p := h.pieces[i]
-		return p.links[position-p.before.Position-1].Hash, true
+		return h.pieces[i].link(position).Hash, true
 	}
 	return h.head.Hash, position == h.head.Position
 }
@@ -91,7 +116,7 @@ func (h *history) hashAt(position uint64) (wire.Hash, bool) {
 func (h *history) restartAt(before chain.Head) {
 	keep := 0
 	if i := h.index(before.Position); i >= 0 {
-		if p := h.pieces[i]; p.before.Position+uint64(len(p.links)) == before.Position && p.links[len(p.links)-1].Hash == before.Hash {
+		if p := h.pieces[i]; p.before.Position+p.length == before.Position && p.link(before.Position).Hash == before.Hash {
 			keep = i + 1
 		}
 	}
@@ -108,12 +133,12 @@ func (h *history) trail(position uint64) (t evidence.Trail, ok bool) {
 	t.From.Position = position
 	t.From.Hash, _ = h.hashAt(position)
 	for _, p := range h.pieces[i:] {
-		links := p.links
+		last := p.before.Position + p.length
 		if p.seal.position >= position {
-			links = links[:p.seal.position-p.before.Position]
+			last = p.seal.position
 		}
-		for _, link := range links[max(position, p.before.Position)-p.before.Position:] {
-			t.Digests = append(t.Digests, link.Digest)
+		for next := max(position, p.before.Position) + 1; next <= last; next++ {
+			t.Digests = append(t.Digests, p.link(next).Digest)
 		}
 		if p.seal.position >= position {
 			t.To = p.seal.authenticator()
@@ -132,14 +157,14 @@ func (h *history) segment(from, last uint64) *evidence.Segment {
 	}
 	s := &evidence.Segment{Prev: h.pieces[i].before.Hash}
 	for _, p := range h.pieces[i:] {
-		start := uint32(0)
-		for k := 0; k < len(p.ends) && p.before.Position+uint64(k) < last; k++ {
-			var entry []byte
-			if end := p.ends[k]; end > start {
-				entry, start = p.data[start:end:end], end
+		entries := make([][]byte, p.length)
+		for _, block := range append(slices.Clip(p.inputs.full), p.inputs.open) {
+			for r := wire.NewReader(block); len(r.Rest()) > 0; {
+				place := r.Uint()
+				entries[place] = r.Bytes(len(block))
 			}
-			s.Entries = append(s.Entries, entry)
 		}
+		s.Entries = append(s.Entries, entries[:min(p.length, last-min(last, p.before.Position))]...)
 	}
 	return s
 }
@@ -171,10 +196,10 @@ func fillOutputs(s *evidence.Segment, gate replica.Gate, state trie.State) (err 
 func (t *track) settle() {
 	for ; t.settled+1 < len(t.pieces) && t.pieces[t.settled+1].before.Position < t.confirmed.position && t.refused == 0; t.settled++ {
 		p := t.pieces[t.settled]
-		p.data, p.ends = nil, nil
+		p.inputs = blocks[byte]{}
 		p.seal.detach()
 		t.w.past = append(t.w.past, pastPiece{t, p, t.w.World.Now()})
-		t.w.pastLinks += len(p.links)
+		t.w.pastLinks += p.links.room()
 	}
 }
 
@@ -182,7 +207,7 @@ func (w *Witness) forgetPast(now time.Duration) {
 	for len(w.past) > 0 && (w.pastLinks > maxPastLinks || now-w.past[0].at > pastFor) {
 		t, p := w.past[0].track, w.past[0].piece
 		w.past[0], w.past = pastPiece{}, w.past[1:]
-		w.pastLinks -= len(p.links)
+		w.pastLinks -= p.links.room()
 		if t.settled > 0 && t.pieces[0] == p {
 			t.pieces[0], t.pieces = nil, t.pieces[1:]
 			t.settled--

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -24,32 +25,51 @@ type output struct {
 // not yet got beyond, by receiver and in order.
 type outputs [replica.NoSeat][]output
 
+// A short list is moved down to drop its first few, and so stays in one place.
+const shortList = 16
+
+func dropFirst[T any](list []T, n int) []T {
+	if len(list)-n <= shortList && cap(list) <= 4*shortList {
+		return slices.Delete(list, 0, n)
+	}
+	clear(list[:n])
+	return list[n:]
+}
+
 func (o *outputs) add(out output) {
 	list := o[out.message.Seat]
-	for len(list) > 0 && out.at-list[0].at > outputsFor {
-		list[0], list = output{}, list[1:]
+	if len(list) == cap(list) {
+		list = dropFirst(list, sort.Search(len(list), func(i int) bool { return out.at-list[i].at <= outputsFor }))
 	}
 	o[out.message.Seat] = append(list, out)
 }
 
+// search starts from the front, as feeds point to messages in their order.
 func search(list []output, position uint64) int {
+	for i := range min(len(list), 2*spare) {
+		if list[i].position >= position {
+			return i
+		}
+	}
 	return sort.Search(len(list), func(i int) bool { return list[i].position >= position })
 }
+
+// spare is how many messages are kept before the last that was pointed to.
+const spare = 4
 
 // find returns the message at a position. A connection keeps its order, so those
 // well before it will not be asked for again.
 func (o *outputs) find(to replica.Seat, position uint64) (output, bool) {
-	const spare = 4
 	list := o[to]
 	i := search(list, position)
 	if i == len(list) || list[i].position != position {
 		return output{}, false
 	}
+	out := list[i]
 	if i > spare {
-		clear(list[:i-spare])
-		o[to] = list[i-spare:]
+		o[to] = dropFirst(list, i-spare)
 	}
-	return list[i], true
+	return out, true
 }
 
 // dropFrom forgets the messages at a position and beyond.

@@ -174,14 +174,14 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 	if !admitted && t.refused == 0 && t.replica.Gate().Input(in) != nil {
 		t.refused = t.head.Position + 1
 	}
+	t.replica.Share(&t.w.steps)
 	outputs, err := t.replica.Step(t.shard.state, in)
 	if err != nil || t.replica.Incarnation() != t.stream.Incarnation {
 		t.replica = nil // as when it reads a root that this server never had
 		return
 	}
-	var buf [256]byte
-	t.stepped = t.head.Position + 1
-	t.push(in.Append(buf[:0]))
+	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
+	t.push(t.w.entry)
 	t.pushOutputs(outputs)
 }
 

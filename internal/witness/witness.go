@@ -77,6 +77,9 @@ type Witness struct {
 	rooms  map[charter.ID]*room
 	dirty  []*track // those that may be able to replay further
 
+	steps replica.Scratch
+	entry []byte // the input being replayed
+
 	holding     []*track // those that hold acknowledgements, or lately did
 	pledgeLog   pledgeLog
 	testimonies testimonies
