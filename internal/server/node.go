@@ -27,6 +27,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
@@ -104,6 +105,7 @@ type Node struct {
 	afterCommit []func()
 	scratch     []byte
 	steps       replica.Scratch
+	warmer      *thrift.Warmer[shard]
 	replies     uint64 // that succeeded
 
 	pacing
@@ -125,7 +127,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{}, warmer: newWarmer(),
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
