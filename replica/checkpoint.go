@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/trie"
@@ -16,7 +17,7 @@ func (r *Replica) checkpoint() {
 	r.compact(r.rootIndex)
 	r.scratch.entry = r.kept.append(r.scratch.entry[:0])
 	r.emit(Output{})
-	r.restore(r.scratch.out[len(r.scratch.out)-1].Entry)
+	r.restore(slices.Clone(r.scratch.entry))
 }
 
 // compact drops the log through an index at or before the root, but for what a

@@ -62,7 +62,7 @@ func (g Gate) Input(in *Input) error {
 				return err
 			}
 		}
-		return g.requests(in.Message.Writes())
+		return g.requests(in.Message.AppendWrites(make([]Request, 0, 4)))
 	case KindMove:
 		return g.order(order{move: in.Move})
 	}

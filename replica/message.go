@@ -165,8 +165,10 @@ func ParseMessage(entry []byte) (*Message, error) {
 }
 
 // Writes returns the writes in the message's entries, in order.
-func (m *Message) Writes() []Request {
-	var writes []Request
+func (m *Message) Writes() []Request { return m.AppendWrites(nil) }
+
+// AppendWrites appends what Writes returns.
+func (m *Message) AppendWrites(writes []Request) []Request {
 	for _, e := range m.Entries {
 		if !e.IsWrite() {
 			continue

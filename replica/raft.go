@@ -33,16 +33,20 @@ var raftTypes = [...]pb.MessageType{
 	Offer: pb.MsgSnap, TakeOver: pb.MsgTimeoutNow,
 }
 
-// step gives Raft a message as if it came from a seat.
+// A raftMessage holds everything that its Message points to.
+type raftMessage struct {
+	pb.Message
+	kind                               pb.MessageType
+	from, to                           uint64
+	term, index, logTerm, commit, hint uint64
+	flag                               bool
+}
+
+// step gives Raft a message as if it came from a seat. An answer may point into it,
+// and must be drained before the next.
 func (r *Replica) step(from Seat, m *Message) {
-	// One allocation holds the message and everything that it points to.
-	box := &struct {
-		pb.Message
-		kind                               pb.MessageType
-		from, to                           uint64
-		term, index, logTerm, commit, hint uint64
-		flag                               bool
-	}{
+	box := &r.scratch.message
+	*box = raftMessage{
 		kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat),
 		term: m.Term, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.Hint, flag: m.Flag,
 	}

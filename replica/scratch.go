@@ -1,12 +1,15 @@
 package replica
 
+import "slices"
+
 // Scratch is memory that a replica needs only for the length of a step. A server has
 // hundreds of replicas, which take turns, so it pays for them to share some.
 type Scratch struct {
-	out   []Output
-	entry []byte  // the one being encoded
-	spare []byte  // from which small entries are cut
-	ahead overlay // see Foresee
+	out     []Output
+	entry   []byte // the one being encoded
+	chunk   []byte // the small ones so far, and room for more
+	message raftMessage
+	ahead   overlay // see Foresee
 }
 
 // Share has the replica use s. Its outputs are then valid until the next step of any
@@ -15,15 +18,18 @@ func (r *Replica) Share(s *Scratch) { r.scratch = s }
 
 // keep returns a copy of the entry being encoded.
 func (s *Scratch) keep() []byte {
-	const chunk = 4 << 10
 	n := len(s.entry)
-	if n > chunk/4 {
-		return append([]byte(nil), s.entry...)
+	if n > chunkSize/4 {
+		return slices.Clone(s.entry)
 	}
-	if n > len(s.spare) {
-		s.spare = make([]byte, chunk)
+	if len(s.chunk)+n > cap(s.chunk) {
+		s.chunk = make([]byte, 0, chunkSize)
 	}
-	kept := s.spare[:n:n]
-	s.spare = s.spare[copy(kept, s.entry):]
-	return kept
+	s.chunk = append(s.chunk, s.entry...)
+	return slices.Clip(s.chunk[len(s.chunk)-n:])
 }
+
+const chunkSize = 8 << 10
+
+// Reuse says that no entry of an output so far is needed any more.
+func (s *Scratch) Reuse() { s.chunk = s.chunk[:0] }

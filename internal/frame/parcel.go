@@ -114,6 +114,8 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	})
 	f.Seal = &chain.Parcel{Server: c.from}
 	r.Fill(f.Seal.Incarnation[:])
+	ahead := *r
+	f.Seal.Points = make([]chain.Point, 0, min(ahead.Count(chain.MaxPoints), 256))
 	f.Items = wire.ReadList(r, chain.MaxPoints, func(item *Item, r *wire.Reader) {
 		point := chain.Point{Shard: readShard(r, c), Position: chain.ReadPosition(r)}
 		if chain.Accountable {
@@ -170,7 +172,7 @@ func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 		Kind: replica.KindReceive, From: seal.Server, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
 		Position: point.Position, Prev: point.Prev, Message: item.Message,
 	}
-	if gate.Input(in) == nil && replica.Accompany(item.Message.Writes(), item.Values) {
+	if gate.Input(in) == nil && replica.Accompany(item.Message.AppendWrites(make([]replica.Request, 0, 4)), item.Values) {
 		item.Input = in
 	}
 }

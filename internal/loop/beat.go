@@ -122,7 +122,7 @@ func (l *Loop) deliver() {
 		case h.Frame != nil:
 			events = append(events, h.Event)
 		case h.source != nil:
-			<-h.source.places
+			h.source.giveUp(false)
 		}
 	}
 	clear(b.heard)

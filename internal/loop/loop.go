@@ -27,6 +27,7 @@ type Event struct {
 	Beat  bool
 
 	source *source // at a server, if a frame
+	large  bool
 	events []Event // of a beat
 	unrun  *atomic.Bool
 }
@@ -38,7 +39,7 @@ type Handler func(from transport.Peer, f frame.Frame)
 // run every event that it takes.
 func (e Event) Run(handle Handler) {
 	if e.source != nil {
-		defer e.source.leave(e.source.loop.Now())
+		defer e.source.leave(e.source.loop.Now(), e.large)
 	}
 	switch {
 	case e.Beat:
@@ -135,14 +136,14 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
 			return
 		}
-		if e.source = l.sourceOf(sender); !e.source.enter() {
+		if e.source, e.large = l.sourceOf(sender), len(b) > largeFrame; !e.source.enter(e.large) {
 			return
 		}
 	}
 	if e.Frame = l.decode(sender, b); e.Frame != nil {
 		l.Post(e)
 	} else if e.source != nil {
-		<-e.source.places
+		e.source.giveUp(e.large)
 	}
 }
 
@@ -204,13 +205,24 @@ func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 
 // SendAll encodes and sends frames, from any goroutine.
 func (l *Loop) SendAll(frames []frame.Outgoing) {
-	var burst transport.Burst
+	b := bursts.Get().(*burst)
+	room := b.room[:]
 	for _, out := range frames {
-		b, tally := frame.Encode(l.Checker, out.Frame)
-		l.net.Add(&burst, out.To, frame.Lane(out.Frame), b, tally)
+		bytes, tally := frame.Append(room[:0], l.Checker, out.Frame)
+		l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
+		room = room[min(len(room), len(bytes)):]
 	}
-	burst.Flush()
+	b.Flush()
+	bursts.Put(b)
 }
+
+// A burst has room for the frames of most batches.
+type burst struct {
+	transport.Burst
+	room [256 << 10]byte
+}
+
+var bursts = sync.Pool{New: func() any { return new(burst) }}
 
 // Sent returns the bytes written so far, by class.
 func (l *Loop) Sent() transport.Tally { return l.net.Sent() }

@@ -12,6 +12,8 @@ import (
 const (
 	// placesEach is how many of the queued events may be one source's.
 	placesEach = 16
+	// Only so many of those may be large, or a server that catches up would hold hundreds of MiB.
+	largeEach, largeFrame = 2, 256 << 10
 	// A firm's clients get one part in timeShare of the owner's time for them, and may
 	// save up that share for timeSaved.
 	timeShare = 8
@@ -20,10 +22,10 @@ const (
 
 // A source is a firm's servers, or its clients.
 type source struct {
-	loop    *Loop
-	metered bool
-	places  chan struct{}
-	paidAt  atomic.Int64 // when its share will have paid for the time that it has taken
+	loop          *Loop
+	metered       bool
+	places, large chan struct{}
+	paidAt        atomic.Int64 // when its share will have paid for the time that it has taken
 }
 
 type sourceName struct {
@@ -35,13 +37,20 @@ func (l *Loop) sourceOf(m *charter.Member) *source {
 	name := sourceName{m.Firm, m.Server}
 	s, ok := l.sources.Load(name)
 	if !ok {
-		s, _ = l.sources.LoadOrStore(name, &source{loop: l, metered: !m.Server, places: make(chan struct{}, placesEach)})
+		s, _ = l.sources.LoadOrStore(name, &source{loop: l, metered: !m.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach)})
 	}
 	return s.(*source)
 }
 
 // enter waits for a place, and reports whether the loop is still open.
-func (s *source) enter() bool {
+func (s *source) enter(large bool) bool {
+	if large {
+		select {
+		case s.large <- struct{}{}:
+		case <-s.loop.stop:
+			return false
+		}
+	}
 	select {
 	case s.places <- struct{}{}:
 	case <-s.loop.stop:
@@ -71,9 +80,15 @@ func (s *source) enterNow() bool {
 }
 
 // leave gives up a place, and charges for the time since its event began to run.
-func (s *source) leave(began time.Duration) {
+func (s *source) leave(began time.Duration, large bool) {
 	if s.metered {
 		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*(s.loop.Now()-began)))
 	}
-	<-s.places
+	s.giveUp(large)
+}
+
+func (s *source) giveUp(large bool) {
+	if <-s.places; large {
+		<-s.large
+	}
 }

@@ -45,8 +45,8 @@ func (n *Node) serve() {
 			n.warmer.Warm(n.asked[i:]...)
 		}
 		for calls := s.calls; len(calls) > 0; {
-			in := &replica.Input{Kind: replica.KindRequests}
-			var values [][]byte
+			in, values := &n.requests, n.values[:0]
+			*in = replica.Input{Kind: replica.KindRequests, Requests: in.Requests[:0]}
 			for size := 0; len(calls) > 0 && len(values) < replica.MaxRequests; calls = calls[1:] {
 				if size += len(calls[0].Value); size > replica.MaxValues {
 					break
@@ -54,6 +54,9 @@ func (n *Node) serve() {
 				in.Requests, values = append(in.Requests, calls[0].Request), append(values, calls[0].Value)
 			}
 			s.stepWith(in, arrival{}, values)
+			clear(in.Requests)
+			clear(values)
+			n.values = values
 		}
 		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
 			s.calls = nil

@@ -104,6 +104,9 @@ type Node struct {
 	outbox      outbox
 	afterCommit []func()
 	scratch     []byte
+	requests    replica.Input // being stepped, with its values
+	values      [][]byte
+	writes      []replica.Request // of the message being stepped
 	steps       replica.Scratch
 	warmer      *thrift.Warmer[shard]
 	replies     uint64 // that succeeded

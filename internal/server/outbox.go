@@ -18,6 +18,7 @@ type outbox struct {
 	parcels []*openParcel
 	first   map[transport.Peer]*openParcel
 	feeds   []dueFeed
+	usual   [2]int // items in a parcel lately, to servers and to clients
 	others  []frame.Outgoing
 }
 
@@ -45,6 +46,8 @@ func (o *outbox) empty() bool { return len(o.parcels)+len(o.feeds)+len(o.others)
 
 func (o *outbox) open(to transport.Peer) *openParcel {
 	p := &openParcel{to: to, frame: frame.Parcel{Seal: new(chain.Parcel)}}
+	size := o.usual[min(to.Conn, 1)]
+	p.frame.Seal.Points, p.frame.Items = make([]chain.Point, 0, size), make([]frame.Item, 0, size)
 	o.parcels = append(o.parcels, p)
 	return p
 }
@@ -89,6 +92,8 @@ func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []fram
 			if (p.to.Conn != 0) != toClients {
 				continue
 			}
+			usual := &o.usual[min(p.to.Conn, 1)]
+			*usual = min(64, (*usual+len(p.frame.Items)*3/2)/2+1)
 			p.frame.Seal.Server, p.frame.Seal.Incarnation = signer.Member, incarnation
 			if frames = append(frames, frame.Outgoing{To: p.to, Frame: &p.frame}); len(p.frame.Items) > 0 {
 				signed = append(signed, p.frame.Seal)

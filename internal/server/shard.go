@@ -86,7 +86,8 @@ func alone(sender *evidence.Sender) arrival {
 // stepWith is step for an input that has values beside its requests or writes.
 func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain.Point {
 	if s.state.requests, s.state.values = in.Requests, values; in.Message != nil {
-		s.state.requests = in.Message.Writes()
+		s.n.writes = in.Message.AppendWrites(s.n.writes[:0])
+		s.state.requests = s.n.writes
 	}
 	logged := s.step(in, from)
 	s.state = keeper{State: s.state.State, shard: s}

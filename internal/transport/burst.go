@@ -1,30 +1,58 @@
 package transport
 
+import "slices"
+
 // A Burst is frames that one goroutine sends together. Waking a connection's writer
 // costs about as much as the write, so the sender writes them itself where it can
 // without waiting. The zero value is empty.
-type Burst struct{ queues []*queue }
+type Burst struct {
+	shares []share
+	index  map[*queue]int
+}
+
+// A share is a burst's frames for one connection.
+type share struct {
+	queue  *queue
+	frames []outgoing
+	bytes  int
+}
 
 // maxDirect bytes of frames fit a socket's buffer, with TLS's additions.
 const maxDirect = bufferSize / 2
 
-// Add is Send for a frame that leaves with the burst's Flush, which must follow.
+// Add is Send for a frame that leaves with the burst's Flush, which must follow. After
+// that the caller may use the frame's memory again.
 func (t *Transport) Add(b *Burst, to Peer, lane Lane, frame []byte, tally Tally) bool {
-	q, first := t.push(to, lane, frame, tally)
-	if first {
-		b.queues = append(b.queues, q)
+	q := t.queueFor(to, lane, frame)
+	if q == nil {
+		return false
 	}
-	return q != nil
+	i, ok := b.index[q]
+	if !ok {
+		if i = len(b.shares); b.index == nil {
+			b.index = map[*queue]int{}
+		}
+		b.index[q], b.shares = i, slices.Grow(b.shares, 1)[:i+1] // with the list of an earlier burst
+	}
+	s := &b.shares[i]
+	s.queue, s.frames, s.bytes = q, append(s.frames, outgoing{frame, tally}), s.bytes+len(frame)+frameOverhead
+	return true
 }
 
 // Flush sends the burst. It never waits for a peer.
 func (b *Burst) Flush() {
-	for _, q := range b.queues {
-		if !q.writeNow() {
-			signal(q.wake)
+	for i := range b.shares {
+		s := &b.shares[i]
+		if s.bytes > maxDirect || !s.queue.writeNow(s.frames) {
+			for _, out := range s.frames {
+				s.queue.push(slices.Clone(out.frame), out.tally)
+			}
 		}
+		clear(s.frames)
+		*s = share{frames: s.frames[:0]}
 	}
-	b.queues = nil
+	clear(b.index)
+	b.shares = b.shares[:0]
 }
 
 // writeTo sets the connection that bursts are written to.
@@ -34,26 +62,18 @@ func (q *queue) writeTo(c *conn) {
 	q.conn = c
 }
 
-// writeNow reports whether it has left nothing for the connection's writer to do.
-func (q *queue) writeNow() bool {
+// writeNow takes frames if none waits before them, and the connection is free.
+func (q *queue) writeNow(frames []outgoing) (taken bool) {
 	if !q.writing.TryLock() {
 		return false
 	}
 	defer q.writing.Unlock()
 	c := q.conn
-	if c == nil || c.ctx.Err() != nil || !c.socket.tryCork() {
+	if c == nil || c.ctx.Err() != nil || !q.empty() || !c.socket.tryCork() {
 		return false
 	}
-	q.mu.Lock()
-	var batch []outgoing
-	small := q.bytes <= maxDirect
-	if small {
-		batch, q.frames, q.spare = q.frames, q.spare, nil
+	if c.wrote(c.pack(frames)); !c.socket.tryUncork() {
+		signal(q.wake) // the writer uncorks
 	}
-	q.mu.Unlock()
-	if !small {
-		return false // the writer uncorks
-	}
-	c.wrote(q, batch, c.pack(batch))
-	return c.socket.tryUncork()
+	return true
 }

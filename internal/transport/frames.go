@@ -83,15 +83,15 @@ func (c *conn) write(q *queue, idle time.Duration) error {
 			}
 			q.writing.Lock()
 			batch := q.take(q.spare)
-			c.wrote(q, batch, c.writeBatch(batch))
+			c.wrote(c.writeBatch(batch))
+			q.spare = q.done(batch)
 			q.writing.Unlock()
 		}
 	}
 }
 
-// wrote finishes with a batch, and with the connection if it failed.
-func (c *conn) wrote(q *queue, batch []outgoing, err error) {
-	q.spare = q.done(batch)
+// wrote ends the connection if a write failed.
+func (c *conn) wrote(err error) {
 	if c.used.Store(true); err != nil {
 		c.end(err)
 	}

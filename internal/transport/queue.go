@@ -50,17 +50,19 @@ type queue struct {
 
 func newQueue(a *account) *queue { return &queue{account: a, wake: make(chan struct{}, 1)} }
 
-// push reports whether the frame is the first, and so calls for a signal or a Flush.
-func (q *queue) push(frame []byte, tally Tally) (first, ok bool) {
+// push reports whether there was room for the frame.
+func (q *queue) push(frame []byte, tally Tally) bool {
 	size := len(frame) + frameOverhead
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed || q.bytes+size > maxQueued || !q.account.reserve(size) {
-		return false, false
+		return false
 	}
 	q.bytes += size
-	q.frames = append(q.frames, outgoing{frame, tally})
-	return len(q.frames) == 1, true
+	if q.frames = append(q.frames, outgoing{frame, tally}); len(q.frames) == 1 {
+		signal(q.wake)
+	}
+	return true
 }
 
 // take returns all the frames, and fills spare next. They count against the

@@ -161,27 +161,15 @@ func (t *Transport) Addr() net.Addr {
 // blocks. The frame is not copied, so the caller must not change it afterwards.
 // A frame to a client takes the lane of its connection.
 func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
-	q, first := t.push(to, lane, frame, tally)
-	if first {
-		signal(q.wake)
-	}
-	return q != nil
+	q := t.queueFor(to, lane, frame)
+	return q != nil && q.push(frame, tally)
 }
 
-// push returns the queue that took a frame, or nil, and whether it was empty.
-func (t *Transport) push(to Peer, lane Lane, frame []byte, tally Tally) (q *queue, first bool) {
+// queueFor returns the queue that a frame belongs in, or nil if it cannot be sent.
+func (t *Transport) queueFor(to Peer, lane Lane, frame []byte) *queue {
 	if len(frame) > MaxFrame || lane >= lanes {
-		return nil, false
+		return nil
 	}
-	if q = t.queue(to, lane); q != nil {
-		if first, ok := q.push(frame, tally); ok {
-			return q, first
-		}
-	}
-	return nil, false
-}
-
-func (t *Transport) queue(to Peer, lane Lane) *queue {
 	if to.Conn != 0 {
 		found, _ := t.inbound.replies.Load(to)
 		q, _ := found.(*queue)

@@ -183,6 +183,7 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
 	t.push(t.w.entry)
 	t.pushOutputs(outputs)
+	t.w.steps.Reuse()
 }
 
 func (t *track) pushOutputs(outputs []replica.Output) {
