@@ -43,7 +43,7 @@ func (r *Replica) serve(requests []Request) {
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
 			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
 				tail += w
-				entries = append(entries, &pb.Entry{Data: r.scratch.keep()})
+				entries = append(entries, &pb.Entry{Data: r.scratch.keep()}) // Raft copies it
 				r.writes = append(r.writes, pendingWrite{request: *q, index: r.log.lastIndex() + uint64(len(entries))})
 			} else {
 				r.reply(&Reply{Request: *q, Status: Busy})

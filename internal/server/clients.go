@@ -3,7 +3,6 @@ package server
 import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -40,10 +39,7 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 // serve steps the reference on the requests that have queued since the last seal, in as
 // few inputs for each shard as the gate allows.
 func (n *Node) serve() {
-	for i, s := range n.asked {
-		if i%thrift.Group == 0 {
-			n.warmer.Warm(n.asked[i:]...)
-		}
+	for _, s := range n.asked {
 		for calls := s.calls; len(calls) > 0; {
 			in, values := &n.requests, n.values[:0]
 			*in = replica.Input{Kind: replica.KindRequests, Requests: in.Requests[:0]}

@@ -6,7 +6,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -66,9 +65,6 @@ func (n *Node) receive(p *frame.Parcel) {
 	}
 	n.witness.Hear(p)
 	for i := range p.Items {
-		if i%thrift.Group == 0 {
-			n.warmFor(p.Seal.Points[i:])
-		}
 		in := p.Items[i].Input
 		// An evicted server is shunned, but its vouchers are needed until its seats are refilled.
 		if in == nil || from.shunned() && !in.Message.Type.Introduces() {
@@ -85,14 +81,6 @@ func (n *Node) receive(p *frame.Parcel) {
 			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i), seal: p.Seal, index: i}, p.Items[i].Values)
 		}
 	}
-}
-
-func (n *Node) warmFor(points []chain.Point) {
-	var group [thrift.Group]*shard
-	for i := range min(len(group), len(points)) {
-		group[i] = n.byShard[points[i].Shard]
-	}
-	n.warmer.Warm(group[:]...)
 }
 
 // prepare does what must come just before a message is stepped. One that is not

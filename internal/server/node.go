@@ -27,7 +27,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
@@ -108,7 +107,6 @@ type Node struct {
 	values      [][]byte
 	writes      []replica.Request // of the message being stepped
 	steps       replica.Scratch
-	warmer      *thrift.Warmer[shard]
 	replies     uint64 // that succeeded
 
 	pacing
@@ -130,7 +128,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{}, warmer: newWarmer(),
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())

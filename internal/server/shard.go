@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -33,11 +32,6 @@ type shard struct {
 	doubting
 	snapshot snapshot
 	retained
-}
-
-// newWarmer fetches what a shard's step reads.
-func newWarmer() *thrift.Warmer[shard] {
-	return thrift.NewWarmer[shard](append(witness.ReplicaPaths("replica"), "state.State", "calls.next", "log.records.records.next")...)
 }
 
 // A fellow is another replica of a shard, and so one of its resident witnesses.

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -196,10 +195,7 @@ const hastenBudget = 2048
 // and writes the batch's pledges. Call it just before the outbox is sealed.
 func (w *Witness) EndBatch() {
 	budget := hastenBudget
-	for i, t := range w.holding {
-		if i%thrift.Group == 0 {
-			w.replaying.Warm(w.holding[i:]...)
-		}
+	for _, t := range w.holding {
 		// The two other streams of a shard point into each other.
 		for more := true; more && len(t.held) > 0 && budget > 0; {
 			more = false

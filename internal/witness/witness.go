@@ -28,7 +28,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -78,7 +77,6 @@ type Witness struct {
 	rooms  map[charter.ID]*room
 	dirty  []*track // those that may be able to replay further
 
-	warmers
 	steps replica.Scratch
 	entry []byte // the input being replayed
 
@@ -114,7 +112,7 @@ const maxLive = 3
 
 // New returns a server's witness, as far along as its disk says.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, warmers: newWarmers(), shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}, rooms: map[charter.ID]*room{}}
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}, rooms: map[charter.ID]*room{}}
 	for _, id := range w.Checker.Charter().ShardsOf(w.Signer.Member) {
 		if err := w.Reseat(id); err != nil {
 			return nil, err
@@ -168,7 +166,6 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		return
 	}
 	now := w.World.Now()
-	w.warmFor(p)
 	for i := range p.Items {
 		item, point := &p.Items[i], &p.Seal.Points[i]
 		t := w.resident(p.Seal.Stream(i))
@@ -283,9 +280,6 @@ func (w *Witness) wake(t *track) {
 func (w *Witness) Replay(budget int) (more bool) {
 	done := 0
 	for ; done < len(w.dirty) && budget > 0; done++ {
-		if done%thrift.Group == 0 {
-			w.replaying.Warm(w.dirty[done:]...)
-		}
 		if t := w.dirty[done]; t.dirty {
 			t.dirty = false
 			budget -= t.advance(budget)
