@@ -38,6 +38,10 @@ func (w *world) logFrame(from, to *member, f frame.Frame) {
 		}
 	case *frame.Tip:
 		fmt.Fprint(&text, f.Why, f.Authenticator.Stream, f.Authenticator.Position)
+	case *frame.TestimonyPart:
+		if t := f.Testimony; t != nil {
+			fmt.Fprintf(&text, "of %s on %v after %d: %d replies, at %v", w.member(t.Witness), t.Stream, t.After, len(t.Prints), t.Positions)
+		}
 	case *frame.Plea:
 		text.WriteString(w.describe(f.Challenge))
 	case *frame.Verdicts:
