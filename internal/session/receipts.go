@@ -15,7 +15,8 @@ import (
 )
 
 // A client keeps every authenticator that it is shown until both resident
-// witnesses have found it on the chain that they audited, or retention ends (R9).
+// witnesses have found it on the chain that they audited, or can compare it no more (R9).
+// A witness that was away has released nothing, so that may be long after retention.
 
 const (
 	reportEvery = 1500 * time.Millisecond
@@ -24,6 +25,8 @@ const (
 	// Beyond maxHeld, receipts that one witness has confirmed wait on disk only, for
 	// the client's next start.
 	maxHeld = 1 << 20
+	// Beyond maxPatient, receipts wait only for retention, and not for grace.
+	maxPatient = maxHeld / 8
 	// A receipt is handed over after so many rounds with no verdict on it, and then
 	// again every so many; but only maxShown in a round.
 	showAfter, showEvery = 4, 16
@@ -232,7 +235,10 @@ func (s *Session) Missed() int { return s.ledger.missed }
 // forsake does without a shunned witness, but only for the receipts that the other has
 // confirmed and is not shunned itself. The rest wait for that, or for a successor.
 func (s *Session) forsake(q *queue) {
-	s.strike(q, func(h *held) bool { return h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
+	c := s.charter()
+	s.strike(q, func(h *held) bool { // a former holder's witness may be of its own firm
+		return h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
+	})
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
 	s.inquire(s.server(q.sighted.stream.Server))
@@ -243,7 +249,10 @@ func (s *Session) forsake(q *queue) {
 
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
-	retention := s.charter().Limits().Retention
+	wait := s.charter().Limits().Grace // by when another has stood in for a witness that is away
+	if s.ledger.count > maxPatient {
+		wait = s.charter().Limits().Retention
+	}
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		if len(q.held) > 0 && s.shunned(v.id) {
 			s.forsake(q)
@@ -252,13 +261,13 @@ func (s *Session) prune(v *server, now time.Duration) {
 		case len(q.held) == 0:
 		case s.docket.Ended(q.sighted.stream.Server):
 			s.miss(q, func(*held) bool { return true })
-		case now-q.oldest > retention:
+		case now-q.oldest > wait:
 			if !q.expired {
 				q.expired = true
-				s.Logger.Warn("retention ended before a witness confirmed receipts", "witness", s.charter().Member(v.id).Name,
+				s.Logger.Warn("giving up receipts that a witness has not confirmed", "witness", s.charter().Member(v.id).Name,
 					"stream", q.sighted.stream.Describe(s.charter()), "from", q.held[0].position, "accepted", q.held[0].accepted)
 			}
-			s.miss(q, func(h *held) bool { return now-h.at > retention })
+			s.miss(q, func(h *held) bool { return now-h.at > wait })
 		case s.ledger.count > maxHeld:
 			s.miss(q, func(h *held) bool {
 				if h.left == 1 {

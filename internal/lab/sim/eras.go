@@ -76,15 +76,20 @@ func (w *world) eraOf(o *operation) (e era) {
 
 // within returns a history with no answers but those of one era. eras has each operation's.
 func within(h history.History, eras []era, e era) (part history.History) {
-	var end time.Duration
+	begin, end := forever, time.Duration(0)
 	for i, o := range h.Operations {
 		if eras[i] == e && o.Outcome == history.Answered {
-			end = max(end, o.Return)
+			begin, end = min(begin, o.Return), max(end, o.Return)
 		}
 	}
 	for i, o := range h.Operations {
+		conflict := o.Conflict
 		if o.Outcome == history.Answered && eras[i] != e {
 			o = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, If: o.If, Expect: o.Expect, Outcome: history.Unknown}
+		}
+		// The era's answers need not show the revision that an earlier write expected.
+		if e != 0 && o.Outcome == history.Unknown && o.Call < begin && !conflict {
+			o.If = false
 		}
 		if o.Call <= end {
 			part.Operations = append(part.Operations, o)

@@ -25,6 +25,8 @@ type observer struct {
 	showings map[showing]int
 	// handed holds the honest witnesses to which a client has handed over a receipt.
 	handed map[place][]handing
+	// toldReleased holds how far witnesses have told a client that a stream is released.
+	toldReleased map[clientOf]uint64
 	quorums
 	// discord holds, for a shard, the first sign that its replicas disagree.
 	discord map[charter.Shard]mishap
@@ -50,7 +52,7 @@ func newObserver() observer {
 	return observer{
 		byPlace: map[place][]*receipt{}, reports: map[uint64]*frame.Report{}, released: map[chain.Stream]map[charter.Firm]uint64{},
 		roots: map[shardIndex]wire.Hash{}, discord: map[charter.Shard]mishap{}, showings: map[showing]int{},
-		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(),
+		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(), toldReleased: map[clientOf]uint64{},
 		encored: map[seat]charter.Roster{}, ruptures: map[charter.Shard][]rupture{}, certified: map[shardIndex]sighting{},
 		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[shardIndex]*charter.Move{}, intervened: map[charter.Shard]bool{},
 		waivers: map[charter.Shard][]rupture{}, repliedUnder: map[wire.Hash][]uint64{},
@@ -73,6 +75,11 @@ func keepFirst(byShard map[charter.Shard]mishap, shard charter.Shard, m mishap) 
 type place struct {
 	stream   chain.Stream
 	position uint64
+}
+
+type clientOf struct {
+	client *member
+	stream chain.Stream
 }
 
 type handing struct {
@@ -174,6 +181,8 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 				w.seen.handed[at] = append(w.seen.handed[at], handing{to.process, w.now})
 			}
 		}
+	case *frame.Age:
+		w.seen.toldReleased[clientOf{to, f.Stream}] = max(w.seen.toldReleased[clientOf{to, f.Stream}], f.Released)
 	case *frame.Verdicts:
 		w.judged(from, to, f)
 	case *frame.Releases:
@@ -193,7 +202,7 @@ func (w *world) delivered(from, to *member, f frame.Frame, sentAt time.Duration)
 
 func (w *world) judged(by, client *member, f *frame.Verdicts) {
 	report := w.seen.reports[f.Salt]
-	if report == nil || len(report.Streams) != len(f.Verdicts) || client.process.docket().Shunned(by.ID) {
+	if report == nil || len(report.Streams) != len(f.Verdicts) || client.process.shuns(by) {
 		return
 	}
 	for i, s := range report.Streams {

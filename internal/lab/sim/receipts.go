@@ -14,6 +14,8 @@ func (r *reckoning) checkReceipts(owed []int) {
 		if server.rogue || len(p.confirmed) >= 2 {
 			continue
 		}
+		released := p.position <= r.seen.toldReleased[clientOf{p.client, p.stream}]
+		overdue := r.now-p.at > r.limits.Grace || released && r.now-p.at > r.limits.Retention
 		residents := r.charter.Residents(p.stream.Shard, server.ID)
 		for _, id := range residents {
 			m := r.member(id)
@@ -23,7 +25,7 @@ func (r *reckoning) checkReceipts(owed []int) {
 			case slices.ContainsFunc(holders, func(o *member) bool { return slices.Contains(p.confirmed, o) && (!shuffled || o.rogue) }):
 			case len(p.confirmed) == 1 && slices.ContainsFunc(holders, func(o *member) bool { return o != p.confirmed[0] && p.forsaken(o) }):
 				r.exceptions["receipt confirmed from one seat: the client knew the other's holder as exposed or evicted"] = true
-			case p.forsaken(r.member(residents[0])) && p.forsaken(r.member(residents[1])) && p.client.session.Awaits(r.now):
+			case p.forsaken(r.member(residents[0])) && p.forsaken(r.member(residents[1])) && p.awaited():
 				r.exceptions["receipt unconfirmed: both witnesses are exposed or evicted, and its client waits for their successors"] = true
 			case server.standing() == charter.Evicted:
 				r.exceptions["receipt unconfirmed: its server was evicted first, which ends its audit"] = true
@@ -32,8 +34,10 @@ func (r *reckoning) checkReceipts(owed []int) {
 				r.exceptions["receipt unconfirmed: its retention ended while its shard waits"] = true
 			case r.standing[seat{server.ID, p.stream.Shard}]:
 				r.exceptions["receipt unconfirmed: a challenge stands over a lost disk"] = true
-			case r.now-p.at > r.limits.Retention && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
-				r.exceptions["receipt unconfirmed: its retention ended before the union had recovered"] = true
+			case overdue && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
+				r.exceptions["receipt unconfirmed: it was released, or its grace ended, before the union had recovered"] = true
+			case overdue && len(p.confirmed) == 1 && slices.ContainsFunc(holders, func(o *member) bool { return o.rogue && o != p.confirmed[0] }):
+				r.exceptions["receipt confirmed from one seat: a rogue held the other until it was too late"] = true
 			default:
 				r.lacks(compared, "%s has not confirmed position %d of %v, which %s was sent at %v", m, p.position, p.stream, p.client, p.at)
 			}
@@ -43,7 +47,17 @@ func (r *reckoning) checkReceipts(owed []int) {
 
 // forsaken reports whether the receipt's client knows a server as exposed or evicted.
 func (p *receipt) forsaken(witness *member) bool {
-	return p.client.process != nil && p.client.process.docket().Shunned(witness.ID)
+	return p.client.process.shuns(witness)
+}
+
+func (p *process) shuns(m *member) bool {
+	return p != nil && p.checker.Charter().Member(m.ID) != nil && p.docket().Shunned(m.ID)
+}
+
+// awaited reports whether the receipt's client still holds any.
+func (p *receipt) awaited() bool {
+	count, _ := p.client.session.Unconfirmed()
+	return count > 0
 }
 
 // holdersSince returns who has had a witness's seat, from the roster that a client
