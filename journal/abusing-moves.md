@@ -29,6 +29,17 @@ snapshot, and a peer could queue a whole frame for each shard as a request for o
 faults. A shard that had been idle for longer than `retention` could never move (204754d), and a successor that got no
 seat sent releases that spoilt their frames.
 
+## A second attempt
+
+The fixes were later attacked again, by reading, and by someone who had written neither them nor the moves. That found one more
+abuse. If two of a shard's servers were drained, the one whose turn came second could keep its seat for ever: it withheld its consent to
+the first move, and gave no ground for suspicion. A server that was to get a seat back could likewise hold up another's return. Seats that
+are equally due now take turns, each as long as all before it, so that replicas whose clocks started apart still come to agree
+(`TestLeaverCannotKeepItsSeatByStallingAnothersMove`). The wait for further successors no longer starts again when the turn passes.
+
+One nuisance is left. A successor that says by turns that it is ready and that it is not makes a leaver that leads hand over, and be
+handed back, every few seconds. That was not tried.
+
 ## Rival moves
 
 Two stayers can always sign two moves, so the question is what members do then. None of these was built but the last.

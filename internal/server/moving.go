@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -26,8 +27,9 @@ import (
 
 // moving is a replica's part in the next move.
 type moving struct {
-	leaver            int // the seat that is due, if any successor is invited
-	dueAt             time.Duration
+	leaver            int           // the seat that is due, if any successor is invited
+	pendingAt         time.Duration // since when any seat has been due
+	urgent            urgency       // with this urgency or less
 	successors, ready []charter.ID  // those invited, and those of them that are ready
 	theirs            *charter.Move // as the other replica that stays last signed it
 	certifyAt         time.Duration
@@ -65,18 +67,29 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 	return &charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: successor}
 }
 
+// dragsAfter is how long a move may take before others are tried as well, or instead.
+func (s *shard) dragsAfter() time.Duration {
+	return max(6*s.n.charter().Limits().Absence, 10*time.Minute)
+}
+
 // due returns the most urgent seat for which there are successors, and those to invite.
 func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
+	// Equals take turns, each as long as all before it, since the holder of one could keep
+	// it by stalling the other's move. A suspect goes first for the same reason.
+	var first int
+	if len(s.successors) > 0 {
+		first = bits.Len64(uint64((now - s.pendingAt) / s.dragsAfter()))
+	}
 	c, most := s.n.charter(), settled
-	for seat := range s.roster.Seats {
+	for i := range s.roster.Seats {
+		seat := (first + i) % charter.Seats
 		u := s.urgency(seat, now)
-		// Among equals a suspect goes first, as it could stall the other's move.
 		if u < most || u == settled || u == most && s.n.trusts(s.roster.Seats[seat]) {
 			continue
 		}
 		wanted := 1
-		if len(s.successors) > 0 && seat == s.leaver {
-			wanted += int((now - s.dueAt) / max(6*c.Limits().Absence, 10*time.Minute))
+		if len(s.successors) > 0 {
+			wanted += int((now - s.pendingAt) / s.dragsAfter())
 		}
 		var found []charter.ID
 		for _, id := range c.Successors(s.id, seat) {
@@ -127,8 +140,11 @@ func (s *shard) planMove(now time.Duration) {
 		return
 	}
 	leaver, successors := s.due(now)
+	if u := s.urgency(leaver, now); len(s.successors) == 0 || u > s.urgent {
+		s.pendingAt, s.urgent, successors = now, u, successors[:min(len(successors), 1)]
+	}
 	if len(s.successors) == 0 || leaver != s.leaver {
-		s.leaver, s.dueAt, s.ready = leaver, now, nil
+		s.leaver, s.ready = leaver, nil
 	}
 	s.successors, s.ready = successors, slices.DeleteFunc(s.ready, func(id charter.ID) bool { return !slices.Contains(successors, id) })
 	for _, id := range successors {

@@ -307,3 +307,21 @@ func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
 	}
 	u.readOften(10)
 }
+
+// Two of a shard's servers are drained. The one whose turn comes second takes no part in
+// the other's move, and gives no ground for suspicion.
+func TestLeaverCannotKeepItsSeatByStallingAnothersMove(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue := u.seats[2]
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		_, consent := f.(*frame.Consent)
+		return consent && from == rogue
+	}
+	var changes []charter.Change
+	for _, id := range []charter.ID{u.seats[1], rogue} {
+		m := u.charter.Member(id)
+		changes = append(changes, chartertest.AddServer(m.Name+"b", u.charter.FirmName(m.Firm)), charter.Change{Kind: charter.DrainServer, Name: m.Name})
+	}
+	u.amend(changes...)
+	u.await(22*time.Minute, "its seat has moved", func() bool { return u.node(0).charter().Seats(0)[2] == spare })
+}
