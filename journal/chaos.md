@@ -17,7 +17,7 @@ of that size would never meet. The simulator does all this and repeats exactly, 
 - **The rate is 600 a second.** At 2,000 a run took 10.7 cores, and at 600 about 5: so thin a load shares no signatures.
 
 It is seen to fail: `TestSeenToFailWhenWritesAreLost` wipes every disk at once. It does not see receipts that a *gateway*
-gives up when retention ends, only the Go clients'; and a cut ends connections, where a real one would leave them hanging.
+gives up, only the Go clients'; and a cut ends connections, where a real one would leave them hanging.
 
 ## What it found
 

@@ -29,7 +29,8 @@ audited both fellows as far as it first heard from them. Former holders are aske
 wait for any of this.
 
 By arithmetic a testimony takes about 21 bytes for each reply of the last `retention`: 7 MB from each witness for a shard that
-serves 95 operations a second. It is kept for `grace`, or two retentions if that is longer.
+serves 95 operations a second. It is kept for `grace`, or two retentions if that is longer. Its signer then lodges a release in its
+place, unless it has one already or a reply is owed. Pledges have no position for a release to cover, so up to 256 lists of those stay.
 
 ## What we had missed
 
@@ -40,3 +41,7 @@ serves 95 operations a second. It is kept for `grace`, or two retentions if that
 - A follower that starts again does not learn the other follower's incarnation until that one has something to say. So the
   audit is of the incarnation that pings.
 - Rows of prints overlap when a restart undoes an audit but not its prints. The simulator found it, as a testimony that did not decode.
+- **A testimony left out what its witness had released**, since releases are lodged outside. In seed 1,002,165 the witness was cut off when it
+  lodged. A testimony now says how far the stream is released.
+- **At first a testimony simply expired.** In seed 1,002,005 a rogue client waited for that, and then showed a true receipt.
+- One quota for all of a shard's testimonies would have let a rogue crowd out an honest witness's own. That was found by reading.

@@ -20,9 +20,10 @@ const (
 // of a stream that the server has lost. Others keep it for that witness, in case it
 // loses its own disk. It is no evidence, and nobody else believes it.
 type Testimony struct {
-	Stream  chain.Stream
-	Witness charter.ID
-	After   uint64 // it is about the positions beyond this one
+	Stream   chain.Stream
+	Witness  charter.ID
+	After    uint64 // it is about the positions beyond this one
+	Released uint64 // a receipt up to here comes too late (R15)
 	// Prints are of the chain's hashes at Positions, which ascend. If there are no
 	// Positions, they are of the digests of replies whose positions were never seen.
 	Positions []uint64
@@ -32,6 +33,7 @@ type Testimony struct {
 
 func (t *Testimony) appendBody(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(t.Stream.Append(b), t.Witness), t.After)
+	b = wire.AppendUint(b, t.Released)
 	before := t.After
 	b = wire.AppendList(b, t.Positions, func(position *uint64, b []byte) []byte {
 		b, before = wire.AppendUint(b, *position-before), *position
@@ -49,7 +51,7 @@ func (t *Testimony) Append(b []byte) []byte { return append(t.appendBody(b), t.S
 // Read decodes the testimony, and does not check its signature.
 func (t *Testimony) Read(r *wire.Reader) {
 	t.Stream.Read(r)
-	t.Witness, t.After = charter.ID(r.Uint32()), r.UintBelow(chain.MaxPosition)
+	t.Witness, t.After, t.Released = charter.ID(r.Uint32()), r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition)
 	before := t.After
 	t.Positions = wire.ReadList(r, MaxTestified, func(position *uint64, r *wire.Reader) {
 		before += r.UintBelow(chain.MaxPosition - before)

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Disks are lost one after another, each as soon as the last server says that it has
@@ -116,17 +117,42 @@ func TestTestimonyBearsOutNoOtherReply(t *testing.T) {
 	}
 }
 
-func TestTestimoniesLeaveTheDisk(t *testing.T) {
+// A rogue client can show a receipt at any time.
+func TestReplyIsBorneOutAfterItsTestimonyHasLeftTheDisk(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
-	rows := func() (n int) {
-		u.must(storage.Each(u.node(0).Disk, storage.RowTestimony, func(_, _ []byte) error { n++; return nil }))
-		return n
+	size := func(seat replica.Seat) (positions int) {
+		u.must(storage.Each(u.node(seat).Disk, storage.RowTestimony, func(_, row []byte) error {
+			var said frame.Testimony
+			said.Read(wire.NewReader(row))
+			positions += len(said.Positions)
+			return nil
+		}))
+		return positions
 	}
+	receipt := u.receipt()
+	u.run(2 * time.Second)
 	u.loseDisk(0, storage.NewMemory(), 3)
-	had := rows()
-	if u.loseDisk(0, u.backup(0), 4); had == 0 || rows() != had {
-		t.Fatalf("it kept %d testimonies, and %d after a restart", had, rows())
+	had := size(0)
+	if u.loseDisk(0, u.backup(0), 4); had == 0 || size(0) != had {
+		t.Fatalf("it kept testimony to %d positions, and %d after a restart", had, size(0))
 	}
-	u.await(5*shortRetention, "they are gone", func() bool { return rows() == 0 })
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.await(5*shortRetention, "the testimonies are gone", func() bool { return size(0)+size(1) == 0 })
+	u.run(2 * time.Second)
+	if u.losePower(1, 4); !u.node(1).witness.BearsOut(receipt) {
+		t.Fatal("nothing has taken their place")
+	}
+}
+
+func TestReleaseThatWasNeverLodgedOutlastsItsDisk(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	delete(u.nodes, u.charter.Outside(0)[0])
+	receipt := u.receipt()
+	u.run(2 * shortRetention)
+	u.loseDisk(0, storage.NewMemory(), 3)
+	if u.loseDisk(1, storage.NewMemory(), 3); !u.node(1).witness.BearsOut(receipt) {
+		t.Fatal("the witness has forgotten that the receipt comes too late")
+	}
 }

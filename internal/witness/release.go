@@ -65,10 +65,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 		}
 		release := evidence.NewRelease(t.w.Signer, t.stream, t.released)
 		if batch.add(t.stream.Server, release); t.shard != nil {
-			outside := t.w.Checker.Charter().Outside(t.stream.Shard)
-			for _, id := range outside[:min(len(outside), outsideRelays)] {
-				batch.add(id, release)
-			}
+			t.w.lodgeOutside(release, batch)
 		}
 	}
 }
@@ -129,6 +126,13 @@ func (w *Witness) isOutside(id charter.Shard) bool {
 // A server that has lost its disk has lost its releases, and can be challenged for a
 // reply of any age; by then a resident may have lost its own disk too. So residents
 // lodge their releases with outside witnesses, who hand them back when asked.
+
+func (w *Witness) lodgeOutside(release evidence.Release, batch *releaseBatch) {
+	outside := w.Checker.Charter().Outside(release.Stream.Shard)
+	for _, id := range outside[:min(len(outside), outsideRelays)] {
+		batch.add(id, release)
+	}
+}
 
 // Lodge keeps the furthest genuine release of each of a stream's residents.
 func (w *Witness) Lodge(releases []evidence.Release) {

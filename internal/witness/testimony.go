@@ -3,11 +3,13 @@ package witness
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/keys"
@@ -22,9 +24,11 @@ import (
 const (
 	// testifyFor is how many of a lost stream's last positions are testified to.
 	testifyFor = 1 << 21
-	// maxTestimonies bounds those of one witness about one server of a shard. That is
-	// about 90 MiB, and two lost streams of the greatest length.
+	// maxTestimonies bounds a shard's testimonies of one sort (see alike). That is about
+	// 90 MiB, and two lost streams of the greatest length.
 	maxTestimonies = 2 * testifyFor / frame.MaxTestified
+	// maxLasting is how many of a shard's testimonies may outlast their time.
+	maxLasting = 256
 )
 
 // A filed testimony is one on this server's disk.
@@ -35,6 +39,9 @@ type filed struct {
 	after, through uint64
 	at             time.Duration
 }
+
+// unplaced reports whether it is of replies whose positions the witness never saw.
+func (d *filed) unplaced() bool { return d.through == chain.MaxPosition }
 
 // testimonies is the index of those that a witness keeps, for itself or for others.
 type testimonies struct {
@@ -57,9 +64,11 @@ func (d *filed) row() []byte {
 }
 
 func (w *Witness) indexOf(t *frame.Testimony) filed {
-	d := filed{id: idOf(t), stream: t.Stream, witness: t.Witness, after: t.After, through: chain.MaxPosition, at: w.World.Now()}
+	d := filed{id: idOf(t), stream: t.Stream, witness: t.Witness, after: t.After, through: t.Released, at: w.World.Now()}
 	if n := len(t.Positions); n > 0 {
 		d.through = t.Positions[n-1]
+	} else if len(t.Prints) > 0 {
+		d.through = chain.MaxPosition
 	}
 	return d
 }
@@ -95,15 +104,24 @@ func (w *Witness) readTestimony(d *filed) *frame.Testimony {
 	return w.testimonies.last
 }
 
+// alike reports whether two testimonies compete for room: those between this server and
+// one other, in one direction, or all that it has no part in. So a rogue crowds out none
+// that honest servers need of each other.
+func (w *Witness) alike(a, b *filed) bool {
+	if self := w.Signer.Member; a.witness != self && a.stream.Server != self {
+		return b.witness != self && b.stream.Server != self
+	}
+	return a.witness == b.witness && a.stream.Server == b.stream.Server
+}
+
 // Keep stores a genuine testimony, unless it has it already or is full.
 func (w *Witness) Keep(t *frame.Testimony) (added, full bool) {
 	d, list, alike := w.indexOf(t), w.testimonies.byShard[t.Stream.Shard], 0
-	for _, other := range list {
-		if other.witness != d.witness || other.stream.Server != d.stream.Server {
-			continue
-		}
-		if alike++; other.id == d.id {
+	for i := range list {
+		if list[i].id == d.id {
 			return false, false
+		} else if w.alike(&d, &list[i]) {
+			alike++
 		}
 	}
 	if alike >= maxTestimonies || len(list) >= frame.MaxKnown {
@@ -114,21 +132,46 @@ func (w *Witness) Keep(t *frame.Testimony) (added, full bool) {
 	return true, false
 }
 
-// sweepTestimonies drops those of which every receipt is long overdue.
+// sweepTestimonies drops those of which every receipt is long overdue. No release can
+// stand for replies that have no position, so the last few of those stay.
 func (w *Witness) sweepTestimonies(now time.Duration) {
-	k, limits := &w.testimonies, w.Checker.Charter().Limits()
+	k, c := &w.testimonies, w.Checker.Charter()
 	if now < k.sweepAt {
 		return
 	}
-	k.sweepAt = now + limits.Retention/releaseSteps
-	for id, list := range k.byShard {
-		for ; len(list) > 0 && now-list[0].at > max(2*limits.Retention, limits.Grace); list = list[1:] {
-			w.Disk.Delete(list[0].row())
-		}
-		if k.byShard[id] = list; len(list) == 0 {
-			delete(k.byShard, id)
-		}
+	k.sweepAt = now + c.Limits().Retention/releaseSteps
+	var releases releaseBatch
+	for _, id := range slices.Sorted(maps.Keys(k.byShard)) {
+		spare := len(k.byShard[id]) - maxLasting
+		k.byShard[id] = slices.DeleteFunc(k.byShard[id], func(d filed) bool {
+			if now-d.at <= max(2*c.Limits().Retention, c.Limits().Grace) || d.unplaced() && spare <= 0 || !w.outlive(&d, &releases) {
+				return false
+			}
+			spare--
+			w.Disk.Delete(d.row())
+			return true
+		})
 	}
+	releases.send(w.World)
+}
+
+// outlive lodges a release in place of this witness's own testimony, as the disk that
+// held the audit would have long ago. It fails while a reply is owed, as that would too.
+func (w *Witness) outlive(d *filed, releases *releaseBatch) bool {
+	if d.witness != w.Signer.Member || d.unplaced() {
+		return true
+	}
+	t := w.track(d.stream)
+	if t == nil || d.through <= max(t.released, t.lodgedBy(d.witness)) || !w.independent(d.stream) {
+		return true
+	}
+	if len(t.owed) > 0 {
+		return false
+	}
+	release := evidence.NewRelease(w.Signer, d.stream, d.through)
+	w.Lodge([]evidence.Release{release})
+	w.lodgeOutside(release, releases)
+	return true
 }
 
 // AskFor returns the request for the next testimony of another holder of a shard,
@@ -137,7 +180,7 @@ func (w *Witness) AskFor(from charter.ID, id charter.Shard, logged []frame.Span)
 	ask := &frame.TestimonyAsk{Shard: id, Spans: logged}
 	for _, d := range w.testimonies.byShard[id] {
 		ask.Known = append(ask.Known, d.id)
-		if d.witness != from || d.stream.Server != w.Signer.Member || d.through == chain.MaxPosition {
+		if d.witness != from || d.stream.Server != w.Signer.Member || d.unplaced() {
 			continue
 		}
 		i := slices.IndexFunc(ask.Spans, func(s frame.Span) bool { return s.Incarnation == d.stream.Incarnation })
@@ -173,9 +216,12 @@ func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimo
 			}
 		}
 	}
+	// Its own come first, since it stops asking once it has no room for one.
 	list := w.testimonies.byShard[ask.Shard]
-	if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] }); i >= 0 {
-		return w.readTestimony(&list[i])
+	for _, own := range [...]bool{true, false} {
+		if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] && (d.witness == to) == own }); i >= 0 {
+			return w.readTestimony(&list[i])
+		}
 	}
 	return nil
 }
@@ -197,12 +243,12 @@ func (t *track) testimonies(after uint64) (list []*frame.Testimony) {
 	for prints := range slices.Chunk(append(unplaced, t.foreseen...), frame.MaxTestified) {
 		list = append(list, &frame.Testimony{After: max(after, end), Prints: prints})
 	}
-	audited := &frame.Testimony{After: after}
+	audited := &frame.Testimony{After: after, Released: t.releasedTo()}
 	t.eachPrint(max(after, t.releasedTo(), end-min(end, testifyFor)), func(p print) bool {
 		audited.Positions, audited.Prints = append(audited.Positions, p.position), append(audited.Prints, p.print)
 		return len(audited.Prints) < frame.MaxTestified
 	})
-	if len(audited.Prints) > 0 {
+	if len(audited.Prints) > 0 || audited.Released > after {
 		list = append(list, audited)
 	}
 	return list
@@ -215,11 +261,11 @@ func (w *Witness) hasTestified(a *chain.Authenticator) bool {
 			return false
 		}
 		t := w.readTestimony(&d)
-		if t == nil || len(t.Positions) == 0 {
+		if t == nil || d.unplaced() {
 			return t != nil && slices.Contains(t.Prints, frame.PrintOf(a.Digest))
 		}
 		i, found := slices.BinarySearch(t.Positions, a.Position)
-		return found && t.Prints[i] == frame.PrintOf(a.Hash())
+		return a.Position <= t.Released || found && t.Prints[i] == frame.PrintOf(a.Hash())
 	})
 }
 
