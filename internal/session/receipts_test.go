@@ -82,3 +82,29 @@ func TestReceiptsWaitForTheSuccessorsOfShunnedWitnesses(t *testing.T) {
 		})
 	}
 }
+
+func TestABusyClientReportsToItsWitnessesInTurn(t *testing.T) {
+	w := newWatcher(t, 8)
+	w.Watch = false
+	owed := map[charter.ID]bool{}
+	for shard := range charter.Shard(w.charter().Shards()) {
+		seats := w.charter().Seats(shard)
+		owed[seats[1]], owed[seats[2]] = true, true
+		for i := range uint64(reportsAtOnce) {
+			w.Hold(&evidence.Receipt{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: seats[0], Shard: shard}, Position: i + 1}})
+		}
+	}
+	for w.now += reportAfter; len(owed) > 0; w.now += TickEvery {
+		w.Tick()
+		told := map[charter.ID]bool{}
+		for _, out := range w.Flush() {
+			if _, ok := out.Frame.(*frame.Report); ok {
+				told[out.To.Member] = true
+				delete(owed, out.To.Member)
+			}
+		}
+		if len(told) != 1 {
+			t.Fatalf("%d witnesses were told in one tick, with %d to go", len(told), len(owed))
+		}
+	}
+}

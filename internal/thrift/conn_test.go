@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -24,11 +25,12 @@ func connected(t *testing.T) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { near.Close(); far.Close() })
-	return Conn(near), Conn(far)
+	return near, far
 }
 
 func TestAConnCarriesMoreThanItsBuffersHold(t *testing.T) {
 	near, far := connected(t)
+	near, far = Conn(near), Conn(far)
 	sent := make([]byte, 24<<20)
 	rand.Read(sent)
 	go func() { near.Write(sent); near.Close() }()
@@ -39,6 +41,7 @@ func TestAConnCarriesMoreThanItsBuffersHold(t *testing.T) {
 
 func TestAConnReportsDeadlinesAndEnds(t *testing.T) {
 	near, far := connected(t)
+	near, far = Conn(near), Conn(far)
 	b := make([]byte, 64<<20)
 	near.SetDeadline(time.Now().Add(20 * time.Millisecond))
 	if n, err := near.Write(b); n == len(b) || !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -54,5 +57,46 @@ func TestAConnReportsDeadlinesAndEnds(t *testing.T) {
 	}
 	if _, err := far.Read(b); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("reading after Close: %v", err)
+	}
+}
+
+func TestAPacedConnIsReadWithBeatsAndWithout(t *testing.T) {
+	var beating atomic.Bool
+	near, far := connected(t)
+	paced := Paced(far, func() <-chan struct{} {
+		if !beating.Load() {
+			return nil
+		}
+		beat := make(chan struct{})
+		time.AfterFunc(time.Millisecond, func() { close(beat) })
+		return beat
+	})
+	echoed := make(chan error)
+	go func() { _, err := io.Copy(paced, paced); echoed <- err }()
+	near.SetDeadline(time.Now().Add(time.Minute))
+	for i := range 48 {
+		beating.Store(i/4%3 > 0)
+		time.Sleep(time.Duration(i%4) * 5 * time.Millisecond) // some pauses outlast the idle beats
+		sent := make([]byte, 1<<(i%21))
+		rand.Read(sent)
+		go near.Write(sent)
+		got := make([]byte, len(sent))
+		if _, err := io.ReadFull(near, got); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("round %d: %v", i, err)
+		}
+	}
+	if near.Close(); <-echoed != nil {
+		t.Error("the end was not seen as one")
+	}
+}
+
+func TestASleeperNeverWakesEarly(t *testing.T) {
+	s := NewSleeper()
+	defer s.Close()
+	for i := range 40 {
+		d, began := time.Duration(i%8-1)*300*time.Microsecond, time.Now()
+		if s.Sleep(d); time.Since(began) < d {
+			t.Fatalf("woke after %v of %v", time.Since(began), d)
+		}
 	}
 }

@@ -29,18 +29,20 @@ func NewSleeper() *Sleeper {
 
 // Sleep returns after d.
 func (s *Sleeper) Sleep(d time.Duration) {
+	until := time.Now().Add(d)
 	// A busy runtime may not look at files, but it does look at its own timers.
-	if d <= 0 || s.timer == nil || s.timer.SetReadDeadline(time.Now().Add(d+time.Millisecond)) != nil {
+	if d <= 0 || s.timer == nil || s.timer.SetReadDeadline(until.Add(time.Millisecond)) != nil {
 		time.Sleep(d)
 		return
 	}
 	set := false
 	_ = s.raw.Read(func(fd uintptr) (done bool) { // an error is the deadline
-		if done, set = set, true; !done {
+		if !set {
 			when := unix.ItimerSpec{Value: unix.NsecToTimespec(d.Nanoseconds())}
 			_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+			set = true
 		}
-		return done
+		return !time.Now().Before(until)
 	})
 }
 

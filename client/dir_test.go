@@ -1,0 +1,75 @@
+package client
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+func reopen(t *testing.T, path string) (d *dir, records []string) {
+	t.Helper()
+	d, _, err := openDir(path, time.Hour, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	if err == nil {
+		err = d.recover(func(record []byte, _ uint64) { records = append(records, string(record)) })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d, records
+}
+
+// settle waits for the directory's goroutines.
+func (d *dir) settle() {
+	for _, busy := range []chan struct{}{d.writing, d.syncing} {
+		busy <- struct{}{}
+		<-busy
+	}
+}
+
+func TestReceiptsStayOnDiskUntilTheyAreDone(t *testing.T) {
+	path := t.TempDir()
+	d, _ := reopen(t, path)
+	keep := func(record string) uint64 {
+		b := []byte(record)
+		defer clear(b)
+		return spooler{d}.Keep(b)
+	}
+	nextSecond := func() {
+		d.opened = time.Time{}
+		d.tick()
+		d.settle()
+	}
+	first := keep("confirmed")
+	nextSecond()
+	second := keep("written")
+	spooler{d}.Done(first)
+
+	// A sync that takes long holds up no write, so a kill loses only what came since the last tick.
+	d.syncing <- struct{}{}
+	d.opened = time.Time{}
+	d.tick()
+	d.writing <- struct{}{}
+	if b, err := os.ReadFile(d.spoolPath(second)); string(b) != "\x07written" {
+		t.Errorf("during a sync the file holds %q (%v)", b, err)
+	}
+	// And a write that takes long holds up no tick.
+	<-d.syncing
+	keep("gathered")
+	d.tick()
+	<-d.writing
+	nextSecond()
+	keep("at the close")
+	if err := d.close(); err != nil {
+		t.Fatal(err)
+	}
+
+	d, records := reopen(t, path)
+	defer d.close()
+	files, _ := os.ReadDir(filepath.Join(path, "receipts"))
+	if want := []string{"written", "gathered", "at the close"}; !slices.Equal(records, want) || len(files) != 2 {
+		t.Errorf("recovered %q from %d files, want %q from 2", records, len(files), want)
+	}
+}
