@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -55,27 +54,24 @@ func (l *Loop) SetBeat(every time.Duration) {
 
 func (l *Loop) beat() {
 	defer l.net.EndSweeps()
-	b, sleeper, take, deliver := &l.beats, thrift.NewSleeper(), l.take, l.deliver
-	defer sleeper.Close()
+	b, timer, take, deliver := &l.beats, time.NewTimer(0), l.take, l.deliver
 	for last := l.Now(); ; {
 		if every := time.Duration(b.every.Load()); every == 0 {
+			timer.Stop()
 			l.net.EndSweeps()
-			select {
-			case <-l.stop:
-			case <-b.changed:
-				last = l.Now()
-			}
 		} else {
-			sleeper.Sleep(last + every - l.Now())
-			if last = l.Now(); b.every.Load() != 0 && !b.unrun.Load() {
-				clear(b.spent)
-				l.net.Sweep(take, deliver)
-			}
+			timer.Reset(last + every - l.Now())
 		}
 		select {
 		case <-l.stop:
 			return
-		default:
+		case <-b.changed:
+			last = l.Now()
+		case <-timer.C:
+			if last = l.Now(); !b.unrun.Load() {
+				clear(b.spent)
+				l.net.Sweep(take, deliver)
+			}
 		}
 	}
 }
