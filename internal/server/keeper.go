@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -15,6 +17,12 @@ type keeper struct {
 	requests []replica.Request
 	values   [][]byte
 	next     int
+	stored   []storedValue // by this step
+}
+
+type storedValue struct {
+	index uint64
+	value []byte
 }
 
 // Appended stores the value of a write. Writes enter the log in their input's order.
@@ -23,9 +31,21 @@ func (k *keeper) Appended(index uint64, put replica.Request) {
 	for ; k.next < len(k.requests); k.next++ {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
 			k.PutValue(index, k.values[k.next])
+			k.stored = append(k.stored, storedValue{index, k.values[k.next]})
 			return
 		}
 	}
+}
+
+// passOn returns the value at an index, for an append. Most follow at once on the
+// write, and need not ask the disk.
+func (k *keeper) passOn(index uint64) ([]byte, error) {
+	for _, v := range slices.Backward(k.stored) {
+		if v.index == index {
+			return v.value, nil
+		}
+	}
+	return k.Logged(index)
 }
 
 // Rooted stores a root.

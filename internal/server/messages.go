@@ -30,7 +30,7 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 		var value []byte
 		if replica.Op(e.Write[0]) == replica.Put {
 			var err error
-			if value, err = s.state.Logged(m.Index + 1 + uint64(i)); err != nil {
+			if value, err = s.state.passOn(m.Index + 1 + uint64(i)); err != nil {
 				s.n.fail(err)
 			}
 		}

@@ -84,7 +84,8 @@ func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain
 		s.state.requests = s.n.writes
 	}
 	logged := s.step(in, from)
-	s.state = keeper{State: s.state.State, shard: s}
+	clear(s.state.stored)
+	s.state = keeper{State: s.state.State, shard: s, stored: s.state.stored[:0]}
 	return logged
 }
 
