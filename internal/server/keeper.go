@@ -27,7 +27,7 @@ type storedValue struct {
 
 // Appended stores the value of a write. Writes enter the log in their input's order.
 func (k *keeper) Appended(index uint64, put replica.Request) {
-	k.Expect(put.Key, false)
+	k.ExpectChange(put.Key)
 	for ; k.next < len(k.requests); k.next++ {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
 			k.PutValue(index, k.values[k.next])

@@ -23,6 +23,7 @@ type step struct {
 	parent     *step // the step that made base; nil if base is stored
 	used       uint64
 
+	changes    []trie.Record
 	firstPlace uint64
 	nodes      []*trie.Node // at consecutive places; nil if the step itself retired it
 	stale      []uint64     // places of the base's nodes that root lacks
@@ -94,7 +95,7 @@ func (s *State) findStep(base trie.Ref, root wire.Hash) *step {
 
 func (s *State) compute(base trie.Ref, parent *step, changes []trie.Record) (*step, error) {
 	s.readPaths(base, changes)
-	st := &step{base: base, parent: parent, firstPlace: s.store.nextPlace}
+	st := &step{base: base, parent: parent, changes: slices.Clone(changes), firstPlace: s.store.nextPlace}
 	var err error
 	if st.root, err = trie.Apply(stepEditor{source{s}, st}, base, changes); err != nil {
 		s.forgetNodes(st)

@@ -3,11 +3,11 @@ package storage
 import "math/bits"
 
 // A cache holds at most limit bytes, and evicts by the clock algorithm: a hit
-// only sets a flag, and a hand passes over the entries, clearing flags and
-// taking the first entry that had none.
+// gives an entry its lives back, and a hand passes over the entries, taking a life
+// from each and evicting the first that has none.
 //
 // Hundreds of shards take turns, so what a hit costs is the lines of memory that it
-// touches. A map touches three or four; here key, flag and value lie together in a
+// touches. A map touches three or four; here key, lives and value lie together in a
 // table with linear probing. There are several tables so that none takes long to grow.
 type cache[V any] struct {
 	limit, size int
@@ -22,10 +22,10 @@ type table[V any] struct {
 }
 
 type cacheEntry[V any] struct {
-	key   cacheKey
-	size  int32 // 0 if the entry is vacant
-	used  bool
-	value V
+	key          cacheKey
+	size         int32 // 0 if the entry is vacant
+	lives, worth uint8 // a hit restores the one to the other
+	value        V
 }
 
 type cacheKey struct{ series, number uint64 }
@@ -64,11 +64,11 @@ func (c *cache[V]) get(key cacheKey) *V {
 	if !found {
 		return nil
 	}
-	t.entries[i].used = true
+	t.entries[i].lives = t.entries[i].worth
 	return &t.entries[i].value
 }
 
-func (c *cache[V]) put(key cacheKey, value V, size int) {
+func (c *cache[V]) put(key cacheKey, value V, size int, worth uint8) {
 	c.remove(key)
 	if size += cacheOverhead; size > c.limit/4 {
 		return
@@ -81,7 +81,7 @@ func (c *cache[V]) put(key cacheKey, value V, size int) {
 		t.grow()
 	}
 	i, _ := t.find(key)
-	t.entries[i] = cacheEntry[V]{key: key, size: int32(size), value: value}
+	t.entries[i] = cacheEntry[V]{key: key, size: int32(size), lives: worth - 1, worth: worth, value: value}
 	c.size += size
 }
 
@@ -108,8 +108,8 @@ func (t *table[V]) grow() {
 func (t *table[V]) evict() (size int) {
 	for leap := int(0.618*float64(len(t.entries))) | 1; t.count > 0; { // odd, so it reaches every entry
 		t.hand = (t.hand + leap) & (len(t.entries) - 1)
-		if e := &t.entries[t.hand]; e.used {
-			e.used = false
+		if e := &t.entries[t.hand]; e.lives > 0 {
+			e.lives--
 		} else if e.size > 0 {
 			return t.vacate(t.hand)
 		}

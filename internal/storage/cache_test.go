@@ -25,7 +25,7 @@ func TestCacheAgainstMap(t *testing.T) {
 				c.remove(key)
 				delete(model, key)
 			} else {
-				c.put(key, i, s.IntN(cacheOverhead))
+				c.put(key, i, s.IntN(cacheOverhead), uint8(1+s.IntN(4)))
 				model[key] = i
 			}
 		}

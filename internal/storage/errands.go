@@ -16,8 +16,8 @@ type errand interface {
 // A goroutine that waits for the device costs two turns of the kernel's scheduler and
 // two of Go's. So a runner asks for many rows before it waits for the first.
 const (
-	maxRunners    = 3
-	runnerErrands = 24
+	maxRunners    = 4
+	runnerErrands = 8
 )
 
 // errands are those that wait for a runner. Their sender bounds them.
@@ -32,7 +32,7 @@ func (d *fileDisk) send(e errand) {
 	q := &d.errands
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting = append(q.waiting, e); q.running < maxRunners && len(q.waiting) > q.running*runnerErrands/4 {
+	if q.waiting = append(q.waiting, e); q.running < maxRunners && len(q.waiting) > q.running*runnerErrands/2 {
 		q.running++
 		q.runners.Go(d.runErrands)
 	}

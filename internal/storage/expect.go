@@ -37,6 +37,7 @@ type readAhead struct {
 type expectation struct {
 	state     *State
 	life      uint64 // the state's, when the lookup began
+	root      trie.Ref
 	lookup    lookup
 	withValue bool
 	slot      cacheKey // zero unless it is for the value
@@ -51,22 +52,46 @@ type placedNode struct {
 	node  *trie.Node
 }
 
-func (s *Store) isCold() bool { return s.ahead.disk != nil && s.ahead.disk.cold() }
+// mayExpect reports whether reading ahead pays, and if so makes room for an errand.
+func (s *Store) mayExpect() bool {
+	a := &s.ahead
+	if a.disk == nil || !a.disk.cold() {
+		return false
+	}
+	if a.back == nil {
+		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cacheKey]*expectation{}, make(chan *expectation, maxExpected)
+	}
+	for len(a.back) > 0 || a.out == maxExpected {
+		s.takeIn()
+	}
+	return true
+}
 
 // Expect says that a key's record will soon be read, and perhaps its value. It
 // changes no result, and costs nothing while the data is in memory.
 func (s *State) Expect(key []byte, withValue bool) {
-	if s.store.isCold() {
-		s.expect(s.latest.Ref, wire.Sum(key), withValue)
+	if !s.store.mayExpect() {
+		return
+	}
+	digest := wire.Sum(key)
+	if k := s.known(&digest); k == nil {
+		s.expect(s.latest.Ref, digest, withValue)
+	} else if withValue {
+		s.expectValue(k.Record)
+	}
+}
+
+// ExpectChange is Expect for a key that is being written. The next root needs its
+// nodes, even if its record is known.
+func (s *State) ExpectChange(key []byte) {
+	if s.store.mayExpect() {
+		s.expect(s.latest.Ref, wire.Sum(key), false)
 	}
 }
 
 // readPaths brings the nodes that changes will need into the cache, all at once.
 func (s *State) readPaths(root trie.Ref, changes []trie.Record) {
-	if !s.store.isCold() {
-		return
-	}
-	for i := range changes {
+	for i := 0; i < len(changes) && s.store.mayExpect(); i++ {
 		s.expect(root, changes[i].Key, false)
 	}
 	for i := range changes {
@@ -76,28 +101,32 @@ func (s *State) readPaths(root trie.Ref, changes []trie.Record) {
 
 func (s *State) expect(root trie.Ref, key wire.Hash, withValue bool) {
 	a := &s.store.ahead
-	if a.back == nil {
-		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cacheKey]*expectation{}, make(chan *expectation, maxExpected)
-	}
-	for len(a.back) > 0 || a.out == maxExpected {
-		s.store.takeIn()
-	}
 	if e := a.keys[key]; e != nil {
 		e.withValue = e.withValue || withValue
 		return
 	}
 	if l := (lookup{key: key, next: root}); !s.walk(&l) {
-		a.keys[key] = &expectation{state: s, life: s.life, lookup: l, withValue: withValue, back: a.back}
+		a.keys[key] = &expectation{state: s, life: s.life, root: root, lookup: l, withValue: withValue, back: a.back}
 		a.send(a.keys[key])
-	} else if withValue {
-		s.expectValue(&l.record)
+	} else {
+		s.found(root, &l, withValue)
 	}
 }
 
-func (s *State) expectValue(c *trie.Record) {
+// found keeps the answer of a lookup from root, since its leaf may not stay long.
+func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
+	if root == s.latest.Ref && s.known(&l.key) == nil {
+		s.remember(l)
+	}
+	if withValue {
+		s.expectValue(l.record)
+	}
+}
+
+func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
 	if c.Revision > 0 && c.Revision <= s.high && s.store.values.get(slot) == nil && a.values[slot] == nil {
-		a.values[slot] = &expectation{state: s, lookup: lookup{record: *c}, slot: slot, back: a.back}
+		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, back: a.back}
 		a.send(a.values[slot])
 	}
 }
@@ -132,7 +161,7 @@ func (s *Store) takeIn() {
 	if a.out--; e.isForValue() {
 		if a.values[e.slot] == e {
 			if delete(a.values, e.slot); e.value != nil {
-				s.values.put(e.slot, e.value, len(e.value))
+				s.values.put(e.slot, e.value, len(e.value), 1)
 			}
 		}
 		return
@@ -143,8 +172,8 @@ func (s *Store) takeIn() {
 			s.cacheNode(n.place, n.node)
 		}
 	}
-	if e.withValue && e.life == e.state.life {
-		e.state.expectValue(&e.lookup.record)
+	if e.lookup.over() && e.life == e.state.life {
+		e.state.found(e.root, &e.lookup, e.withValue)
 	}
 }
 

@@ -142,7 +142,7 @@ func (d *fileDisk) batch() *batch {
 		var room []byte
 		d.mu.Lock()
 		if last := len(d.spare) - 1; last >= 0 {
-			room, d.spare = d.spare[last], slices.Delete(d.spare, last, last+1)
+			room, d.spare[last], d.spare = d.spare[last], nil, d.spare[:last]
 		}
 		d.mu.Unlock()
 		d.pending = &batch{d.next, d.committed, append(room, make([]byte, headerSize)...)}

@@ -12,6 +12,7 @@ type lookup struct {
 	key    wire.Hash
 	next   trie.Ref
 	depth  int
+	last   uint64 // the place of the last node that it went through
 	record trie.Record
 }
 
@@ -21,7 +22,7 @@ func (l *lookup) over() bool { return l.next.Place == 0 }
 // step goes through the node at next. A store's own nodes were built by
 // [trie.Apply] and are checked against their hashes, so their shape is sound.
 func (l *lookup) step(n *trie.Node) {
-	if n.Children != nil {
+	if l.last = l.next.Place; n.Children != nil {
 		l.next = n.Children[trie.Nibble(&l.key, l.depth)]
 		l.depth++
 		return

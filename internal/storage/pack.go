@@ -18,6 +18,7 @@ type packer struct {
 	records []byte
 	packed  int    // how many of those bytes are in pieces
 	dropped uint16 // counts the bytes that were before them
+	warmth  uint16 // only keeps the compiler from dropping warm
 	seen    [256]sighting
 }
 
@@ -33,6 +34,7 @@ func (p *packer) restart() { p.records, p.packed = p.records[:0], 0 }
 // pack appends the piece that holds the records added since the last.
 func (p *packer) pack(b []byte) []byte {
 	in, literal := p.records, p.packed
+	p.warm()
 	for i := literal; i+8 <= len(in); {
 		next := binary.LittleEndian.Uint64(in[i:])
 		hash := next << (64 - 8*minCopy) * 0x9e3779b97f4a7c15
@@ -67,6 +69,20 @@ func (p *packer) pack(b []byte) []byte {
 	}
 	p.packed = len(p.records)
 	return b
+}
+
+// warm touches each line of memory that pack is likely to. Here the processor
+// fetches them all at once, where there it would wait for each in turn.
+func (p *packer) warm() {
+	const line = 64
+	var sum uint16
+	for i := 0; i < len(p.seen); i += line / 4 {
+		sum += p.seen[i].at
+	}
+	for i := max(0, p.packed-packWindow/2); i < p.packed; i += line {
+		sum += uint16(p.records[i])
+	}
+	p.warmth = sum
 }
 
 // unpack appends a piece's records to those of its segment so far.

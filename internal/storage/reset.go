@@ -30,10 +30,10 @@ func (s *State) Reset() error {
 	for _, prefix := range [...][]byte{shardKey(rowValue, s.shard), shardKey('g', s.shard, valueGarbage)} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
-	s.beginLife()
 	s.high, s.staleValues = 0, backlog{kind: valueGarbage}
 	s.addSubtree(s.latest.ordinal, s.latest.Ref)
 	s.setLatest(keptRoot{ordinal: s.latest.ordinal + 1}, nil)
+	s.beginLife()
 	return s.pruneSteps()
 }
 

@@ -268,9 +268,9 @@ func (g *staging) install(index uint64) error {
 		return err
 	}
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
-	s.beginLife()
 	s.high = max(s.high, index)
 	s.setLatest(keptRoot{index, s.Ordinal(index), g.root}, nil)
+	s.beginLife()
 	return nil
 }
 

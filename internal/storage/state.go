@@ -10,9 +10,12 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// recentRoots is how many kept roots are found without reading the disk, and
-// have their nodes left in the cache. Witnesses run about this far behind.
-const recentRoots = 8
+// recentRoots is how many kept roots are found without reading the disk. The newest
+// cachedRoots have their nodes left in the cache: witnesses run about that far behind.
+const (
+	recentRoots = 32
+	cachedRoots = 8
+)
 
 // A State holds one shard's records: a trie for every root that is kept and not
 // yet dropped, and the values. It implements [trie.State].
@@ -20,7 +23,7 @@ type State struct {
 	store *Store
 	disk  Disk
 	shard charter.Shard
-	life  uint64 // names its values in the cache, and changes when its history is replaced
+	life  uint64 // names its records and values in the caches, and changes when its history is replaced
 
 	latest keptRoot
 	recent []recentRoot // those before latest, newest first
@@ -38,6 +41,7 @@ type State struct {
 
 type recentRoot struct {
 	keptRoot
+	life  uint64
 	stale []uint64 // its nodes that the next root lacks
 }
 
@@ -67,15 +71,26 @@ func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index,
 // Get returns a key's record at any root that is kept and not dropped, that
 // Advance produced recently, or that a Fetch completed.
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {
-	ref, _, err := s.resolve(root)
-	l := lookup{key: key, next: ref}
-	for s.store.awaitKey(&key); err == nil && !s.walk(&l); {
-		var n *trie.Node
-		if n, err = (source{s}).Load(l.next); err == nil {
-			l.step(n)
-		}
+	ref, st, err := s.resolve(root)
+	if err != nil {
+		return trie.Record{}, err
 	}
-	return l.record, err
+	s.store.awaitKey(&key)
+	if c, ok := s.recall(root, st, &key); ok {
+		return c, nil
+	}
+	l := lookup{key: key, next: ref}
+	for !s.walk(&l) {
+		n, err := source{s}.Load(l.next)
+		if err != nil {
+			return trie.Record{}, err
+		}
+		l.step(n)
+	}
+	if root == s.latest.Hash {
+		s.remember(&l)
+	}
+	return l.record, nil
 }
 
 // walk goes on as far as the nodes are in memory, and reports whether that is the end.
@@ -206,6 +221,7 @@ func (s *State) keepStep(index uint64, root wire.Hash) error {
 	s.addGarbage(valueGarbage, index, 0, garbage)
 	before := s.latest.Ref
 	s.setLatest(keptRoot{index, s.Ordinal(index), st.root}, st.stale)
+	s.revise(st.changes)
 	s.promote(st)
 	if s.fetch == nil {
 		return nil
@@ -221,13 +237,14 @@ func (s *State) setLatest(k keptRoot, stale []uint64) {
 	s.disk.Set(rootKey(s.shard, k.ordinal), b)
 	s.disk.Set(hashKey(s.shard, k.Hash), b)
 	s.disk.Set(latestKey(s.shard), b)
-	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, stale})
+	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, s.life, stale})
 	s.latest = k
-	if len(s.recent) > recentRoots {
+	if len(s.recent) > cachedRoots {
 		// Left to age out, these would push live nodes from the cache.
-		for _, place := range s.recent[recentRoots].stale {
+		for _, place := range s.recent[cachedRoots].stale {
 			s.store.nodes.remove(cacheKey{number: place})
 		}
-		s.recent = slices.Delete(s.recent, recentRoots, len(s.recent))
+		s.recent[cachedRoots].stale = nil
 	}
+	s.recent = s.recent[:min(len(s.recent), recentRoots)]
 }

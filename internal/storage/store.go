@@ -14,6 +14,7 @@ import (
 type Store struct {
 	disk         Disk
 	nodes        *cache[trie.Node] // by place
+	records      *cache[knownRecord]
 	values       *cache[[]byte]
 	states       map[charter.Shard]*State
 	nextPlace    uint64 // places rise, so nodes are appended to the key space
@@ -22,12 +23,13 @@ type Store struct {
 	key, scratch []byte
 }
 
-// NewStore returns the Store on a Disk. Three quarters of cacheBytes hold
-// decoded nodes, and the rest values.
+// NewStore returns the Store on a Disk. Half of cacheBytes holds decoded nodes, a
+// quarter records and a quarter values.
 func NewStore(d Disk, cacheBytes int) (*Store, error) {
 	s := &Store{
 		disk:      d,
-		nodes:     newCache[trie.Node](cacheBytes / 4 * 3),
+		nodes:     newCache[trie.Node](cacheBytes / 2),
+		records:   newRecordCache(cacheBytes / 4),
 		values:    newCache[[]byte](cacheBytes / 4),
 		states:    map[charter.Shard]*State{},
 		nextPlace: 1,
@@ -93,10 +95,17 @@ func (s *Store) nodeKey(place uint64) []byte {
 	return s.key
 }
 
+// Branches stay in the cache while leaves stream through it. A leaf outlasts one
+// turn of the hand, as it may have been read ahead.
+const (
+	leafWorth   = 2
+	branchWorth = 8
+)
+
 func (s *Store) cacheNode(place uint64, n *trie.Node) {
-	size := cap(n.Records) * int(unsafe.Sizeof(trie.Record{}))
+	size, worth := cap(n.Records)*int(unsafe.Sizeof(trie.Record{})), uint8(leafWorth)
 	if n.Children != nil {
-		size = int(unsafe.Sizeof(*n.Children))
+		size, worth = int(unsafe.Sizeof(*n.Children)), branchWorth
 	}
-	s.nodes.put(cacheKey{number: place}, *n, size)
+	s.nodes.put(cacheKey{number: place}, *n, size, worth)
 }

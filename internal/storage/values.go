@@ -33,7 +33,7 @@ func (s *State) Value(index uint64) ([]byte, error) {
 	}
 	value, err := s.Logged(index)
 	if value != nil {
-		s.store.values.put(s.slot(index), value, len(value))
+		s.store.values.put(s.slot(index), value, len(value), 1)
 	}
 	return value, err
 }
