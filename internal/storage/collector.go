@@ -41,6 +41,7 @@ type collector struct {
 	notBefore time.Time
 	next      address // where the next survivors go; 0 for a new file
 	copies    []byte  // of survivors, which the step will write
+	scrubber  scrubber
 	retired   []retirement
 }
 
@@ -51,10 +52,13 @@ type retirement struct {
 }
 
 func (c *collector) run() error {
-	if err := c.removeRetired(); err != nil || !c.due || !c.eager && time.Now().Before(c.notBefore) {
+	if err := c.removeRetired(); err != nil {
 		return err
 	}
-	return c.collect()
+	if c.due && (c.eager || !time.Now().Before(c.notBefore)) || c.scrubber.due() {
+		return c.collect()
+	}
+	return nil
 }
 
 // collect takes a census, and frees the files that are more than half garbage.
@@ -74,6 +78,9 @@ func (c *collector) collect() error {
 		if sizes[number] == 0 {
 			return damage("%s is missing or empty", fileName(number))
 		}
+	}
+	if err := c.scrub(holdings, sizes); err != nil {
+		return err
 	}
 	for _, r := range c.retired {
 		for _, number := range r.files {
@@ -165,14 +172,18 @@ func (c *collector) census() (map[uint32]holding, error) {
 	}, nothingToSync)
 }
 
-// evacuate copies what is live in a file, and points the index at the copies. They
-// go in order of keys, which is not the file's. So the file is first read through:
-// if it has left the system's cache, that spares the device a read for each row.
+// warm prepares to read a file's live rows in order of keys, which is not the file's.
+// If it has left the system's cache, reading it through spares the device a read for each.
+func (c *collector) warm(number uint32, h holding, size int64) {
+	if h.live > size/sparse {
+		c.d.files.warm(number, size)
+	}
+}
+
+// evacuate copies what is live in a file, and points the index at the copies.
 func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 	d := c.d
-	if h.live > size/sparse {
-		d.files.warm(victim, size)
-	}
+	c.warm(victim, h, size)
 	r := reading{d: d} // this goroutine alone deletes files
 	var leaving []extent
 	return c.walk(h.spans, func(b *pebble.Batch, name []byte, list []extent, _ int) (bool, error) {

@@ -107,6 +107,7 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}
 	d.progress.L, d.collector = &d.mu, collector{d: d, due: true, eager: o.eager, notBefore: time.Now().Add(collectEvery)}
+	d.collector.scrubber = scrubber{every: scrubEvery, at: time.Now().Add(scrubEvery)}
 	if d.index, err = pebble.Open(dir, d.indexOptions(o)); errors.Is(err, syscall.ENOSPC) {
 		return nil, errors.Join(cannotWrite(dir, err), lock.Close())
 	} else if err != nil {

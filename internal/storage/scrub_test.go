@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Nobody reads the values, and only a live one's damage matters.
+func TestScrubFindsRotInAnyFile(t *testing.T) {
+	const values, dead = 200, 7
+	value := func(i uint64) []byte { return bytes.Repeat(numbered([]byte("value"), i), 40) }
+	fs := vfs.NewCrashableMem()
+	d := got(OpenDisk(testDir, tiny(fs)))
+	for i := range uint64(values) {
+		d.Set(slotKey(testShard, i), value(i))
+		flush(d)
+	}
+	d.Delete(slotKey(testShard, dead))
+	flush(d)
+	files := d.(*fileDisk).files.sizes()
+	orPanic(d.Close())
+
+	for _, rotten := range []uint64{0, dead, values / 2, values - 1} {
+		harmed := fs.CrashClone(vfs.CrashCloneCfg{})
+		for number := range files {
+			rewrite(harmed, fileName(number), func(file []byte) []byte {
+				if at := bytes.Index(file, value(rotten)); at >= 0 {
+					file[at+100] ^= 1
+				}
+				return file
+			})
+		}
+		d := got(OpenDisk(testDir, tiny(harmed))).(*fileDisk)
+		close(d.stopped) // the test does the maintainer's work
+		<-d.maintained
+		d.stopped, d.collector.scrubber = make(chan struct{}), scrubber{every: -time.Second}
+		var err error
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = d.collector.run()
+		}
+		if (rotten == dead) != (err == nil) || err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("with value %d rotten, a round of the files gave %v", rotten, err)
+		}
+		orPanic(d.closeFiles())
+	}
+}
