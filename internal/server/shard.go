@@ -79,7 +79,7 @@ func alone(sender *evidence.Sender) arrival {
 
 // stepWith is step for an input that has values beside its requests or writes.
 func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain.Point {
-	if s.state.requests, s.state.values = in.Requests, values; in.Message != nil {
+	if s.state.requests, s.state.values, s.state.leads = in.Requests, values, in.Message == nil; in.Message != nil {
 		s.n.writes = in.Message.AppendWrites(s.n.writes[:0])
 		s.state.requests = s.n.writes
 	}

@@ -8,7 +8,7 @@ import (
 // An errand reads bulk rows, each chosen by the last, away from the owner's goroutine.
 type errand interface {
 	wants() bulkKey
-	// take is given nil if the row cannot be had. It may also be given what the row
+	// take may use row only during the call. It is nil if it cannot be had, and may also be what the row
 	// held some time ago, since the top layer is the owner's alone.
 	take(row []byte) (more bool)
 }
@@ -50,17 +50,24 @@ func (q *errands) refill(own []errand) []errand {
 	return own
 }
 
+// rooms hold a row while an errand takes it. Any node fits.
+var rooms = sync.Pool{New: func() any { return new([roomSize]byte) }}
+
+const roomSize = 4 << 10
+
 func (d *fileDisk) runErrands() {
-	var room [maxLayers]*layer
+	var layers [maxLayers]*layer
+	room := rooms.Get().(*[roomSize]byte)
+	defer rooms.Put(room)
 	for own := d.errands.refill(nil); len(own) > 0; own = d.errands.refill(own) {
-		r := d.beginSynced(room[:0])
-		own = r.round(own)
+		r := d.beginSynced(layers[:0])
+		own = r.round(own, room[:])
 		r.end()
 	}
 }
 
 // round reads a row for each errand, and returns those that want more.
-func (r *reading) round(list []errand) []errand {
+func (r *reading) round(list []errand, room []byte) []errand {
 	var extents [runnerErrands]extent
 	for i, e := range list {
 		found, err := r.find(e.wants())
@@ -74,7 +81,7 @@ func (r *reading) round(list []errand) []errand {
 		var row []byte
 		if extents[i].at != 0 {
 			var err error
-			row, _, err = r.load(e.wants(), extents[i], nil)
+			row, _, err = r.load(e.wants(), extents[i], room)
 			_ = r.d.cannotRead(err) // which stops the server
 		}
 		if e.take(row) {

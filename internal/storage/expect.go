@@ -11,8 +11,8 @@ import (
 // what the caches lack while it goes on. It waits only for the key that it has come to.
 //
 // Those goroutines may see an older disk. That does no harm: a place never holds
-// another node, and a value is taken only if its slot has not been written since
-// it was asked for, and it has the digest that its record gives.
+// another node, and a value is taken only if it has the digest that a kept root's
+// record gives, and its slot has not been written since it was asked for.
 const maxExpected = 2048
 
 // A coldDisk may be slow to read, and runs errands. On any other Disk nothing is
@@ -102,7 +102,7 @@ func (s *State) readPaths(root trie.Ref, changes []trie.Record) {
 func (s *State) expect(root trie.Ref, key wire.Hash, withValue bool) {
 	a := &s.store.ahead
 	if e := a.keys[key]; e != nil {
-		e.withValue = e.withValue || withValue
+		e.withValue = e.withValue || withValue && e.root == root
 		return
 	}
 	if l := (lookup{key: key, next: root}); !s.walk(&l) {
@@ -125,7 +125,7 @@ func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
 
 func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
-	if c.Revision > 0 && c.Revision <= s.high && s.store.values.get(slot) == nil && a.values[slot] == nil {
+	if c.Revision > 0 && c.Revision <= s.latest.index && s.store.values.get(slot) == nil && a.values[slot] == nil {
 		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, back: a.back}
 		a.send(a.values[slot])
 	}
@@ -189,8 +189,8 @@ func (e *expectation) wants() bulkKey {
 // take gives up at an error, which whoever needs the node will meet again.
 func (e *expectation) take(row []byte) (more bool) {
 	if l := &e.lookup; e.isForValue() {
-		if wire.Sum(row) == l.record.Value {
-			e.value = row
+		if row != nil && wire.Sum(row) == l.record.Value {
+			e.value = owned(row)
 		}
 	} else if n, err := decodeNode(row, l.next); err == nil {
 		e.nodes = append(e.nodes, placedNode{l.next.Place, n})

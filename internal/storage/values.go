@@ -24,6 +24,11 @@ func (s *State) PutValue(index uint64, value []byte) {
 	s.store.forgetValue(s.slot(index))
 }
 
+// Offer caches the value just put at an index, which is likely to be read here.
+func (s *State) Offer(index uint64, value []byte) {
+	s.store.values.put(s.slot(index), owned(value), len(value), 1)
+}
+
 // Value returns the value at an index, or nil if there is none. The caller
 // checks it against its digest, and must not change it.
 func (s *State) Value(index uint64) ([]byte, error) {

@@ -19,7 +19,7 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 	t.occupy(backlog{ahead: weight})
 	for i := had; i < len(t.feed); i++ {
 		for _, q := range t.feed[i].input.Requests {
-			if q.Op == replica.Get {
+			if q.Op != 0 { // or else it is a write that came in an append, and is expected already
 				t.shard.state.Expect(q.Key, false)
 			}
 		}
