@@ -32,9 +32,8 @@ func (k *keeper) Appended(index uint64, put replica.Request) {
 	for ; k.next < len(k.requests); k.next++ {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
 			k.PutValue(index, k.values[k.next])
-			// Who leads answers reads, and a key that is written again is in use.
-			if k.leads && (!q.If || q.Expect != 0) {
-				k.Offer(index, k.values[k.next])
+			if k.leads { // and so answers reads
+				k.Offer(put.Key, index, k.values[k.next])
 			}
 			k.stored = append(k.stored, storedValue{index, k.values[k.next]})
 			return

@@ -197,6 +197,7 @@ func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 		if len(leaving) == 0 {
 			return true, nil
 		}
+		c.copies = slices.Grow(c.copies, max(0, min(stepBytes, int(h.live))-len(c.copies)))
 		if len(c.copies) == 0 && (c.next == 0 || c.next.offset() >= d.files.full) {
 			c.next = d.files.unused(false)
 		}

@@ -18,7 +18,7 @@ const maxExpected = 2048
 // A coldDisk may be slow to read, and runs errands. On any other Disk nothing is
 // read ahead, and no goroutine starts.
 type coldDisk interface {
-	// cold reports whether reads have lately had to wait for the device.
+	// cold reports whether many lookups have lately had to read it. It is asked once for each.
 	cold() bool
 	send(errand)
 }

@@ -75,7 +75,7 @@ type fileDisk struct {
 
 	wake                        chan struct{}
 	stopped, maintained, failed chan struct{}
-	chill                       atomic.Int32 // rises with each read that waits for the device, and falls with the others
+	chill                       atomic.Int32 // rises with each dear read, and falls each time that it is consulted
 
 	mu       sync.Mutex
 	progress sync.Cond

@@ -152,6 +152,7 @@ func (l *Log) DropSeals() {
 // Bytes returns the size of the retained entries, as stored.
 func (l *Log) Bytes() (n uint64) {
 	for _, s := range l.shards {
+		n += s.grown
 		for _, c := range s.Checkpoints {
 			n += c.bytes
 		}

@@ -22,10 +22,11 @@ type ShardLog struct {
 	log   *Log
 	shard charter.Shard
 
-	records   packer
 	unflushed uint64 // the position of the first record that is in no piece
+	grown     uint64 // bytes of the last segment that its Checkpoint does not count yet
 	touched   bool
 	received  int // messages since the last checkpoint
+	records   packer
 }
 
 // A Checkpoint is the first entry of a segment. The chain's very first entry
@@ -108,6 +109,8 @@ func (s *ShardLog) Append(entry, beside []byte) {
 // AppendCheckpoint is Append for the entry that starts a segment.
 func (s *ShardLog) AppendCheckpoint(entry []byte, rootOrdinal uint64) {
 	if s.Flush(); len(s.Checkpoints) > 0 {
+		s.Checkpoints[len(s.Checkpoints)-1].bytes += s.grown
+		s.grown = 0
 		s.saveCheckpoint() // with its final size
 	}
 	s.records.restart()
@@ -144,7 +147,7 @@ func (s *ShardLog) Flush() {
 	l.key = bulkKey{rowPiece<<32 | uint64(s.shard), s.unflushed}.append(l.key[:0])
 	l.packed = s.records.pack(l.packed[:0])
 	l.disk.Set(l.key, l.packed)
-	s.Checkpoints[len(s.Checkpoints)-1].bytes += uint64(len(l.packed))
+	s.grown += uint64(len(l.packed))
 }
 
 // Span returns the first and the last entry that an incarnation wrote, if this

@@ -155,20 +155,19 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 
 // slowRead is longer than a read of the operating system's cache takes, and
 // shorter than a read of a device.
-const slowRead = 50 * time.Microsecond
+const slowRead = 30 * time.Microsecond
 
-// The disk counts as cold while more than about one read in 64 is slow: of those
-// that are asked for together, often only the first is. So does a read of a node, which
-// takes long to find, check and decode even from memory. A lost update does not matter.
-func (d *fileDisk) noteRead(slow bool) {
-	if chill := d.chill.Load(); slow {
-		d.chill.Store(min(chill+64, 2048))
-	} else if chill > 0 {
+// The disk counts as cold while there is a dear read for about every 32nd time that
+// it is asked. A lost update does not matter.
+func (d *fileDisk) noteDearRead() { d.chill.Store(min(d.chill.Load()+32, 2048)) }
+
+func (d *fileDisk) cold() bool {
+	chill := d.chill.Load()
+	if chill > 0 {
 		d.chill.Store(chill - 1)
 	}
+	return chill > 256
 }
-
-func (d *fileDisk) cold() bool { return d.chill.Load() > 512 }
 
 // load reads and checks a value, in room if that suffices, and reports whether it was slow.
 func (r *reading) load(k bulkKey, e extent, room []byte) (value []byte, slow bool, err error) {
@@ -179,8 +178,10 @@ func (r *reading) load(k bulkKey, e extent, room []byte) (value []byte, slow boo
 			return nil, false, err
 		}
 		slow = time.Since(start) > slowRead
-		if r.index != nil { // the collector's reads say nothing of the owner's
-			r.d.noteRead(slow || k.kind() == rowNode)
+		// A node takes long to find, check and decode even from memory. The collector,
+		// which has no index here, says nothing of what the owner will meet.
+		if r.index != nil && (slow || k.kind() == rowNode) {
+			r.d.noteDearRead()
 		}
 	}
 	if value = b[:e.size]; binary.LittleEndian.Uint32(b[e.size:]) != k.checksum(value) {

@@ -10,12 +10,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// recentRoots is how many kept roots are found without reading the disk. The newest
-// cachedRoots have their nodes left in the cache: witnesses run about that far behind.
-const (
-	recentRoots = 32
-	cachedRoots = 8
-)
+// recentRoots is how many kept roots are found without reading the disk.
+const recentRoots = 32
 
 // A State holds one shard's records: a trie for every root that is kept and not
 // yet dropped, and the values. It implements [trie.State].
@@ -41,8 +37,7 @@ type State struct {
 
 type recentRoot struct {
 	keptRoot
-	life  uint64
-	stale []uint64 // its nodes that the next root lacks
+	life uint64
 }
 
 var _ trie.State = (*State)(nil)
@@ -237,14 +232,8 @@ func (s *State) setLatest(k keptRoot, stale []uint64) {
 	s.disk.Set(rootKey(s.shard, k.ordinal), b)
 	s.disk.Set(hashKey(s.shard, k.Hash), b)
 	s.disk.Set(latestKey(s.shard), b)
-	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, s.life, stale})
+	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, s.life})
 	s.latest = k
-	if len(s.recent) > cachedRoots {
-		// Left to age out, these would push live nodes from the cache.
-		for _, place := range s.recent[cachedRoots].stale {
-			s.store.nodes.remove(cacheKey{number: place})
-		}
-		s.recent[cachedRoots].stale = nil
-	}
+	s.store.retire(stale)
 	s.recent = s.recent[:min(len(s.recent), recentRoots)]
 }

@@ -17,8 +17,10 @@ type Store struct {
 	records      *cache[knownRecord]
 	values       *cache[[]byte]
 	states       map[charter.Shard]*State
-	nextPlace    uint64 // places rise, so nodes are appended to the key space
-	lives        uint64 // given out to States
+	nextPlace    uint64     // places rise, so nodes are appended to the key space
+	lives        uint64     // given out to States
+	retired      [][]uint64 // the places that each of the last roots made stale, oldest first
+	retiredCount int
 	ahead        readAhead
 	key, scratch []byte
 }
@@ -93,6 +95,23 @@ func (s *Store) deleteNode(place uint64) {
 func (s *Store) nodeKey(place uint64) []byte {
 	s.key = numbered(append(s.key[:0], rowNode), place)
 	return s.key
+}
+
+// retire notes nodes that only older roots have. Witnesses run a little behind, and
+// may still read them. But left to age out they would push live nodes from the
+// cache, so the oldest go when they fill about a quarter of it.
+func (s *Store) retire(places []uint64) {
+	const nodeBytes = 1 << 10
+	if len(places) > 0 {
+		s.retired, s.retiredCount = append(s.retired, places), s.retiredCount+len(places)
+	}
+	for s.retiredCount > s.nodes.limit/4/nodeBytes {
+		for _, place := range s.retired[0] {
+			s.nodes.remove(cacheKey{number: place})
+		}
+		s.retiredCount -= len(s.retired[0])
+		s.retired[0], s.retired = nil, s.retired[1:]
+	}
 }
 
 // Branches stay in the cache while leaves stream through it. A leaf outlasts one

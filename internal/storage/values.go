@@ -1,5 +1,7 @@
 package storage
 
+import "quayside.example/ledgerwatch/wire"
+
 // A slot is where the value written at a Raft index is kept. A record's
 // revision is that index, so a value is written once, when it enters the log,
 // and never moves.
@@ -24,9 +26,12 @@ func (s *State) PutValue(index uint64, value []byte) {
 	s.store.forgetValue(s.slot(index))
 }
 
-// Offer caches the value just put at an index, which is likely to be read here.
-func (s *State) Offer(index uint64, value []byte) {
-	s.store.values.put(s.slot(index), owned(value), len(value), 1)
+// Offer caches the value just put at an index, if it replaces that of a key in use.
+// A new key's is likely never to be read.
+func (s *State) Offer(key []byte, index uint64, value []byte) {
+	if k := s.known(new(wire.Sum(key))); k != nil && k.Revision != 0 {
+		s.store.values.put(s.slot(index), owned(value), len(value), 1)
+	}
 }
 
 // Value returns the value at an index, or nil if there is none. The caller
