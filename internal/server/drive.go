@@ -43,7 +43,7 @@ type driver struct {
 	sealedAt         time.Duration
 	tickAt, tickedAt time.Duration
 	unauditedSince   time.Duration // 0 if the audit has caught up
-	handled          int           // events since the last seal
+	handled          int           // frames and calls since the last seal
 	answering        int           // frames among them that call for an answer
 	beatsLeft        int           // 0 while each frame is answered at once
 	beaten           bool          // a beat has come since the last seal
@@ -79,7 +79,7 @@ func (d *driver) drive(ctx context.Context) error {
 			d.handle(<-d.loop.Events)
 		}
 		now := d.loop.Now()
-		if now >= d.tickAt {
+		if now >= d.tickAt && (!d.beaten || now >= d.tickAt+beat) { // a beat's seal comes first
 			d.tickedAt, d.tickAt = now, now+TickEvery
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
@@ -88,7 +88,7 @@ func (d *driver) drive(ctx context.Context) error {
 			d.mayAudit()
 		}
 		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
-		switch due := d.beatsLeft == 0 || d.beaten; {
+		switch due := d.beatsLeft == 0 || d.beaten || d.handled >= maxHandled; {
 		case !due: // the next beat will do for all three
 			wakeAt, knock, synced = wakeAt+beat, nil, nil
 		case d.syncing:
@@ -108,7 +108,7 @@ func (d *driver) drive(ctx context.Context) error {
 			}
 			continue
 		}
-		timer.Reset(wakeAt - now)
+		timer.Reset(max(wakeAt-now, time.Millisecond))
 		select {
 		case e := <-d.events():
 			d.handle(e)
@@ -140,14 +140,15 @@ func (d *driver) events() <-chan loop.Event {
 
 func (d *driver) handle(e loop.Event) {
 	e.Run(d.handleFrame)
-	d.handled++
 	if d.beaten = d.beaten || e.Beat; e.Call != nil {
+		d.handled++
 		d.stir()
 	}
 }
 
 func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 	d.core.Handle(from, f)
+	d.handled++
 	switch f := f.(type) {
 	case *frame.Ping, *frame.StatusAsk:
 		return

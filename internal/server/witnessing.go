@@ -53,7 +53,7 @@ func (s shelf) Keep(id string, file []byte) {
 func (s shelf) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
 
 // auditBudget is how many inputs are replayed between two looks at the network.
-const auditBudget = 256
+const auditBudget = 32
 
 // Audit replays some of the feeds that have arrived, and reports whether more wait.
 func (n *Node) Audit() (more bool) {
