@@ -7,8 +7,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Batch puts off the checking of signatures, to check many at half the price. No
-// verdict on evidence uses one. It is for one goroutine.
+// A Batch puts off the checking of signatures, to check many at half the price. The
+// standalone verifier uses none. It is for one goroutine.
 type Batch struct {
 	of      *Checker
 	hopeful Checker
@@ -43,9 +43,9 @@ func (b *Batch) Len() int { return len(b.names) }
 // Truncate forgets all but the first n.
 func (b *Batch) Truncate(n int) { b.names, b.claims = b.names[:n], b.claims[:n] }
 
-// Verify empties the batch, and reports whether all its signatures were good. The seed
-// must be fresh and secret.
-func (b *Batch) Verify(seed [32]byte) bool {
+// Verify empties the batch, and reports whether all its signatures were good.
+func (b *Batch) Verify() bool {
+	seed := wire.Sum(wire.AppendHashes(nil, b.names)) // so no signature can be fitted to it
 	defer b.Truncate(0)
 	if !keys.VerifyAll(b.of.Charter().Union(), b.claims, seed) {
 		return false

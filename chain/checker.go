@@ -10,8 +10,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// remembered is how many good signatures a Checker can hold.
-const remembered = 1 << 13
+// A Checker's memory of good signatures grows with use, between these sizes.
+const minRemembered, maxRemembered = 1 << 10, 1 << 16
 
 // A Checker verifies members' signatures under the newest charter that its owner
 // knows. One signature covers many entries, so it remembers recent good ones; that
@@ -24,12 +24,13 @@ type Checker struct {
 }
 
 type memory struct {
-	mu   sync.Mutex
-	good [remembered]wire.Hash // each name has one place
+	mu    sync.Mutex
+	good  []wire.Hash // each name has one place
+	added int
 }
 
 func (m *memory) place(name wire.Hash) *wire.Hash {
-	return &m.good[binary.LittleEndian.Uint32(name[:])%remembered]
+	return &m.good[binary.LittleEndian.Uint32(name[:])&uint32(len(m.good)-1)]
 }
 
 func (m *memory) knows(name wire.Hash) bool {
@@ -41,6 +42,9 @@ func (m *memory) knows(name wire.Hash) bool {
 func (m *memory) remember(names ...wire.Hash) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.added += len(names); m.added > len(m.good)/2 && len(m.good) < maxRemembered {
+		m.good = append(m.good, m.good...) // a name's new place is one of two
+	}
 	for _, name := range names {
 		*m.place(name) = name
 	}
@@ -48,7 +52,7 @@ func (m *memory) remember(names ...wire.Hash) {
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	return (&Checker{memory: new(memory)}).Beside(c)
+	return (&Checker{memory: &memory{good: make([]wire.Hash, minRemembered)}}).Beside(c)
 }
 
 // Beside returns a Checker that shares c's memory, and goes by an older or a newer

@@ -63,7 +63,15 @@ type Tree struct {
 
 // NewTree returns the tree over one or more leaves.
 func NewTree(leaves []wire.Hash) Tree {
-	hashes := append(make([]wire.Hash, 0, 2*len(leaves)+4), leaves...)
+	return growTree(append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...))
+}
+
+// treeSize is enough hashes for nearly any tree.
+func treeSize(leaves int) int { return 2*leaves + 4 }
+
+// growTree is NewTree, which appends to the leaves.
+func growTree(hashes []wire.Hash) Tree {
+	leaves := len(hashes)
 	for level := hashes; len(level) > 1; {
 		start := len(hashes)
 		for ; len(level) > 1; level = level[2:] {
@@ -72,7 +80,7 @@ func NewTree(leaves []wire.Hash) Tree {
 		hashes = append(hashes, level...)
 		level = hashes[start:]
 	}
-	return Tree{leaves: len(leaves), hashes: hashes}
+	return Tree{leaves: leaves, hashes: hashes}
 }
 
 // Root returns the tree's root.

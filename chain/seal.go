@@ -29,16 +29,20 @@ type Parcel struct {
 	Path        Path    // from the subtree's root to the seal's
 	Signature   keys.Signature
 
-	tree Tree
+	tree   Tree
+	hashes []wire.Hash // at the points
 }
 
 func (p *Parcel) build() wire.Hash {
-	leaves := make([]wire.Hash, len(p.Points))
+	n := len(p.Points)
+	room := make([]wire.Hash, 2*n, n+treeSize(n))
+	p.hashes = room[:n:n]
 	for i := range p.Points {
 		point := &p.Points[i]
-		leaves[i] = PositionLeaf(point.Shard, point.Position, point.Hash())
+		room[i] = point.Hash()
+		room[n+i] = PositionLeaf(point.Shard, point.Position, room[i])
 	}
-	p.tree = NewTree(leaves)
+	p.tree = growTree(room[n:])
 	return p.tree.Root()
 }
 
@@ -83,6 +87,9 @@ func (p *Parcel) Check(c *Checker) error {
 
 // Leaves returns the leaves of a sealed or checked parcel.
 func (p *Parcel) Leaves() []wire.Hash { return p.tree.Leaves() }
+
+// Hash returns the chain's hash at point i of a sealed or checked parcel.
+func (p *Parcel) Hash(i int) wire.Hash { return p.hashes[i] }
 
 // Stream returns the stream of point i.
 func (p *Parcel) Stream(i int) Stream {

@@ -132,7 +132,7 @@ type Claim struct {
 }
 
 // VerifyAll reports whether Verify holds for every claim. It errs once in 2^128 times,
-// provided that no signer can predict the seed.
+// provided that the seed is a hash of all the claims, or secret.
 func VerifyAll(union wire.Hash, claims []Claim, seed [32]byte) bool {
 	if len(claims) < 3 { // too few to gain by it
 		return !slices.ContainsFunc(claims, func(c Claim) bool { return !c.Key.Verify(c.Purpose, union, c.Digest, c.Signature) })

@@ -106,7 +106,7 @@ func (l *Loop) take(from transport.Peer, bytes []byte) bool {
 // deliver checks the signatures that take assumed, before anything is acted on.
 func (l *Loop) deliver() {
 	b := &l.beats
-	good, events := b.batch.Verify(secret()), make([]Event, 0, len(b.heard))
+	good, events := b.batch.Verify(), make([]Event, 0, len(b.heard))
 	for i := range b.heard {
 		h := &b.heard[i]
 		if !good {

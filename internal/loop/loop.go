@@ -95,9 +95,11 @@ type Config struct {
 
 // Open connects a member to its union.
 func Open(cfg Config) (*Loop, error) {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // it never fails
 	l := &Loop{
 		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
-		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(secret()),
+		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
 		lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
@@ -121,11 +123,6 @@ func Open(cfg Config) (*Loop, error) {
 		l.jobs.Go(l.beat)
 	}
 	return l, err
-}
-
-func secret() (seed [32]byte) {
-	_, _ = crand.Read(seed[:]) // it never fails
-	return seed
 }
 
 // receive runs on a connection's goroutine, and holds the sender back while it waits.

@@ -19,7 +19,8 @@ const (
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
-	// An audit that has gone unfinished for so long gets as long between two seals.
+	// An unfinished audit gets, between two seals, a quarter of the time for which it has
+	// been unfinished, up to auditFirst. At that point it also shuts out most requests.
 	auditFirst = 20 * time.Millisecond
 	// maxHandled bounds a batch. If the disk stalls, the server stops reading.
 	maxHandled = 4096
@@ -95,7 +96,7 @@ func (d *driver) drive(ctx context.Context) error {
 			knock = nil
 		case d.core.Idle() && !d.loop.Waiting():
 			d.keepTime(0)
-		case d.auditLate(now) && now < d.sealedAt+auditFirst:
+		case now < d.sealedAt+d.auditTime(now):
 		default:
 			if err := d.seal(now); err != nil {
 				return err
@@ -182,14 +183,17 @@ func (d *driver) mayAudit() {
 	}
 }
 
-func (d *driver) auditLate(now time.Duration) bool {
-	return d.unauditedSince != 0 && now-d.unauditedSince > auditFirst
+func (d *driver) auditTime(now time.Duration) time.Duration {
+	if d.unauditedSince == 0 {
+		return 0
+	}
+	return min(auditFirst, (now-d.unauditedSince)/4)
 }
 
 // seal takes in as many requests as there is room for, and hands the batch to dispatch.
 func (d *driver) seal(now time.Duration) error {
 	room := d.room
-	if d.auditLate(now) {
+	if d.auditTime(now) == auditFirst {
 		room = minRoom // so that it takes other servers' traffic to leave this one behind
 	}
 	weight, batches := d.loop.Admit(room-d.owed, d.core.Handle)

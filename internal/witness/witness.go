@@ -179,7 +179,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if seat := t.seat; !t.shard.heard[seat] {
 			t.shard.heard[seat], t.predates = true, true
 		}
-		c := claim{position: point.Position, hash: point.Hash(), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
+		c := claim{position: point.Position, hash: p.Seal.Hash(i), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
 		if !t.heeds(c) {
 			item.Input = nil
 		}

@@ -1,0 +1,33 @@
+package evidence
+
+import (
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Precheck checks a full form's signatures in batches, so that c remembers the good
+// ones and a replay takes half as long. It changes no verdict.
+func (s *Segment) Precheck(c *chain.Checker) {
+	if s == nil || s.Full == nil || (&Replay{Segment: s}).link(c) != nil {
+		return
+	}
+	batch, senders := c.NewBatch(), s.Full.Senders
+	gate, err := replica.NewGate(batch.Checker(), s.End.Stream.Shard, s.End.Stream.Server)
+	if err != nil {
+		return
+	}
+	for _, entry := range s.Entries {
+		if kind := replica.KindOf(entry); kind != replica.KindRequests && kind != replica.KindReceive {
+			continue
+		}
+		in, err := gate.Admit(entry)
+		if err == nil && in.Kind == replica.KindReceive && len(senders) > 0 {
+			_, err = gate.Sender(in, senders[0].Path, senders[0].Signature)
+			senders = senders[1:]
+		}
+		if err != nil || batch.Len() >= 64 && !batch.Verify() {
+			return
+		}
+	}
+	batch.Verify()
+}
