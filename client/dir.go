@@ -13,12 +13,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// maxUnwritten bounds the bytes of receipts that wait for a slow disk. Beyond it the
-// client waits too.
-const maxUnwritten = 64 << 20
+const (
+	// maxUnwritten bounds the bytes of receipts that wait for a slow disk. Beyond it the
+	// client waits too.
+	maxUnwritten = 64 << 20
+	// A file goes to the disk in pieces of this size, and not all at its sync.
+	piece = 128 << 10
+)
 
 // A dir is where a client keeps evidence, a file each, and unconfirmed receipts,
 // in a file for each second. Receipts are written at every tick and synced once a
@@ -41,6 +46,7 @@ type dir struct {
 	writing, syncing chan struct{}
 	written          []byte
 	current          *os.File
+	size             int64 // of current
 }
 
 type spool struct {
@@ -157,7 +163,7 @@ func (d *dir) write(last bool) {
 			return
 		}
 		file := d.current
-		d.current = nil
+		d.current, d.size = nil, 0
 		<-d.writing
 		d.check(finish(file, spent))
 		<-d.syncing
@@ -165,11 +171,18 @@ func (d *dir) write(last bool) {
 }
 
 func (d *dir) appendTo(path string) (err error) {
-	if len(d.written) > 0 && d.current == nil {
-		d.current, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if len(d.written) == 0 {
+		return nil
 	}
-	if len(d.written) > 0 && err == nil {
-		_, err = d.current.Write(d.written)
+	if d.current == nil {
+		if d.current, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+			return err
+		}
+	}
+	n, err := d.current.Write(d.written)
+	from := d.size / piece * piece
+	if d.size += int64(n); d.size >= from+piece {
+		thrift.WriteBehind(d.current, from, d.size/piece*piece)
 	}
 	return err
 }

@@ -86,7 +86,10 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 			}
 			out.cmd = cmd
 			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error {
-				runtime.GOMAXPROCS(clientProcs) // only now, as the servers' share is worked out from it
+				// Only now, as the servers' share is worked out from it. The collector takes
+				// every processor that is idle here, though servers may be using its core.
+				cores := runtime.GOMAXPROCS(0)
+				runtime.GOMAXPROCS(cmp.Or(clientProcs, min(cores, max(8, cores/4))))
 				return measure(cmd.Context(), dir, load, sweep, then, &out)
 			})
 		},
@@ -107,7 +110,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.DurationVar(&load.RestartAfter, "restart-after", 0, "how long after that to start or resume it (default never)")
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
-	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default every core)")
+	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default 8, or a quarter of the cores if more)")
 	f.IntSliceVar(&then, "then", nil, "rates for further runs on the same keys")
 	f.BoolVar(&sweep, "sweep", false, "find the highest rate that is carried")
 	f.StringVar(&accountability, "accountability", "on", "on, or off for comparison")
