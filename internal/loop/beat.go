@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -54,24 +55,27 @@ func (l *Loop) SetBeat(every time.Duration) {
 
 func (l *Loop) beat() {
 	defer l.net.EndSweeps()
-	b, timer, take, deliver := &l.beats, time.NewTimer(0), l.take, l.deliver
+	b, sleeper, take, deliver := &l.beats, thrift.NewSleeper(), l.take, l.deliver
+	defer sleeper.Close()
 	for last := l.Now(); ; {
 		if every := time.Duration(b.every.Load()); every == 0 {
-			timer.Stop()
 			l.net.EndSweeps()
+			select {
+			case <-l.stop:
+			case <-b.changed:
+				last = l.Now()
+			}
 		} else {
-			timer.Reset(last + every - l.Now())
+			sleeper.Sleep(last + every - l.Now())
+			if last = l.Now(); b.every.Load() != 0 && !b.unrun.Load() {
+				clear(b.spent)
+				l.net.Sweep(take, deliver)
+			}
 		}
 		select {
 		case <-l.stop:
 			return
-		case <-b.changed:
-			last = l.Now()
-		case <-timer.C:
-			if last = l.Now(); !b.unrun.Load() {
-				clear(b.spent)
-				l.net.Sweep(take, deliver)
-			}
+		default:
 		}
 	}
 }

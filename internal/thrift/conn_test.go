@@ -89,3 +89,14 @@ func TestAPacedConnIsReadWithBeatsAndWithout(t *testing.T) {
 		t.Error("the end was not seen as one")
 	}
 }
+
+func TestASleeperNeverWakesEarly(t *testing.T) {
+	s := NewSleeper()
+	defer s.Close()
+	for i := range 40 {
+		d, began := time.Duration(i%8-1)*300*time.Microsecond, time.Now()
+		if s.Sleep(d); time.Since(began) < d {
+			t.Fatalf("woke after %v of %v", time.Since(began), d)
+		}
+	}
+}
