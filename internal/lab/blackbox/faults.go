@@ -108,6 +108,28 @@ func (u *union) relay(r *rand.Rand) {
 	}
 }
 
+// interlude has a server serve for a moment from a disk so old that its history is
+// released, while one of its witnesses is away. That one must still come to confirm the
+// receipts of the short incarnation.
+func (u *union) interlude(*rand.Rand) {
+	u.fault("pause", "s1")
+	u.backUp("s1")
+	u.fault("resume", "s1")
+	sleep(45) // more than retention
+	u.fault("kill", "s1")
+	u.rollBack("s1")
+	u.fault("start", "s1")
+	sleep(0.05) // enough for s3 to vouch for it, and too little to audit it
+	u.fault("pause", "s3")
+	sleep(10)
+	u.fault("partition", "s1")
+	sleep(4)
+	u.crashAll()
+	u.fault("heal")
+	u.faultAll("start")
+	u.recover("an interlude")
+}
+
 // clone runs a second process with a server's key, on a copy of its disk. That is an
 // operator's mistake, and must neither convict the server nor give a wrong answer.
 func (u *union) clone(*rand.Rand) {

@@ -61,6 +61,7 @@ func playHost(t timetable, name string) {
 		p.write("progress", must(json.Marshal(progress)))
 	}
 	<-interrupted.Done()
+	p.judgeExpiries()
 }
 
 func (p part) gateway() string { return fmt.Sprint("c", p.index+1) }

@@ -25,6 +25,7 @@ func local(wanted func(string) bool) {
 	honest("crashes", "--servers 4 --shards 4 --rtt 2ms", (*union).crashes, (*union).disks)
 	honest("amnesia", "--servers 4 --shards 2", (*union).amnesia)
 	honest("relay", "--servers 4 --shards 4", (*union).relay)
+	honest("interlude", "--servers 4 --shards 1 --retention 30s", (*union).interlude)
 	honest("clone", "--servers 4 --shards 4", (*union).clone)
 	honest("storm", "--servers 8 --shards 12 --retention 10s --absence 3s", (*union).storm)
 	honest("steady", "--servers 4 --shards 4 --retention 5s", (*union).steady)
@@ -74,7 +75,9 @@ func playHonest(name, flags string, scenes []scene) {
 	for _, play := range scenes {
 		play(u, r)
 	}
-	u.settle()
+	if u.settle(); name != "storm" { // whose outages outlast its retention
+		u.judgeExpiries()
+	}
 	u.judgeEvidence()
 	u.auditReceipts(strings.Contains(flags, "--retention"))
 }

@@ -78,8 +78,8 @@ func (u *union) watchAct(a act) {
 		sleep(0.25)
 	}
 	calls, last := u.load.tally(from, u.now()), a.Steps[len(a.Steps)-1].At
-	u.verdict(well && len(signs) > 0, a.Name, "well %.1f s after the last step; %d calls answered and %d not; saw %q %v",
-		max(0, ailed.Seconds()-last), calls.answered, calls.unanswered, slices.Sorted(maps.Keys(signs)), few(doubts))
+	u.verdict(well && len(signs) > 0, a.Name, "%s %.1f s after the last step; %d calls answered and %d not; saw %q %v",
+		map[bool]string{true: "well", false: "still unwell"}[well], max(0, ailed.Seconds()-last), calls.answered, calls.unanswered, slices.Sorted(maps.Keys(signs)), few(doubts))
 	if !well {
 		u.note("after %s: %+v", a.Name, u.view(1))
 	}
