@@ -1,0 +1,52 @@
+# Checking from outside
+
+## The problem
+
+The tests share code and assumptions with the store. An earlier checker did not, but it was never kept, its search timed out on a hot
+key, and on separate machines it had seen no wipe, rollback or rogue. [`blackbox`](../internal/lab/blackbox/main.go) replaces it.
+[docs/promises.md](../docs/promises.md) has the commands and the figures.
+
+## Choices
+
+**One clock.** A recorder on each machine would need the clocks to agree, and a stale read shorter than their error would go unseen.
+Gateways on the recorder's machine would never be on the wrong side of a cut. So each machine runs a gateway with TLS, and one
+recorder, which no fault touches, calls them all.
+
+**A timetable, and no remote control.** Each host makes its own faults at times that are written beforehand, so nothing listens for
+orders. The price is that a fault does not wait for the union to recover from the last one. The recorder fails an act that has not
+recovered by its end. Those times are the checker's own, and stricter than anything that the documents promise.
+
+**A search that uses revisions.** They fix the order of acknowledged writes, and a call that changes nothing is placed as soon as it
+fits, so only writes in doubt leave a choice. It decided 2.4 million calls in a few seconds. A test holds it to
+Porcupine on 20,000 small histories, true and false.
+
+**Lies are not excused wholesale.** A key may fail only if the call that finds no place, or the write before it, was made between a
+rogue's order and its exposure.
+
+## Can it fail?
+
+| A build in which | `local -only amnesia` |
+|---|---|
+| One voucher is enough | Failed: 615 records lost, and 629 keys not linearizable |
+| The floor is ignored | **Passed.** The replica that has the writes returns with its voucher, and wins the election anyway |
+
+So the floor rests on the replica's scenarios, the simulator and the model.
+
+## What it found
+
+**Receipts that one witness never confirms.** On eight machines at cbaf430, gateways gave up the receipts of five streams after two
+minutes, while every server was trusted and those witnesses reported a lag of a second. All three servers had been rolled back, and
+had lost power 20 to 35 s later. The scenario `interlude` repeats it on one machine: a witness vouches for the restored server and is
+paused 50 ms later. With 500 ms it passed. The likely cause is that such a stream can be founded only by agreement with the witness's
+own replica, which is no longer possible once the stream has ended and the shard has moved on.
+
+**Slow recovery without spare processors.** At 4,000 calls a second the two-core machines were about 80% busy, and 14 of 18 acts
+ended before the union had recovered. The audit fell further behind with each. At 1,000 a second they were half busy, and the first nine
+acts recovered in 0 to 7.4 s. On one machine, a server that had been cut off for 12 s spent 3.2 s of processor time on its return, against
+2.7 s for serving that long, and sent 16 MB of full forms. Verifying their signatures one at a time was 45% of its profile.
+
+## Mistakes
+
+- The first load read only hot keys, so a rogue whose shards had none found nothing to lie about. A share of the reads now follow other calls.
+- "No receipt is unconfirmed" passed on the eight machines because those receipts had been given up. The gateways' logs are now read too.
+- Two simpler versions of `interlude` passed. They had more shards, and cut the witness off in place of pausing it.
