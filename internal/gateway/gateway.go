@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"net/http"
@@ -55,6 +56,7 @@ type Gateway struct {
 	etcd, http net.Listener
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
 	history    *history
+	contention contention
 	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
 }
 
@@ -90,7 +92,7 @@ func Open(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, errors.Join(err, g.etcd.Close(), g.http.Close())
 	}
-	g.metrics, g.history = newMetrics(g), newHistory()
+	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
 	g.seen.Store(new(map[charter.ID]sight))
 	return g, nil
 }

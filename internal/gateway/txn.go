@@ -19,8 +19,9 @@ const txnShape = "send one comparison (mod revision = N, or create revision or v
 // txn is a conditional write, and then a get if the condition did not hold.
 //
 // Those are two operations, yet must seem one. A write that conflicts changes
-// nothing, so the Txn can be said to happen at the get, provided that the
-// comparison is false there too. If it is true there, the write is tried again.
+// nothing, so the Txn can be said to happen at any get that it makes, provided that
+// the comparison is false there too. If it is true at one that came after the write,
+// the write is tried again.
 func (r *rpc) txn(q *pb.TxnRequest) error {
 	write, orGet, err := parseTxn(q)
 	if err == nil {
@@ -32,27 +33,41 @@ func (r *rpc) txn(q *pb.TxnRequest) error {
 var errContended = status.Error(codes.Unavailable, "refused, with no effect (other writers kept creating and deleting the key); it is safe to send again")
 
 func (r *rpc) swap(write client.Op, orGet *pb.RangeRequest, tries int) {
+	if tries == 0 {
+		r.End(nil, errContended)
+		return
+	}
 	respond := func(result *client.Result, succeeded bool, responses ...*pb.ResponseOp) {
 		r.End(&pb.TxnResponse{Header: r.header(result), Succeeded: succeeded, Responses: responses}, nil)
 	}
-	looked := func(result *client.Result) {
-		switch {
-		case result.Revision != write.Expect:
-			respond(result, false, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: r.got(orGet, result)}})
-		case tries > 1:
-			r.swap(write, orGet, tries-1)
-		default:
-			r.End(nil, errContended)
+	lost := func(got *client.Result) bool {
+		if got == nil || got.Revision == write.Expect {
+			return false
 		}
+		respond(got, false, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: r.got(orGet, got)}})
+		return true
+	}
+	var early *earlyGet
+	if orGet != nil && r.contention.likely(write.Key) {
+		early = r.getEarly(write.Key)
 	}
 	r.perform(write, func(result *client.Result) {
-		switch {
+		switch r.contention.note(write.Key, result.Conflict); {
 		case !result.Conflict:
+			early.cancel()
 			respond(result, true, r.wrote(write, result))
 		case orGet == nil:
 			respond(result, false)
 		default:
-			r.perform(client.Op{Kind: client.Get, Key: write.Key}, looked)
+			early.await(func(got *client.Result) {
+				if !lost(got) {
+					r.perform(client.Op{Kind: client.Get, Key: write.Key}, func(got *client.Result) {
+						if !lost(got) {
+							r.swap(write, orGet, tries-1)
+						}
+					})
+				}
+			})
 		}
 	})
 }
