@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,15 +13,21 @@ import (
 	"quayside.example/ledgerwatch/client"
 )
 
-// idleFor is how long a worker waits for more. Workers are reused because growing
-// a new stack for every call would cost a good part of the client's time.
-const idleFor = time.Second
+const (
+	// idleFor is how long a worker waits for more. Workers are reused because growing
+	// a new stack for every call would cost a good part of the client's time.
+	idleFor = time.Second
+	// Calls beyond maxWorkers wait in line, which counts as waiting like any other. Tens of
+	// thousands of goroutines would slow this client so much that it never caught up.
+	maxWorkers, maxInLine = 2048, 1 << 16
+)
 
 // A door is one connection to etcd's KV API, whoever serves it. It never retries.
 type door struct {
 	*grpc.ClientConn
-	kv   pb.KVClient
-	work chan func()
+	kv         pb.KVClient
+	work, line chan func()
+	workers    atomic.Int32
 }
 
 func dial(address string) (*door, error) {
@@ -28,13 +35,14 @@ func dial(address string) (*door, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &door{ClientConn: conn, kv: pb.NewKVClient(conn), work: make(chan func())}, nil
+	return &door{ClientConn: conn, kv: pb.NewKVClient(conn), work: make(chan func()), line: make(chan func(), maxInLine)}, nil
 }
 
 // Start never waits for an earlier call. The load bounds how many are under way.
 func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Result, error)) {
+	deadline := time.Now().Add(timeout)
 	call := func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		r, err := d.do(ctx, op)
 		if err != nil {
@@ -45,7 +53,12 @@ func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Resu
 	select {
 	case d.work <- call:
 	default:
-		go d.worker(call)
+		if d.workers.Load() < maxWorkers {
+			d.workers.Add(1)
+			go d.worker(call)
+		} else {
+			d.line <- call
+		}
 	}
 }
 
@@ -55,7 +68,9 @@ func (d *door) worker(call func()) {
 		idle.Reset(idleFor)
 		select {
 		case call = <-d.work:
+		case call = <-d.line:
 		case <-idle.C:
+			d.workers.Add(-1)
 			return
 		}
 	}
