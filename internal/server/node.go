@@ -168,6 +168,9 @@ func (n *Node) fail(err error) {
 // Docket returns the server's challenges and evidence.
 func (n *Node) Docket() *witness.Docket { return n.docket }
 
+// Witness returns the server's audit of others.
+func (n *Node) Witness() *witness.Witness { return n.witness }
+
 // Incarnation returns the name of this run of the server.
 func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
 

@@ -24,6 +24,7 @@ const (
 type snapshot struct {
 	fetch      *storage.Fetch
 	mismatched bool
+	warned     bool // that nobody backs it
 	from       charter.ID
 	index      uint64
 	root       wire.Hash
@@ -80,7 +81,19 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 	if n.aim(f, s.id, from.peer.id, m.Index, m.Root) && n.pull(f, s.id, now) && n.witness.Backs(from.stream(s, v.Offer.Incarnation), v.Offer) {
 		s.prompt(replica.Install, 0)
 		f.abandon()
+	} else if !f.warned && s.stranded(&v) {
+		f.warned = true
+		n.Logger.Warn("a snapshot is from a server that went back to an old disk, and the third replica is not there to back it; bring that back, or reseat the shard with a waive-voucher amendment", "shard", s.id)
 	}
+}
+
+// stranded reports whether the replica needs a snapshot that only the third could back, which is away.
+func (s *shard) stranded(v *replica.View) bool {
+	if v.Offer == nil {
+		return false
+	}
+	from := s.fellow(v.Offer.Seat)
+	return !s.third(from).peer.usable() && s.n.witness.NeedsAgreement(from.stream(s, v.Offer.Incarnation))
 }
 
 // fetched takes in a part of a snapshot, for a seat that is held or one that is being

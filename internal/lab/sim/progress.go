@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/internal/session"
@@ -107,6 +108,8 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "a restarted replica needs the voucher of a server that does not answer (R14)"
 	case len(absent) == 1 && r.holdsFloorAlone(seats[absent[0]], shard):
 		return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
+	case len(absent) == 1 && slices.ContainsFunc(r.honest(seats), func(m *member) bool { return r.doubtsOffer(m, shard) }):
+		return "a replica needs a snapshot from one that went back to an old disk, and the third is not there to back it"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
 	}
@@ -127,6 +130,12 @@ func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 		return false
 	}
 	return slices.ContainsFunc([]*replica.Replica{a, b}, func(r *replica.Replica) bool { return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) })
+}
+
+// doubtsOffer reports whether a replica is offered a snapshot by a stream that no audit can found.
+func (w *world) doubtsOffer(m *member, shard charter.Shard) bool {
+	offer := m.view(shard).Offer
+	return offer != nil && w.member(offer.From).lostDisk && m.witness.NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
 }
 
 // barsHonest reports whether a replica refuses its vote to an honest one.
