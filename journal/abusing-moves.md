@@ -37,6 +37,9 @@ the first move, and gave no ground for suspicion. A server that was to get a sea
 are equally due now take turns, each as long as all before it, so that replicas whose clocks started apart still come to agree
 (`TestLeaverCannotKeepItsSeatByStallingAnothersMove`). The wait for further successors no longer starts again when the turn passes.
 
+The simulator found another (seed 1,004,034). A witness that had left its seat went on confirming a client's reports, and as the leader stayed, that
+client never heard of the successor. The other witness's word on a stream's age now names the roster (`TestFormerWitnessCannotKeepAClientFromItsSuccessor`).
+
 One nuisance is left. A successor that says by turns that it is ready and that it is not makes a leaver that leads hand over, and be
 handed back, every few seconds. That was not tried.
 

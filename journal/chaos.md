@@ -42,7 +42,11 @@ said too soon that it had recovered. [testimony.md](testimony.md) has the cure.
 
 Ten more runs of those two seeds, on a machine with a load above 150, twice let receipts expire unconfirmed for another reason. Once a
 witness that had just taken a seat needed a plea for every receipt; it was also pleading again for replies already borne out, which is
-mended. The other, receipts from around a flap in seed 36, is not explained.
+mended. The other was of receipts from around a flap in seed 36. It did not come again, but a run on four cores, with each late verdict
+logged, showed the likely cause. Just after that flap one witness is killed, put back on an old disk, caught by two blackouts and wiped.
+Receipts waited 40 s for it, of which about 30 were its faults, and a client gave them up after `retention`, which is 60 s there. That was too soon
+in any case: a witness that is away releases nothing, and can compare them when it is back. A client now waits until the witness says that
+it has released them, or for `grace`.
 
 Two other tests were replaced after they failed, and each was reviewed. The replica's oracle could not see an entry that one
 step commits and drops (seed 1473), and now takes it from the leader's log before the step. The flood's test stalled under

@@ -45,3 +45,14 @@ place, unless it has one already or a reply is owed. Pledges have no position fo
   lodged. A testimony now says how far the stream is released.
 - **At first a testimony simply expired.** In seed 1,002,005 a rogue client waited for that, and then showed a true receipt.
 - One quota for all of a shard's testimonies would have let a rogue crowd out an honest witness's own. That was found by reading.
+
+## A fourth thing that a disk holds
+
+With its excuses narrowed, the simulator found two shards in 5,500 runs that stood still for good (seeds 880 and 1,004,426, as they then
+were), the second with no rogue. The leader had gone back to an old backup. A follower had founded its new stream, and then forgot that by
+going back too. It needed a snapshot, which it takes only from a founded stream or with the third's backing; and founding by agreement needed the snapshot.
+
+Taking the snapshot after a long wait would let a rogue pass on invented records. Instead a server that restarts keeps each fellow's testimony that its
+stream is founded at some hash, and is recovering until it has both (`founding.go`). A witness that gets its own back founds the stream again on
+reaching that hash. Only the newest is kept, so a crash loop takes no room. The wait remains if the witness had not founded the stream before it fell
+behind, and the server then logs why.

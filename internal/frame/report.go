@@ -153,14 +153,15 @@ func (f *AgeAsk) read(r *wire.Reader, _ *coder)    { f.Stream.Read(r) }
 type Age struct {
 	Stream        chain.Stream
 	Old, Released uint64
+	Roster        uint64 // the number of the shard's newest that the witness knows
 }
 
 func (*Age) kind() kind { return kindAge }
 func (f *Age) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(wire.AppendUint(f.Stream.Append(b), f.Old), f.Released)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(f.Stream.Append(b), f.Old), f.Released), f.Roster)
 }
 
 func (f *Age) read(r *wire.Reader, _ *coder) {
 	f.Stream.Read(r)
-	f.Old, f.Released = r.Uint(), r.Uint()
+	f.Old, f.Released, f.Roster = r.Uint(), r.Uint(), r.Uint()
 }

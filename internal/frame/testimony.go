@@ -28,12 +28,15 @@ type Testimony struct {
 	// Positions, they are of the digests of replies whose positions were never seen.
 	Positions []uint64
 	Prints    []Print
+	// Founds says that it is about no loss, but that the stream is founded beyond After.
+	// It then has one position.
+	Founds    bool
 	Signature keys.Signature
 }
 
 func (t *Testimony) appendBody(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(t.Stream.Append(b), t.Witness), t.After)
-	b = wire.AppendUint(b, t.Released)
+	b = wire.AppendBool(wire.AppendUint(b, t.Released), t.Founds)
 	before := t.After
 	b = wire.AppendList(b, t.Positions, func(position *uint64, b []byte) []byte {
 		b, before = wire.AppendUint(b, *position-before), *position
@@ -52,13 +55,14 @@ func (t *Testimony) Append(b []byte) []byte { return append(t.appendBody(b), t.S
 func (t *Testimony) Read(r *wire.Reader) {
 	t.Stream.Read(r)
 	t.Witness, t.After, t.Released = charter.ID(r.Uint32()), r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition)
+	t.Founds = r.Bool()
 	before := t.After
 	t.Positions = wire.ReadList(r, MaxTestified, func(position *uint64, r *wire.Reader) {
 		before += r.UintBelow(chain.MaxPosition - before)
 		*position = before
 	})
 	t.Prints = wire.ReadList(r, MaxTestified, func(p *Print, r *wire.Reader) { r.Fill(p[:]) })
-	if r.Fill(t.Signature[:]); len(t.Positions) > 0 && len(t.Positions) != len(t.Prints) {
+	if r.Fill(t.Signature[:]); len(t.Positions) > 0 && len(t.Positions) != len(t.Prints) || t.Founds && len(t.Positions) != 1 {
 		r.Fail("a testimony's positions and prints do not pair up")
 	}
 }
@@ -77,6 +81,8 @@ func (t *Testimony) check(c *chain.Checker) error {
 type TestimonyAsk struct {
 	Shard charter.Shard
 	Round uint64
+	// Found, unless zero, is an incarnation that the receiver is to testify is founded.
+	Found chain.Incarnation
 	// Spans say how far the sender has its own streams, as log or as the receiver's testimony.
 	Spans []Span
 	Known []uint64 // the first bytes of the digests of the testimonies that it keeps
@@ -91,7 +97,8 @@ type Span struct {
 func (*TestimonyAsk) kind() kind { return kindTestimonyAsk }
 
 func (f *TestimonyAsk) append(b []byte, _ *coder) []byte {
-	b = wire.AppendList(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Round), f.Spans, func(s *Span, b []byte) []byte {
+	b = append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Round), f.Found[:]...)
+	b = wire.AppendList(b, f.Spans, func(s *Span, b []byte) []byte {
 		return wire.AppendUint(append(b, s.Incarnation[:]...), s.Through)
 	})
 	return wire.AppendList(b, f.Known, func(id *uint64, b []byte) []byte { return wire.AppendUint(b, *id) })
@@ -99,6 +106,7 @@ func (f *TestimonyAsk) append(b []byte, _ *coder) []byte {
 
 func (f *TestimonyAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Round = readShard(r, c), r.Uint()
+	r.Fill(f.Found[:])
 	f.Spans = wire.ReadList(r, MaxSpans, func(s *Span, r *wire.Reader) {
 		r.Fill(s.Incarnation[:])
 		s.Through = r.UintBelow(chain.MaxPosition + 1)

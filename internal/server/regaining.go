@@ -13,8 +13,9 @@ import (
 // A lost disk takes three things with it, and each must be on two disks again before
 // the next may go: the shard's writes, what bears out this server's replies, and what
 // this server knew of its fellows'. A server cannot tell that its disk is an old one,
-// so at every start it gathers the other holders' testimonies, and audits its fellows
-// up to the present. Nothing waits for that but the end of "recovering" in its status.
+// so at every start it gathers the other holders' testimonies, audits its fellows
+// up to the present, and has them testify that they have founded its stream. Nothing
+// waits for that but the end of "recovering" in its status.
 
 // maxSources is how many of a shard's holders are asked, the latest first.
 const maxSources = charter.Seats + 16
@@ -31,7 +32,7 @@ type regaining struct {
 type source struct {
 	round       uint64
 	askAt, wait time.Duration
-	drained     bool
+	drained     bool // it has no more to give, for now
 }
 
 func (s *shard) recovering() bool { return s.seated && !s.caughtUp || !s.regained }
@@ -51,16 +52,23 @@ func (s *shard) regain(now time.Duration) {
 			s.sources[id] = new(source)
 		}
 		from, fellow := s.sources[id], seated && s.seated
-		if !from.drained && now >= from.askAt && (!fellow || s.n.reaches(id)) {
+		wanted := !from.drained || s.unfoundedBy(id)
+		if wanted && now >= from.askAt && (!fellow || s.n.reaches(id)) {
 			s.askForTestimony(id, from)
 		}
 		behind := fellow && !s.n.witness.Abreast(chain.Stream{Server: id, Incarnation: s.n.peer(id).incarnation, Shard: s.id})
-		present, former = present || seated && (!from.drained || behind), former || !from.drained
+		present, former = present || seated && (wanted || behind), former || wanted
 	}
 	if present || s.giveUpAt == 0 {
 		s.giveUpAt = now + s.n.charter().Limits().Patience
 	}
 	s.regained = !present && (!former || now >= s.giveUpAt)
+}
+
+// unfoundedBy reports whether a fellow has yet to testify that this stream is founded,
+// which it need not if the stream continues none.
+func (s *shard) unfoundedBy(id charter.ID) bool {
+	return s.seated && len(s.log.Openings) > 1 && slices.Contains(s.roster.Seats[:], id) && !s.n.witness.FoundedBy(id, s.id)
 }
 
 func (s *shard) askForTestimony(id charter.ID, from *source) {
@@ -74,6 +82,9 @@ func (s *shard) askForTestimony(id charter.ID, from *source) {
 		from.round = s.n.Host.Random() | 1
 	}
 	ask := s.n.witness.AskFor(id, s.id, logged)
+	if from.drained = false; s.unfoundedBy(id) {
+		ask.Found = s.n.incarnation
+	}
 	ask.Round, from.askAt = from.round, s.n.Host.Now()+s.backOff(&from.wait, 2*resendAfter)
 	s.n.send(transport.Peer{Member: id}, ask)
 }
@@ -92,10 +103,18 @@ func (n *Node) testified(id charter.ID, part *frame.TestimonyPart) {
 	from := s.sources[id]
 	if from.round = 0; part.Testimony == nil {
 		from.drained = true
-	} else if added, full := n.witness.Keep(part.Testimony); added {
+	} else if said := part.Testimony; said.Founds && !s.between(id, said) {
+		return
+	} else if added, full := n.witness.Keep(said); added {
 		from.wait = 0
 		s.askForTestimony(id, from)
 	} else { // one that another holder has brought meanwhile is no reason to hurry
 		from.drained = full
 	}
+}
+
+// between reports whether a testimony is another server's about this stream, or this server's
+// about that one. No other founding is taken, or an old one could displace the newest.
+func (s *shard) between(id charter.ID, said *frame.Testimony) bool {
+	return said.Witness == id && said.Stream == s.stream(s.n.incarnation) || said.Witness == s.n.signer.Member && said.Stream.Server == id
 }

@@ -124,8 +124,9 @@ func TestReplyIsBorneOutAfterItsTestimonyHasLeftTheDisk(t *testing.T) {
 	size := func(seat replica.Seat) (positions int) {
 		u.must(storage.Each(u.node(seat).Disk, storage.RowTestimony, func(_, row []byte) error {
 			var said frame.Testimony
-			said.Read(wire.NewReader(row))
-			positions += len(said.Positions)
+			if said.Read(wire.NewReader(row)); !said.Founds {
+				positions += len(said.Positions)
+			}
 			return nil
 		}))
 		return positions
@@ -155,4 +156,36 @@ func TestReleaseThatWasNeverLodgedOutlastsItsDisk(t *testing.T) {
 	if u.loseDisk(1, storage.NewMemory(), 3); !u.node(1).witness.BearsOut(receipt) {
 		t.Fatal("the witness has forgotten that the receipt comes too late")
 	}
+}
+
+// Seat 0 goes back to a position that seat 1 has released. Seat 1 then forgets that it
+// founded the new stream, and needs a snapshot of seat 0's with the third away.
+func TestWitnessThatWentBackFoundsAStreamAgain(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool { // seat 1 audits a write that it does not get
+		if p, ok := f.(*frame.Parcel); ok && to == u.seats[1] {
+			for i := range p.Items {
+				p.Items[i].Values = nil
+			}
+		}
+		_, challenge := f.(*frame.Evidence)
+		return challenge && to == u.seats[1]
+	}
+	u.put("another", truth)
+	first := u.backup(0)
+	u.readOften(40)
+	u.run(2 * shortRetention)
+	second := u.backup(1)
+	u.intercept = nil
+	u.loseDisk(0, first, 3)
+	u.await(2*patience, "seat 0 leads", func() bool { return u.view(1).Lead == 0 })
+	u.writeMuch()
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool { // all but its voucher
+		_, answer := f.(*frame.Evidence)
+		return (from == u.seats[2] || to == u.seats[2]) && (answer || !u.view(1).Waiting)
+	}
+	u.start(u.seats[1], second, 4)
+	u.await(patience, "seat 1 has the records", func() bool { return u.view(1).CaughtUp })
+	u.expectTruth()
 }

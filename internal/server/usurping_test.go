@@ -325,3 +325,24 @@ func TestLeaverCannotKeepItsSeatByStallingAnothersMove(t *testing.T) {
 	u.amend(changes...)
 	u.await(22*time.Minute, "its seat has moved", func() bool { return u.node(0).charter().Seats(0)[2] == spare })
 }
+
+// The leader stays and answers, so nothing else sends the client for news.
+func TestFormerWitnessCannotKeepAClientFromItsSuccessor(t *testing.T) {
+	u, spare := movingUnion(t)
+	rogue := u.seats[2]
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(rogue).Firm)), charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(rogue).Name})
+	u.run(10 * time.Second)
+	u.await(promised, "the seat has moved", func() bool { return u.node(0).charter().Seats(0)[2] == spare })
+	u.run(10 * time.Second)
+	u.startClient(99) // with the founding charter
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if r, ok := f.(*frame.Report); ok && to == rogue {
+			u.deliver(rogue, from, &frame.Verdicts{Salt: r.Salt, Verdicts: make([]frame.Verdict, len(r.Streams))})
+		}
+		return from == u.client && to == rogue
+	}
+	u.readOften(3)
+	if u.newest().Seats(0)[2] != spare {
+		t.Fatal("the client takes the word of a server that has left")
+	}
+}

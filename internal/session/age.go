@@ -118,6 +118,9 @@ func (s *Session) askAge(a *age, now time.Duration) {
 // aged acts on a witness's word.
 func (s *Session) aged(v *server, f *frame.Age) {
 	s.strikeReleased(v, f)
+	if f.Roster > s.charter().Roster(f.Stream.Shard).Number { // a former witness that goes on confirming would never say so
+		s.inquire(v)
+	}
 	a := s.ages[f.Stream]
 	if a == nil {
 		return

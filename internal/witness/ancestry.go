@@ -154,6 +154,9 @@ func (t *track) foundedAt(position uint64) bool {
 // anything, as after a return to an old backup. Once the replica has caught up, it
 // can be seen to hold nothing that this server's own does not.
 func (t *track) foundByAgreement() {
+	if t.parent != nil {
+		t.foundByTestimony()
+	}
 	if t.parent == nil || t.shard == nil || !t.certain() {
 		return
 	}

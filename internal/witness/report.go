@@ -63,7 +63,7 @@ func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 // Age says how much of a stream holds no fresh reply. A lie put there might soon be
 // released and beyond proof, so clients accept none.
 func (w *Witness) Age(stream chain.Stream) *frame.Age {
-	age := &frame.Age{Stream: stream, Old: chain.MaxPosition}
+	age := &frame.Age{Stream: stream, Old: chain.MaxPosition, Roster: w.Checker.Charter().Roster(stream.Shard).Number}
 	t := w.byName[stream]
 	if t == nil || t.shard == nil {
 		return age

@@ -37,6 +37,7 @@ type filed struct {
 	stream         chain.Stream
 	witness        charter.ID
 	after, through uint64
+	founds         bool // see founding.go
 	at             time.Duration
 }
 
@@ -64,7 +65,7 @@ func (d *filed) row() []byte {
 }
 
 func (w *Witness) indexOf(t *frame.Testimony) filed {
-	d := filed{id: idOf(t), stream: t.Stream, witness: t.Witness, after: t.After, through: t.Released, at: w.World.Now()}
+	d := filed{id: idOf(t), stream: t.Stream, witness: t.Witness, after: t.After, through: t.Released, founds: t.Founds, at: w.World.Now()}
 	if n := len(t.Positions); n > 0 {
 		d.through = t.Positions[n-1]
 	} else if len(t.Prints) > 0 {
@@ -118,9 +119,16 @@ func (w *Witness) alike(a, b *filed) bool {
 func (w *Witness) Keep(t *frame.Testimony) (added, full bool) {
 	d, list, alike := w.indexOf(t), w.testimonies.byShard[t.Stream.Shard], 0
 	for i := range list {
-		if list[i].id == d.id {
+		switch other := &list[i]; {
+		case other.id == d.id:
 			return false, false
-		} else if w.alike(&d, &list[i]) {
+		case !w.alike(&d, other):
+		case d.founds && other.founds: // only the server's newest stream matters
+			w.Disk.Delete(other.row())
+			w.Disk.Set(d.row(), t.Append(nil))
+			*other = d
+			return true, false
+		default:
 			alike++
 		}
 	}
@@ -144,7 +152,7 @@ func (w *Witness) sweepTestimonies(now time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(k.byShard)) {
 		spare := len(k.byShard[id]) - maxLasting
 		k.byShard[id] = slices.DeleteFunc(k.byShard[id], func(d filed) bool {
-			if now-d.at <= max(2*c.Limits().Retention, c.Limits().Grace) || d.unplaced() && spare <= 0 || !w.outlive(&d, &releases) {
+			if d.founds || now-d.at <= max(2*c.Limits().Retention, c.Limits().Grace) || d.unplaced() && spare <= 0 || !w.outlive(&d, &releases) {
 				return false
 			}
 			spare--
@@ -180,7 +188,7 @@ func (w *Witness) AskFor(from charter.ID, id charter.Shard, logged []frame.Span)
 	ask := &frame.TestimonyAsk{Shard: id, Spans: logged}
 	for _, d := range w.testimonies.byShard[id] {
 		ask.Known = append(ask.Known, d.id)
-		if d.witness != from || d.stream.Server != w.Signer.Member || d.unplaced() {
+		if d.witness != from || d.stream.Server != w.Signer.Member || d.unplaced() || d.founds {
 			continue
 		}
 		i := slices.IndexFunc(ask.Spans, func(s frame.Span) bool { return s.Incarnation == d.stream.Incarnation })
@@ -197,6 +205,13 @@ func (w *Witness) AskFor(from charter.ID, id charter.Shard, logged []frame.Span)
 
 // Testify returns a testimony that another holder of a shard lacks, or nil.
 func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimony {
+	sign := func(said *frame.Testimony) *frame.Testimony {
+		said.Signature = w.Signer.Sign(keys.ForTestimony, said.Digest())
+		return said
+	}
+	if said := w.byName[chain.Stream{Server: to, Incarnation: ask.Found, Shard: ask.Shard}].founding(); said != nil && ask.Found != (chain.Incarnation{}) {
+		return sign(said)
+	}
 	known, spans := map[uint64]bool{}, map[chain.Incarnation]uint64{}
 	for _, id := range ask.Known {
 		known[id] = true
@@ -211,15 +226,14 @@ func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimo
 		}
 		for _, said := range t.testimonies(spans[t.stream.Incarnation]) {
 			if said.Stream, said.Witness = t.stream, w.Signer.Member; !known[idOf(said)] {
-				said.Signature = w.Signer.Sign(keys.ForTestimony, said.Digest())
-				return said
+				return sign(said)
 			}
 		}
 	}
 	// Its own come first, since it stops asking once it has no room for one.
 	list := w.testimonies.byShard[ask.Shard]
 	for _, own := range [...]bool{true, false} {
-		if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] && (d.witness == to) == own }); i >= 0 {
+		if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] && (d.witness == to) == own && (own || !d.founds) }); i >= 0 {
 			return w.readTestimony(&list[i])
 		}
 	}

@@ -8,7 +8,7 @@
 // acknowledgements until it could bear out the replies that they let go (pledge.go).
 //
 // That is the usual way, and track.go has its state. The other files are for when a
-// server restarts (ancestry.go), loses its log (loss.go, bearout.go, testimony.go),
+// server restarts (ancestry.go, founding.go), loses its log (loss.go, bearout.go, testimony.go),
 // drags out an audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
 //
 // A [Docket] delivers and relays challenges and forms suspicion (challenge.go,

@@ -110,6 +110,8 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
 	case len(absent) == 1 && slices.ContainsFunc(r.honest(seats), func(m *member) bool { return r.doubtsOffer(m, shard) }):
 		return "a replica needs a snapshot from one that went back to an old disk, and the third is not there to back it"
+	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m != seats[absent[0]] && m.starves(shard) }):
+		return "a rogue's flood starves its own audit, so that it acknowledges nothing, and the third does not answer"
 	case r.seen.majorityLost[shard]:
 		return "a rogue wiped a second of its disks"
 	}
@@ -132,10 +134,16 @@ func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 	return slices.ContainsFunc([]*replica.Replica{a, b}, func(r *replica.Replica) bool { return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) })
 }
 
-// doubtsOffer reports whether a replica is offered a snapshot by a stream that no audit can found.
+// doubtsOffer reports whether a replica is offered a snapshot by a stream that no audit
+// can found, as both lost their disks with no recovery between.
 func (w *world) doubtsOffer(m *member, shard charter.Shard) bool {
 	offer := m.view(shard).Offer
-	return offer != nil && w.member(offer.From).lostDisk && m.witness.NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
+	return offer != nil && m.lostTogether(w.member(offer.From)) && m.witness.NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
+}
+
+// starves reports whether a rogue has yet to catch up, and floods those whose answers it needs for that.
+func (m *member) starves(shard charter.Shard) bool {
+	return m.acting && m.order.Name == "challenge-flood" && m.view(shard).BelowFloor
 }
 
 // barsHonest reports whether a replica refuses its vote to an honest one.

@@ -87,20 +87,17 @@ func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 		if !slices.ContainsFunc(ack.by.amnesia, func(s span) bool { return s.from <= ack.at && ack.at <= s.to }) {
 			return ""
 		}
-		if why = w.whyNotCopied(w.member(stream.Server), ack.by, stream.Shard); why == "" {
+		if !ack.by.lostTogether(w.member(stream.Server)) {
 			return ""
 		}
+		why = "the honest lost theirs too, with no recovery between"
 	}
 	return why
 }
 
-// whyNotCopied says why no copy is left of what bore out a server's replies, if that is
-// so, now that it and a follower have both lost their disks.
-func (w *world) whyNotCopied(server, follower *member, shard charter.Shard) string {
-	for _, a := range server.regaining {
-		if slices.ContainsFunc(follower.regaining, func(b span) bool { return a.from <= b.to && b.from <= a.to }) {
-			return "the honest lost theirs too, with no recovery between"
-		}
-	}
-	return ""
+// lostTogether reports whether either server lost its disk before the other had recovered from the same.
+func (m *member) lostTogether(other *member) bool {
+	return slices.ContainsFunc(m.regaining, func(a span) bool {
+		return slices.ContainsFunc(other.regaining, func(b span) bool { return a.from <= b.to && b.from <= a.to })
+	})
 }

@@ -27,6 +27,8 @@ func (r *reckoning) checkReceipts(owed []int) {
 				r.exceptions["receipt confirmed from one seat: the client knew the other's holder as exposed or evicted"] = true
 			case p.forsaken(r.member(residents[0])) && p.forsaken(r.member(residents[1])) && p.awaited():
 				r.exceptions["receipt unconfirmed: both witnesses are exposed or evicted, and its client waits for their successors"] = true
+			case overdue && r.forsakenSince(p, residents[0]) && r.forsakenSince(p, residents[1]):
+				r.exceptions["receipt unconfirmed: both witnesses were exposed or evicted, and their successors came too late"] = true
 			case server.standing() == charter.Evicted:
 				r.exceptions["receipt unconfirmed: its server was evicted first, which ends its audit"] = true
 			case owed[p.stream.Shard] > 0 && p.at > r.healedAt+stillFor: // a waiting shard refuses without end
@@ -48,6 +50,12 @@ func (r *reckoning) checkReceipts(owed []int) {
 // forsaken reports whether the receipt's client knows a server as exposed or evicted.
 func (p *receipt) forsaken(witness *member) bool {
 	return p.client.process.shuns(witness)
+}
+
+// forsakenSince is forsaken for anyone who has had a witness's seat since the receipt.
+func (w *world) forsakenSince(p *receipt, witness charter.ID) bool {
+	holders, _ := w.holdersSince(p, w.member(witness))
+	return slices.ContainsFunc(holders, p.forsaken)
 }
 
 func (p *process) shuns(m *member) bool {
