@@ -87,6 +87,18 @@ func (r *reckoning) checkProgress(owed []int) {
 	}
 }
 
+// checkRecovered demands that a server stops recovering, if all its shards are in honest hands.
+func (r *reckoning) checkRecovered(owed []int) {
+	troubled := func(shard charter.Shard) bool {
+		return !r.serves(owed, shard) || len(r.honest(r.seats(shard))) < charter.Seats
+	}
+	for _, m := range r.honest(r.servers) {
+		if !slices.ContainsFunc(r.charter.EverHeld(m.ID), troubled) && m.node.Status(0).Recovering > 0 {
+			r.lacks(progress, "%s is still recovering", m)
+		}
+	}
+}
+
 // mustWait says why the threat model lets a shard stand still, if it does.
 func (r *reckoning) mustWait(shard charter.Shard) string {
 	seats := r.seats(shard)
@@ -138,7 +150,7 @@ func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 // can found, as both lost their disks with no recovery between.
 func (w *world) doubtsOffer(m *member, shard charter.Shard) bool {
 	offer := m.view(shard).Offer
-	return offer != nil && m.lostTogether(w.member(offer.From)) && m.witness.NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
+	return offer != nil && m.lostTogether(w.member(offer.From)) && m.node.Witness().NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
 }
 
 // starves reports whether a rogue has yet to catch up, and floods those whose answers it needs for that.

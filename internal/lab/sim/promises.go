@@ -67,6 +67,7 @@ func (w *world) demand() {
 			logs: map[*member]map[charter.Shard]*storage.ShardLog{},
 		}
 		r.checkProgress(probes)
+		r.checkRecovered(probes)
 		r.checkCharters(probes)
 		r.checkRefills(probes)
 		r.checkTrust()

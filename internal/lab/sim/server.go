@@ -28,7 +28,7 @@ type machine struct {
 	regaining []span
 	crashes   int
 	slowUntil time.Duration
-	witness   *witness.Witness                   // of the running process, if it is honest
+	node      *server.Node                       // of the running process, if it is honest
 	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
 	onVouched map[charter.Shard]func()
 }
@@ -85,7 +85,7 @@ func startServer(p *process) {
 		return
 	}
 	p.docket = func() *witness.Docket { return d.node.Docket() }
-	p.witness = d.node.Witness()
+	p.machine.node = d.node
 	p.handle, p.pump, p.leave = d.core.Handle, d.drive, d.core.Leave
 	p.every(server.TickEvery, d.core.Tick)
 	d.drive()
