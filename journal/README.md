@@ -30,6 +30,7 @@ A figure is measured unless it is marked as arithmetic.
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
+- [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.
 
 **Checking and measuring**

@@ -33,6 +33,7 @@ seen, and for a revision of its own. A swap that loses also reads the key, so th
 
 Where the two cannot be equal, etcd has the advantage: its members speak without TLS, a lost swap is one operation for it and two
 for a gateway, and the union is charged for its eight gateways. `-leader-only` also spares etcd the forwarding from followers.
+The client keeps at most 2,048 calls under way on a connection, for both, and the others wait in line on its clock.
 Both are charged until three seconds after the last answer, which covers the audit.
 
 ## The generator's own cost
