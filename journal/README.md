@@ -43,4 +43,6 @@ A figure is measured unless it is marked as arithmetic.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [baseline.md](baseline.md): the figures that later versions are measured against.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
+- [beats.md](beats.md): reading all connections at once, and not as frames come.
+- [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.

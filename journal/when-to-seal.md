@@ -1,5 +1,7 @@
 # When to close a seal
 
+The gap that was chosen here has since become a beat, in which frames are also read ([beats.md](beats.md)).
+
 ## The problem
 
 A seal costs a signature and a sync, and a write, a wake-up and a verification for each of a dozen receivers, whatever
