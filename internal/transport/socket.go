@@ -29,6 +29,7 @@ type socket struct {
 	unread []byte
 	// A sweep hurries the socket, which then never waits. It shuts writers out meanwhile.
 	hurried, drained bool
+	until            time.Time // after which a hurried socket has nothing more to give
 
 	// TLS also writes from the reading goroutine: alerts and key updates.
 	mu      sync.Mutex
@@ -48,6 +49,9 @@ func newSocket(c net.Conn, stall time.Duration) *socket {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.hurried && time.Until(s.until) <= 0 {
+		return 0, errNothing
+	}
 	if s.in == nil {
 		if !s.behind && !s.hurried {
 			n, err := s.Conn.Read(p)

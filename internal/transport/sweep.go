@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 // Waking a thread for a frame costs more than most frames do, and an owner that
@@ -16,6 +19,9 @@ const (
 	maxSwept    = 256 << 10 // bytes from one connection in one sweep
 	maxLentEach = 4         // connections of one member
 	idleSweeps  = 16        // that find nothing, before a connection goes back
+	// timeEach is one firm's in a sweep. Bytes are no measure of it, as a peer can make
+	// TLS change keys fifteen times for each.
+	timeEach = 4 * time.Millisecond
 )
 
 var (
@@ -30,12 +36,15 @@ type sweeps struct {
 	mu   sync.Mutex
 	lent []*conn
 
-	round []*conn // the sweeper's own copy of lent
+	// These are the sweeper's own.
+	round []*conn         // a copy of lent
+	spent []time.Duration // in this sweep, by firm
 }
 
 // A loan is a connection's state while it is lent.
 type loan struct {
 	back  chan struct{}
+	firm  charter.Firm
 	idle  int
 	frame []byte // for its own goroutine to deliver
 	err   error  // or to end with
@@ -65,7 +74,7 @@ func (s *sweeps) admit(c *conn) bool {
 	if !s.open.Load() || same == maxLentEach || !wakeAt(c.socket.raw, maxSwept/4) {
 		return false
 	}
-	c.loan, s.lent = loan{back: make(chan struct{})}, append(s.lent, c)
+	c.loan, s.lent = loan{back: make(chan struct{}), firm: c.t.charter().Member(c.peer.Member).Firm}, append(s.lent, c)
 	return true
 }
 
@@ -79,7 +88,16 @@ func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func(
 	s.open.Store(true)
 	s.round = append(s.round[:0], s.lent...)
 	s.mu.Unlock()
-	done := slices.DeleteFunc(s.round, func(c *conn) bool { return c.sweep(take) })
+	s.spent = append(s.spent[:0], make([]time.Duration, t.cfg.Charter.Firms())...)
+	now := time.Now()
+	done := slices.DeleteFunc(s.round, func(c *conn) bool {
+		began, spent := now, &s.spent[c.loan.firm]
+		c.socket.until = began.Add(timeEach - *spent)
+		stays := c.sweep(take)
+		now = time.Now()
+		*spent += now.Sub(began)
+		return stays && *spent < timeEach
+	})
 	if deliver(); len(done) == 0 {
 		return
 	}
