@@ -16,6 +16,9 @@ func (s *State) beginLife() {
 // replaces any earlier one at that index. A value put at an index that has been
 // swept is never deleted unless a record names it.
 func (s *State) PutValue(index uint64, value []byte) {
+	if index <= s.high { // or else it cannot have been read
+		s.store.forgetValue(s.slot(index))
+	}
 	if err := s.claimSlots(index); err != nil {
 		// The log comes first. The fetch can start again, and will meet the error itself.
 		s.fetch.startOver()
@@ -23,7 +26,6 @@ func (s *State) PutValue(index uint64, value []byte) {
 		s.fetch.staged.save()
 	}
 	s.disk.Set(s.key(index), value)
-	s.store.forgetValue(s.slot(index))
 }
 
 // Offer caches the value just put at an index, if it replaces that of a key in use.
