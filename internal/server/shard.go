@@ -23,6 +23,7 @@ type shard struct {
 	log     *storage.ShardLog
 	state   keeper
 	fellows [2]fellow
+	keys    witness.RecentKeys
 
 	calls []frame.Call // requests that wait for the next seal
 
@@ -121,13 +122,15 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	n.activeAt = now
 	for i := range s.fellows {
 		f := &s.fellows[i]
-		f.feed(logged.Position, in, witness.Source{Current: current, Sender: f.spelling(in, from, now)}, outputs, now)
+		f.feed(logged.Position, in, witness.Source{Current: current, Sender: f.spelling(in, from, now), Keys: s.keys}, outputs, now)
 	}
+	s.keys.Note(in)
 	for i := range outputs {
 		out := &outputs[i]
 		if replica.KindOf(out.Entry) == replica.KindCheckpoint {
 			s.log.AppendCheckpoint(out.Entry, s.state.Ordinal(s.replica.View().RootIndex))
 			s.checkpointed(now)
+			s.keys.Forget()
 			continue
 		}
 		s.log.Append(out.Entry, nil)

@@ -2,9 +2,11 @@ package witness
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -24,21 +26,27 @@ const (
 	// A message from any incarnation: the incarnation and its position there.
 	formFarPointer
 	// Requests. The seat bits are their number, or 0 if that follows. A write is
-	// either spelt out, or a 0 and where to find it in an append to this witness.
+	// either spelt out, or a 0 and where to find it in an append to this witness. A read
+	// is spelt out, or is recentRead plus its key's slot, and then its client and nonce.
 	formRequests
 	// Any input, spelt out. A message is followed by its sender's signature.
 	formLiteral
 )
 
+// recentRead is above every operation, which is what a request begins with.
+const recentRead = 256 - recentSlots
+
 // maxLiteral bounds an input that is spelt out.
 const maxLiteral = 4 << 10
 
-// A Source says how the witness can come by a received message.
+// A Source says how the witness can come by the parts of an input.
 type Source struct {
-	// Current says that it was from its seat's current incarnation before the step.
+	// Current says that a message was from its seat's current incarnation before the step.
 	Current bool
 	// Sender is set if the witness is unlikely to have the message to point to.
 	Sender *evidence.Sender
+	// Keys are the stream's before the input, if they are known.
+	Keys RecentKeys
 }
 
 // A Feed gathers a stream's inputs for one witness.
@@ -96,7 +104,7 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 			f.run = wire.AppendCount(f.run, n)
 		}
 		for i := range in.Requests {
-			f.addRequest(&in.Requests[i], witness, outputs)
+			f.addRequest(&in.Requests[i], witness, from.Keys, outputs)
 		}
 	default:
 		begin(formLiteral, 0)
@@ -104,7 +112,11 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 	}
 }
 
-func (f *Feed) addRequest(q *replica.Request, witness replica.Seat, outputs []replica.Output) {
+func (f *Feed) addRequest(q *replica.Request, witness replica.Seat, keys RecentKeys, outputs []replica.Output) {
+	if slot := slotOf(q.Key); q.Op == replica.Get && bytes.Equal(keys.at(slot), q.Key) {
+		f.run = binary.BigEndian.AppendUint64(wire.AppendUint(append(f.run, recentRead+slot), q.Client), q.Nonce)
+		return
+	}
 	start := len(f.run)
 	if f.run = q.Append(f.run); q.Op == replica.Get {
 		return
@@ -131,6 +143,7 @@ type fed struct {
 	admitted bool          // the gate is known to admit it
 	input    replica.Input // as far as the feed spells it out
 	writes   []writePointer
+	reads    []keyPointer
 	sender   *evidence.Sender // of a message that is spelt out, until it is checked
 }
 
@@ -139,6 +152,9 @@ type writePointer struct {
 	request, entry int
 	position       uint64
 }
+
+// A keyPointer says that a read is of one of the [RecentKeys].
+type keyPointer struct{ request, slot byte }
 
 // parseRun appends a run's items to list, up to the first that is malformed or for
 // which there is no room, and returns their weight.
@@ -196,13 +212,20 @@ func (item *fed) readRequests(r *wire.Reader, n int) {
 	}
 	item.input = replica.Input{Kind: replica.KindRequests, Requests: make([]replica.Request, n)}
 	for i := range n {
-		if rest := r.Rest(); len(rest) == 0 || rest[0] != 0 {
-			item.input.Requests[i].Read(r)
-			continue
+		switch q, rest := &item.input.Requests[i], r.Rest(); {
+		case len(rest) > 0 && rest[0] == 0:
+			r.Byte()
+			item.writes = append(item.writes, writePointer{
+				request: i, position: item.position + 1 + r.UintBelow(1<<20), entry: int(r.UintBelow(replica.MaxRequests)),
+			})
+		case len(rest) > 0 && rest[0] >= recentRead:
+			var nonce [8]byte
+			item.reads = append(item.reads, keyPointer{request: byte(i), slot: r.Byte() - recentRead})
+			q.Op, q.Client = replica.Get, charter.ID(r.Uint32())
+			r.Fill(nonce[:])
+			q.Nonce = binary.BigEndian.Uint64(nonce[:])
+		default:
+			q.Read(r)
 		}
-		r.Byte()
-		item.writes = append(item.writes, writePointer{
-			request: i, position: item.position + 1 + r.UintBelow(1<<20), entry: int(r.UintBelow(replica.MaxRequests)),
-		})
 	}
 }

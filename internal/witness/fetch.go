@@ -249,6 +249,10 @@ func (t *track) adopt(replay *evidence.Replay) {
 			m, _ := replica.ParseMessage(slices.Clone(entry))
 			t.remember(t.head, m)
 		}
+		if t.shard != nil && replica.KindOf(entry) == replica.KindRequests {
+			in, _ := replica.ParseInput(entry) // it has been replayed
+			t.keys.Note(in)
+		}
 		t.push(entry)
 	}
 	t.replica, t.refused, t.stepped = nil, 0, s.End.Position

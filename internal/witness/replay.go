@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -19,7 +20,7 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 	t.occupy(backlog{ahead: weight})
 	for i := had; i < len(t.feed); i++ {
 		for _, q := range t.feed[i].input.Requests {
-			if q.Op != 0 { // or else it is a write that came in an append, and is expected already
+			if q.Key != nil { // or else it is a pointer, to something that was expected before
 				t.shard.state.Expect(q.Key, false)
 			}
 		}
@@ -115,6 +116,11 @@ func (t *track) resolve(item *fed) bool {
 			return false
 		}
 	}
+	for _, p := range item.reads {
+		if in.Requests[p.request].Key = slices.Clone(t.keys.at(p.slot)); len(in.Requests[p.request].Key) == 0 {
+			return false
+		}
+	}
 	if in.Kind == replica.KindEdition {
 		_, err := in.Edition.Terms(t.w.Checker.Charter(), t.stream.Shard)
 		return err == nil
@@ -181,6 +187,7 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 		return
 	}
 	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
+	t.keys.Note(in)
 	t.push(t.w.entry)
 	t.pushOutputs(outputs)
 	t.w.steps.Reuse()
@@ -205,6 +212,9 @@ func (t *track) remember(before chain.Head, m *replica.Message) {
 func (t *track) push(entry []byte) {
 	t.history.push(entry, wire.Sum(entry))
 	kind := replica.KindOf(entry)
+	if kind == replica.KindCheckpoint {
+		t.keys.Forget()
+	}
 	// An outside witness keeps them too, as it may yet take a seat.
 	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed {
 		t.prints = append(t.prints, print{t.head.Position, frame.PrintOf(t.head.Hash)})

@@ -34,6 +34,7 @@ type track struct {
 	confirmed claim
 	replica   *replica.Replica // as at head; nil if the feed cannot be followed from there
 	outputs   outputs
+	keys      RecentKeys
 	feed      []fed
 	heard     time.Duration // when the server last sent anything of this stream
 	ahead     time.Duration // since when head has been beyond confirmed
@@ -171,6 +172,7 @@ func (t *track) sleep() {
 	}
 	t.foresee()
 	t.held = nil
+	t.keys.Forget()
 	t.savePrints(t.confirmed.position)
 	t.history = history{head: chain.Head{Position: t.confirmed.position, Hash: t.confirmed.hash}}
 	t.replica, t.feed, t.outputs, t.prints, t.refused = nil, nil, outputs{}, nil, 0
