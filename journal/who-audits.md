@@ -34,6 +34,22 @@ Three choices keep the rest small. None was measured against its alternative.
   its framing.
 - A report spends 8 bytes on the digest of a stream's receipts, which is enough because the client salts it.
 
+## Keys that come again
+
+The ratio stayed near 6%, against an aim of 5%, and by arithmetic half of it was the keys of reads, sent to each of two witnesses. A witness
+has only a key's hash in its store, so there was nothing to point to. A table for each connection would fall out of step whenever one broke. Since
+887d0b6 each stream has a table of 64 keys that follows from its own entries since the last checkpoint, so a witness that starts from a full form has it too.
+Side by side, as in [cheaper-steps.md](cheaper-steps.md):
+
+| | `audit_ratio` before | after | µs an operation before | after |
+|---|---|---|---|---|
+| A pointer to each key, 60 keys a shard | 0.063 | 0.038 | 197, 199 | 201, 203 |
+| Keys in place, a cache line each (kept) | 0.063 | 0.038 | 197, 204 | 193, 193 |
+| The same, 800 keys a shard | 0.063 | 0.044 | 226, 232 | 234, 234 |
+
+The gain shrinks as shards grow, and is nil for evenly spread keys or those over 63 bytes. The intended 2 million keys a shard
+have not been tried: expect between 5 and 6% there.
+
 ## Wrong guesses in the first design
 
 Each was broken by a counterexample before any code existed.
