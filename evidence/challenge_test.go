@@ -257,3 +257,18 @@ func (h *history) openedAgain() *evidence.Segment {
 	l.Entries[last].Incarnation, l.Entries[last+1].Incarnation = h.stream().Incarnation, h.stream().Incarnation
 	return l.Full(start, last+2)
 }
+
+// Anyone may answer a challenge, and must not be able to keep the workers from the true answer.
+func TestOnlyTheChallengedStreamIsPrechecked(t *testing.T) {
+	h := newHistory(t, union, 0)
+	answer := &evidence.Answer{Segment: h.log.Full(h.start, h.end)}
+	for ch, want := range map[*evidence.Challenge]bool{h.audit(h.reply, h.start): true, h.audit(h.opening+1, h.end): false, h.sendWrite(): false} {
+		c := chain.NewChecker(union.Charter())
+		answer.Precheck(c, ch)
+		unchecked := c.NewBatch() // which gathers the signatures that c does not remember
+		answer.Segment.Precheck(unchecked.Checker())
+		if got := unchecked.Len() == 0; got != want {
+			t.Errorf("%+v: its signatures were checked: %v", ch.Audit, got)
+		}
+	}
+}

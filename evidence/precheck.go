@@ -5,10 +5,18 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
+// Precheck is [Segment.Precheck], if Settle will replay the answer's segment. Any other
+// server's may hold seconds of signatures, and is refused at a glance.
+func (a *Answer) Precheck(c *chain.Checker, ch *Challenge) {
+	if a.Segment != nil && ch.Audit != nil && a.Segment.End.Stream == ch.Audit.Target.Stream {
+		a.Segment.Precheck(c)
+	}
+}
+
 // Precheck checks a full form's signatures in batches, so that c remembers the good
 // ones and a replay takes half as long. It changes no verdict.
 func (s *Segment) Precheck(c *chain.Checker) {
-	if s == nil || s.Full == nil || (&Replay{Segment: s}).link(c) != nil {
+	if s.Full == nil || (&Replay{Segment: s}).link(c) != nil {
 		return
 	}
 	batch, senders := c.NewBatch(), s.Full.Senders

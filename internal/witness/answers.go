@@ -22,7 +22,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 	p.checking = append(p.checking, from.Member)
 	ch := p.challenge
 	d.World.Go(func() func() {
-		answer.Segment.Precheck(d.Checker)
+		answer.Precheck(d.Checker, ch)
 		outcome, err := answer.Settle(d.Checker, ch)
 		return func() {
 			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
