@@ -109,6 +109,8 @@ type Node struct {
 	steps       replica.Scratch
 	replies     uint64 // that succeeded
 
+	testifyPaidAt []time.Duration // by firm: when its share will have paid for its testimonies
+
 	pacing
 	resumeBy           time.Duration // 0 once that has passed
 	lastTick, choresAt time.Duration
@@ -130,6 +132,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
+		testifyPaidAt: make([]time.Duration, c.Firms()),
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())

@@ -89,9 +89,21 @@ func (s *shard) askForTestimony(id charter.ID, from *source) {
 	s.n.send(transport.Peer{Member: id}, ask)
 }
 
+// A request of twenty bytes can cost a millisecond. So a firm gets one part in testifyShare
+// of the server's time for them, which it may save up for testifySaved. Then it must ask again.
+const (
+	testifyShare = 8
+	testifySaved = 2 * time.Second
+)
+
 func (n *Node) testify(to transport.Peer, ask *frame.TestimonyAsk) {
-	if n.byShard[ask.Shard] != nil && slices.Contains(n.charter().Holders(ask.Shard), to.Member) && !n.docket.Shunned(to.Member) {
+	if n.byShard[ask.Shard] == nil || !slices.Contains(n.charter().Holders(ask.Shard), to.Member) || n.docket.Shunned(to.Member) {
+		return
+	}
+	began, paidAt := n.Host.Now(), &n.testifyPaidAt[n.charter().Member(to.Member).Firm]
+	if *paidAt <= began+testifySaved {
 		n.send(to, &frame.TestimonyPart{Shard: ask.Shard, Round: ask.Round, Testimony: n.witness.Testify(to.Member, ask)})
+		*paidAt = max(*paidAt, began) + testifyShare*(n.Host.Now()-began)
 	}
 }
 

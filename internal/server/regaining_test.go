@@ -8,6 +8,8 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -188,4 +190,36 @@ func TestWitnessThatWentBackFoundsAStreamAgain(t *testing.T) {
 	u.start(u.seats[1], second, 4)
 	u.await(patience, "seat 1 has the records", func() bool { return u.view(1).CaughtUp })
 	u.expectTruth()
+}
+
+// A labouring host finds that a millisecond has passed whenever it reads its clock.
+type labouring struct {
+	witness.Host
+	spent time.Duration
+}
+
+func (h *labouring) Now() time.Duration {
+	h.spent += time.Millisecond
+	return h.Host.Now() + h.spent
+}
+
+func TestAFloodOfRequestsForTestimonyGetsOnlyItsFirmsShare(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.do(session.Op{Kind: replica.Get, Key: []byte(theKey)})
+	n := u.node(1)
+	n.Host = &labouring{Host: n.Host}
+	answers := func(from charter.ID, asks int) int {
+		before := len(n.outbox.others)
+		for range asks {
+			n.testify(transport.Peer{Member: from}, &frame.TestimonyAsk{Round: 1})
+		}
+		return len(n.outbox.others) - before
+	}
+	if got := answers(u.seats[0], 10_000); got > 2000 || got < 1000 {
+		t.Errorf("it spent %d ms of about 11 s on one firm, where an eighth is due", got)
+	}
+	if got := answers(u.seats[2], 100); got != 100 {
+		t.Errorf("another firm got %d answers of 100", got)
+	}
 }
