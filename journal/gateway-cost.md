@@ -90,7 +90,8 @@ In the two middle columns every gateway had one processor. The first two count s
   the fewest wake-ups, but works only on one processor and stops the HTTP door and the collector too.
 - **Beats** ([`beat.go`](../client/beat.go)) get the same from the kernel, on any number of processors: sockets that are busy wake
   nobody, and are all read every 3 ms, callers' included ([`thrift.Paced`](../internal/thrift/paced_linux.go)). The seals of one
-  beat are verified as a batch. A reply now waits for the beat too, which added about 1.5 ms to the median.
+  beat are verified as a batch. A reply now waits for the beat too, which added about 1.5 ms to the median. At first a caller's word that it had
+  room for more waited as well: at 25,000 a second on one connection a tenth of the replies were held up by that. A reply that lacks room now ends the wait.
 - **Huge pages** under the heap gave 120 and 115 µs against 112 and 109, and longer tails. Not kept.
 
 The server of our own matters most on a crowded machine, and beats on a quiet one, where each wake-up has to rouse a core.

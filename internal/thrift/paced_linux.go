@@ -16,19 +16,21 @@ const (
 // Paced is [Conn] for a reader that gains nothing by hearing of bytes before the next
 // beat. next returns a channel that is closed then, which must be soon, or else nil.
 // Read does not wait for one while there is more to read, so it does not limit throughput.
+// Nor does it after a call of the connection's Hurry method.
 func Paced(c net.Conn, next func() <-chan struct{}) net.Conn {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return c
 	}
 	raw, _ := tcp.SyscallConn() // it fails only for a nil connection
-	return &paced{Conn: Conn(c), raw: raw, next: next}
+	return &paced{Conn: Conn(c), raw: raw, next: next, hurry: make(chan struct{}, 1)}
 }
 
 type paced struct {
 	net.Conn
 	raw     syscall.RawConn
 	next    func() <-chan struct{}
+	hurry   chan struct{}
 	drained bool // the last Read left nothing behind
 	hushed  bool
 }
@@ -37,11 +39,8 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	defer func() { p.drained = n < len(b) }()
 	for idle := 0; idle < idleBeats && len(b) > 0; idle++ {
 		beat := p.next()
-		if beat == nil {
+		if beat == nil || !p.await(beat) {
 			break
-		}
-		if p.hush(true); p.drained {
-			<-beat
 		}
 		if closed := p.raw.Control(func(fd uintptr) { n, err = ReadNow(fd, b) }); closed != nil {
 			return 0, closed
@@ -52,6 +51,27 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	}
 	p.hush(false)
 	return p.Conn.Read(b)
+}
+
+// await reports whether the reader is still content to go by beats.
+func (p *paced) await(beat <-chan struct{}) bool {
+	if p.hush(true); !p.drained {
+		return true
+	}
+	select {
+	case <-beat:
+		return true
+	case <-p.hurry:
+		return false
+	}
+}
+
+// Hurry says that the next bytes are wanted as soon as they come.
+func (p *paced) Hurry() {
+	select {
+	case p.hurry <- struct{}{}:
+	default:
+	}
 }
 
 // hush has the kernel wake nobody for a few bytes. It does so even if nobody is reading.

@@ -65,7 +65,7 @@ func (c *conn) read() error {
 		whole, err := c.act(f)
 		if c.out.Len() > maxUnsent {
 			err = errCalm // it asks for answers, and does not read them
-		} else if c.out.Len() > 0 || c.draining {
+		} else if c.out.Len() > 0 || len(c.unsent) > 0 || c.draining {
 			c.signal()
 		}
 		c.mu.Unlock()
@@ -101,9 +101,9 @@ func (c *conn) act(f http2.Frame) (whole *Call, err error) {
 		}
 	case *http2.WindowUpdateFrame:
 		if f.StreamID == 0 {
-			return nil, c.widen(&c.window, int64(f.Increment))
+			return nil, widen(&c.window, int64(f.Increment))
 		} else if call != nil {
-			return nil, c.widen(&call.window, int64(f.Increment))
+			return nil, widen(&call.window, int64(f.Increment))
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
@@ -119,12 +119,9 @@ func (c *conn) act(f http2.Frame) (whole *Call, err error) {
 	return nil, nil
 }
 
-func (c *conn) widen(window *int64, by int64) error {
+func widen(window *int64, by int64) error {
 	if *window += by; *window > maxWindow {
 		return errFlow
-	}
-	if len(c.unsent) > 0 {
-		c.signal()
 	}
 	return nil
 }
@@ -142,7 +139,7 @@ func (c *conn) settings(f *http2.SettingsFrame) error {
 	})
 	for _, call := range c.open {
 		if err == nil {
-			err = c.widen(&call.window, c.firstWindow-first)
+			err = widen(&call.window, c.firstWindow-first)
 		}
 	}
 	if err == nil {

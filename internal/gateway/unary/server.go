@@ -34,6 +34,10 @@ type Server struct {
 	MaxRequest, MaxCalls int
 }
 
+// A Hurrier is a connection that may put off reading. It is told when replies wait for
+// the caller to say that it has room.
+type Hurrier interface{ Hurry() }
+
 // Serve answers calls until ctx ends or the listener fails. Then it takes no more,
 // and gives those under way up to patience to finish.
 func (s *Server) Serve(ctx context.Context, l net.Listener, patience time.Duration) error {
