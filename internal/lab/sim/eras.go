@@ -63,7 +63,7 @@ func (w *world) eraOf(o *operation) (e era) {
 	for i, r := range ruptures {
 		before, after := o.Return < r.at, o.Call >= r.at
 		if r.waiver != 0 {
-			before, after = len(waivers) > 0 && slices.Max(waivers) < r.waiver, len(waivers) > 0 && slices.Min(waivers) >= r.waiver
+			before, after = before || len(waivers) > 0 && slices.Max(waivers) < r.waiver, len(waivers) > 0 && slices.Min(waivers) >= r.waiver
 		}
 		if after {
 			e |= 1 << i
