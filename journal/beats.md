@@ -55,6 +55,10 @@ Reading the TLS code showed a trap. A peer can make `Read` write, by a bad recor
 that is stuck because the same peer does not read. So a sweep takes the connection's write lock or leaves it alone, and
 fails such a write (`TestASweepNeverWaitsForAPeer`).
 
+We first bounded a sweep by the bytes of frames, and a review found that to be no bound. A peer may change its TLS key fifteen times for
+each byte. Eight frames of 10 KB, sent so, held one sweep for 4.8 s, and with it every seal. Since 52948ba a firm has 4 ms
+of each sweep, and the longest in the same trial took 4.3 ms (a busy machine; `TestASweepLeavesCostlyRecordsToTheirConnection` is a smaller one).
+
 Frames are decoded as if their signatures were good, and nothing is acted on until the batch is verified. A server that logged a forged write
 could be convicted, so the batch must agree with the verifier on every signature that a key holder can craft. R6's cofactored rule was chosen for
 that, and every case of `keys`' tests now runs both ways. A bad signature has all frames decoded again, singly, and keeps its sender out for 10 s.
