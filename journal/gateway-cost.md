@@ -91,10 +91,15 @@ In the two middle columns every gateway had one processor. The first two count s
 - **Beats** ([`beat.go`](../client/beat.go)) get the same from the kernel, on any number of processors: sockets that are busy wake
   nobody, and are all read every 3 ms, callers' included ([`thrift.Paced`](../internal/thrift/paced_linux.go)). The seals of one
   beat are verified as a batch. A reply now waits for the beat too, which added about 1.5 ms to the median. At first a caller's word that it had
-  room for more waited as well: at 25,000 a second on one connection a tenth of the replies were held up by that. A reply that lacks room now ends the wait.
+  room for more waited as well: at 25,000 a second on one connection a tenth of the replies were held up by that. A reply that lacks room now ends the wait
+  (b6f9d2c); the machine was too busy to show what that gains.
 - **Huge pages** under the heap gave 120 and 115 µs against 112 and 109, and longer tails. Not kept.
 
 The server of our own matters most on a crowded machine, and beats on a quiet one, where each wake-up has to rouse a core.
+
+With real servers, `compare -systems ledgerwatch -rate 30000 -procs 4 -keys 20000` on 16 busy cores gave the gateways 105 and 140 µs
+at the start, and 60 and 76 at 25bba9b, each in turn with the other. Taking a second processor sooner, at 70% and not 85%, cost 2 to 3 µs at 12,500 a
+second, and the machine's noise hid whatever it did for the tail. It was not kept.
 
 ### A Txn that loses
 
