@@ -141,15 +141,40 @@ A review found each of these changes to follow a real limit, but three excuses w
 - Any skipped voucher passed for one that a proof had waived. With a plant that always skips one, 150 seeds showed no lost
   write: nine were excused, and four runs broke only progress. The server must now be exposed, and ten break P1.
 - A risky waiver excused its shard's whole run, and even a search that timed out. Now the history up to it must be
-  linearizable, with no rebuild, differing root or forbidden answer. What follows it is still not checked on that shard.
+  linearizable, with no rebuild, differing root or forbidden answer.
 - A revoked client could hold a false admission of loss unnoticed. Now only its suspicions are passed over.
 
-With those narrowed, 400 seeds from 1, and 600 each from 1,000,000 and 1,003,000, broke no promise. Two things stay wide. The
-wait for a floor does not check that the absent server alone holds it, nor, if a second rogue lost its disk, that any floor
-is unmet; that could hide a stall, though not a wrong answer. And an evicted server's own files are searched only for proofs.
+With those narrowed, 400 seeds from 1, and 600 each from 1,000,000 and 1,003,000, broke no promise.
 
 Six plants in the new code were each noticed by seed 1,000,135. Two were not, in 538 and 615 seeds, and are not kept:
 the leaver that quits, and certifying without the mark. The model finds both, and the first has a test of its own.
+
+## Narrowing what was left
+
+| The excuse | What it now takes |
+|---|---|
+| A shard waits for a floor that only an absent server holds | The absent server's log reaches a floor that neither other's does. A rogue's replica is read off its disk, and so is a voucher that it lacks. |
+| A risky waiver may lose writes | The answers given under each waiver are linearizable among themselves, with earlier writes of unknown outcome (`eras.go`). No forbidden answer is excused. Differing roots and rebuilds after it still are. |
+| An evicted server's files | None. It is checked like any honest member while it runs, and for false admissions whenever it ends. |
+| A receipt is confirmed from one seat | One witness did confirm it, and its client knows the other as shunned. A verdict from one that it shuns does not count. |
+| A receipt's retention ended | A witness told its client that it was released, or `grace` ended. |
+| An honest server stays suspected, as the follower lost its disk too | Neither had recovered before the other's loss. |
+
+A new demand is that no server stays *recovering* whose shards are in honest hands.
+
+That brought out two faults in [testimonies](testimony.md), which were new; two shards that stood still for good, of the same cause;
+and a [former witness](abusing-moves.md#a-second-attempt) that kept a client from its successor. All are mended. Five cases that the wide
+excuses had covered, or no seed had met, are limits, and are now counted under their own names:
+
+- Both of a receipt's witnesses are shunned, and its client still waits for their successors; or those came after `grace`.
+- A rogue held one seat, and did not confirm, until it was too late.
+- A rogue with an empty disk floods the leader with challenges, so that its own audit starves and it acknowledges nothing, and the third is shunned.
+- A replica needs a snapshot that nobody can back, after it and the leader lost their disks with no recovery between.
+
+The first check of eras failed three seeds wrongly: an earlier conditional write could not be placed, as no later answer showed the revision that it expected.
+
+Just before dfd4934, on a busy 32-core AMD EPYC virtual machine, 1,000 seeds from 1 and 2,000 from 1,003,000 broke no promise. An honest server stayed
+suspected in 9 of the 2,000, each time with a rogue or an evicted server as the follower that had acknowledged.
 
 ## Planted bugs
 
