@@ -25,7 +25,7 @@ var plants = []plant{
 	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
 	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
-	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", ""},
+	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", "make([]held, len(f.Items))\nfor i := range receipts {\nreceipts[i] = held{point: i, position: f.Seal.Points[i].Position}\n}"},
 	{"verifier-accepts-unsigned-tail", noFraming, "evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"},
 	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
 	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
