@@ -22,6 +22,7 @@ A figure is measured unless it is marked as arithmetic.
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
 - [one-log.md](one-log.md): Pebble's log as the only one, since replaced by
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
+- [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes.
 - [placement.md](placement.md): which servers hold a shard.
 - [scatter.md](scatter.md): few peers against many.
 - [amendments.md](amendments.md): changing members, keys and homes without a master.

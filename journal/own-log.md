@@ -86,6 +86,7 @@ while it waits. It is off unless reads have lately been slow.
 **That misses the target of half the in-memory throughput**: it is 40% of the empty store's at best, though over half of the same
 data's in memory. The bottleneck is the trie. All three replicas look up every key, for about one read of the device an operation,
 and finding a node in the index costs as much processor time as reading it. A cache of decoded pages is the next thing to try.
+[beyond-memory.md](beyond-memory.md) says what we did instead.
 
 Resident memory was 400 MiB when empty and 460 to 680 MiB when full, with 97 MB of live heap at 2.7 million keys. After `kill -9`, with nothing cached, a
 server was serving in 0.8 to 1.5 s (twelve restarts). An idle server with 25 shards held 41 MiB, used 0.6% of a core and wrote nothing in a minute.
