@@ -16,12 +16,12 @@ The machines differ in speed by up to a half, and the slowest sets the figure, s
 |---|---|---|---|---|---|---|
 | 1 | about 3032dc3, and c638868 for all keys | 5.0 million | 128, and 256 | 125,700 | 66,700 | up to 900 |
 | 2 | 14c34ff | 13.4 million | 320 | 160,300 | 77,700 (48%) | 700, **rising to 970** |
-| 3 | e9d41bc, without cgo | 13.4 million | 384 | 145,500 | 75,700 (52%) | 780 to 836 from 2 GB on |
+| 3 | e9d41bc, without cgo | 13.4 million | 384 | 145,500 | 75,700 (52%) | 780 to 836 from 3 GB on |
 
 - **The serving goroutine waited for every read.** It named its keys ahead, but stood still while 32 goroutines read them all. Now up to
   four read beside it, each asking the kernel for eight rows before it waits for one, and it waits only for the key that it has come to
   (922ee7c). They cannot see the newest writes, and need not: `expect.go` says why.
-- **The collector read the device as much as lookups did**, which we had not guessed. It copied survivors in order of keys, a random read each
+- **The collector cost nearly as much as reading ahead did**, which we had not guessed. It copied survivors in order of keys, a random read each
   once their file had left the kernel's cache. It now takes one file at a time and reads it through first (8a1f8b4). With that and twice the
   cache, keys were stored at 28,000 a second around the three-millionth, against 15,000 around the four-millionth before.
 - **Records are cached apart from nodes** (5e63460). A hot key costs 128 bytes and not a leaf, and branches outlast leaves in what is left.
@@ -32,7 +32,7 @@ The machines differ in speed by up to a half, and the slowest sets the figure, s
 
 What is left, at 70,000 a second: 26,000 to 31,000 reads of the device a second for each server, and about 20 µs of processor time for each, of which
 half is to start it and a third to find it in the index. A cache of the index's pages would save that third; not built, since it is not on
-the serving goroutine. That goroutine is busy for about two thirds of the time, and waits for much of the rest.
+the serving goroutine. That goroutine is busy for about two thirds of the time. We did not measure how much of the rest it waits for reads.
 
 **A server that must catch up under heavy load does not fit in 1 GiB.** In set 1 we restarted all four in turn at about 20,000 writes a second. One
 was killed for lack of memory, and after its next start held 456 MB of frames. c36213e bounds the large frames that wait; we have not tried it again.
