@@ -114,8 +114,9 @@ type Node struct {
 	pacing
 	resumeBy           time.Duration // 0 once that has passed
 	lastTick, choresAt time.Duration
-	wrote              bool // something other than frames awaits a Seal
-	overdue            bool // and has done since before the last Tick
+	turnsTo            time.Duration // the shards have had their turns up to then
+	wrote              bool          // something other than frames awaits a Seal
+	overdue            bool          // and has done since before the last Tick
 	err                error
 }
 
@@ -243,14 +244,17 @@ func (n *Node) Tick() {
 		s.regain(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
+		if s.id.HadTurn(time.Second, n.turnsTo, now) {
+			s.truncate(now)
+		}
 	}
+	n.turnsTo = now
 	n.learn(now)
 	n.witness.Tick()
 	n.docket.Tick()
 	if now >= n.choresAt {
 		n.choresAt, n.wrote = now+time.Second, true
 		for _, s := range n.shards {
-			s.truncate(now)
 			s.planMove(now)
 			s.compareWithFellows(now)
 			s.warnOfDisplaced(now)

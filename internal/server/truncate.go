@@ -113,7 +113,7 @@ func (s *shard) held(i int, position uint64) bool {
 // that are overdue.
 func (s *shard) truncate(now time.Duration) {
 	retention := s.n.charter().Limits().Retention
-	if s.log.Refers() && now-s.closed[len(s.closed)-1] > retention/4 {
+	if s.log.Refers() && s.id.HadTurn(retention/4, s.closed[len(s.closed)-1], now) {
 		s.prompt(replica.Checkpoint, 0) // or a quiet shard would never be released
 	}
 	s.sweep(now)

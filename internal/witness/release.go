@@ -52,7 +52,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 			t.audited[i].position = max(t.released, min(t.audited[i].position, t.kept))
 		}
 	}
-	if position > last.position && now-last.at >= limits.Retention/releaseSteps {
+	if position > last.position && t.stream.Shard.HadTurn(limits.Retention/releaseSteps, last.at, now) {
 		t.audited = append(t.audited, auditedAt{position, now})
 	}
 	before := t.released
