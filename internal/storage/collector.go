@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,14 +14,16 @@ import (
 )
 
 const (
-	// A census waits for collectEvery, and for censusShare times as long as the last
-	// one took, which bounds its share of a core however large the index is.
+	// A census waits for about collectEvery, and for censusShare times as long as the last
+	// one took, which bounds its share of a core however large the index is. The wait
+	// varies, or servers that started together would all copy at once.
 	collectEvery = 10 * time.Second
 	censusShare  = 50
 
 	// A step visits this many pages or moves this many bytes. Then layers get their turn.
+	// A sync of the log may have to wait for all those bytes.
 	stepPages = 1024
-	stepBytes = 4 << 20
+	stepBytes = 1 << 20
 	// roundFiles is how many files' worth of survivors may be copied before any
 	// space is freed.
 	roundFiles = 16
@@ -71,7 +74,7 @@ func (c *collector) collect() error {
 	if err != nil {
 		return err
 	}
-	c.notBefore = time.Now().Add(max(collectEvery, censusShare*time.Since(start)))
+	c.notBefore = time.Now().Add(max(collectEvery/2+rand.N(collectEvery), censusShare*time.Since(start)))
 
 	sizes := d.files.sizes()
 	for number := range holdings {
