@@ -114,9 +114,8 @@ type Node struct {
 	pacing
 	resumeBy           time.Duration // 0 once that has passed
 	lastTick, choresAt time.Duration
-	turnsTo            time.Duration // the shards have had their turns up to then
-	wrote              bool          // something other than frames awaits a Seal
-	overdue            bool          // and has done since before the last Tick
+	wrote              bool // something other than frames awaits a Seal
+	overdue            bool // and has done since before the last Tick
 	err                error
 }
 
@@ -244,11 +243,10 @@ func (n *Node) Tick() {
 		s.regain(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
-		if s.id.HadTurn(time.Second, n.turnsTo, now) {
+		if s.id.HadTurn(time.Second, n.lastTick, now) {
 			s.truncate(now)
 		}
 	}
-	n.turnsTo = now
 	n.learn(now)
 	n.witness.Tick()
 	n.docket.Tick()
