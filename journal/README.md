@@ -47,3 +47,4 @@ A figure is measured unless it is marked as arithmetic.
 - [beats.md](beats.md): reading all connections at once, and not as frames come.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
+- [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
