@@ -9,16 +9,16 @@ func TestEachShardHasOneTurnAPeriodAndFewShareIt(t *testing.T) {
 	const shards, steps = 1000, 20
 	for _, start := range []time.Duration{0, -time.Second / 2, time.Hour + 1} {
 		var turns [shards]int
-		for i := range time.Duration(steps) {
+		for at := start; at < start+time.Second; at += time.Second / steps {
 			sharing := 0
 			for s := range Shard(shards) {
-				if s.HadTurn(time.Second, start+i*time.Second/steps, start+(i+1)*time.Second/steps) {
+				if s.HadTurn(time.Second, at, at+time.Second/steps) {
 					turns[s]++
 					sharing++
 				}
 			}
 			if sharing > shards/steps*11/10 {
-				t.Errorf("from %v, %d shards had their turn in step %d", start, sharing, i)
+				t.Errorf("%d shards had their turn in the step after %v", sharing, at)
 			}
 		}
 		for s, n := range turns {
