@@ -20,6 +20,8 @@ const (
 	// somewhat too large is refused in our words and not in gRPC's.
 	maxMessage = 8 * replica.MaxValue
 	maxStreams = 4096 // calls under way on one connection
+	// maxHeld is the bytes of unfinished requests and unread replies on one connection.
+	maxHeld = 512 * replica.MaxValue
 )
 
 // An rpc is a call of the part of etcd's KV service that concerns one key at a time.
@@ -36,7 +38,7 @@ func (g *Gateway) etcdServer() *unary.Server {
 			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
 			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
 		},
-		Unknown: unknownMethod, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams,
+		Unknown: unknownMethod, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams, MaxHeld: maxHeld,
 	}
 	if g.cfg.TLS != nil {
 		s.Credentials = credentials.NewTLS(g.cfg.TLS)

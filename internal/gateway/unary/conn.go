@@ -40,6 +40,7 @@ type conn struct {
 	open     map[uint32]*Call // the streams that are still owed a reply
 	last     uint32           // the newest stream that was considered
 	handling int              // calls that handlers have had and the writer has not, though their callers may be gone
+	held     int              // the sum of the open calls'
 	draining bool             // no new stream is served
 	ended    bool             // nor any old one
 	writer
@@ -119,4 +120,15 @@ func (c *conn) hangUp(why error) {
 func (c *conn) forget(call *Call) {
 	delete(c.open, call.id)
 	call.gone.Store(true)
+	c.hold(call, 0)
+	call.reply, call.unsent = nil, nil
+}
+
+// hold sets the bytes that a call counts for, and reports whether they fit.
+func (c *conn) hold(call *Call, bytes int) bool {
+	if c.held-call.held+bytes > c.MaxHeld {
+		return false
+	}
+	c.held, call.held = c.held-call.held+bytes, bytes
+	return true
 }

@@ -7,11 +7,14 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
@@ -130,6 +133,51 @@ func TestACallerThatNeverReadsIsCutOff(t *testing.T) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("it was never cut off")
 	}
+}
+
+func TestAConnectionHoldsOnlySoManyBytes(t *testing.T) {
+	s := newFixture()
+	s.MaxHeld = 4 * frameSize
+	near, far := net.Pipe()
+	defer near.Close()
+	near.SetDeadline(time.Now().Add(patience))
+	go s.serve(t.Context(), far, patience)
+	c := caller{http2.NewFramer(near, near)}
+	c.ReadMetaHeaders = hpack.NewDecoder(tableSize, nil)
+	await[*http2.WindowUpdateFrame](t, c)
+	io.WriteString(near, http2.ClientPreface)
+	c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	ends := func(id uint32, code codes.Code) {
+		t.Helper()
+		h := await[*http2.MetaHeadersFrame](t, c)
+		for !h.StreamEnded() {
+			h = await[*http2.MetaHeadersFrame](t, c)
+		}
+		if want := (hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(code))}); h.StreamID != id || !slices.Contains(h.Fields, want) {
+			t.Fatalf("stream %d ended with %v, want %d with %v", h.StreamID, h.Fields, id, code)
+		}
+	}
+	answer := func(id uint32) {
+		c.call(id, "Hold", nil)
+		(<-s.held).End(wrapperspb.Bytes(make([]byte, 3*frameSize)), nil)
+	}
+
+	for id := uint32(1); id <= 9; id += 2 {
+		c.open(id, "Echo")
+		c.WriteData(id, false, framed(make([]byte, frameSize))[:frameSize])
+	}
+	ends(9, codes.Unavailable)
+	for id := uint32(1); id <= 7; id += 2 {
+		c.WriteRSTStream(id, http2.ErrCodeCancel)
+	}
+	answer(11)
+	answer(13)
+	ends(13, codes.Unknown)
+	c.WriteWindowUpdate(0, 1<<20)
+	c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20})
+	ends(11, codes.OK)
+	answer(15)
+	ends(15, codes.OK)
 }
 
 func TestAReplyWaitsForRoom(t *testing.T) {

@@ -208,6 +208,8 @@ func parseTimeout(text string) (timeout time.Duration, ok bool) {
 
 var errNotOne = status.Error(codes.Internal, "the call does not hold exactly one request: send one whole message")
 
+var errCrowded = status.Error(codes.Unavailable, "the connection holds too many unfinished requests or unread replies: make fewer calls at once")
+
 // data takes in part of a request, which grows only as its bytes come.
 func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 	if call.heardOut {
@@ -231,8 +233,11 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 		c.fail(call, errNotOne)
 	case call.heardOut:
 		call.Request = body[prefixSize:]
+		c.hold(call, 0)
 		c.handling++
 		return call, nil
+	case !c.hold(call, len(body)):
+		c.fail(call, errCrowded)
 	}
 	return nil, nil
 }

@@ -32,6 +32,9 @@ type Server struct {
 	Handshake time.Duration
 	// MaxRequest bounds a request's bytes, and MaxCalls those under way on a connection.
 	MaxRequest, MaxCalls int
+	// MaxHeld bounds a connection's bytes of unfinished requests and of large unsent replies.
+	// The call that would exceed it fails.
+	MaxHeld int
 }
 
 // A Hurrier is a connection that may put off reading. It is told when replies wait for

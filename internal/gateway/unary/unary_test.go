@@ -50,7 +50,7 @@ func newFixture() *fixture {
 			"/t/Hold": func(c *Call) { f.held <- c },
 		},
 		Unknown:   func(path string) error { return status.Error(codes.Unimplemented, path) },
-		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls,
+		Handshake: patience, MaxRequest: maxRequest, MaxCalls: maxCalls, MaxHeld: maxCalls * maxRequest,
 	}
 	return f
 }
