@@ -142,7 +142,8 @@ func TestEveryAuditHasAnAnswer(t *testing.T) {
 			if from >= target {
 				continue
 			}
-			if v, err := settle(h.audit(target, from), &evidence.Answer{Segment: h.log.Full(first, end)}); err != nil || v.Open || v.Guilt != nil {
+			ch, answer := h.audit(target, from), &evidence.Answer{Segment: h.log.Full(first, end)}
+			if v, err := settle(ch, answer); err != nil || v.Open || v.Guilt != nil || answer.Strays(ch) {
 				t.Errorf("from %d to %d: %+v, %v", from, target, v, err)
 			}
 		}
@@ -234,6 +235,9 @@ func TestAnswers(t *testing.T) {
 		if err != nil && !strings.Contains(err.Error(), test.want) ||
 			err == nil && (!strings.HasPrefix(v.Text, test.want) || v.Open != (test.want == "OPEN") || (v.Guilt != nil) != (test.want == "GUILTY") || v.Server != accused) {
 			t.Errorf("%s: %+v, %v; want %q", name, v, err, test.want)
+		}
+		if strays := test.answer.Strays(test.ch); strays && err == nil || !strays && test.want == "not the one" {
+			t.Errorf("%s: it strays: %t", name, strays)
 		}
 	}
 

@@ -1,9 +1,24 @@
 package evidence
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/replica"
 )
+
+// Strays reports whether the answer's positions alone show that its segment neither
+// meets the challenge nor contradicts its target. Settle would replay it before saying
+// so, in case it deviates.
+func (a *Answer) Strays(ch *Challenge) bool {
+	s, demand := a.Segment, ch.Audit
+	if s == nil || demand == nil {
+		return false
+	}
+	opens := func(entry []byte) bool { return replica.KindOf(entry) == replica.KindOpen }
+	return s.End.Position <= demand.From || s.First() > demand.Target.Position ||
+		s.First() > demand.From && s.End.Position < demand.Target.Position && !slices.ContainsFunc(s.Entries, opens)
+}
 
 // Precheck is [Segment.Precheck], if Settle will replay the answer's segment. Any other
 // server's may hold seconds of signatures, and is refused at a glance.

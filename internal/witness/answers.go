@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -12,6 +14,15 @@ import (
 
 // What a docket makes of the answers to its challenges.
 
+// A false answer can take seconds to replay. So a sender gets one part in wasteShare of a
+// worker's time for those, and may run up wasteOwed. Then its segments are ignored for a while.
+const (
+	wasteShare = 16
+	wasteOwed  = 8 * time.Second
+)
+
+var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
+
 // answered checks an answer. That replays a segment, so it is done aside, and for
 // one answer from each sender at a time, so that false ones crowd out no true one.
 func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
@@ -19,11 +30,18 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 	if p == nil || slices.Contains(p.checking, from.Member) {
 		return
 	}
+	if answer.Segment != nil && d.wastePaidAt[from.Member] > d.World.Now()+wasteOwed {
+		return
+	}
 	p.checking = append(p.checking, from.Member)
 	ch := p.challenge
 	d.World.Go(func() func() {
-		answer.Precheck(d.Checker, ch)
-		outcome, err := answer.Settle(d.Checker, ch)
+		began, outcome, err := d.World.Now(), evidence.Outcome{}, errStray
+		if !answer.Strays(ch) {
+			answer.Precheck(d.Checker, ch)
+			outcome, err = answer.Settle(d.Checker, ch)
+		}
+		took := d.World.Now() - began
 		return func() {
 			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
 			if err != nil {
@@ -31,6 +49,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 					d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
 				}
 				p.misanswered = true
+				d.wastePaidAt[from.Member] = max(d.wastePaidAt[from.Member], began) + wasteShare*took
 				d.Inquire(from) // it may rest on amendments or moves that this member lacks
 			} else if d.cases[p.id] == p {
 				d.settle(p, answer, outcome)

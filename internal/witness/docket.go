@@ -58,6 +58,8 @@ type Docket struct {
 	cases    map[wire.Hash]*pending
 	cleared  []clearance // the last few challenges that were answered late
 	lastTick time.Duration
+	// wastePaidAt is when each sender will have made up for its false answers: see answers.go.
+	wastePaidAt map[charter.ID]time.Duration
 	gossiping
 	news
 }
@@ -101,7 +103,7 @@ func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
 func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
 	d := &Docket{
 		DocketConfig: cfg, patience: cfg.Checker.Charter().Limits().Patience,
-		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{},
+		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{}, wastePaidAt: map[charter.ID]time.Duration{},
 	}
 	for _, file := range d.loadNews(files) {
 		item, err := evidence.Decode(d.Signer.Union, file)

@@ -35,7 +35,7 @@ import (
 
 // A Host is time, chance and spare processors.
 type Host interface {
-	// Now is a monotonic clock, above zero.
+	// Now is a monotonic clock, above zero. Jobs may read it too.
 	Now() time.Duration
 	// Random returns bits that nobody else can predict.
 	Random() uint64
