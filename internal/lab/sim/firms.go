@@ -38,7 +38,7 @@ func (w *world) amend(changes ...charter.Change) (signed bool) {
 		return false
 	}
 	all, _ := w.checker.Charter().Amend(amendment) // it has the same amendments
-	w.charter = next
+	w.adopt(next)
 	w.checker.Learn(all)
 	for _, ch := range changes {
 		w.logf("amendment %d: %s %s %v %v", next.Version(), ch.Kind, ch.Name, ch.Seats, ch.Rules)

@@ -45,10 +45,21 @@ func (w *world) learn(p *process) {
 			if first.next != move.Next() {
 				w.breach(oneRoster, "%s has shard %d on %v, and %s had it on %v", p.member, shard, move.Next(), first.by, first.next)
 			} else if first.by != p.member || !slices.Contains(stayers[:], p.ID) {
-				w.charter, _ = w.charter.Moved(move) // an honest member has checked it
+				next, _ := w.charter.Moved(move) // an honest member has checked it
+				w.adopt(next)
 			}
 		}
 	}
+}
+
+// adopt makes a charter the union's, and notes who sat until then.
+func (w *world) adopt(next *charter.Charter) {
+	for shard := range charter.Shard(w.shards) {
+		for _, id := range w.charter.Roster(shard).Seats {
+			w.seen.satUntil[seat{id, shard}] = w.now
+		}
+	}
+	w.charter = next
 }
 
 // vacating reports whether a replica is the first seen to have committed a move.

@@ -120,7 +120,7 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 		return "a restarted replica needs the voucher of a server that does not answer (R14)"
 	case len(absent) == 1 && r.holdsFloorAlone(seats[absent[0]], shard):
 		return "a replica lost its disk, and only a server that is shunned or does not answer holds its floor (R14)"
-	case len(absent) == 1 && slices.ContainsFunc(r.honest(seats), func(m *member) bool { return r.doubtsOffer(m, shard) }):
+	case len(absent) == 1 && slices.ContainsFunc(r.honest(seats), func(m *member) bool { return r.doubtsOffer(m, shard, seats[absent[0]]) }):
 		return "a replica needs a snapshot from one that went back to an old disk, and the third is not there to back it"
 	case len(absent) == 1 && slices.ContainsFunc(seats, func(m *member) bool { return m != seats[absent[0]] && m.starves(shard) }):
 		return "a rogue's flood starves its own audit, so that it acknowledges nothing, and the third does not answer"
@@ -147,15 +147,16 @@ func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 }
 
 // doubtsOffer reports whether a replica is offered a snapshot by a stream that no audit
-// can found, as both lost their disks with no recovery between.
-func (w *world) doubtsOffer(m *member, shard charter.Shard) bool {
+// can found, as both lost their disks with no recovery between, and the third is absent.
+func (w *world) doubtsOffer(m *member, shard charter.Shard, absent *member) bool {
 	offer := m.view(shard).Offer
-	return offer != nil && m.lostTogether(w.member(offer.From)) && m.node.Witness().NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
+	return offer != nil && offer.From != absent.ID && m.lostTogether(w.member(offer.From)) &&
+		m.node.Witness().NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
 }
 
-// starves reports whether a rogue has yet to catch up, and floods those whose answers it needs for that.
+// starves reports whether a rogue that lost its disk floods those whose answers it needs to catch up.
 func (m *member) starves(shard charter.Shard) bool {
-	return m.acting && m.order.Name == "challenge-flood" && m.view(shard).BelowFloor
+	return m.acting && m.order.Name == "challenge-flood" && m.lostDisk && m.view(shard).BelowFloor
 }
 
 // barsHonest reports whether a replica refuses its vote to an honest one.
