@@ -163,8 +163,8 @@ the leaver that quits, and certifying without the mark. The model finds both, an
 A new demand is that no server stays *recovering* whose shards are in honest hands.
 
 That brought out two faults in [testimonies](testimony.md), which were new; two shards that stood still for good, of the same cause;
-and a [former witness](abusing-moves.md#a-second-attempt) that kept a client from its successor. All are mended. Five cases that the wide
-excuses had covered, or no seed had met, are limits, and are now counted under their own names:
+and a [former witness](abusing-moves.md#a-second-attempt) that kept a client from its successor. All are mended. Five cases, which were given excuses after
+seeds failed on them, are limits, and are now counted under their own names:
 
 - Both of a receipt's witnesses are shunned, and its client still waits for their successors; or those came after `grace`.
 - A rogue held one seat, and did not confirm, until it was too late.
@@ -175,6 +175,31 @@ The first check of eras failed three seeds wrongly: an earlier conditional write
 
 Just before dfd4934, on a busy 32-core AMD EPYC virtual machine, 1,000 seeds from 1 and 2,000 from 1,003,000 broke no promise. An honest server stayed
 suspected in 9 of the 2,000, each time with a rogue or an evicted server as the follower that had acknowledged.
+
+### A review of those changes
+
+Someone who wrote none of them compared each with the checks at 5d3a0fe. None hides a breach of P1 to P4, and the threat model now states
+all five limits. But two excuse something that the old checks demanded, and three were wider than their reasons until b442d04.
+
+| The change | Against the old checks | Verdict |
+|---|---|---|
+| Both witnesses are shunned, and the client waits | Stricter: one exposed or evicted holder was enough | Stands. It asks only that the client still holds some receipt, not that one. |
+| Their successors came after `grace` | Stricter, likewise | Stands. |
+| A rogue held a seat until it was too late | **Weaker**, if the rogue is only suspected | The old demand was wrong: silence moves no seat, and R9 and R15 promise nothing after `retention`. But any rogue that had ever held the seat would do. Now it must have held it for all of the receipt's retention, or be exposed or evicted. |
+| A flooding rogue starves its own audit | Covered, if it had lost its disk | It now must have. Two of the three replicas are then faulty. |
+| A snapshot that nobody can back | **Weaker**, if the replica bars the one that offers it, or is not below its floor | The old demand was wrong: all three replicas have failed, and taking the snapshot would let a rogue pass on invented records. The absent one must now really be the third. |
+| An earlier conditional write loses its condition | Stricter: that is only in eras after a rupture, which were not checked at all | Stands. |
+
+The review first cut the third down to what the old checks excused, and seed 1,001,568 failed, as it was just before `charter/turns.go`. A silent
+rogue had kept its seat for 22 s of a 12 s retention. The other witness had confirmed the receipt, and the successor was handed it too late.
+
+Nor did reading find a way for a testimony to bear out a stale or invented reply, or to found an invented stream. A witness believes only its own
+signature, on what it had audited or pledged in a founded stream, and a founding names a hash and so all before it. Whoever keeps a testimony can only withhold it.
+
+**One seed fails, and has no excuse.** At b442d04, seeds 1 to 1,000 broke no promise, and of 1,500 from 1,001,000 one did: 1,002,344, which fails
+at 01e43ce too. One stayer suspects the first successor, a rogue, and invites the second. The other was never asked to try that challenge, and invites the first.
+So a draining server keeps its seat past the 60 s that the simulator allows, while the shard serves. By the code they agree after ten minutes, when the
+next in line is invited too. Following the other's choice would let a rogue pick its witness. The cure is probably to hand over the challenge, and is not built.
 
 ## Planted bugs
 
