@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,8 +11,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Checker's memory of good signatures grows with use, between these sizes.
-const minRemembered, maxRemembered = 1 << 10, 1 << 16
+// A Checker's memory of good signatures grows with use, between these numbers of pairs.
+const minRemembered, maxRemembered = 1 << 9, 1 << 16
 
 // A Checker verifies members' signatures under the newest charter that its owner
 // knows. One signature covers many entries, so it remembers recent good ones; that
@@ -25,34 +26,36 @@ type Checker struct {
 
 type memory struct {
 	mu    sync.Mutex
-	good  []wire.Hash // each name has one place
+	good  [][2]wire.Hash
 	added int
 }
 
-func (m *memory) place(name wire.Hash) *wire.Hash {
+// places returns where a name may be, the newer of the two first.
+func (m *memory) places(name wire.Hash) *[2]wire.Hash {
 	return &m.good[binary.LittleEndian.Uint32(name[:])&uint32(len(m.good)-1)]
 }
 
 func (m *memory) knows(name wire.Hash) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return *m.place(name) == name
+	return slices.Contains(m.places(name)[:], name)
 }
 
 func (m *memory) remember(names ...wire.Hash) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.added += len(names); m.added > len(m.good)/2 && len(m.good) < maxRemembered {
-		m.good = append(m.good, m.good...) // a name's new place is one of two
+		m.good = append(m.good, m.good...) // a name's places stay, or move up by half
 	}
 	for _, name := range names {
-		*m.place(name) = name
+		pair := m.places(name)
+		pair[0], pair[1] = name, pair[0]
 	}
 }
 
 // NewChecker returns a Checker for the charter's members.
 func NewChecker(c *charter.Charter) *Checker {
-	return (&Checker{memory: &memory{good: make([]wire.Hash, minRemembered)}}).Beside(c)
+	return (&Checker{memory: &memory{good: make([][2]wire.Hash, minRemembered)}}).Beside(c)
 }
 
 // Beside returns a Checker that shares c's memory, and goes by an older or a newer

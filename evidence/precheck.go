@@ -48,7 +48,7 @@ func (s *Segment) Precheck(c *chain.Checker) {
 			_, err = gate.Sender(in, senders[0].Path, senders[0].Signature)
 			senders = senders[1:]
 		}
-		if err != nil || batch.Len() >= 64 && !batch.Verify() {
+		if err != nil || batch.Len() >= 512 && !batch.Verify() {
 			return
 		}
 	}

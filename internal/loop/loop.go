@@ -194,6 +194,9 @@ func (l *Loop) Go(job func() func()) {
 	})
 }
 
+// Working returns how many jobs are running.
+func (l *Loop) Working() int { return len(l.workers) }
+
 // Send encodes and sends a frame, from any goroutine.
 func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 	b, tally := frame.Encode(l.Checker, f)

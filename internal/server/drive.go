@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -36,6 +37,7 @@ type driver struct {
 	quiet   bool
 	stirred bool // since the last Tick
 	onQuiet func(bool)
+	hunger  hunger
 
 	batches chan Batch
 	synced  chan error
@@ -85,6 +87,7 @@ func (d *driver) drive(ctx context.Context) error {
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
 			}
+			d.hunger.look(now, thrift.ProcessorTime(), d.loop.Working())
 			d.core.Tick()
 			d.mayAudit()
 		}
@@ -163,7 +166,10 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 
 // keepTime starts or stops the beats, by how many frames a seal has just answered.
 func (d *driver) keepTime(frames int) {
-	if d.beaten = false; frames > loneFrames {
+	if d.beaten = false; d.hunger.starving {
+		d.beatsLeft = 1
+		d.loop.SetBeat(slowBeat)
+	} else if frames > loneFrames {
 		d.beatsLeft = calmBeats
 		d.loop.SetBeat(beat)
 	} else if d.beatsLeft = max(0, d.beatsLeft-1); d.beatsLeft == 0 {
