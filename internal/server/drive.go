@@ -14,7 +14,7 @@ import (
 // however little it covers. So a lone client is served at once, and a crowd in beats:
 // the server sleeps, reads all that has come, and answers it under one seal.
 const (
-	beat       = 6 * time.Millisecond
+	beat       = 7 * time.Millisecond
 	loneFrames = 3 // as many as a lone client causes between two seals
 	calmBeats  = 8 // in a row with no more than that, and the beats stop
 
