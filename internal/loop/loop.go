@@ -209,8 +209,15 @@ func (l *Loop) SendAll(frames []frame.Outgoing) {
 	room := b.room[:]
 	for _, out := range frames {
 		bytes, tally := frame.Append(room[:0], l.Checker, out.Frame)
-		l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
-		room = room[min(len(room), len(bytes)):]
+		if len(bytes) <= len(room) {
+			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
+			room = room[len(bytes):]
+			continue
+		}
+		// Only its queue bounds what waits for a peer, so a burst holds no more than its room.
+		b.Flush()
+		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
+		room = b.room[:]
 	}
 	b.Flush()
 	bursts.Put(b)
