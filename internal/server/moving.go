@@ -111,6 +111,11 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 	k, patience := n.invitees[move.To], n.charter().Limits().Patience
 	switch {
 	case !n.trusts(move.To):
+		for _, stayer := range move.Stayers() {
+			if stayer != n.signer.Member {
+				n.docket.PassedOver(move.To, stayer)
+			}
+		}
 		return false
 	case k.unansweredSince == 0 || now-k.unansweredSince < patience:
 		return true
@@ -128,6 +133,7 @@ func (s *shard) invite(move *charter.Move, now time.Duration) {
 		k.unansweredSince = now
 		n.invitees[move.To] = k
 	}
+	n.docket.Invited(move.To)
 	n.send(transport.Peer{Member: move.To}, &frame.Invite{
 		Head: s.authenticate(n.incarnation, s.log.Last), Roster: s.roster.Number, Seat: move.Seat,
 		Leads: v.Lead == s.seat, Index: v.RootIndex, Root: v.Root,

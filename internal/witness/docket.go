@@ -78,6 +78,7 @@ type dossier struct {
 	wantAt       time.Duration
 	near         bool   // what concerns found
 	nearUnder    uint64 // and under which charter
+	invitedUntil time.Duration
 }
 
 // A File is a piece of evidence in a docket.

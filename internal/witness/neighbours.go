@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // Whom a server deals with depends on its shards and on the number of firms, and
@@ -36,7 +38,21 @@ func (d *Docket) concerns(s *dossier) bool {
 			return slices.Contains(witnesses(c, shard), self)
 		}))
 	}
-	return s.near
+	return s.near || d.World.Now() < s.invitedUntil
+}
+
+// Invited makes a successor this member's concern for a while. Both stayers must choose
+// the same one, so if the other suspects it, this one must try the challenge too.
+func (d *Docket) Invited(server charter.ID) {
+	d.dossier(server).invitedUntil = d.World.Now() + 2*d.patience
+}
+
+// PassedOver tells the other stayer of a challenge that a successor has left unanswered.
+func (d *Docket) PassedOver(server, stayer charter.ID) {
+	if s := d.dossiers[server]; s != nil && s.overdue > 0 && s.proof == nil {
+		summary := &frame.Summary{Charter: d.Checker.Charter().Digest(), Servers: []frame.Record{s.record()}}
+		d.World.Send(transport.Peer{Member: stayer}, summary)
+	}
 }
 
 // contacts are the far servers to which a member gossips.
