@@ -65,6 +65,8 @@ that, and every case of `keys`' tests now runs both ways. A bad signature has al
 
 ## Wrong guesses
 
+- *Encoding a batch's frames before sending any is harmless.* It went round the bound on a peer's queue, and a client that asked for 6 GiB and read
+  nothing took a server to 5 GiB. A long test noticed, and 0a7f2a4 mended it. A review also found that TLS key updates could hold a sweep for seconds (52948ba).
 - *Batches are not worth building, as there is nothing to batch without waiting.* We were waiting anyway.
 - *A Checker needs to remember only the last moment's signatures.* We cut its memory to 8,192, and so made a server verify its own
   full forms from scratch. A check from outside then found catching up after an outage dearer than the serving had been, with 45% of it in

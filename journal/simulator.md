@@ -196,10 +196,11 @@ rogue had kept its seat for 22 s of a 12 s retention. The other witness had conf
 Nor did reading find a way for a testimony to bear out a stale or invented reply, or to found an invented stream. A witness believes only its own
 signature, on what it had audited or pledged in a founded stream, and a founding names a hash and so all before it. Whoever keeps a testimony can only withhold it.
 
-**One seed fails, and has no excuse.** At b442d04, seeds 1 to 1,000 broke no promise, and of 1,500 from 1,001,000 one did: 1,002,344, which fails
+**One seed failed, and was given no excuse.** At b442d04, seeds 1 to 1,000 broke no promise, and of 1,500 from 1,001,000 one did: 1,002,344, which fails
 at 01e43ce too. One stayer suspects the first successor, a rogue, and invites the second. The other was never asked to try that challenge, and invites the first.
 So a draining server keeps its seat past the 60 s that the simulator allows, while the shard serves. By the code they agree after ten minutes, when the
-next in line is invited too. Following the other's choice would let a rogue pick its witness. The cure is probably to hand over the challenge, and is not built.
+next in line is invited too. Following the other's choice would let a rogue pick its witness. Since 6eed13a the first hands over the challenge, and the other
+tries it for itself. That seed and the 399 around it then passed.
 
 ## Planted bugs
 

@@ -23,6 +23,8 @@ func TestPromisesHold(t *testing.T) { survey(t, 1, 32) }
 
 func TestPromisesHoldWhileTheCharterChanges(t *testing.T) { survey(t, ChangingFrom, 12) }
 
+func TestStayersAgreeToPassOverASuspect(t *testing.T) { survey(t, 1_002_344, 1) }
+
 func TestLongPromisesHold(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_LONG") != "1" {
 		t.Skip("set LEDGERWATCH_LONG=1 to run it")
