@@ -64,6 +64,33 @@ func TestServerRestoredFromABackupLeadsAgain(t *testing.T) {
 	}
 }
 
+// A witness that was away can never compare such an incarnation with its own replica.
+func TestReceiptsOfAShortIncarnationFromAnOldBackupAreConfirmed(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	backup := u.backup(0)
+	u.writeMuch()
+	u.run(5 * shortRetention)
+	u.start(u.seats[0], backup, 7)
+	u.await(patience, "it is vouched for", func() bool { return !u.view(0).Waiting })
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[2] || to == u.seats[2] }
+	u.await(promised, "it leads", func() bool { return u.view(0).Lead == 0 && u.view(0).CaughtUp })
+	u.readOften(10)
+
+	// Its full forms reach the witness only once the shard has a new root.
+	u.start(u.seats[0], u.backup(0), 8)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, isEvidence := f.(*frame.Evidence)
+		return isEvidence && from == u.seats[0] && to == u.seats[2]
+	}
+	for i := range replica.RootEvery {
+		u.put(fmt.Sprint("other ", i), "v")
+	}
+	u.intercept = nil
+	u.await(2*patience, "every receipt is confirmed", func() bool { n, _ := u.session.Unconfirmed(); return n == 0 })
+	u.expectHealth()
+}
+
 func TestWitnessCutOffUnderLoadCatchesUp(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)

@@ -30,6 +30,8 @@ type ancestry struct {
 	// agreedAt are still owed on doubted.
 	doubted  *chain.Authenticator
 	agreedAt uint64
+	// inheritedAt is the handover from this stream to one that was then founded so.
+	inheritedAt uint64
 	// handovers holds what became of those from this stream. A server that goes back
 	// to old disks continues one stream several times.
 	handovers map[wire.Hash]handoverState
@@ -161,9 +163,30 @@ func (t *track) foundByAgreement() {
 		return
 	}
 	if t.beyondComparison() && t.replica.Within(t.w.Own(t.stream.Shard)) {
-		_, t.doubted = t.doubtfulAncestor()
-		t.parent, t.agreedAt, t.servedAt = nil, t.head.Position, 0
+		t.agree(t.head.Position)
 	}
+}
+
+// agree founds the stream from a position on. Ancestors that ended while in doubt can never
+// agree for themselves, but they are one audited chain with it.
+func (t *track) agree(position uint64) {
+	_, t.doubted = t.doubtfulAncestor()
+	for u := t; u.parent != t.doubted; {
+		handover := u.parent
+		u = t.w.byName[handover.Stream]
+		u.inheritedAt = max(u.inheritedAt, handover.Position)
+	}
+	t.parent, t.agreedAt, t.servedAt = nil, position, 0
+}
+
+// confirmable reports whether a reply that is on the audited chain needs nothing more. One
+// of an ancestor counts as it would if its server had not restarted before agreeing.
+func (t *track) confirmable(position uint64) bool {
+	if position > t.inheritedAt {
+		return t.foundedAt(position)
+	}
+	ancestor, _ := t.lostAncestor(position)
+	return ancestor == nil
 }
 
 // beyondComparison reports whether the handover in doubt is released or lost.

@@ -48,7 +48,6 @@ func (t *track) foundByTestimony() {
 	}
 	p, ok := t.printAt(d.through)
 	if said := t.w.readTestimony(d); ok && said != nil && said.Prints[0] == p {
-		_, t.doubted = t.doubtfulAncestor()
-		t.parent, t.agreedAt, t.servedAt = nil, d.after, 0
+		t.agree(d.after)
 	}
 }

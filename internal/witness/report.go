@@ -34,7 +34,7 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	prints := make([]frame.Print, len(s.Positions))
 	for i, position := range s.Positions {
 		p, ok := t.excused[position]
-		founded := t.foundedAt(position)
+		founded := t.confirmable(position)
 		if !ok && founded && (position <= t.confirmed.position || t.lost && position > t.kept) {
 			p, ok = t.printAt(position)
 		}

@@ -117,13 +117,13 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
-	confirmed, horizon, released, printed, kept, lodged, made uint64
-	foreseen, pledged                                         int
-	lost, founded                                             bool
+	confirmed, horizon, released, printed, kept, inherited, lodged, made uint64
+	foreseen, pledged                                                    int
+	lost, founded                                                        bool
 }
 
 func (t *track) toSave(founded bool) savedTrack {
-	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
+	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.inheritedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -140,7 +140,7 @@ func (t *track) save() {
 	}
 	t.saved = s
 	b := t.stream.Append(nil)
-	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept} {
+	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept, s.inherited} {
 		b = wire.AppendUint(b, v)
 	}
 	if b = wire.AppendBool(wire.AppendBool(b, s.lost), s.confirmed > 0); s.confirmed > 0 {
@@ -171,7 +171,7 @@ func (w *Witness) loadTrack(row []byte) error {
 	if t == nil {
 		return r.Err()
 	}
-	t.horizon, t.released, t.printed, t.kept, t.lost = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	t.horizon, t.released, t.printed, t.kept, t.inheritedAt, t.lost = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	if r.Bool() {
 		a := new(chain.Authenticator)
 		a.Read(r)
