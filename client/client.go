@@ -99,7 +99,8 @@ func Open(cfg Config) (*Client, error) {
 	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {
-		if c.dir, sc.Files, err = openDir(cfg.Dir, cfg.Charter.Limits().Retention, logger); err != nil {
+		limits := cfg.Charter.Limits() // a receipt waits for a witness that is away until another may stand in
+		if c.dir, sc.Files, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
 		sc.Spool, sc.Shelf = spooler{c.dir}, c.dir

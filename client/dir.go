@@ -30,11 +30,11 @@ const (
 // second, both in the background: a power cut loses the last of them, and the disk
 // delays no reply.
 type dir struct {
-	path      string
-	retention time.Duration
-	logger    *slog.Logger
-	lock      io.Closer
-	failed    sync.Once
+	path    string
+	keepFor time.Duration // after which the session has given a receipt up
+	logger  *slog.Logger
+	lock    io.Closer
+	failed  sync.Once
 
 	// These belong to the client's goroutine.
 	unwritten []byte
@@ -54,8 +54,8 @@ type spool struct {
 	written time.Time
 }
 
-func openDir(path string, retention time.Duration, logger *slog.Logger) (*dir, [][]byte, error) {
-	d := &dir{path: path, retention: retention, logger: logger, spools: map[uint64]*spool{}}
+func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][]byte, error) {
+	d := &dir{path: path, keepFor: keepFor, logger: logger, spools: map[uint64]*spool{}}
 	d.writing, d.syncing = make(chan struct{}, 1), make(chan struct{}, 1)
 	for _, sub := range []string{"evidence", "receipts"} {
 		if err := os.MkdirAll(filepath.Join(path, sub), 0o700); err != nil {
@@ -193,7 +193,7 @@ func (d *dir) rotate() (spent []string) {
 		d.number++
 	}
 	for number, s := range d.spools {
-		if s.records == 0 || time.Since(s.written) > d.retention {
+		if s.records == 0 || time.Since(s.written) > d.keepFor {
 			spent = append(spent, d.spoolPath(number))
 			delete(d.spools, number)
 		}

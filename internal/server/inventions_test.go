@@ -91,6 +91,30 @@ func (u *union) expectUnfounded() {
 	u.expectTruth()
 }
 
+// Agreement founds a stream from there on. What it held before may still be invented.
+func TestRestartFromBeforeAnAgreementIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.readOften(400)
+	u.run(5 * shortRetention)
+	u.start(u.seats[0], inventedDisk(u, firstBoot, 0), 7)
+	u.showBeforeHailing()
+	invented := u.backup(0)
+	u.await(patience, "it is vouched for", func() bool { return !u.view(0).Waiting })
+	u.shard(0).prompt(replica.Discard, 0)
+	u.await(promised, "it agrees", func() bool {
+		return u.node(1).witness.Founded(u.head(0).Stream) && u.node(2).witness.Founded(u.head(0).Stream)
+	})
+	u.run(3 * time.Second)
+	u.start(u.seats[1], u.backup(1), 9) // one witness knows of it only from its disk
+	u.run(patience)
+
+	u.start(u.seats[0], invented, 8)
+	u.showBeforeHailing()
+	u.campaignEagerly()
+	u.expectUnfounded()
+}
+
 func TestRestartFromAReleasedThrowawayIncarnationIsNotAccepted(t *testing.T) {
 	t.Parallel()
 	const throwawaySeed = 3

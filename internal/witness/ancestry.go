@@ -89,18 +89,27 @@ func (t *track) founded() bool {
 // doubtfulAncestor returns the nearest ancestor that is not audited up to its
 // handover, and that handover.
 func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
-	for u, depth := t, 0; u.parent != nil; depth++ {
-		parent := t.w.track(u.parent.Stream)
+	for u, handover, depth := t, t.parent, 0; handover != nil; depth++ {
+		parent := t.w.track(handover.Stream)
 		if parent == nil {
-			return u, u.parent // the server is exposed, or out of room
+			return u, handover // the server is exposed, or out of room
 		}
 		parent.seenAt = t.w.World.Now()
-		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(u.parent, u.predates) {
-			return parent, u.parent
+		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(handover, u.predates) {
+			return parent, handover
 		}
-		u = parent
+		u, handover = parent, parent.restsOn(handover.Position)
 	}
 	return nil, nil
+}
+
+// restsOn returns the handover in doubt on which the state at a position rests, or nil.
+// Agreement says nothing of what came before it, which may have been discarded.
+func (t *track) restsOn(position uint64) *chain.Authenticator {
+	if position < t.agreedAt {
+		return t.doubted
+	}
+	return t.parent
 }
 
 // leadsTo reports whether a handover is on the audited chain, and sees to it that
@@ -171,10 +180,9 @@ func (t *track) foundByAgreement() {
 // agree for themselves, but they are one audited chain with it.
 func (t *track) agree(position uint64) {
 	_, t.doubted = t.doubtfulAncestor()
-	for u := t; u.parent != t.doubted; {
-		handover := u.parent
-		u = t.w.byName[handover.Stream]
-		u.inheritedAt = max(u.inheritedAt, handover.Position)
+	for handover := t.parent; handover != t.doubted; {
+		u := t.w.byName[handover.Stream]
+		u.inheritedAt, handover = max(u.inheritedAt, handover.Position), u.restsOn(handover.Position)
 	}
 	t.parent, t.agreedAt, t.servedAt = nil, position, 0
 }

@@ -117,13 +117,13 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
-	confirmed, horizon, released, printed, kept, inherited, lodged, made uint64
-	foreseen, pledged                                                    int
-	lost, founded                                                        bool
+	confirmed, horizon, released, printed, kept, agreed, inherited, lodged, made uint64
+	foreseen, pledged                                                            int
+	lost, founded                                                                bool
 }
 
 func (t *track) toSave(founded bool) savedTrack {
-	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.inheritedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
+	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.agreedAt, t.inheritedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -148,6 +148,9 @@ func (t *track) save() {
 	}
 	if b = wire.AppendBool(b, !s.founded); !s.founded {
 		b = t.parent.Append(b)
+	}
+	if b = wire.AppendUint(b, s.agreed); s.agreed > 0 {
+		b = t.doubted.Append(b)
 	}
 	b = wire.AppendList(b, t.foreseen, func(p *frame.Print, b []byte) []byte { return append(b, p[:]...) })
 	b = wire.AppendList(b, t.pledged, (*pledge).append)
@@ -181,6 +184,10 @@ func (w *Witness) loadTrack(row []byte) error {
 	if r.Bool() {
 		t.parent = new(chain.Authenticator)
 		t.parent.Read(r)
+	}
+	if t.agreedAt = r.Uint(); t.agreedAt > 0 {
+		t.doubted = new(chain.Authenticator)
+		t.doubted.Read(r)
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
 	t.pledged = wire.ReadList(r, len(row), (*pledge).read)

@@ -214,7 +214,7 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	}
 	third := t.shard.seat.Third(t.seat)
 	holder := w.Checker.Charter().Seats(stream.Shard)[third] // a former one may be of the offerer's firm
-	return t.foundedAt(position) || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
+	return position >= t.agreedAt && t.founded() || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
 		return u.stream.Server == holder && u.replica != nil && u.replica.WouldOffer(offer.Message)
 	})
 }
