@@ -111,3 +111,16 @@ honest server restored from an old backup looks just the same.
 
 Dropping such a candidate's requests would not do, because a send challenge forces any message into the log. So the
 bar is a logged prompt and the refusal is the reference's. The same bar keeps suspects from leading.
+
+## What agreement does and does not cover
+
+The check from outside ([blackbox.md](blackbox.md)) restored a server from a backup older than `retention`, let it serve while one witness was away, and
+crashed everything. That witness then never confirmed the short incarnation's receipts. Only agreement could found that stream, and agreement compares
+two replicas as they are now; this one had ended. Its successor did agree, and the two are one audited chain. So an ancestor's replies now count as they would
+have if its server had not restarted (`TestReceiptsOfAShortIncarnationFromAnOldBackupAreConfirmed`).
+
+The obvious mend was to call the ancestor founded. Asking why that would be wrong showed that the code was already wrong in the same way. We had taken
+"founded" for a property of a stream, but agreement is at a position. A rogue could start from an invented checkpoint, discard its records, catch up and agree, and
+then restart from its own stream's *earlier* position, invented records and all. Both witnesses founded that. `TestRestartFromBeforeAnAgreementIsNotAccepted` failed
+before fe61dd6. The position of an agreement is now kept on disk, and what continues from before it inherits the doubt. Snapshots offered before it
+are refused too; that part has no test of its own. None of the simulator's rogues tries either trick.
