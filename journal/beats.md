@@ -45,6 +45,22 @@ as before: beats begin when a seal answers more than three frames, and end after
 operations a second to values of 690 KB, 64 clients and writes alone, were run side by side with the old code. None cost more than 1% more, and the
 one worse tail was 15 ms against 13, for reads of the largest values.
 
+## How long a beat
+
+Two quiet runs of 10 s for each, in turn, at 01e43ce with the beat changed. Each cell has the server's µs an operation, and then the worse of read and write p99 in ms.
+
+| Beat | Quiet, 110,000 a second | `compare`, 30,000 | `compare`, 60,000 | 240 servers, 190,000 |
+|---|---|---|---|---|
+| 4 ms | | | | 262; 78 to 104 |
+| 6 ms | 171, 175; 52, 55 | 197, 182; 41, 40 | 140, 127; 86, 77 | 229, 214; 47 to 82, 39 to 55 |
+| 7 ms | 173, 162; 78, 54 | 179, 164; 43, 41 | 121, 120; 91, 81 | |
+| 8 ms | 159, 158; 58, 61 | 182, 177; 49, 47 | 118, 112; 87, 84 | 186; 39 to 49 |
+
+The last column is at dee0636 on 24 five-core machines 2 ms apart, and its p99 is the range over eight loading hosts. The host withheld processors during the first runs at 7 ms.
+
+**7 ms was kept** (d8448d7). On one machine only `compare` at 30,000 stayed under 50 ms, and there 7 was the cheapest, while 8 left as little as 1 ms to spare.
+The margins are small for two runs, and on separate machines 8 did better than 7 later did ([performance.md](../docs/performance.md#e-the-intended-shape)).
+
 ## What one goroutine must never do
 
 With a goroutine each, a hostile peer wasted only its own. Now one goroutine reads for many, so a connection is only *lent* to it,
