@@ -44,7 +44,7 @@ var plants = []plant{
 	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},
 	{"loss-is-never-regained", "", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
 	{"owed-reply-blocks-release", truncated, "internal/witness/release.go", "position = min(position, t.kept)", "position = 0"},
-	{"founded-by-first-position", compared, "internal/witness/report.go", "t.foundedAt(position)", "t.foundedAt(s.Positions[0])"},
+	{"founded-by-first-position", compared, "internal/witness/report.go", "t.confirmable(position)", "t.confirmable(s.Positions[0])"},
 	{"hand-over-never-ends", progress, "internal/server/steer.go", " && !v.Transferring", ""},
 	{"unfounded-stream-never-released", truncated, "internal/witness/release.go", " && !t.beyondComparison()", ""},
 }
