@@ -37,13 +37,47 @@ So the floor rests on the replica's scenarios, the simulator and the model.
 **Receipts that one witness never confirms.** On eight machines at cbaf430, gateways gave up the receipts of five streams after two
 minutes, while every server was trusted and those witnesses reported a lag of a second. All three servers had been rolled back, and
 had lost power 20 to 35 s later. The scenario `interlude` repeats it on one machine: a witness vouches for the restored server and is
-paused 50 ms later. With 500 ms it passed. The likely cause is that such a stream can be founded only by agreement with the witness's
-own replica, which is no longer possible once the stream has ended and the shard has moved on.
+paused 50 ms later. With 500 ms it passed. Such a stream can be founded only by agreement with the witness's
+own replica, which is no longer possible once the stream has ended and the shard has moved on. A dump of the witness at 6eed13a showed that: the stream
+was audited to its end and not founded, though the one that continued it was. Since 89fc321 that one's agreement serves for its ancestors' receipts.
 
-**Slow recovery without spare processors.** At 4,000 calls a second the two-core machines were about 80% busy, and 14 of 18 acts
+**Receipts left the disk too soon.** A client had come to wait `grace` for a witness, but still deleted its files after `retention`, so a restart
+lost older receipts without a word. That was found by reading, and mended in fe61dd6. On the eight machines retention is two minutes, and every gateway
+loses power near the end. So the passes of R9 at dee0636 and d8448d7 say nothing of receipts that stuck in the first six minutes.
+
+**Slow recovery without spare processors.** At cbaf430 and 4,000 calls a second the two-core machines were about 80% busy, and 14 of 18 acts
 ended before the union had recovered. The audit fell further behind with each. At 1,000 a second they were half busy, and the first nine
 acts recovered in 0 to 7.4 s. On one machine, a server that had been cut off for 12 s spent 3.2 s of processor time on its return, against
 2.7 s for serving that long, and sent 16 MB of full forms. Verifying their signatures one at a time was 45% of its profile.
+[catching-up.md](catching-up.md) has what was done. **It is not cured.** One run each, with the same rate, seed and timetable:
+
+| Commit | One machine, of 318 verdicts | Eight machines, of 45 |
+|---|---|---|
+| cbaf430 | | 14 failed, and receipts were given up |
+| 14c34ff | 1 failed: `interlude` | |
+| dee0636 | | 12 failed, all of recovery |
+| d8448d7 | | 3 failed, all of recovery; well by the next act, or 8 s later |
+| 6eed13a | 1 failed: `interlude` | |
+| fe61dd6 | None failed | **11 failed**, all of recovery; well 9 s after the load ended |
+
+At the end of each of those 11 acts all 64 shards served. Three had a server still suspected, three had seats still moving, and four had only replicas that
+were still recovering; the first was well a moment later. Each run had fresh virtual machines. In one sample from outside, the last were a median 95% busy, and
+over that run their hosts withheld up to 5% of their time. That may be why it did worse than d8448d7, but a regression has not been ruled out.
+Witnesses logged 16 times that a server was dragging out an audit, mostly of honest ones.
+
+## Where it could pass too easily
+
+A second reader, who wrote neither the store nor the checker, found these. The checker is unchanged.
+
+- **A lie excuses its whole key**, from P1 and R3 too, and the rogue need not hold that key's shard. For the four rogues that end
+  suspected the excuse lasts from the order to the end, and no key is read back. Only the printed count of keys lied about would show a fault.
+- **Receipts can vanish unseen.** A gateway logs nothing when it gives up those of an earlier run, or of a server that has ended. It waits
+  a day for a witness, so within a run only the count of unconfirmed receipts can show one that is stuck. No rogue's union is held to R9 on one machine.
+- **"Trusted" is the gateways' word**, which leaves out a suspicion for dragging out an audit. `ledgerwatch-lab chaos` counts those.
+- **Any sign of trouble shows that an act's faults happened**, even one left from the act before. On eight machines nothing shows that the
+  framer and the flooder acted.
+- **The two receipts that are audited come from the reading back**, after the faults.
+- Any unknown error from etcd's API counts as "in doubt". The checks of a revoked client and of too few signatures would pass if the gateway were dead.
 
 ## Mistakes
 

@@ -19,8 +19,10 @@ The check's rate, timetable and allowances stayed as they were. One run each.
 | cbaf430 | | 14 of 18 |
 | dee0636 | A full form's signatures are checked in batches, and more good ones are remembered ([beats.md](beats.md)) | 12 |
 | d8448d7 | Batches of 512 and not 64; two places for each remembered signature; beats of 7 ms and not 6; and **slow beats while starving** (8b65487) | 3 |
+| fe61dd6 | None meant to affect this; other virtual machines | **11** |
 
-The last row's changes were not run apart, but by arithmetic the first three save only a few tenths. At this load about one request comes in a beat, so
+So one run says little, and the gain is not shown to last ([blackbox.md](blackbox.md#what-it-found)).
+The third row's changes were not run apart, but by arithmetic the first three save only a few tenths. At this load about one request comes in a beat, so
 serving costs by the beat and hardly by the request. Beats of 30 ms give most of that back to the catching up, and cost nothing that callers had: their
 p99 during a recovery was 200 ms already.
 

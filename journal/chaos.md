@@ -48,6 +48,10 @@ Receipts waited 40 s for it, of which about 30 were its faults, and a client gav
 in any case: a witness that is away releases nothing, and can compare them when it is back. A client now waits until the witness says that
 it has released them, or for `grace`.
 
+At fe61dd6 **seeds 1 to 20, 36, and 22 with `--absence 5s` all passed**, each run once: three or four at a time on 16 of the cores, at a load
+average of 19 to 62. They answered 1,435,174 operations and acknowledged 577,730 writes, and every server was trusted within about 6 s of the end.
+Seed 22 moved 110 seats. Seeds 36 and 22 had passed at 6eed13a too.
+
 Two other tests were replaced after they failed, and each was reviewed. The replica's oracle could not see an entry that one
 step commits and drops (seed 1473), and now takes it from the leader's log before the step. The flood's test stalled under
 the race detector, whose flooder was too slow to be turned away. Its first replacement forgave calls that got no answer;
