@@ -253,3 +253,13 @@ in the 75 and 130 s that we gave them, so nothing yet shows that their return wo
 The transport, Pebble, the client's files and the loop in `server.Run` are replaced, so their bugs are for the tests on
 real processes. Values are a few bytes. The rogues mutate outputs, not the positions at which they sign; those attacks
 are in [choosing-a-position.md](choosing-a-position.md).
+
+## Two excuses are still too wide
+
+A second review read the tightenings of b442d04, and ran no seeds. None is laxer than what it replaced, but two excuses
+still pass what the test failed before they were added. Neither is mended yet.
+
+- `heldUp` is meant to need a rogue in the seat for all of a receipt's retention, but checks only when its tenure ended. A
+  rogue that was seated late therefore excuses an honest predecessor. It should also need tenure from the receipt on.
+- The excuse that rests on `doubtsOffer` has no `!barsHonest` guard, and `lostTogether` accepts any past overlap. It could
+  hide a deadlock between honest replicas that coincides with the wait.
