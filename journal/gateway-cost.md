@@ -31,7 +31,7 @@ time away from ba8000b.
 | without 64 MiB of ballast for the collector | | | 165 | 156 | 145 |
 | without fixed flow-control windows | | | 160 | 154 | 147 |
 
-- **Processors follow the load** ([`internal/thrift`](../internal/thrift/thrift.go)). With no idle processor, making a
+- **Processors follow the load** ([`internal/thrift`](../internal/thrift/gateway.go)). With no idle processor, making a
   goroutine ready wakes no thread. A fixed low `GOMAXPROCS` would cap a gateway that carries a whole firm.
 - **A busy gateway read its socket once a millisecond.** That added about
   1 ms to the median. 3 ms gave 189 and 161 in runs 1 and 2, and 2 ms with the client's batches twice as far apart gave 181

@@ -73,7 +73,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			if err != nil {
 				return err
 			}
-			thrift.Begin()
+			thrift.ForGateway()
 			return g.Run(cmd.Context())
 		})
 	}

@@ -2,8 +2,8 @@
 //
 // A frame is one byte for its type and then its fields, in the encoding of
 // package wire. [Decode] also makes every check that needs no state, signatures
-// and digests included, so that this work runs on the connections' goroutines and
-// whoever handles a frame can believe it. A frame must not change once sent.
+// and digests included, so that this work is done before a frame reaches the goroutine
+// that handles it, which can then believe it. A frame must not change once sent.
 package frame
 
 import (
@@ -99,8 +99,8 @@ var kinds = [...]struct {
 	kindValueAsk:      {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:         {func() Frame { return new(Value) }, data, transport.Bulk},
 	kindAgeAsk:        {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
-	kindBusy:          {func() Frame { return new(Busy) }, data, transport.Fast},
 	kindAge:           {func() Frame { return new(Age) }, audit, transport.Fast},
+	kindBusy:          {func() Frame { return new(Busy) }, data, transport.Fast},
 	kindCharterAsk:    {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
 	kindNews:          {func() Frame { return new(News) }, audit, transport.Fast},
 	kindInvite:        {func() Frame { return new(Invite) }, audit, transport.Fast},
@@ -130,13 +130,19 @@ func must(r *wire.Reader, check func() error) {
 	}
 }
 
-// Encode returns a frame's bytes, and their count by class.
-func Encode(checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
+// Size estimates the bytes of a parcel or of requests, which may hold many values.
+// For any other frame it is a small number.
+func Size(f Frame) int {
 	size := 128
 	if s, ok := f.(interface{ size() int }); ok {
 		size += s.size()
 	}
-	return Append(make([]byte, 0, size), checker, f)
+	return size
+}
+
+// Encode returns a frame's bytes, and their count by class.
+func Encode(checker *chain.Checker, f Frame) ([]byte, transport.Tally) {
+	return Append(make([]byte, 0, Size(f)), checker, f)
 }
 
 // Append is Encode to the end of b.
@@ -188,4 +194,19 @@ func readServer(r *wire.Reader, c *coder) charter.ID {
 		r.Fail("no such server")
 	}
 	return id
+}
+
+// appendPositions encodes positions that ascend from before, by their differences.
+func appendPositions(b []byte, before uint64, positions []uint64) []byte {
+	return wire.AppendList(b, positions, func(position *uint64, b []byte) []byte {
+		b, before = wire.AppendUint(b, *position-before), *position
+		return b
+	})
+}
+
+func readPositions(r *wire.Reader, before uint64, most int) []uint64 {
+	return wire.ReadList(r, most, func(position *uint64, r *wire.Reader) {
+		before += r.UintBelow(chain.MaxPosition - before)
+		*position = before
+	})
 }

@@ -60,12 +60,7 @@ func (f *Report) append(b []byte, _ *coder) []byte {
 			b = s.Stream.Append(append(b, 0))
 		}
 		last = s.Stream
-		var before uint64
-		b = wire.AppendList(b, s.Positions, func(position *uint64, b []byte) []byte {
-			b, before = wire.AppendUint(b, *position-before), *position
-			return b
-		})
-		return append(b, s.Digest[:]...)
+		return append(appendPositions(b, 0, s.Positions), s.Digest[:]...)
 	})
 }
 
@@ -79,12 +74,7 @@ func (f *Report) read(r *wire.Reader, _ *coder) {
 		} else {
 			last.Shard = charter.Shard(shard - 1)
 		}
-		s.Stream = last
-		var before uint64
-		s.Positions = wire.ReadList(r, MaxPositions, func(position *uint64, r *wire.Reader) {
-			before += r.UintBelow(chain.MaxPosition - before)
-			*position = before
-		})
+		s.Stream, s.Positions = last, readPositions(r, 0, MaxPositions)
 		if room -= len(s.Positions); len(s.Positions) == 0 || room < 0 {
 			r.Fail("a sighting of nothing, or of too much")
 		}

@@ -37,11 +37,7 @@ type Testimony struct {
 func (t *Testimony) appendBody(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(t.Stream.Append(b), t.Witness), t.After)
 	b = wire.AppendBool(wire.AppendUint(b, t.Released), t.Founds)
-	before := t.After
-	b = wire.AppendList(b, t.Positions, func(position *uint64, b []byte) []byte {
-		b, before = wire.AppendUint(b, *position-before), *position
-		return b
-	})
+	b = appendPositions(b, t.After, t.Positions)
 	return wire.AppendList(b, t.Prints, func(p *Print, b []byte) []byte { return append(b, p[:]...) })
 }
 
@@ -56,11 +52,7 @@ func (t *Testimony) Read(r *wire.Reader) {
 	t.Stream.Read(r)
 	t.Witness, t.After, t.Released = charter.ID(r.Uint32()), r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition)
 	t.Founds = r.Bool()
-	before := t.After
-	t.Positions = wire.ReadList(r, MaxTestified, func(position *uint64, r *wire.Reader) {
-		before += r.UintBelow(chain.MaxPosition - before)
-		*position = before
-	})
+	t.Positions = readPositions(r, t.After, MaxTestified)
 	t.Prints = wire.ReadList(r, MaxTestified, func(p *Print, r *wire.Reader) { r.Fill(p[:]) })
 	if r.Fill(t.Signature[:]); len(t.Positions) > 0 && len(t.Positions) != len(t.Prints) || t.Founds && len(t.Positions) != 1 {
 		r.Fail("a testimony's positions and prints do not pair up")

@@ -1,5 +1,10 @@
 // Package loop gives the deterministic core of a server or a client its real
 // surroundings: a clock, randomness, worker goroutines and the network.
+//
+// A frame is decoded and checked before the owner sees it: on its connection's goroutine
+// (receive.go) or, while the owner is busy, with all others at a beat (beat.go). At a server,
+// requests then wait in the lobby (lobby.go), and other frames take one of their sender's
+// places among the events (source.go).
 package loop
 
 import (
@@ -54,12 +59,8 @@ func (e Event) Run(handle Handler) {
 	}
 }
 
-const (
-	// queued bounds the events that wait. When it is reached, connections stop being read.
-	queued = 256
-	// turnAwayPause bounds what a connection that ignores Busy can make a server read.
-	turnAwayPause = time.Millisecond
-)
+// queued bounds the events that wait. When it is reached, connections stop being read.
+const queued = 256
 
 // A Loop feeds one owning goroutine, which reads Events. It is a witness.Host.
 type Loop struct {
@@ -125,47 +126,6 @@ func Open(cfg Config) (*Loop, error) {
 	return l, err
 }
 
-// receive runs on a connection's goroutine, and holds the sender back while it waits.
-func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
-	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
-	if l.self.Server {
-		if batch, calls, ok := frame.PeekRequests(b); ok {
-			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
-			return
-		}
-		if e.source, e.large = l.sourceOf(sender), len(b) > largeFrame; !e.source.enter(e.large) {
-			return
-		}
-	}
-	if e.Frame = l.decode(sender, b); e.Frame != nil {
-		l.Post(e)
-	} else if e.source != nil {
-		e.source.giveUp(e.large)
-	}
-}
-
-// request puts a batch of requests in its firm's line, or turns it away before any
-// of its signatures or digests is checked.
-func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
-	if line := l.lobby.reserve(sender.Firm, w.weight, w.since); line != nil {
-		w.Frame = l.decode(sender, b)
-		l.lobby.join(line, w)
-		return
-	}
-	<-l.opened
-	l.Send(w.From, &frame.Busy{Batch: batch})
-	time.Sleep(turnAwayPause)
-}
-
-// decode returns nil for a bad frame.
-func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
-	f, err := frame.Decode(l.Checker, sender.ID, l.self.ID, b)
-	if err != nil && l.bad.allow() {
-		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
-	}
-	return f
-}
-
 // Post hands the owner an event, from any other goroutine. It reports whether the
 // loop was still open.
 func (l *Loop) Post(e Event) bool {
@@ -197,64 +157,10 @@ func (l *Loop) Go(job func() func()) {
 // Working returns how many jobs are running.
 func (l *Loop) Working() int { return len(l.workers) }
 
-// Send encodes and sends a frame, from any goroutine.
-func (l *Loop) Send(to transport.Peer, f frame.Frame) {
-	b, tally := frame.Encode(l.Checker, f)
-	l.net.Send(to, frame.Lane(f), b, tally)
-}
-
-// SendAll encodes and sends frames, from any goroutine.
-func (l *Loop) SendAll(frames []frame.Outgoing) {
-	b := bursts.Get().(*burst)
-	room := b.room[:]
-	for _, out := range frames {
-		bytes, tally := frame.Append(room[:0], l.Checker, out.Frame)
-		if len(bytes) <= len(room) {
-			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
-			room = room[len(bytes):]
-			continue
-		}
-		// Only its queue bounds what waits for a peer, so a burst holds no more than its room.
-		b.Flush()
-		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
-		room = b.room[:]
-	}
-	b.Flush()
-	bursts.Put(b)
-}
-
-// A burst has room for the frames of most batches.
-type burst struct {
-	transport.Burst
-	room [256 << 10]byte
-}
-
-var bursts = sync.Pool{New: func() any { return new(burst) }}
-
-// Sent returns the bytes written so far, by class.
-func (l *Loop) Sent() transport.Tally { return l.net.Sent() }
-
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {
 	close(l.stop)
 	err := l.net.Close()
 	l.jobs.Wait()
 	return err
-}
-
-// rateLimit keeps a member that sends garbage from filling the operator's log.
-type rateLimit struct {
-	mu   sync.Mutex
-	next time.Time
-}
-
-func (r *rateLimit) allow() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	if now.Before(r.next) {
-		return false
-	}
-	r.next = now.Add(time.Second)
-	return true
 }

@@ -61,8 +61,8 @@ func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
 }
 
 // drive runs until ctx ends and the server has left, or until a batch fails. Each turn
-// handles what has arrived, and then does the first of these that is due: a Tick, a
-// seal, some audit. If none is, it sleeps.
+// handles what has arrived, and Ticks if that is due and no beat awaits its seal. It then
+// seals if it may, or else does some audit, or else sleeps.
 func (d *driver) drive(ctx context.Context) error {
 	go d.dispatch()
 	defer func() {

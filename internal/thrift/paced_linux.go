@@ -42,9 +42,7 @@ func (p *paced) Read(b []byte) (n int, err error) {
 		if beat == nil || !p.await(beat) {
 			break
 		}
-		if closed := p.raw.Control(func(fd uintptr) { n, err = ReadNow(fd, b) }); closed != nil {
-			return 0, closed
-		}
+		n, err = ReadNow(p.raw, b)
 		if p.drained = true; !errors.Is(err, syscall.EAGAIN) {
 			return n, err
 		}
@@ -83,6 +81,5 @@ func (p *paced) hush(on bool) {
 	if p.hushed = on; on {
 		bytes = hushedUpTo
 	}
-	// It fails only on a socket that is closed, as the next read will find.
-	_ = p.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+	WakeAt(p.raw, bytes) // it fails only on a socket that is closed, as the next read will find
 }

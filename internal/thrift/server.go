@@ -11,7 +11,7 @@ const serverProcs = 4
 
 // ForServer limits a server's processors, unless GOMAXPROCS does. It returns a
 // function to tell when the server falls quiet and when it stirs: with one
-// processor, a ping wakes fewer threads. Unlike Begin it never wakes an idle process.
+// processor, a ping wakes fewer threads. Unlike ForGateway it never wakes an idle process.
 func ForServer() (quiet func(bool)) {
 	procs := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {

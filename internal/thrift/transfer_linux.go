@@ -38,24 +38,3 @@ func (t *transfer) move(name string, b []byte, await func(func(uintptr) bool) er
 	}
 	return int(t.n), nil
 }
-
-// WriteNow writes as much of b, which is not empty, as a socket takes at once.
-func WriteNow(fd uintptr, b []byte) (sent int) {
-	t := transfer{trap: syscall.SYS_WRITE, bytes: b}
-	if t.attempt(fd); t.errno != 0 {
-		return 0
-	}
-	return int(t.n)
-}
-
-// ReadNow reads what has come to a socket. If nothing has, the error is syscall.EAGAIN.
-func ReadNow(fd uintptr, b []byte) (int, error) {
-	t := transfer{trap: syscall.SYS_READ, bytes: b}
-	switch t.attempt(fd); {
-	case t.errno != 0:
-		return 0, t.errno
-	case t.n == 0:
-		return 0, io.EOF
-	}
-	return int(t.n), nil
-}

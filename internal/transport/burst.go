@@ -6,12 +6,12 @@ import "slices"
 // costs about as much as the write, so the sender writes them itself where it can
 // without waiting. The zero value is empty.
 type Burst struct {
-	shares []share
-	index  map[*queue]int
+	parts []part
+	index map[*queue]int
 }
 
-// A share is a burst's frames for one connection.
-type share struct {
+// A part is a burst's frames for one connection.
+type part struct {
 	queue  *queue
 	frames []outgoing
 	bytes  int
@@ -29,30 +29,30 @@ func (t *Transport) Add(b *Burst, to Peer, lane Lane, frame []byte, tally Tally)
 	}
 	i, ok := b.index[q]
 	if !ok {
-		if i = len(b.shares); b.index == nil {
+		if i = len(b.parts); b.index == nil {
 			b.index = map[*queue]int{}
 		}
-		b.index[q], b.shares = i, slices.Grow(b.shares, 1)[:i+1] // with the list of an earlier burst
+		b.index[q], b.parts = i, slices.Grow(b.parts, 1)[:i+1] // with the list of an earlier burst
 	}
-	s := &b.shares[i]
+	s := &b.parts[i]
 	s.queue, s.frames, s.bytes = q, append(s.frames, outgoing{frame, tally}), s.bytes+len(frame)+frameOverhead
 	return true
 }
 
 // Flush sends the burst. It never waits for a peer.
 func (b *Burst) Flush() {
-	for i := range b.shares {
-		s := &b.shares[i]
+	for i := range b.parts {
+		s := &b.parts[i]
 		if s.bytes > maxDirect || !s.queue.writeNow(s.frames) {
 			for _, out := range s.frames {
 				s.queue.push(slices.Clone(out.frame), out.tally)
 			}
 		}
 		clear(s.frames)
-		*s = share{frames: s.frames[:0]}
+		*s = part{frames: s.frames[:0]}
 	}
 	clear(b.index)
-	b.shares = b.shares[:0]
+	b.parts = b.parts[:0]
 }
 
 // writeTo sets the connection that bursts are written to.

@@ -81,8 +81,10 @@ func (s *socket) receive(p []byte) (int, error) {
 	case s.drained: // asking again would nearly always be in vain
 		return 0, errNothing
 	}
-	n, err := readNow(s.raw, p)
-	s.drained = n < len(p)
+	n, err := thrift.ReadNow(s.raw, p)
+	if s.drained = n < len(p); errors.Is(err, syscall.EAGAIN) {
+		return 0, errNothing
+	}
 	return n, err
 }
 
@@ -112,7 +114,7 @@ func (s *socket) tryCork() bool {
 func (s *socket) tryUncork() (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sent := writeNow(s.raw, s.out[:s.pending])
+	sent := thrift.WriteNow(s.raw, s.out[:s.pending])
 	if s.pending = copy(s.out[:], s.out[sent:s.pending]); s.pending == 0 {
 		buffers.Put(s.out)
 		s.out = nil

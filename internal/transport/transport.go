@@ -7,6 +7,10 @@
 // A server sends to another only on connections that it dialled, so there is no
 // race to settle when both dial. A client dials, and is answered on the same
 // connection.
+//
+// A frame leaves through a queue and its connection's writer (queue.go, conn.go), or in a
+// [Burst] that its sender writes. It arrives on the connection's goroutine, or in a
+// [Transport.Sweep] of all busy connections.
 package transport
 
 import (

@@ -19,7 +19,7 @@ const (
 	firstStep = 256 << 10
 )
 
-var records = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
 
 var errIdle = errors.New("idle")
 
@@ -104,7 +104,7 @@ func (c *conn) writeBatch(batch []outgoing) error {
 }
 
 func (c *conn) pack(batch []outgoing) error {
-	w := records.Get().(*bufio.Writer)
+	w := recordWriters.Get().(*bufio.Writer)
 	w.Reset(c.tls)
 	var sum Tally
 	var prefix [binary.MaxVarintLen64]byte
@@ -123,7 +123,7 @@ func (c *conn) pack(batch []outgoing) error {
 	c.t.sent.add(sum)
 	err := w.Flush()
 	w.Reset(nil)
-	records.Put(w)
+	recordWriters.Put(w)
 	return err
 }
 

@@ -1,5 +1,3 @@
-// Package thrift fits Go's runtime to a process that handles many small events.
-// It changes nothing but speed.
 package thrift
 
 import (
@@ -19,9 +17,9 @@ var (
 	ballast []byte //nolint:unused // it only has to be alive
 )
 
-// Begin starts fitting the runtime, for as long as the process lives. GOMAXPROCS as
-// it is now becomes the most processors that are used.
-func Begin() {
+// ForGateway fits the runtime to the load, for as long as the process lives. GOMAXPROCS
+// as it is now becomes the most processors that are used.
+func ForGateway() {
 	once.Do(func() {
 		ballast = make([]byte, ballastBytes)
 		if ProcessorTime() > 0 {

@@ -1,0 +1,71 @@
+package loop
+
+import (
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// turnAwayPause bounds what a connection that ignores Busy can make a server read.
+const turnAwayPause = time.Millisecond
+
+// receive runs on a connection's goroutine, and holds the sender back while it waits.
+func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
+	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
+	if l.self.Server {
+		if batch, calls, ok := frame.PeekRequests(b); ok {
+			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
+			return
+		}
+		if e.source, e.large = l.sourceOf(sender), len(b) > largeFrame; !e.source.enter(e.large) {
+			return
+		}
+	}
+	if e.Frame = l.decode(sender, b); e.Frame != nil {
+		l.Post(e)
+	} else if e.source != nil {
+		e.source.giveUp(e.large)
+	}
+}
+
+// request puts a batch of requests in its firm's line, or turns it away before any
+// of its signatures or digests is checked.
+func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
+	if line := l.lobby.reserve(sender.Firm, w.weight, w.since); line != nil {
+		w.Frame = l.decode(sender, b)
+		l.lobby.join(line, w)
+		return
+	}
+	<-l.opened
+	l.Send(w.From, &frame.Busy{Batch: batch})
+	time.Sleep(turnAwayPause)
+}
+
+// decode returns nil for a bad frame.
+func (l *Loop) decode(sender *charter.Member, b []byte) frame.Frame {
+	f, err := frame.Decode(l.Checker, sender.ID, l.self.ID, b)
+	if err != nil && l.bad.allow() {
+		l.logger.Warn("dropping a bad frame", "from", sender.Name, "error", err)
+	}
+	return f
+}
+
+// rateLimit keeps a member that sends garbage from filling the operator's log.
+type rateLimit struct {
+	mu   sync.Mutex
+	next time.Time
+}
+
+func (r *rateLimit) allow() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Before(r.next) {
+		return false
+	}
+	r.next = now.Add(time.Second)
+	return true
+}

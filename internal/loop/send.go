@@ -1,0 +1,47 @@
+package loop
+
+import (
+	"slices"
+	"sync"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// Send encodes and sends a frame, from any goroutine.
+func (l *Loop) Send(to transport.Peer, f frame.Frame) {
+	b, tally := frame.Encode(l.Checker, f)
+	l.net.Send(to, frame.Lane(f), b, tally)
+}
+
+// SendAll encodes and sends frames, from any goroutine.
+func (l *Loop) SendAll(frames []frame.Outgoing) {
+	b := bursts.Get().(*burst)
+	room := b.room[:]
+	for _, out := range frames {
+		size := frame.Size(out.Frame)
+		bytes, tally := frame.Append(slices.Grow(room[:0], size), l.Checker, out.Frame)
+		if max(size, len(bytes)) <= len(room) {
+			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
+			room = room[len(bytes):]
+			continue
+		}
+		// Only its queue bounds what waits for a peer, so a burst holds no more than its room.
+		b.Flush()
+		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
+		room = b.room[:]
+	}
+	b.Flush()
+	bursts.Put(b)
+}
+
+// A burst has room for the frames of most batches.
+type burst struct {
+	transport.Burst
+	room [256 << 10]byte
+}
+
+var bursts = sync.Pool{New: func() any { return new(burst) }}
+
+// Sent returns the bytes written so far, by class.
+func (l *Loop) Sent() transport.Tally { return l.net.Sent() }
