@@ -33,7 +33,7 @@ func (k *keeper) Appended(index uint64, put replica.Request) {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
 			k.PutValue(index, k.values[k.next])
 			if k.leads { // and so answers reads
-				k.Offer(put.Key, index, k.values[k.next])
+				k.CacheValue(put.Key, index, k.values[k.next])
 			}
 			k.stored = append(k.stored, storedValue{index, k.values[k.next]})
 			return
@@ -57,7 +57,7 @@ func (k *keeper) Rooted(index uint64, root wire.Hash) error { return k.Keep(inde
 
 // Discarded gives up the records. Those that the log still needs go when it does.
 func (k *keeper) Discarded() error {
-	k.shard.snapshot, k.shard.sweepNext, k.shard.sweptTo = snapshot{}, 0, 0
+	k.shard.snapshot, k.shard.deadBy, k.shard.droppedTo = snapshot{}, 0, 0
 	return k.Reset()
 }
 

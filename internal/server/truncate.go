@@ -20,7 +20,7 @@ import (
 // Only released history is dropped (R15). Values are no part of history, and go
 // as soon as neither Raft nor a snapshot in progress is likely to need them.
 
-const sweepEvery = 10 * time.Second
+const dropValuesEvery = 10 * time.Second
 
 // retained is what a shard needs to decide what it may drop.
 type retained struct {
@@ -33,8 +33,8 @@ type retained struct {
 	remindAt time.Duration
 	reminded int
 
-	sweepAt            time.Duration
-	sweepNext, sweptTo uint64
+	dropValuesAt      time.Duration
+	deadBy, droppedTo uint64 // Raft indexes
 }
 
 func (s *shard) checkpointed(now time.Duration) { s.closed = append(s.closed, now) }
@@ -116,7 +116,7 @@ func (s *shard) truncate(now time.Duration) {
 	if s.log.Refers() && s.id.HadTurn(retention/4, s.closed[len(s.closed)-1], now) {
 		s.prompt(replica.Checkpoint, 0) // or a quiet shard would never be released
 	}
-	s.sweep(now)
+	s.dropValues(now)
 
 	drop := 0
 	for drop+1 < len(s.log.Checkpoints) && s.releasedTo(s.log.Checkpoints[drop+1].Position) {
@@ -165,17 +165,17 @@ func (s *shard) remind() {
 	}
 }
 
-// sweep deletes the values that were already dead at the last sweep.
-func (s *shard) sweep(now time.Duration) {
-	if now < s.sweepAt {
+// dropValues deletes the values that were already dead when it last did.
+func (s *shard) dropValues(now time.Duration) {
+	if now < s.dropValuesAt {
 		return
 	}
 	v := s.replica.View()
-	if to := min(s.sweepNext, v.Base); to > s.sweptTo {
-		if err := s.state.Sweep(to); err != nil {
+	if to := min(s.deadBy, v.Base); to > s.droppedTo {
+		if err := s.state.DropValues(to); err != nil {
 			s.n.fail(err)
 		}
-		s.sweptTo = to
+		s.droppedTo = to
 	}
-	s.sweepNext, s.sweepAt = v.RootIndex, now+sweepEvery+time.Duration(s.n.Host.Random()%uint64(sweepEvery/2))
+	s.deadBy, s.dropValuesAt = v.RootIndex, now+dropValuesEvery+time.Duration(s.n.Host.Random()%uint64(dropValuesEvery/2))
 }

@@ -33,7 +33,7 @@ func newLoad(store *Store, shard charter.Shard, keys int, value []byte) *load {
 	l := &load{got(store.State(shard)), keys, value, rand.New(rand.NewPCG(1, uint64(shard)))}
 	for first := 0; first < keys; first += 50_000 {
 		l.write(min(50_000, keys-first), func(i int) int { return first + i })
-		orPanic(errors.Join(l.DropRoots(l.latest.index), l.Sweep(l.latest.index)))
+		orPanic(errors.Join(l.DropRoots(l.latest.index), l.DropValues(l.latest.index)))
 		flush(l.disk)
 	}
 	return l
@@ -63,7 +63,7 @@ func (l *load) write(n int, key func(int) int) {
 func (l *load) root(lag uint64) {
 	l.write(128, func(int) int { return l.rng.IntN(l.keys) })
 	old := l.latest.index - min(l.latest.index, 128*lag)
-	orPanic(errors.Join(l.DropRoots(old), l.Sweep(old)))
+	orPanic(errors.Join(l.DropRoots(old), l.DropValues(old)))
 }
 
 // committer returns a commit that lets a few syncs run behind it, as a server does.

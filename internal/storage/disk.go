@@ -8,6 +8,7 @@
 // There are two halves. A Disk is an ordered map, on files (filedisk.go) or in memory
 // (memory.go). On it are built the [Log] of streams (log.go), and the Store of records
 // (state.go), which can also fetch a snapshot from another replica (fetch.go).
+// layout.go lists the keys of both.
 package storage
 
 // A Reader reads keys and values.
@@ -52,3 +53,21 @@ func nothingToSync() error { return nil }
 
 // owned copies a value and keeps an empty one apart from an absent one.
 func owned(value []byte) []byte { return append([]byte{}, value...) }
+
+// each is Scan for a function that can fail.
+func each(r Reader, lo, hi []byte, visit func(key, value []byte) error) error {
+	var failed error
+	err := r.Scan(lo, hi, func(key, value []byte) bool {
+		failed = visit(key, value)
+		return failed == nil
+	})
+	if err != nil {
+		return err
+	}
+	return failed
+}
+
+// Each calls visit for every row of one kind, in order, until it fails.
+func Each(r Reader, kind byte, visit func(key, value []byte) error) error {
+	return each(r, []byte{kind}, []byte{kind + 1}, visit)
+}

@@ -3,6 +3,7 @@ package storage
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // An errand reads bulk rows, each chosen by the last, away from the owner's goroutine.
@@ -89,4 +90,20 @@ func (r *reading) round(list []errand, room []byte) []errand {
 		}
 	}
 	return more
+}
+
+// slowRead is longer than a read of the operating system's cache takes, and
+// shorter than a read of a device.
+const slowRead = 30 * time.Microsecond
+
+// The disk counts as cold while there is a dear read for about every 32nd time that
+// it is asked. A lost update does not matter.
+func (d *fileDisk) noteDearRead() { d.chill.Store(min(d.chill.Load()+32, 2048)) }
+
+func (d *fileDisk) cold() bool {
+	chill := d.chill.Load()
+	if chill > 0 {
+		d.chill.Store(chill - 1)
+	}
+	return chill > 256
 }

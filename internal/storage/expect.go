@@ -181,9 +181,9 @@ func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
 
 func (e *expectation) wants() bulkKey {
 	if e.isForValue() {
-		return bulkKey{rowValue<<32 | uint64(e.state.shard), e.slot.number}
+		return bulkOf(rowValue, e.state.shard, e.slot.number)
 	}
-	return bulkKey{rowNode << 32, e.lookup.next.Place}
+	return bulkOf(rowNode, 0, e.lookup.next.Place)
 }
 
 // take gives up at an error, which whoever needs the node will meet again.

@@ -126,7 +126,7 @@ func (f *Fetch) startOver() {
 // request but the present one. An error other than [ErrGone] means bad data or
 // a failing disk. After any error the Fetch can go on, with any sender.
 //
-// Values that the sender has swept do not stop it. It takes all the rest first
+// Values that the sender has dropped do not stop it. It takes all the rest first
 // and only then returns ErrGone, so every attempt leaves less for the next.
 func (f *Fetch) Receive(reply []byte) error {
 	r := wire.NewReader(reply)

@@ -90,7 +90,7 @@ func TestSweptValuesDoNotUndoProgress(t *testing.T) {
 	h.valueSize = 200
 	old, next := h.write(0, 5000), h.write(0, 20)
 	sender, r := newHolder(t, h, false).applyTo(2), newHolder(t, h, false)
-	orPanic(sender.Sweep(next.index))
+	orPanic(sender.DropValues(next.index))
 	first, err := pull(got(r.Fetch(old.index, old.root)), sender.disk)
 	wantError(t, "swept values", err, ErrGone)
 	if second := r.install(t, next, sender); second > first/10 {

@@ -32,7 +32,7 @@ func (s scribbler) key() []byte {
 	case 0:
 		return nodeKey(number)
 	case 1:
-		return shardKey("nvx"[s.IntN(3)], testShard, byte(s.IntN(9)))
+		return Row("nvx"[s.IntN(3)], testShard, byte(s.IntN(9)))
 	case 2:
 		return slotKey(testShard+1, number)
 	}
@@ -252,7 +252,7 @@ func TestPiecesUnpack(t *testing.T) {
 					}
 				}
 			}
-			p.records = append(p.records, want[before:]...)
+			p.entries = append(p.entries, want[before:]...)
 			piece, ok := p.pack(nil), false
 			unpack(slices.Clip(records), piece[:s.IntN(len(piece))]) // must not panic
 			if records, ok = unpack(records, piece); !ok || !bytes.Equal(records, want) {

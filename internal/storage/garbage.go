@@ -30,7 +30,7 @@ type backlog struct {
 
 // DropRoots gives up the roots below a [State.Ordinal], except the latest,
 // and deletes the nodes that only they need. If those are very many, later calls
-// of DropRoots, Sweep and Keep delete the rest.
+// of DropRoots, DropValues and Keep delete the rest.
 func (s *State) DropRoots(ordinal uint64) error {
 	if ordinal = min(ordinal, s.latest.ordinal); ordinal > s.staleNodes.due {
 		if err := s.deleteRoots(s.staleNodes.due, ordinal); err != nil {
@@ -42,30 +42,30 @@ func (s *State) DropRoots(ordinal uint64) error {
 }
 
 func (s *State) deleteRoots(from, below uint64) error {
-	var failed error
-	err := s.disk.Scan(rootKey(s.shard, from), rootKey(s.shard, below), func(key, value []byte) bool {
-		var k, newest keptRoot
+	err := each(s.disk, rootKey(s.shard, from), rootKey(s.shard, below), func(key, value []byte) error {
+		var k keptRoot
 		k.read(wire.NewReader(value))
-		if newest, failed = findRoot(s.disk, s.shard, k.Hash); failed != nil {
-			return false
+		newest, err := findRoot(s.disk, s.shard, k.Hash)
+		if err != nil {
+			return err
 		}
 		if newest.ordinal == k.ordinal {
 			s.disk.Delete(hashKey(s.shard, k.Hash))
 		}
 		s.disk.Delete(key)
-		return true
+		return nil
 	})
-	if err = cmp.Or(err, failed); err != nil {
+	if err != nil {
 		return err
 	}
 	s.recent = slices.DeleteFunc(s.recent, func(r recentRoot) bool { return r.ordinal < below })
 	return s.pruneSteps()
 }
 
-// Sweep deletes the values at revisions up to R that the root at R does not
+// DropValues deletes the values at revisions up to R that the root at R does not
 // name, where R is the latest kept index not above index. If those are very
-// many, later calls of DropRoots, Sweep and Keep delete the rest.
-func (s *State) Sweep(index uint64) error {
+// many, later calls of DropRoots, DropValues and Keep delete the rest.
+func (s *State) DropValues(index uint64) error {
 	s.staleValues.due = max(s.staleValues.due, min(index, s.latest.index)+1)
 	return s.collect()
 }
@@ -98,7 +98,7 @@ func (s *State) work(b *backlog, remove func(uint64)) error {
 }
 
 func (s *State) garbageKey(kind byte, index uint64) []byte {
-	return numbered(shardKey('g', s.shard, kind), index)
+	return numbered(Row(rowGarbage, s.shard, kind), index)
 }
 
 func (s *State) addGarbage(kind byte, index, part uint64, list []uint64) (nextPart uint64) {

@@ -172,7 +172,7 @@ func (r *holder) checkValues(t failer, p point) {
 func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	t.Helper()
 	for more := true; more; more = r.staleNodes.next < r.staleNodes.due || r.staleValues.next < r.staleValues.due || r.staleTries {
-		orPanic(errors.Join(r.DropRoots(1<<64-1), r.Sweep(1<<64-1)))
+		orPanic(errors.Join(r.DropRoots(1<<64-1), r.DropValues(1<<64-1)))
 	}
 	want := map[string]bool{string(placesKey): r.latest.index > 0}
 	for _, key := range [][]byte{latestKey(testShard), rootKey(testShard, r.latest.ordinal), hashKey(testShard, r.latest.Hash)} {

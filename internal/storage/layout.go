@@ -9,7 +9,26 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// The keys of a Store. Numbers in keys are big-endian, so they sort.
+// Every key of a server's Disk. Numbers in keys are big-endian, so they sort.
+
+// The first bytes of the [Log]'s keys, and of those that other packages keep here.
+const (
+	rowSeals      = 'a' // batch → the seals that the batch's messages came under
+	rowPiece      = 'c' // shard, position → one shard's entries of one batch, packed
+	rowCheckpoint = 'd' // shard, position → a Checkpoint
+	rowOpening    = 'e' // shard, position → an Opening
+	rowBatch      = 'f' // no batch from this number on is used
+
+	RowPledges   = 'P' // batch → a witness's newest pledges of replies
+	RowPrints    = 'h' // a witness's prints of replies
+	RowTrack     = 'i' // how far a witness has audited a stream
+	RowEvidence  = 'j' // evidence files
+	RowRelease   = 'k' // releases of this server's streams
+	RowOwner     = 'l' // whose disk this is
+	RowTestimony = 'T' // what witnesses have signed that they bear out
+)
+
+// The keys of the [Store]:
 //
 //	'n' place                   a node, then the places of its children
 //	'v' shard revision          a value; this key is the revision's slot
@@ -25,17 +44,20 @@ import (
 //
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
-
 const (
 	rowNode    = 'n'
 	rowValue   = 'v'
+	rowRoot    = 'r'
+	rowGarbage = 'g'
+	rowNewest  = 'x'
 	rowStaging = 's'
 )
 
-var placesKey = []byte{'x'}
+var placesKey = []byte{rowNewest}
 
-func shardKey(prefix byte, shard charter.Shard, rest ...byte) []byte {
-	key := append(make([]byte, 0, 24), prefix)
+// Row returns the key that is a first byte, a shard and then any further bytes.
+func Row(kind byte, shard charter.Shard, rest ...byte) []byte {
+	key := append(make([]byte, 0, 48), kind)
 	return append(binary.BigEndian.AppendUint32(key, uint32(shard)), rest...)
 }
 
@@ -50,20 +72,20 @@ func beyond(prefix []byte) []byte { return append(numbered(owned(prefix), 1<<64-
 func nodeKey(place uint64) []byte { return numbered(append(make([]byte, 0, 9), rowNode), place) }
 
 func slotKey(shard charter.Shard, revision uint64) []byte {
-	return numbered(shardKey(rowValue, shard), revision)
+	return numbered(Row(rowValue, shard), revision)
 }
 
 func rootKey(shard charter.Shard, ordinal uint64) []byte {
-	return numbered(shardKey('r', shard), ordinal)
+	return numbered(Row(rowRoot, shard), ordinal)
 }
 
-func latestKey(shard charter.Shard) []byte { return shardKey('x', shard, 'l') }
+func latestKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'l') }
 
 func hashKey(shard charter.Shard, root wire.Hash) []byte {
-	return append(shardKey('x', shard, 'h'), root[:]...)
+	return append(Row(rowNewest, shard, 'h'), root[:]...)
 }
 
-func stagingKey(shard charter.Shard) []byte { return shardKey(rowStaging, shard) }
+func stagingKey(shard charter.Shard) []byte { return Row(rowStaging, shard) }
 
 func asidePrefix(shard charter.Shard) []byte { return append(stagingKey(shard), 'a') }
 
@@ -145,3 +167,9 @@ func decodeNode(row []byte, ref trie.Ref) (*trie.Node, error) {
 	}
 	return n, nil
 }
+
+func positionRow(kind byte, shard charter.Shard, position uint64) []byte {
+	return numbered(Row(kind, shard), position)
+}
+
+func batchRow(kind byte, batch uint64) []byte { return numbered([]byte{kind}, batch) }

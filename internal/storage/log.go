@@ -8,23 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// The first bytes of the log's keys, and of those that other packages keep here.
-const (
-	rowSeals      = 'a' // batch → the seals that the batch's messages came under
-	rowPiece      = 'c' // shard, position → one shard's records of one batch, packed
-	rowCheckpoint = 'd' // shard, position → a Checkpoint
-	rowOpening    = 'e' // shard, position → an Opening
-	rowBatch      = 'f' // no batch from this number on is used
-
-	RowPledges   = 'P' // batch → a witness's newest pledges of replies
-	RowPrints    = 'h' // a witness's prints of replies
-	RowTrack     = 'i' // how far a witness has audited a stream
-	RowEvidence  = 'j' // evidence files
-	RowRelease   = 'k' // releases of this server's streams
-	RowOwner     = 'l' // whose disk this is
-	RowTestimony = 'T' // what witnesses have signed that they bear out
-)
-
 // batchNumbers is how many numbers are reserved for batches at a time.
 const batchNumbers = 1 << 12
 
@@ -42,19 +25,6 @@ type Log struct {
 	sealCount                  uint64
 
 	key, scratch, packed []byte
-}
-
-// Row returns the key that is a first byte, a shard and then any further bytes.
-func Row(kind byte, shard charter.Shard, rest ...byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 48), kind), uint32(shard)), rest...)
-}
-
-func positionRow(kind byte, shard charter.Shard, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(Row(kind, shard), position)
-}
-
-func batchRow(kind byte, batch uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{kind}, batch)
 }
 
 // OpenLog returns the log of those shards as the disk has it, and each shard's
@@ -97,24 +67,6 @@ func (l *Log) Add(shard charter.Shard) (*ShardLog, error) {
 	}
 	l.shards, l.byShard[shard] = append(l.shards, s), s
 	return s, nil
-}
-
-// each is Scan for a function that can fail.
-func each(r Reader, lo, hi []byte, visit func(key, value []byte) error) error {
-	var failed error
-	err := r.Scan(lo, hi, func(key, value []byte) bool {
-		failed = visit(key, value)
-		return failed == nil
-	})
-	if err != nil {
-		return err
-	}
-	return failed
-}
-
-// Each calls visit for every row of one kind, in order, until it fails.
-func Each(r Reader, kind byte, visit func(key, value []byte) error) error {
-	return each(r, []byte{kind}, []byte{kind + 1}, visit)
 }
 
 // EndBatch writes what was appended since the last call. The Disk's next Commit

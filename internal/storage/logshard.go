@@ -22,11 +22,11 @@ type ShardLog struct {
 	log   *Log
 	shard charter.Shard
 
-	unflushed uint64 // the position of the first record that is in no piece
+	unflushed uint64 // the position of the first entry that is in no piece
 	grown     uint64 // bytes of the last segment that its Checkpoint does not count yet
 	touched   bool
 	received  int // messages since the last checkpoint
-	records   packer
+	packer    packer
 }
 
 // A Checkpoint is the first entry of a segment. The chain's very first entry
@@ -76,7 +76,7 @@ func (s *ShardLog) load() error {
 	}
 	last := &s.Checkpoints[len(s.Checkpoints)-1]
 	s.Head = chain.Head{Position: last.Position - 1, Hash: last.Prev}
-	last.bytes, err = readRecords(s.log.disk, s.shard, last.Position, chain.MaxPosition-1, func(entry, _ []byte) { s.extend(entry) })
+	last.bytes, err = readEntries(s.log.disk, s.shard, last.Position, chain.MaxPosition-1, func(entry, _ []byte) { s.extend(entry) })
 	if err == nil && s.Head.Position < max(last.Position, s.Openings[len(s.Openings)-1].Position()) {
 		err = errHole
 	}
@@ -99,10 +99,10 @@ func (s *ShardLog) Append(entry, beside []byte) {
 	if !s.touched {
 		s.touched, s.log.touched = true, append(s.log.touched, s)
 	}
-	if s.records.empty() {
+	if s.packer.empty() {
 		s.unflushed = s.Head.Position + 1
 	}
-	s.records.records = wire.AppendBytes(wire.AppendBytes(s.records.records, entry), beside)
+	s.packer.entries = wire.AppendBytes(wire.AppendBytes(s.packer.entries, entry), beside)
 	s.extend(entry)
 }
 
@@ -113,7 +113,7 @@ func (s *ShardLog) AppendCheckpoint(entry []byte, rootOrdinal uint64) {
 		s.grown = 0
 		s.saveCheckpoint() // with its final size
 	}
-	s.records.restart()
+	s.packer.restart()
 	s.Append(entry, nil)
 	s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: s.Last, RootOrdinal: rootOrdinal, batch: s.log.batch})
 	s.saveCheckpoint()
@@ -138,14 +138,14 @@ func (s *ShardLog) AppendOpening(entry []byte, incarnation chain.Incarnation) {
 	}
 }
 
-// Flush writes the shard's newest records as a piece, where ReadSegment finds them.
+// Flush writes the shard's newest entries as a piece, where ReadSegment finds them.
 func (s *ShardLog) Flush() {
-	if s.records.empty() {
+	if s.packer.empty() {
 		return
 	}
 	l := s.log
-	l.key = bulkKey{rowPiece<<32 | uint64(s.shard), s.unflushed}.append(l.key[:0])
-	l.packed = s.records.pack(l.packed[:0])
+	l.key = bulkOf(rowPiece, s.shard, s.unflushed).append(l.key[:0])
+	l.packed = s.packer.pack(l.packed[:0])
 	l.disk.Set(l.key, l.packed)
 	s.grown += uint64(len(l.packed))
 }
@@ -194,7 +194,7 @@ func (s *ShardLog) DropSegments(n int) {
 // ReadSegment returns a shard's flushed entries from a checkpoint up to end, and
 // what is beside each.
 func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (entries, beside [][]byte, err error) {
-	_, err = readRecords(r, shard, start.Position, end, func(entry, b []byte) {
+	_, err = readEntries(r, shard, start.Position, end, func(entry, b []byte) {
 		entries, beside = append(entries, entry), append(beside, b)
 	})
 	if err == nil && len(entries) != int(end-start.Position+1) {
@@ -206,18 +206,18 @@ func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (e
 	return entries, beside, nil
 }
 
-// readRecords visits the records from a checkpoint up to end or to the last there
+// readEntries visits the entries from a checkpoint up to end or to the last there
 // is, which the visitor may keep. It returns the size of their pieces.
-func readRecords(r Reader, shard charter.Shard, position, end uint64, visit func(entry, beside []byte)) (size uint64, err error) {
-	var records []byte
+func readEntries(r Reader, shard charter.Shard, position, end uint64, visit func(entry, beside []byte)) (size uint64, err error) {
+	var unpacked []byte
 	err = each(r, positionRow(rowPiece, shard, position), positionRow(rowPiece, shard, end+1), func(key, piece []byte) error {
-		before, ok := len(records), false
-		if records, ok = unpack(records, piece); !ok || lastNumber(key) != position {
+		before, ok := len(unpacked), false
+		if unpacked, ok = unpack(unpacked, piece); !ok || lastNumber(key) != position {
 			return errHole
 		}
 		size += uint64(len(piece))
-		for in := wire.NewReader(records[before:]); len(in.Rest()) > 0 && position <= end; position++ {
-			entry, beside := in.Bytes(len(records)), in.Bytes(len(records))
+		for in := wire.NewReader(unpacked[before:]); len(in.Rest()) > 0 && position <= end; position++ {
+			entry, beside := in.Bytes(len(unpacked)), in.Bytes(len(unpacked))
 			if in.Err() != nil {
 				return errHole
 			}

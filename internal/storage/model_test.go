@@ -92,7 +92,7 @@ func (m *machine) DropRoots(t *rapid.T) {
 
 func (m *machine) Sweep(t *rapid.T) {
 	i := rapid.SampledFrom(m.kept).Draw(t, "swept")
-	orPanic(m.r.Sweep(m.r.h.at(i).index + 1))
+	orPanic(m.r.DropValues(m.r.h.at(i).index + 1))
 	m.swept = max(m.swept, i)
 }
 
@@ -104,7 +104,7 @@ func (m *machine) Offer(t *rapid.T) {
 
 func (m *machine) SenderMovesOn(t *rapid.T) {
 	m.sender.applyTo(m.sender.position() + 1)
-	orPanic(m.sender.Sweep(m.sender.latest.index))
+	orPanic(m.sender.DropValues(m.sender.latest.index))
 	if rapid.Bool().Draw(t, "drop") {
 		orPanic(m.sender.DropRoots(m.sender.latest.index))
 	}
@@ -213,7 +213,7 @@ func TestTornCrash(t *testing.T) {
 				start := r.position()
 				for i := range 20 {
 					r.applyTo(start + i + 1)
-					orPanic(errors.Join(r.DropRoots(r.latest.index-h.stride), r.Sweep(r.latest.index)))
+					orPanic(errors.Join(r.DropRoots(r.latest.index-h.stride), r.DropValues(r.latest.index)))
 					syncs = append(syncs, got(r.disk.Commit()))
 				}
 				synced := rng.IntN(len(syncs))

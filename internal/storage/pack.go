@@ -13,32 +13,32 @@ const (
 	packWindow = 2 << 10 // at least this much of the past is kept
 )
 
-// A packer holds a shard's newest records.
+// A packer holds a shard's newest entries, each followed by what is beside it.
 type packer struct {
-	records []byte
+	entries []byte
 	packed  int    // how many of those bytes are in pieces
 	dropped uint16 // counts the bytes that were before them
 	warmth  uint16 // only keeps the compiler from dropping warm
-	seen    [256]sighting
+	seen    [256]occurrence
 }
 
-// A sighting is where some bytes last began, counted like dropped, and more of
-// their hash. Hundreds of packers take turns, so a look at the records is dear.
-type sighting struct{ at, hash uint16 }
+// An occurrence is where some bytes last began, counted like dropped, and more of
+// their hash. Hundreds of packers take turns, so a look at the entries is dear.
+type occurrence struct{ at, hash uint16 }
 
-func (p *packer) empty() bool { return p.packed == len(p.records) }
+func (p *packer) empty() bool { return p.packed == len(p.entries) }
 
 // restart keeps later pieces from copying from earlier ones.
-func (p *packer) restart() { p.records, p.packed = p.records[:0], 0 }
+func (p *packer) restart() { p.entries, p.packed = p.entries[:0], 0 }
 
-// pack appends the piece that holds the records added since the last.
+// pack appends the piece that holds the entries added since the last.
 func (p *packer) pack(b []byte) []byte {
-	in, literal := p.records, p.packed
+	in, literal := p.entries, p.packed
 	p.warm()
 	for i := literal; i+8 <= len(in); {
 		next := binary.LittleEndian.Uint64(in[i:])
 		hash := next << (64 - 8*minCopy) * 0x9e3779b97f4a7c15
-		before, here := p.seen[hash>>56], sighting{p.dropped + uint16(i), uint16(hash >> 40)}
+		before, here := p.seen[hash>>56], occurrence{p.dropped + uint16(i), uint16(hash >> 40)}
 		p.seen[hash>>56] = here
 		distance := int(here.at - before.at)
 		if before.hash != here.hash || distance == 0 || distance > i || (binary.LittleEndian.Uint64(in[i-distance:])^next)<<(64-8*minCopy) != 0 {
@@ -63,11 +63,11 @@ func (p *packer) pack(b []byte) []byte {
 
 	if drop := len(in) - packWindow; drop > packWindow {
 		if cap(in) > 8*packWindow {
-			p.records = nil
+			p.entries = nil
 		}
-		p.records, p.dropped = append(p.records[:0], in[drop:]...), p.dropped+uint16(drop)
+		p.entries, p.dropped = append(p.entries[:0], in[drop:]...), p.dropped+uint16(drop)
 	}
-	p.packed = len(p.records)
+	p.packed = len(p.entries)
 	return b
 }
 
@@ -80,25 +80,25 @@ func (p *packer) warm() {
 		sum += p.seen[i].at
 	}
 	for i := max(0, p.packed-packWindow/2); i < p.packed; i += line {
-		sum += uint16(p.records[i])
+		sum += uint16(p.entries[i])
 	}
 	p.warmth = sum
 }
 
-// unpack appends a piece's records to those of its segment so far.
-func unpack(records, piece []byte) (_ []byte, ok bool) {
+// unpack appends a piece's entries to those of its segment so far.
+func unpack(entries, piece []byte) (_ []byte, ok bool) {
 	in := varints{rest: piece}
 	for {
-		if records = append(records, in.take(in.uint())...); len(in.rest) == 0 {
-			return records, !in.failed
+		if entries = append(entries, in.take(in.uint())...); len(in.rest) == 0 {
+			return entries, !in.failed
 		}
 		length, distance := in.uint(), in.uint()
-		if distance == 0 || distance > uint64(len(records)) || length > maxBatch {
+		if distance == 0 || distance > uint64(len(entries)) || length > maxBatch {
 			return nil, false
 		}
-		for from := len(records) - int(distance); length > 0; { // a copy may overlap itself
-			n := min(int(length), len(records)-from)
-			records, length = append(records, records[from:from+n]...), length-uint64(n)
+		for from := len(entries) - int(distance); length > 0; { // a copy may overlap itself
+			n := min(int(length), len(entries)-from)
+			entries, length = append(entries, entries[from:from+n]...), length-uint64(n)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 // Nearly all of a server's bytes are in a few kinds of row whose keys end in a
@@ -24,6 +26,11 @@ func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key
 type bulkKey struct {
 	series uint64 // the first byte, above the shard if there is one
 	number uint64
+}
+
+// bulkOf takes shard 0 for a kind of row that has none.
+func bulkOf(kind byte, shard charter.Shard, number uint64) bulkKey {
+	return bulkKey{uint64(kind)<<32 | uint64(shard), number}
 }
 
 func parseBulk(key []byte) bulkKey {
@@ -128,38 +135,4 @@ func eachExtent(b []byte, visit func(extent)) error {
 		return errPage
 	}
 	return nil
-}
-
-// varints reads this package's own formats. They have a checksum and need no
-// single accepted encoding, so it is laxer and faster than a wire.Reader.
-type varints struct {
-	rest   []byte
-	failed bool
-}
-
-func (r *varints) uint() (v uint64) {
-	for i, b := range r.rest {
-		if v |= uint64(b&0x7f) << (7 * i & 63); b < 0x80 {
-			r.rest = r.rest[i+1:]
-			return v
-		}
-	}
-	r.rest, r.failed = nil, true
-	return 0
-}
-
-func (r *varints) take(n uint64) (b []byte) {
-	if n > uint64(len(r.rest)) {
-		r.rest, r.failed = nil, true
-		return nil
-	}
-	b, r.rest = r.rest[:n:n], r.rest[n:]
-	return b
-}
-
-func (r *varints) byte() byte {
-	if b := r.take(1); b != nil {
-		return b[0]
-	}
-	return 0
 }

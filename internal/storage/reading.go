@@ -153,22 +153,6 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 	return found, err
 }
 
-// slowRead is longer than a read of the operating system's cache takes, and
-// shorter than a read of a device.
-const slowRead = 30 * time.Microsecond
-
-// The disk counts as cold while there is a dear read for about every 32nd time that
-// it is asked. A lost update does not matter.
-func (d *fileDisk) noteDearRead() { d.chill.Store(min(d.chill.Load()+32, 2048)) }
-
-func (d *fileDisk) cold() bool {
-	chill := d.chill.Load()
-	if chill > 0 {
-		d.chill.Store(chill - 1)
-	}
-	return chill > 256
-}
-
 // load reads and checks a value, in room if that suffices, and reports whether it was slow.
 func (r *reading) load(k bulkKey, e extent, room []byte) (value []byte, slow bool, err error) {
 	b := slices.Grow(room[:0], int(e.size)+checksumSize)[:e.size+checksumSize]

@@ -11,12 +11,6 @@ import (
 // trieGarbage lists whole subtrees, under the ordinal of the last root that needs them.
 const trieGarbage = 'w'
 
-// Ordinal returns the number by which [State.DropRoots] knows the root at a Raft
-// index of the present history. Unlike indexes, ordinals go on rising after a Reset.
-func (s *State) Ordinal(rootIndex uint64) uint64 {
-	return s.latest.ordinal - s.latest.index + rootIndex
-}
-
 // Reset starts the shard again from the empty root at index 0, with no values,
 // and abandons its Fetch. The roots kept so far can be read until they are
 // dropped, as by DropRoots(Ordinal(0)).
@@ -27,7 +21,7 @@ func (s *State) Reset() error {
 	if s.fetch != nil {
 		s.fetch.Abandon()
 	}
-	for _, prefix := range [...][]byte{shardKey(rowValue, s.shard), shardKey('g', s.shard, valueGarbage)} {
+	for _, prefix := range [...][]byte{Row(rowValue, s.shard), Row(rowGarbage, s.shard, valueGarbage)} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
 	s.high, s.staleValues = 0, backlog{kind: valueGarbage}
@@ -53,7 +47,7 @@ func (s *State) collectTries() error {
 		return nil
 	}
 	var failed error
-	budget, prefix := maxFelled, shardKey('g', s.shard, trieGarbage)
+	budget, prefix := maxFelled, Row(rowGarbage, s.shard, trieGarbage)
 	s.staleTries = false
 	err := s.disk.Scan(prefix, beyond(prefix), func(key, hash []byte) bool {
 		ordinal := lastNumber(key[:len(key)-8])

@@ -83,7 +83,7 @@ func (s *State) loadStaging() (found bool, err error) {
 
 func (s *State) discardStaging(firstPlace, high uint64) {
 	s.disk.DeleteRange(nodeKey(firstPlace), nodeKey(firstPlace+stagingPlaces))
-	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(shardKey(rowValue, s.shard)))
+	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(Row(rowValue, s.shard)))
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
 }
 
@@ -249,7 +249,7 @@ func (g *staging) install(index uint64) error {
 		return err
 	}
 	if len(live) > 0 && live[0] <= s.latest.index {
-		// The snapshot names old revisions, which may be waiting for a sweep.
+		// The snapshot names old revisions, which may be listed as garbage.
 		if err := s.scanLists(s.garbageKey(valueGarbage, 0), s.garbageKey(valueGarbage, index), func(key []byte, list []uint64) bool {
 			s.disk.Set(key, encodePart(without(list, live)))
 			return true
@@ -278,15 +278,14 @@ func (g *staging) install(index uint64) error {
 // revisions, ascending.
 func (g *staging) moveIn() (revisions []uint64, err error) {
 	s := g.s
-	var failed error
-	err = s.disk.Scan(asidePrefix(s.shard), beyond(asidePrefix(s.shard)), func(key, value []byte) bool {
+	err = each(s.disk, asidePrefix(s.shard), beyond(asidePrefix(s.shard)), func(key, value []byte) error {
 		revision := lastNumber(key)
 		revisions = append(revisions, revision)
-		var old []byte
-		if old, failed = s.Value(revision); old == nil || !bytes.Equal(old, value) {
+		old, err := s.Value(revision)
+		if old == nil || !bytes.Equal(old, value) {
 			s.PutValue(revision, value)
 		}
-		return failed == nil
+		return err
 	})
-	return revisions, cmp.Or(err, failed)
+	return revisions, err
 }

@@ -237,3 +237,9 @@ func (s *State) setLatest(k keptRoot, stale []uint64) {
 	s.store.retire(stale)
 	s.recent = s.recent[:min(len(s.recent), recentRoots)]
 }
+
+// Ordinal returns the number by which [State.DropRoots] knows the root at a Raft
+// index of the present history. Unlike indexes, ordinals go on rising after a Reset.
+func (s *State) Ordinal(rootIndex uint64) uint64 {
+	return s.latest.ordinal - s.latest.index + rootIndex
+}

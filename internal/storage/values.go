@@ -13,8 +13,8 @@ func (s *State) beginLife() {
 }
 
 // PutValue stores the value of a write that has entered the Raft log, and
-// replaces any earlier one at that index. A value put at an index that has been
-// swept is never deleted unless a record names it.
+// replaces any earlier one at that index. A value put at an index that DropValues
+// has passed is never deleted unless a record names it.
 func (s *State) PutValue(index uint64, value []byte) {
 	if index <= s.high { // or else it cannot have been read
 		s.store.forgetValue(s.slot(index))
@@ -25,12 +25,12 @@ func (s *State) PutValue(index uint64, value []byte) {
 		s.high = index
 		s.fetch.staged.save()
 	}
-	s.disk.Set(s.key(index), value)
+	s.disk.Set(s.slotKey(index), value)
 }
 
-// Offer caches the value just put at an index, if it replaces that of a key in use.
+// CacheValue caches the value just put at an index, if it replaces that of a key in use.
 // A new key's is likely never to be read.
-func (s *State) Offer(key []byte, index uint64, value []byte) {
+func (s *State) CacheValue(key []byte, index uint64, value []byte) {
 	if k := s.known(new(wire.Sum(key))); k != nil && k.Revision != 0 {
 		s.store.values.put(s.slot(index), owned(value), len(value), 1)
 	}
@@ -56,17 +56,17 @@ func (s *State) Logged(index uint64) ([]byte, error) {
 	if index > s.high {
 		return nil, nil // at most a staged value, which is not the shard's yet
 	}
-	return s.disk.Get(s.key(index))
+	return s.disk.Get(s.slotKey(index))
 }
 
-// key returns a slot's key, which is valid until the next call.
-func (s *State) key(revision uint64) []byte {
-	s.store.key = bulkKey{rowValue<<32 | uint64(s.shard), revision}.append(s.store.key[:0])
+// slotKey returns a key that is valid until the next.
+func (s *State) slotKey(revision uint64) []byte {
+	s.store.key = bulkOf(rowValue, s.shard, revision).append(s.store.key[:0])
 	return s.store.key
 }
 
 func (s *State) deleteValue(revision uint64) {
-	s.disk.Delete(s.key(revision))
+	s.disk.Delete(s.slotKey(revision))
 	s.store.forgetValue(s.slot(revision))
 }
 
