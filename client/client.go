@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -59,15 +58,6 @@ type Client struct {
 	missed   int // receipts given up, as far as Confirm has said
 	waiters  []func() (done bool)
 }
-
-type started struct {
-	op      Op
-	timeout time.Duration
-	done    func(*Result, error)
-}
-
-// maxStarted bounds the operations that wait for the client's goroutine.
-const maxStarted = 1 << 16
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrRefused)
 
@@ -152,137 +142,4 @@ func (c *Client) Close() error {
 	close(c.stop)
 	<-c.stopped
 	return errors.Join(c.loop.Close(), c.dir.close())
-}
-
-// run is the client's one goroutine, which owns the session.
-func (c *Client) run() {
-	defer close(c.stopped)
-	defer c.announceBeat(false)
-	defer c.ticker.Stop()
-	for handle := c.session.Handle; ; {
-		select {
-		case <-c.wake:
-			c.take()
-		case e := <-c.loop.Events:
-			if e.Beat && c.busyFor > 0 {
-				c.runBeat(e)
-			} else {
-				e.Run(handle)
-			}
-		case <-c.ticker.C:
-			c.tick()
-		case <-c.stop:
-			c.take()
-			c.session.Abandon()
-			return
-		}
-		if c.busyFor == 0 && !c.session.Idle() {
-			c.flush()
-		}
-	}
-}
-
-func (c *Client) tick() {
-	c.tickedAt = c.loop.Now()
-	c.session.Tick()
-	c.checkWaiters()
-	c.dir.tick()
-}
-
-// take hands the session the operations that were started.
-func (c *Client) take() {
-	c.mu.Lock()
-	batch := c.started
-	c.started = c.spare[:0]
-	c.mu.Unlock()
-	for _, s := range batch {
-		c.session.Start(s.op, s.timeout, s.done)
-	}
-	clear(batch)
-	c.spare = batch
-}
-
-// signal fills a channel of capacity one, and reports whether it was empty.
-func signal(c chan struct{}) bool {
-	select {
-	case c <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-// Start begins an operation and returns at once. It retries for up to timeout,
-// and calls done exactly once, usually on the client's own goroutine: done must be
-// quick, and may call nothing of the client's but Start.
-func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) {
-	err := op.Check()
-	first := false
-	if err == nil {
-		c.mu.Lock()
-		switch {
-		case c.closed:
-			err = errClosed
-		case len(c.started) >= maxStarted:
-			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
-		default:
-			c.started = append(c.started, started{op, timeout, done})
-			first = len(c.started) == 1 && c.beat == nil
-		}
-		c.mu.Unlock()
-	}
-	if err != nil {
-		done(nil, err)
-	} else if first {
-		signal(c.wake)
-	}
-}
-
-// call runs f on the client's goroutine, and reports whether it did.
-func (c *Client) call(f func()) bool {
-	done := make(chan struct{})
-	if !c.loop.Post(loop.Event{Call: func() { f(); close(done) }}) {
-		return false
-	}
-	select {
-	case <-done:
-		return true
-	case <-c.stopped:
-		return false
-	}
-}
-
-// await runs begin on the client's goroutine, and then ready every so often until
-// that is true or ctx ends. Neither runs after await has returned.
-func (c *Client) await(ctx context.Context, begin func(), ready func() bool) error {
-	done, abandoned := make(chan struct{}), false
-	waiter := func() bool {
-		if !abandoned && !ready() {
-			return false
-		}
-		close(done)
-		return true
-	}
-	if !c.call(func() { begin(); c.waiters = append(c.waiters, waiter) }) {
-		return errClosed
-	}
-	select {
-	case <-done:
-		return nil
-	case <-c.stopped:
-		return errClosed
-	case <-ctx.Done():
-		c.call(func() { abandoned = true })
-		return ctx.Err()
-	}
-}
-
-func (c *Client) checkWaiters() {
-	kept := c.waiters[:0]
-	for _, waiter := range c.waiters {
-		if !waiter() {
-			kept = append(kept, waiter)
-		}
-	}
-	c.waiters = kept
 }

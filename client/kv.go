@@ -125,3 +125,38 @@ func (c *Client) Confirm(ctx context.Context) error {
 	}
 	return verdict
 }
+
+type started struct {
+	op      Op
+	timeout time.Duration
+	done    func(*Result, error)
+}
+
+// maxStarted bounds the operations that wait for the client's goroutine.
+const maxStarted = 1 << 16
+
+// Start begins an operation and returns at once. It retries for up to timeout,
+// and calls done exactly once, usually on the client's own goroutine: done must be
+// quick, and may call nothing of the client's but Start.
+func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	err := op.Check()
+	first := false
+	if err == nil {
+		c.mu.Lock()
+		switch {
+		case c.closed:
+			err = errClosed
+		case len(c.started) >= maxStarted:
+			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
+		default:
+			c.started = append(c.started, started{op, timeout, done})
+			first = len(c.started) == 1 && c.beat == nil
+		}
+		c.mu.Unlock()
+	}
+	if err != nil {
+		done(nil, err)
+	} else if first {
+		signal(c.wake)
+	}
+}

@@ -161,3 +161,45 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	return k, nil
 }
+
+// segmentSize measures the entries since the last checkpoint.
+type segmentSize struct {
+	entries, bytes int
+	start, senders int // the checkpoint's bytes, and the messages received
+	// keys is at least the number of different keys read. It counts all but those
+	// met lately, which is nearly as good as a set and touches less memory.
+	keys   int
+	lately [16]wire.Hash
+}
+
+func (s *segmentSize) add(bytes int) { s.entries++; s.bytes += bytes }
+
+func (s *segmentSize) touch(key wire.Hash) {
+	if slot := &s.lately[key[0]%16]; *slot != key {
+		*slot = key
+		s.keys++
+	}
+}
+
+func (s *segmentSize) full() bool {
+	// Every byte may appear again in the checkpoint that ends the segment.
+	cost := 2*(s.start+s.bytes) + s.senders*senderCost + s.keys*exhibitCost
+	return s.entries >= segmentEntries || s.bytes >= segmentBytes || s.keys >= segmentKeys || cost >= segmentCost
+}
+
+// inputSize is the size of an input's parts that vary, without encoding it again.
+func inputSize(in *Input) (size int) {
+	if in.Move != nil || in.Edition != nil {
+		return 256
+	}
+	for i := range in.Requests {
+		size += 64 + len(in.Requests[i].Key) + len(in.Requests[i].Signature)
+	}
+	if m := in.Message; m != nil {
+		size += 64 + len(m.Table)
+		for _, e := range m.Entries {
+			size += 8 + len(e.Write)
+		}
+	}
+	return size
+}

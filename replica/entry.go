@@ -37,30 +37,6 @@ func KindOf(entry []byte) Kind {
 // IsInput reports whether entries of this kind are inputs.
 func (k Kind) IsInput() bool { return k >= KindOpen && k <= KindPrompt }
 
-// A Prompt is a decision that a server takes by its own clock or its own view of
-// the network. Any prompt is allowed at any time, so none can be a deviation.
-type Prompt byte
-
-// The prompts. Those that concern another replica name its seat.
-const (
-	Tick       Prompt = 1 + iota // a leader sends heartbeats
-	Campaign                     // ask for pre-votes
-	Depose                       // ask for votes although the leader is heard
-	Forget                       // stop believing in the leader
-	Transfer                     // hand leadership to a seat
-	Reoffer                      // offer a seat the newest snapshot
-	Install                      // the offered state is stored whole
-	Rehail                       // ask a seat for its voucher again
-	Bar                          // give a seat no votes
-	Unbar                        // undo that
-	Shun                         // act on no Raft message from a seat
-	Heed                         // undo that
-	Checkpoint                   // close the segment early
-	Condemn                      // a seat's holder is proven guilty: hear it no more, and miss no voucher from it
-	Discard                      // give up the records, to fetch them afresh
-	Canvass                      // a leader asks both followers for its rounds, until one has answered
-)
-
 // An Input is an entry that the reference consumes.
 type Input struct {
 	Kind Kind

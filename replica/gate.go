@@ -13,8 +13,8 @@ import (
 // A Gate decides whether an input may be logged in one server's stream for one
 // shard (R7). It looks at no replica state, so the server, a challenger and the
 // verifier always agree. It goes by one version of the charter, and what it admits
-// under one it admits under all later ones. Decoding is its first half: what it is given has come
-// through this package's parsers.
+// under one it admits under all later ones. Decoding is its first half: what it is
+// given has come through this package's parsers.
 type Gate struct {
 	Checker *chain.Checker
 	Shard   charter.Shard

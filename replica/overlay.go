@@ -40,6 +40,6 @@ func (o *overlay) clear() { o.tags, o.records = o.tags[:0], o.records[:0] }
 // sorted returns a copy of the records, in order of key.
 func (o *overlay) sorted() []trie.Record {
 	list := slices.Clone(o.records)
-	slices.SortFunc(list, func(a, b trie.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	slices.SortFunc(list, trie.Compare)
 	return list
 }

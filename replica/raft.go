@@ -42,9 +42,9 @@ type raftMessage struct {
 	flag                               bool
 }
 
-// step gives Raft a message as if it came from a seat. An answer may point into it,
+// stepRaft gives Raft a message as if it came from a seat. An answer may point into it,
 // and must be drained before the next.
-func (r *Replica) step(from Seat, m *Message) {
+func (r *Replica) stepRaft(from Seat, m *Message) {
 	box := &r.scratch.message
 	*box = raftMessage{
 		kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat),
@@ -201,7 +201,7 @@ func (r *Replica) rebuild() {
 	case r.seat:
 		r.reelect(term)
 	default:
-		r.step(lead, &Message{Type: Round, Term: term})
+		r.stepRaft(lead, &Message{Type: Round, Term: term})
 		r.drain(nil)
 	}
 }
@@ -214,12 +214,12 @@ func (r *Replica) reelect(term uint64) {
 		for r.node.HasReady() {
 			r.node.Advance(r.node.Ready())
 		}
-		r.step(r.others()[0], &Message{Type: grant, Term: term})
+		r.stepRaft(r.others()[0], &Message{Type: grant, Term: term})
 	}
 	r.drain(func(m *pb.Message) bool { return r.peers[seatOf(m.GetTo())].match == 0 })
 	for _, seat := range r.others() {
 		if match := r.peers[seat].match; match > 0 {
-			r.step(seat, &Message{Type: AppendAck, Term: term, Index: match})
+			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: match})
 		}
 	}
 	r.drain(nil)

@@ -1,7 +1,5 @@
 package replica
 
-import "go.etcd.io/raft/v3"
-
 // receive handles a message from another replica.
 func (r *Replica) receive(in *Input) {
 	m := in.Message
@@ -44,7 +42,7 @@ func (r *Replica) receive(in *Input) {
 	case m.Type == TakeOver && r.belowFloor(r.log.last()):
 		r.refuse(BelowFloor)
 	default:
-		r.step(in.Seat, m)
+		r.stepRaft(in.Seat, m)
 		r.drain(nil)
 	}
 }
@@ -127,7 +125,7 @@ func (r *Replica) soundAppend(m *Message) bool {
 // not go through Raft: a commit index can wait for the next append or heartbeat.
 func (r *Replica) round(from Seat, m *Message) {
 	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Flag && m.Commit > r.commit) {
-		r.step(from, m)
+		r.stepRaft(from, m)
 		r.drain(nil)
 	}
 	r.tell(from, &Message{Type: RoundAck, Answers: r.answering, Term: r.term, Commit: r.commit, Flag: m.Flag})
@@ -151,7 +149,7 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 	}
 	if m.Type == AppendAck || m.Flag || m.Term > r.term {
 		r.quiet = m.Type == AppendAck && !m.Flag
-		r.step(from, m)
+		r.stepRaft(from, m)
 		r.drain(nil)
 		r.quiet = false
 	}
@@ -170,7 +168,7 @@ func (r *Replica) ballot(from Seat, m *Message) {
 	if r.peers[from].barred {
 		r.refuse(Barred)
 	} else {
-		r.step(from, m)
+		r.stepRaft(from, m)
 		r.drain(nil)
 	}
 	if r.leads() && m.Type == PreVote {
@@ -183,65 +181,15 @@ func (r *Replica) ballot(from Seat, m *Message) {
 func (r *Replica) offered(in *Input) {
 	m := in.Message
 	if m.Term < r.term || m.Index <= r.commit || r.log.holds(logPoint{m.LogTerm, m.Index}) {
-		r.step(in.Seat, m)
+		r.stepRaft(in.Seat, m)
 	} else {
 		r.offer = in
-		r.step(in.Seat, &Message{Type: Round, Term: m.Term})
+		r.stepRaft(in.Seat, &Message{Type: Round, Term: m.Term})
 	}
 	r.drain(nil)
 }
 
 func (r *Replica) forget() {
 	r.check(r.node.ForgetLeader())
-	r.drain(nil)
-}
-
-// prompt handles one of the server's own decisions. One that makes no sense just
-// now does nothing.
-func (r *Replica) prompt(p Prompt, seat Seat) {
-	if !r.seated {
-		return
-	}
-	if p == Rehail && seat != r.seat {
-		r.hail(seat)
-	}
-	if p == Condemn && seat != r.seat {
-		r.peers[seat].condemned = true
-	}
-	if p == Shun || p == Heed {
-		r.peers[seat].shunned = p == Shun
-	}
-	if p == Bar || p == Unbar {
-		r.peers[seat].barred = p == Bar
-	}
-	if r.waiting() {
-		return
-	}
-	switch leads := r.leads(); {
-	case p == Tick && leads:
-		r.node.Tick()
-	case p == Canvass && leads:
-		r.canvass()
-	case p == Transfer && leads:
-		r.node.TransferLeader(raftID(seat))
-	case p == Reoffer && leads && seat != r.seat:
-		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
-		r.ask(seat, true)
-	case p == Forget && !leads:
-		r.forget()
-	case p == Campaign && r.mayCampaign():
-		r.check(r.node.Campaign())
-	case p == Depose && r.lead != NoSeat && r.mayCampaign():
-		r.step(r.lead, &Message{Type: TakeOver, Term: r.term})
-	case p == Discard:
-		r.discard()
-		r.hail(r.others()[0])
-		r.hail(r.others()[1])
-		r.checkpoint()
-	case p == Install && r.offer != nil:
-		r.answering = r.offer.Position
-		r.step(r.offer.Seat, r.offer.Message)
-		r.offer = nil
-	}
 	r.drain(nil)
 }

@@ -2,12 +2,10 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
-	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -145,82 +143,6 @@ func SignWrites(s chain.Signer, writes []*Request) {
 			q.Signature = append(path.Append(make([]byte, 0, 68+32*len(path.Siblings))), signature[:]...)
 		}
 	}
-}
-
-// A Status says how a request ended.
-type Status byte
-
-// The first two rest on a quorum round. The others are refusals.
-const (
-	OK        Status = 1 + iota
-	Conflict         // the write's condition did not hold
-	NotLeader        // ask another replica
-	Busy             // ask again shortly
-	Waiting          // this incarnation still lacks a voucher
-	Unknown          // the write is in the log and may yet apply; ask again
-	Expired          // the write's session has moved on; this copy did not apply
-	Denied           // the charter's access rules forbid it; this copy did not apply
-)
-
-// Succeeded reports whether the reply says something about the key.
-func (s Status) Succeeded() bool { return s == OK || s == Conflict }
-
-// A Reply is the output that answers one request.
-type Reply struct {
-	Request Request // without its signature
-	Status  Status
-	// Record is, for a Get, the key's record. For a write only its Revision is
-	// set: the key's revision just before. The Key field is always zero.
-	Record trie.Record
-	// Index is the Raft index as of which a Get was answered or at which a write
-	// was decided, which is the revision that it wrote. For Expired it is the
-	// highest closed session, and for NotLeader the leader's seat plus one, or 0.
-	Index uint64
-}
-
-// Append appends the reply's entry.
-func (p *Reply) Append(b []byte) []byte {
-	b = p.Request.AppendBody(append(b, byte(KindReply)))
-	b = append(b, byte(p.Status))
-	b = wire.AppendUint(b, p.Index)
-	b = wire.AppendUint(b, p.Record.Revision)
-	if p.Found() {
-		b = append(b, p.Record.Value[:]...)
-		b = wire.AppendUint(b, p.Record.Created)
-		b = wire.AppendUint(b, p.Record.Version)
-		b = wire.AppendUint(b, p.Record.Writer)
-	}
-	return b
-}
-
-// Found reports whether a value belongs beside the reply.
-func (p *Reply) Found() bool { return p.Request.Op == Get && p.Record.Revision != 0 }
-
-func (p *Reply) read(r *wire.Reader) {
-	if Kind(r.Byte()) != KindReply {
-		r.Fail("not a reply")
-	}
-	p.Request.readBody(r)
-	if p.Status = Status(r.Byte()); p.Status < OK || p.Status > Denied {
-		r.Fail("an unknown status")
-	}
-	p.Index = r.Uint()
-	p.Record.Revision = r.Uint()
-	if p.Found() {
-		p.Record.Value = r.Hash()
-		p.Record.Created = r.Uint()
-		p.Record.Version = r.Uint()
-		p.Record.Writer = r.Uint32()
-	}
-}
-
-// ParseReply decodes a reply's entry.
-func ParseReply(entry []byte) (*Reply, error) {
-	p, r := new(Reply), wire.NewReader(entry)
-	if p.read(r); r.Done() != nil {
-		return nil, fmt.Errorf("reply: %w", r.Err())
-	}
-	return p, nil
 }
 
 // Accompany reports whether values are the ones that belong beside the requests,

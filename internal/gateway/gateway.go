@@ -2,6 +2,9 @@
 // HTTP to the firm's applications, and speaks for them with one client key. To
 // the firm's operators it offers the console, metrics, and the evidence it holds.
 //
+// A request at either door (etcd.go and txn.go, or httpkey.go) becomes operations
+// (operation.go), which package client carries out.
+//
 // Whoever reaches a gateway acts as that client. So it listens on loopback only,
 // unless its callers must show a certificate.
 package gateway
@@ -119,7 +122,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	web, patience := g.httpServer(), g.cfg.Timeout+time.Second
 	ctx, shut := context.WithCancel(ctx)
 	stopped := make(chan error, 2)
-	go func() { stopped <- g.etcdServer().Serve(ctx, gatheringListener{g.etcd, g.client}, patience) }()
+	go func() { stopped <- g.etcdServer().Serve(ctx, pacedListener{g.etcd, g.client}, patience) }()
 	go func() {
 		if web.TLSConfig != nil {
 			stopped <- web.ServeTLS(g.http, "", "")

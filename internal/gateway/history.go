@@ -64,7 +64,7 @@ func (h *history) observe(kind client.Kind, problem *Problem, took time.Duration
 }
 
 // sample ends an interval if that is due, and returns how many operations the union failed in it.
-func (h *history) sample(now time.Time, union pace, lag time.Duration) (failed int, last *Problem) {
+func (h *history) sample(now time.Time, union rates, lag time.Duration) (failed int, last *Problem) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.samples) > 0 && now.Sub(h.began) < sampleEvery-lookEvery/2 {

@@ -13,26 +13,26 @@ const lookEvery = time.Second // as often as the client polls
 // not ask the client.
 type sight struct {
 	reachable bool
-	pace      pace
-	// The figures from which the next pace is reckoned, and when the server gave them.
+	rates     rates
+	// The figures from which the next rates are reckoned, and when the server gave them.
 	served uint64
 	sent   client.Traffic
 	at     time.Time
 }
 
-// A pace is operations and bytes a second.
-type pace struct{ served, data, audit float64 }
+// rates are operations and bytes a second.
+type rates struct{ served, data, audit float64 }
 
 // look notes what the client knows by now, and tells the history. It
 // asks no server anything.
 func (g *Gateway) look() {
 	status, now := g.client.Status(), time.Now()
 	before, seen := *g.seen.Load(), make(map[charter.ID]sight, len(status.Servers))
-	var union pace
+	var union rates
 	for i := range status.Servers {
 		s := before[status.Servers[i].ID].update(&status.Servers[i], now)
 		seen[status.Servers[i].ID] = s
-		union = pace{union.served + s.pace.served, union.data + s.pace.data, union.audit + s.pace.audit}
+		union = rates{union.served + s.rates.served, union.data + s.rates.data, union.audit + s.rates.audit}
 	}
 	g.seen.Store(&seen)
 	if failed, last := g.history.sample(now, union, status.AuditLag); failed > 0 {
@@ -40,8 +40,8 @@ func (g *Gateway) look() {
 	}
 }
 
-// update reckons a pace between two of the server's own reports. Servers are
-// polled at different times, and some seldom, so paces add up and counts do not.
+// update reckons the rates between two of the server's own reports. Servers are
+// polled at different times, and some seldom, so rates add up and counts do not.
 func (s sight) update(server *client.ServerStatus, now time.Time) sight {
 	next := sight{reachable: server.Reachable, served: server.Served, sent: server.Sent, at: now.Add(-server.Age)}
 	elapsed := next.at.Sub(s.at).Seconds()
@@ -51,7 +51,7 @@ func (s sight) update(server *client.ServerStatus, now time.Time) sight {
 		return s
 	default:
 		rate := func(from, to uint64) float64 { return float64(to-from) / elapsed }
-		next.pace = pace{rate(s.served, next.served), rate(s.sent.Data, next.sent.Data), rate(s.sent.Audit, next.sent.Audit)}
+		next.rates = rates{rate(s.served, next.served), rate(s.sent.Data, next.sent.Data), rate(s.sent.Audit, next.sent.Audit)}
 	}
 	return next
 }

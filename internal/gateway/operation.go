@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -107,29 +106,6 @@ func (c *call) send(op client.Op, then ending) {
 			then(result, nil)
 		}
 	})
-}
-
-// webCaller is whoever sent an HTTP request.
-type webCaller struct{ context.Context }
-
-func (w webCaller) Gone() bool { return w.Err() != nil }
-
-// do carries out an operation for the HTTP door, and waits for it.
-func (g *Gateway) do(ctx context.Context, op client.Op) (*client.Result, *Problem) {
-	var result *client.Result
-	ended := make(chan *Problem, 1)
-	givesUp, _ := ctx.Deadline()
-	c := &call{g, httpDoor, webCaller{ctx}, g.deadlineFor(givesUp)}
-	c.start(op, func(r *client.Result, problem *Problem) {
-		result = r
-		ended <- problem
-	})
-	select {
-	case problem := <-ended:
-		return result, problem
-	case <-ctx.Done():
-		return nil, explain(op.Kind, errors.New("outcome unknown: the caller gave up"))
-	}
 }
 
 func check(op client.Op) *Problem {

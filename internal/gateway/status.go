@@ -73,7 +73,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
 			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
-			Served: s.Served, Rate: seen[s.ID].pace.served, CPU: s.CPU.Seconds(),
+			Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})
 	}

@@ -20,8 +20,7 @@ type View struct {
 		Name, State string
 		Leads       int
 	}
-	AuditLag float64 `json:"audit_lag_s"`
-	Receipts int     `json:"unconfirmed_receipts"`
+	Receipts int `json:"unconfirmed_receipts"`
 }
 
 // State returns trusted, suspected or exposed, or "" for an unknown server.

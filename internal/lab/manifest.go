@@ -54,9 +54,9 @@ func (d *Directory) ReadManifest() (m Manifest, err error) {
 	return m, err
 }
 
-// sweepAfterDeath starts a shell that removes lab.json if the lab is killed
+// cleanUpAfterDeath starts a shell that removes lab.json if the lab is killed
 // outright, which closes the shell's input. dismiss ends it.
-func (d *Directory) sweepAfterDeath() (dismiss func(), err error) {
+func (d *Directory) cleanUpAfterDeath() (dismiss func(), err error) {
 	cmd := exec.Command("/bin/sh", "-c", `read -r _ || rm -f -- "$@"`, "ledgerwatch-lab", d.ManifestFile(), d.controlFile())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // it must outlive the lab's group
 	input, err := cmd.StdinPipe()

@@ -54,7 +54,7 @@ type Union struct {
 	ctx            context.Context // ends when Close begins
 	cancel         context.CancelFunc
 	closed         func() error
-	dismissSweeper func()
+	dismissCleaner func()
 
 	faults sync.RWMutex // shared while a fault is made, and held alone while closing
 
@@ -70,7 +70,7 @@ func Up(ctx context.Context, cfg Config) (*Union, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Union{held: held, dismissSweeper: func() {}, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	u := &Union{held: held, dismissCleaner: func() {}, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	u.closed = sync.OnceValue(u.close)
 	if err := u.up(ctx, cfg); err != nil {
@@ -109,8 +109,8 @@ func (u *Union) up(ctx context.Context, cfg Config) (err error) {
 	if err := u.acceptFaults(); err != nil {
 		return err
 	}
-	if dismiss, err := u.sweepAfterDeath(); err == nil {
-		u.dismissSweeper = dismiss
+	if dismiss, err := u.cleanUpAfterDeath(); err == nil {
+		u.dismissCleaner = dismiss
 	} else {
 		u.log.Warn("lab.json will stay behind if the lab is killed", "why", err)
 	}
@@ -146,7 +146,7 @@ func (u *Union) close() error {
 	if u.Directory != nil {
 		u.removeRunningFiles()
 	}
-	u.dismissSweeper()
+	u.dismissCleaner()
 	u.ports.free()
 	return errors.Join(u.Crashes(), u.held.Close())
 }

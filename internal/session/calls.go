@@ -54,14 +54,14 @@ type call struct {
 	shedAt   time.Duration // half way there
 	queued   bool          // in its shard's backlog
 
-	active, dormant bool // listed as such
+	active, dormant bool // listed as such in the Session
 
 	at         *server       // where the attempt in flight went, or nil
 	sentAt     time.Duration // and when
 	actAt      time.Duration // when that attempt times out or the next begins; 0 if neither is due
 	batch      uint64        // that it went in
-	turnedAway int
-	detour     bool // the next attempt avoids the likely leader
+	turnedAway int           // times, by a Busy
+	detour     bool          // the next attempt avoids the likely leader
 	refusals   int
 	timeouts   int
 	why        string // the last reason for not being done
@@ -81,6 +81,12 @@ func push(list []*call, c *call, few *[2]*call) []*call {
 
 func (c *call) key() callKey {
 	return callKey{c.shard.id, c.request.Nonce, c.request.Session, c.request.Seq}
+}
+
+// backOff counts a refusal, and puts off the next attempt for longer with each.
+func (c *call) backOff(now time.Duration) {
+	c.actAt = now + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
+	c.refusals++
 }
 
 // Start begins an operation that has passed its Check, and calls done exactly once.
@@ -249,8 +255,7 @@ func (s *Session) Closed(id charter.ID) {
 	for _, c := range s.active {
 		if c.done != nil && c.at == v {
 			s.unanswered(c, true)
-			c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
-			c.refusals++
+			c.backOff(s.Host.Now())
 		}
 	}
 }

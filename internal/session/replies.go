@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -77,9 +76,8 @@ func (s *Session) supplied(f *frame.Value) {
 func (s *Session) refused(c *call, reply *replica.Reply) {
 	h, v := c.shard, c.at
 	s.land(c)
-	c.why = s.charter().Member(v.id).Name + " answered: " + reply.Status.String()
-	c.actAt = s.Host.Now() + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
-	if c.refusals++; c.refusals > 2 || reply.Status == replica.Waiting || reply.Status == replica.Denied {
+	c.why = s.name(v) + " answered: " + reply.Status.String()
+	if c.backOff(s.Host.Now()); c.refusals > 2 || reply.Status == replica.Waiting || reply.Status == replica.Denied {
 		s.inquire(v)
 	}
 	switch reply.Status {
@@ -140,7 +138,7 @@ func (s *Session) expired(c *call, closed uint64) {
 func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
 	s.land(c)
-	c.doubt, c.why = true, s.charter().Member(v.id).Name+" did not answer"
+	c.doubt, c.why = true, s.name(v)+" did not answer"
 	c.shard.moveOnFrom(v)
 	v.silent = v.silent || silent
 	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter

@@ -12,6 +12,21 @@ import (
 // A client tells each witness the positions that it was shown, with a digest of their
 // hashes, and shows the receipts themselves only if that is not confirmed.
 
+const (
+	reportEvery = 1500 * time.Millisecond
+	// reportAfter gives the witness time to see a seal beyond the receipt.
+	reportAfter = 900 * time.Millisecond
+	// A receipt is handed over after so many rounds with no verdict on it, and then
+	// again every so many; but only maxShown in a round.
+	showAfter, showEvery = 4, 16
+	maxShown             = 1 << 14
+	// reportsAtOnce is how many receipts are reported in one tick, or rather after which
+	// no other witness's are. Replies wait meanwhile, and again for the verdicts.
+	reportsAtOnce = 1 << 10
+	// reportPositions bounds one frame of a report.
+	reportPositions = 1 << 15
+)
+
 // reports is a client's dealings with one witness.
 type reports struct {
 	queues   []*queue

@@ -1,10 +1,12 @@
-// Package session is a client's side of the protocol: routing, signing, safe
-// retries (calls.go, window.go, replies.go), and keeping receipts until witnesses
-// have compared them (receipts.go, reports.go).
+// Package session is a client's side of the protocol.
 //
-// Like a server's Node it is driven by one goroutine and has no
-// clock or socket of its own, so the simulator runs it as it is. Package client
-// wraps it for programs.
+// A write's way through a Session: Start numbers it (calls.go). Flush signs and sends it
+// (backlog.go), once its server has room (window.go). Handle keeps the receipt (receipts.go),
+// and then ends the call or has it tried again (replies.go). Tick reports the receipt
+// until both witnesses have compared it (reports.go), or no longer can (missed.go).
+//
+// Like a server's Node it is driven by one goroutine and has no clock or socket of its
+// own, so the simulator runs it as it is. Package client wraps it for programs.
 package session
 
 import (
@@ -52,7 +54,7 @@ type Session struct {
 	first   uint64   // the session number that every shard starts with
 
 	calls    map[callKey]*call
-	active   []*call // new, in flight or pausing; Tick sweeps out the others
+	active   []*call // new, in flight or pausing; Tick removes the others
 	underWay int
 	ledger   ledger
 	toSpot   int // bytes of data until the next tip
@@ -137,6 +139,8 @@ func (s *Session) server(id charter.ID) *server {
 
 func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 
+func (s *Session) name(v *server) string { return s.charter().Member(v.id).Name }
+
 func (s *Session) shunned(id charter.ID) bool { return s.docket.Shunned(id) }
 
 // Docket returns the client's challenges and evidence.
@@ -179,10 +183,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 			s.OnStatus()
 		}
 	case *frame.Tip:
-		ask := headAsk{from.Member, f.Authenticator.Stream.Server, f.Authenticator.Stream.Shard}
-		if _, asked := s.heads[ask]; asked {
-			s.heads[ask] = &f.Authenticator
-		}
+		s.shownHead(v, &f.Authenticator)
 	}
 }
 
@@ -208,26 +209,4 @@ func (s *Session) Flush() []frame.Outgoing {
 	out := s.out
 	s.out = nil
 	return out
-}
-
-type headAsk struct {
-	member, server charter.ID
-	shard          charter.Shard
-}
-
-// AskHead asks a member of a shard for the latest authenticator of a server's. A
-// witness gives the latest that it has audited.
-func (s *Session) AskHead(member, server charter.ID, shard charter.Shard) {
-	s.heads[headAsk{member, server, shard}] = nil
-	s.send(member, &frame.HeadAsk{Server: server, Shard: shard})
-}
-
-// TakeHead returns the answer to AskHead, once, or nil if there is none yet.
-func (s *Session) TakeHead(member, server charter.ID, shard charter.Shard) *chain.Authenticator {
-	ask := headAsk{member, server, shard}
-	head := s.heads[ask]
-	if head != nil {
-		delete(s.heads, ask)
-	}
-	return head
 }

@@ -40,7 +40,7 @@ type conn struct {
 	open     map[uint32]*Call // the streams that are still owed a reply
 	last     uint32           // the newest stream that was considered
 	handling int              // calls that handlers have had and the writer has not, though their callers may be gone
-	held     int              // the sum of the open calls'
+	held     int              // the sum of the open calls' held
 	draining bool             // no new stream is served
 	ended    bool             // nor any old one
 	writer

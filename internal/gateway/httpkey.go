@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -143,4 +144,27 @@ func sendProblem(w http.ResponseWriter, p *Problem) {
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 	}
 	sendJSON(w, code, p)
+}
+
+// webCaller is whoever sent an HTTP request.
+type webCaller struct{ context.Context }
+
+func (w webCaller) Gone() bool { return w.Err() != nil }
+
+// do carries out an operation for the HTTP door, and waits for it.
+func (g *Gateway) do(ctx context.Context, op client.Op) (*client.Result, *Problem) {
+	var result *client.Result
+	ended := make(chan *Problem, 1)
+	givesUp, _ := ctx.Deadline()
+	c := &call{g, httpDoor, webCaller{ctx}, g.deadlineFor(givesUp)}
+	c.start(op, func(r *client.Result, problem *Problem) {
+		result = r
+		ended <- problem
+	})
+	select {
+	case problem := <-ended:
+		return result, problem
+	case <-ctx.Done():
+		return nil, explain(op.Kind, errors.New("outcome unknown: the caller gave up"))
+	}
 }

@@ -9,13 +9,13 @@ import (
 
 // To wake for a request costs more than to serve it, and a busy client sends nothing
 // before its next beat anyway. So requests gather in their sockets until then.
-type gatheringListener struct {
+type pacedListener struct {
 	net.Listener
 	client *client.Client
 }
 
 // Accept returns a connection on which requests gather.
-func (l gatheringListener) Accept() (net.Conn, error) {
+func (l pacedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

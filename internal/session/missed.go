@@ -1,0 +1,99 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// When a client stops waiting for a witness to compare a receipt.
+
+const (
+	// Beyond maxHeld, receipts that one witness has confirmed wait on disk only, for
+	// the client's next start.
+	maxHeld = 1 << 20
+	// Beyond maxPatient, receipts wait only for retention, and not for grace.
+	maxPatient = maxHeld / 8
+)
+
+// miss is strike for receipts that will never be compared.
+func (s *Session) miss(q *queue, gone func(*held) bool) {
+	s.strike(q, func(h *held) bool {
+		missed := gone(h)
+		if missed && !h.parcel.earlier {
+			s.ledger.missed++
+		}
+		return missed
+	})
+}
+
+// strikeReleased gives up the receipts that a witness can no longer compare.
+func (s *Session) strikeReleased(v *server, age *frame.Age) {
+	t := s.ledger.streams[age.Stream]
+	for i := 0; t != nil && i < len(t.queues); i++ {
+		if q, before := &t.queues[i], s.ledger.missed; q.witness == v {
+			if s.miss(q, func(h *held) bool { return h.position <= age.Released }); s.ledger.missed > before {
+				s.Logger.Warn("a witness says that receipts are for history which it has released",
+					"witness", s.name(v), "stream", age.Stream.Describe(s.charter()), "receipts", s.ledger.missed-before)
+			}
+		}
+	}
+}
+
+// Missed counts the receipts of this run that were given up unconfirmed.
+func (s *Session) Missed() int { return s.ledger.missed }
+
+// forsake does without a shunned witness, but only for the receipts that the other has
+// confirmed and is not shunned itself. The rest wait for that, or for a successor.
+func (s *Session) forsake(q *queue) {
+	c := s.charter()
+	s.strike(q, func(h *held) bool { // a former holder's witness may be of its own firm
+		return h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
+	})
+	// Nothing else would tell of a successor while the server goes on answering. It
+	// gains by keeping two secret, so then others are asked too.
+	s.inquire(s.server(q.sighted.stream.Server))
+	if other := &q.sighted.queues[1-q.which]; s.shunned(s.witnessOf(other).id) {
+		s.inquireAnywhere()
+	}
+}
+
+// prune drops what there is no more point in reporting to a witness.
+func (s *Session) prune(v *server, now time.Duration) {
+	wait := s.charter().Limits().Grace // by when another has stood in for a witness that is away
+	if s.ledger.count > maxPatient {
+		wait = s.charter().Limits().Retention
+	}
+	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
+		if len(q.held) > 0 && s.shunned(v.id) {
+			s.forsake(q)
+		}
+		switch {
+		case len(q.held) == 0:
+		case s.docket.Ended(q.sighted.stream.Server):
+			s.miss(q, func(*held) bool { return true })
+		case now-q.oldest > wait:
+			if !q.expired {
+				q.expired = true
+				s.Logger.Warn("giving up receipts that a witness has not confirmed", "witness", s.name(v),
+					"stream", q.sighted.stream.Describe(s.charter()), "from", q.held[0].position, "accepted", q.held[0].accepted)
+			}
+			s.miss(q, func(h *held) bool { return now-h.at > wait })
+		case s.ledger.count > maxHeld:
+			s.miss(q, func(h *held) bool {
+				if h.left == 1 {
+					h.parcel.left++ // so that the spool keeps it
+				}
+				return h.left == 1
+			})
+		}
+		if q.listed = len(q.held) > 0; !q.sighted.queues[0].listed && !q.sighted.queues[1].listed {
+			delete(s.ledger.streams, q.sighted.stream)
+		}
+		return !q.listed
+	})
+	// A server's streams go together, which names it once.
+	slices.SortStableFunc(v.queues, func(a, b *queue) int { return cmp.Compare(a.sighted.stream.Server, b.sighted.stream.Server) })
+}

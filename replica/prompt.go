@@ -1,0 +1,77 @@
+package replica
+
+import "go.etcd.io/raft/v3"
+
+// A Prompt is a decision that a server takes by its own clock or its own view of
+// the network. Any prompt is allowed at any time, so none can be a deviation.
+type Prompt byte
+
+// The prompts. Those that concern another replica name its seat.
+const (
+	Tick       Prompt = 1 + iota // a leader sends heartbeats
+	Campaign                     // ask for pre-votes
+	Depose                       // ask for votes although the leader is heard
+	Forget                       // stop believing in the leader
+	Transfer                     // hand leadership to a seat
+	Reoffer                      // offer a seat the newest snapshot
+	Install                      // the offered state is stored whole
+	Rehail                       // ask a seat for its voucher again
+	Bar                          // give a seat no votes
+	Unbar                        // undo that
+	Shun                         // act on no Raft message from a seat
+	Heed                         // undo that
+	Checkpoint                   // close the segment early
+	Condemn                      // a seat's holder is proven guilty: hear it no more, and miss no voucher from it
+	Discard                      // give up the records, to fetch them afresh
+	Canvass                      // a leader asks both followers for its rounds, until one has answered
+)
+
+// prompt handles one of the server's own decisions. One that makes no sense just
+// now does nothing.
+func (r *Replica) prompt(p Prompt, seat Seat) {
+	if !r.seated {
+		return
+	}
+	if p == Rehail && seat != r.seat {
+		r.hail(seat)
+	}
+	if p == Condemn && seat != r.seat {
+		r.peers[seat].condemned = true
+	}
+	if p == Shun || p == Heed {
+		r.peers[seat].shunned = p == Shun
+	}
+	if p == Bar || p == Unbar {
+		r.peers[seat].barred = p == Bar
+	}
+	if r.waiting() {
+		return
+	}
+	switch leads := r.leads(); {
+	case p == Tick && leads:
+		r.node.Tick()
+	case p == Canvass && leads:
+		r.canvass()
+	case p == Transfer && leads:
+		r.node.TransferLeader(raftID(seat))
+	case p == Reoffer && leads && seat != r.seat:
+		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
+		r.ask(seat, true)
+	case p == Forget && !leads:
+		r.forget()
+	case p == Campaign && r.mayCampaign():
+		r.check(r.node.Campaign())
+	case p == Depose && r.lead != NoSeat && r.mayCampaign():
+		r.stepRaft(r.lead, &Message{Type: TakeOver, Term: r.term})
+	case p == Discard:
+		r.discard()
+		r.hail(r.others()[0])
+		r.hail(r.others()[1])
+		r.checkpoint()
+	case p == Install && r.offer != nil:
+		r.answering = r.offer.Position
+		r.stepRaft(r.offer.Seat, r.offer.Message)
+		r.offer = nil
+	}
+	r.drain(nil)
+}
