@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -52,11 +53,19 @@ func (w *world) learn(p *process) {
 	}
 }
 
-// adopt makes a charter the union's, and notes who sat until then.
+// A tenure is a server's unbroken time in one seat. It begins where the one before ends.
+type tenure struct {
+	holder *member
+	until  time.Duration
+}
+
+// adopt makes a charter the union's, and notes whose tenure that ends.
 func (w *world) adopt(next *charter.Charter) {
 	for shard := range charter.Shard(w.shards) {
-		for _, id := range w.charter.Roster(shard).Seats {
-			w.seen.satUntil[seat{id, shard}] = w.now
+		for i, m := range w.seats(shard) {
+			if at := (shardIndex{shard, uint64(i)}); next.Seats(shard)[i] != m.ID {
+				w.seen.tenures[at] = append(w.seen.tenures[at], tenure{m, w.now})
+			}
 		}
 	}
 	w.charter = next

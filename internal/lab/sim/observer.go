@@ -43,8 +43,8 @@ type observer struct {
 	enactedAt    map[charter.Shard][]time.Duration // by version, from 1
 	vacated      map[shardIndex]*charter.Move      // committed, by the number of the roster before
 	certified    map[shardIndex]sighting           // by the number of the roster before
-	// satUntil holds the last change to the charter before which a server had a seat.
-	satUntil map[seat]time.Duration
+	// tenures holds, for each seat of a shard, those who have left it, in order.
+	tenures map[shardIndex][]tenure
 	// intervened holds the shards that the firms have reseated since the healing.
 	intervened   map[charter.Shard]bool
 	intervenedAt time.Duration
@@ -57,7 +57,7 @@ func newObserver() observer {
 		majorityLost: map[charter.Shard]bool{}, handed: map[place][]handing{}, quorums: newQuorums(), toldReleased: map[clientOf]uint64{},
 		encored: map[seat]charter.Roster{}, ruptures: map[charter.Shard][]rupture{}, certified: map[shardIndex]sighting{},
 		enactedAt: map[charter.Shard][]time.Duration{}, vacated: map[shardIndex]*charter.Move{}, intervened: map[charter.Shard]bool{},
-		waivers: map[charter.Shard][]rupture{}, repliedUnder: map[wire.Hash][]uint64{}, satUntil: map[seat]time.Duration{},
+		waivers: map[charter.Shard][]rupture{}, repliedUnder: map[wire.Hash][]uint64{}, tenures: map[shardIndex][]tenure{},
 	}
 }
 

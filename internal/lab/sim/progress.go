@@ -146,12 +146,17 @@ func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 	return slices.ContainsFunc([]*replica.Replica{a, b}, func(r *replica.Replica) bool { return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) })
 }
 
-// doubtsOffer reports whether a replica is offered a snapshot by a stream that no audit
-// can found, as both lost their disks with no recovery between, and the third is absent.
+// doubtsOffer reports whether a replica that lost its disk can reach its floor only by a
+// snapshot from a stream that no audit can found. That stream's server must have gone back
+// to a backup, neither may have recovered since, and the third must be the absent one.
 func (w *world) doubtsOffer(m *member, shard charter.Shard, absent *member) bool {
-	offer := m.view(shard).Offer
-	return offer != nil && offer.From != absent.ID && m.lostTogether(w.member(offer.From)) &&
-		m.node.Witness().NeedsAgreement(chain.Stream{Server: offer.From, Incarnation: offer.Incarnation, Shard: shard})
+	v := m.view(shard)
+	if v.Offer == nil || v.Offer.From == absent.ID || !v.BelowFloor || w.barsHonest(m, shard) {
+		return false
+	}
+	from := w.member(v.Offer.From)
+	return m.lostTogether(from, w.now) && from.amnesia[len(from.amnesia)-1].from > 0 && !from.node.Witness().FoundedBy(m.ID, shard) &&
+		m.node.Witness().NeedsAgreement(chain.Stream{Server: from.ID, Incarnation: v.Offer.Incarnation, Shard: shard})
 }
 
 // starves reports whether a rogue that lost its disk floods those whose answers it needs to catch up.

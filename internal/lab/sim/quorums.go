@@ -87,7 +87,7 @@ func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 		if !slices.ContainsFunc(ack.by.amnesia, func(s span) bool { return s.from <= ack.at && ack.at <= s.to }) {
 			return ""
 		}
-		if !ack.by.lostTogether(w.member(stream.Server)) {
+		if !ack.by.lostTogether(w.member(stream.Server), first.at) {
 			return ""
 		}
 		why = "the honest lost theirs too, with no recovery between"
@@ -95,9 +95,10 @@ func (w *world) whyNotBorneOut(owed *evidence.Receipt) string {
 	return why
 }
 
-// lostTogether reports whether either server lost its disk before the other had recovered from the same.
-func (m *member) lostTogether(other *member) bool {
+// lostTogether reports whether two servers were both yet to recover from a lost disk at
+// some moment from a time on. What they had got over before then explains nothing.
+func (m *member) lostTogether(other *member, since time.Duration) bool {
 	return slices.ContainsFunc(m.regaining, func(a span) bool {
-		return slices.ContainsFunc(other.regaining, func(b span) bool { return a.from <= b.to && b.from <= a.to })
+		return slices.ContainsFunc(other.regaining, func(b span) bool { return max(a.from, b.from, since) <= min(a.to, b.to) })
 	})
 }

@@ -38,7 +38,7 @@ func (r *reckoning) checkReceipts(owed []int) {
 				r.exceptions["receipt unconfirmed: a challenge stands over a lost disk"] = true
 			case overdue && (r.seen.calmSince == 0 || p.at < r.seen.calmSince) && r.troubledAfter(min(p.at, r.healedAt)):
 				r.exceptions["receipt unconfirmed: it was released, or its grace ended, before the union had recovered"] = true
-			case overdue && len(p.confirmed) == 1 && slices.ContainsFunc(holders, func(o *member) bool { return o != p.confirmed[0] && r.heldUp(p, o) }):
+			case overdue && len(p.confirmed) == 1 && r.heldUp(p, m):
 				r.exceptions["receipt confirmed from one seat: a rogue held the other until it was too late"] = true
 			default:
 				r.lacks(compared, "%s has not confirmed position %d of %v, which %s was sent at %v", m, p.position, p.stream, p.client, p.at)
@@ -47,10 +47,16 @@ func (r *reckoning) checkReceipts(owed []int) {
 	}
 }
 
-// heldUp reports whether a server is a rogue that kept its seat for all of a receipt's
-// retention, or that is exposed or evicted, whatever the client knows.
-func (w *world) heldUp(p *receipt, m *member) bool {
-	return m.rogue && (w.seen.satUntil[seat{m.ID, p.stream.Shard}] > p.at+w.limits.Retention || m.standing() == charter.Evicted || w.exposed(m))
+// heldUp reports whether the seat that a witness has now was one rogue's from the time
+// of a receipt to the end of its retention, and that rogue did not confirm it.
+func (w *world) heldUp(p *receipt, witness *member) bool {
+	seat, _ := w.charter.SeatOf(p.stream.Shard, witness.ID)
+	for _, t := range w.seen.tenures[shardIndex{p.stream.Shard, uint64(seat)}] {
+		if t.until > p.at {
+			return t.holder.rogue && t.until > p.at+w.limits.Retention && !slices.Contains(p.confirmed, t.holder)
+		}
+	}
+	return false
 }
 
 // forsaken reports whether the receipt's client knows a server as exposed or evicted.
