@@ -7,6 +7,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/wire"
 )
 
 func reopen(t *testing.T, path string) (d *dir, records []string) {
@@ -71,5 +76,37 @@ func TestReceiptsStayOnDiskUntilTheyAreDone(t *testing.T) {
 	files, _ := os.ReadDir(filepath.Join(path, "receipts"))
 	if want := []string{"written", "gathered", "at the close"}; !slices.Equal(records, want) || len(files) != 2 {
 		t.Errorf("recovered %q from %d files, want %q from 2", records, len(files), want)
+	}
+}
+
+// A witness that is away is awaited for grace, which is longer than retention.
+func TestAReceiptThatIsStillAwaitedOutlastsItsClient(t *testing.T) {
+	union, keys := chartertest.New(4, 4, 1, 1) // none of its servers runs
+	server, limits := union.Seats(0)[0], union.Limits()
+	signer := chain.Signer{Member: server, Union: union.Union(), Key: keys[server]}
+	entry := []byte("a reply")
+	receipt := &evidence.Receipt{Entry: entry, Authenticator: signer.Authenticate(chain.Stream{Server: server}, 5, wire.Hash{}, wire.Sum(entry))}
+
+	for age, want := range map[time.Duration]int{limits.Retention + time.Minute: 1, limits.Grace - time.Minute: 1, 2 * limits.Grace: 0} {
+		cfg := Config{Charter: union, Key: keys[union.Clients()[0]], Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+		run := func(act func(*Client)) {
+			c, err := Open(cfg)
+			if err == nil {
+				c.call(func() { act(c) })
+				err = c.Close()
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		run(func(c *Client) {
+			c.session.Hold(receipt)
+			c.dir.spools[c.dir.number].written = time.Now().Add(-age)
+		})
+		run(func(c *Client) {
+			if got, _ := c.session.Unconfirmed(); got != want {
+				t.Errorf("after %v the next run holds %d receipts, want %d", age, got, want)
+			}
+		})
 	}
 }
