@@ -101,7 +101,8 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 }
 
 // ErrUnconfirmed says that some reply will never be confirmed: its server was
-// exposed, which [Client.Evidence] shows, or it was given up as too old.
+// exposed, which [Client.Evidence] shows, it was given up as too old, or no witness
+// knows where its server's records came from.
 var ErrUnconfirmed = errors.New("some replies could not be confirmed by their witnesses: check for evidence, and do not rely on them")
 
 // Confirm waits until every receipt so far has been confirmed by both of its

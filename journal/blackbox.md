@@ -39,7 +39,8 @@ minutes, while every server was trusted and those witnesses reported a lag of a 
 had lost power 20 to 35 s later. The scenario `interlude` repeats it on one machine: a witness vouches for the restored server and is
 paused 50 ms later. With 500 ms it passed. Such a stream can be founded only by agreement with the witness's
 own replica, which is no longer possible once the stream has ended and the shard has moved on. A dump of the witness at 6eed13a showed that: the stream
-was audited to its end and not founded, though the one that continued it was. Since 89fc321 that one's agreement serves for its ancestors' receipts.
+was audited to its end and not founded, though the one that continued it was. 89fc321 let that one's agreement serve for its ancestors' receipts.
+Now an ended stream's are compared without it, and [the witness says that it cannot vouch for them](agreement.md).
 
 **Receipts left the disk too soon.** A client had come to wait `grace` for a witness, but still deleted its files after `retention`, so a restart
 lost older receipts without a word. That was found by reading, and mended in fe61dd6. On the eight machines retention is two minutes, and every gateway

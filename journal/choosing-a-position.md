@@ -39,7 +39,7 @@ witness that had never been shown its parent, and then serve: an unfounded strea
 deadline once it serves. A position counts as old after seconds, no longer after half a retention. An offer from before
 a stream's opening is not installed. And a rogue witness's doubt no longer outlasts the honest one's late word.
 
-Each round found less, but none found nothing. **This is where we would look for the next escape.** The root is that a
+A third round is in [agreement.md](agreement.md). None has found nothing. **This is where we would look for the next escape.** The root is that a
 server names its own position and history; a design in which acknowledgements and requests bind hashes, and not
 positions, might remove the class, at 32 bytes a message.
 

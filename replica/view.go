@@ -72,8 +72,12 @@ func (r *Replica) Displaced(seat Seat, incarnation chain.Incarnation) bool {
 	return slices.Contains(r.peers[seat].displaced, incarnation)
 }
 
-// Within reports whether everything in r's state and log is in other's too.
+// Within reports whether everything in r's state and log is in other's too, and it
+// owes no reply that it read from an earlier root.
 func (r *Replica) Within(other *Replica) bool {
+	if len(r.reads) > 0 && r.reads[0].reply.Index < r.rootIndex {
+		return false
+	}
 	if r.rootIndex != other.rootIndex || r.root != other.root || !bytes.Equal(r.rootTable, other.rootTable) ||
 		r.commit > other.commit || !other.log.holds(r.log.last()) {
 		return false

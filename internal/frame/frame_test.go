@@ -101,7 +101,7 @@ func (s *scene) frames() []Frame {
 			{Stream: nextShard, Positions: []uint64{chain.MaxPosition - 1}},
 			{Stream: nextServer, Positions: []uint64{7}},
 		}},
-		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Ahead, Differs, Exposed, TooLate}},
+		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Ahead, Differs, Exposed, TooLate}, Unvouched: []uint64{7}},
 		&Receipts{Receipts: []evidence.Receipt{*l.Receipt(s.reply)}},
 		&Evidence{Item: l.Branch(s.reply, []byte("a lie")).Segment(2, s.reply+1)},
 		&Evidence{Item: ch},

@@ -98,17 +98,22 @@ const (
 type Verdicts struct {
 	Salt     uint64
 	Verdicts []Verdict
+	// Unvouched says, for each of the first few sightings, up to what position the witness
+	// found its replies on the chain but does not know where their records came from.
+	Unvouched []uint64
 }
 
 func (*Verdicts) kind() kind { return kindVerdicts }
 
 func (f *Verdicts) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Salt), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
+	b = wire.AppendList(wire.AppendUint(b, f.Salt), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
+	return wire.AppendList(b, f.Unvouched, func(p *uint64, b []byte) []byte { return wire.AppendUint(b, *p) })
 }
 
 func (f *Verdicts) read(r *wire.Reader, _ *coder) {
 	f.Salt = r.Uint()
 	f.Verdicts = wire.ReadList(r, MaxSightings, func(v *Verdict, r *wire.Reader) { *v = Verdict(r.UintBelow(uint64(Exposed) + 1)) })
+	f.Unvouched = wire.ReadList(r, len(f.Verdicts), func(p *uint64, r *wire.Reader) { *p = r.Uint() })
 }
 
 // Receipts hands a witness authenticators with their entries. Once decoded they

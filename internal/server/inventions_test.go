@@ -23,6 +23,14 @@ import (
 // later term than the true one. The seed decides the incarnation that wrote it. A
 // union of the rogue's own makes it up; only its last checkpoint is ever shown.
 func inventedDisk(like *union, seed uint64, reads int) *storage.Memory {
+	u := inventedUnion(like, seed)
+	u.readOften(reads)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.step()
+	return u.backup(0)
+}
+
+func inventedUnion(like *union, seed uint64) *union {
 	like.stubborn = true
 	u := bootUnion(like.t, like.charter.Limits().Retention, [...]uint64{seed, 2, 2})
 	u.put(theKey, falsehood)
@@ -33,10 +41,7 @@ func inventedDisk(like *union, seed uint64, reads int) *storage.Memory {
 		u.shard(0).prompt(replica.Transfer, 1)
 		u.run(6 * time.Second)
 	}
-	u.readOften(reads)
-	u.shard(0).prompt(replica.Checkpoint, 0)
-	u.step()
-	return u.backup(0)
+	return u
 }
 
 // campaignEagerly has seat 0 campaign whenever it knows of no leader.
@@ -116,6 +121,32 @@ func TestRestartFromBeforeAnAgreementIsNotAccepted(t *testing.T) {
 }
 
 func TestRestartFromAReleasedThrowawayIncarnationIsNotAccepted(t *testing.T) {
+	for name, before := range map[string]func(*union, chain.Incarnation){
+		"by a witness that runs":                           nil,
+		"by one that hears it first after its own restart": func(u *union, _ chain.Incarnation) { u.losePower(1, 9) },
+		"by one that lost its disk, once it has caught up": func(u *union, invented chain.Incarnation) {
+			answering := u.intercept
+			defer func() { u.intercept = answering }()
+			u.intercept = func(from, to charter.ID, f frame.Frame) bool { // it is in no hurry to explain this
+				if e, ok := f.(*frame.Evidence); ok {
+					if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil && ch.Audit.Target.Stream.Incarnation == invented {
+						return true
+					}
+				}
+				return answering(from, to, f)
+			}
+			u.start(u.seats[1], storage.NewMemory(), 9)
+			u.deliver(u.seats[0], u.seats[1], u.forge(0, invented, 1<<20, frame.Item{Entry: (&replica.Message{Type: replica.Round, Seat: 1, Term: 1}).Append(nil)}))
+			u.await(promised, "it has caught up", func() bool { return u.view(1).CaughtUp })
+			u.run(patience)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { restartFromAThrowaway(t, before) })
+	}
+}
+
+// restartFromAThrowaway calls before, if it is set, just ahead of the restart.
+func restartFromAThrowaway(t *testing.T, before func(*union, chain.Incarnation)) {
 	t.Parallel()
 	const throwawaySeed = 3
 	u := newUnion(t, shortRetention)
@@ -125,7 +156,7 @@ func TestRestartFromAReleasedThrowawayIncarnationIsNotAccepted(t *testing.T) {
 	// the name of the invented disk's stream, and is longer.
 	genuine := u.node(0)
 	u.start(u.seats[0], invented.Clone(), 7)
-	handover := u.head(0).Position
+	handover, incarnation := u.head(0).Position, u.node(0).incarnation
 	u.start(u.seats[0], storage.NewMemory(), throwawaySeed)
 	for u.head(0).Position < handover+50 {
 		u.shard(0).prompt(replica.Forget, 0)
@@ -171,10 +202,19 @@ func TestRestartFromAReleasedThrowawayIncarnationIsNotAccepted(t *testing.T) {
 	u.run(forgotten)
 
 	// Seat 1 never audited the stream that the invented disk continues.
+	if before == nil {
+		u.start(u.seats[0], invented, 7)
+		u.campaignEagerly()
+		u.showBeforeHailing()
+		u.expectUnfounded()
+		return
+	}
+	before(u, incarnation)
 	u.start(u.seats[0], invented, 7)
-	u.campaignEagerly()
 	u.showBeforeHailing()
-	u.expectUnfounded()
+	if u.run(promised); u.node(1).witness.Founded(u.head(0).Stream) {
+		t.Fatalf("the invented stream is founded\n%s", u)
+	}
 }
 
 // answerFrom delivers the answers of a second process with seat 0's key, and nothing else of it.

@@ -56,6 +56,7 @@ type held struct {
 	left        int        // witnesses
 	confirmedBy charter.ID // the first of them
 	accepted    bool       // the client acted on it
+	vouched     bool       // a witness that confirmed it knows where its records came from
 	unconfirmed [2]uint8   // verdicts, by witness
 }
 
@@ -174,18 +175,25 @@ func (q *queue) remove(gone func(*held) bool) {
 
 // strike removes from a queue the receipts that its witness need not compare.
 func (s *Session) strike(q *queue, gone func(*held) bool) {
+	unvouched := 0
 	q.remove(func(h *held) bool {
 		if !gone(h) {
 			return false
 		}
 		if h.left--; h.left == 0 {
-			s.ledger.count--
+			if s.ledger.count--; h.accepted && h.confirmedBy != 0 && !h.vouched && !h.parcel.earlier {
+				unvouched++
+			}
 			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
 				s.Spool.Done(h.parcel.ticket)
 			}
 		}
 		return true
 	})
+	if s.ledger.missed += unvouched; unvouched > 0 {
+		s.Logger.Warn("giving up receipts whose records no witness can vouch for; read those keys again",
+			"stream", q.sighted.stream.Describe(s.charter()), "receipts", unvouched)
+	}
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of

@@ -146,6 +146,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				confirmed := len(rest) > 0 && rest[0] == h
 				if confirmed {
 					rest, h.confirmedBy = rest[1:], v.id
+					h.vouched = h.vouched || i >= len(f.Unvouched) || h.position > f.Unvouched[i]
 				}
 				return confirmed
 			})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -13,6 +14,9 @@ import (
 // cleanly. So a stream is founded only once its ancestors are audited up to each
 // handover. Until then this witness confirms none of its receipts, releases none
 // of it that could still be founded, and has its own replica give it no votes.
+//
+// A release names no hash, and is given in the end even for what was never founded. So
+// a checkpoint to which the audit skips, past released history, is in doubt just the same.
 
 const maxAncestors = 1 << 10
 
@@ -22,16 +26,16 @@ type ancestry struct {
 	// predates says that the stream, or one that continues it, was the first of its
 	// seat that this run of the witness heard from.
 	predates bool
+	// forgotten is how far this witness released the stream with a disk that it has since lost.
+	forgotten uint64
 	// servedAt is when a successful reply was shown while the stream was in doubt.
 	servedAt time.Duration
-	// parent is the position that the stream continues from, while that is in doubt.
+	// parent is the position that the stream continues from, while that is in doubt. One
+	// in the stream itself is where the audit skipped to, and has no hash or signature.
 	parent *chain.Authenticator
-	// If that was lost and the stream was founded by agreement, its replies up to
-	// agreedAt are still owed on doubted.
+	// If the stream was founded by agreement, all up to agreedAt still rests on doubted.
 	doubted  *chain.Authenticator
 	agreedAt uint64
-	// inheritedAt is the handover from this stream to one that was then founded so.
-	inheritedAt uint64
 	// handovers holds what became of those from this stream. A server that goes back
 	// to old disks continues one stream several times.
 	handovers map[wire.Hash]handoverState
@@ -79,17 +83,27 @@ func (w *Witness) NeedsAgreement(stream chain.Stream) bool {
 }
 
 func (t *track) founded() bool {
-	parent, _ := t.doubtfulAncestor()
+	parent, _ := t.doubtAt(chain.MaxPosition)
 	if parent == nil {
 		t.parent, t.servedAt = nil, 0
 	}
 	return parent == nil
 }
 
-// doubtfulAncestor returns the nearest ancestor that is not audited up to its
-// handover, and that handover.
-func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
-	for u, handover, depth := t, t.parent, 0; handover != nil; depth++ {
+// doubtAt returns the nearest ancestor of the state at a position that is not audited up
+// to its handover, and that handover.
+func (t *track) doubtAt(position uint64) (*track, *chain.Authenticator) {
+	inherited := false // u is continued by a stream that predates this witness
+	for u, handover, depth := t, t.restsOn(position), 0; handover != nil; depth++ {
+		if handover.Stream == u.stream {
+			if predates := inherited || u.predates && handover.Position <= u.firstHeard; !predates || !u.lostPast(handover.Position) {
+				return u, handover
+			}
+			if handover == u.parent {
+				u.parent = nil
+			}
+			break
+		}
 		parent := t.w.track(handover.Stream)
 		if parent == nil {
 			return u, handover // the server is exposed, or out of room
@@ -98,9 +112,34 @@ func (t *track) doubtfulAncestor() (*track, *chain.Authenticator) {
 		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(handover, u.predates) {
 			return parent, handover
 		}
-		u, handover = parent, parent.restsOn(handover.Position)
+		u, inherited, handover = parent, u.predates, parent.restsOn(handover.Position)
 	}
 	return nil, nil
+}
+
+// lostPast reports whether this witness has cause to lack the stream up to a position: it
+// began with no records, or it has forgotten its own release. It may need a snapshot before
+// it can agree with anything, so it takes the word of two others for where its audit begins,
+// until its own replica has caught up.
+func (t *track) lostPast(position uint64) bool {
+	return t.shard != nil && !t.shard.level && (t.shard.blank || position <= t.forgotten)
+}
+
+// noteReleases takes in two that answer a challenge.
+func (t *track) noteReleases(releases []evidence.Release) {
+	for _, release := range releases {
+		if release.Member == t.w.Signer.Member && release.Position > t.released {
+			t.forgotten = max(t.forgotten, release.Position)
+		}
+	}
+}
+
+// noteSkip puts the stream in doubt if nothing but releases leads to a segment.
+func (t *track) noteSkip(s *evidence.Segment) {
+	if first := s.First(); first > t.confirmed.position+1 || first > t.confirmed.position && s.Prev != t.confirmed.hash {
+		t.parent = &chain.Authenticator{Stream: t.stream, Position: first}
+		t.founded()
+	}
 }
 
 // restsOn returns the handover in doubt on which the state at a position rests, or nil.
@@ -121,9 +160,7 @@ func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case predates && c.position <= t.horizon && t.confirmed.position < c.position:
-		// This witness never knew the stream that far, as after losing its own disk. It
-		// has the word of two others for where its own audit begins, here as anywhere.
+	case predates && c.position <= t.horizon && t.confirmed.position < c.position && t.lostPast(c.position):
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:
@@ -142,23 +179,23 @@ func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
 // lostAncestor returns the ancestor that the stream's entry at a position rests on,
 // if its server has admitted losing it, and the handover from it.
 func (t *track) lostAncestor(position uint64) (*track, claim) {
-	parent, handover := t.doubtfulAncestor()
-	if parent == nil && position <= t.agreedAt {
-		parent, handover = t.w.track(t.doubted.Stream), t.doubted
-	}
+	parent, handover := t.doubtAt(position - 1)
 	if parent == nil || parent.handovers[handover.Hash()] != handoverLost || handover.Position <= parent.releasedTo() {
 		return nil, claim{}
 	}
 	return parent, claimOf(handover, nil, t.w.World.Now())
 }
 
-// foundedAt is founded for one of the stream's entries.
+// foundedAt is founded for one of the stream's entries. One from before an agreement
+// passes only once nothing more can be asked about it, and a client is told so (see unvouched).
 func (t *track) foundedAt(position uint64) bool {
-	if position > t.agreedAt {
-		return t.founded()
-	}
-	ancestor, _ := t.lostAncestor(position)
-	return ancestor == nil && t.founded()
+	return t.founded() && (position > t.agreedAt || t.pastAsking(position))
+}
+
+// pastAsking reports whether all that is in doubt about an entry is released.
+func (t *track) pastAsking(position uint64) bool {
+	parent, handover := t.doubtAt(position - 1)
+	return parent == nil || handover.Position <= parent.releasedTo()
 }
 
 // foundByAgreement founds a stream whose handover can no longer be compared with
@@ -176,29 +213,30 @@ func (t *track) foundByAgreement() {
 	}
 }
 
-// agree founds the stream from a position on. Ancestors that ended while in doubt can never
-// agree for themselves, but they are one audited chain with it.
+// agree founds the stream from a position on.
 func (t *track) agree(position uint64) {
-	_, t.doubted = t.doubtfulAncestor()
-	for handover := t.parent; handover != t.doubted; {
-		u := t.w.byName[handover.Stream]
-		u.inheritedAt, handover = max(u.inheritedAt, handover.Position), u.restsOn(handover.Position)
-	}
-	t.parent, t.agreedAt, t.servedAt = nil, position, 0
+	t.parent, t.doubted, t.agreedAt, t.servedAt = nil, t.parent, position, 0
 }
 
-// confirmable reports whether a reply that is on the audited chain needs nothing more. One
-// of an ancestor counts as it would if its server had not restarted before agreeing.
+// confirmable reports whether a reply that is on the audited chain needs nothing more. A
+// stream that has ended in doubt can never agree, so that is not waited for.
 func (t *track) confirmable(position uint64) bool {
-	if position > t.inheritedAt {
-		return t.foundedAt(position)
+	return t.foundedAt(position) || t.w.Own(t.stream.Shard).Current(t.seat) != t.stream.Incarnation && t.pastAsking(position)
+}
+
+// unvouched returns up to where the replies from a position on may be of invented records,
+// for all that this witness knows, or 0. Agreement cannot tell, as they may be gone by then.
+func (t *track) unvouched(from uint64) uint64 {
+	if !t.founded() {
+		return chain.MaxPosition
+	} else if parent, _ := t.doubtAt(from - 1); parent != nil {
+		return t.agreedAt
 	}
-	ancestor, _ := t.lostAncestor(position)
-	return ancestor == nil
+	return 0
 }
 
 // beyondComparison reports whether the handover in doubt is released or lost.
 func (t *track) beyondComparison() bool {
-	parent, handover := t.doubtfulAncestor()
+	parent, handover := t.doubtAt(chain.MaxPosition)
 	return parent != nil && (handover.Position <= parent.releasedTo() || parent.handovers[handover.Hash()] == handoverLost)
 }

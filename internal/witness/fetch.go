@@ -136,6 +136,7 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 		t.examine(replay)
 	}
 	if len(answer.Releases) == 2 {
+		t.noteReleases(answer.Releases)
 		t.horizon = max(t.horizon, min(answer.Releases[0].Position, answer.Releases[1].Position))
 		for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
 			*list = slices.Delete(*list, 0, findClaim(*list, t.horizon+1))
@@ -178,6 +179,9 @@ func (t *track) examine(replay *evidence.Replay) {
 		*list = slices.Delete(*list, from, to)
 	}
 	if hash, replayed := t.hashAt(end.position); end.position > audited && (!replayed || hash != end.hash) {
+		if !opens {
+			t.noteSkip(s)
+		}
 		t.adopt(replay)
 	}
 	t.compare(end)

@@ -46,6 +46,9 @@ func (t *track) foundByTestimony() {
 	if d == nil || d.through > t.confirmed.position || !t.beyondComparison() {
 		return
 	}
+	if t.parent.Stream == t.stream && d.through < t.parent.Position { // it says nothing of what was skipped
+		return
+	}
 	p, ok := t.printAt(d.through)
 	if said := t.w.readTestimony(d); ok && said != nil && said.Prints[0] == p {
 		t.agree(d.after)

@@ -12,7 +12,13 @@ import (
 func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
 	verdicts := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams))}
 	for i := range report.Streams {
-		verdicts.Verdicts[i] = w.judge(report.Salt, &report.Streams[i])
+		s := &report.Streams[i]
+		if verdicts.Verdicts[i] = w.judge(report.Salt, s); verdicts.Verdicts[i] != frame.Confirmed {
+			continue
+		}
+		if through := w.byName[s.Stream].unvouched(s.Positions[0]); through > 0 {
+			verdicts.Unvouched = append(append(verdicts.Unvouched, make([]uint64, i-len(verdicts.Unvouched))...), through)
+		}
 	}
 	return verdicts
 }
@@ -68,10 +74,10 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 	if t == nil || t.shard == nil {
 		return age
 	}
-	// A fresh reply is from the incarnation that this server has vouched for.
+	// A fresh reply is from the incarnation that this server has vouched for, since it was founded.
 	age.Released = t.releasedTo()
 	if w.Own(stream.Shard).Current(t.seat) == stream.Incarnation && w.Founded(stream) {
-		age.Old = max(age.Released, t.lately[0].position)
+		age.Old = max(age.Released, t.lately[0].position, t.opened, t.agreedAt)
 	}
 	return age
 }

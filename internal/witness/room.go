@@ -120,11 +120,6 @@ func (t *track) recount(now time.Duration) {
 	if now-t.confirmed.at > stuckFor {
 		t.confirmed.detach()
 	}
-	if t.agreedAt > t.releasedTo() {
-		if ancestor := t.w.byName[t.doubted.Stream]; ancestor != nil {
-			ancestor.seenAt = now // it remembers that the handover was lost
-		}
-	}
 	busy := share != backlog{} || !t.dormant(now)
 	if t.room.behind >= maxBacklog {
 		t.excused = nil // clients bring those receipts again

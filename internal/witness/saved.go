@@ -58,8 +58,9 @@ func (t *track) savePrints(through uint64) {
 }
 
 // printAt returns the print of the replayed chain at a position, if there is one.
+// What precedes the opening is another stream's, and may be in doubt there.
 func (t *track) printAt(position uint64) (found frame.Print, ok bool) {
-	if position > max(t.confirmed.position, t.printed) && !t.credible() {
+	if position < t.opened || position > max(t.confirmed.position, t.printed) && !t.credible() {
 		return found, false
 	}
 	if hash, ok := t.hashAt(position); ok {
@@ -117,13 +118,13 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 
 // savedTrack is what a track's row holds, but for the authenticators.
 type savedTrack struct {
-	confirmed, horizon, released, printed, kept, agreed, inherited, lodged, made uint64
-	foreseen, pledged                                                            int
-	lost, founded                                                                bool
+	confirmed, horizon, released, printed, kept, opened, forgotten, agreed, lodged, made uint64
+	foreseen, pledged                                                                    int
+	lost, founded                                                                        bool
 }
 
 func (t *track) toSave(founded bool) savedTrack {
-	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.agreedAt, t.inheritedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
+	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.opened, t.forgotten, t.agreedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -140,7 +141,7 @@ func (t *track) save() {
 	}
 	t.saved = s
 	b := t.stream.Append(nil)
-	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept, s.inherited} {
+	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept, s.opened, s.forgotten} {
 		b = wire.AppendUint(b, v)
 	}
 	if b = wire.AppendBool(wire.AppendBool(b, s.lost), s.confirmed > 0); s.confirmed > 0 {
@@ -174,7 +175,8 @@ func (w *Witness) loadTrack(row []byte) error {
 	if t == nil {
 		return r.Err()
 	}
-	t.horizon, t.released, t.printed, t.kept, t.inheritedAt, t.lost = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	t.horizon, t.released, t.printed, t.kept = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	t.opened, t.forgotten, t.lost = r.Uint(), r.Uint(), r.Bool()
 	if r.Bool() {
 		a := new(chain.Authenticator)
 		a.Read(r)

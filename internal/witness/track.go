@@ -195,6 +195,9 @@ func (t *track) abandon() {
 
 // tidy frees the replay of a stream that has ended and has long been quiet.
 func (t *track) tidy(now time.Duration) {
+	if s := t.shard; s != nil && !s.level {
+		s.level = t.w.Own(t.stream.Shard).View().CaughtUp
+	}
 	t.foundByAgreement()
 	if now-t.heard > quietAfter {
 		t.foresee()

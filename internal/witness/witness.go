@@ -105,6 +105,8 @@ type shard struct {
 	// caughtUp is when any of each seat's tracks last was; a new one starts from there.
 	caughtUp [charter.Seats]time.Duration
 	heard    [charter.Seats]bool
+	blank    bool // this server's replica was empty when it first heard from a fellow
+	level    bool // it has caught up with a leader, in this run
 }
 
 // maxLive bounds the replays of one server in a shard, however many incarnations it invents.
@@ -177,7 +179,8 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			t.firstHeard = point.Position
 		}
 		if seat := t.seat; !t.shard.heard[seat] {
-			t.shard.heard[seat], t.predates = true, true
+			t.shard.heard[seat], t.predates, t.firstHeard = true, true, point.Position
+			t.shard.blank = t.shard.blank || w.Own(t.stream.Shard).View().Last == 0
 		}
 		c := claim{position: point.Position, hash: p.Seal.Hash(i), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
 		if !t.heeds(c) {
@@ -214,7 +217,7 @@ func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
 	}
 	third := t.shard.seat.Third(t.seat)
 	holder := w.Checker.Charter().Seats(stream.Shard)[third] // a former one may be of the offerer's firm
-	return position >= t.agreedAt && t.founded() || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
+	return position > t.agreedAt && t.founded() || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
 		return u.stream.Server == holder && u.replica != nil && u.replica.WouldOffer(offer.Message)
 	})
 }
