@@ -41,6 +41,7 @@ A figure is measured unless it is marked as arithmetic.
 - [lab.md](lab.md): faults, load and histories on real processes.
 - [chaos.md](chaos.md): random faults and hostile input on real processes, and what they found.
 - [blackbox.md](blackbox.md): checking the promises from outside, on one machine and on eight.
+- [deploying.md](deploying.md): trying the systemd units and the dashboard, and what is still untried.
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.

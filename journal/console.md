@@ -45,6 +45,6 @@ Only the chosen designs were built; the alternatives were rejected by reasoning.
 
 ## Not checked
 
-The dashboard's queries are parsed by `promtool` and its metrics' names are checked against a gateway's, but it has not been
+The dashboard's queries run in Prometheus ([deploying.md](deploying.md)), but it has not been
 opened in Grafana. The console has been seen only in Chromium, and with 1,000 servers only when none of them ran or with a
 made-up status. axe-core found nothing on the union's page or a proof's, light or dark; no screen reader has been tried.

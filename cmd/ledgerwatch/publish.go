@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	canvassEvery = 250 * time.Millisecond
+	pollEvery = 250 * time.Millisecond
 	// stragglers is how long a silent server is waited for, and moves that keep coming.
 	stragglers = 3 * time.Second
 )
@@ -51,13 +51,13 @@ func some(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// canvass polls the servers, which exchanges amendments and moves with them, until
+// awaitAmendments polls the servers, which exchanges amendments and moves with them, until
 // all that answer have the client's amendments. Servers pass them on to the rest.
-func canvass(cmd *cobra.Command, cl *client.Client, timeout time.Duration, movesToo bool) (tally, error) {
+func awaitAmendments(cmd *cobra.Command, cl *client.Client, timeout time.Duration, movesToo bool) (tally, error) {
 	began, last := time.Now(), ""
 	heard, level := map[charter.ID]client.ServerStatus{}, map[charter.ID]bool{}
 	for {
-		ctx, cancel := context.WithTimeout(cmd.Context(), canvassEvery)
+		ctx, cancel := context.WithTimeout(cmd.Context(), pollEvery)
 		for _, s := range cl.Poll(ctx).Servers {
 			if s.Digest != 0 { // it has answered, if perhaps too late for its round
 				heard[s.ID], level[s.ID] = s, level[s.ID] || s.Digest == cl.Charter().Digest()
@@ -90,15 +90,15 @@ func canvass(cmd *cobra.Command, cl *client.Client, timeout time.Duration, moves
 			return t, fmt.Errorf("no server answered in %v: check that they run, and that --key is that of a client which they already know", timeout)
 		case time.Since(began) > timeout && (len(t.Differ) > 0 || len(t.Agree) == 0):
 			return t, fmt.Errorf("after %v, %s: try again, and if that stays so ask their firms whether they hold another amendment under that number", timeout, t)
-		case t.String() != last && time.Since(began) > 2*canvassEvery && !wantsJSON(cmd):
+		case t.String() != last && time.Since(began) > 2*pollEvery && !wantsJSON(cmd):
 			last = t.String()
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s …\n", last)
 		}
 	}
 }
 
-// canvassing makes a command take a charter's file and a client's key.
-func canvassing(cmd *cobra.Command, do func(d *charter.Draft, m *member, timeout time.Duration) error) *cobra.Command {
+// polling makes a command take a charter's file and a client's key.
+func polling(cmd *cobra.Command, do func(d *charter.Draft, m *member, timeout time.Duration) error) *cobra.Command {
 	m := &member{role: "client"}
 	m.keyFlags(cmd)
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for the servers")
@@ -119,7 +119,7 @@ func publishCommand() *cobra.Command {
 		Use: "publish FILE --key FILE", Short: "Send a charter's amendments to the servers",
 		Long: "Send the amendments in FILE to the servers, and wait until all that answer have them.\nThe others, and the gateways, learn them from those.",
 	}
-	return canvassing(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
+	return polling(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
 		if s := readinessOf(d); s.Pending != nil {
 			return fmt.Errorf("amendment %d is not in force: %s", s.Pending.Number, s.Pending.Problem)
 		}
@@ -128,7 +128,7 @@ func publishCommand() *cobra.Command {
 			return err
 		}
 		defer cl.Close()
-		t, err := canvass(cmd, cl, timeout, false)
+		t, err := awaitAmendments(cmd, cl, timeout, false)
 		if err != nil {
 			return err
 		}
@@ -138,14 +138,14 @@ func publishCommand() *cobra.Command {
 
 func fetchCharterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "fetch FILE --key FILE", Short: "Add to a charter the amendments and moves that the servers know"}
-	return canvassing(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
+	return polling(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
 		_, cl, err := m.openClient(cmd)
 		if err != nil {
 			return err
 		}
 		defer cl.Close()
 		// What was learnt is signed, so it is worth keeping even if some server differs.
-		t, failed := canvass(cmd, cl, timeout, true)
+		t, failed := awaitAmendments(cmd, cl, timeout, true)
 		c := cl.Charter()
 		if err := cmp.Or(writeFile(m.charter, settled(c, d.Pending).Encode()), failed); err != nil {
 			return err

@@ -2,13 +2,20 @@ package gateway_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
@@ -61,22 +68,76 @@ func TestToolsAcceptTheMonitoring(t *testing.T) {
 			}
 		}
 	}
+	runTool(t, metrics, "promtool", "check", "metrics")
+	runTool(t, "", "promtool", "check", "config", filepath.Join(monitoring, "prometheus.yml"))
+	runTool(t, "", "promtool", "test", "rules", filepath.Join(monitoring, "alerts_test.yml"))
+}
 
-	// The dashboard's queries are checked as rules. JSON is YAML too.
+// prometheus scrapes a gateway often, with the example's settings otherwise, and returns
+// a function that gives a query's values.
+func prometheus(t *testing.T, g *gateway.Gateway) (query func(string) []float64) {
+	dir, address := t.TempDir(), freeAddress(t)
+	settings := strings.NewReplacer("15s", "250ms", gateway.DefaultHTTP, g.HTTPAddress())
+	for _, file := range []string{"prometheus.yml", "alerts.yml"} {
+		if err := os.WriteFile(filepath.Join(dir, file), []byte(settings.Replace(string(must(os.ReadFile(filepath.Join(monitoring, file)))))), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cmd := exec.CommandContext(t.Context(), labtest.Tool(t, "prometheus"), "--log.level=warn", "--web.listen-address="+address,
+		"--config.file="+filepath.Join(dir, "prometheus.yml"), "--storage.tsdb.path="+dir)
+	cmd.Stderr = t.Output()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cmd.Wait() })
+	return func(expr string) (values []float64) {
+		response, err := new(http.Transport).RoundTrip(must(http.NewRequest("GET", "http://"+address+"/api/v1/query?query="+url.QueryEscape(expr), nil)))
+		if err != nil {
+			return nil // it is starting
+		}
+		defer response.Body.Close()
+		var answer struct {
+			Error string
+			Data  struct{ Result []struct{ Value [2]any } }
+		}
+		if json.NewDecoder(response.Body).Decode(&answer); answer.Error != "" {
+			t.Fatalf("%s: %s", expr, answer.Error)
+		}
+		for _, series := range answer.Data.Result {
+			values = append(values, must(strconv.ParseFloat(series.Value[1].(string), 64)))
+		}
+		return values
+	}
+}
+
+func TestToolsFindFiguresForEveryPanel(t *testing.T) {
+	t.Parallel()
+	labtest.Tool(t, "prometheus")
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct {
+			Title   string
+			Targets []struct{ Expr string }
+		}
 	}
 	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(monitoring, "dashboard.json"))), &dashboard); err != nil {
 		t.Fatal(err)
 	}
-	var rules []map[string]string
+	u, g := serving(t, 4)
+	query, writes := prometheus(t, g), 0
+	write := func() {
+		writes++
+		door{t, g}.send("PUT", fmt.Sprint("/v1/kv/", writes), strings.NewReader("x"))
+	}
+	// With a server gone from a union at work, every panel has something to show.
+	eventually(t, "every shard serves", func() bool { return door{t, g}.status().Serving == u.Shards() })
+	u.stop[u.Servers()[0]]()
+	variables := strings.NewReplacer("$gateway", g.HTTPAddress(), "$firm", ".*", "$__rate_interval", "1m")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			rules = append(rules, map[string]string{"record": "query", "expr": strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")})
+			eventually(t, fmt.Sprintf("%q has a figure from %s", panel.Title, target.Expr), func() bool {
+				write()
+				return slices.ContainsFunc(query(variables.Replace(target.Expr)), func(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) })
+			})
 		}
 	}
-	runTool(t, `{"groups": [{"name": "dashboard", "rules": `+string(must(json.Marshal(rules)))+`}]}`, "promtool", "check", "rules", "--lint=none", "/dev/stdin")
-	runTool(t, metrics, "promtool", "check", "metrics")
-	runTool(t, "", "promtool", "check", "config", filepath.Join(monitoring, "prometheus.yml"))
-	runTool(t, "", "promtool", "test", "rules", filepath.Join(monitoring, "alerts_test.yml"))
 }
