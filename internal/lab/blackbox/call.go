@@ -24,6 +24,8 @@ type call struct {
 	Door           int
 	Etcd           bool   `json:",omitempty"`
 	Kind, Key      string // get, put or delete
+	Shard          int
+	Signer         int    `json:",omitempty"` // the server that signed the receipt
 	If             bool   `json:",omitempty"`
 	Expect         int64  `json:",omitempty"` // with If, the revision; 0 for absence
 	Value          string `json:",omitempty"` // sent by a put, or got by a get
@@ -103,9 +105,10 @@ func (d *door) viaHTTP(c *call, value []byte) {
 	c.Outcome, c.Receipt, c.Writer = outcomes[r.StatusCode], r.Header.Get("Ledgerwatch-Receipt"), r.Header.Get("Ledgerwatch-Writer")
 	c.Revision, _ = strconv.ParseInt(strings.Trim(r.Header.Get("ETag"), `"`), 10, 64) // an absent key has none
 	var problem struct{ Outcome, Error string }
-	switch {
-	case c.answered() && c.Receipt == "":
-		c.Outcome, c.Error = "odd", "no receipt"
+	var shard int
+	switch c.Signer, shard = streamOf(c.Receipt); {
+	case c.answered() && (c.Signer == 0 || shard != c.Shard):
+		c.Outcome, c.Error = "odd", "no receipt from the key's shard"
 	case c.Outcome == "ok" && c.Kind == "get":
 		c.Value = digest(body)
 	case c.Outcome == "ok":

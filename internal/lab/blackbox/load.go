@@ -140,7 +140,7 @@ func (l *load) do(c *call, value []byte, patience time.Duration) {
 	if c.Kind == "put" {
 		c.Value = digest(value)
 	}
-	c.Began = l.u.now()
+	c.Shard, c.Began = shardOf(c.Key, l.u.shards), l.u.now()
 	if c.Etcd {
 		l.u.doors[c.Door].viaEtcd(c, value, patience)
 	} else {

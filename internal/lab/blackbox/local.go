@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -37,10 +36,7 @@ func local(wanted func(string) bool) {
 	for _, r := range rogueRuns() {
 		if wanted(r.behaviour + r.twist) {
 			room <- struct{}{}
-			all.Go(func() {
-				r.play()
-				<-room
-			})
+			all.Go(func() { r.play(sync.OnceFunc(func() { <-room })) })
 		}
 	}
 	all.Wait()
@@ -53,7 +49,7 @@ func up(name, flags string) *union {
 		u.stopLab()
 		return nil
 	}
-	u.charter = u.write("charter.json", must(os.ReadFile(u.charter)))
+	u.copyCharter()
 	for _, g := range u.Gateways {
 		u.addDoor("gateway-"+g.Firm, g.HTTP, g.Etcd, nil)
 	}

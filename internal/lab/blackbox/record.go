@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 )
 
 // saveRecord keeps the calls, one to a line, so that a verdict can be looked into.
@@ -23,32 +22,13 @@ func (u *union) saveRecord() {
 	check(file.Close())
 }
 
-// A spree is the time from a rogue's order to lie until every gateway shuns it.
-type spree struct{ from, to time.Duration }
-
-// anomalies returns the calls to blame in each key that is not linearizable, apart from
-// the keys where one of those was made during a spree: a lie is caught, not prevented.
-func (u *union) anomalies() (blamed [][]*call, liedAbout map[string]bool) {
-	liedAbout = map[string]bool{}
-	for key, history := range byKey(u.load.calls()) {
-		blame := linearize(history)
-		if slices.ContainsFunc(blame, func(c *call) bool {
-			return c.Ended != never && slices.ContainsFunc(u.sprees, func(s spree) bool { return c.Began <= s.to && c.Ended >= s.from })
-		}) {
-			liedAbout[key] = true
-			u.note("lied about: %v", blame)
-		} else if blame != nil {
-			blamed = append(blamed, blame)
-		}
-	}
-	return blamed, liedAbout
-}
-
-// judgeRecord holds the calls against P1, P2 and the promises to callers. It returns
-// the number of keys that rogues lied about.
-func (u *union) judgeRecord() int {
+// judgeRecord holds the calls against P1, P2 and the promises to callers, and demands
+// that more than so many puts succeeded. It returns the record without the answers that
+// were lies, and how many those were.
+func (u *union) judgeRecord(leastPuts int) ([]*call, int) {
 	record := u.load.calls()
-	blamed, liedAbout := u.anomalies()
+	lies, blamed := u.anomalies(record)
+	record = inDoubt(record, lies)
 	counts, puts, last := map[string]int{}, map[string]*call{}, map[string]*call{}
 	var odd, lost, ghosts []*call
 	for _, c := range record {
@@ -62,13 +42,10 @@ func (u *union) judgeRecord() int {
 			last[c.Key] = c
 		}
 	}
-	u.verdict(len(odd) == 0 && counts["put:ok"] > 1000, "every answer is as documented, with a receipt", "%d calls, %v %v", len(record), counts, few(odd))
+	u.verdict(len(odd) == 0 && counts["put:ok"] > leastPuts, "every answer is as documented, with a receipt", "%d calls, %v %v", len(record), counts, few(odd))
 
 	once, revisions := 0, map[string]int64{}
 	for _, c := range record {
-		if liedAbout[c.Key] {
-			continue
-		}
 		if read := last[c.Key]; c.wrote() && strings.HasPrefix(c.Key, "once/") {
 			if once++; read == nil || read.Value != c.Value || read.Revision != c.Revision {
 				lost = append(lost, c)
@@ -86,18 +63,16 @@ func (u *union) judgeRecord() int {
 	u.verdict(len(lost) == 0 && once > 0, "P1 nothing acknowledged is lost", "%d records written once, %d lost or unread %v", once, len(lost), few(lost))
 	u.verdict(len(ghosts) == 0, "R3 a write applies at most once, and a refused one never", "%d puts refused and %d in doubt; %d values seen that were refused, invented, at two revisions or under the wrong writer %v",
 		counts["put:refused"], counts["put:unknown"], len(ghosts), few(ghosts))
-	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d keys, %d lied about, %d wrong %v", len(last), len(liedAbout), len(blamed), few(blamed))
-	u.plantStaleRead(record, liedAbout)
-	u.judgeReceipts(record)
-	return len(liedAbout)
+	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d keys, %d lies, %d wrong %v", len(last), len(lies), len(blamed), few(blamed))
+	return record, len(lies)
 }
 
 // plantStaleRead falsifies one read of the real record, to show that the search can fail.
-func (u *union) plantStaleRead(record []*call, liedAbout map[string]bool) {
+func (u *union) plantStaleRead(record []*call) {
 	first, second := map[string]*call{}, map[string]*call{}
 	for _, c := range record {
 		switch a, b := first[c.Key], second[c.Key]; {
-		case c.Outcome != "ok" || liedAbout[c.Key]:
+		case c.Outcome != "ok":
 		case c.Kind == "put" && a == nil:
 			first[c.Key] = c
 		case c.Kind == "put" && b == nil && c.Began > a.Ended:

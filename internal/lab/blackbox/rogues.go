@@ -25,12 +25,14 @@ func rogueRuns() []rogueRun {
 		rogueRun{"wrong-value", "+leaves", "proven"}, rogueRun{"wrong-value", "+crash", "proven"})
 }
 
-func (r rogueRun) play() {
+// play calls leave once its load has ended, and another run has room.
+func (r rogueRun) play(leave func()) {
+	defer leave()
 	flags := "--shards 8 --rogues s1 --servers 4"
 	if r.twist != "" { // or no server could be drained or evicted
 		flags = "--shards 8 --rogues s1 --servers 6"
 	}
-	if r.behaviour == "withhold-release" || r.behaviour == "lazy-witness" { // or no release falls due
+	if r.hasty() {
 		flags += " --retention 3s --grace 6s"
 	}
 	u := up(r.behaviour+r.twist, flags)
@@ -49,13 +51,15 @@ func (r rogueRun) play() {
 	switch r.end {
 	case "proven":
 		took, ok = await(time.Minute, func() bool { return u.holdThat("s1", "exposed") == len(u.doors) })
-		u.sprees, u.gone["s1"] = []spree{{ordered, u.now()}}, true
+		u.sprees, u.gone["s1"] = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}, true
 		u.expect("an exposed server's seats are refilled", func() bool { return u.view(1).server("s1").Seats == 0 && u.whole() })
 	case "suspected":
 		doubted := func() bool { return u.holdThat("s1", "suspected", "exposed") > 0 }
 		took, ok = await(time.Minute, doubted)
 		sleep(12)
-		u.sprees, ok = []spree{{ordered, u.now()}}, ok && doubted()
+		if ok = ok && doubted(); strings.HasPrefix(r.behaviour, "lie-") { // the others only withhold
+			u.sprees = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}
+		}
 	default: // give it an honest suspect to harm
 		sleep(8)
 		u.hold("partition", "heal", "f3", 7)
@@ -74,15 +78,32 @@ func (r rogueRun) play() {
 	}
 
 	u.load.halt()
-	var unread int64
-	if r.end != "suspected" { // such a server may keep its shards from serving
-		unread = u.load.readBack()
+	leave()
+	r.judge(u)
+}
+
+// judge holds a rogue's union to all that an honest one is held to, but for the lie.
+func (r rogueRun) judge(u *union) {
+	if r.end == "suspected" { // or it may keep its shards from serving
+		u.fault("rogue", "s1", "honest")
 	}
+	unread := u.load.readBack()
+	u.verdict(unread == 0, "every key can be read", "%d could not", unread)
 	u.saveRecord()
-	blamed, liedAbout := u.anomalies()
-	noticed := len(liedAbout) > 0 || r.behaviour+r.twist != "wrong-value" // which shows that the checker can fail
-	u.verdict(len(blamed) == 0 && unread == 0 && noticed, "P2 but for its lies, all is linearizable", "%d calls, %d keys lied about, %d unread %v",
-		len(u.load.calls()), len(liedAbout), unread, few(blamed))
+	if _, lies := u.judgeRecord(0); r.behaviour+r.twist == "wrong-value" {
+		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
+	}
+	if r.behaviour == "lie-then-wipe" { // no witness can ever confirm that receipt
+		return
+	}
+	if u.judgeConfirmations(); !r.hasty() {
+		u.judgeExpiries()
+	}
+}
+
+// hasty reports whether the run needs releases to fall due. Its cut then outlasts grace.
+func (r rogueRun) hasty() bool {
+	return r.behaviour == "withhold-release" || r.behaviour == "lazy-witness"
 }
 
 // turn gives the order, amid whatever else the run needs, and returns when it did.

@@ -21,6 +21,7 @@ import (
 type union struct {
 	name, dir string // the lab's directory
 	charter   string // a copy that is kept up to date, while servers keep the founding file
+	shards    int
 	began     time.Time
 	events    *os.File
 	failed    atomic.Bool
@@ -30,7 +31,7 @@ type union struct {
 	load      *load
 	gone      map[string]bool // servers that are not expected back
 	rogues    []string        // servers that were told to misbehave
-	sprees    []spree
+	sprees    []*spree
 
 	lab     *exec.Cmd
 	Servers []struct { // from lab.json
@@ -48,6 +49,14 @@ func newUnion(name, dir string) *union {
 		patiences: []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second},
 		gone:      map[string]bool{}, own: map[string]*exec.Cmd{},
 	}
+}
+
+// copyCharter takes the founding file, which the servers keep, for the checker to amend.
+func (u *union) copyCharter() {
+	content := must(os.ReadFile(u.charter))
+	var terms struct{ Shards int }
+	check(json.Unmarshal(content, &terms))
+	u.charter, u.shards = u.write("charter.json", content), terms.Shards
 }
 
 func (u *union) addDoor(client, httpAddress, etcdAddress string, secure *tls.Config) {
@@ -202,7 +211,7 @@ func (u *union) holdThat(server string, states ...string) (n int) {
 }
 
 // settle ends the load once the faults are over, and judges all that it left. It returns
-// the number of keys that rogues lied about.
+// the number of answers that were lies.
 func (u *union) settle() int {
 	u.load.halt()
 	took, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() })
@@ -213,9 +222,16 @@ func (u *union) settle() int {
 	u.verdict(unread == 0, "every key can be read", "%d could not", unread)
 	u.saveRecord()
 	u.fetchCharter()
-	lies := u.judgeRecord()
+	record, lies := u.judgeRecord(1000)
+	u.plantStaleRead(record)
+	u.judgeReceipts(u.load.calls())
+	u.judgeConfirmations()
+	return lies
+}
+
+func (u *union) judgeConfirmations() {
 	var behind string
-	took, ok = await(40*time.Second, func() bool {
+	took, ok := await(40*time.Second, func() bool {
 		behind = ""
 		for i, d := range u.doors {
 			if v := u.view(i); v.Shards == 0 || v.Unconfirmed > 0 || v.Lag > 5 {
@@ -225,5 +241,4 @@ func (u *union) settle() int {
 		return behind == ""
 	})
 	u.verdict(ok, "R9 every receipt is confirmed, and the audit catches up", "after %v%s", took, behind)
-	return lies
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,7 +16,7 @@ import (
 // act as it passes. All calls are timed by this one clock. Start it with the hosts.
 func watch(t timetable) {
 	u := newUnion("hosts", must(filepath.Abs(*dir)))
-	u.charter = u.write("charter.json", must(os.ReadFile(u.charter)))
+	u.copyCharter()
 	secure := callerTLS(u.dir)
 	for i, host := range t.Hosts {
 		u.addDoor(fmt.Sprint("c", i+1), net.JoinHostPort(host, fmt.Sprint(t.Port)), net.JoinHostPort(host, fmt.Sprint(t.Port+1)), secure)
@@ -38,7 +37,7 @@ func watch(t timetable) {
 			"P3 a proof is kept by every gateway, and verifies", "%s", liar)
 	}
 	if slices.ContainsFunc(t.Acts, func(a act) bool { return a.Lie == "wrong-value" }) {
-		u.verdict(lies > 0, "the checker notices a real lie", "%d keys", lies)
+		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
 	}
 	u.auditReceipts(false)
 }
@@ -93,6 +92,6 @@ func (u *union) watchAct(a act) {
 			}
 		}
 		u.verdict(exposed > 0, "P3 a liar is exposed at every gateway", "%s, %.1f s after its order or its return", a.Liar, exposed.Seconds()-a.Reunited)
-		u.sprees = append(u.sprees, spree{seconds(a.From), cmp.Or(exposed, u.now())})
+		u.sprees = append(u.sprees, &spree{liar: a.Liar, lie: a.Lie, from: seconds(a.From), to: cmp.Or(exposed, u.now())})
 	}
 }
