@@ -80,6 +80,16 @@ func (d *door) get(path string) []byte {
 	return body
 }
 
+// postCharter returns the status that a charter file gets, or 0 if it gets none.
+func (d *door) postCharter(file []byte) int {
+	r, err := d.web.Post(d.url+"/v1/charter", "application/json", bytes.NewReader(file))
+	if err != nil {
+		return 0
+	}
+	r.Body.Close()
+	return r.StatusCode
+}
+
 var outcomes = map[int]string{200: "ok", 404: "absent", 412: "conflict", 403: "denied", 503: "refused", 504: "unknown"}
 
 func (d *door) viaHTTP(c *call, value []byte) {
@@ -112,11 +122,20 @@ func (d *door) viaHTTP(c *call, value []byte) {
 	case c.Outcome == "ok" && c.Kind == "get":
 		c.Value = digest(body)
 	case c.Outcome == "ok":
-	case json.Unmarshal(body, &problem) != nil || problem.Outcome != c.Outcome || c.Outcome == "":
+	case json.Unmarshal(body, &problem) != nil || problem.Outcome != c.Outcome || c.Outcome == "" || c.Outcome == "unknown" && c.Kind == "get":
 		c.Outcome, c.Error = "odd", r.Status+string(body)
 	case !c.answered():
 		c.Error = problem.Error
 	}
+}
+
+// leftInDoubtBy reports whether an error from etcd's API is one of those that are
+// documented to say nothing: the caller's own time-out, a broken connection, or the
+// gateway's word on a write.
+func (c *call) leftInDoubtBy(err error) bool {
+	code := status.Code(err)
+	return errors.Is(err, context.DeadlineExceeded) || code == codes.DeadlineExceeded || code == codes.Unavailable ||
+		code == codes.Unknown && c.Kind != "get" && strings.Contains(err.Error(), "outcome unknown")
 }
 
 func (d *door) viaEtcd(c *call, value []byte, patience time.Duration) {
@@ -137,8 +156,10 @@ func (d *door) viaEtcd(c *call, value []byte, patience time.Duration) {
 		c.Outcome = "denied"
 	case status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "no effect"): // a broken connection is Unavailable too
 		c.Outcome, c.Error = "refused", err.Error()
-	case err != nil:
+	case err != nil && c.leftInDoubtBy(err):
 		c.Outcome, c.Error = "unknown", err.Error()
+	case err != nil:
+		c.Outcome, c.Error = "odd", err.Error()
 	case c.If && r.Txn().Succeeded:
 		c.Revision = r.Txn().Header.Revision
 	case c.If:

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -47,22 +47,28 @@ func (u *union) amend(changes ...string) {
 	sign("f3")
 	before, pending := u.view(1).Version, must(os.ReadFile(u.charter))
 	run("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"), "--timeout", "2s")
-	if r, err := u.doors[1].web.Post(u.doors[1].url+"/v1/charter", "application/json", bytes.NewReader(pending)); err == nil {
-		r.Body.Close()
-	}
-	var file struct{ Amendments []any }
+	var file map[string]any
 	check(json.Unmarshal(pending, &file))
-	if after := u.view(1).Version; after > before && after >= len(file.Amendments) {
-		u.verdict(false, "an amendment needs a quorum", "two firms of four passed %v", changes)
-	}
+	amendments, _ := file["amendments"].([]any) // there are none at first
+	file["amendments"] = append(amendments, file["pending"])
+	delete(file, "pending")
+	statuses := [2]int{u.doors[1].postCharter(pending), u.doors[1].postCharter(must(json.Marshal(file)))}
+	after := u.view(1)
+	u.verdict(statuses == [2]int{400, 400} && after.Shards > 0 && (after.Version <= before || after.Version < len(amendments)),
+		"an amendment needs a quorum", "two firms of four were told %v, at version %d and then %d", statuses, before, after.Version)
 	if sign("f4"); strings.Contains(strings.Join(changes, " "), "--firm f1 ") {
 		sign("f1")
 	}
 	u.command("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"))
 }
 
+func (u *union) unseated(server string) bool {
+	v := u.view(1)
+	return v.Shards > 0 && v.server(server).Seats == 0 && u.whole()
+}
+
 func (u *union) expectUnseated(server, how string) {
-	u.expect("seats leave a server that is "+how, func() bool { return u.view(1).server(server).Seats == 0 && u.whole() })
+	u.expect("seats leave a server that is "+how, func() bool { return u.unseated(server) })
 	sleep(3)
 }
 
@@ -200,6 +206,19 @@ func (u *union) access(*rand.Rand) {
 	u.expect("an added client can write", func() bool { return works("put", "extra", "1") })
 	u.amend("revoke-client extra")
 	sleep(2)
-	u.verdict(!works("put", "extra", "2") && !works("get", "extra") && string(u.doors[0].get("/v1/kv/extra")) == "1", "a revoked client can neither read nor write", "")
+	extra := door{url: "http://" + address, web: u.doors[0].web}
+	u.verdict(!works("put", "extra", "2") && !works("get", "extra") && extra.get("/healthz") != nil && string(u.doors[0].get("/v1/kv/extra")) == "1", "a revoked client can neither read nor write", "")
 	u.slay("extra")
+}
+
+// pardon has the firms close the challenges that s1 can never answer.
+func (u *union) pardon() {
+	files := u.evidence()
+	i := slices.IndexFunc(files, func(f file) bool {
+		return f.Server == "s1" && f.Kind == "challenge" && strings.Contains(f.said, "on which rests")
+	})
+	if u.verdict(i >= 0 && u.holdThat("s1", "suspected") > 0, "P3 a lost log does not settle a challenge for an invented reply", ""); i >= 0 {
+		u.amend("close-challenge " + files[i].path)
+		u.expect("an amendment closes it", func() bool { return u.holdThat("s1", "trusted") == len(u.doors) })
+	}
 }

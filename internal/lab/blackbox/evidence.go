@@ -9,7 +9,7 @@ import (
 )
 
 // The verifier's exit statuses.
-const guilty, invalid, genuine = 0, 1, 3
+const guilty, invalid, undecided, genuine = 0, 1, 2, 3
 
 func (u *union) verify(files ...string) (string, int) {
 	return run("ledgerwatch-verify", append([]string{"--charter", u.charter}, files...)...)
@@ -89,14 +89,31 @@ func (u *union) flaws(f file) (flaws []string) {
 
 // auditReceipts replays the logs behind the last two receipts, as any member may.
 func (u *union) auditReceipts(mayBeReleased bool) {
-	var bad []string
 	kept := receipted(u.load.calls())
-	kept = kept[max(0, len(kept)-2):]
-	for _, c := range kept {
+	u.audit("R1 an audit on demand finds no deviation", kept[max(0, len(kept)-2):], mayBeReleased)
+}
+
+// auditEarlierReceipts does so for three from the time of the faults, whose servers may
+// have crashed or lost their disks since.
+func (u *union) auditEarlierReceipts(mayBeReleased bool) {
+	var chosen []*call
+	for _, percent := range []int{30, 60, 90} {
+		later := receipted(u.load.calls()[u.loaded*percent/100 : u.loaded])
+		if i := slices.IndexFunc(later, func(c *call) bool { return !u.gone[c.signer()] }); i >= 0 {
+			chosen = append(chosen, later[i])
+		}
+	}
+	u.audit("R11 the logs from the time of the faults are shown, or accounted for", chosen, mayBeReleased)
+}
+
+func (u *union) audit(promise string, calls []*call, mayBeReleased bool) {
+	var bad []string
+	for _, c := range calls {
 		said, exit := run("ledgerwatch", "audit", "--charter", u.charter, "--key", u.key("c1"), "--timeout", "15s", "-o", u.dir+"/audit.evidence", u.write("receipt", []byte(c.Receipt)))
+		u.note("audit of %v: exit %d: %s", c, exit, said)
 		if released := exit == 1 && strings.Contains(said, "releas"); exit != 0 && (!released || !mayBeReleased) {
 			bad = append(bad, fmt.Sprint(exit, said))
 		}
 	}
-	u.verdict(len(bad) == 0 && len(kept) > 0, "R1 an audit on demand finds no deviation", "%d receipts %v", len(kept), bad)
+	u.verdict(len(bad) == 0 && len(calls) > 0, promise, "%d receipts %v", len(calls), bad)
 }

@@ -191,6 +191,6 @@ func (u *union) steady(*rand.Rand) {
 	// A log's size follows the rate, so the two minutes compare only under a like load.
 	a, b := u.load.tally(at[0], at[6]).answered, u.load.tally(at[6], at[12]).answered
 	alike := a > 0 && max(a, b)*10 <= min(a, b)*11
-	u.verdict(alike && slices.Max(sizes[6:]) < slices.Max(sizes[:6])*3/2 && lag < 60, "R15 the logs and the lag stay flat",
+	u.verdict(alike && slices.Min(sizes) > 0 && slices.Max(sizes[6:]) < slices.Max(sizes[:6])*3/2 && lag < 60, "R15 the logs and the lag stay flat",
 		"KiB %v, worst lag %.1f s, %d and then %d calls a minute", sizes, lag, a, b)
 }

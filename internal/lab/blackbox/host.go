@@ -104,6 +104,7 @@ func (p part) play(s step) {
 		p.startGateway()
 		p.faultAll("start")
 	case s.Do == "rogue":
+		p.judgeMischief(s)
 		p.fault("rogue", s.Server, s.As)
 	case s.Do == "copy":
 		for _, server := range p.Servers {
@@ -121,5 +122,17 @@ func (p part) play(s step) {
 		}
 	default:
 		p.faultAll(s.Do)
+	}
+}
+
+// judgeMischief demands that a rogue has acted, before it is told to be honest again. No
+// proof will show that it did.
+func (p part) judgeMischief(end step) {
+	for _, a := range p.Acts {
+		for _, s := range a.Steps {
+			if end.As == "honest" && s.Server == end.Server && s.At < end.At && end.At < a.To {
+				p.verdict(p.struck(s.Server, s.As), "a rogue acted on its orders", "%s: %s", s.Server, s.As)
+			}
+		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // A scene is something that befalls an honest union under load.
 type scene func(*union, *rand.Rand)
 
-// local plays every scenario at once, each on a small union of this machine.
+// local plays every scenario, each on a small union of this machine. They come in three
+// waves, since the first needs eight processors and a flood would starve any other.
 func local(wanted func(string) bool) {
 	fmt.Println("seed", *seed)
 	var all sync.WaitGroup
@@ -32,13 +33,25 @@ func local(wanted func(string) bool) {
 	honest("absences", "--servers 5 --shards 6 --absence 4s", (*union).absences, (*union).relapse)
 	honest("amendments", "--servers 5 --shards 6", (*union).access, (*union).waiver)
 	honest("operator", "--servers 4 --shards 8", (*union).limits, (*union).rolling, (*union).accusation, (*union).trace, (*union).damage, (*union).idle)
-	room := make(chan struct{}, 4)
-	for _, r := range rogueRuns() {
-		if wanted(r.behaviour + r.twist) {
-			room <- struct{}{}
-			all.Go(func() { r.play(sync.OnceFunc(func() { <-room })) })
+	rogues := func(runs []rogueRun) {
+		room := make(chan struct{}, 4)
+		for _, r := range runs {
+			if wanted(r.name()) {
+				room <- struct{}{}
+				all.Go(func() { r.play(sync.OnceFunc(func() { <-room })) })
+			}
 		}
 	}
+	rogues(rogueRuns())
+	all.Wait()
+
+	honest("floor+wipe", "--servers 4 --shards 1", belowFloor((*union).wipe))
+	honest("floor+rollback", "--servers 4 --shards 1", belowFloor((*union).rollBack))
+	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).keeping)
+	rogues(plots)
+	all.Wait()
+
+	honest("flood", "--servers 4 --shards 1", (*union).flood)
 	all.Wait()
 }
 
@@ -62,7 +75,7 @@ func playHonest(name, flags string, scenes []scene) {
 		return
 	}
 	defer u.stopLab()
-	if name == "operator" { // where no call may fail, callers wait as long as the gateway does
+	if name == "operator" || name == "flood" { // where no call may fail, callers wait as long as the gateway does
 		u.patiences = []time.Duration{15 * time.Second}
 	}
 	u.startLoad(300)
@@ -75,7 +88,11 @@ func playHonest(name, flags string, scenes []scene) {
 		u.judgeExpiries()
 	}
 	u.judgeEvidence()
-	u.auditReceipts(strings.Contains(flags, "--retention"))
+	if name != "flood" { // whose log would take as long again to replay
+		u.auditReceipts(strings.Contains(flags, "--retention"))
+	}
+	u.auditEarlierReceipts(strings.Contains(flags, "--retention"))
+	u.judgeSeats()
 }
 
 // recover waits as an operator must before the next fault.

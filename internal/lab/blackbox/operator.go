@@ -110,3 +110,12 @@ func (u *union) idle(*rand.Rand) {
 	after := u.view(0).logBytes()
 	u.verdict(0 < after && after <= before, "an idle union logs nothing", "%d and then %d bytes", before, after)
 }
+
+// linkage looks in the programs for the names of packages, which Go keeps in them.
+func (u *union) linkage(*rand.Rand) {
+	has := func(name, pkg string) bool {
+		return bytes.Contains(must(os.ReadFile(program(name).Path)), []byte("ledgerwatch/"+pkg))
+	}
+	u.verdict(has("ledgerwatch-lab", "internal/lab/rogue.") && !has("ledgerwatch", "internal/lab") && has("ledgerwatch-verify", "replica.") && !has("ledgerwatch-verify", "internal/"),
+		"rogues are linked into the lab only, and nothing internal into the verifier", "")
+}

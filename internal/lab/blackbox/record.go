@@ -34,7 +34,7 @@ func (u *union) judgeRecord(leastPuts int) ([]*call, int) {
 	for _, c := range record {
 		counts[c.Kind+":"+c.Outcome]++
 		switch {
-		case c.Outcome == "odd":
+		case c.Outcome == "odd", c.Outcome == "denied" && !strings.HasPrefix(c.Key, "locked/"):
 			odd = append(odd, c)
 		case c.Kind == "put":
 			puts[c.Value] = c

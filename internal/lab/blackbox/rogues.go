@@ -10,6 +10,19 @@ import (
 type rogueRun struct {
 	behaviour, twist string
 	end              string // proven, suspected or harmless
+	accomplice       string // what s2 does meanwhile, in a union whose one shard they share
+}
+
+func (r rogueRun) name() string { return strings.TrimSuffix(r.behaviour+r.twist+"&"+r.accomplice, "&") }
+
+// In a plot two of a shard's three firms are rogues, and one honest witness is left.
+var plots = []rogueRun{
+	{behaviour: "lie-then-wipe", end: "suspected", accomplice: "lazy-witness"},
+	{behaviour: "fork-client", end: "proven", accomplice: "lazy-witness"},
+	{behaviour: "twin", end: "proven", accomplice: "lazy-witness"},
+	{behaviour: "unreplicated-ack", end: "proven", accomplice: "lazy-witness"},
+	{behaviour: "wrong-value", end: "proven", accomplice: "challenge-flood"},
+	{behaviour: "lie-then-silent", end: "proven", accomplice: "frame"},
 }
 
 // rogueRuns covers every behaviour that the lab lists, so a new one cannot be missed.
@@ -21,8 +34,10 @@ func rogueRuns() []rogueRun {
 		runs = append(runs, rogueRun{behaviour: fields[0], end: fields[1]})
 	}
 	slices.Reverse(runs) // the slowest first
-	return append(runs, rogueRun{"wrong-value", "+cut", "proven"}, rogueRun{"wrong-value", "+moved", "proven"}, rogueRun{"fork", "+moved", "proven"},
-		rogueRun{"wrong-value", "+leaves", "proven"}, rogueRun{"wrong-value", "+crash", "proven"})
+	for _, run := range [][2]string{{"wrong-value", "+cut"}, {"wrong-value", "+moved"}, {"fork", "+moved"}, {"wrong-value", "+leaves"}, {"wrong-value", "+crash"}} {
+		runs = append(runs, rogueRun{behaviour: run[0], twist: run[1], end: "proven"})
+	}
+	return runs
 }
 
 // play calls leave once its load has ended, and another run has room.
@@ -32,10 +47,13 @@ func (r rogueRun) play(leave func()) {
 	if r.twist != "" { // or no server could be drained or evicted
 		flags = "--shards 8 --rogues s1 --servers 6"
 	}
+	if r.accomplice != "" {
+		flags = "--shards 1 --rogues s1,s2 --servers 4"
+	}
 	if r.hasty() {
 		flags += " --retention 3s --grace 6s"
 	}
-	u := up(r.behaviour+r.twist, flags)
+	u := up(r.name(), flags)
 	if u == nil {
 		return
 	}
@@ -43,6 +61,11 @@ func (r rogueRun) play(leave func()) {
 	u.rogues = []string{"s1"}
 	u.startLoad(150)
 	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
+	if r.accomplice != "" {
+		u.rogues = append(u.rogues, "s2")
+		u.fault("rogue", "s2", r.accomplice)
+		u.expect("an accomplice is at work", func() bool { return u.struck("s2", r.accomplice) })
+	}
 	sleep(2)
 	ordered := r.turn(u)
 
@@ -52,7 +75,7 @@ func (r rogueRun) play(leave func()) {
 	case "proven":
 		took, ok = await(time.Minute, func() bool { return u.holdThat("s1", "exposed") == len(u.doors) })
 		u.sprees, u.gone["s1"] = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}, true
-		u.expect("an exposed server's seats are refilled", func() bool { return u.view(1).server("s1").Seats == 0 && u.whole() })
+		u.expect("an exposed server's seats are refilled", func() bool { return u.unseated("s1") })
 	case "suspected":
 		doubted := func() bool { return u.holdThat("s1", "suspected", "exposed") > 0 }
 		took, ok = await(time.Minute, doubted)
@@ -93,12 +116,14 @@ func (r rogueRun) judge(u *union) {
 	if _, lies := u.judgeRecord(0); r.behaviour+r.twist == "wrong-value" {
 		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
 	}
-	if r.behaviour == "lie-then-wipe" { // no witness can ever confirm that receipt
-		return
+	if r.behaviour == "lie-then-wipe" {
+		u.pardon()
+		return // no witness can ever confirm that receipt
 	}
 	if u.judgeConfirmations(); !r.hasty() {
 		u.judgeExpiries()
 	}
+	u.judgeSeats()
 }
 
 // hasty reports whether the run needs releases to fall due. Its cut then outlasts grace.

@@ -29,9 +29,11 @@ type union struct {
 	doors     []*door
 	patiences []time.Duration // of callers by etcd's API
 	load      *load
+	loaded    int             // how many calls the record had when the load ended
 	gone      map[string]bool // servers that are not expected back
 	rogues    []string        // servers that were told to misbehave
 	sprees    []*spree
+	lastViews map[int]view // by door
 
 	lab     *exec.Cmd
 	Servers []struct { // from lab.json
@@ -47,7 +49,7 @@ func newUnion(name, dir string) *union {
 		name: name, dir: dir, charter: filepath.Join(dir, "charter.json"), began: time.Now(),
 		events:    must(os.OpenFile(filepath.Join(*out, name+".events"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)),
 		patiences: []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second},
-		gone:      map[string]bool{}, own: map[string]*exec.Cmd{},
+		gone:      map[string]bool{}, own: map[string]*exec.Cmd{}, lastViews: map[int]view{},
 	}
 }
 
@@ -135,6 +137,7 @@ func (u *union) fetchCharter() string {
 
 // A view is a gateway's status. It is empty if the gateway does not answer.
 type view struct {
+	Union           string
 	Shards, Serving int
 	Version         int `json:"charter_version"`
 	Ailing          struct{ Down, Waiting, Short, Moving int }
@@ -148,9 +151,10 @@ type view struct {
 }
 
 type serverView struct {
-	Name, State                       string
+	Name, Firm, State                 string
 	Reachable                         bool
 	Leads, Seats, Waiting, Recovering int
+	Detains                           int
 	Log                               int     `json:"log_bytes"`
 	CPU                               float64 `json:"cpu_s"`
 }
@@ -214,6 +218,7 @@ func (u *union) holdThat(server string, states ...string) (n int) {
 // the number of answers that were lies.
 func (u *union) settle() int {
 	u.load.halt()
+	u.loaded = len(u.load.calls())
 	took, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() })
 	if u.verdict(ok, "P4 every honest server is trusted again, and every shard serves", "after %v %v", took, few(u.mistrusted())); !ok {
 		u.note("%+v", u.view(1))

@@ -40,6 +40,8 @@ func watch(t timetable) {
 		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
 	}
 	u.auditReceipts(false)
+	u.auditEarlierReceipts(true)
+	u.judgeSeats()
 }
 
 // watchAct demands that an act's faults show, and that the union has recovered by its end.
@@ -51,9 +53,11 @@ func (u *union) watchAct(a act) {
 	var exposed, ailed time.Duration
 	var well, silenced bool
 	var doubts []string
+	var fresh []sign
 	// The last look must be over before the next act's first fault.
 	for door := 0; u.now().Seconds() < a.To-1.5; door = (door + 1) % len(u.doors) {
 		v := u.view(door)
+		fresh = append(fresh, u.freshSigns(door, v)...)
 		for _, s := range v.Servers {
 			if s.State != "trusted" && !u.gone[s.Name] {
 				signs["servers "+s.State] = true
@@ -79,6 +83,8 @@ func (u *union) watchAct(a act) {
 	calls, last := u.load.tally(from, u.now()), a.Steps[len(a.Steps)-1].At
 	u.verdict(well && len(signs) > 0, a.Name, "%s %.1f s after the last step; %d calls answered and %d not; saw %q %v",
 		map[bool]string{true: "well", false: "still unwell"}[well], max(0, ailed.Seconds()-last), calls.answered, calls.unanswered, slices.Sorted(maps.Keys(signs)), few(doubts))
+	fresh = slices.DeleteFunc(fresh, func(s sign) bool { return !a.strikes(s.server) })
+	u.verdict(len(fresh) > 0, "its faults showed where they were made", "%v", few(fresh))
 	if !well {
 		u.note("after %s: %+v", a.Name, u.view(1))
 	}

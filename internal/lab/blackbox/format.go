@@ -1,0 +1,76 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/pem"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+)
+
+// These few things are as docs/evidence-format.md gives them.
+
+const evidenceMagic = "ledgerwatch evidence 1\n"
+
+func shardOf(key string, shards int) int {
+	hash := sha256.Sum256([]byte(key))
+	return int(binary.BigEndian.Uint64(hash[24:]) % uint64(shards))
+}
+
+// streamOf returns the ID of a receipt's server, or 0 if it is malformed, and its shard.
+func streamOf(receipt string) (server, shard int) {
+	const kind = len(evidenceMagic) + 32
+	file, err := base64.StdEncoding.DecodeString(receipt)
+	if err != nil || len(file) < kind+64 || !strings.HasPrefix(string(file), evidenceMagic) || file[kind] != 3 {
+		return 0, 0
+	}
+	id, n := binary.Uvarint(file[kind+1:])
+	number, _ := binary.Uvarint(file[kind+1+max(n, 0)+16:])
+	return int(id), int(number)
+}
+
+// signer names the server of a call's receipt, if it is one of those that the lab founded the union with.
+func (c *call) signer() string { return fmt.Sprint("s", c.Signer) }
+
+// forge returns a deviation that is signed with s1's own key: an incarnation opens under
+// some version of the rules, and then logs a refusal that nothing calls for.
+func (u *union) forge(rules uint64) []byte {
+	hash := func(parts ...[]byte) []byte {
+		sum := sha256.Sum256(slices.Concat(parts...))
+		return sum[:]
+	}
+	link := func(prev []byte, position uint64, entry []byte) []byte {
+		return hash([]byte{2}, prev, binary.BigEndian.AppendUint64(nil, position), hash(entry))
+	}
+	block, _ := pem.Decode(must(os.ReadFile(u.key("s1"))))
+	key := must(x509.ParsePKCS8PrivateKey(block.Bytes)).(ed25519.PrivateKey)
+	union, zero := must(hex.DecodeString(u.view(0).Union)), make([]byte, 32)
+	const server, shard, last = 1, 0, 2
+	incarnation := bytes.Repeat([]byte{7}, 16)
+	opening, refusal := slices.Concat(binary.AppendUvarint([]byte{1}, rules), incarnation, zero[:16]), []byte{0x0a, 1}
+	prev := link(zero, 1, opening)
+	root := hash([]byte{0, shard, last}, link(prev, last, refusal))
+	seal := ed25519.Sign(key, slices.Concat([]byte("ledgerwatch/1 seal\x00"), union, hash([]byte{server}, incarnation, root)))
+	return slices.Concat([]byte(evidenceMagic), union, []byte{2},
+		zero, []byte{2, byte(len(opening))}, opening, []byte{byte(len(refusal))}, refusal,
+		[]byte{server}, incarnation, []byte{shard, last}, prev, hash(refusal), []byte{0, 0}, seal,
+		[]byte{0, 0})
+}
+
+// versions shows the verifier one false log under its own rules, and under later ones.
+func (u *union) versions(*rand.Rand) {
+	_, after, _ := strings.Cut(u.command("ledgerwatch", "version"), "rules version ")
+	var rules uint64
+	must(fmt.Sscanf(after, "%d", &rules))
+	_, known := u.verify(u.write("forged", u.forge(rules)))
+	said, unknown := u.verify(u.write("forged", u.forge(rules+1)))
+	u.verdict(known == guilty && unknown == undecided && strings.Contains(said, "rules"), "R2 unknown rules convict nobody", "exit %d under version %d, and %d under the next", known, rules, unknown)
+}
