@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -23,17 +24,47 @@ const (
 
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
 
-// answered checks an answer. That replays a segment, so it is done aside, and for
-// one answer from each sender at a time, so that false ones crowd out no true one.
+// An arrival is an answer that has yet to be found true or false.
+type arrival struct {
+	from     transport.Peer
+	answer   *evidence.Answer
+	checking bool
+}
+
+// examining reports whether a segment that the accused has sent is being checked. That
+// holds for one segment only, since a false one is the last to count.
+func (p *pending) examining() bool {
+	return !p.misanswered && slices.ContainsFunc(p.arrived, func(a arrival) bool {
+		return a.from.Member == p.challenge.Accused && a.answer.Segment != nil
+	})
+}
+
+// answered takes in one answer from each sender at a time, so that false ones crowd out no true one.
 func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 	p := d.cases[answer.Challenge]
-	if p == nil || slices.Contains(p.checking, from.Member) {
+	if p == nil || slices.ContainsFunc(p.arrived, func(a arrival) bool { return a.from.Member == from.Member }) {
 		return
 	}
 	if answer.Segment != nil && d.wastePaidAt[from.Member] > d.World.Now()+wasteOwed {
 		return
 	}
-	p.checking = append(p.checking, from.Member)
+	p.arrived = append(p.arrived, arrival{from: from, answer: answer})
+	d.checkNext(p)
+}
+
+// checkNext starts on the answers whose turn has come. A segment that others pass on is
+// nearly always a copy, so it waits until those before it have failed.
+func (d *Docket) checkNext(p *pending) {
+	for i := 0; i < len(p.arrived) && d.cases[p.id] == p; i++ {
+		if a := &p.arrived[i]; !a.checking && (i == 0 || a.from.Member == p.challenge.Accused || a.answer.Segment == nil) {
+			a.checking = true
+			d.check(p, a.from, a.answer)
+		}
+	}
+}
+
+// check replays a segment, so it is done aside.
+func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer) {
 	ch := p.challenge
 	d.World.Go(func() func() {
 		began, outcome, err := d.World.Now(), evidence.Outcome{}, errStray
@@ -43,7 +74,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 		}
 		took := d.World.Now() - began
 		return func() {
-			p.checking = slices.DeleteFunc(p.checking, func(id charter.ID) bool { return id == from.Member })
+			p.arrived = slices.DeleteFunc(p.arrived, func(a arrival) bool { return a.from == from })
 			if err != nil {
 				if !p.misanswered { // once, or anyone could fill the log
 					d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
@@ -54,6 +85,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 			} else if d.cases[p.id] == p {
 				d.settle(p, answer, outcome)
 			}
+			d.checkNext(p)
 		}
 	})
 }
@@ -76,6 +108,9 @@ func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Ou
 				later.waitingSince = d.World.Now()
 			}
 		}
+	}
+	for _, q := range p.dossier.open {
+		q.stirredAt = cmp.Or(q.stirredAt, d.World.Now())
 	}
 	if !outcome.Settled {
 		word := d.bearOut(p.challenge)

@@ -16,7 +16,7 @@ import (
 // as the answer arrives, by any route.
 
 const (
-	// ownWindow is how many of its own challenges a member has before one server.
+	// ownWindow is how many of its own audit challenges a member has before one server.
 	// Of other members' it takes up one for each firm.
 	ownWindow = 4
 	// MaxDelivered is thus more than any honest member has before one server.
@@ -37,11 +37,13 @@ type pending struct {
 	done      []func(*evidence.Answer, evidence.Outcome)
 	needless  func() bool // if set, asked when its turn comes
 
-	interested []transport.Peer // who asked this member to relay it
-	checking   []charter.ID     // whose answers are being checked
+	interested []transport.Peer // who handed it over, and is to have its answer
+	fromOrigin bool             // its maker was among them
+	arrived    []arrival        // answers that are being checked, or wait for that
 
 	waitingSince, retryAt, backoff time.Duration
-	relayed                        bool // this member has asked others to try too
+	stirredAt                      time.Duration // when the accused first answered another challenge
+	relayed                        bool          // this member has asked others to try too
 	overdue, misanswered           bool
 	compared                       int // of the shard's moves: see rivals.go
 	// admission is the accused's of a loss, if only a witness's word is missing.
@@ -79,7 +81,11 @@ func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evi
 	p := d.cases[id]
 	if p == nil {
 		p = &pending{id: id, challenge: ch, dossier: s, own: true}
-		d.cases[id], s.queued = p, append(s.queued, p)
+		if d.cases[id] = p; ch.Send != nil {
+			d.begin(p) // it is answered out of turn
+		} else {
+			s.queued = append(s.queued, p)
+		}
 	}
 	p.done, p.needless = append(p.done, done), nil
 	d.dequeue(s)
@@ -107,7 +113,7 @@ func (d *Docket) Admission(ch *evidence.Challenge) *evidence.Answer {
 func (d *Docket) dequeue(s *dossier) {
 	room := ownWindow
 	for _, p := range s.open {
-		if p.own && !p.parked() {
+		if p.own && p.challenge.Audit != nil && !p.parked() {
 			room--
 		}
 	}
@@ -141,6 +147,23 @@ func (d *Docket) deliver(p *pending) {
 	}
 	p.retryAt = d.World.Now() + p.backoff
 	p.backoff = min(p.backoff*3/2, d.patience)
+}
+
+// toSpread returns the challenge that others should try because p goes unanswered, or nil
+// if it is too soon. The answer to an audit is a segment, which each of them would have
+// to replay. A server that answers nothing is shown up as well by a send challenge, whose
+// answer is one signature. Once it answers anything, it has a moment to answer p too.
+func (d *Docket) toSpread(p *pending) *pending {
+	open := p.dossier.open
+	send := slices.IndexFunc(open, func(q *pending) bool { return q.challenge.Send != nil })
+	switch {
+	case p.challenge.Send != nil:
+	case p.stirredAt == 0 && send >= 0:
+		return open[send]
+	case p.stirredAt != 0 && d.World.Now() < p.stirredAt+d.patience/2:
+		return nil
+	}
+	return p
 }
 
 // relays returns the witnesses that are asked to try a challenge too.
@@ -179,7 +202,10 @@ func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 		}
 	}
 	d.addWords(p, ch.Tried...)
-	if from.Member == ch.Origin && !slices.Contains(p.interested, from) && len(p.interested) < maxInterested {
+	// Or a server could answer a send challenge to all but those who spread it in place of an audit.
+	wanted := from.Member == ch.Origin || ch.Send != nil && from != transport.Peer{}
+	p.fromOrigin = p.fromOrigin || from.Member == ch.Origin
+	if wanted && !slices.Contains(p.interested, from) && len(p.interested) < maxInterested {
 		p.interested = append(p.interested, from)
 	}
 }
@@ -201,26 +227,28 @@ func (d *Docket) addWords(p *pending, words ...evidence.Word) {
 // milliseconds.
 func (d *Docket) Tick() {
 	now := d.World.Now()
-	// Time during which this member was itself paused is not held against anyone.
-	var paused time.Duration
-	if d.lastTick != 0 && now-d.lastTick > d.patience/5 {
-		paused = now - d.lastTick
-	}
+	// Time during which this member was itself paused, or slow to check, is not held against anyone.
+	passed := now - d.lastTick
+	paused := d.lastTick != 0 && passed > d.patience/5
 	d.lastTick = now
 	var moot []*pending
 	for _, s := range d.accused {
 		for _, p := range s.open {
-			p.waitingSince = min(now, p.waitingSince+paused)
+			if paused || p.examining() {
+				p.waitingSince = min(now, p.waitingSince+passed)
+			}
 			waited := now - p.waitingSince
 			if p.own && waited > d.patience/2 && !slices.ContainsFunc(s.open, func(q *pending) bool { return q.relayed }) {
-				p.relayed, p.retryAt = true, now
+				if q := d.toSpread(p); q != nil {
+					q.relayed, q.retryAt = true, now
+				}
 			}
 			if waited > d.patience && d.moot(p.challenge) {
 				moot = append(moot, p)
 			} else if waited > d.patience && !p.overdue {
 				d.suspect(p)
 			}
-			if now >= p.retryAt {
+			if now >= p.retryAt && !p.examining() {
 				d.deliver(p)
 			}
 		}

@@ -128,7 +128,7 @@ func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
 func (d *Docket) toAlert(s *dossier) []charter.ID {
 	c := d.Checker.Charter()
 	i := slices.IndexFunc(s.open, func(p *pending) bool {
-		return p.overdue && (p.own || p.challenge.Origin == d.Signer.Member || len(p.interested) > 0)
+		return p.overdue && (p.own || p.challenge.Origin == d.Signer.Member || p.fromOrigin)
 	})
 	if i < 0 || !c.Member(d.Signer.Member).Server {
 		return nil
@@ -171,7 +171,9 @@ func (d *Docket) supply(to transport.Peer, want *frame.Want) {
 			d.send(to, s.proof.Item)
 		}
 		if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.overdue }); rec.Suspected && i >= 0 {
-			d.send(to, s.open[i].challenge)
+			if p := d.toSpread(s.open[i]); p != nil {
+				d.send(to, p.challenge)
+			}
 		}
 		if rec.Losses > 0 {
 			for _, f := range s.losses {
