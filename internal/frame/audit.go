@@ -166,21 +166,23 @@ func (f *Tip) read(r *wire.Reader, c *coder) {
 	must(r, func() error { return f.Authenticator.Check(c.checker) })
 }
 
-// A SpellAsk asks a server to spell out, in its feed, the messages that it received
-// from a position on, since the witness cannot find what their pointers name.
+// A SpellAsk asks a server to feed a stream again from a position on, with every input
+// spelt out, since the witness lacks a part or cannot find what the pointers name.
 type SpellAsk struct {
-	Shard charter.Shard
-	From  uint64
+	Shard       charter.Shard
+	Incarnation chain.Incarnation
+	From        uint64
 }
 
 func (*SpellAsk) kind() kind { return kindSpellAsk }
 
 func (f *SpellAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(wire.AppendUint(b, f.Shard), f.From)
+	return append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.From), f.Incarnation[:]...)
 }
 
 func (f *SpellAsk) read(r *wire.Reader, c *coder) {
 	f.Shard, f.From = readShard(r, c), chain.ReadPosition(r)
+	r.Fill(f.Incarnation[:])
 }
 
 // A HeadAsk asks a server, or one of its witnesses, for its latest authenticator

@@ -26,7 +26,7 @@ type feeding struct {
 	shown   uint64        // the last position whose authenticator the witness was sent
 	markAt  time.Duration
 
-	spellUntil, spellFor time.Duration // see spelling.go
+	spellUntil, spellFor, spellEndedAt time.Duration // see spelling.go
 }
 
 func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {

@@ -12,34 +12,36 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A follower acknowledges only what it has replayed, and the leader's feed points
-// into the third replica's. If that does not come, the follower asks for the
-// messages themselves, so that a third replica that is cut off, dead or a rogue
-// costs bytes and not a stall. The more often it asks, the longer they keep coming.
+// A feed points into the third replica's, and may lose a part with its connection. A
+// witness that is stuck for either reason asks for the inputs themselves, so that a third
+// replica that is cut off, dead or a rogue costs bytes and not a stall. That takes no
+// replay and no signature here. The more often it asks, the longer they keep coming.
 const (
 	minSpell = 250 * time.Millisecond
 	maxSpell = 8 * time.Second
-	// maxRespelt bounds the entries that are read back. The full form serves beyond that.
-	maxRespelt = 4096
 )
 
-// spell has a witness's feed spell out the messages received from a position on.
+// spell feeds a witness again from a position on, and spells out what comes next for a while.
 func (n *Node) spell(from charter.ID, ask *frame.SpellAsk) {
 	s, now := n.byShard[ask.Shard], n.Host.Now()
 	if s == nil {
 		return
 	}
 	for i := range s.fellows {
-		f := &s.fellows[i]
-		if f.peer.id != from || f.peer.shunned() || now < f.spellUntil {
-			continue
+		switch f, ended := &s.fellows[i], ask.Incarnation != n.incarnation; {
+		case f.peer.id != from || f.peer.shunned():
+		case ended && now >= f.spellEndedAt:
+			f.spellEndedAt = now + minSpell
+			s.feedAgain(f, ask)
+		case !ended && now >= f.spellUntil:
+			if now > f.spellUntil+maxSpell {
+				f.spellFor = 0
+			}
+			f.spellFor = min(max(minSpell, 2*f.spellFor), maxSpell)
+			f.spellUntil = now + f.spellFor
+			s.urge(f) // or its pointers would come later, and take the place of what is spelt out
+			s.feedAgain(f, ask)
 		}
-		if now > f.spellUntil+maxSpell {
-			f.spellFor = 0
-		}
-		f.spellFor = min(max(minSpell, 2*f.spellFor), maxSpell)
-		f.spellUntil = now + f.spellFor
-		s.respell(f, ask.From)
 	}
 }
 
@@ -51,11 +53,12 @@ func (f *fellow) spelling(in *replica.Input, from arrival, now time.Duration) *e
 	return evidence.SenderOf(from.seal.Authenticator(from.index))
 }
 
-// respell feeds the messages that are already logged again, from the disk.
-func (s *shard) respell(f *fellow, from uint64) {
-	n, end := s.n, s.log.Head.Position
-	start, _, retained := s.log.SegmentAt(from)
-	if !retained || from > end || end-from > maxRespelt {
+// feedAgain feeds what is already logged, from the disk.
+func (s *shard) feedAgain(f *fellow, ask *frame.SpellAsk) {
+	n := s.n
+	first, last, known := s.log.Span(ask.Incarnation)
+	start, _, retained := s.log.SegmentAt(ask.From)
+	if !known || !retained || ask.From < first || ask.From > last.Position || last.Position-ask.From > witness.MaxSpelt {
 		return
 	}
 	s.log.Flush()
@@ -64,13 +67,13 @@ func (s *shard) respell(f *fellow, from uint64) {
 		view := n.Disk.View()
 		n.Host.Go(func() func() {
 			defer view.Close()
-			run, err := spellOut(view, s.id, seat, start, from, end)
+			run, err := spellOut(view, s.id, seat, start, ask.From, last.Position)
 			if err != nil || len(run) == 0 {
 				return nil // the witness will challenge for the full form
 			}
 			return func() {
 				n.send(to, &frame.Parcel{
-					Feeds: []frame.Feed{{Shard: s.id, Run: run}}, Seal: &chain.Parcel{Server: n.signer.Member, Incarnation: n.incarnation},
+					Feeds: []frame.Feed{{Shard: s.id, Run: run}}, Seal: &chain.Parcel{Server: n.signer.Member, Incarnation: ask.Incarnation},
 				})
 			}
 		})
@@ -88,15 +91,18 @@ func spellOut(view storage.Reader, shard charter.Shard, to replica.Seat, start s
 	}
 	var feed witness.Feed
 	for i, entry := range entries[from-start.Position:] {
-		if replica.KindOf(entry) != replica.KindReceive {
+		if !replica.KindOf(entry).IsInput() {
 			continue
 		}
 		in, err := replica.ParseInput(entry)
 		if err != nil {
 			return nil, err
 		}
-		feed.Add(to, from+uint64(i), in, witness.Source{Sender: &senders[0]}, nil)
-		senders = senders[1:]
+		var source witness.Source
+		if in.Kind == replica.KindReceive {
+			source.Sender, senders = &senders[0], senders[1:]
+		}
+		feed.Add(to, from+uint64(i), in, source, nil)
 	}
 	return feed.Take(), nil
 }

@@ -68,11 +68,7 @@ func (t *track) compareReached() {
 	for _, c := range t.claims[:n] {
 		t.compare(c)
 	}
-	if clear(t.claims[:n]); n == len(t.claims) && cap(t.claims) <= 64 {
-		t.claims = t.claims[:0]
-	} else {
-		t.claims = t.claims[n:]
-	}
+	t.claims = dropFirst(t.claims, n)
 }
 
 // compare compares a claim at or before the head.

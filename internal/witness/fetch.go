@@ -6,27 +6,17 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
 // Whatever stops the compact audit (a gap in the feed, a pointer to a message
 // that this witness never saw, a root that it never had, a restart on either
-// side, a mismatch), the remedy is the same: challenge for the full form, which
-// needs nothing else, and carry on from its end.
+// side, a mismatch), the last remedy is the same: challenge for the full form, which
+// needs nothing else, and carry on from its end. spelling.go has a cheaper one to try first.
 
-// stuckFor is how long an authenticator may wait for its feed, and for the third
+// stuckFor is longer than an authenticator should wait for its feed, and for the third
 // replica's feed that this points into, which is sent lazily.
 const stuckFor = time.Second
-
-// While an acknowledgement is held, the shard may be waiting too. The server is then
-// soon asked to spell out what its feed points to, and challenged if that fails.
-const (
-	spellAfter  = 20 * time.Millisecond
-	spellEvery  = 100 * time.Millisecond
-	heldUpAfter = 400 * time.Millisecond
-)
 
 // pursue asks the server for whatever the track is waiting on.
 func (t *track) pursue(now time.Duration) {
@@ -37,12 +27,7 @@ func (t *track) pursue(now time.Duration) {
 	if t.lost {
 		t.excuse()
 	}
-	wait := stuckFor
-	if len(t.held) > 0 {
-		wait = heldUpAfter
-		t.askToSpell(now)
-	}
-	if now < t.fetchAt {
+	if t.askToSpell(now); now < t.fetchAt {
 		return
 	}
 	if t.plead(); t.fetching {
@@ -54,7 +39,7 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.disputed[0], from)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1)
-	case len(t.claims) > 0 && (t.replica == nil || t.gap() || now-t.claims[0].at > wait):
+	case len(t.claims) > 0 && t.beyondSpelling(now):
 		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
 			// frees them all. Full forms for those would stall the next server.
@@ -64,21 +49,6 @@ func (t *track) pursue(now time.Duration) {
 	case len(t.old) > 0:
 		t.fetchOld(now)
 	}
-}
-
-// askToSpell is also for a mismatch, which the third replica can cause by a false feed.
-func (t *track) askToSpell(now time.Duration) {
-	stuck := len(t.feed) > 0 && !t.dirty && !t.gap() && now-t.feed[0].at > spellAfter
-	if t.replica != nil && now >= t.spellAt && (stuck || len(t.disputed) > 0) {
-		t.spellAt = now + spellEvery
-		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.SpellAsk{Shard: t.stream.Shard, From: t.head.Position + 1})
-	}
-}
-
-// gap reports whether the feed does not go on where the replay stopped. No waiting
-// mends that: a part was lost with its connection, or hides an entry.
-func (t *track) gap() bool {
-	return t.replica != nil && !t.dirty && len(t.feed) > 0 && t.feed[0].position != t.head.Position+1
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -25,24 +26,20 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 			}
 		}
 	}
-	// A run that is repeated or out of order goes in its place.
-	for i := max(had, 1); i < len(t.feed); i++ {
-		for k := i; k > 0 && k > i-256 && t.feed[k-1].position > t.feed[k].position; k-- {
-			t.feed[k-1], t.feed[k] = t.feed[k], t.feed[k-1]
-		}
+	if had > 0 && had < len(t.feed) && t.feed[had].position <= t.feed[had-1].position {
+		t.feed = overlay(t.feed[:had], t.feed[had:])
 	}
 	if extra := len(t.feed) - maxFed; extra > 0 {
-		t.dropFed(extra)
+		t.feed = dropFirst(t.feed, extra)
 	}
 	t.w.wake(t)
 }
 
-func (t *track) dropFed(n int) {
-	if clear(t.feed[:n]); n == len(t.feed) && cap(t.feed) <= 64 {
-		t.feed = t.feed[:0]
-	} else {
-		t.feed = t.feed[n:]
-	}
+// overlay puts a run that is repeated or out of order in its place, instead of what was there.
+func overlay(feed, run []fed) []fed {
+	from := sort.Search(len(feed), func(i int) bool { return feed[i].position >= run[0].position })
+	to := sort.Search(len(feed), func(i int) bool { return feed[i].position > run[len(run)-1].position })
+	return slices.Concat(feed[:from], run, feed[max(from, to):])
 }
 
 // advance replays as much of the feed as it can, up to budget inputs, compares
@@ -68,9 +65,6 @@ func (t *track) advance(budget int) (spent int) {
 			break
 		}
 		if spent++; !t.resolve(item) {
-			if used+1 < len(t.feed) && t.feed[used+1].position == item.position {
-				continue // it has come again, perhaps spelt out
-			}
 			break
 		}
 		t.step(&item.input, item.admitted)
@@ -80,7 +74,7 @@ func (t *track) advance(budget int) (spent int) {
 			t.acknowledge()
 		}
 	}
-	t.dropFed(used)
+	t.feed = dropFirst(t.feed, used)
 	if t.head.Position > before {
 		if before <= t.confirmed.position {
 			t.ahead = t.w.World.Now()

@@ -50,7 +50,7 @@ type track struct {
 	fetching bool
 	fetchAt  time.Duration
 	oldAt    time.Duration
-	spellAt  time.Duration
+	spelling
 	deadline
 	// horizon is how far two witnesses have released the stream, as far as is known.
 	horizon uint64
