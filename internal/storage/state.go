@@ -63,6 +63,12 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 // Latest returns the latest kept root and its index.
 func (s *State) Latest() (index uint64, root wire.Hash) { return s.latest.index, s.latest.Hash }
 
+// Has reports whether Get can read at a root.
+func (s *State) Has(root wire.Hash) bool {
+	_, _, err := s.resolve(root)
+	return err == nil
+}
+
 // Get returns a key's record at any root that is kept and not dropped, that
 // Advance produced recently, or that a Fetch completed.
 func (s *State) Get(root, key wire.Hash) (trie.Record, error) {

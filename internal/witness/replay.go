@@ -61,7 +61,7 @@ func (t *track) advance(budget int) (spent int) {
 		if item.position == 1 {
 			t.replica = replica.New(t.gate)
 		}
-		if t.replica == nil || item.position != t.head.Position+1 || len(t.pieces)-t.settled > maxUnconfirmed {
+		if t.replica == nil || item.position != t.head.Position+1 || t.rootless() || len(t.pieces)-t.settled > maxUnconfirmed {
 			break
 		}
 		if spent++; !t.resolve(item) {

@@ -28,7 +28,7 @@ type spelling struct {
 
 // askToSpell is also for a mismatch, which the third replica can cause by a false feed.
 func (t *track) askToSpell(now time.Duration) {
-	if t.replica == nil || t.dirty || now < t.spellAt || t.farBehind() {
+	if t.replica == nil || t.rootless() || t.dirty || now < t.spellAt || t.farBehind() {
 		return
 	}
 	switch held := len(t.held) > 0; {
@@ -50,10 +50,12 @@ func (t *track) askToSpell(now time.Duration) {
 
 // beyondSpelling reports whether it will take the full form to reach the claims that wait.
 func (t *track) beyondSpelling(now time.Duration) bool {
-	if t.replica == nil {
+	switch {
+	case t.replica == nil:
 		return true
-	}
-	if t.farBehind() {
+	case t.rootless():
+		return !t.awaitsRoot(now)
+	case t.farBehind():
 		return t.gap() || now-t.claims[0].at > stuckFor/2
 	}
 	return t.spellThrough > t.confirmed.position && now-t.spellSince > stuckFor

@@ -33,6 +33,7 @@ type track struct {
 	history
 	confirmed claim
 	replica   *replica.Replica // as at head; nil if the feed cannot be followed from there
+	adoptedAt time.Duration    // when that came from a full form, until its root is found here
 	outputs   outputs
 	keys      RecentKeys
 	feed      []fed
