@@ -7,14 +7,17 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Batch puts off the checking of signatures, to check many at half the price. The
-// standalone verifier uses none. It is for one goroutine.
+// A Batch puts off the checking of signatures, to check many at half the price. It is
+// for one goroutine.
 type Batch struct {
 	of      *Checker
 	hopeful Checker
 	names   []wire.Hash
 	claims  []keys.Claim
 }
+
+// maxTogether is where a larger batch stops being cheaper.
+const maxTogether = 1024
 
 // NewBatch returns an empty batch.
 func (c *Checker) NewBatch() *Batch {
@@ -47,8 +50,10 @@ func (b *Batch) Truncate(n int) { b.names, b.claims = b.names[:n], b.claims[:n] 
 func (b *Batch) Verify() bool {
 	seed := wire.Sum(wire.AppendHashes(nil, b.names)) // so no signature can be fitted to it
 	defer b.Truncate(0)
-	if !keys.VerifyAll(b.of.Charter().Union(), b.claims, seed) {
-		return false
+	for claims := range slices.Chunk(b.claims, maxTogether) {
+		if !keys.VerifyAll(b.of.Charter().Union(), claims, seed) {
+			return false
+		}
 	}
 	b.of.remember(b.names...)
 	return true

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/keys"
@@ -79,6 +80,19 @@ func (a *Answer) Settle(c *chain.Checker, ch *Challenge) (Outcome, error) {
 		return a.settleByLoss(c, ch.Audit)
 	}
 	return Outcome{}, errors.New("the answer is not of a form that meets this challenge")
+}
+
+// Strays reports whether the answer's positions alone show that its segment neither
+// meets the challenge nor contradicts its target. Settle would replay it before saying
+// so, in case it deviates.
+func (a *Answer) Strays(ch *Challenge) bool {
+	s, demand := a.Segment, ch.Audit
+	if s == nil || demand == nil {
+		return false
+	}
+	opens := func(entry []byte) bool { return replica.KindOf(entry) == replica.KindOpen }
+	return s.End.Position <= demand.From || s.First() > demand.Target.Position ||
+		s.First() > demand.From && s.End.Position < demand.Target.Position && !slices.ContainsFunc(s.Entries, opens)
 }
 
 func settledUnless(err error) (Outcome, error) { return Outcome{Settled: err == nil}, err }

@@ -263,14 +263,13 @@ func (h *history) openedAgain() *evidence.Segment {
 }
 
 // Anyone may answer a challenge, and must not be able to keep the workers from the true answer.
-func TestOnlyTheChallengedStreamIsPrechecked(t *testing.T) {
+func TestOnlyTheChallengedStreamIsReplayed(t *testing.T) {
 	h := newHistory(t, union, 0)
-	answer := &evidence.Answer{Segment: h.log.Full(h.start, h.end)}
 	for ch, want := range map[*evidence.Challenge]bool{h.audit(h.reply, h.start): true, h.audit(h.opening+1, h.end): false, h.sendWrite(): false} {
-		c := chain.NewChecker(union.Charter())
-		answer.Precheck(c, ch)
+		c, segment := chain.NewChecker(union.Charter()), h.log.Full(h.start, h.end)
+		_, _ = (&evidence.Answer{Challenge: ch.ID(), Segment: segment}).Settle(c, ch)
 		unchecked := c.NewBatch() // which gathers the signatures that c does not remember
-		answer.Segment.Precheck(unchecked.Checker())
+		_ = segment.End.Check(unchecked.Checker())
 		if got := unchecked.Len() == 0; got != want {
 			t.Errorf("%+v: its signatures were checked: %v", ch.Audit, got)
 		}

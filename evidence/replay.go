@@ -77,7 +77,14 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := p.run(gate, state); err != nil {
+	// Signatures cost half as much in batches. If any is bad, the replay is done again
+	// without, so no batch ever convicts.
+	batch := c.NewBatch()
+	if err = p.run(gate, batch.Checker(), state); !batch.Verify() {
+		p = &Replay{Segment: s, Links: p.Links}
+		err = p.run(gate, c, state)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if p.Guilt != nil {
@@ -117,8 +124,9 @@ func (p *Replay) link(c *chain.Checker) error {
 }
 
 // run steps the reference through the entries, and stops at the first that
-// should not be there. It never looks for an entry beyond the last.
-func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
+// should not be there. It never looks for an entry beyond the last. The inputs'
+// signatures are put to signatures.
+func (p *Replay) run(gate replica.Gate, signatures *chain.Checker, state trie.State) (err error) {
 	s := p.Segment
 	next := 0
 	if s.First() == 1 && s.Prev == (wire.Hash{}) {
@@ -157,14 +165,16 @@ func (p *Replay) run(gate replica.Gate, state trie.State) (err error) {
 		if err := replica.CheckRules(entry); err != nil {
 			return err
 		}
-		in, refusal := p.Replica.Gate().Admit(entry)
+		current := p.Replica.Gate()
+		current.Checker = signatures
+		in, refusal := current.Admit(entry)
 		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil {
 			if len(p.Senders) == len(s.Full.Senders) {
 				return errors.New("the full form lacks a sender's signature")
 			}
 			beside := &s.Full.Senders[len(p.Senders)]
 			var sender chain.Authenticator
-			sender, refusal = gate.Sender(in, beside.Path, beside.Signature)
+			sender, refusal = current.Sender(in, beside.Path, beside.Signature)
 			p.Senders = append(p.Senders, sender)
 		}
 		if refusal != nil {

@@ -51,7 +51,6 @@ func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storag
 	}
 	recorder := storage.Recorder(view, shard)
 	segment.SignFull(n.signer)
-	segment.Precheck(n.Checker)
 	replay, err := segment.ReplayOn(n.Checker, recorder)
 	if err != nil {
 		return err

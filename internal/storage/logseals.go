@@ -50,16 +50,19 @@ func BesideWhole(sender *evidence.Sender) []byte { return sender.Append([]byte{b
 // keeps alive until a checkpoint ends it.
 func (s *ShardLog) Refers() bool { return s.received > wholeSenders }
 
-type storedSeal struct {
-	leaves []wire.Hash
-	sender evidence.Sender
+// A sealPointer is what is beside an entry whose signature is in a stored seal.
+type sealPointer struct {
+	batch, seal, leaf uint64
+	sender            int // its place in the result
 }
+
+// maxSkipped is how many rows of seals are read in passing, rather than seek the next.
+const maxSkipped = 8
 
 // ReadSenders turns what ReadSegment found beside entries into their senders' signatures.
 func ReadSenders(disk Reader, beside [][]byte) ([]evidence.Sender, error) {
 	var senders []evidence.Sender
-	var seals []storedSeal
-	var loaded uint64
+	var pointers []sealPointer // in order of batch, as the entries are
 	for _, b := range beside {
 		if len(b) == 0 {
 			continue
@@ -69,36 +72,47 @@ func ReadSenders(disk Reader, beside [][]byte) ([]evidence.Sender, error) {
 		if b[0] == besideWhole {
 			sender.Read(r)
 		} else {
-			if batch := r.Uint(); seals == nil || batch != loaded {
-				var err error
-				if seals, err = readSeals(disk, batch); err != nil {
-					return nil, err
-				}
-				loaded = batch
-			}
-			seal := seals[r.UintBelow(uint64(len(seals)))]
-			path := chain.NewTree(seal.leaves).Path(int(r.UintBelow(uint64(len(seal.leaves)))))
-			sender = evidence.Sender{Path: path.Then(seal.sender.Path), Signature: seal.sender.Signature}
+			pointers = append(pointers, sealPointer{batch: r.Uint(), seal: r.Uint(), leaf: r.Uint(), sender: len(senders)})
 		}
-		if r.Done() != nil {
+		if senders = append(senders, sender); r.Done() != nil {
 			return nil, errHole
 		}
-		senders = append(senders, sender)
+	}
+	for len(pointers) > 0 {
+		n := 1
+		for n < len(pointers) && pointers[n].batch-pointers[n-1].batch <= maxSkipped {
+			n++
+		}
+		if err := followPointers(disk, pointers[:n], senders); err != nil {
+			return nil, err
+		}
+		pointers = pointers[n:]
 	}
 	return senders, nil
 }
 
-func readSeals(disk Reader, batch uint64) (seals []storedSeal, err error) {
-	row, err := disk.Get(batchRow(rowSeals, batch))
-	if err != nil {
-		return nil, err
-	}
-	for r := wire.NewReader(row); len(seals) == 0 || len(r.Rest()) > 0; {
-		seal := storedSeal{leaves: r.Hashes(chain.MaxPoints)}
-		if seal.sender.Read(r); r.Err() != nil || len(seal.leaves) == 0 {
-			return nil, errHole
+// followPointers fills in senders from one stretch of rows.
+func followPointers(disk Reader, pointers []sealPointer, senders []evidence.Sender) error {
+	from, to := batchRow(rowSeals, pointers[0].batch), batchRow(rowSeals, pointers[len(pointers)-1].batch+1)
+	err := each(disk, from, to, func(key, row []byte) error {
+		var leaves []wire.Hash
+		var seal evidence.Sender
+		for r, read := wire.NewReader(row), uint64(0); len(pointers) > 0 && pointers[0].batch == lastNumber(key); pointers = pointers[1:] {
+			p := pointers[0]
+			for ; read <= p.seal && r.Err() == nil; read++ {
+				leaves = r.Hashes(chain.MaxPoints)
+				seal.Read(r)
+			}
+			if r.Err() != nil || read != p.seal+1 || p.leaf >= uint64(len(leaves)) {
+				return errHole
+			}
+			path := chain.NewTree(leaves).Path(int(p.leaf))
+			senders[p.sender] = evidence.Sender{Path: path.Then(seal.Path), Signature: seal.Signature}
 		}
-		seals = append(seals, seal)
+		return nil
+	})
+	if err == nil && len(pointers) > 0 {
+		return errHole
 	}
-	return seals, nil
+	return err
 }

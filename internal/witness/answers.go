@@ -69,7 +69,6 @@ func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer)
 	d.World.Go(func() func() {
 		began, outcome, err := d.World.Now(), evidence.Outcome{}, errStray
 		if !answer.Strays(ch) {
-			answer.Precheck(d.Checker, ch)
 			outcome, err = answer.Settle(d.Checker, ch)
 		}
 		took := d.World.Now() - began
