@@ -27,6 +27,8 @@ type Replay struct {
 	Due     []replica.Output      // that input's outputs beyond the segment's end
 	Senders []chain.Authenticator // of the messages received, in a full form
 	Opened  uint64                // position of the last opening in the segment, or 0
+	// Advances are how the exhibits' roots led to the replica's.
+	Advances []trie.Advance
 }
 
 // Hash returns the chain's hash at a position, if the segment shows it.
@@ -63,7 +65,12 @@ func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the exhibits: %w", err)
 	}
-	return s.ReplayOn(c, state)
+	journal := &trie.Journal{State: state}
+	p, err := s.ReplayOn(c, journal)
+	if err == nil {
+		p.Advances = journal.Advances
+	}
+	return p, err
 }
 
 // ReplayOn is Replay with records read from state, for whoever must find out

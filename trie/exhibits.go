@@ -66,6 +66,24 @@ func (s *opened) Add(hash wire.Hash, n *Node) uint64 {
 func (*opened) Retire(Ref)       {}
 func (*opened) Displace(*Record) {}
 
+// A Journal is a State that lists its Advances, so that another can make the same.
+type Journal struct {
+	State
+	Advances []Advance
+}
+
+// An Advance is one call of [State.Advance].
+type Advance struct {
+	Root    wire.Hash
+	Changes []Record
+}
+
+// Advance notes the call, and passes it on.
+func (j *Journal) Advance(root wire.Hash, changes []Record) (wire.Hash, error) {
+	j.Advances = append(j.Advances, Advance{root, changes})
+	return j.State.Advance(root, changes)
+}
+
 // A Recorder is a State that notes which stored nodes its calls needed. It is
 // the verifier's own State with a store behind it, so the same calls succeed on
 // Open(r.Exhibits()), and fail if any one exhibit is taken away.

@@ -232,6 +232,7 @@ func (t *track) adopt(replay *evidence.Replay) {
 	t.replica, t.refused, t.stepped = nil, 0, s.End.Position
 	if t.shard != nil {
 		t.replica, t.adoptedAt = replay.Replica, t.w.World.Now()
+		t.reachRoot(replay.Advances)
 		t.pushOutputs(replay.Due)
 		if !slices.Contains(t.shard.live[t.seat], t) {
 			t.enliven()
