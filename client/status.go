@@ -115,12 +115,12 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves = slices.Clone(s.Moves)
 			server.Detained = int(s.Detained)
-			for _, record := range s.Summary.Known(c.Charter()) {
-				if record.Exposed {
+			for _, line := range s.Summary.Known(c.Charter()) {
+				if line.Exposed {
 					server.Proofs++
 				}
-				if record.Suspected {
-					server.Suspects = append(server.Suspects, c.Charter().Member(record.Server).Name)
+				if line.Suspected {
+					server.Suspects = append(server.Suspects, c.Charter().Member(line.Server).Name)
 				}
 			}
 		}

@@ -74,12 +74,12 @@ func (f *Plea) read(r *wire.Reader, c *coder) {
 // A Summary lists the servers against which the sender holds evidence. It is
 // never believed: the receiver asks for what it lacks, and checks that.
 type Summary struct {
-	Servers []Record // as sent: see Known
-	Charter uint64   // the digest of the amendments and moves that the sender knows
+	Servers []Line // as sent: see Known
+	Charter uint64 // the digest of the amendments and moves that the sender knows
 }
 
-// A Record is one line of a Summary or of a Want.
-type Record struct {
+// A Line is what a Summary or a Want says about one server.
+type Line struct {
 	Server             charter.ID
 	Exposed, Suspected bool
 	Losses             uint32
@@ -88,28 +88,28 @@ type Record struct {
 func (*Summary) kind() kind { return kindSummary }
 
 func (f *Summary) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(rec *Record, b []byte) []byte {
-		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, rec.Server), rec.Exposed), rec.Suspected), rec.Losses)
+	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(line *Line, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, line.Server), line.Exposed), line.Suspected), line.Losses)
 	})
 }
 
 func (f *Summary) read(r *wire.Reader, c *coder) {
 	var last charter.ID
 	f.Charter = r.Uint()
-	f.Servers = wire.ReadList(r, charter.MaxServers, func(rec *Record, r *wire.Reader) {
-		*rec = Record{Server: charter.ID(r.Uint32()), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
-		if m := c.checker.Charter().Member(rec.Server); rec.Server <= last || m != nil && !m.Server {
+	f.Servers = wire.ReadList(r, charter.MaxServers, func(line *Line, r *wire.Reader) {
+		*line = Line{Server: charter.ID(r.Uint32()), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
+		if m := c.checker.Charter().Member(line.Server); line.Server <= last || m != nil && !m.Server {
 			r.Fail("a client, or servers out of order")
 		}
-		last = rec.Server
+		last = line.Server
 	})
 }
 
 // Known returns the lines about servers that a charter has. The sender may know of
 // more, which the receiver learns of by the digest.
-func (f *Summary) Known(c *charter.Charter) []Record {
-	return slices.DeleteFunc(slices.Clone(f.Servers), func(rec Record) bool {
-		m := c.Member(rec.Server)
+func (f *Summary) Known(c *charter.Charter) []Line {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(line Line) bool {
+		m := c.Member(line.Server)
 		return m == nil || !m.Server
 	})
 }

@@ -82,7 +82,7 @@ func (s *scene) testimony() *Testimony {
 func (s *scene) frames() []Frame {
 	l, feeds := s.Servers[0], []Feed{{Shard: 0, Run: []byte("run")}, {Shard: 3, Run: []byte("another")}}
 	a, ch := l.Authenticator(s.reply), s.challenge()
-	summary := Summary{Servers: []Record{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
+	summary := Summary{Servers: []Line{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
 	nextShard, nextServer := a.Stream, a.Stream
 	nextShard.Shard, nextServer.Server = 3, 5
 	return []Frame{
@@ -260,8 +260,8 @@ func TestRefusals(t *testing.T) {
 		"a server's own release":        &Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.leader), unsigned.Stream, 5)}},
 		"an unsigned tip":               &Tip{Authenticator: unsigned},
 		"an unsigned receipt":           &Receipts{Receipts: []evidence.Receipt{{Authenticator: unsigned}}},
-		"a summary out of order":        &Summary{Servers: []Record{{Server: 2}, {Server: 2}}},
-		"a summary of a client":         &Summary{Servers: []Record{{Server: s.client}}},
+		"a summary out of order":        &Summary{Servers: []Line{{Server: 2}, {Server: 2}}},
+		"a summary of a client":         &Summary{Servers: []Line{{Server: s.client}}},
 		"an unknown verdict":            &Verdicts{Verdicts: []Verdict{max(Exposed, TooLate) + 1}},
 		"a sighting of nothing":         sighting(unsigned.Stream),
 		"a sighting that goes back":     sighting(unsigned.Stream, 5, 4),

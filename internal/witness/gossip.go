@@ -39,8 +39,8 @@ func (d *Docket) changed(delay time.Duration) {
 func (d *Docket) Summary() (summary frame.Summary) {
 	summary.Charter = d.Checker.Charter().Digest()
 	for _, s := range d.accused {
-		if rec := s.record(); rec != (frame.Record{Server: s.server}) {
-			summary.Servers = append(summary.Servers, rec)
+		if line := s.line(); line != (frame.Line{Server: s.server}) {
+			summary.Servers = append(summary.Servers, line)
 		}
 	}
 	return summary
@@ -57,8 +57,8 @@ func (d *Docket) Detained() (n int) {
 	return n
 }
 
-func (s *dossier) record() frame.Record {
-	return frame.Record{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
+func (s *dossier) line() frame.Line {
+	return frame.Line{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
 }
 
 // gossip sends summaries: of suspicions to those near the suspect, and of proofs, losses
@@ -76,7 +76,7 @@ func (d *Docket) gossip(now time.Duration) {
 	self := d.Checker.Charter().Member(d.Signer.Member)
 	lasting := now < d.newsUntil || self.Server && len(d.Checker.Charter().ShardsOf(self.ID)) == 0
 	for _, s := range d.accused {
-		if s.record() != (frame.Record{Server: s.server}) {
+		if s.line() != (frame.Line{Server: s.server}) {
 			known, alerted[s] = append(known, s), d.toAlert(s)
 			// A client hears no pings, and an amendment may have ended what it waits for.
 			lasting = lasting || s.proof != nil || len(s.losses) > 0 || !self.Server
@@ -96,9 +96,9 @@ func (d *Docket) gossip(now time.Duration) {
 		}
 		summary := &frame.Summary{Charter: d.Checker.Charter().Digest()}
 		for _, s := range known {
-			rec := s.record()
-			if rec.Suspected = slices.Contains(alerted[s], id); rec != (frame.Record{Server: s.server}) {
-				summary.Servers = append(summary.Servers, rec)
+			line := s.line()
+			if line.Suspected = slices.Contains(alerted[s], id); line != (frame.Line{Server: s.server}) {
+				summary.Servers = append(summary.Servers, line)
 			}
 		}
 		d.World.Send(transport.Peer{Member: id}, summary)
@@ -113,8 +113,8 @@ func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
 	}
 	summary := &frame.Summary{Charter: c.Digest()}
 	for _, s := range d.accused {
-		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, func(rec frame.Record) bool { return rec.Server == s.server && rec.Exposed }) {
-			summary.Servers = append(summary.Servers, frame.Record{Server: s.server, Exposed: true})
+		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, func(line frame.Line) bool { return line.Server == s.server && line.Exposed }) {
+			summary.Servers = append(summary.Servers, frame.Line{Server: s.server, Exposed: true})
 		}
 	}
 	if len(summary.Servers) > 0 && !c.Retired(d.Signer.Member) {
@@ -141,7 +141,7 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 	want, now := new(frame.Want), d.World.Now()
 	for _, theirs := range summary.Known(d.Checker.Charter()) {
 		s := d.dossier(theirs.Server)
-		lack := frame.Record{
+		lack := frame.Line{
 			Server:    s.server,
 			Exposed:   theirs.Exposed,
 			Suspected: theirs.Suspected && s.overdue == 0 && d.concerns(s) && !slices.ContainsFunc(s.open, func(p *pending) bool { return !p.own }),
@@ -151,7 +151,7 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 		}
 		// Ask one member at a time, but not always the one that speaks first: that
 		// may be a rogue that never delivers.
-		if s.proof == nil && (lack.Exposed || !d.Ended(s.server)) && lack != (frame.Record{Server: s.server}) && (now >= s.wantAt || d.World.Random()%4 == 0) {
+		if s.proof == nil && (lack.Exposed || !d.Ended(s.server)) && lack != (frame.Line{Server: s.server}) && (now >= s.wantAt || d.World.Random()%4 == 0) {
 			s.wantAt = now + gossipEvery/4
 			want.Servers = append(want.Servers, lack)
 		}
@@ -162,20 +162,20 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 }
 
 func (d *Docket) supply(to transport.Peer, want *frame.Want) {
-	for _, rec := range want.Servers {
-		s := d.dossiers[rec.Server]
+	for _, line := range want.Servers {
+		s := d.dossiers[line.Server]
 		if s == nil {
 			continue
 		}
-		if rec.Exposed && s.proof != nil {
+		if line.Exposed && s.proof != nil {
 			d.send(to, s.proof.Item)
 		}
-		if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.overdue }); rec.Suspected && i >= 0 {
+		if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.overdue }); line.Suspected && i >= 0 {
 			if p := d.toSpread(s.open[i]); p != nil {
 				d.send(to, p.challenge)
 			}
 		}
-		if rec.Losses > 0 {
+		if line.Losses > 0 {
 			for _, f := range s.losses {
 				d.send(to, f.Item)
 			}

@@ -50,7 +50,7 @@ func (d *Docket) Invited(server charter.ID) {
 // PassedOver tells the other stayer of a challenge that a successor has left unanswered.
 func (d *Docket) PassedOver(server, stayer charter.ID) {
 	if s := d.dossiers[server]; s != nil && s.overdue > 0 && s.proof == nil {
-		summary := &frame.Summary{Charter: d.Checker.Charter().Digest(), Servers: []frame.Record{s.record()}}
+		summary := &frame.Summary{Charter: d.Checker.Charter().Digest(), Servers: []frame.Line{s.line()}}
 		d.World.Send(transport.Peer{Member: stayer}, summary)
 	}
 }

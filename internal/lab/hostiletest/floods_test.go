@@ -52,7 +52,7 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 	write := replica.Request{Op: replica.Delete, Client: a.Member, Key: read.Key, Session: a.Uint64N(1 << 62), Seq: position, Done: position}
 	replica.SignWrites(a.Signer, []*replica.Request{&write})
 	loss := evidence.NewLoss(a.Signer, own.Stream, position)
-	summary := frame.Summary{Servers: []frame.Record{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
+	summary := frame.Summary{Servers: []frame.Line{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
 	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server}
 	move.Signatures = [2]keys.Signature{a.Sign(keys.ForConsent, move.Digest()), a.Sign(keys.ForMoved, move.Digest())}
 	return []frame.Frame{

@@ -33,7 +33,7 @@ var plants = []plant{
 	{"one-firm-releases", released, "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
 	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if sameFirm(c, releases[0]", "if false && sameFirm(c, releases[0]"},
 	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
-	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if rec.Exposed && s.proof != nil {", "if false {"},
+	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"},
 
 	// These were real, and the simulator found them.
 	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
