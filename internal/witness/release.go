@@ -22,6 +22,27 @@ type auditedAt struct {
 // Its server may have dropped that much, so nothing there can be compared any more.
 func (t *track) releasedTo() uint64 { return max(t.horizon, t.released) }
 
+// presence keeps a witness that has been paused or cut off from releasing the very
+// history for which clients have kept receipts all that while.
+type presence struct {
+	inTouchAt, releaseFrom time.Duration
+}
+
+// notePresence holds releases back until a while after an absence, for reports to come.
+func (w *Witness) notePresence(now time.Duration) {
+	if w.inTouchAt != 0 && now-w.inTouchAt > max(stuckFor, w.Checker.Charter().Limits().Retention/4) {
+		w.releaseFrom = now + 2*w.Docket.patience
+	}
+	c := w.Checker.Charter()
+	shards := c.ShardsOf(w.Signer.Member)
+	if len(shards) == 0 || slices.ContainsFunc(shards, func(id charter.Shard) bool {
+		seats := c.Seats(id)
+		return slices.ContainsFunc(seats[:], w.Reachable)
+	}) {
+		w.inTouchAt = now
+	}
+}
+
 // releaseSteps is in how many steps a retention's worth of history is released.
 const releaseSteps = 8
 
@@ -56,7 +77,7 @@ func (t *track) release(now time.Duration, batch *releaseBatch) {
 		t.audited = append(t.audited, auditedAt{position, now})
 	}
 	before := t.released
-	for len(t.audited) > 0 && now-t.audited[0].at >= wait {
+	for len(t.audited) > 0 && now-t.audited[0].at >= wait && now >= t.w.releaseFrom {
 		t.released, t.audited = t.audited[0].position, t.audited[1:]
 	}
 	if t.released > before {

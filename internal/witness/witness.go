@@ -83,6 +83,7 @@ type Witness struct {
 	holding     []*track // those that hold acknowledgements, or lately did
 	pledgeLog   pledgeLog
 	testimonies testimonies
+	presence
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
 	pastLinks int
@@ -295,6 +296,7 @@ func (w *Witness) Replay(budget int) (more bool) {
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()
+	w.notePresence(now)
 	releases, unloaded := releaseBatch{}, false
 	for _, t := range w.tracks {
 		if w.Docket.Ended(t.stream.Server) {
