@@ -217,7 +217,12 @@ func TestLeaderDoesNotAgreeWhileItOwesAReadFromAnEarlierRoot(t *testing.T) {
 
 // Two witnesses release a stream after grace even if they could not found it.
 func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
-	for name, restarts := range map[string]bool{"at a witness that runs": false, "at one that has just restarted": true} {
+	for name, test := range map[string]struct{ restarts, movesOn bool }{
+		"at a witness that runs":                   {movesOn: true},
+		"at one that runs, and has stood still":    {},
+		"at one that has just restarted":           {restarts: true},
+		"at one that takes a floor from the rogue": {restarts: true, movesOn: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUnion(t, shortRetention)
@@ -228,10 +233,11 @@ func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
 			u.intercept = func(from, to charter.ID, f frame.Frame) bool { // it answers no challenge of seat 1's
 				_, ping := f.(*frame.Ping)
 				_, file := f.(*frame.Evidence)
-				return to == u.seats[1] && (file || from == u.seats[0] && !ping)
+				_, spell := f.(*frame.SpellAsk) // without those, seat 1 suspects both others and holds no election
+				return to == u.seats[1] && (file || from == u.seats[0] && !ping) || spell && !test.movesOn
 			}
 			u.await(20*shortRetention, "its opening is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > opened })
-			if u.intercept = nil; restarts {
+			if u.intercept = nil; test.restarts {
 				u.losePower(1, 9)
 			}
 			w, stream := u.node(1).witness, u.head(0).Stream
@@ -241,7 +247,18 @@ func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
 					t.Fatalf("the invented stream is founded\n%s", u)
 				}
 			}
-			u.expectTruth()
+			if !test.restarts || !test.movesOn {
+				u.expectTruth()
+				return
+			}
+			// Only the rogue's log reaches that floor, so the shard waits as it would for a withheld voucher.
+			u.session.Start(session.Op{Kind: replica.Get, Key: []byte(theKey)}, promised, func(r *session.Result, err error) {
+				if err == nil && string(r.Value) != truth {
+					t.Errorf("the client read %q", r.Value)
+				}
+			})
+			u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+			u.run(promised)
 		})
 	}
 }

@@ -28,7 +28,7 @@ type ancestry struct {
 	predates bool
 	// forgotten is how far this witness released the stream with a disk that it has since lost.
 	forgotten uint64
-	// servedAt is when a successful reply was shown while the stream was in doubt.
+	// servedAt is when the stream was first seen to serve clients while in doubt.
 	servedAt time.Duration
 	// parent is the position that the stream continues from, while that is in doubt. One
 	// in the stream itself is where the audit skipped to, and has no hash or signature.

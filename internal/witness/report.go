@@ -32,6 +32,9 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 	if t == nil || t.shard == nil {
 		return frame.Ahead
 	}
+	if t.servedAt == 0 && t.leadsInDoubt() {
+		t.servedAt = w.World.Now()
+	}
 	if s.Positions[0] <= t.releasedTo() {
 		return frame.TooLate
 	}
@@ -53,6 +56,18 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 		return frame.Differs
 	}
 	return frame.Confirmed
+}
+
+// leadsInDoubt reports whether a stream that only agreement can found leads this server's
+// replica, and has not brought it up to date. An honest one soon does, with the third there to
+// back a snapshot. One with an invented log could refuse its clients for ever.
+func (t *track) leadsInDoubt() bool {
+	if t.parent == nil {
+		return false
+	}
+	own, third := t.w.Own(t.stream.Shard), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
+	v := own.View()
+	return v.Lead == t.seat && !v.CaughtUp && own.Current(t.seat) == t.stream.Incarnation && t.w.Reachable(third) && t.beyondComparison()
 }
 
 // lacking is the verdict when the track cannot speak for a position. Handing over
