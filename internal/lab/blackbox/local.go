@@ -47,7 +47,10 @@ func local(wanted func(string) bool) {
 
 	honest("floor+wipe", "--servers 4 --shards 1", belowFloor((*union).wipe))
 	honest("floor+rollback", "--servers 4 --shards 1", belowFloor((*union).rollBack))
-	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).keeping)
+	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).browsing, (*union).keeping)
+	if wanted("two-liars") {
+		all.Go(func() { twoLiars("two-liars") })
+	}
 	rogues(plots)
 	all.Wait()
 

@@ -119,3 +119,20 @@ func (u *union) linkage(*rand.Rand) {
 	u.verdict(has("ledgerwatch-lab", "internal/lab/rogue.") && !has("ledgerwatch", "internal/lab") && has("ledgerwatch-verify", "replica.") && !has("ledgerwatch-verify", "internal/"),
 		"rogues are linked into the lab only, and nothing internal into the verifier", "")
 }
+
+// browsing asks as a browser would, which another site may have led to the gateway.
+func (u *union) browsing(*rand.Rand) {
+	var got []any
+	for _, host := range []string{"localhost", "elsewhere.example"} {
+		q := must(http.NewRequest("GET", u.doors[0].url+"/", nil))
+		q.Host = host
+		if r, err := u.doors[0].web.Do(q); err == nil {
+			r.Body.Close()
+			if got = append(got, r.StatusCode); r.StatusCode == http.StatusOK {
+				policy := r.Header.Get("Content-Security-Policy")
+				got = append(got, strings.Contains(policy, "default-src 'none'") && !strings.ContainsAny(policy, "*:") && !strings.Contains(policy, "unsafe"))
+			}
+		}
+	}
+	u.verdict(fmt.Sprint(got) == "[200 true 403]", "the console may load nothing from elsewhere, and is served to loopback names only", "%v", got)
+}

@@ -15,16 +15,6 @@ type rogueRun struct {
 
 func (r rogueRun) name() string { return strings.TrimSuffix(r.behaviour+r.twist+"&"+r.accomplice, "&") }
 
-// In a plot two of a shard's three firms are rogues, and one honest witness is left.
-var plots = []rogueRun{
-	{behaviour: "lie-then-wipe", end: "suspected", accomplice: "lazy-witness"},
-	{behaviour: "fork-client", end: "proven", accomplice: "lazy-witness"},
-	{behaviour: "twin", end: "proven", accomplice: "lazy-witness"},
-	{behaviour: "unreplicated-ack", end: "proven", accomplice: "lazy-witness"},
-	{behaviour: "wrong-value", end: "proven", accomplice: "challenge-flood"},
-	{behaviour: "lie-then-silent", end: "proven", accomplice: "frame"},
-}
-
 // rogueRuns covers every behaviour that the lab lists, so a new one cannot be missed.
 func rogueRuns() []rogueRun {
 	listed, _ := run("ledgerwatch-lab", "rogues")
