@@ -53,14 +53,26 @@ func (s *spree) learn(files []file, record []*call) {
 	}
 }
 
-// inDoubt returns the calls as they would be if some had got no answer.
-func inDoubt(calls, unanswered []*call) []*call {
+// teller returns the spree that covers an answer, or nil.
+func teller(c *call, sprees []*spree) *spree {
+	if i := slices.IndexFunc(sprees, func(s *spree) bool { return s.covers(c) }); i >= 0 {
+		return sprees[i]
+	}
+	return nil
+}
+
+// discount returns the calls as they would be if the lies had got no answer. A read
+// without a round is only made earlier, since what it shows must once have been true.
+func discount(calls, lies []*call, sprees []*spree) []*call {
 	calls = slices.Clone(calls)
 	for i, c := range calls {
-		if slices.Contains(unanswered, c) {
-			lost := *c
-			lost.Outcome, lost.Revision, lost.Saw, lost.Receipt = "unknown", 0, "", ""
-			calls[i] = &lost
+		if !slices.Contains(lies, c) {
+			continue
+		}
+		if calls[i] = new(*c); teller(c, sprees).lie == "no-quorum-round" {
+			calls[i].Began = 0
+		} else {
+			calls[i].Outcome, calls[i].Revision, calls[i].Saw = "unknown", 0, ""
 		}
 	}
 	return calls
@@ -69,9 +81,8 @@ func inDoubt(calls, unanswered []*call) []*call {
 // excuse returns answers that the sprees cover, and without which a key's history is
 // linearizable. None of them is needless. It returns nil if there are no such answers.
 func excuse(history []*call, sprees []*spree) []*call {
-	teller := func(c *call) int { return slices.IndexFunc(sprees, func(s *spree) bool { return s.covers(c) }) }
-	explain := func(lies ...*call) bool { return linearize(inDoubt(history, lies)) == nil }
-	lies := slices.DeleteFunc(slices.Clone(history), func(c *call) bool { return teller(c) < 0 })
+	explain := func(lies ...*call) bool { return linearize(discount(history, lies, sprees)) == nil }
+	lies := slices.DeleteFunc(slices.Clone(history), func(c *call) bool { return teller(c, sprees) == nil })
 	if i := slices.IndexFunc(lies, func(c *call) bool { return explain(c) }); i >= 0 {
 		lies = lies[i : i+1]
 	} else if !explain(lies...) {
@@ -83,7 +94,7 @@ func excuse(history []*call, sprees []*spree) []*call {
 		}
 	}
 	for _, c := range lies {
-		s := sprees[teller(c)]
+		s := teller(c, sprees)
 		if s.excused++; s.excused > 1 && !s.limitless() {
 			return nil
 		}

@@ -43,8 +43,6 @@ func linearize(history []*call) []*call {
 			seenAt[c.shown()] = c.Revision
 		}
 	}
-	slices.Sort(s.revisions)
-	s.revisions = slices.Compact(s.revisions)
 	for _, c := range history {
 		if c.answered() {
 			s.calls = append(s.calls, c)
@@ -56,6 +54,13 @@ func linearize(history []*call) []*call {
 			s.calls = append(s.calls, &late)
 		}
 	}
+	for _, c := range s.calls {
+		if c.wrote() && c.If && c.Expect > 0 { // the answer that named it may have been a lie, and taken out
+			s.revisions = append(s.revisions, c.Expect)
+		}
+	}
+	slices.Sort(s.revisions)
+	s.revisions = slices.Compact(s.revisions)
 	slices.SortFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.Began, b.Began) })
 	if s.from(version{}, nil, 0, 0, nil) {
 		return nil

@@ -28,7 +28,7 @@ func (u *union) saveRecord() {
 func (u *union) judgeRecord(leastPuts int) ([]*call, int) {
 	record := u.load.calls()
 	lies, blamed := u.anomalies(record)
-	record = inDoubt(record, lies)
+	record = discount(record, lies, u.sprees)
 	counts, puts, last := map[string]int{}, map[string]*call{}, map[string]*call{}
 	var odd, lost, ghosts []*call
 	for _, c := range record {
