@@ -137,13 +137,17 @@ func (r *reckoning) mustWait(shard charter.Shard) string {
 
 // holdsFloorAlone reports whether one of a shard's other two replicas has a floor that
 // only this server's log reaches, after one of them began again from an empty or old disk.
+// It must bar no honest one, or that could be what the shard waits for.
 func (w *world) holdsFloorAlone(m *member, shard charter.Shard) bool {
 	others := slices.DeleteFunc(w.seats(shard), func(o *member) bool { return o == m })
 	own, a, b := m.replicaOf(shard), others[0].replicaOf(shard), others[1].replicaOf(shard)
 	if waived := w.charter.Roster(shard).Waiver() > 0; own == nil || a == nil || b == nil || !waived && !others[0].lostDisk && !others[1].lostDisk {
 		return false
 	}
-	return slices.ContainsFunc([]*replica.Replica{a, b}, func(r *replica.Replica) bool { return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) })
+	return slices.ContainsFunc(others, func(o *member) bool {
+		r := o.replicaOf(shard)
+		return own.Reaches(r) && !a.Reaches(r) && !b.Reaches(r) && (o.rogue || !w.barsHonest(o, shard))
+	})
 }
 
 // doubtsOffer reports whether a replica that lost its disk can reach its floor only by a
