@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -127,4 +128,19 @@ func TestTipsCannotFlood(t *testing.T) {
 	if u.run(seconds * time.Second); counted.challenges == 0 || counted.challenges > seconds {
 		t.Fatalf("one member's tips caused %d challenges in %d s", counted.challenges, seconds)
 	}
+}
+
+// No seat can move then, so no successor would ever compare the receipt.
+func TestOutsideWitnessStandsInWhenOneIsShunnedAndTheOtherSilent(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	outside := u.nodes[u.charter.Outside(0)[0]]
+	delete(u.nodes, u.seats[1])
+	delete(u.nodes, u.seats[2])
+	evicted := u.charter.Member(u.seats[2])
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+	if u.lieAt(u.head(0).Position) != falsehood {
+		t.Fatal("the rogue has told no lie")
+	}
+	u.await(promised, "the outside witness has a proof", func() bool { return outside.docket.State(u.seats[0]) == witness.Exposed })
 }

@@ -55,7 +55,7 @@ func (s *Session) forsake(q *queue) {
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
 	s.inquire(s.server(q.sighted.stream.Server))
-	if other := &q.sighted.queues[1-q.which]; s.shunned(s.witnessOf(other).id) {
+	if s.shunned(s.holderOf(q, 1-q.which)) {
 		s.inquireAnywhere()
 	}
 }
@@ -66,9 +66,11 @@ func (s *Session) prune(v *server, now time.Duration) {
 	if s.ledger.count > maxPatient {
 		wait = s.charter().Limits().Retention
 	}
+	misrouted := false
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
-		if len(q.held) > 0 && s.shunned(v.id) {
+		if len(q.held) > 0 && s.shunned(s.holderOf(q, q.which)) {
 			s.forsake(q)
+			misrouted = misrouted || s.witnessOf(q) != v
 		}
 		switch {
 		case len(q.held) == 0:
@@ -94,6 +96,9 @@ func (s *Session) prune(v *server, now time.Duration) {
 		}
 		return !q.listed
 	})
+	if misrouted {
+		s.reroute()
+	}
 	// A server's streams go together, which names it once.
 	slices.SortStableFunc(v.queues, func(a, b *queue) int { return cmp.Compare(a.sighted.stream.Server, b.sighted.stream.Server) })
 }

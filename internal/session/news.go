@@ -35,8 +35,7 @@ func (s *Session) Learn(other *charter.Charter) error {
 	return s.docket.Learn(&frame.News{Amendments: other.Amendments(0), Moves: other.AllMoves()})
 }
 
-// amended follows the seats that have moved. A new holder takes over the receipts
-// that its predecessor had yet to compare.
+// amended follows the seats that have moved.
 func (s *Session) amended() {
 	c := s.charter()
 	for _, h := range s.shards {
@@ -44,6 +43,11 @@ func (s *Session) amended() {
 			h.seats, h.cleared = c.Seats(h.id), clearance{}
 		}
 	}
+	s.reroute()
+}
+
+// reroute has each new witness take over the receipts that its predecessor had yet to compare.
+func (s *Session) reroute() {
 	var moved []*queue
 	for _, v := range s.servers {
 		v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
@@ -67,8 +71,4 @@ func (s *Session) amended() {
 			return h.confirmedBy == q.witness.id
 		})
 	}
-}
-
-func (s *Session) witnessOf(q *queue) *server {
-	return s.server(s.charter().Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
 }

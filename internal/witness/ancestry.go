@@ -221,7 +221,7 @@ func (t *track) agree(position uint64) {
 // confirmable reports whether a reply that is on the audited chain needs nothing more. A
 // stream that has ended in doubt can never agree, so that is not waited for.
 func (t *track) confirmable(position uint64) bool {
-	return t.foundedAt(position) || t.w.Own(t.stream.Shard).Current(t.seat) != t.stream.Incarnation && t.pastAsking(position)
+	return t.foundedAt(position) || !t.current() && t.pastAsking(position)
 }
 
 // unvouched returns up to where the replies from a position on may be of invented records,

@@ -93,7 +93,7 @@ func (t *track) waitingSince(now time.Duration) time.Duration {
 		}
 	}
 	// A stream that has ended can serve no more, and can never be founded by agreement.
-	if t.servedAt != 0 && !t.founded() && t.w.Own(t.stream.Shard).Current(t.seat) == t.stream.Incarnation {
+	if t.servedAt != 0 && !t.founded() && t.current() {
 		now = min(now, t.servedAt)
 	}
 	for _, o := range t.owed {

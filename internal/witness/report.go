@@ -29,7 +29,7 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 		return frame.Exposed
 	}
 	t := w.byName[s.Stream]
-	if t == nil || t.shard == nil {
+	if t == nil || t.shard == nil && !w.standsIn(s.Stream) {
 		return frame.Ahead
 	}
 	if t.servedAt == 0 && t.leadsInDoubt() {
@@ -62,12 +62,12 @@ func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
 // replica, and has not brought it up to date. An honest one soon does, with the third there to
 // back a snapshot. One with an invented log could refuse its clients for ever.
 func (t *track) leadsInDoubt() bool {
-	if t.parent == nil {
+	if t.parent == nil || t.shard == nil {
 		return false
 	}
 	own, third := t.w.Own(t.stream.Shard), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
 	v := own.View()
-	return v.Lead == t.seat && !v.CaughtUp && own.Current(t.seat) == t.stream.Incarnation && t.w.Reachable(third) && t.beyondComparison()
+	return v.Lead == t.seat && !v.CaughtUp && t.current() && t.w.Reachable(third) && t.beyondComparison()
 }
 
 // lacking is the verdict when the track cannot speak for a position. Handing over
@@ -86,12 +86,12 @@ func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 func (w *Witness) Age(stream chain.Stream) *frame.Age {
 	age := &frame.Age{Stream: stream, Old: chain.MaxPosition, Roster: w.Checker.Charter().Roster(stream.Shard).Number}
 	t := w.byName[stream]
-	if t == nil || t.shard == nil {
+	if t == nil || t.shard == nil && !w.standsIn(stream) {
 		return age
 	}
 	// A fresh reply is from the incarnation that this server has vouched for, since it was founded.
 	age.Released = t.releasedTo()
-	if w.Own(stream.Shard).Current(t.seat) == stream.Incarnation && w.Founded(stream) {
+	if t.current() && w.Founded(stream) {
 		age.Old = max(age.Released, t.lately[0].position, t.opened, t.agreedAt)
 	}
 	return age
@@ -113,6 +113,9 @@ func (w *Witness) Receipts(receipts []evidence.Receipt) {
 	for i := range receipts {
 		receipt := new(receipts[i])
 		t := w.resident(receipt.Authenticator.Stream)
+		if t == nil && w.standsIn(receipt.Authenticator.Stream) {
+			t = w.track(receipt.Authenticator.Stream)
+		}
 		if t == nil {
 			continue
 		}

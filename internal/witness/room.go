@@ -141,7 +141,7 @@ func (c *claim) detach() {
 // dormant reports whether a track with no backlog could be made again from its row
 // with no gain to its server.
 func (t *track) dormant(now time.Duration) bool {
-	if t.shard != nil && (slices.Contains(t.shard.live[t.seat], t) || t.w.Own(t.stream.Shard).Current(t.seat) == t.stream.Incarnation) {
+	if t.shard != nil && (slices.Contains(t.shard.live[t.seat], t) || t.current()) {
 		return false
 	}
 	working := t.dirty || t.holding || t.fetching || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0

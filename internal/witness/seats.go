@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
@@ -43,6 +45,18 @@ func (w *Witness) placeOf(stream chain.Stream) (*shard, replica.Seat) {
 		return s, replica.Seat(seat)
 	}
 	return nil, replica.Seat(seat)
+}
+
+// current reports whether this server's replica counts the stream's messages for its seat.
+func (t *track) current() bool {
+	return t.shard != nil && t.w.Own(t.stream.Shard).Current(t.seat) == t.stream.Incarnation
+}
+
+// standsIn reports whether this server compares a stream's receipts as an outside witness,
+// in place of a resident that is shunned.
+func (w *Witness) standsIn(stream chain.Stream) bool {
+	residents := w.Checker.Charter().Residents(stream.Shard, stream.Server)
+	return slices.ContainsFunc(residents[:], w.Docket.Shunned) && w.isOutside(stream.Shard) && w.independent(stream)
 }
 
 // independent reports whether this server's word counts for a stream. It does not
