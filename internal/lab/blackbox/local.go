@@ -13,7 +13,7 @@ import (
 type scene func(*union, *rand.Rand)
 
 // local plays every scenario, each on a small union of this machine. They come in three
-// waves, since the first needs eight processors and a flood would starve any other.
+// waves, since the first needs more than six processors and a flood would starve any other.
 func local(wanted func(string) bool) {
 	fmt.Println("seed", *seed)
 	var all sync.WaitGroup
@@ -47,7 +47,8 @@ func local(wanted func(string) bool) {
 
 	honest("floor+wipe", "--servers 4 --shards 1", belowFloor((*union).wipe))
 	honest("floor+rollback", "--servers 4 --shards 1", belowFloor((*union).rollBack))
-	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).browsing, (*union).keeping)
+	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).browsing, keeping("pause", "resume", "s3"))
+	honest("keeping+cut", "--servers 4 --shards 1 --retention 4s", keeping("partition", "heal"))
 	if wanted("two-liars") {
 		all.Go(func() { twoLiars("two-liars") })
 	}
