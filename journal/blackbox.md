@@ -20,17 +20,22 @@ recovered by its end. Those times are the checker's own, and stricter than anyth
 fits, so only writes in doubt leave a choice. It decided 2.4 million calls in a few seconds. A test holds it to
 Porcupine on 20,000 small histories, true and false.
 
-**Lies are not excused wholesale.** A key may fail only if the call that finds no place, or the write before it, was made between a
-rogue's order and its exposure.
+**A lie excuses only itself.** At first a lie excused its whole key, wherever it was. Now ([lies.go](../internal/lab/blackbox/lies.go)) an answer
+is excused only if it came between a rogue's order and its exposure, the evidence against that rogue names its key, its receipt is the rogue's,
+and the key's history needs it. A rogue gets one, unless its lie is a replay or a mutation. The answer then counts as not given, and the rest
+of the key is held to P1, P2 and R3. A leader that skips its round lies in every read, so those are instead moved back in time.
+
+**Three waves.** The first scenarios run as they always did, all at once. Newer ones follow, so as not to change what the first are up against.
 
 ## Can it fail?
 
-| A build in which | `local -only amnesia` |
-|---|---|
-| One voucher is enough | Failed: 615 records lost, and 629 keys not linearizable |
-| The floor is ignored | **Passed.** The replica that has the writes returns with its voucher, and wins the election anyway |
-
-So the floor rests on the replica's scenarios, the simulator and the model.
+| A build in which | `local -only` | |
+|---|---|---|
+| One voucher is enough | `amnesia` | Failed: 615 records lost, and 629 keys not linearizable |
+| The floor is ignored | `amnesia` | **Passed.** The replica that has the writes returns with its voucher, and wins the election anyway |
+| The same | `floor` | Failed: 336 records lost after a wipe, and 343 after a rollback. That replica vouches first, and is paused before the other does |
+| Receipts leave a client's disk after `retention` | `keeping` | Failed: 69 receipts left after a crash, of 1,409 |
+| Witnesses detain one server for ever | `clone` | Failed: it led nothing, and three fellows detained it. Every older verdict passed |
 
 ## What it found
 
@@ -45,6 +50,14 @@ Now an ended stream's are compared without it, and [the witness says that it can
 **Receipts left the disk too soon.** A client had come to wait `grace` for a witness, but still deleted its files after `retention`, so a restart
 lost older receipts without a word. That was found by reading, and mended in fe61dd6. On the eight machines retention is two minutes, and every gateway
 loses power near the end. So the passes of R9 at dee0636 and d8448d7 say nothing of receipts that stuck in the first six minutes.
+
+**A witness that returned released too soon.** In `keeping` it is away for longer than `retention`. On waking it released what it had audited before,
+9 ms later and before it had read any report. So each gateway gave up about 120 receipts, and hiding a fork would have taken the honest witness being away
+for `retention`, and not for `grace`. Mended in 693e180.
+
+**A flooding firm starves itself.** In `flood` the servers share one core, and two firms have 6,000 and 2,000 callers that wait 2 s. In three runs the first got
+1,701, 9,781 and 3,549 answers in 10 s, against 21,126 to 26,636, and most of its excess ended in doubt. No refusal said `overloaded`. The client sheds
+calls only after a server has said `Busy`, and otherwise sends the oldest first, which by then have no time left. **It is not mended** at e243734.
 
 **Slow recovery without spare processors.** At cbaf430 and 4,000 calls a second the two-core machines were about 80% busy, and 14 of 18 acts
 ended before the union had recovered. The audit fell further behind with each. At 1,000 a second they were half busy, and the first nine
@@ -66,22 +79,34 @@ were still recovering; the first was well a moment later. Each run had fresh vir
 over that run their hosts withheld up to 5% of their time. That may be why it did worse than d8448d7, but a regression has not been ruled out.
 Witnesses logged 16 times that a server was dragging out an audit, mostly of honest ones.
 
+The stricter checker, on one machine with six cores for it:
+
+| Commit | Run | Verdicts |
+|---|---|---|
+| e8a0f41, before those changes | All at once, two of the cores shared | 4 of 318 failed: calls timed out, and keys went unread |
+| 2335ad8, with some of them | All at once | 19 of 602 failed, likewise. No answer was wrong |
+| e243734 | In three parts | 2 of 769 failed, both in `flood` |
+
 ## Where it could pass too easily
 
-A second reader, who wrote neither the store nor the checker, found these. The checker is unchanged.
+A second reader, who wrote neither the store nor the checker, listed its leniencies, and most are closed. These are left.
 
-- **A lie excuses its whole key**, from P1 and R3 too, and the rogue need not hold that key's shard. For the four rogues that end
-  suspected the excuse lasts from the order to the end, and no key is read back. Only the printed count of keys lied about would show a fault.
-- **Receipts can vanish unseen.** A gateway logs nothing when it gives up those of an earlier run, or of a server that has ended. It waits
-  a day for a witness, so within a run only the count of unconfirmed receipts can show one that is stuck. No rogue's union is held to R9 on one machine.
-- **"Trusted" is the gateways' word**, which leaves out a suspicion for dragging out an audit. `ledgerwatch-lab chaos` counts those.
-- **Any sign of trouble shows that an act's faults happened**, even one left from the act before. On eight machines nothing shows that the
-  framer and the flooder acted.
-- **The two receipts that are audited come from the reading back**, after the faults.
-- Any unknown error from etcd's API counts as "in doubt". The checks of a revoked client and of too few signatures would pass if the gateway were dead.
+- **An answer by etcd's API has no receipt**, so its server is unknown. While a leader skips its round, any stale read by that API on a
+  shard that it has answered for is put down to it.
+- **Receipts can still vanish unseen.** A gateway neither logs nor counts those that it gives up from an earlier run, or of a server that has ended.
+  `keeping` counts them through one crash. Unions whose outages outlast `retention` or `grace` are not asked whether any were given up, and a liar
+  that wiped its log leaves one that nobody can confirm.
+- **Suspicion by fellows alone counts only at the end of a run**, and not for an act's recovery.
+- **An act needs one fresh sign** on a server that it strikes, and not one for each of its faults.
+- **With short retention the receipts from amid the faults are released**, as on the eight machines, so their audit replays nothing.
+- With two liars in a shard nothing is read back. The flood comes from clients that keep to the protocol.
+- Any `Unavailable` without the words "no effect" counts as "in doubt", since a broken connection says no more.
 
 ## Mistakes
 
 - The first load read only hot keys, so a rogue whose shards had none found nothing to lie about. A share of the reads now follow other calls.
 - "No receipt is unconfirmed" passed on the eight machines because those receipts had been given up. The gateways' logs are now read too.
 - Two simpler versions of `interlude` passed. They had more shards, and cut the witness off in place of pausing it.
+- The first narrow excuse blamed two rogues' lies on honest servers, in a rehearsal whose record was not kept. One came 0.2 s before its act by the watcher's
+  clock, so a spree now begins a second early. For the other, the likely cause is that dropping reads also dropped revisions that only they had named.
+- `flood` at first demanded refusals for both flooders. The smaller one is served within its patience, and has no excess.
