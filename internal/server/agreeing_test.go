@@ -367,3 +367,27 @@ func TestWitnessThatLostItsDiskTakesReleasedHistoryOnTrust(t *testing.T) {
 		})
 	}
 }
+
+// A server that comes back to a seat has no records, but remembers its audit.
+func TestWitnessWithNoRecordsTakesOnTrustAHandoverThatItHasReleased(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	backup := u.backup(0)
+	u.writeMuch()
+	u.run(5 * shortRetention)
+	u.start(u.seats[0], backup, 7)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool { // seat 1 only vouches
+		_, answer := f.(*frame.Evidence)
+		return (from == u.seats[1] || to == u.seats[1]) && (answer || !u.view(0).Waiting)
+	}
+	u.await(promised, "seat 0 leads", func() bool { return u.view(0).Lead == 0 && u.view(0).CaughtUp })
+	u.shard(1).prompt(replica.Discard, 0)
+	u.step()
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool { // and now seat 2
+		_, answer := f.(*frame.Evidence)
+		return (from == u.seats[2] || to == u.seats[2]) && (answer || !u.view(1).Waiting)
+	}
+	u.losePower(1, 9)
+	u.await(patience, "seat 1 has the records", func() bool { return u.view(1).CaughtUp })
+	u.expectTruth()
+}

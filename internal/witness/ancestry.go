@@ -125,6 +125,16 @@ func (t *track) lostPast(position uint64) bool {
 	return t.shard != nil && !t.shard.level && (t.shard.blank || position <= t.forgotten)
 }
 
+// cannotCompare reports whether a position is released, and this witness never audited it.
+// A successor that has, as a learner or in an earlier seat, is no better off once that is out of memory.
+func (t *track) cannotCompare(position uint64) bool {
+	if t.confirmed.position < position {
+		return position <= t.horizon
+	}
+	_, known := t.printAt(position)
+	return t.shard.blank && !known && position <= t.releasedTo()
+}
+
 // noteReleases takes in two that answer a challenge.
 func (t *track) noteReleases(releases []evidence.Release) {
 	for _, release := range releases {
@@ -160,7 +170,7 @@ func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case predates && c.position <= t.horizon && t.confirmed.position < c.position && t.lostPast(c.position):
+	case predates && t.lostPast(c.position) && t.cannotCompare(c.position):
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:
