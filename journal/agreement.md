@@ -30,7 +30,10 @@ Honest servers give them: one witness has founded the stream and acknowledges, w
 - **Compare them, and say so** (chosen; the only one built). A verdict now says up to where the witness cannot vouch for the records. The
   follower that let an honest reply go had founded the stream before, so it can. A client gives up a receipt for which neither does, and logs that.
 
-So the receipts of a stream that ended in doubt need not wait for a later one to agree, and the field for that is gone.
+A true reply can end that way too. At 8548666 clients logged it 8 times in 2,100 runs of the simulator. In two earlier runs that we read, the reply was a former holder's,
+one witness had skipped to it, and the other was exposed or had released it.
+
+The receipts of a stream that ended in doubt no longer wait for a later one to agree.
 
 ## Released history
 

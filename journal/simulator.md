@@ -254,12 +254,30 @@ The transport, Pebble, the client's files and the loop in `server.Run` are repla
 real processes. Values are a few bytes. The rogues mutate outputs, not the positions at which they sign; those attacks
 are in [choosing-a-position.md](choosing-a-position.md).
 
-## Two excuses are still too wide
+## Four excuses, held to their causes
 
-A second review read the tightenings of b442d04, and ran no seeds. None is laxer than what it replaced, but two excuses
-still pass what the test failed before they were added. Neither is mended yet.
+A second review found two excuses that still passed what the test had failed before they were added. A third, of 6961c0b and 856c14a,
+found two more. It found the eras of those commits no laxer than the threat model: revisions must rise within one, so an earlier era's
+write cannot explain a stale read. 2335ad8 and 390193b narrowed all four, and no seed failed for that.
 
-- `heldUp` is meant to need a rogue in the seat for all of a receipt's retention, but checks only when its tenure ended. A
-  rogue that was seated late therefore excuses an honest predecessor. It should also need tenure from the receipt on.
-- The excuse that rests on `doubtsOffer` has no `!barsHonest` guard, and `lostTogether` accepts any past overlap. It could
-  hide a deadlock between honest replicas that coincides with the wait.
+| The excuse | It passed | It now takes |
+|---|---|---|
+| A rogue held a seat until it was too late | A rogue that was seated late, or any that was exposed or evicted | One rogue in that very seat, from the receipt to the end of its retention |
+| A snapshot that nobody can back | Any two lost disks that had ever overlapped | The replica is below its floor and bars no honest one. The other's last loss was a return to a backup, it holds no testimony of this one's, and neither has recovered since. |
+| A follower lost its disk too | An overlap that was over before the reply | An overlap after it |
+| Only an absent server holds a floor | A replica that bars an honest one, since 6961c0b | It bars none |
+
+No run has used the first two since, so nothing shows that they are wide enough.
+
+Seeds drifted as the audit changed, and three then failed. None was given an excuse.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 1,001,893 at 5b5c0da | One witness was evicted and the other a silent rogue. No seat could move, so nobody compared the receipts. | An outside witness stands in (53801f1). It costs that one a replay of the retained log, so it waits for twice `patience` of silence. |
+| 1,004,274 at 53801f1 | A server came back to a seat with no records, and the third was exposed. It could not found the leader, whose handover it had once audited and since released. | It takes that on trust, as any other successor would (8548666) |
+| 1,001,140 at 2e1e2c0 | Conflicting rosters: see below | **Not mended** |
+
+In the last a leader certified a move, and lost its disk 0.4 ms later, before any frame had told of it. The other stayer was then exposed, which waived its
+voucher. So the committed move was lost, as the threat model allows, and the shard went on to make another. No two members ever held different rosters: the
+observer compares the second with one that it read from the dead process's memory. We think that the check is wrong, and should take note of a move only
+once its batch is on disk. It is unchanged until someone else has judged that.
