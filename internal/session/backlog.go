@@ -23,6 +23,9 @@ const (
 	// lookEvery is how often what waits is considered for another server, or for shedding.
 	lookEvery = 250 * time.Millisecond
 
+	// steadyAfter is how long a flow must have lasted, and the pause that ends it.
+	steadyAfter = time.Second
+
 	// A frame is closed at either size. It is the unit in which firms take turns.
 	batchCalls, batchBytes = 256, 1 << 20
 )
@@ -137,7 +140,10 @@ func (s *Session) tickBacklogs(now time.Duration) {
 		if c.done != nil && (now >= c.deadline || s.shed(c, now)) {
 			s.giveUp(c)
 		}
-		if d.lookAt = min(c.deadline, now+lookEvery); c.done == nil {
+		if d.lookAt = min(c.deadline, now+lookEvery); now < c.shedAt {
+			d.lookAt = c.shedAt
+		}
+		if c.done == nil {
 			d.call = nil
 		}
 	}
@@ -158,9 +164,26 @@ func (s *Session) shed(c *call, now time.Duration) bool {
 		return false
 	}
 	v := s.server(c.shard.seats[c.shard.leader])
-	if v.busyAt == 0 || v.silent || now-v.busyAt > busyFor {
+	saidBusy := v.busyAt != 0 && now-v.busyAt <= busyFor
+	if v.silent || !saidBusy && !c.shard.flow.steady(now) {
 		return false
 	}
 	c.why = s.name(v) + overloaded
 	return true
+}
+
+// A flow is a shard's latest run of successes. A call that waits all through one does so
+// for the load alone, though no server need have said Busy: the client's own windows may
+// be what holds the excess back. What an outage has piled up gets steadyAfter to drain.
+type flow struct{ since, last time.Duration }
+
+func (f *flow) note(now time.Duration) {
+	if f.last == 0 || now-f.last > steadyAfter {
+		f.since = now
+	}
+	f.last = now
+}
+
+func (f *flow) steady(now time.Duration) bool {
+	return f.last-f.since >= steadyAfter && now-f.last <= steadyAfter
 }

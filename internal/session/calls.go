@@ -25,6 +25,7 @@ type shard struct {
 	leader int // a guess
 	down   bool
 	tryAt  time.Duration // while it is down
+	flow   flow
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
