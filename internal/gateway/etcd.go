@@ -19,7 +19,10 @@ const (
 	// maxMessage is well above the largest valid request, so that a value that is
 	// somewhat too large is refused in our words and not in gRPC's.
 	maxMessage = 8 * replica.MaxValue
-	maxStreams = 4096 // calls under way on one connection
+	// maxStreams bounds the calls under way on one connection. Any more wait in the caller's
+	// gRPC library, which then tells the gateway the time that they had before they waited.
+	// So it is high enough for a flood to wait here, where it can be refused in time.
+	maxStreams = 1 << 14
 	// maxHeld is the bytes of unfinished requests and unread replies on one connection.
 	maxHeld = 512 * replica.MaxValue
 )
