@@ -39,7 +39,9 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 // serve steps the reference on the requests that have queued since the last seal, in as
 // few inputs for each shard as the gate allows.
 func (n *Node) serve() {
+	n.askForCrowds()
 	for _, s := range n.asked {
+		s.calls = s.ration(s.calls)
 		for calls := s.calls; len(calls) > 0; {
 			in, values := &n.requests, n.values[:0]
 			*in = replica.Input{Kind: replica.KindRequests, Requests: in.Requests[:0]}

@@ -99,6 +99,8 @@ type Node struct {
 	departure
 
 	asked       []*shard // those with requests that wait for the next seal
+	crowded     []*shard // those with writes that wait for room
+	crowdWeight []int    // of those writes, by firm
 	routes      map[route]transport.Peer
 	outbox      outbox
 	afterCommit []func()
@@ -132,7 +134,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
-		testifyPaidAt: make([]time.Duration, c.Firms()),
+		testifyPaidAt: make([]time.Duration, c.Firms()), crowdWeight: make([]int, c.Firms()),
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
@@ -264,7 +266,7 @@ func (n *Node) Tick() {
 		_, sent := n.Usage()
 		n.witness.Spot(sent.Data)
 	}
-	n.overdue = n.wrote
+	n.overdue = n.wrote || len(n.crowded) > 0
 	n.setPace(now)
 	n.lastTick = now
 }

@@ -26,6 +26,7 @@ type shard struct {
 	keys    witness.RecentKeys
 
 	calls []frame.Call // requests that wait for the next seal
+	crowd *crowd       // writes that wait for room, or nil
 
 	steering
 	regaining

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The reference takes only so many writes beyond a shard's commit index, first come
+// first served, and logs a refusal of each of the others. So those that would not fit
+// wait here, unlogged, in a line for each firm. Nothing else waits behind them, so a shard
+// that is hot or stalled costs the server's other shards nothing.
+const (
+	// maxCrowdWait is well short of the time after which a client tries elsewhere. A write
+	// that has waited so long goes to the reference, to be refused.
+	maxCrowdWait = 400 * time.Millisecond
+	// maxCrowdWeight bounds what one firm has waiting for all of a server's shards.
+	// A call, or a KiB, is one.
+	maxCrowdWeight = 1 << 15
+)
+
+// A crowd is the writes that wait for room in one shard.
+type crowd struct {
+	lines []crowdLine // by firm
+	level int         // how much the firm that was served last had had
+}
+
+type crowdLine struct {
+	waiting []crowded
+	had     int // of the shard's room
+}
+
+type crowded struct {
+	frame.Call
+	since time.Duration
+}
+
+func crowdWeight(call *frame.Call) int { return 1 + (len(call.Request.Key)+len(call.Value))>>10 }
+
+// ration returns the calls to step the reference on now, and keeps the others.
+func (s *shard) ration(calls []frame.Call) []frame.Call {
+	if s.crowd == nil {
+		if s.fit(calls) {
+			return calls
+		}
+		s.crowd = &crowd{lines: make([]crowdLine, len(s.n.crowdWeight))}
+		s.n.crowded = append(s.n.crowded, s)
+	}
+	now := s.n.Host.Now()
+	s.n.activeAt = now
+	calls, excess := s.lineUp(calls, now)
+	return append(s.callUp(calls, now), excess...)
+}
+
+func (s *shard) fit(calls []frame.Call) bool {
+	weight := 0
+	for i := range calls {
+		weight += s.replica.Weigh(&calls[i].Request)
+	}
+	return weight == 0 || weight <= s.replica.Room()
+}
+
+// lineUp puts writes in their firms' lines, and returns the reads and the writes with no place.
+func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []frame.Call) {
+	reads = calls[:0]
+	for _, call := range calls {
+		switch firm := s.n.charter().Member(call.Request.Client).Firm; {
+		case call.Request.Op == replica.Get:
+			reads = append(reads, call)
+		case s.n.crowdWeight[firm] >= maxCrowdWeight:
+			excess = append(excess, call)
+		default:
+			l := &s.crowd.lines[firm]
+			l.waiting, l.had = append(l.waiting, crowded{call, now}), max(l.had, s.crowd.level)
+			s.n.crowdWeight[firm] += crowdWeight(&call)
+		}
+	}
+	clear(calls[len(reads):])
+	return reads, excess
+}
+
+// callUp appends the writes that fit, each from the firm that has had least, and then
+// those that have waited too long.
+func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
+	lines := s.crowd.lines
+	take := func(firm int) {
+		l := &lines[firm]
+		s.n.crowdWeight[firm] -= crowdWeight(&l.waiting[0].Call)
+		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), crowded{}, l.waiting[1:]
+	}
+	for room := s.replica.Room(); ; {
+		firm := s.crowd.next()
+		if firm < 0 {
+			s.crowd = nil
+			return calls
+		}
+		l := &lines[firm]
+		weight := s.replica.Weigh(&l.waiting[0].Request)
+		if room -= weight; room < 0 {
+			break
+		}
+		s.crowd.level, l.had = l.had, l.had+weight
+		take(firm)
+	}
+	for firm := range lines {
+		for l := &lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxCrowdWait; {
+			take(firm)
+		}
+	}
+	return calls
+}
+
+// next returns the firm whose turn it is, or -1 if nothing waits.
+func (c *crowd) next() (firm int) {
+	firm = -1
+	for i := range c.lines {
+		if l := &c.lines[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.lines[firm].had) {
+			firm = i
+		}
+	}
+	return firm
+}
+
+// askForCrowds gives a turn to the shards that have writes waiting, and no new calls.
+func (n *Node) askForCrowds() {
+	n.crowded = slices.DeleteFunc(n.crowded, func(s *shard) bool { return s.crowd == nil })
+	for _, s := range n.crowded {
+		if len(s.calls) == 0 {
+			n.asked = append(n.asked, s)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package replica
+
+import "math"
+
+// Room returns the weight of the writes that a leader would take before it answered
+// Busy. A replica that does not lead refuses for other reasons, so its room has no limit.
+func (r *Replica) Room() int {
+	if r.waiting() || !r.leads() {
+		return math.MaxInt
+	}
+	return maxUncommitted - r.log.weightOf(r.commit, r.log.lastIndex())
+}
+
+// Weigh returns how much of the Room a request would take.
+func (r *Replica) Weigh(q *Request) int {
+	if q.Op == Get {
+		return 0
+	}
+	var encoded [1024]byte
+	return weight(q.Append(encoded[:0]), q)
+}
