@@ -15,7 +15,7 @@ import (
 const (
 	// maxCrowdWait is well short of the time after which a client tries elsewhere. A write
 	// that has waited so long goes to the reference, to be refused.
-	maxCrowdWait = 400 * time.Millisecond
+	maxCrowdWait = 250 * time.Millisecond
 	// maxCrowdWeight bounds what one firm has waiting for all of a server's shards.
 	// A call, or a KiB, is one.
 	maxCrowdWeight = 1 << 15

@@ -23,9 +23,6 @@ const (
 	// lookEvery is how often what waits is considered for another server, or for shedding.
 	lookEvery = 250 * time.Millisecond
 
-	// steadyAfter is how long a flow must have lasted, and the pause that ends it.
-	steadyAfter = time.Second
-
 	// A frame is closed at either size. It is the unit in which firms take turns.
 	batchCalls, batchBytes = 256, 1 << 20
 )
@@ -155,35 +152,4 @@ func (s *Session) tickBacklogs(now time.Duration) {
 		}
 	}
 	s.sendable = len(s.backlogged) > 0 // a pause may be over
-}
-
-// shed reports whether to give up a call that waits for an overloaded server. Sent
-// at the last moment it would cost as much as any, and be in doubt as well.
-func (s *Session) shed(c *call, now time.Duration) bool {
-	if c.at != nil || c.doubt || now < c.shedAt {
-		return false
-	}
-	v := s.server(c.shard.seats[c.shard.leader])
-	saidBusy := v.busyAt != 0 && now-v.busyAt <= busyFor
-	if v.silent || !saidBusy && !c.shard.flow.steady(now) {
-		return false
-	}
-	c.why = s.name(v) + overloaded
-	return true
-}
-
-// A flow is a shard's latest run of successes. A call that waits all through one does so
-// for the load alone, though no server need have said Busy: the client's own windows may
-// be what holds the excess back. What an outage has piled up gets steadyAfter to drain.
-type flow struct{ since, last time.Duration }
-
-func (f *flow) note(now time.Duration) {
-	if f.last == 0 || now-f.last > steadyAfter {
-		f.since = now
-	}
-	f.last = now
-}
-
-func (f *flow) steady(now time.Duration) bool {
-	return f.last-f.since >= steadyAfter && now-f.last <= steadyAfter
 }

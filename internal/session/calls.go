@@ -230,7 +230,7 @@ func (s *Session) tickCalls(now time.Duration) {
 		switch {
 		case c.done == nil:
 		case s.turnedAway(c, now):
-			s.enqueue(c)
+			s.retry(c, now)
 		case now >= c.deadline:
 			s.giveUp(c)
 		case c.actAt == 0 || now < c.actAt:
@@ -240,7 +240,7 @@ func (s *Session) tickCalls(now time.Duration) {
 			s.unanswered(c, c.at.heardAt <= c.sentAt)
 			fallthrough
 		default:
-			s.enqueue(c)
+			s.retry(c, now)
 		}
 	}
 	for _, v := range s.servers {

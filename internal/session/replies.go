@@ -23,9 +23,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	q, id := &reply.Request, p.Seal.Points[i].Shard
 	c := s.calls[callKey{id, q.Nonce, q.Session, q.Seq}]
-	if reply.Status.Succeeded() && int(id) < len(s.shards) && s.shards[id] != nil && slices.Contains(s.shards[id].seats[:], v.id) {
-		s.shards[id].flow.note(v.heardAt) // even if it comes too late, as under overload all may
-	}
+	s.noteFlow(id, v, reply) // even if it comes too late, as under overload all may
 	var mine, theirs [160]byte
 	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
 		return

@@ -1,0 +1,60 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Under overload a call is refused once half its time has gone. Sent at the last moment
+// it would cost as much as any, and be in doubt as well. In an outage it waits on.
+
+// steadyAfter is how long a flow must have lasted, and the pause that ends it.
+const steadyAfter = time.Second
+
+// A flow is a shard's latest run of being at work. A call that waits through one does so
+// for the load alone, though no server need have said Busy: the client's own windows may
+// be what holds the excess back. What an outage has piled up gets steadyAfter to drain.
+type flow struct{ since, last time.Duration }
+
+func (f *flow) steady(now time.Duration) bool {
+	return f.last-f.since >= steadyAfter && now-f.last <= steadyAfter
+}
+
+// noteFlow counts a success, or a write for which a shard had no room.
+func (s *Session) noteFlow(id charter.Shard, v *server, reply *replica.Reply) {
+	atWork := reply.Status.Succeeded() || reply.Status == replica.Busy && reply.Request.Op != replica.Get
+	if !atWork || int(id) >= len(s.shards) || s.shards[id] == nil || !slices.Contains(s.shards[id].seats[:], v.id) {
+		return
+	}
+	f := &s.shards[id].flow
+	if f.last == 0 || v.heardAt-f.last > steadyAfter {
+		f.since = v.heardAt
+	}
+	f.last = v.heardAt
+}
+
+// shed reports whether to give up a call that waits for an overloaded server.
+func (s *Session) shed(c *call, now time.Duration) bool {
+	if c.at != nil || c.doubt || now < c.shedAt {
+		return false
+	}
+	v := s.server(c.shard.seats[c.shard.leader])
+	saidBusy := v.busyAt != 0 && now-v.busyAt <= busyFor
+	if v.silent || !saidBusy && !c.shard.flow.steady(now) {
+		return false
+	}
+	c.why = s.name(v) + overloaded
+	return true
+}
+
+// retry has a call sent again, unless it is to be shed.
+func (s *Session) retry(c *call, now time.Duration) {
+	if s.shed(c, now) {
+		s.giveUp(c)
+	} else {
+		s.enqueue(c)
+	}
+}
