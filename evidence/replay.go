@@ -27,6 +27,8 @@ type Replay struct {
 	Due     []replica.Output      // that input's outputs beyond the segment's end
 	Senders []chain.Authenticator // of the messages received, in a full form
 	Opened  uint64                // position of the last opening in the segment, or 0
+	// Handover is on the position before that, in the stream that this one continues.
+	Handover *chain.Authenticator
 	// Advances are how the exhibits' roots led to the replica's.
 	Advances []trie.Advance
 }
@@ -101,6 +103,24 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 		if err := p.checkFull(c); err != nil {
 			return nil, err
 		}
+	}
+	return p, nil
+}
+
+// Trace checks that the segment and its handover are signed, for a caller that knows it to
+// be clean. The result has no replica and no senders, and says nothing of guilt.
+func (s *Segment) Trace(c *chain.Checker, handover *chain.Authenticator) (*Replay, error) {
+	p := &Replay{Segment: s}
+	if err := p.link(c); err != nil {
+		return nil, err
+	}
+	for i, entry := range s.Entries {
+		if replica.KindOf(entry) == replica.KindOpen {
+			p.Opened = s.First() + uint64(i)
+		}
+	}
+	if err := p.checkHandover(c, handover); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -217,20 +237,29 @@ func (p *Replay) checkFull(c *chain.Checker) error {
 	if len(p.Senders) != len(s.Full.Senders) {
 		return errors.New("the full form has signatures for messages that it lacks")
 	}
-	handover := s.Full.Handover
+	return p.checkHandover(c, s.Full.Handover)
+}
+
+// checkHandover checks the signature on the position that the segment's opening continues.
+func (p *Replay) checkHandover(c *chain.Checker, handover *chain.Authenticator) error {
+	s := p.Segment
 	if p.Opened <= 1 {
 		if handover != nil {
 			return errors.New("the full form hands over to no opening")
 		}
 		return nil
 	}
-	opening, _ := replica.ParseInput(s.Entries[p.Opened-s.First()])
+	opening, err := replica.ParseInput(s.Entries[p.Opened-s.First()])
+	if err != nil {
+		return err
+	}
 	before := s.End.Stream
 	before.Incarnation = opening.Continues
 	hash, _ := p.Hash(p.Opened - 1)
 	if handover == nil || handover.Stream != before || handover.Position != p.Opened-1 || handover.Hash() != hash {
 		return errors.New("the full form does not sign the position that its opening continues")
 	}
+	p.Handover = handover
 	return handover.Check(c)
 }
 

@@ -44,6 +44,7 @@ const (
 	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
 	ForBorneOut  Purpose = "borne out" // a witness bears out a reply whose log is lost
 	ForTestimony Purpose = "testimony" // a witness lists the replies that it can bear out, for its own later use
+	ForStamp     Purpose = "stamp"     // a witness has replayed a segment, which it and its successors then need not
 	ForRelease   Purpose = "release"   // a witness lets a server drop audited history
 )
 

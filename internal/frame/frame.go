@@ -63,6 +63,9 @@ const (
 	kindSpellAsk
 	kindTestimonyAsk
 	kindTestimonyPart
+	kindStamps
+	kindRetraceAsk
+	kindRetrace
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -109,6 +112,9 @@ var kinds = [...]struct {
 	kindSpellAsk:      {func() Frame { return new(SpellAsk) }, audit, transport.Fast},
 	kindTestimonyAsk:  {func() Frame { return new(TestimonyAsk) }, audit, transport.Bulk},
 	kindTestimonyPart: {func() Frame { return new(TestimonyPart) }, audit, transport.Bulk},
+	kindStamps:        {func() Frame { return new(Stamps) }, audit, transport.Fast},
+	kindRetraceAsk:    {func() Frame { return new(RetraceAsk) }, audit, transport.Bulk},
+	kindRetrace:       {func() Frame { return new(Retrace) }, audit, transport.Bulk},
 }
 
 // Lane returns the connection that a frame travels on.
@@ -130,7 +136,7 @@ func must(r *wire.Reader, check func() error) {
 	}
 }
 
-// Size estimates the bytes of a parcel or of requests, which may hold many values.
+// Size estimates the bytes of a frame that may hold many values or entries.
 // For any other frame it is a small number.
 func Size(f Frame) int {
 	size := 128

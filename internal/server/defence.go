@@ -36,10 +36,12 @@ type challenger struct {
 	served bool // the first of the queue is being answered
 }
 
+// A delivery is a challenge, or else a request for a stamped segment, which waits in the same line.
 type delivery struct {
 	from      transport.Peer
 	id        wire.Hash
 	challenge *evidence.Challenge
+	retrace   *frame.RetraceAsk
 }
 
 type recentAnswer struct {
@@ -54,23 +56,27 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	if !ok {
 		return
 	}
-	d := &n.defence
-	if ch.Send != nil { // no dearer than the input itself, so it need not wait
-		id := ch.ID()
-		answer := n.recentAnswer(id)
-		if answer == nil {
-			answer = n.byShard[ch.Shard].logDemanded(ch.Send)
-		}
-		n.give(delivery{from, id, ch}, answer)
+	q := delivery{from: from, id: ch.ID(), challenge: ch}
+	if ch.Send == nil {
+		n.lineUp(q)
 		return
 	}
-	i := slices.IndexFunc(d.turns, func(c *challenger) bool { return c.member == from.Member })
-	if i < 0 {
-		i, d.turns = len(d.turns), append(d.turns, &challenger{member: from.Member})
+	answer := n.recentAnswer(q.id) // it is no dearer than the input itself, so it need not wait
+	if answer == nil {
+		answer = n.byShard[ch.Shard].logDemanded(ch.Send)
 	}
-	c, id := d.turns[i], ch.ID()
-	if len(c.queue) < witness.MaxDelivered && !slices.ContainsFunc(c.queue, func(q delivery) bool { return q.id == id && q.from == from }) {
-		c.queue = append(c.queue, delivery{from, id, ch})
+	n.give(q, answer)
+}
+
+func (n *Node) lineUp(q delivery) {
+	d := &n.defence
+	i := slices.IndexFunc(d.turns, func(c *challenger) bool { return c.member == q.from.Member })
+	if i < 0 {
+		i, d.turns = len(d.turns), append(d.turns, &challenger{member: q.from.Member})
+	}
+	repeated := func(o delivery) bool { return q.challenge != nil && o.id == q.id && o.from == q.from }
+	if c := d.turns[i]; len(c.queue) < witness.MaxDelivered && !slices.ContainsFunc(c.queue, repeated) {
+		c.queue = append(c.queue, q)
 	}
 	n.defend()
 }
@@ -135,25 +141,26 @@ func (d *defence) forget(now time.Duration) {
 
 // answer returns the answer to a valid audit challenge, or a function that will make it.
 func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*evidence.Answer))) {
+	if q.retrace != nil {
+		return nil, n.retrace(q.from, q.retrace)
+	}
 	if answer := n.recentAnswer(q.id); answer != nil {
 		return answer, nil
 	}
 	s := n.byShard[q.challenge.Shard]
 	demand := q.challenge.Audit
 	stream := demand.Target.Stream
-	first, last, known := s.log.Span(stream.Incarnation)
+	_, last, known := s.log.Span(stream.Incarnation)
 	if !known || demand.From >= last.Position {
 		return &evidence.Answer{Loss: evidence.NewLoss(n.signer, stream, last.Position)}, nil
 	}
-	start, end, retained := s.log.SegmentAt(max(demand.From, first-1, 1))
+	start, end, retained := s.segmentAfter(stream.Incarnation, demand.From)
 	if !retained {
 		return &evidence.Answer{Releases: s.bestReleases(stream.Incarnation)}, nil
 	}
 	answer := new(evidence.Answer)
-	if end.Position >= last.Position {
-		if end = last; end.Position < demand.Target.Position {
-			answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
-		}
+	if end.Position == last.Position && end.Position < demand.Target.Position {
+		answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
 	}
 	return nil, func(done func(*evidence.Answer)) {
 		s.log.Flush()

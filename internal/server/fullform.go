@@ -10,6 +10,30 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
+// segmentAfter returns the ends of the segment that an incarnation's audit goes on with
+// from a position. It is false if that is dropped, or was never here.
+func (s *shard) segmentAfter(incarnation chain.Incarnation, from uint64) (start storage.Checkpoint, end chain.Point, ok bool) {
+	first, last, known := s.log.Span(incarnation)
+	if !known || from >= last.Position {
+		return start, end, false
+	}
+	if start, end, ok = s.log.SegmentAt(max(from, first-1, 1)); end.Position >= last.Position {
+		end = last
+	}
+	return start, end, ok
+}
+
+// frameSegment signs a segment's end, and its handover if it has one. What is signed comes
+// from the log's index, never from the entries read back.
+func (s *shard) frameSegment(incarnation chain.Incarnation, start storage.Checkpoint, end chain.Point) (_ *evidence.Segment, handover *chain.Authenticator) {
+	for i, o := range s.log.Openings {
+		if i > 0 && o.Position() > start.Position && o.Position() <= end.Position {
+			handover = new(s.authenticate(s.log.Openings[i-1].Incarnation, o.Before))
+		}
+	}
+	return &evidence.Segment{Prev: start.Prev, End: s.authenticate(incarnation, end)}, handover
+}
+
 // buildFullForm adds a committed segment to an answer, on another goroutine, and
 // then calls done, with nil if it could not.
 func (s *shard) buildFullForm(stream chain.Stream, start storage.Checkpoint, end chain.Point, answer *evidence.Answer, done func(*evidence.Answer)) {
@@ -18,13 +42,8 @@ func (s *shard) buildFullForm(stream chain.Stream, start storage.Checkpoint, end
 		done(nil) // dropped meanwhile: the releases will answer the retry
 		return
 	}
-	// What is signed comes from the log's index, never from the entries read back.
-	segment := &evidence.Segment{Prev: start.Prev, End: s.authenticate(stream.Incarnation, end), Full: new(evidence.Full)}
-	for i, o := range s.log.Openings {
-		if i > 0 && o.Position() > start.Position && o.Position() <= end.Position {
-			segment.Full.Handover = new(s.authenticate(s.log.Openings[i-1].Incarnation, o.Before))
-		}
-	}
+	segment, handover := s.frameSegment(stream.Incarnation, start, end)
+	segment.Full = &evidence.Full{Handover: handover}
 	view := n.Disk.View()
 	n.Host.Go(func() func() {
 		defer view.Close()

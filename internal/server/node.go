@@ -210,6 +210,14 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.witness.Lodge(f.Releases)
 	case *frame.SpellAsk:
 		n.spell(from.Member, f)
+	case *frame.Stamps:
+		n.stamped(from.Member, f)
+	case *frame.RetraceAsk:
+		if n.byShard[f.Stream.Shard] != nil && f.Stream.Server == n.signer.Member {
+			n.lineUp(delivery{from: from, retrace: f})
+		}
+	case *frame.Retrace:
+		n.witness.Retraced(from.Member, f)
 	case *frame.TestimonyAsk:
 		n.testify(from, f)
 	case *frame.TestimonyPart:

@@ -18,6 +18,7 @@ const (
 	rowCheckpoint = 'd' // shard, position → a Checkpoint
 	rowOpening    = 'e' // shard, position → an Opening
 	rowBatch      = 'f' // no batch from this number on is used
+	rowStamp      = 'S' // shard, position, witness → its stamp on the segment that ends there
 
 	RowPledges   = 'P' // batch → a witness's newest pledges of replies
 	RowPrints    = 'h' // a witness's prints of replies

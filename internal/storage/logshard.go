@@ -188,6 +188,7 @@ func (s *ShardLog) DropSegments(n int) {
 	for _, kind := range [...]byte{rowPiece, rowCheckpoint} {
 		s.log.disk.DeleteRange(positionRow(kind, s.shard, from), positionRow(kind, s.shard, to))
 	}
+	s.log.disk.DeleteRange(positionRow(rowStamp, s.shard, from), positionRow(rowStamp, s.shard, to+1))
 	s.Checkpoints = s.Checkpoints[n:]
 }
 

@@ -82,6 +82,9 @@ func (t *track) compare(c claim) {
 			t.met(c)
 		}
 	case hash == c.hash:
+		if i := t.index(c.position); c.handover && i >= 0 && c.position > t.pieces[i].before.Position+1 {
+			t.stamp(t.pieces[i], c.position) // the stream ends there, short of a checkpoint
+		}
 		if t.met(c); c.position > t.confirmed.position {
 			t.confirm(c)
 		}

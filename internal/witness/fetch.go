@@ -40,7 +40,7 @@ func (t *track) pursue(now time.Duration) {
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1)
 	case len(t.claims) > 0 && t.beyondSpelling(now):
-		if !t.dirty { // or the feed may yet do; either way, old claims wait their turn
+		if !t.dirty && !t.retraces(from, now) { // or the feed may yet do; either way, old claims wait their turn
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
 			// frees them all. Full forms for those would stall the next server.
 			last := t.claims[len(t.claims)-1].position
@@ -102,7 +102,10 @@ func (t *track) progress() [4]uint64 {
 
 // answered acts on an answer that settled the track's challenge.
 func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, replay *evidence.Replay) {
+	t.unstamped = false
 	if replay != nil {
+		entries := replay.Segment.Entries
+		t.unstamped = replica.KindOf(entries[len(entries)-1]) != replica.KindCheckpoint
 		t.examine(replay)
 	}
 	if len(answer.Releases) == 2 {
@@ -122,7 +125,8 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 	}
 }
 
-// examine acts on a full form that replayed cleanly. Its first checkpoint is only
+// examine acts on a full form that replayed cleanly, or on a segment that is stamped as clean.
+// Its first checkpoint is only
 // the server's word, so it clears nothing until it is joined to the audited chain.
 func (t *track) examine(replay *evidence.Replay) {
 	s, audited := replay.Segment, t.confirmed.position
@@ -173,14 +177,14 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
 	// those again would fetch the senders' old segments, and theirs these, without end.
 	senders := replay.Senders
 	for i, entry := range s.Entries {
-		if replica.KindOf(entry) == replica.KindReceive {
+		if replica.KindOf(entry) == replica.KindReceive && len(senders) > 0 { // whoever stamped a segment compared its senders
 			if s.First()+uint64(i) > audited {
 				w.Compare(new(senders[0]))
 			}
 			senders = senders[1:]
 		}
 	}
-	if handover := s.Full.Handover; handover != nil && opens {
+	if handover := replay.Handover; handover != nil && opens {
 		if parent := w.known(handover.Stream); parent != nil {
 			parent.regain(handover.Position)
 		}
@@ -223,14 +227,17 @@ func (t *track) adopt(replay *evidence.Replay) {
 			m, _ := replica.ParseMessage(slices.Clone(entry))
 			t.remember(t.head, m)
 		}
-		if t.shard != nil && replica.KindOf(entry) == replica.KindRequests {
+		if t.shard != nil && replay.Replica != nil && replica.KindOf(entry) == replica.KindRequests {
 			in, _ := replica.ParseInput(entry) // it has been replayed
 			t.keys.Note(in)
 		}
 		t.push(entry)
 	}
+	if replay.Replica == nil {
+		t.pieces[t.index(s.First())].unstampable = true
+	}
 	t.replica, t.refused, t.stepped = nil, 0, s.End.Position
-	if t.shard != nil {
+	if t.shard != nil && replay.Replica != nil {
 		t.replica, t.adoptedAt = replay.Replica, t.w.World.Now()
 		t.reachRoot(replay.Advances)
 		t.pushOutputs(replay.Due)

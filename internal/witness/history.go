@@ -29,6 +29,8 @@ type piece struct {
 	inputs blocks[byte]
 	// seal is the highest authenticator in the piece that met the chain, if any.
 	seal claim
+	// unstampable says that it was not replayed here, or holds an input that the gate refuses.
+	unstampable bool
 }
 
 func (p *piece) link(position uint64) *evidence.Link {
@@ -196,6 +198,7 @@ func fillOutputs(s *evidence.Segment, gate replica.Gate, state trie.State) (err 
 func (t *track) settle() {
 	for ; t.settled+1 < len(t.pieces) && t.pieces[t.settled+1].before.Position < t.confirmed.position && t.refused == 0; t.settled++ {
 		p := t.pieces[t.settled]
+		t.stamp(p, p.before.Position+p.length+1)
 		p.inputs = blocks[byte]{}
 		p.seal.detach()
 		t.w.past = append(t.w.past, pastPiece{t, p, t.w.World.Now()})

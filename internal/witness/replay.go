@@ -182,7 +182,9 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 	}
 	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
 	t.keys.Note(in)
-	t.push(t.w.entry)
+	if t.push(t.w.entry); t.refused != 0 {
+		t.pieces[len(t.pieces)-1].unstampable = true
+	}
 	t.pushOutputs(outputs)
 	t.w.steps.Reuse()
 }

@@ -31,6 +31,9 @@ type room struct {
 	backlog
 	crowdedAt time.Duration // when something that matters last found no room
 	detained  bool
+
+	retracing     int // requests for stamped segments that are out
+	unheededUntil time.Duration
 }
 
 // A backlog is in bytes, roughly. Anyone can bring old authenticators, so those are
@@ -144,7 +147,7 @@ func (t *track) dormant(now time.Duration) bool {
 	if t.shard != nil && (slices.Contains(t.shard.live[t.seat], t) || t.current()) {
 		return false
 	}
-	working := t.dirty || t.holding || t.fetching || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0
+	working := t.dirty || t.holding || t.fetching || t.retraceAt != 0 || t.probing || t.detained || len(t.pieces) > 0 || now-t.seenAt < 2*saveEvery && t.seenAt != 0
 	damning := t.refused != 0 || t.contradicted || t.agreedAt > t.releasedTo()
 	return !working && !damning
 }

@@ -70,6 +70,7 @@ func (w *Witness) independent(stream chain.Stream) bool {
 // to become its resident witness.
 func (w *Witness) Study(a *chain.Authenticator) {
 	if t := w.track(a.Stream); t != nil {
+		t.studied = true
 		t.expect(claimOf(a, nil, w.World.Now()))
 	}
 }

@@ -52,6 +52,7 @@ type track struct {
 	fetchAt  time.Duration
 	oldAt    time.Duration
 	spelling
+	retracing
 	deadline
 	// horizon is how far two witnesses have released the stream, as far as is known.
 	horizon uint64

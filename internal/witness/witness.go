@@ -83,6 +83,7 @@ type Witness struct {
 	holding     []*track // those that hold acknowledgements, or lately did
 	pledgeLog   pledgeLog
 	testimonies testimonies
+	stamps      []frame.Stamp // to be sent at the next Tick
 	presence
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
@@ -299,7 +300,7 @@ func (w *Witness) Tick() {
 	w.notePresence(now)
 	releases, unloaded := releaseBatch{}, false
 	for _, t := range w.tracks {
-		if w.Docket.Ended(t.stream.Server) {
+		if t.watchRetrace(now); w.Docket.Ended(t.stream.Server) {
 			t.abandon()
 			continue
 		}
@@ -320,6 +321,7 @@ func (w *Witness) Tick() {
 		w.tracks = slices.DeleteFunc(w.tracks, func(t *track) bool { return w.byName[t.stream] != t })
 	}
 	releases.send(w.World)
+	w.sendStamps()
 	w.trimPledgeLog(now)
 	w.sweepTestimonies(now)
 	w.forgetPast(now)

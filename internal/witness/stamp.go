@@ -1,0 +1,148 @@
+package witness
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
+)
+
+// A witness that has lost its disk, or is about to take a seat, must audit all that is
+// retained. Replaying an hour costs about as much as serving it did. But whether a segment
+// replays cleanly depends on its entries alone, and others have found that out already.
+// So a resident stamps each segment that it has replayed, and the server keeps the stamps.
+//
+// A segment that bears this witness's own stamp, or those of two other firms, is retraced:
+// its entries are hashed, and not replayed. All else is as for a full form. It must join the
+// audited chain, agree with every authenticator, and be founded. A false segment thus takes
+// three firms, as hiding one always did. The server owes no answer, so the full form remains.
+
+const (
+	retraceWindow = 2 // requests before one server
+	retraceWait   = 2 * stuckFor
+)
+
+// Stamped reports whether stamps by these members are enough for a witness to go by.
+func Stamped(c *charter.Charter, stream chain.Stream, witness charter.ID, stamps []evidence.Word) bool {
+	firms := []charter.Firm{c.Member(stream.Server).Firm}
+	for _, s := range stamps {
+		if s.Member == witness {
+			return true
+		}
+		if _, held := c.Held(stream.Shard, s.Member); held && !slices.Contains(firms, c.Member(s.Member).Firm) {
+			firms = append(firms, c.Member(s.Member).Firm)
+		}
+	}
+	return len(firms) > 2
+}
+
+// stamp signs the segment from the start of a piece up to a position that the server has signed.
+func (t *track) stamp(p *piece, end uint64) {
+	if t.shard == nil || t.refused != 0 || p.unstampable {
+		return
+	}
+	hash, _ := t.hashAt(end)
+	digest := frame.StampDigest(t.stream, p.before.Position+1, chain.Head{Position: end, Hash: hash})
+	t.w.stamps = append(t.w.stamps, frame.Stamp{Stream: t.stream, End: end, Signature: t.w.Signer.Sign(keys.ForStamp, digest)})
+}
+
+func (w *Witness) sendStamps() {
+	slices.SortStableFunc(w.stamps, func(a, b frame.Stamp) int { return int(a.Stream.Server) - int(b.Stream.Server) })
+	for rest := w.stamps; len(rest) > 0; {
+		server, n := rest[0].Stream.Server, 1
+		for n < min(len(rest), frame.MaxStamps) && rest[n].Stream.Server == server {
+			n++
+		}
+		w.World.Send(transport.Peer{Member: server}, &frame.Stamps{Stamps: rest[:n]})
+		rest = rest[n:]
+	}
+	w.stamps = nil
+}
+
+// retracing is a track's attempt to go by stamps.
+type retracing struct {
+	retraceAt time.Duration // when the request that is out was sent, or 0
+	checking  bool          // its answer has come
+	// unstamped says to take the next segment in full form. It stays so while the audit is
+	// at the log's end, where there are no stamps yet.
+	unstamped bool
+	studied   bool // this server is to become a resident. One that stands in replays all.
+}
+
+// retraces asks for the segment after a position by its stamps, and reports whether to wait for that.
+func (t *track) retraces(from uint64, now time.Duration) bool {
+	switch r := t.room; {
+	case t.retraceAt != 0:
+	case t.unstamped || t.lost || t.shard == nil && !t.studied || now < r.unheededUntil:
+		return false
+	case r.retracing < retraceWindow:
+		t.retraceAt, r.retracing = now, r.retracing+1
+		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.RetraceAsk{Stream: t.stream, From: from})
+	}
+	return true
+}
+
+// watchRetrace stops asking a server for a while if it leaves a request unanswered.
+func (t *track) watchRetrace(now time.Duration) {
+	if t.retraceAt != 0 && !t.checking && now-t.retraceAt > retraceWait {
+		t.room.unheededUntil = now + t.w.Docket.patience
+		t.endRetrace(false)
+	}
+}
+
+func (t *track) endRetrace(advanced bool) {
+	t.retraceAt, t.checking, t.unstamped = 0, false, !advanced
+	t.room.retracing--
+}
+
+// Retraced takes in a server's answer to a request for a stamped segment.
+func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
+	t := w.byName[f.Stream]
+	if t == nil || from != f.Stream.Server || t.retraceAt == 0 || t.checking {
+		return
+	}
+	t.checking = true
+	finish := func(replay *evidence.Replay) {
+		before := t.confirmed.position
+		// As in an answer to a challenge, a later opening would be a way round what it has signed.
+		if n := len(t.claims); replay != nil && n > 0 && replay.Opened <= t.claims[n-1].position && len(t.disputed) == 0 && t.refused == 0 {
+			t.examine(replay)
+		}
+		t.endRetrace(t.confirmed.position > before)
+		for _, u := range slices.Clone(w.tracks) { // one may be waiting for its place in the window
+			if u.room == t.room && u.retraceAt == 0 {
+				u.pursue(w.World.Now())
+			}
+		}
+	}
+	if f.Segment == nil {
+		finish(nil)
+		return
+	}
+	w.World.Go(func() func() {
+		replay, _ := w.trace(f) // the full form will show what is wrong, if anything is
+		return func() { finish(replay) }
+	})
+}
+
+// trace checks a stamped segment. It touches nothing that changes.
+func (w *Witness) trace(f *frame.Retrace) (*evidence.Replay, error) {
+	s := f.Segment
+	if s.End.Stream != f.Stream || len(s.Entries) == 0 {
+		return nil, errors.New("the segment is of another stream")
+	}
+	digest := frame.StampDigest(f.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
+	genuine := slices.DeleteFunc(slices.Clone(f.Stamps), func(stamp evidence.Word) bool {
+		return !w.Checker.Signed(stamp.Member, keys.ForStamp, digest, stamp.Signature)
+	})
+	if !Stamped(w.Checker.Charter(), f.Stream, w.Signer.Member, genuine) {
+		return nil, errors.New("the segment is not stamped by this witness, nor by two other firms")
+	}
+	return s.Trace(w.Checker, f.Handover)
+}
