@@ -63,9 +63,24 @@ func (d *Docket) checkNext(p *pending) {
 	}
 }
 
+// maxReplaying bounds the segments that are with the workers. The rest wait here, so that
+// this server's own answers to others do not wait behind them all.
+const maxReplaying = 2
+
 // check replays a segment, so it is done aside.
 func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer) {
+	if answer.Segment != nil && d.replaying == maxReplaying {
+		d.unreplayed = append(d.unreplayed, func() {
+			if d.cases[p.id] == p {
+				d.check(p, from, answer)
+			}
+		})
+		return
+	}
 	ch := p.challenge
+	if answer.Segment != nil {
+		d.replaying++
+	}
 	d.World.Go(func() func() {
 		began, outcome, err := d.World.Now(), evidence.Outcome{}, errStray
 		if !answer.Strays(ch) {
@@ -83,6 +98,14 @@ func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer)
 				d.Inquire(from) // it may rest on amendments or moves that this member lacks
 			} else if d.cases[p.id] == p {
 				d.settle(p, answer, outcome)
+			}
+			if answer.Segment != nil {
+				d.replaying--
+			}
+			for len(d.unreplayed) > 0 && d.replaying < maxReplaying {
+				next := d.unreplayed[0]
+				d.unreplayed = dropFirst(d.unreplayed, 1)
+				next()
 			}
 			d.checkNext(p)
 		}

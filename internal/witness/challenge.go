@@ -154,16 +154,22 @@ func (d *Docket) deliver(p *pending) {
 // to replay. A server that answers nothing is shown up as well by a send challenge, whose
 // answer is one signature. Once it answers anything, it has a moment to answer p too.
 func (d *Docket) toSpread(p *pending) *pending {
-	open := p.dossier.open
-	send := slices.IndexFunc(open, func(q *pending) bool { return q.challenge.Send != nil })
-	switch {
+	switch send := p.dossier.sendChallenge(); {
 	case p.challenge.Send != nil:
-	case p.stirredAt == 0 && send >= 0:
-		return open[send]
+	case p.stirredAt == 0 && send != nil:
+		return send
 	case p.stirredAt != 0 && d.World.Now() < p.stirredAt+d.patience/2:
 		return nil
 	}
 	return p
+}
+
+// sendChallenge returns one that the server has yet to answer, or nil.
+func (s *dossier) sendChallenge() *pending {
+	if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.challenge.Send != nil }); i >= 0 {
+		return s.open[i]
+	}
+	return nil
 }
 
 // relays returns the witnesses that are asked to try a challenge too.

@@ -60,6 +60,8 @@ type Docket struct {
 	lastTick time.Duration
 	// wastePaidAt is when each sender will have made up for its false answers: see answers.go.
 	wastePaidAt map[charter.ID]time.Duration
+	replaying   int
+	unreplayed  []func() // one for each segment that waits for a worker
 	gossiping
 	news
 }

@@ -23,6 +23,9 @@ func (t *track) pursue(now time.Duration) {
 	if len(t.claims)+len(t.disputed)+len(t.old)+len(t.owed) == 0 && t.refused == 0 {
 		return
 	}
+	if t.w.Docket.Shunned(t.w.Signer.Member) { // it is sent no feed, and would fetch everything for ever
+		return
+	}
 	t.accuse(now)
 	if t.lost {
 		t.excuse()
@@ -39,6 +42,8 @@ func (t *track) pursue(now time.Duration) {
 		t.fetch(&t.disputed[0], from)
 	case t.refused != 0 && t.confirmed.position >= t.refused:
 		t.fetch(&t.confirmed, t.refused-1)
+	case len(t.claims) > 0 && t.awaitsReturn(now):
+		t.spellSince = now
 	case len(t.claims) > 0 && t.beyondSpelling(now):
 		if !t.dirty && !t.retraces(from, now) { // or the feed may yet do; either way, old claims wait their turn
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
@@ -49,6 +54,14 @@ func (t *track) pursue(now time.Duration) {
 	case len(t.old) > 0:
 		t.fetchOld(now)
 	}
+}
+
+// awaitsReturn reports whether to leave a silent server be. A send challenge, which is soon
+// made if its shards are busy, has it suspected just as well. Audit challenges would each
+// cost a segment on its return, for all who had taken them up, though its feed may do by then.
+func (t *track) awaitsReturn(now time.Duration) bool {
+	d := t.w.Docket
+	return t.shard != nil && !t.w.Reachable(t.stream.Server) && (now-t.claims[0].at < d.patience || d.dossier(t.stream.Server).sendChallenge() != nil)
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring
