@@ -191,7 +191,11 @@ func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
 	for i := range s.fellows {
-		if f := &s.fellows[i]; f.peer.usable() {
+		f := &s.fellows[i]
+		if v.Peers[f.seat].Barred && !s.bars(f, s.replica.Current(f.seat)) {
+			s.prompt(replica.Unbar, f.seat) // so the log of a shard that waits shows only bars that have a cause
+		}
+		if f.peer.usable() {
 			if usable++; f.seat < s.seat && f.peer.trusted() && !f.peer.leaving {
 				ahead++
 			}
@@ -225,14 +229,17 @@ func (s *shard) lastResort(f *fellow, incarnation chain.Incarnation) bool {
 	return s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > wait && s.n.witness.NeedsAgreement(stream)
 }
 
+func (s *shard) bars(f *fellow, incarnation chain.Incarnation) bool {
+	third := s.third(f).peer
+	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
+	return f.peer.shunned() || (!f.peer.trusted() || s.yields(f.seat)) && !noChoice || !s.founded(f, incarnation) && !s.lastResort(f, incarnation)
+}
+
 // vet decides whether a candidate may have this replica's vote. The decision is a
 // logged prompt, since a challenge can force any message into the log.
 func (s *shard) vet(ballot *replica.Input) {
 	f := s.fellow(ballot.Seat)
-	third := s.third(f).peer
-	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
-	bar := f.peer.shunned() || (!f.peer.trusted() || s.yields(f.seat)) && !noChoice || !s.founded(f, ballot.Incarnation) && !s.lastResort(f, ballot.Incarnation)
-	switch barred := s.replica.View().Peers[f.seat].Barred; {
+	switch bar, barred := s.bars(f, ballot.Incarnation), s.replica.View().Peers[f.seat].Barred; {
 	case bar && !barred:
 		s.prompt(replica.Bar, f.seat)
 	case !bar && barred:

@@ -1,0 +1,256 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// shown is the first positions of the segments that one server sent another, by their form.
+type shown struct{ full, stamped []uint64 }
+
+func (u *union) watchSegments(from, to charter.ID) *shown {
+	s, before := new(shown), u.intercept
+	u.intercept = func(sender, receiver charter.ID, f frame.Frame) bool {
+		if before != nil && before(sender, receiver, f) {
+			return true
+		}
+		if sender != from || receiver != to {
+			return false
+		}
+		if r, ok := f.(*frame.Retrace); ok && r.Segment != nil {
+			s.stamped = append(s.stamped, r.Segment.First())
+		} else if e, ok := f.(*frame.Evidence); ok {
+			if a, ok := e.Item.(*evidence.Answer); ok && a.Segment != nil {
+				s.full = append(s.full, a.Segment.First())
+			}
+		}
+		return false
+	}
+	return s
+}
+
+// closeSegments ends some of seat 0's segments, and returns where the open one begins.
+func (u *union) closeSegments(n int) uint64 {
+	for range n {
+		u.readOften(5)
+		u.shard(0).prompt(replica.Checkpoint, 0)
+	}
+	u.readOften(5)
+	checkpoints := u.shard(0).log.Checkpoints
+	return checkpoints[len(checkpoints)-1].Position
+}
+
+func (s *shown) expectRetraced(t *testing.T, open uint64) {
+	t.Helper()
+	if len(s.stamped) < 5 || slices.ContainsFunc(s.full, func(first uint64) bool { return first < open }) {
+		t.Fatalf("of the segments before %d, it was shown %v stamped and %v in full", open, s.stamped, s.full)
+	}
+}
+
+func TestWipedWitnessReplaysNothingThatItStamped(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	old := u.receipt()
+	u.closeSegments(2)
+	u.losePower(0, 2) // so that a stream ends short of a checkpoint, and another continues it
+	u.expectHealth()
+	open := u.closeSegments(3)
+	shown := u.watchSegments(u.seats[0], u.seats[1])
+	u.loseDisk(1, storage.NewMemory(), 3)
+	shown.expectRetraced(t, open)
+	if !u.node(1).witness.BearsOut(old) {
+		t.Error("it cannot bear out a reply from before")
+	}
+	u.expectHealth()
+}
+
+func TestSuccessorGoesByTheStampsOfTwoFirms(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	u.put(theKey, truth)
+	spare := u.charter.Outside(0)[0]
+	open := u.closeSegments(5)
+	shown := u.watchSegments(u.seats[0], spare)
+	delete(u.nodes, u.seats[2])
+	u.expectSeat(2, spare)
+	shown.expectRetraced(t, open)
+}
+
+func TestForkOfStampedHistoryIsProven(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	past := u.receipt().Authenticator.Position
+	u.closeSegments(3)
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.loseDisk(2, storage.NewMemory(), 4)
+	u.lieAt(past)
+	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, witness.Exposed) })
+}
+
+// Seat 0 shows an emptied witness a first segment that deviates, with what stamps it can get.
+func TestFalseSegmentTakesThreeFirms(t *testing.T) {
+	for name, c := range map[string]struct {
+		stamps   func(u *union, stamp func(charter.ID) evidence.Word, genuine evidence.Word) []evidence.Word
+		accepted bool
+	}{
+		"the witness's, of the true segment": {stamps: func(_ *union, _ func(charter.ID) evidence.Word, genuine evidence.Word) []evidence.Word {
+			return []evidence.Word{genuine}
+		}},
+		"its own and a colluder's": {stamps: func(u *union, stamp func(charter.ID) evidence.Word, _ evidence.Word) []evidence.Word {
+			return []evidence.Word{stamp(u.seats[0]), stamp(u.seats[2])}
+		}},
+		"a colluder's twice": {stamps: func(u *union, stamp func(charter.ID) evidence.Word, _ evidence.Word) []evidence.Word {
+			return []evidence.Word{stamp(u.seats[2]), stamp(u.seats[2])}
+		}},
+		"a colluder's and an outsider's": {stamps: func(u *union, stamp func(charter.ID) evidence.Word, _ evidence.Word) []evidence.Word {
+			return []evidence.Word{stamp(u.seats[2]), stamp(u.charter.Outside(0)[0])}
+		}},
+		// This shows that the others fail for their stamps alone.
+		"the witness's, with its key": {accepted: true, stamps: func(u *union, stamp func(charter.ID) evidence.Word, _ evidence.Word) []evidence.Word {
+			return []evidence.Word{stamp(u.seats[1])}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.closeSegments(1)
+			var end *chain.Authenticator
+			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+				r, ok := f.(*frame.Retrace)
+				if !ok || from != u.seats[0] || r.Segment == nil {
+					_, file := f.(*frame.Evidence)
+					return file
+				}
+				s := r.Segment
+				s.Entries[len(s.Entries)-1] = []byte{byte(replica.KindCheckpoint), 1, 2, 3}
+				end = new(u.node(0).signer.Authenticate(r.Stream, s.End.Position, s.End.Prev, wire.Sum(s.Entries[len(s.Entries)-1])))
+				s.End = *end
+				r.Stamps = c.stamps(u, func(id charter.ID) evidence.Word {
+					return evidence.Say(u.nodes[id].signer, keys.ForStamp, frame.StampDigest(r.Stream, s.First(), chain.Head{Position: end.Position, Hash: end.Hash()}))
+				}, r.Stamps[0])
+				return false
+			}
+			u.start(u.seats[1], storage.NewMemory(), 3)
+			u.await(patience, "it is shown the segment", func() bool { return end != nil })
+			u.run(3 * moment)
+			if got := u.node(1).witness.Latest(u.seats[0], 0); got != nil != c.accepted {
+				t.Errorf("the witness has audited as far as %+v", got)
+			}
+		})
+	}
+}
+
+func TestServerThatShowsNoStampsIsAuditedInFull(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.closeSegments(3)
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, ok := f.(*frame.Retrace); return ok }
+	u.loseDisk(1, storage.NewMemory(), 3)
+	u.expectHealth()
+}
+
+func TestStampsGoWithTheirSegments(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	log, end := u.shard(0).log, u.closeSegments(1)
+	count := func(end uint64) int {
+		stamps, err := log.Stamps(end)
+		u.must(err)
+		return len(stamps)
+	}
+	junk := &frame.Stamps{Stamps: []frame.Stamp{{Stream: u.head(0).Stream, End: end - 1}, {Stream: u.head(0).Stream, End: u.head(0).Position}}}
+	u.deliver(u.seats[1], u.seats[0], junk)
+	u.deliver(u.charter.Outside(0)[0], u.seats[0], &frame.Stamps{Stamps: []frame.Stamp{{Stream: u.head(0).Stream, End: end}}})
+	if count(end) != 2 || count(end-1)+count(u.head(0).Position) > 0 {
+		t.Fatalf("it keeps %d stamps on the segment, or some on no segment", count(end))
+	}
+	u.await(5*shortRetention, "the segment is dropped", func() bool { return log.Checkpoints[0].Position >= end })
+	if count(end) > 0 {
+		t.Error("its stamps are kept")
+	}
+}
+
+func TestLostPartOfAFeedCostsNoFullForm(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		return parcel && to == u.seats[2]
+	}
+	for range 10 {
+		u.get()
+	}
+	u.intercept = nil
+	leader, follower := u.watchSegments(u.seats[0], u.seats[2]), u.watchSegments(u.seats[1], u.seats[2])
+	if u.expectHealth(); len(leader.full)+len(follower.full) > 0 {
+		t.Errorf("it was shown full forms from %v and %v", leader.full, follower.full)
+	}
+}
+
+func TestWitnessThatMissedSomeRootsTakesEachSegmentOnce(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	disk := u.backup(2)
+	delete(u.nodes, u.seats[2])
+	u.writeMuch()
+	shown := u.watchSegments(u.seats[0], u.seats[2])
+	u.loseDisk(2, disk, 3)
+	if u.expectHealth(); len(slices.Compact(slices.Clone(shown.full))) < len(shown.full) {
+		t.Errorf("it was shown full forms from %v", shown.full)
+	}
+}
+
+func TestSilenceCostsOthersNoSegment(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	outside, silent := u.charter.Outside(0)[0], true
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
+		return silent && (from == u.seats[0] || to == u.seats[0])
+	}
+	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position+9, wire.Hash{}, wire.Hash{})))
+	shown := u.watchSegments(u.seats[0], outside)
+	u.put(theKey, truth)
+	u.await(promised, "the outside witness suspects it", func() bool { return u.nodes[outside].docket.State(u.seats[0]) == witness.Suspected })
+	for _, f := range u.nodes[outside].docket.Files() {
+		if ch, ok := f.Item.(*evidence.Challenge); ok && ch.Audit != nil {
+			t.Errorf("it has taken up an audit challenge")
+		}
+	}
+	// The claim is false, and a server that answers the send challenge alone does not get off.
+	silent = false
+	if u.run(time.Second); len(shown.full) > 0 {
+		t.Errorf("it was shown full forms from %v", shown.full)
+	}
+	u.await(promised, "the claim is pursued", func() bool {
+		return u.node(1).docket.State(u.seats[0]) != witness.Trusted || len(u.node(1).docket.Files()) > 0
+	})
+}
+
+func TestWitnessThatWasPausedConfirmsTheReceiptsKeptForIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.client && to == u.seats[2] }
+	u.get()
+	u.run(shortRetention / 2)
+	paused := u.node(2)
+	delete(u.nodes, u.seats[2])
+	u.run(shortRetention * 3 / 2)
+	u.nodes[u.seats[2]] = paused
+	u.run(time.Second)
+	u.intercept = nil
+	u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(u.now) })
+	if n := u.session.Missed(); n > 0 {
+		t.Errorf("%d receipts were given up", n)
+	}
+}
