@@ -36,12 +36,10 @@ type challenger struct {
 	served bool // the first of the queue is being answered
 }
 
-// A delivery is a challenge, or else a request for a stamped segment, which waits in the same line.
 type delivery struct {
 	from      transport.Peer
 	id        wire.Hash
 	challenge *evidence.Challenge
-	retrace   *frame.RetraceAsk
 }
 
 type recentAnswer struct {
@@ -74,7 +72,7 @@ func (n *Node) lineUp(q delivery) {
 	if i < 0 {
 		i, d.turns = len(d.turns), append(d.turns, &challenger{member: q.from.Member})
 	}
-	repeated := func(o delivery) bool { return q.challenge != nil && o.id == q.id && o.from == q.from }
+	repeated := func(o delivery) bool { return o.id == q.id && o.from == q.from }
 	if c := d.turns[i]; len(c.queue) < witness.MaxDelivered && !slices.ContainsFunc(c.queue, repeated) {
 		c.queue = append(c.queue, q)
 	}
@@ -141,9 +139,6 @@ func (d *defence) forget(now time.Duration) {
 
 // answer returns the answer to a valid audit challenge, or a function that will make it.
 func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*evidence.Answer))) {
-	if q.retrace != nil {
-		return nil, n.retrace(q.from, q.retrace)
-	}
 	if answer := n.recentAnswer(q.id); answer != nil {
 		return answer, nil
 	}

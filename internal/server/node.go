@@ -111,6 +111,7 @@ type Node struct {
 	steps       replica.Scratch
 	replies     uint64 // that succeeded
 
+	retraces      []retraceLine   // by firm
 	testifyPaidAt []time.Duration // by firm: when its share will have paid for its testimonies
 
 	pacing
@@ -135,6 +136,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 		testifyPaidAt: make([]time.Duration, c.Firms()), crowdWeight: make([]int, c.Firms()),
+		retraces: make([]retraceLine, c.Firms()),
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
@@ -213,9 +215,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Stamps:
 		n.stamped(from.Member, f)
 	case *frame.RetraceAsk:
-		if n.byShard[f.Stream.Shard] != nil && f.Stream.Server == n.signer.Member {
-			n.lineUp(delivery{from: from, retrace: f})
-		}
+		n.retrace(from, f)
 	case *frame.Retrace:
 		n.witness.Retraced(from.Member, f)
 	case *frame.TestimonyAsk:

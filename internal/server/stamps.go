@@ -30,9 +30,12 @@ func (n *Node) stamped(from charter.ID, f *frame.Stamps) {
 }
 
 // retrace sends the segment that is asked for with its stamps, or says that it has none.
-// It returns nil if that is done, and otherwise a function that will do it, and has no answer to give.
-func (n *Node) retrace(to transport.Peer, ask *frame.RetraceAsk) (later func(done func(*evidence.Answer))) {
-	s, none := n.byShard[ask.Stream.Shard], &frame.Retrace{RetraceAsk: *ask}
+// It waits behind no full form, as it costs a tenth of one.
+func (n *Node) retrace(to transport.Peer, ask *frame.RetraceAsk) {
+	s, none, asker := n.byShard[ask.Stream.Shard], &frame.Retrace{RetraceAsk: *ask}, n.charter().Member(to.Member)
+	if s == nil || ask.Stream.Server != n.signer.Member || !asker.Server || n.docket.Shunned(to.Member) {
+		return
+	}
 	var stamps []evidence.Word
 	start, end, ok := s.segmentAfter(ask.Stream.Incarnation, ask.From)
 	if ok {
@@ -46,22 +49,40 @@ func (n *Node) retrace(to transport.Peer, ask *frame.RetraceAsk) (later func(don
 	}
 	if stamps = stamps[:min(len(stamps), frame.MaxStampedBy)]; !witness.Stamped(n.charter(), ask.Stream, to.Member, stamps) {
 		n.send(to, none)
-		return nil
+		return
 	}
-	// A witness has seen the segment's end, so it was committed long ago.
-	f, view := &frame.Retrace{RetraceAsk: *ask, Stamps: stamps}, n.Disk.View()
+	f := &frame.Retrace{RetraceAsk: *ask, Stamps: stamps}
 	f.Segment, f.Handover = s.frameSegment(ask.Stream.Incarnation, start, end)
-	return func(done func(*evidence.Answer)) {
+	n.retraces[asker.Firm].add(func(done func()) {
+		view := n.Disk.View() // a witness has seen the segment's end, so that is committed
 		n.Host.Go(func() func() {
 			defer view.Close()
 			var err error
 			if f.Segment.Entries, _, err = storage.ReadSegment(view, s.id, start, end.Position); err != nil {
-				f = none
+				f = none // as when it was dropped meanwhile
 			}
 			return func() {
 				n.send(to, f)
-				done(nil)
+				done()
 			}
 		})
+	})
+}
+
+// A retraceLine holds one firm's requests, of which the first is being read from the disk.
+type retraceLine []func(done func())
+
+func (l *retraceLine) add(job func(done func())) {
+	if len(*l) == witness.MaxDelivered {
+		return
+	}
+	if *l = append(*l, job); len(*l) == 1 {
+		job(l.next)
+	}
+}
+
+func (l *retraceLine) next() {
+	if *l = slices.Delete(*l, 0, 1); len(*l) > 0 {
+		(*l)[0](l.next)
 	}
 }

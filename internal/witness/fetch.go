@@ -45,7 +45,7 @@ func (t *track) pursue(now time.Duration) {
 	case len(t.claims) > 0 && t.awaitsReturn(now):
 		t.spellSince = now
 	case len(t.claims) > 0 && t.beyondSpelling(now):
-		if !t.dirty && !t.retraces(from, now) { // or the feed may yet do; either way, old claims wait their turn
+		if !t.dirty && (t.atEnd || !t.retraces(t.claims[len(t.claims)-1].position, from, now)) { // or the feed may yet do; either way, old claims wait their turn
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
 			// frees them all. Full forms for those would stall the next server.
 			last := t.claims[len(t.claims)-1].position
@@ -68,16 +68,17 @@ func (t *track) awaitsReturn(now time.Duration) bool {
 // those by the thousand, so they go slowly unless something rests on them.
 func (t *track) fetchOld(now time.Duration) {
 	i := slices.IndexFunc(t.old, func(c claim) bool { return c.weighty() })
-	if i < 0 {
-		if i = 0; now < t.oldAt {
-			return
-		}
-		t.oldAt = now + stuckFor
+	if i < 0 && now < t.oldAt {
+		return
+	} else if i < 0 {
+		i, t.oldAt = 0, now+stuckFor
 	}
-	if c := &t.old[i]; c.shown {
-		t.fetch(&t.confirmed, c.position)
-	} else {
-		t.fetch(c, c.position-1)
+	target, from := &t.old[i], t.old[i].position-1
+	if target.shown {
+		target, from = &t.confirmed, target.position
+	}
+	if !t.retraces(target.position, from, now) {
+		t.fetch(target, from)
 	}
 }
 
@@ -115,11 +116,10 @@ func (t *track) progress() [4]uint64 {
 
 // answered acts on an answer that settled the track's challenge.
 func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, replay *evidence.Replay) {
-	t.unstamped = false
 	if replay != nil {
 		entries := replay.Segment.Entries
-		t.unstamped = replica.KindOf(entries[len(entries)-1]) != replica.KindCheckpoint
-		t.examine(replay)
+		t.atEnd = replica.KindOf(entries[len(entries)-1]) != replica.KindCheckpoint
+		t.examine(replay, true)
 	}
 	if len(answer.Releases) == 2 {
 		t.noteReleases(answer.Releases)
@@ -141,7 +141,7 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 // examine acts on a full form that replayed cleanly, or on a segment that is stamped as clean.
 // Its first checkpoint is only
 // the server's word, so it clears nothing until it is joined to the audited chain.
-func (t *track) examine(replay *evidence.Replay) {
+func (t *track) examine(replay *evidence.Replay, firstHand bool) {
 	s, audited := replay.Segment, t.confirmed.position
 	if t.forks(replay) {
 		return
@@ -170,6 +170,7 @@ func (t *track) examine(replay *evidence.Replay) {
 			t.noteSkip(s)
 		}
 		t.adopt(replay)
+		t.pieces[t.index(s.First())].unstampable = !firstHand
 	}
 	t.compare(end)
 	t.compareReached()
@@ -179,16 +180,18 @@ func (t *track) examine(replay *evidence.Replay) {
 			return shown && o.receipt.Authenticator.Stream == t.stream
 		})
 	}
-	t.learnFrom(replay, audited, opens)
+	t.learnFrom(replay, audited, opens, firstHand)
 	t.acknowledge()
 }
 
 // learnFrom follows up what a joined segment says of other streams.
-func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
+func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens, firstHand bool) {
 	w, s := t.w, replay.Segment
 	// What was audited before names no sender that was not compared then. Comparing
 	// those again would fetch the senders' old segments, and theirs these, without end.
+	// What comes before an opening is compared as part of the stream that it continues.
 	senders := replay.Senders
+	audited = max(audited, replay.Opened)
 	for i, entry := range s.Entries {
 		if replica.KindOf(entry) == replica.KindReceive && len(senders) > 0 { // whoever stamped a segment compared its senders
 			if s.First()+uint64(i) > audited {
@@ -200,6 +203,7 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
 	if handover := replay.Handover; handover != nil && opens {
 		if parent := w.known(handover.Stream); parent != nil {
 			parent.regain(handover.Position)
+			parent.endsIn(replay, firstHand)
 		}
 		t.parent = handover
 		t.founded()
@@ -208,6 +212,20 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens bool) {
 		w.wake(t)
 		t.wakeNeighbours()
 	}
+}
+
+// endsIn audits the stream's end from the segment in which another continues it. After a
+// restart of both sides that saves fetching and replaying the same entries again.
+func (t *track) endsIn(child *evidence.Replay, firstHand bool) {
+	s, n := child.Segment, child.Opened-child.Segment.First()
+	if t.replica != nil || len(t.feed) > 0 || t.confirmed.position < s.First() || t.confirmed.position >= child.Handover.Position {
+		return
+	}
+	end := &evidence.Segment{Prev: s.Prev, Entries: s.Entries[:n], End: *child.Handover}
+	if slices.ContainsFunc(end.Entries, func(entry []byte) bool { return replica.KindOf(entry) == replica.KindOpen }) {
+		return // no honest segment has two openings
+	}
+	t.examine(&evidence.Replay{Segment: end, Links: child.Links[:n], Senders: child.Senders}, firstHand)
 }
 
 // forks exposes the server if the segment is at odds with any authenticator held.
@@ -245,9 +263,6 @@ func (t *track) adopt(replay *evidence.Replay) {
 			t.keys.Note(in)
 		}
 		t.push(entry)
-	}
-	if replay.Replica == nil {
-		t.pieces[t.index(s.First())].unstampable = true
 	}
 	t.replica, t.refused, t.stepped = nil, 0, s.End.Position
 	if t.shard != nil && replay.Replica != nil {

@@ -23,10 +23,8 @@ import (
 // audited chain, agree with every authenticator, and be founded. A false segment thus takes
 // three firms, as hiding one always did. The server owes no answer, so the full form remains.
 
-const (
-	retraceWindow = 2 // requests before one server
-	retraceWait   = 2 * stuckFor
-)
+// retraceWindow is how many requests a witness has before one server.
+const retraceWindow = 4
 
 // Stamped reports whether stamps by these members are enough for a witness to go by.
 func Stamped(c *charter.Charter, stream chain.Stream, witness charter.ID, stamps []evidence.Word) bool {
@@ -67,22 +65,24 @@ func (w *Witness) sendStamps() {
 
 // retracing is a track's attempt to go by stamps.
 type retracing struct {
-	retraceAt time.Duration // when the request that is out was sent, or 0
-	checking  bool          // its answer has come
-	// unstamped says to take the next segment in full form. It stays so while the audit is
-	// at the log's end, where there are no stamps yet.
-	unstamped bool
-	studied   bool // this server is to become a resident. One that stands in replays all.
+	// The request that is out, if retraceAt is not 0: when it left, and on the way to where.
+	retraceAt              time.Duration
+	retraceFrom, retraceTo uint64
+	checking               bool // its answer has come
+	unstamped              bool // the segment after retraceFrom takes the full form
+	atEnd                  bool // the last full form reached the log's end, where there are no stamps yet
+	studied                bool // this server is to become a resident. One that stands in replays all.
 }
 
 // retraces asks for the segment after a position by its stamps, and reports whether to wait for that.
-func (t *track) retraces(from uint64, now time.Duration) bool {
+func (t *track) retraces(to, from uint64, now time.Duration) bool {
 	switch r := t.room; {
 	case t.retraceAt != 0:
-	case t.unstamped || t.lost || t.shard == nil && !t.studied || now < r.unheededUntil:
+	case t.unstamped && from == t.retraceFrom || t.lost || t.shard == nil && !t.studied || now < r.unheededUntil:
 		return false
 	case r.retracing < retraceWindow:
-		t.retraceAt, r.retracing = now, r.retracing+1
+		t.retraceAt, t.retraceFrom, t.retraceTo = now, from, to
+		r.retracing++
 		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.RetraceAsk{Stream: t.stream, From: from})
 	}
 	return true
@@ -90,7 +90,7 @@ func (t *track) retraces(from uint64, now time.Duration) bool {
 
 // watchRetrace stops asking a server for a while if it leaves a request unanswered.
 func (t *track) watchRetrace(now time.Duration) {
-	if t.retraceAt != 0 && !t.checking && now-t.retraceAt > retraceWait {
+	if t.retraceAt != 0 && !t.checking && now-t.retraceAt > t.w.Docket.patience {
 		t.room.unheededUntil = now + t.w.Docket.patience
 		t.endRetrace(false)
 	}
@@ -109,12 +109,12 @@ func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 	}
 	t.checking = true
 	finish := func(replay *evidence.Replay) {
-		before := t.confirmed.position
+		before := t.progress()
 		// As in an answer to a challenge, a later opening would be a way round what it has signed.
-		if n := len(t.claims); replay != nil && n > 0 && replay.Opened <= t.claims[n-1].position && len(t.disputed) == 0 && t.refused == 0 {
-			t.examine(replay)
+		if replay != nil && replay.Opened <= t.retraceTo && len(t.disputed) == 0 && t.refused == 0 {
+			t.examine(replay, false)
 		}
-		t.endRetrace(t.confirmed.position > before)
+		t.endRetrace(t.progress() != before)
 		for _, u := range slices.Clone(w.tracks) { // one may be waiting for its place in the window
 			if u.room == t.room && u.retraceAt == 0 {
 				u.pursue(w.World.Now())
