@@ -56,8 +56,8 @@ loses power near the end. So the passes of R9 at dee0636 and d8448d7 say nothing
 for `retention`, and not for `grace`. Mended in 693e180.
 
 **A flooding firm starves itself.** In `flood` the servers share one core, and two firms have 6,000 and 2,000 callers that wait 2 s. In three runs the first got
-1,701, 9,781 and 3,549 answers in 10 s, against 21,126 to 26,636, and most of its excess ended in doubt. No refusal said `overloaded`. The client sheds
-calls only after a server has said `Busy`, and otherwise sends the oldest first, which by then have no time left. **It is not mended** at e243734.
+1,701, 9,781 and 3,549 answers in 10 s, against 21,126 to 26,636, and most of its excess ended in doubt. No refusal said `overloaded`. The client shed
+calls only after a server had said `Busy`, and otherwise sent the oldest first, which by then had no time left. Mended from 40e25ea to 05a8a6c ([overload.md](overload.md)).
 
 **Slow recovery without spare processors.** At cbaf430 and 4,000 calls a second the two-core machines were about 80% busy, and 14 of 18 acts
 ended before the union had recovered. The audit fell further behind with each. At 1,000 a second they were half busy, and the first nine
@@ -86,6 +86,9 @@ The stricter checker, on one machine with six cores for it:
 | e8a0f41, before those changes | All at once, two of the cores shared | 4 of 318 failed: calls timed out, and keys went unread |
 | 2335ad8, with some of them | All at once | 19 of 602 failed, likewise. No answer was wrong |
 | e243734 | In three parts | 2 of 769 failed, both in `flood` |
+| a280ab8 | In three parts | None of 786 failed |
+| 98aa1e0 | The timetable on loopback, 600 calls a second | 2 of 64 failed, by the checker's own mistakes (below) |
+| 53801f1 | The same | **1 of 64 failed**: 22 s after a power cut in a refill two replicas were still recovering, with processors to spare and an audit lag of 20 s. Not traced |
 
 ## Where it could pass too easily
 
