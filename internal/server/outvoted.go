@@ -33,7 +33,13 @@ func (s *shard) compareWithFellows(now time.Duration) {
 		if f.peer.shunned() {
 			continue
 		}
-		if theirs[i] = s.n.witness.Audited(f.stream(s, s.replica.Current(f.seat))); theirs[i] == nil || !f.peer.trusted() {
+		// A follower that starts again is not hailed by the other, and knows it only by its pings.
+		// Those will do where it takes both to outvote it.
+		incarnation := f.peer.incarnation
+		if s.third(f).peer.shunned() {
+			incarnation = s.replica.Current(f.seat)
+		}
+		if theirs[i] = s.n.witness.Audited(f.stream(s, incarnation)); theirs[i] == nil || !f.peer.trusted() {
 			return
 		}
 		switch agrees, known := s.replica.Agrees(theirs[i]); {
