@@ -52,6 +52,9 @@ var honesty = rogue.Behaviour{Name: rogue.Honest, Ends: rogue.Harmless}
 
 func (m *member) command(b rogue.Behaviour) {
 	m.w.logf("%s is ordered: %s", m, b.Name)
+	if m.process != nil && m.core.Struck() && !m.acting { // its batch is not yet sealed, but will leave
+		m.struck = append(m.struck, m.order)
+	}
 	m.order, m.acting = b, false
 	if m.process != nil {
 		if err := m.core.Order(b.Name); err != nil {
