@@ -269,15 +269,23 @@ write cannot explain a stale read. 2335ad8 and 390193b narrowed all four, and no
 
 No run has used the first two since, so nothing shows that they are wide enough.
 
-Seeds drifted as the audit changed, and three then failed. None was given an excuse.
+Seeds drifted as the audit changed, and six then failed. None was given an excuse.
 
 | Seed | What happened | Now |
 |---|---|---|
 | 1,001,893 at 5b5c0da | One witness was evicted and the other a silent rogue. No seat could move, so nobody compared the receipts. | An outside witness stands in (53801f1). It costs that one a replay of the retained log, so it waits for twice `patience` of silence. |
 | 1,004,274 at 53801f1 | A server came back to a seat with no records, and the third was exposed. It could not found the leader, whose handover it had once audited and since released. | It takes that on trust, as any other successor would (8548666) |
-| 1,001,140 at 2e1e2c0 | Conflicting rosters: see below | **Not mended** |
+| 1,001,391 at d89a1f5 | A follower went back to a history that a waiver had given up, and was never rebuilt. The other follower had no cause to hail it, so it compared itself with nobody. | It goes by the incarnation that pings (2e0d31a). Only this seed has shown that. |
+| 1,001,123 at d89a1f5 | A liar was rightly left under a standing challenge, but the simulator had not noted its strike, whose batch was sealed after its next order | The books are mended (7c673d2) |
+| 1,001,140 at 8548666 | Conflicting rosters | **Not mended** |
+| 1,000,015 at 06c9e73 | A forked message was not proven | **Not mended** |
 
-In the last a leader certified a move, and lost its disk 0.4 ms later, before any frame had told of it. The other stayer was then exposed, which waived its
-voucher. So the committed move was lost, as the threat model allows, and the shard went on to make another. No two members ever held different rosters: the
-observer compares the second with one that it read from the dead process's memory. We think that the check is wrong, and should take note of a move only
-once its batch is on disk. It is unchanged until someone else has judged that.
+We think that the check is wrong in the last two, and have left it as it is until someone else has judged that. Both seeds have since drifted and pass, which mends nothing.
+
+- In the first a leader certified a move, and lost its disk 0.4 ms later, before any frame had told of it. The other stayer was then exposed, which waived its
+  voucher. So the committed move was lost, as the threat model allows, and the shard went on to make another. No two members ever held different rosters: the
+  observer compared the second with one that it had read from the dead process's memory. It should take note of a move only once that batch is on disk.
+- In the second the message reached a server 20 ms after it had started on an empty disk. That did not yet know of its seat, and dropped it. The oracle counts
+  whatever is delivered as accepted, while the threat model promises a proof for what a member has acted on.
+
+At 7c673d2, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 600 and 1,500 from 1,001,000 broke no promise. The slowest recovery took 32 s.
