@@ -17,7 +17,7 @@ import (
 const (
 	// maxLearning bounds the first snapshots that are being fetched from one firm, so
 	// that a firm which never finishes any holds up no other's.
-	maxLearning = 2
+	maxLearning = 4
 	// studiedIn is how quickly an audit must reach the log's end to count as level with it.
 	studiedIn = 3 * time.Second
 )

@@ -80,6 +80,9 @@ func TestSuccessorGoesByTheStampsOfTwoFirms(t *testing.T) {
 	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
 	u.put(theKey, truth)
 	spare := u.charter.Outside(0)[0]
+	u.closeSegments(2)
+	u.losePower(0, 2) // its ancestors are retraced too
+	u.expectHealth()
 	open := u.closeSegments(5)
 	shown := u.watchSegments(u.seats[0], spare)
 	delete(u.nodes, u.seats[2])

@@ -108,7 +108,7 @@ func (t *track) doubtAt(position uint64) (*track, *chain.Authenticator) {
 		if parent == nil {
 			return u, handover // the server is exposed, or out of room
 		}
-		parent.seenAt = t.w.World.Now()
+		parent.seenAt, parent.studied = t.w.World.Now(), parent.studied || u.studied
 		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(handover, u.predates) {
 			return parent, handover
 		}

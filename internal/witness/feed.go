@@ -140,6 +140,7 @@ type fed struct {
 	at       time.Duration
 	form     byte
 	weight   int           // in memory
+	batched  bool          // see checkTogether
 	admitted bool          // the gate is known to admit it
 	input    replica.Input // as far as the feed spells it out
 	writes   []writePointer

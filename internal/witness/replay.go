@@ -64,6 +64,9 @@ func (t *track) advance(budget int) (spent int) {
 		if t.replica == nil || item.position != t.head.Position+1 || t.rootless() || len(t.pieces)-t.settled > maxUnconfirmed {
 			break
 		}
+		if item.sender != nil && !item.batched && len(t.feed)-used >= minTogether {
+			t.checkTogether(t.feed[used:])
+		}
 		if spent++; !t.resolve(item) {
 			break
 		}

@@ -16,6 +16,8 @@ const (
 	// While an acknowledgement is held the shard may be waiting too, so the witness asks soon and often.
 	spellAfter = 20 * time.Millisecond
 	spellEvery = 100 * time.Millisecond
+	// Signatures are checked together if so many inputs wait, up to so many at once.
+	minTogether, maxTogether = 16, 128
 )
 
 // spelling is a track's attempt to do without the full form.
@@ -58,7 +60,30 @@ func (t *track) beyondSpelling(now time.Duration) bool {
 	case t.farBehind():
 		return t.gap() || now-t.claims[0].at > stuckFor/2
 	}
-	return t.spellThrough > t.confirmed.position && now-t.spellSince > stuckFor
+	// A busy server is slow to feed again, and would be slower with a full form to make as well.
+	// But it may have lost a stream that has ended, and the shard may be waiting for this witness.
+	wait, third := max(stuckFor, t.w.Docket.patience/2), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
+	if t.w.Own(t.stream.Shard).Current(t.seat) != t.stream.Incarnation || len(t.held) > 0 && !t.w.Reachable(third) {
+		wait = stuckFor
+	}
+	return t.spellThrough > t.confirmed.position && now-t.spellSince > wait
+}
+
+// checkTogether has the signatures of many spelt-out inputs remembered, at half the price
+// of checking each as it is replayed. It decides nothing.
+func (t *track) checkTogether(items []fed) {
+	batch, gate := t.w.Checker.NewBatch(), t.replica.Gate()
+	gate.Checker = batch.Checker()
+	for i := 0; i < len(items) && batch.Len() < maxTogether; i++ {
+		item := &items[i]
+		if item.batched = true; item.sender != nil {
+			_, _ = gate.Sender(&item.input, item.sender.Path, item.sender.Signature)
+		}
+		if item.sender != nil || item.form == formRequests && len(item.writes)+len(item.reads) == 0 {
+			_ = gate.Input(&item.input)
+		}
+	}
+	batch.Verify()
 }
 
 func (t *track) farBehind() bool {
