@@ -131,6 +131,7 @@ func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Ou
 			}
 		}
 	}
+	p.dossier.answeredAt = d.World.Now()
 	for _, q := range p.dossier.open {
 		q.stirredAt = cmp.Or(q.stirredAt, d.World.Now())
 	}

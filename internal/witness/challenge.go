@@ -154,7 +154,7 @@ func (d *Docket) deliver(p *pending) {
 // to replay. A server that answers nothing is shown up as well by a send challenge, whose
 // answer is one signature. Once it answers anything, it has a moment to answer p too.
 func (d *Docket) toSpread(p *pending) *pending {
-	switch send := p.dossier.sendChallenge(); {
+	switch send := d.sendChallenge(p.dossier); {
 	case p.challenge.Send != nil:
 	case p.stirredAt == 0 && send != nil:
 		return send
@@ -164,12 +164,19 @@ func (d *Docket) toSpread(p *pending) *pending {
 	return p
 }
 
-// sendChallenge returns one that the server has yet to answer, or nil.
-func (s *dossier) sendChallenge() *pending {
-	if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.challenge.Send != nil }); i >= 0 {
-		return s.open[i]
+// sendChallenge returns one that the server has yet to answer, or nil. Its own firm's do
+// not count, since it can keep others from taking those up.
+func (d *Docket) sendChallenge(s *dossier) *pending {
+	for _, p := range s.open {
+		if p.challenge.Send != nil && !d.sameFirm(p.challenge.Origin, s.server) {
+			return p
+		}
 	}
 	return nil
+}
+
+func (d *Docket) sameFirm(a, b charter.ID) bool {
+	return d.Checker.Charter().Member(a).Firm == d.Checker.Charter().Member(b).Firm
 }
 
 // relays returns the witnesses that are asked to try a challenge too.
@@ -183,7 +190,9 @@ func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
 // relay takes up another member's valid challenge.
 func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 	s, id := d.dossier(ch.Accused), ch.ID()
-	if d.Ended(s.server) {
+	// By handing on another firm's challenges, the accused could fill that firm's one place here,
+	// or the list of those who are to have the answer.
+	if d.Ended(s.server) || from != (transport.Peer{}) && d.sameFirm(from.Member, s.server) && !d.sameFirm(ch.Origin, s.server) {
 		return
 	}
 	p := d.cases[id]

@@ -43,6 +43,11 @@ func (t *track) expect(c claim) bool {
 func (t *track) file(list *[]claim, c claim) {
 	i := findClaim(*list, c.position)
 	if i == len(*list) || (*list)[i].position != c.position {
+		if list == &t.claims && i < len(*list) {
+			// The audit has been waiting for its position as long. Were it to count as new, a
+			// server could put off every challenge by signing ever lower ones.
+			c.at = min(c.at, (*list)[i].at+1)
+		}
 		if *list = slices.Insert(*list, i, c); list == &t.old {
 			t.occupy(backlog{behind: c.weight()})
 		} else {

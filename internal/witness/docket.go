@@ -77,6 +77,7 @@ type dossier struct {
 	overdue      int
 	detained     int                            // streams whose audit it is dragging out: see deadline.go
 	relayAt      map[charter.Firm]time.Duration // when the next of a firm's challenges is taken up
+	answeredAt   time.Duration                  // when it last met any challenge
 	wantAt       time.Duration
 	near         bool   // what concerns found
 	nearUnder    uint64 // and under which charter

@@ -59,9 +59,14 @@ func (t *track) pursue(now time.Duration) {
 // awaitsReturn reports whether to leave a silent server be. A send challenge, which is soon
 // made if its shards are busy, has it suspected just as well. Audit challenges would each
 // cost a segment on its return, for all who had taken them up, though its feed may do by then.
+// One that has answered anything meanwhile is not silent, whatever its pings say.
 func (t *track) awaitsReturn(now time.Duration) bool {
-	d := t.w.Docket
-	return t.shard != nil && !t.w.Reachable(t.stream.Server) && (now-t.claims[0].at < d.patience || d.dossier(t.stream.Server).sendChallenge() != nil)
+	if t.shard == nil || t.w.Reachable(t.stream.Server) {
+		return false
+	}
+	d, since := t.w.Docket, t.claims[0].at
+	s := d.dossier(t.stream.Server)
+	return now-since < d.patience || s.answeredAt < since && d.sendChallenge(s) != nil
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring
@@ -189,9 +194,10 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens, firstH
 	w, s := t.w, replay.Segment
 	// What was audited before names no sender that was not compared then. Comparing
 	// those again would fetch the senders' old segments, and theirs these, without end.
-	// What comes before an opening is compared as part of the stream that it continues.
 	senders := replay.Senders
-	audited = max(audited, replay.Opened)
+	if opens { // what comes before is compared as part of the stream that this continues
+		audited = replay.Opened
+	}
 	for i, entry := range s.Entries {
 		if replica.KindOf(entry) == replica.KindReceive && len(senders) > 0 { // whoever stamped a segment compared its senders
 			if s.First()+uint64(i) > audited {
@@ -218,7 +224,7 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens, firstH
 // restart of both sides that saves fetching and replaying the same entries again.
 func (t *track) endsIn(child *evidence.Replay, firstHand bool) {
 	s, n := child.Segment, child.Opened-child.Segment.First()
-	if t.replica != nil || len(t.feed) > 0 || t.confirmed.position < s.First() || t.confirmed.position >= child.Handover.Position {
+	if t.replica != nil || len(t.feed) > 0 || t.refused != 0 || t.confirmed.position < s.First() || t.confirmed.position >= child.Handover.Position {
 		return
 	}
 	end := &evidence.Segment{Prev: s.Prev, Entries: s.Entries[:n], End: *child.Handover}

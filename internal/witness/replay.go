@@ -27,12 +27,28 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 		}
 	}
 	if had > 0 && had < len(t.feed) && t.feed[had].position <= t.feed[had-1].position {
-		t.feed = overlay(t.feed[:had], t.feed[had:])
+		if t.room.paysForOverlay(len(t.feed), now) {
+			t.feed = overlay(t.feed[:had], t.feed[had:])
+		} else {
+			t.feed = slices.Delete(t.feed, had, len(t.feed))
+		}
 	}
 	if extra := len(t.feed) - maxFed; extra > 0 {
 		t.feed = dropFirst(t.feed, extra)
 	}
 	t.w.wake(t)
+}
+
+// An overlay copies the whole queue, however short the run. So each item that it moves is
+// charged at many times its cost, and a server may be a second in debt.
+const overlayPrice = 4 * time.Microsecond
+
+func (r *room) paysForOverlay(items int, now time.Duration) bool {
+	if r.overlaysPaidAt > now+time.Second {
+		return false
+	}
+	r.overlaysPaidAt = max(r.overlaysPaidAt, now) + time.Duration(items)*overlayPrice
+	return true
 }
 
 // overlay puts a run that is repeated or out of order in its place, instead of what was there.

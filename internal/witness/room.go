@@ -34,6 +34,8 @@ type room struct {
 
 	retracing     int // requests for stamped segments that are out
 	unheededUntil time.Duration
+
+	overlaysPaidAt time.Duration // see paysForOverlay
 }
 
 // A backlog is in bytes, roughly. Anyone can bring old authenticators, so those are

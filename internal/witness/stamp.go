@@ -42,7 +42,8 @@ func Stamped(c *charter.Charter, stream chain.Stream, witness charter.ID, stamps
 
 // stamp signs the segment from the start of a piece up to a position that the server has signed.
 func (t *track) stamp(p *piece, end uint64) {
-	if t.shard == nil || t.refused != 0 || p.unstampable {
+	// What ends before the opening is clean only as part of another stream.
+	if t.shard == nil || t.refused != 0 || p.unstampable || end < t.opened {
 		return
 	}
 	hash, _ := t.hashAt(end)
@@ -110,12 +111,13 @@ func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 	t.checking = true
 	finish := func(replay *evidence.Replay) {
 		before := t.progress()
-		// As in an answer to a challenge, a later opening would be a way round what it has signed.
-		if replay != nil && replay.Opened <= t.retraceTo && len(t.disputed) == 0 && t.refused == 0 {
+		if replay != nil && t.askedFor(replay) && len(t.disputed) == 0 && t.refused == 0 {
 			t.examine(replay, false)
 		}
 		t.endRetrace(t.progress() != before)
-		for _, u := range slices.Clone(w.tracks) { // one may be waiting for its place in the window
+		// Those that wait for a place in the window get it in turn.
+		next := slices.Index(w.tracks, t) + 1
+		for _, u := range slices.Concat(w.tracks[next:], w.tracks[:next]) {
 			if u.room == t.room && u.retraceAt == 0 {
 				u.pursue(w.World.Now())
 			}
@@ -129,6 +131,13 @@ func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 		replay, _ := w.trace(f) // the full form will show what is wrong, if anything is
 		return func() { finish(replay) }
 	})
+}
+
+// askedFor reports whether a segment would do in an answer to a challenge. Others could pass for
+// progress for ever, and a later opening would be a way round what the server has signed.
+func (t *track) askedFor(replay *evidence.Replay) bool {
+	s := replay.Segment
+	return s.End.Position > t.retraceFrom && (s.First() <= t.retraceFrom || replay.Opened != 0) && replay.Opened <= t.retraceTo
 }
 
 // trace checks a stamped segment. It touches nothing that changes.
