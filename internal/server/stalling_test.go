@@ -336,3 +336,50 @@ func TestRepeatedFeedsCostTheirWitnessLittle(t *testing.T) {
 		t.Errorf("a few kilobytes of feed had the witness copy %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
+
+// Here the witness has only the stamped segment to prove it with.
+func TestForkOfForgottenHistoryIsProvenByItsStampedSegment(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	past := u.receipt().Authenticator.Position
+	u.closeSegments(3)
+	u.run(forgotten)
+	shown := u.watchSegments(u.seats[0], u.seats[1])
+	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, past, wire.Hash{}, wire.Hash{})))
+	if u.expectProof(); len(shown.stamped) == 0 || len(shown.full) > 0 {
+		t.Errorf("it was shown %v stamped and %v in full", shown.stamped, shown.full)
+	}
+}
+
+// A claim ahead of the audit waits for the server's return. An old one is pursued at once,
+// but it is the send challenge that others are asked to try.
+func TestSilentServerIsLeftToItsSendChallenge(t *testing.T) {
+	for name, old := range map[string]bool{"a claim ahead": false, "an old claim": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			position, audits := u.receipt().Authenticator.Position, map[charter.ID]int{}
+			u.closeSegments(1)
+			if u.run(forgotten); !old {
+				position = u.head(0).Position + 9
+			}
+			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+				if ask, ok := f.(*frame.RetraceAsk); ok {
+					u.deliver(to, from, &frame.Retrace{RetraceAsk: *ask})
+				} else if e, ok := f.(*frame.Evidence); ok && to == u.seats[0] {
+					if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil {
+						audits[from]++
+					}
+				}
+				return from == u.seats[0] || to == u.seats[0]
+			}
+			u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, position, wire.Hash{}, wire.Hash{})))
+			u.run(time.Second)
+			u.deliver(u.seats[2], u.seats[1], &frame.Evidence{Item: u.sendChallengeBy(2, 1)})
+			u.run(3 * patience)
+			if u.nodes[u.outside()].docket.State(u.seats[0]) != witness.Suspected || audits[u.outside()] > 0 || audits[u.seats[1]] > 0 != old {
+				t.Errorf("the outside witness does not suspect it, or these members sent audit challenges: %v", audits)
+			}
+		})
+	}
+}

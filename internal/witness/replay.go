@@ -41,7 +41,7 @@ func (t *track) hearFeed(run []byte, now time.Duration) {
 
 // An overlay copies the whole queue, however short the run. So each item that it moves is
 // charged at many times its cost, and a server may be a second in debt.
-const overlayPrice = 4 * time.Microsecond
+const overlayPrice = 2 * time.Microsecond
 
 func (r *room) paysForOverlay(items int, now time.Duration) bool {
 	if r.overlaysPaidAt > now+time.Second {
