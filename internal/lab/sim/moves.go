@@ -20,7 +20,13 @@ const (
 type sighting struct {
 	next charter.Roster
 	by   *member
+	// only is the process in whose memory it is, until it is on a disk or another knows it.
+	only *process
 }
+
+// vanished reports whether a move ended with the one process that knew it. No frame can
+// have told of it, since those leave only once their batch is on disk.
+func (s sighting) vanished() bool { return s.only != nil && s.by.process != s.only }
 
 // learn takes note of the moves that a server knows. One counts as made when a second
 // server knows it, since the first may yet lose it with its disk.
@@ -29,20 +35,26 @@ func (w *world) learn(p *process) {
 	if c == p.noted {
 		return
 	}
-	p.noted = c
+	if p.noted = c; p.rogue {
+		w.teachChecker(c)
+		return
+	}
 	for _, shard := range c.MovedShards() {
-		all, _ := w.checker.Charter().Moved(c.Moves(shard)...) // it has every amendment
-		if w.checker.Learn(all); p.rogue {
-			continue
-		}
 		for _, move := range c.Moves(shard) {
 			from, stayers := shardIndex{shard, move.From.Number}, move.Stayers()
 			first, seen := w.seen.certified[from]
-			if !seen {
-				first = sighting{move.Next(), p.member}
-				w.seen.certified[from] = first
-				w.moved(move)
+			if first.vanished() && first.next != move.Next() {
+				w.logf("the move of shard %d to %v never left the memory of %s", shard, first.next.Seats, first.by)
+				w.count("moves: replaced, after one was lost before it was synced or sent")
+				seen = false
 			}
+			if !seen {
+				first = sighting{move.Next(), p.member, p}
+				w.moved(move)
+			} else if first.only != p {
+				first.only = nil
+			}
+			w.seen.certified[from] = first
 			if first.next != move.Next() {
 				w.breach(oneRoster, "%s has shard %d on %v, and %s had it on %v", p.member, shard, move.Next(), first.by, first.next)
 			} else if first.by != p.member || !slices.Contains(stayers[:], p.ID) {
@@ -50,6 +62,32 @@ func (w *world) learn(p *process) {
 				w.adopt(next)
 			}
 		}
+	}
+}
+
+// synced takes note that a server's charter is on its disk, and that frames may tell of it.
+func (w *world) synced(p *process, c *charter.Charter) {
+	if c == p.saved {
+		return
+	}
+	p.saved = c
+	w.teachChecker(c)
+	for _, shard := range c.MovedShards() {
+		for _, move := range c.Moves(shard) {
+			from := shardIndex{shard, move.From.Number}
+			if first := w.seen.certified[from]; first.next == move.Next() {
+				first.only = nil
+				w.seen.certified[from] = first
+			}
+		}
+	}
+}
+
+// teachChecker gives the simulator's own checker a charter's moves, which it cannot unlearn.
+func (w *world) teachChecker(c *charter.Charter) {
+	for _, shard := range c.MovedShards() {
+		all, _ := w.checker.Charter().Moved(c.Moves(shard)...) // it has every amendment
+		w.checker.Learn(all)
 	}
 }
 

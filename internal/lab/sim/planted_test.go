@@ -55,6 +55,7 @@ var changingPlants = []plant{
 	{"rules-are-not-applied", lawful, "replica/serve.go", "case !r.gate.terms.May(", "case false && !r.gate.terms.May("},
 	{"rules-are-never-enacted", sameCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
 	{"draining-keeps-its-seats", refilled, "internal/server/moving.go", "\t\treturn draining\n", "return settled\n"},
+	{"moves-learnt-together-go-astray", oneRoster, "charter/move.go", "next.record(m.Shard, m.Next(), &m)", "if spare := next.Outside(m.Shard); len(moves) > 1 && len(spare) > 0 {\nm.To = spare[0]\n}\nnext.record(m.Shard, m.Next(), &m)"},
 
 	// These were real.
 	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "; !held ||", "; !held || w.shards[a.Stream.Shard] == nil ||"},

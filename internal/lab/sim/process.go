@@ -65,6 +65,7 @@ type process struct {
 	leave   func() (left bool) // nil in a client
 	checker *chain.Checker
 	noted   *charter.Charter // the last of its charters that the observer has read
+	saved   *charter.Charter // and the last that it has synced
 }
 
 func (m *member) start() {

@@ -180,7 +180,7 @@ func (d *driver) seal() {
 	}
 	caughtUp, knew := d.behind && !d.rogue && d.caughtUp(), w.charter
 	regained := d.stillRegaining() && !d.rogue && d.checker.Charter().Digest() == w.charter.Digest() && d.node.Status(0).Recovering == 0
-	delay := w.between(0, w.sync)
+	sealed, delay := d.checker.Charter(), w.between(0, w.sync)
 	if w.now < d.slowUntil {
 		delay = w.between(0, 1500*ms)
 	}
@@ -189,6 +189,7 @@ func (d *driver) seal() {
 			d.failed(err)
 			return
 		}
+		w.synced(d.process, sealed)
 		d.sealing, d.behind = false, d.behind && (!caughtUp || w.charter.Version() != knew.Version())
 		if regained {
 			d.regaining[len(d.regaining)-1].to = w.now
