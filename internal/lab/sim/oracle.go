@@ -28,11 +28,21 @@ type oracle struct {
 	// outputs holds the digests of the messages and replies that the reference gives.
 	outputs  map[wire.Hash]bool
 	accepted []*acceptance
+	// unread holds the messages that came to a server before it knew of any seat in their shard.
+	unread map[arrival][]*acceptance
+}
+
+type arrival struct {
+	place
+	at *process
 }
 
 func newOracle() oracle {
 	state, _ := trie.Open(nil) // there are no exhibits to be malformed
-	return oracle{state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}, latest: map[seat]*replica.Replica{}}
+	return oracle{
+		state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}, latest: map[seat]*replica.Replica{},
+		unread: map[arrival][]*acceptance{},
+	}
 }
 
 type link struct {
@@ -55,11 +65,33 @@ func (a *acceptance) link() link { return link{seat{a.stream.Server, a.stream.Sh
 func (w *world) accept(by *member, p *frame.Parcel, sentAt time.Duration) {
 	for i, item := range p.Items {
 		if point := &p.Seal.Points[i]; item.Entry != nil {
-			w.oracle.accepted = append(w.oracle.accepted, &acceptance{
+			a := &acceptance{
 				place: place{p.Seal.Stream(i), point.Position}, hash: point.Hash(), entry: item.Entry,
 				succeeded: item.Reply != nil && item.Reply.Status.Succeeded(), by: by.process, at: sentAt,
-			})
+			}
+			if at := (arrival{a.place, a.by}); by.strangerTo(point.Shard) {
+				w.count("rogues' messages to a server that knew of no seat in their shard")
+				w.oracle.unread[at] = append(w.oracle.unread[at], a)
+			} else {
+				w.oracle.accepted = append(w.oracle.accepted, a)
+			}
 		}
+	}
+}
+
+// strangerTo reports whether a server has nothing with which to act on a shard's messages:
+// it runs no replica of it, and by its own charter has never held a seat there.
+func (m *member) strangerTo(shard charter.Shard) bool {
+	_, held := m.process.checker.Charter().Held(shard, m.ID)
+	return m.Server && !held && m.replicas[shard] == nil
+}
+
+// actingOn counts an unread message as accepted after all, if a replica is ever given it.
+func (o *oracle) actingOn(p *process, shard charter.Shard, in *replica.Input) {
+	if in.Message != nil {
+		at := arrival{place{chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: shard}, in.Position}, p}
+		o.accepted = append(o.accepted, o.unread[at]...)
+		delete(o.unread, at)
 	}
 }
 

@@ -94,6 +94,7 @@ func startServer(p *process) {
 // step runs the reference unchanged, and lets the observer look.
 func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	d.replicas[shard] = r
+	d.w.oracle.actingOn(d.process, shard, in)
 	foreseen := d.w.foresee(r, state, in)
 	lacked := d.behind && in.Message != nil && in.Message.Type == replica.Voucher && !r.View().Peers[third(in)].Vouched
 	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
