@@ -37,11 +37,36 @@ func TestSeenToFailWithoutQuorumRound(t *testing.T) {
 	cfg := small
 	cfg.Rogues = []string{"s1", "s2", "s3", "s4"}
 	tr := newTrial(t, cfg, 5*time.Millisecond)
-	// Not sooner, or its witnesses would expose it before it had anything stale to give.
-	tr.onceIsolated = func(leader string) error { return tr.union.Rogue(leader, "no-quorum-round") }
+	tr.onceIsolated = func(leader string) error {
+		isolated := len(tr.load.History().Operations)
+		// Not sooner, or its witnesses would expose it before it had anything stale to give.
+		if err := tr.union.Rogue(leader, "no-quorum-round"); err != nil {
+			return err
+		}
+		// Healing exposes it too, so that waits until there is something for the check to find.
+		return tr.union.Await(labtest.Context(tr), func() error { return readAfterUnseenPut(tr.load.History().Operations[isolated:]) })
+	}
 	if err := tr.run(1); !errors.Is(err, history.ErrNotLinearizable) {
 		t.Fatalf("reads skipped the quorum round, yet the check said: %v", err)
 	}
+}
+
+// readAfterUnseenPut is given the operations that were called while c1 was cut off. It
+// returns nil if c1 had an answer to a read which began after another client's put to that
+// key was acknowledged. What the answer said is left to the check.
+func readAfterUnseenPut(operations []history.Operation) error {
+	const c1 = 0
+	putAt := map[string]time.Duration{}
+	for _, o := range operations {
+		switch at, put := putAt[o.Key]; {
+		case o.Outcome != history.Answered || o.Conflict:
+		case o.Client != c1 && o.Kind == client.Put && !put:
+			putAt[o.Key] = o.Return
+		case o.Client == c1 && o.Kind == client.Get && put && o.Call > at:
+			return nil
+		}
+	}
+	return fmt.Errorf("c1 has not read any of the %d keys that were put since it was cut off", len(putAt))
 }
 
 func TestLongLinearizableUnderFaults(t *testing.T) {
