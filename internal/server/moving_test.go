@@ -250,6 +250,29 @@ func TestReplicaThatDiffersIsRebuilt(t *testing.T) {
 	u.expectHealth()
 }
 
+// A follower comes back on a disk from another history. The leader has cause to hail it, but
+// the other follower has none.
+func TestReplicaThatDiffersIsRebuiltThoughTheOtherFollowerNeverHailsIt(t *testing.T) {
+	u, other := newUnion(t, longRetention), bootUnion(t, longRetention, [...]uint64{2, 2, 2})
+	other.put(theKey, falsehood)
+	other.run(time.Second)
+	u.start(u.seats[2], other.backup(2), 7)
+	agrees := func() (agrees, known bool) { return u.shard(2).replica.Agrees(u.shard(0).replica) }
+	u.await(promised, "it has committed another write than the leader", func() bool {
+		same, known := agrees()
+		return known && !same
+	})
+	u.await(promised, "it finds itself outvoted", func() bool { return u.shard(2).outvoted != 0 })
+	if u.shard(2).replica.Current(1) == u.node(1).incarnation {
+		t.Fatal("the other follower has hailed it")
+	}
+	u.await(promised, "it is rebuilt", func() bool {
+		same, known := agrees()
+		return same && known && u.view(2).Commit == u.view(0).Commit
+	})
+	u.expectTruth()
+}
+
 func TestLeavingServerHandsOver(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
