@@ -26,6 +26,9 @@ type Status struct {
 	// AuditLag is the worst of the servers', and of this client's own receipts.
 	AuditLag time.Duration
 	Receipts int // that wait for a witness
+	// GivenUp counts this run's receipts that will never be confirmed, and GivenUpEarlier
+	// those that it found in its directory, which an earlier run may have had confirmed.
+	GivenUp, GivenUpEarlier int
 }
 
 // ServerStatus describes one server. Its State is this client's own finding; the
@@ -98,6 +101,7 @@ func (c *Client) Poll(ctx context.Context) (status Status) {
 
 func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
+	status.GivenUp, status.GivenUpEarlier = c.session.Missed(), c.session.MissedEarlier()
 	for _, id := range c.Charter().Servers() {
 		m, state := c.Charter().Member(id), c.session.Docket().State(id)
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}

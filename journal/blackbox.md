@@ -96,7 +96,8 @@ A second reader, who wrote neither the store nor the checker, listed its lenienc
 
 - **An answer by etcd's API has no receipt**, so its server is unknown. While a leader skips its round, any stale read by that API on a
   shard that it has answered for is put down to it.
-- **Receipts can still vanish unseen.** A gateway neither logs nor counts those that it gives up from an earlier run, or of a server that has ended.
+- **Not every receipt that is given up fails a run.** A gateway now logs and counts those of a server that has ended, and those of an earlier run, but the
+  check reads only warnings that name a witness. Nor can a gateway tell whether an earlier run had its receipts confirmed, since the directory keeps no verdicts.
   `keeping` counts them through one crash. Unions whose outages outlast `retention` or `grace` are not asked whether any were given up, and a liar
   that wiped its log leaves one that nobody can confirm.
 - **Suspicion by fellows alone counts only at the end of a run**, and not for an act's recovery.

@@ -85,6 +85,8 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("audit_lag_seconds", "The worst audit lag of any server, or of this gateway's receipts.", status.AuditLag)
 	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))
+	counter("receipts_given_up_total", "Receipts of this run that were given up unconfirmed.", float64(status.GivenUp))
+	counter("earlier_receipts_given_up_total", "Receipts of earlier runs that this one gave up. They may have been confirmed then.", float64(status.GivenUpEarlier))
 	for class, n := range status.Sent.byClass() {
 		counter("sent_bytes_total", "Bytes that this gateway sent to servers.", float64(n), "class", class)
 	}

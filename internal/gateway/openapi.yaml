@@ -281,7 +281,7 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, servers, audit_lag_s, unconfirmed_receipts, sent_bytes]
+      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
@@ -306,6 +306,8 @@ components:
           items: {$ref: "#/components/schemas/Server"}
         audit_lag_s: {type: number, description: "The worst of any server, or of this gateway's receipts."}
         unconfirmed_receipts: {type: integer, description: This gateway's receipts that still await a witness.}
+        receipts_given_up: {type: integer, description: Receipts of this run that were given up unconfirmed.}
+        earlier_receipts_given_up: {type: integer, description: Receipts of earlier runs that this one gave up. They may have been confirmed then.}
         sent_bytes: {$ref: "#/components/schemas/Traffic"}
     Trouble:
       type: object

@@ -25,8 +25,11 @@ type Status struct {
 	Servers  []ServerStatus    `json:"servers"`
 	AuditLag float64           `json:"audit_lag_s"` // the worst
 	// Receipts is how many of the gateway's receipts still await a witness.
-	Receipts int     `json:"unconfirmed_receipts"`
-	Sent     Traffic `json:"sent_bytes"` // by the gateway
+	Receipts int `json:"unconfirmed_receipts"`
+	// These are as in [client.Status].
+	GivenUp        int     `json:"receipts_given_up"`
+	GivenUpEarlier int     `json:"earlier_receipts_given_up"`
+	Sent           Traffic `json:"sent_bytes"` // by the gateway
 }
 
 // ServerStatus is one server in a [Status].
@@ -66,6 +69,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		Name: c.Name(), Union: c.Union().String(), Version: c.Version(),
 		Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
+		GivenUp: polled.GivenUp, GivenUpEarlier: polled.GivenUpEarlier,
 	}
 	for _, s := range polled.Servers {
 		if c.Retired(s.ID) && s.State != "exposed" {

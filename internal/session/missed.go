@@ -18,32 +18,67 @@ const (
 	maxPatient = maxHeld / 8
 )
 
+// A toll counts receipts that were given up without both witnesses' word. Those of an earlier
+// run are apart: the spool keeps whole files and no verdicts, so that run may have had them confirmed.
+type toll struct{ fresh, earlier int }
+
+// add counts a receipt once, however many witnesses fail it.
+func (t *toll) add(h *held) {
+	switch {
+	case h.missed:
+	case h.parcel.earlier:
+		t.earlier++
+	default:
+		t.fresh++
+	}
+	h.missed = true
+}
+
+func (t toll) plus(u toll) toll { return toll{t.fresh + u.fresh, t.earlier + u.earlier} }
+
 // miss is strike for receipts that will never be compared.
-func (s *Session) miss(q *queue, gone func(*held) bool) {
+func (s *Session) miss(q *queue, gone func(*held) bool) (missed toll) {
 	s.strike(q, func(h *held) bool {
-		missed := gone(h)
-		if missed && !h.parcel.earlier {
-			s.ledger.missed++
+		if !gone(h) {
+			return false
 		}
-		return missed
+		missed.add(h)
+		return true
 	})
+	s.ledger.missed = s.ledger.missed.plus(missed)
+	return missed
+}
+
+// mourn logs why receipts of a stream were given up.
+func (s *Session) mourn(q *queue, missed toll, why string, attrs ...any) {
+	if missed == (toll{}) {
+		return
+	}
+	attrs = append(attrs, "stream", q.sighted.stream.Describe(s.charter()))
+	if missed.fresh > 0 {
+		s.Logger.Warn(why, append(attrs, "receipts", missed.fresh)...)
+	}
+	if missed.earlier > 0 {
+		s.Logger.Info("giving up receipts of an earlier run, which may have had them confirmed", append(attrs, "receipts", missed.earlier, "cause", why)...)
+	}
 }
 
 // strikeReleased gives up the receipts that a witness can no longer compare.
 func (s *Session) strikeReleased(v *server, age *frame.Age) {
 	t := s.ledger.streams[age.Stream]
 	for i := 0; t != nil && i < len(t.queues); i++ {
-		if q, before := &t.queues[i], s.ledger.missed; q.witness == v {
-			if s.miss(q, func(h *held) bool { return h.position <= age.Released }); s.ledger.missed > before {
-				s.Logger.Warn("a witness says that receipts are for history which it has released",
-					"witness", s.name(v), "stream", age.Stream.Describe(s.charter()), "receipts", s.ledger.missed-before)
-			}
+		if q := &t.queues[i]; q.witness == v {
+			missed := s.miss(q, func(h *held) bool { return h.position <= age.Released })
+			s.mourn(q, missed, "a witness says that receipts are for history which it has released", "witness", s.name(v))
 		}
 	}
 }
 
 // Missed counts the receipts of this run that were given up unconfirmed.
-func (s *Session) Missed() int { return s.ledger.missed }
+func (s *Session) Missed() int { return s.ledger.missed.fresh }
+
+// MissedEarlier counts those of earlier runs that this one gave up. They may have been confirmed then.
+func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 
 // forsake does without a shunned witness, but only for the receipts that the other has
 // confirmed and is not shunned itself. The rest wait for that, or for a successor.
@@ -75,7 +110,7 @@ func (s *Session) prune(v *server, now time.Duration) {
 		switch {
 		case len(q.held) == 0:
 		case s.docket.Ended(q.sighted.stream.Server):
-			s.miss(q, func(*held) bool { return true })
+			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a server that is exposed or evicted")
 		case now-q.oldest > wait:
 			if !q.expired {
 				q.expired = true

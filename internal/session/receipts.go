@@ -29,7 +29,7 @@ type Spool interface {
 type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
-	missed  int // receipts that were given up without both witnesses' word
+	missed  toll
 
 	reportTurn int // the server whose reports are looked at next
 
@@ -57,6 +57,7 @@ type held struct {
 	confirmedBy charter.ID // the first of them
 	accepted    bool       // the client acted on it
 	vouched     bool       // a witness that confirmed it knows where its records came from
+	missed      bool       // it has been counted as given up
 	unconfirmed [2]uint8   // verdicts, by witness
 }
 
@@ -175,14 +176,14 @@ func (q *queue) remove(gone func(*held) bool) {
 
 // strike removes from a queue the receipts that its witness need not compare.
 func (s *Session) strike(q *queue, gone func(*held) bool) {
-	unvouched := 0
+	var unvouched toll
 	q.remove(func(h *held) bool {
 		if !gone(h) {
 			return false
 		}
 		if h.left--; h.left == 0 {
-			if s.ledger.count--; h.accepted && h.confirmedBy != 0 && !h.vouched && !h.parcel.earlier {
-				unvouched++
+			if s.ledger.count--; h.accepted && h.confirmedBy != 0 && !h.vouched {
+				unvouched.add(h)
 			}
 			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
 				s.Spool.Done(h.parcel.ticket)
@@ -190,10 +191,8 @@ func (s *Session) strike(q *queue, gone func(*held) bool) {
 		}
 		return true
 	})
-	if s.ledger.missed += unvouched; unvouched > 0 {
-		s.Logger.Warn("giving up receipts whose records no witness can vouch for; read those keys again",
-			"stream", q.sighted.stream.Describe(s.charter()), "receipts", unvouched)
-	}
+	s.ledger.missed = s.ledger.missed.plus(unvouched)
+	s.mourn(q, unvouched, "giving up receipts whose records no witness can vouch for; read those keys again")
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of

@@ -1,7 +1,10 @@
 package session
 
 import (
+	"log/slog"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 // A server that keeps its seat and answers gives a client no other reason to ask for news.
@@ -78,6 +82,56 @@ func TestReceiptsWaitForTheSuccessorsOfShunnedWitnesses(t *testing.T) {
 			amend(w.charter().Waiver(0, seats))
 			if by := w.confirmAll(3 * reportEvery); !slices.Contains(by, seats[2]) || w.Awaits(w.now) || w.Missed() > 0 {
 				t.Fatalf("the receipt was reported to %v, and is not confirmed by the holders %v", by, seats)
+			}
+		})
+	}
+}
+
+func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
+	stream := func(w *watcher) chain.Stream { return chain.Stream{Server: w.charter().Seats(0)[0]} }
+	causes := map[string]func(*testing.T, *watcher){
+		"which it has released": func(_ *testing.T, w *watcher) {
+			for _, id := range w.charter().Residents(0, stream(w).Server) {
+				w.Handle(transport.Peer{Member: id}, &frame.Age{Stream: stream(w), Released: 9})
+			}
+		},
+		"exposed or evicted": func(t *testing.T, w *watcher) {
+			c := w.charter()
+			changes := []charter.Change{{Kind: charter.EvictServer, Name: c.Member(stream(w).Server).Name}}
+			for _, shard := range c.ShardsOf(stream(w).Server) {
+				seats := c.Seats(shard)
+				seats[slices.Index(seats[:], stream(w).Server)] = c.Outside(shard)[0]
+				changes = append(changes, c.Waiver(shard, seats))
+			}
+			if err := w.Learn(chartertest.Amended(c, changes...)); err != nil {
+				t.Fatal(err)
+			}
+		},
+	}
+	for cause, befall := range causes {
+		t.Run(cause, func(t *testing.T) {
+			w, log := newWatcher(t, 8), new(strings.Builder)
+			w.Logger = slog.New(slog.NewTextHandler(log, nil))
+			hold := func(position uint64, earlier bool) {
+				a := chain.Authenticator{Stream: stream(w), Position: position}
+				w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, 0, earlier)
+			}
+			hold(1, true)
+			hold(2, false)
+			if w.confirmAll(3 * reportEvery); w.Awaits(w.now) {
+				t.Fatal("the first two were not confirmed")
+			}
+			hold(3, true)
+			hold(4, true)
+			hold(5, false)
+			befall(t, w)
+			if w.pass(3 * reportEvery); w.Awaits(w.now) || w.Missed() != 1 || w.MissedEarlier() != 2 {
+				t.Errorf("it gave up %d of this run and %d of an earlier one, not 1 and 2", w.Missed(), w.MissedEarlier())
+			}
+			for _, line := range []string{"WARN.*" + cause + ".*receipts=1", "earlier run.*receipts=2.*" + cause} {
+				if n := len(regexp.MustCompile(line).FindAllString(log.String(), -1)); n != 1 {
+					t.Errorf("%d lines match %q in:\n%s", n, line, log)
+				}
 			}
 		})
 	}
