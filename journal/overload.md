@@ -105,9 +105,9 @@ The ordinary path is unchanged within the noise. The benchmark at the top, three
 | 80,000 | before | 33,880, 43,171, 35,111 | 81, 67, 78 | 33, 25, 33 | the time-out |
 | 80,000 | 05a8a6c | 38,627, 37,547, 36,425 | 73, 73, 77 | 30, 29, 32 | the time-out |
 
-Of the simulator's seeds 1 to 200 and 1,000,000 to 1,000,099, one failed, and still does at 06c9e73: 1,000,015, on P3. A rogue's pre-vote from a second
+Of the simulator's seeds 1 to 200 and 1,000,000 to 1,000,099, one failed, and still did at 06c9e73: 1,000,015, on P3. A rogue's pre-vote from a second
 history reached a server that had just lost its disk and did not yet know of its seat. That server dropped it unread, but the simulator
-counts whatever is delivered as accepted. The seed takes another course without these changes, and passes.
+counted whatever was delivered as accepted. [simulator.md](simulator.md) has the check that replaced that.
 
 ## What is still weak
 

@@ -275,17 +275,30 @@ Seeds drifted as the audit changed, and six then failed. None was given an excus
 |---|---|---|
 | 1,001,893 at 5b5c0da | One witness was evicted and the other a silent rogue. No seat could move, so nobody compared the receipts. | An outside witness stands in (53801f1). It costs that one a replay of the retained log, so it waits for twice `patience` of silence. |
 | 1,004,274 at 53801f1 | A server came back to a seat with no records, and the third was exposed. It could not found the leader, whose handover it had once audited and since released. | It takes that on trust, as any other successor would (8548666) |
-| 1,001,391 at d89a1f5 | A follower went back to a history that a waiver had given up, and was never rebuilt. The other follower had no cause to hail it, so it compared itself with nobody. | It goes by the incarnation that pings (2e0d31a). Only this seed has shown that. |
+| 1,001,391 at d89a1f5 | A follower went back to a history that a waiver had given up, and was never rebuilt. The other follower had no cause to hail it, so it compared itself with nobody. | It goes by the incarnation that pings (2e0d31a). b13b69d adds a test, which fails without that. |
 | 1,001,123 at d89a1f5 | A liar was rightly left under a standing challenge, but the simulator had not noted its strike, whose batch was sealed after its next order | The books are mended (7c673d2) |
-| 1,001,140 at 8548666 | Conflicting rosters | **Not mended** |
-| 1,000,015 at 06c9e73 | A forked message was not proven | **Not mended** |
+| 1,001,140 at 8548666 | Conflicting rosters | The check was wrong, and is replaced (2fc2e3a) |
+| 1,000,015 at 06c9e73 | A forked message was not proven | The same (2ea5c5e) |
 
-We think that the check is wrong in the last two, and have left it as it is until someone else has judged that. Both seeds have since drifted and pass, which mends nothing.
+The last two were left failing until someone else had repeated them, and had also found the check at fault. Both seeds have since drifted, so each new check was tried at the old commit.
 
 - In the first a leader certified a move, and lost its disk 0.4 ms later, before any frame had told of it. The other stayer was then exposed, which waived its
   voucher. So the committed move was lost, as the threat model allows, and the shard went on to make another. No two members ever held different rosters: the
-  observer compared the second with one that it had read from the dead process's memory. It should take note of a move only once that batch is on disk.
-- In the second the message reached a server 20 ms after it had started on an empty disk. That did not yet know of its seat, and dropped it. The oracle counts
-  whatever is delivered as accepted, while the threat model promises a proof for what a member has acted on.
+  observer compared the second with one that it had read from the dead process's memory. Now a move gives way to another only if its one process ended before
+  that batch was synced, which is when frames leave, and no other process knew it. Taking no note of a move until the sync would have been simpler, but would miss a
+  conflict with a running server, and take away the faults that are aimed at that moment. The seed runs frame for frame as before up to the second move, counts one
+  that was replaced, and keeps every promise to the end. No plant was about this promise, so there is a new one, which seed 1,000,124 notices.
+- In the second the message reached a server 20 ms after it had started on an empty disk. That did not yet know of its seat, and dropped it. The oracle counted
+  whatever was delivered as accepted, while the threat model promises a proof for what a member has acted on. Now it leaves out a message only if its receiver runs no
+  replica of that shard and by its own charter has never had a seat there, and counts it after all if a replica is ever given it. The seed runs as before until the
+  promises hold after the healing. With the plant *witness skips comparison*, the old checks and the new fail the same 30 of 200 seeds from 1,000,000 in the same words,
+  six of them for a lie that a server accepted. Another plant, a replica that acts on messages without comparing them itself, was not noticed in three minutes of seeds
+  from 1, and is not kept. We guess that its witnesses compare them, as they find them in its log.
+
+With both, 200 seeds from 1 and 600 from 1,001,000 broke no promise. None replaced a move, and 206 messages were left out.
 
 At 7c673d2, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 600 and 1,500 from 1,001,000 broke no promise. The slowest recovery took 32 s.
+
+A test on real processes was wrong too. `TestSeenToFailWithoutQuorumRound` shows that the check of histories can fail, but it healed its partition as soon as the other
+side had served. Once, on a loaded machine, that was about 60 ms after the election, and there was no stale read to find. Since bd24571 the partition lasts until the client inside has
+had an answer to a read that began after a put outside was acknowledged. The verdict that it demands is the same.
