@@ -25,9 +25,11 @@ const (
 )
 
 type defence struct {
-	turns     []*challenger // those who wait, the next first
-	answering int
-	recent    []recentAnswer
+	turns      []*challenger // those who wait, the next first
+	answering  int
+	recent     []recentAnswer
+	forms      []*fullForm // oldest first
+	formsBytes int
 }
 
 type challenger struct {
@@ -134,6 +136,7 @@ func (n *Node) recentAnswer(id wire.Hash) *evidence.Answer {
 }
 
 func (d *defence) forget(now time.Duration) {
+	d.forgetForms(now)
 	d.recent = slices.DeleteFunc(d.recent, func(r recentAnswer) bool { return now-r.at > recentFor })
 }
 

@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
@@ -42,6 +44,25 @@ func (s *shard) buildFullForm(stream chain.Stream, start storage.Checkpoint, end
 		done(nil) // dropped meanwhile: the releases will answer the retry
 		return
 	}
+	give := func(segment *evidence.Segment) {
+		if answer.Segment = segment; segment == nil {
+			answer = nil
+		}
+		done(answer)
+	}
+	for _, f := range n.defence.forms {
+		if f.stream != stream || f.end != end.Position {
+			continue
+		}
+		if f.segment == nil {
+			f.waiting = append(f.waiting, give)
+		} else {
+			give(f.segment)
+		}
+		return
+	}
+	f := &fullForm{stream: stream, end: end.Position, waiting: []func(*evidence.Segment){give}}
+	n.defence.forms = append(n.defence.forms, f)
 	segment, handover := s.frameSegment(stream.Incarnation, start, end)
 	segment.Full = &evidence.Full{Handover: handover}
 	view := n.Disk.View()
@@ -49,10 +70,52 @@ func (s *shard) buildFullForm(stream chain.Stream, start storage.Checkpoint, end
 		defer view.Close()
 		if err := n.fill(segment, view, start); err != nil {
 			n.Logger.Error("cannot answer a challenge", "shard", stream.Shard, "position", start.Position, "error", err)
-			return func() { done(nil) }
+			segment = nil
 		}
-		answer.Segment = segment
-		return func() { done(answer) }
+		return func() { n.built(f, segment) }
+	})
+}
+
+// After a restart both witnesses ask for the same segments, so those are kept a while.
+const (
+	formsFor      = 8 * time.Second
+	maxFormsBytes = 16 << 20
+)
+
+// A fullForm is one that is being built, or lately was.
+type fullForm struct {
+	stream  chain.Stream
+	end     uint64
+	waiting []func(*evidence.Segment)
+
+	segment *evidence.Segment
+	bytes   int
+	at      time.Duration
+}
+
+// built hands a full form, or nil, to those who wait for it.
+func (n *Node) built(f *fullForm, segment *evidence.Segment) {
+	d, waiting := &n.defence, f.waiting
+	f.waiting, f.segment, f.at = nil, segment, n.Host.Now()
+	if segment == nil {
+		d.forms = slices.DeleteFunc(d.forms, func(o *fullForm) bool { return o == f })
+	} else {
+		f.bytes = frame.Size(&frame.Evidence{Item: &evidence.Answer{Segment: segment}})
+		d.formsBytes += f.bytes
+	}
+	d.forgetForms(f.at)
+	for _, give := range waiting {
+		give(segment)
+	}
+}
+
+func (d *defence) forgetForms(now time.Duration) {
+	d.forms = slices.DeleteFunc(d.forms, func(f *fullForm) bool {
+		old := f.segment != nil && (d.formsBytes > maxFormsBytes || now-f.at > formsFor)
+		if old {
+			d.formsBytes -= f.bytes
+		}
+		return old
 	})
 }
 
