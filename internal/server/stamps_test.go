@@ -257,3 +257,21 @@ func TestWitnessThatWasPausedConfirmsTheReceiptsKeptForIt(t *testing.T) {
 		t.Errorf("%d receipts were given up", n)
 	}
 }
+
+func TestBothWitnessesAreShownOneFullForm(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	built := map[*evidence.Segment]int{}
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if e, ok := f.(*frame.Evidence); ok && from == u.seats[0] {
+			if a, ok := e.Item.(*evidence.Answer); ok && a.Segment != nil && a.Segment.Full.Handover != nil {
+				built[a.Segment]++
+			}
+		}
+		return false
+	}
+	u.losePower(0, 2)
+	if u.expectHealth(); len(built) != 1 || len(u.node(0).defence.forms) > 0 {
+		t.Errorf("its opening was built %d times, and %d full forms are still kept", len(built), len(u.node(0).defence.forms))
+	}
+}
