@@ -174,8 +174,10 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 		return
 	}
 	if move.Digest() == cmp.Or(s.replica.Vacating(), s.moveTo(move.To, s.leaver)).Digest() {
-		s.theirs = move
-		s.consent(move.To)
+		// A follower would send its own back, for ever if each takes the other for the leader.
+		if s.theirs = move; s.replica.View().Lead == s.seat {
+			s.consent(move.To)
+		}
 	}
 }
 

@@ -48,6 +48,28 @@ func TestConsentAloneMovesNoSeat(t *testing.T) {
 	}
 }
 
+// Two stayers may each take the other for the leader, and must not pass a consent back and forth.
+func TestFollowerAnswersNoConsent(t *testing.T) {
+	u, _ := movingUnion(t)
+	var sent []*frame.Consent
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool {
+		consent, ok := f.(*frame.Consent)
+		if ok {
+			sent = append(sent, consent)
+		}
+		return ok
+	}
+	delete(u.nodes, u.seats[2])
+	u.await(absence+promised, "the follower consents", func() bool { return len(sent) > 0 })
+	const echoes = 20
+	for range echoes {
+		u.deliver(u.seats[0], u.seats[1], sent[0])
+	}
+	if u.step(); len(sent) > echoes {
+		t.Errorf("the follower has sent %d consents", len(sent))
+	}
+}
+
 func TestColludersCannotMoveASeatForEver(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
