@@ -25,8 +25,12 @@ type sighting struct {
 }
 
 // vanished reports whether a move ended with the one process that knew it. No frame can
-// have told of it, since those leave only once their batch is on disk.
-func (s sighting) vanished() bool { return s.only != nil && s.by.process != s.only }
+// have told of it, since those leave only once their batch is on disk. What a rogue knows
+// is never sighted, but the simulator's checker is taught it at once.
+func (w *world) vanished(shard charter.Shard, s sighting) bool {
+	taught, _ := w.checker.Charter().Numbered(shard, s.next.Number)
+	return s.only != nil && s.by.process != s.only && taught != s.next
+}
 
 // learn takes note of the moves that a server knows. One counts as made when a second
 // server knows it, since the first may yet lose it with its disk.
@@ -43,7 +47,7 @@ func (w *world) learn(p *process) {
 		for _, move := range c.Moves(shard) {
 			from, stayers := shardIndex{shard, move.From.Number}, move.Stayers()
 			first, seen := w.seen.certified[from]
-			if first.vanished() && first.next != move.Next() {
+			if seen && first.next != move.Next() && w.vanished(shard, first) {
 				w.logf("the move of shard %d to %v never left the memory of %s", shard, first.next.Seats, first.by)
 				w.count("moves: replaced, after one was lost before it was synced or sent")
 				seen = false

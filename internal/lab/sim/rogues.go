@@ -21,6 +21,8 @@ type plot struct {
 	// present one is among them.
 	struck []rogue.Behaviour
 	acting bool
+	// unsealed lists the earlier ones that it has acted on only in its open batch.
+	unsealed []rogue.Behaviour
 }
 
 // recruit turns whole firms rogue, and gives their servers orders.
@@ -52,8 +54,8 @@ var honesty = rogue.Behaviour{Name: rogue.Honest, Ends: rogue.Harmless}
 
 func (m *member) command(b rogue.Behaviour) {
 	m.w.logf("%s is ordered: %s", m, b.Name)
-	if m.process != nil && m.core.Struck() && !m.acting { // its batch is not yet sealed, but will leave
-		m.struck = append(m.struck, m.order)
+	if m.process != nil && m.core.Struck() && !m.acting {
+		m.unsealed = append(m.unsealed, m.order)
 	}
 	m.order, m.acting = b, false
 	if m.process != nil {
@@ -90,13 +92,14 @@ func (d *driver) startRogue(cfg server.NodeConfig) error {
 	if m.order.Name == "" || m.order.Ends == rogue.Proven && m.acting {
 		m.order = honesty
 	}
-	m.acting = false
+	m.acting, m.unsealed = false, nil
 	return core.Order(m.order.Name)
 }
 
 // watchRogue notes what a rogue did in the batch that it has just sealed.
 func (d *driver) watchRogue() {
 	m := d.member
+	m.struck, m.unsealed = append(m.struck, m.unsealed...), nil
 	if m.plot.core.Struck() && !m.acting {
 		d.w.logf("%s strikes: %s", m, m.order.Name)
 		d.w.count("strikes: " + m.order.Name)
