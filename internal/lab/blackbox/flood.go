@@ -55,7 +55,8 @@ func (u *union) flood(*rand.Rand) {
 		}
 	}
 	u.verdict(served[0] > 0 && 2*max(served[0], served[1]) <= 3*min(served[0], served[1]), "firms that flood get equal shares", "%v answered", served[:2])
-	u.verdict(shed[0] > 100 && doubted[0]+doubted[1] < shed[0]+shed[1], "the excess is refused early", "%v refused as overloaded, and %v in doubt", shed[:2], doubted[:2])
+	// The smaller flooder may have no excess, but the other's refusals must not hide its doubts.
+	u.verdict(shed[0] > 100 && doubted[0] < shed[0] && doubted[1] < max(1, shed[1]), "the excess is refused early", "%v refused as overloaded, and %v in doubt", shed[:2], doubted[:2])
 	u.verdict(len(starved) == 0 && min(served[2], served[3]) > 0, "a flood fails no call of another firm", "%v answered, %d not %v", served[2:], len(starved), few(starved))
 	u.verdict(lag < 10 && doubts == nil, "R12 a flood gets nobody suspected, and the audit keeps up", "worst lag %.1f s %v", lag, few(doubts))
 }

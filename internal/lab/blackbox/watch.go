@@ -99,6 +99,7 @@ func (u *union) watchAct(a act) {
 		}
 		u.verdict(exposed > 0, "P3 a liar is exposed at every gateway", "%s, %.1f s after its order or its return", a.Liar, exposed.Seconds()-a.Reunited)
 		// The liar's host may have been started up to a second before this machine.
-		u.sprees = append(u.sprees, &spree{liar: a.Liar, lie: a.Lie, from: seconds(a.From - 1), to: cmp.Or(exposed, u.now())})
+		order := a.Steps[slices.IndexFunc(a.Steps, func(s step) bool { return s.As == a.Lie })]
+		u.sprees = append(u.sprees, &spree{liar: a.Liar, lie: a.Lie, from: seconds(min(a.From, order.At-1)), to: cmp.Or(exposed, u.now())})
 	}
 }
