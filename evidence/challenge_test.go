@@ -267,7 +267,9 @@ func TestOnlyTheChallengedStreamIsReplayed(t *testing.T) {
 	h := newHistory(t, union, 0)
 	for ch, want := range map[*evidence.Challenge]bool{h.audit(h.reply, h.start): true, h.audit(h.opening+1, h.end): false, h.sendWrite(): false} {
 		c, segment := chain.NewChecker(union.Charter()), h.log.Full(h.start, h.end)
-		_, _ = (&evidence.Answer{Challenge: ch.ID(), Segment: segment}).Settle(c, ch)
+		if outcome, err := (&evidence.Answer{Challenge: ch.ID(), Segment: segment}).Settle(c, ch); outcome.Settled != want {
+			t.Errorf("%+v: settled is %v: %v", ch.Audit, outcome.Settled, err)
+		}
 		unchecked := c.NewBatch() // which gathers the signatures that c does not remember
 		_ = segment.End.Check(unchecked.Checker())
 		if got := unchecked.Len() == 0; got != want {

@@ -259,6 +259,8 @@ func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
 			})
 			u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
 			u.run(promised)
+			u.amend(u.newest().Waiver(0, [...]charter.ID{u.charter.Outside(0)[0], u.seats[1], u.seats[2]}))
+			u.expectTruth() // once the firms have unseated it
 		})
 	}
 }
