@@ -114,3 +114,7 @@ A second reader, who wrote neither the store nor the checker, listed its lenienc
 - The first narrow excuse blamed two rogues' lies on honest servers, in a rehearsal whose record was not kept. One came 0.2 s before its act by the watcher's
   clock, so a spree now begins a second early. For the other, the likely cause is that dropping reads also dropped revisions that only they had named.
 - `flood` at first demanded refusals for both flooders. The smaller one is served within its patience, and has no excess.
+- A review of these changes found the acts' verdicts, rate, seed and timing as at e8a0f41, and tightened two things. A spree begins early only if its order comes in the act's first
+  second. There, or if its harm shows only after the spree, one answer on a key that the proof names may pass where the old checker failed it. And in `flood` each flooder is held to its own
+  refusals, since the sum let one hide the other's doubts. The revision that a conditional write names matters only once a lie is taken out: on 200,000 small histories with
+  unnamed ones allowed, the search passed none that Porcupine failed. On one machine the next rogue's run now starts while the last is still being judged, which is no easier.

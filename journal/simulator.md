@@ -302,3 +302,26 @@ At 7c673d2, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 600 and 1,500
 A test on real processes was wrong too. `TestSeenToFailWithoutQuorumRound` shows that the check of histories can fail, but it healed its partition as soon as the other
 side had served. Once, on a loaded machine, that was about 60 ms after the election, and there was no stale read to find. Since bd24571 the partition lasts until the client inside has
 had an answer to a read that began after a put outside was acknowledged. The verdict that it demands is the same.
+
+## The changed checks, reviewed
+
+Someone who wrote none of them read every change to a fault test or a checker from e8a0f41 to a77f024. No seed, fault schedule or time limit of the simulator changed.
+
+| The change | The finding | What was done |
+|---|---|---|
+| Four excuses (2335ad8, 390193b) | Only stricter. The wait for a floor is still wider than the threat model's words, as it was before: any earlier loss of either other disk will do, an old backup too. | |
+| A strike sealed after the next order (7c673d2) | The old books were wrong. But a strike widens an excuse, and this one was noted even if its process died first. | It is noted when its batch is sealed |
+| Conflicting rosters (2fc2e3a) | The old check was wrong. But a move could count as never having left one process, though a rogue had it first. | It must be unknown to the rogues too |
+| A message dropped unread (2ea5c5e) | The old check was wrong, and the new one as strict | |
+| `TestSeenToFailWithoutQuorumRound` (bd24571) | Its partition lasts longer, but the wait does not look at the answer, and the verdict is the same | |
+| `TestOnlyTheChallengedStreamIsReplayed` (d45155a) | What the old one tested is gone. The new one ignored the outcome. | It demands that too |
+| `TestInventedStreamIsNotFoundedByBeingReleased` (2e1e2c0) | **Laxer**: see below | Tightened |
+
+Seeds 1,001,123 and 1,001,140 fail at their old commits with the old checks, and pass there with the tightened ones. With those on 3af65aa, 300 seeds from 1 and 300 from 1,001,000 broke no promise.
+
+The plant that went unnoticed was not kept, so two forms of it ran on seeds 1 to 300, with the old oracle and the new. If a replica takes any message to match its
+audit, both fail the same 10 seeds in the same words. If it compares a message but acts on it even when its witness says not to, **neither notices**. That gap is not new, and is open.
+
+The test of a released invention, as 3f9476b wrote it, still fails where the witness has just restarted: nothing false is founded or read, but the shard has no leader. 2e1e2c0 says that
+its cases stayed as they were. In fact that one now also drops requests to spell messages out, and the workload without that was no longer asked for a read. The old demand did go
+beyond the promises, since the threat model already let a rogue put a floor out of reach. But it names a remedy, so the case now has the firms unseat the rogue by a waiver, and then demands the true value.
