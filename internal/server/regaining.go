@@ -20,6 +20,9 @@ import (
 // maxSources is how many of a shard's holders are asked, the latest first.
 const maxSources = charter.Seats + 16
 
+// A fellow that answers, but has yet to found this stream, is asked so many times without backing off.
+const eagerAsks = 32
+
 type regaining struct {
 	caughtUp bool // with a leader, once in this incarnation
 	regained bool // the rest
@@ -32,6 +35,7 @@ type regaining struct {
 type source struct {
 	round       uint64
 	askAt, wait time.Duration
+	asks        int
 	drained     bool // it has no more to give, for now
 }
 
@@ -78,12 +82,16 @@ func (s *shard) askForTestimony(id charter.ID, from *source) {
 			logged[i].Through = chain.MaxPosition
 		}
 	}
-	if from.round == 0 { // a repeated request keeps its round, or a slow answer would never count
+	answered := from.round == 0
+	if answered { // a repeated request keeps its round, or a slow answer would never count
 		from.round = s.n.Host.Random() | 1
 	}
 	ask := s.n.witness.AskFor(id, s.id, logged)
 	if from.drained = false; s.unfoundedBy(id) {
 		ask.Found = s.n.incarnation
+	}
+	if from.asks++; answered && from.asks < eagerAsks {
+		from.wait = 0
 	}
 	ask.Round, from.askAt = from.round, s.n.Host.Now()+s.backOff(&from.wait, 2*resendAfter)
 	s.n.send(transport.Peer{Member: id}, ask)

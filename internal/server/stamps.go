@@ -69,20 +69,29 @@ func (n *Node) retrace(to transport.Peer, ask *frame.RetraceAsk) {
 	})
 }
 
-// A retraceLine holds one firm's requests, of which the first is being read from the disk.
-type retraceLine []func(done func())
+// maxReading is how many of one firm's segments are read at once. Each waits for a worker
+// behind the parts of that firm's snapshots, so one at a time would make a move take longer.
+const maxReading = 4
+
+// A retraceLine holds one firm's requests.
+type retraceLine struct {
+	waiting []func(done func())
+	reading int
+}
 
 func (l *retraceLine) add(job func(done func())) {
-	if len(*l) == witness.MaxDelivered {
-		return
-	}
-	if *l = append(*l, job); len(*l) == 1 {
+	if l.reading < maxReading {
+		l.reading++
 		job(l.next)
+	} else if len(l.waiting) < witness.MaxDelivered {
+		l.waiting = append(l.waiting, job)
 	}
 }
 
 func (l *retraceLine) next() {
-	if *l = slices.Delete(*l, 0, 1); len(*l) > 0 {
-		(*l)[0](l.next)
+	if l.reading--; len(l.waiting) > 0 {
+		job := l.waiting[0]
+		l.waiting = slices.Delete(l.waiting, 0, 1)
+		l.add(job)
 	}
 }

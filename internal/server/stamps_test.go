@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -214,30 +215,26 @@ func TestWitnessThatMissedSomeRootsTakesEachSegmentOnce(t *testing.T) {
 	}
 }
 
-func TestSilenceCostsOthersNoSegment(t *testing.T) {
+func TestWitnessThatAwaitsASnapshotDoesNotFetchAFollowerAgainAndAgain(t *testing.T) {
 	t.Parallel()
-	u := newUnion(t, longRetention)
-	outside, silent := u.charter.Outside(0)[0], true
-	u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
-		return silent && (from == u.seats[0] || to == u.seats[0])
+	u := newUnion(t, shortRetention)
+	for range 3 {
+		u.writeMuch()
 	}
-	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position+9, wire.Hash{}, wire.Hash{})))
-	shown := u.watchSegments(u.seats[0], outside)
-	u.put(theKey, truth)
-	u.await(promised, "the outside witness suspects it", func() bool { return u.nodes[outside].docket.State(u.seats[0]) == witness.Suspected })
-	for _, f := range u.nodes[outside].docket.Files() {
-		if ch, ok := f.Item.(*evidence.Challenge); ok && ch.Audit != nil {
-			t.Errorf("it has taken up an audit challenge")
-		}
+	u.shard(1).prompt(replica.Checkpoint, 0)
+	u.run(3 * shortRetention) // so that no retained segment starts from the empty root
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, part := f.(*frame.SnapshotPart); return part }
+	u.start(u.seats[2], storage.NewMemory(), 3)
+	u.run(time.Second)
+	shown := u.watchSegments(u.seats[1], u.seats[2])
+	for i, end := 0, u.now+patience; u.now < end; i++ {
+		u.put(fmt.Sprint("meanwhile ", i), "v")
 	}
-	// The claim is false, and a server that answers the send challenge alone does not get off.
-	silent = false
-	if u.run(time.Second); len(shown.full) > 0 {
+	if len(shown.full) > 2 {
 		t.Errorf("it was shown full forms from %v", shown.full)
 	}
-	u.await(promised, "the claim is pursued", func() bool {
-		return u.node(1).docket.State(u.seats[0]) != witness.Trusted || len(u.node(1).docket.Files()) > 0
-	})
+	u.intercept = nil
+	u.expectHealth()
 }
 
 func TestWitnessThatWasPausedConfirmsTheReceiptsKeptForIt(t *testing.T) {

@@ -259,8 +259,10 @@ func (t *track) adopt(replay *evidence.Replay) {
 	t.dropPrintsFrom(s.First())
 	// Entries before the opening are another stream's, and are audited as such.
 	t.printed, t.opened = max(t.printed, replay.Opened), max(t.opened, replay.Opened)
-	for _, entry := range s.Entries {
-		if t.shard != nil && replica.KindOf(entry) == replica.KindMessage && t.head.Position >= replay.Opened {
+	// No feed points into a segment that was stamped and closed.
+	recent := replay.Replica != nil || replica.KindOf(s.Entries[len(s.Entries)-1]) != replica.KindCheckpoint
+	for i, entry := range s.Entries {
+		if t.shard != nil && recent && replica.KindOf(entry) == replica.KindMessage && t.head.Position >= replay.Opened {
 			m, _ := replica.ParseMessage(slices.Clone(entry))
 			t.remember(t.head, m)
 		}
@@ -268,7 +270,7 @@ func (t *track) adopt(replay *evidence.Replay) {
 			in, _ := replica.ParseInput(entry) // it has been replayed
 			t.keys.Note(in)
 		}
-		t.push(entry)
+		t.push(entry, replay.Links[i].Digest)
 	}
 	t.replica, t.refused, t.stepped = nil, 0, s.End.Position
 	if t.shard != nil && replay.Replica != nil {

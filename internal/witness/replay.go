@@ -201,7 +201,7 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 	}
 	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
 	t.keys.Note(in)
-	if t.push(t.w.entry); t.refused != 0 {
+	if t.push(t.w.entry, wire.Sum(t.w.entry)); t.refused != 0 {
 		t.pieces[len(t.pieces)-1].unstampable = true
 	}
 	t.pushOutputs(outputs)
@@ -211,7 +211,7 @@ func (t *track) step(fed *replica.Input, admitted bool) {
 func (t *track) pushOutputs(outputs []replica.Output) {
 	for _, out := range outputs {
 		t.remember(t.head, out.Message)
-		t.push(out.Entry)
+		t.push(out.Entry, wire.Sum(out.Entry))
 	}
 }
 
@@ -224,8 +224,8 @@ func (t *track) remember(before chain.Head, m *replica.Message) {
 	}
 }
 
-func (t *track) push(entry []byte) {
-	t.history.push(entry, wire.Sum(entry))
+func (t *track) push(entry []byte, digest wire.Hash) {
+	t.history.push(entry, digest)
 	kind := replica.KindOf(entry)
 	if kind == replica.KindCheckpoint {
 		t.keys.Forget()

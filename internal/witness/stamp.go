@@ -24,7 +24,7 @@ import (
 // three firms, as hiding one always did. The server owes no answer, so the full form remains.
 
 // retraceWindow is how many requests a witness has before one server.
-const retraceWindow = 4
+const retraceWindow = 8
 
 // Stamped reports whether stamps by these members are enough for a witness to go by.
 func Stamped(c *charter.Charter, stream chain.Stream, witness charter.ID, stamps []evidence.Word) bool {
