@@ -8,7 +8,8 @@ A figure is measured unless it is marked as arithmetic.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
-- [catching-up.md](catching-up.md): what that costs on a busy machine, and slowing down to pay for it.
+- [catching-up.md](catching-up.md): what that costs on a busy machine, and the cheaper remedies that now come first.
+- [stamps.md](stamps.md): a wiped or new witness does not replay what others have.
 - [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
 - [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.

@@ -30,9 +30,61 @@ A server cannot simply slow down whenever it has challenges to answer, or any fi
 what its running jobs alone would use ([hunger.go](../internal/server/hunger.go)). On a machine with room it never slows. On one without, a flood of
 challenges can hold it to slow beats, which is no worse than what the flood does to it anyway.
 
+## Counting before tuning
+
+We had put the cost down to signatures, and meant next to verify only the part of a segment that was asked for. That was a wrong guess. We first
+repeated the failure on one 32-core AMD EPYC virtual machine: the eight hosts on loopback, each held to one core by a cgroup, which leaves them 87% busy.
+There the union collapsed. Checking signatures was only a seventh of the work on full forms, and that work took 270 s of processor time in 88 s.
+
+So we logged every segment that was built or checked, and why. In the first three acts witnesses gained 750,000 entries, and for that **4.9 million were
+built and 7.1 million checked**. The cost was repetition:
+
+- Everyone who had taken up an overdue audit challenge, gateways included, replayed its answer. Slow answers drew in more of them.
+- A witness that lacked a few inputs fetched a whole segment, back to its checkpoint.
+- A witness whose own replica was behind lost its replay at the first read, and fetched the same segment again, a little longer each time.
+
+One run each, of about 90 s, on a machine that was busy with other work. A rogue's flood of challenges is among what was built.
+
+| Commit | Change | Entries checked | Built | Calls failed | Acts late, of 3 |
+|---|---|---:|---:|---:|---:|
+| e8a0f41 | | 7.1 million | 4.9 million | 38,962 | 3 |
+| 8fa513f | Against a silent server, spread a send challenge, whose answer is one signature. Check one copy of an answer at a time. | 3.0 | 3.7 | 5,828 | 3 |
+| 1b2e19c | A stuck witness asks to be fed again from where it stands | 2.5 | 3.2 | 6,413 | 3 |
+| a0c17f7 | A replay that lacks its root waits for it | 2.9 | 3.2 | 8,806 | 3 |
+| 5b5c0da | One pass over a segment, not two (d45155a). A witness makes the roots that it missed from its own records. | 2.1 | 3.5 | 3,715 | 1 |
+
+Waiting for the root gained nothing alone: each acknowledgement that the replica needed to catch up still cost a full form. It stays for a replica that awaits a snapshot.
+
+## On eight machines
+
+That stopped the collapse, and hardly helped on real machines. There the late acts were those in which a wiped server or a successor audits **all that is
+retained**. [stamps.md](stamps.md) has the cure. The rows are one run each on the same eight two-core machines, which were 80 to 90% busy between faults
+but for one or two. All but the first and the last three logged each segment. We have no run of the old code on them.
+
+| Commit | Change | Acts late, of 18 |
+|---|---|---:|
+| 5b5c0da | As above | 12, and six shards were lost to a second rogue before the first was replaced |
+| 2e1e2c0 | None meant to affect this | 9 |
+| 109f00f | Stamps. No audit challenge to a server that is silent and owes a send challenge. | 7 |
+| d89a1f5 | A request for a stamped segment waits behind no full form. A restart's segment is replayed once, for both its streams. | 8, and one shard lost likewise |
+| 19ce4a4 | A successor goes by stamps for a stream's ancestors too. Four shards are learnt at once, not two. More time for feeding again. | 3 |
+| a77f024 | A full form is built once for both witnesses; 44% had been built twice | 3 |
+| 2da5add | Four stamped segments are read at once for a firm, not one. Less to do for each entry. | 1 |
+
+Two of those rows mend our own mistakes. Requests for stamps first waited in the line for challenges with 2 s to spare, timed out under load, and
+sent the witness back to full forms. And only the stream that a successor was told to study went by stamps, not the ones that it continued.
+
+## What it cost
+
+- **More ways to put off a challenge.** Someone who had written none of it found nine holes in a review, and each has a test in `stalling_test.go` or
+  beside it (058c587). Three let a rogue delay its exposure for ever: by showing the wrong stamped segment, by always owing one send challenge, and by signing ever lower positions.
+  One of our own tests passed with its feature taken out.
+- **A little time where there is no shortage.** Feeding again gets 2.5 s before the full form is asked for, which took a plain restart's recovery from 1 s to 2.
+- A leader that is in doubt could refuse its clients for ever and be trusted. The old code had hidden that by holding fewer elections (2e1e2c0).
+
 ## Not built
 
-- **Checking only what the challenge asks for.** A segment starts at a checkpoint, so about half of what a witness verifies it has audited before, and after a
-  restart nearly all. Skipping that would make the test of an answer depend on the challenge in one more way, in the verifier too.
-- **Not checking one's own full form** would save the accused's half. But a signed full form with one damaged signature is a proof, so that check guards P4.
-- **Sending the lost part of the feed again**, which needs no signatures. Its pointers lead to the witness's own messages, which a restart has lost.
+- **Checking only what the challenge asks for**, after a restart. It would save about an eighth, and make the test of an answer depend on what its asker knows.
+- **Not checking one's own full form.** A signed full form with one damaged signature is a proof, so that check guards P4.
+- **Slowing the beats of a starving server's neighbours.** They take most of the machine, and nothing tells them. A signal from the kernel would also slow a busy machine that has no fault.
+- **Several stamped segments for one request.** A stream's are fetched one after another, at 0.3 to 0.5 s each on these machines. We would try that next.

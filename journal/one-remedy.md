@@ -29,6 +29,9 @@ must be answered. At 2,000 operations a second on 8 servers that still leaves au
 Since f888fc1 the first option exists too, for one case. A follower whose acknowledgement waits for its replay asks the
 leader to spell out what the feed points to. The full form remains the remedy if that fails. See [lost-logs.md](lost-logs.md).
 
+Since 1b2e19c any stuck witness that still has its replay asks for that first, and since d684479 one that lacks the history goes by [stamps](stamps.md).
+One remedy was simple, but too dear on a busy machine ([catching-up.md](catching-up.md)).
+
 A witness has up to four such challenges before one server, and not one, so that catching up on hundreds of shards is
 not bound by round trips. Only one of them at a time is relayed.
 
