@@ -140,7 +140,7 @@ func (s *shard) invite(move *charter.Move, now time.Duration) {
 	})
 }
 
-// planMove is called every second or so.
+// planMove is called every second or so, and when a fellow is exposed.
 func (s *shard) planMove(now time.Duration) {
 	if !s.seated || s.replica.Vacating() != nil {
 		return

@@ -71,7 +71,7 @@ func TestForkIsProvenThoughOtherStampedSegmentsAreShown(t *testing.T) {
 func TestEveryStreamGetsItsTurnToAskForStamps(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	const streams = 7
+	const streams = 11 // three more than the window
 	asked, held := map[chain.Stream]bool{}, []*frame.Retrace(nil)
 	invented := func(i int) chain.Stream {
 		return chain.Stream{Server: u.seats[0], Incarnation: chain.Incarnation{byte(i + 1)}}

@@ -66,6 +66,7 @@ func (s *shard) steer(now time.Duration) {
 	for i := range s.fellows {
 		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.docket.State(f.peer.id) == witness.Exposed {
 			s.prompt(replica.Condemn, f.seat)
+			s.planMove(now) // the shard is short from now on
 		}
 	}
 	if v.Waiting || v.Last == 0 && v.BelowFloor {
