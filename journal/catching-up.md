@@ -80,6 +80,8 @@ sent the witness back to full forms. And only the stream that a successor was to
   beside it (058c587). Three let a rogue delay its exposure for ever: by showing the wrong stamped segment, by always owing one send challenge, and by signing ever lower positions.
   One of our own tests passed with its feature taken out.
 - **A little time where there is no shortage.** Feeding again gets 2.5 s before the full form is asked for, which took a plain restart's recovery from 1 s to 2.
+- **A breach of P4, now taken out.** To spare its fellows, a server that knew itself shunned fetched nothing more (109f00f). Its deadlines still ran, so an evicted
+  witness came to suspect an honest server for good. Simulator seed 1,000,045 showed it, after some thousands had not.
 - A leader that is in doubt could refuse its clients for ever and be trusted. The old code had hidden that by holding fewer elections (2e1e2c0).
 
 ## Not built

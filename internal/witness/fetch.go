@@ -23,9 +23,6 @@ func (t *track) pursue(now time.Duration) {
 	if len(t.claims)+len(t.disputed)+len(t.old)+len(t.owed) == 0 && t.refused == 0 {
 		return
 	}
-	if t.w.Docket.Shunned(t.w.Signer.Member) { // it is sent no feed, and would fetch everything for ever
-		return
-	}
 	t.accuse(now)
 	if t.lost {
 		t.excuse()
