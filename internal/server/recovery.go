@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -37,8 +38,55 @@ func (n *Node) openShard(id charter.Shard) (err error) {
 	if err := s.recover(); err != nil {
 		return err
 	}
+	if err := s.compareAgain(); err != nil {
+		return err
+	}
 	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, arrival{})
 	s.keepUp()
+	return nil
+}
+
+// maxLookBack bounds the segments that compareAgain reads.
+const maxLookBack = 8
+
+// compareAgain hands the witness the authenticators that it had yet to compare when the last
+// incarnation ended (R9). They were only in its memory, but their messages are in this log.
+func (s *shard) compareAgain() error {
+	checkpoints, end := s.log.Checkpoints, s.log.Head.Position
+	for i, reached := len(checkpoints)-1, !chain.Accountable; i >= max(0, len(checkpoints)-maxLookBack) && !reached; i-- {
+		entries, beside, err := storage.ReadSegment(s.n.Disk, s.id, checkpoints[i], end)
+		if err != nil {
+			return err
+		}
+		var inputs []*replica.Input
+		var signed [][]byte
+		var audited [charter.Seats]bool
+		for k, entry := range entries {
+			if replica.KindOf(entry) != replica.KindReceive {
+				continue
+			}
+			in, err := replica.ParseInput(entry)
+			if err != nil {
+				return err
+			}
+			if s.n.witness.Passed(chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: s.id}, in.Position) {
+				audited[in.Seat], reached = true, true
+			} else if len(beside[k]) > 0 {
+				inputs, signed = append(inputs, in), append(signed, beside[k])
+			}
+		}
+		senders, err := storage.ReadSenders(s.n.Disk, signed)
+		if err != nil {
+			return err
+		}
+		for k, in := range inputs {
+			if a, err := s.replica.Gate().Sender(in, senders[k].Path, senders[k].Signature); err == nil {
+				s.n.witness.Compare(&a)
+			}
+			reached = reached && audited[in.Seat]
+		}
+		end = checkpoints[i].Position
+	}
 	return nil
 }
 

@@ -247,6 +247,15 @@ func (w *Witness) Compare(a *chain.Authenticator) {
 	}
 }
 
+// Passed reports whether the audit of a stream is beyond a position, or over.
+func (w *Witness) Passed(stream chain.Stream, position uint64) bool {
+	if w.shards[stream.Shard] == nil || !w.audits(stream) {
+		return true
+	}
+	t := w.known(stream)
+	return t != nil && (position <= max(t.confirmed.position, t.releasedTo()) || t.lost && position > t.kept)
+}
+
 // Tip acts on an authenticator that a member passed on.
 func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	switch a := &tip.Authenticator; {
