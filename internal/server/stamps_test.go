@@ -272,3 +272,71 @@ func TestBothWitnessesAreShownOneFullForm(t *testing.T) {
 		t.Errorf("its opening was built %d times, and %d full forms are still kept", len(built), len(u.node(0).defence.forms))
 	}
 }
+
+// The witness goes back to a disk from before all that is retained, and others' releases answer it.
+func TestOwnStampFoundsOnlyWhatWasFounded(t *testing.T) {
+	for name, invented := range map[string]bool{"a true stream": false, "an invented one": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			old := u.backup(1)
+			u.readOften(400)
+			if u.run(5 * shortRetention); invented {
+				u.start(u.seats[0], fewRecords(u), 7)
+				u.stubborn = true
+			}
+			opened := u.head(0).Position
+			u.everyMoment = func() {
+				if u.now%(2*time.Second) == 0 {
+					u.shard(0).prompt(replica.Checkpoint, 0)
+				}
+			}
+			u.await(20*shortRetention, "its opening is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > opened })
+			// Nothing but a stamp can found it: no testimony comes, and no message that would let the witness agree.
+			stream, retraced := u.head(0).Stream, false
+			forged := func(id charter.ID) evidence.Release {
+				return evidence.NewRelease(u.nodes[id].signer, stream, u.shard(0).log.Checkpoints[0].Position)
+			}
+			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+				switch f := f.(type) {
+				case *frame.Retrace:
+					retraced = retraced || to == u.seats[1] && f.Stream == stream && f.Segment != nil
+				case *frame.Evidence:
+					if a, ok := f.Item.(*evidence.Answer); ok && len(a.Releases) > 0 && a.Releases[0].Stream == stream {
+						a.Releases = []evidence.Release{forged(u.seats[2]), forged(u.outside())}
+					}
+				case *frame.TestimonyPart, *frame.Parcel:
+					return to == u.seats[1]
+				}
+				return false
+			}
+			u.start(u.seats[1], old, 9)
+			u.node(1).witness.Compare(new(u.head(0)))
+			u.await(promised, "a segment is retraced", func() bool { return retraced })
+			if u.run(patience); u.node(1).witness.Founded(stream) == invented {
+				t.Errorf("it is founded: %t", invented)
+			}
+		})
+	}
+}
+
+func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		_, file := f.(*frame.Evidence)
+		return parcel || file
+	}
+	m := &replica.Message{Type: replica.Round, Seat: 1, Term: u.view(0).Term, To: u.node(1).incarnation}
+	u.deliver(u.seats[0], u.seats[1], u.forge(0, u.node(0).incarnation, u.head(0).Position+5, frame.Item{Entry: m.Append(nil), Message: m}))
+	u.run(3 * TickEvery)
+	u.losePower(1, 9)
+	// The third replica would find it in this one's log, so it must not be the one to prove it.
+	delete(u.nodes, u.seats[2])
+	u.intercept = nil
+	for range 10 {
+		u.shard(0).prompt(replica.Tick, 0)
+	}
+	u.await(promised, "the rogue is exposed", func() bool { return u.node(1).docket.State(u.seats[0]) == witness.Exposed })
+}

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A witness that has lost its disk, or is about to take a seat, must audit all that is
@@ -47,21 +48,50 @@ func (t *track) stamp(p *piece, end uint64) {
 		return
 	}
 	hash, _ := t.hashAt(end)
-	digest := frame.StampDigest(t.stream, p.before.Position+1, chain.Head{Position: end, Hash: hash})
-	t.w.stamps = append(t.w.stamps, frame.Stamp{Stream: t.stream, End: end, Signature: t.w.Signer.Sign(keys.ForStamp, digest)})
+	t.w.stamps = append(t.w.stamps, dueStamp{t, p.before.Position + 1, chain.Head{Position: end, Hash: hash}})
+}
+
+// A dueStamp is signed at the next Tick. By then all doubt that its segment brought is noted.
+type dueStamp struct {
+	track *track
+	first uint64
+	end   chain.Head
+}
+
+func (d dueStamp) sign() frame.Stamp {
+	t := d.track
+	digest := frame.StampDigest(t.stream, d.first, d.end)
+	if t.parent == nil && d.first > t.opened && d.first >= t.agreedAt {
+		digest = foundedDigest(digest)
+	}
+	return frame.Stamp{Stream: t.stream, End: d.end.Position, Signature: t.w.Signer.Sign(keys.ForStamp, digest)}
+}
+
+// foundedDigest is what a stamp signs if it also says that the stream was founded before the segment.
+func foundedDigest(digest wire.Hash) wire.Hash {
+	return wire.Sum(append([]byte("founded"), digest[:]...))
 }
 
 func (w *Witness) sendStamps() {
-	slices.SortStableFunc(w.stamps, func(a, b frame.Stamp) int { return int(a.Stream.Server) - int(b.Stream.Server) })
+	slices.SortStableFunc(w.stamps, func(a, b dueStamp) int { return int(a.track.stream.Server) - int(b.track.stream.Server) })
 	for rest := w.stamps; len(rest) > 0; {
-		server, n := rest[0].Stream.Server, 1
-		for n < min(len(rest), frame.MaxStamps) && rest[n].Stream.Server == server {
-			n++
+		server, f := rest[0].track.stream.Server, new(frame.Stamps)
+		for ; len(rest) > 0 && rest[0].track.stream.Server == server && len(f.Stamps) < frame.MaxStamps; rest = rest[1:] {
+			f.Stamps = append(f.Stamps, rest[0].sign())
 		}
-		w.World.Send(transport.Peer{Member: server}, &frame.Stamps{Stamps: rest[:n]})
-		rest = rest[n:]
+		w.World.Send(transport.Peer{Member: server}, f)
 	}
 	w.stamps = nil
+}
+
+// foundByStamp founds a stream once the audit is back at a segment that this witness stamped as
+// founded. After a return to an old disk it may have skipped released history to get there, and
+// need that stream's snapshot before it can agree with anything.
+func (t *track) foundByStamp(s *evidence.Segment) {
+	if t.parent == nil || t.confirmed.position != s.End.Position || t.confirmed.hash != s.End.Hash() || !t.beyondComparison() {
+		return
+	}
+	t.agree(s.First())
 }
 
 // retracing is a track's attempt to go by stamps.
@@ -109,10 +139,12 @@ func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 		return
 	}
 	t.checking = true
-	finish := func(replay *evidence.Replay) {
+	finish := func(replay *evidence.Replay, founded bool) {
 		before := t.progress()
 		if replay != nil && t.askedFor(replay) && len(t.disputed) == 0 && t.refused == 0 {
-			t.examine(replay, false)
+			if t.examine(replay, false); founded {
+				t.foundByStamp(replay.Segment)
+			}
 		}
 		t.endRetrace(t.progress() != before)
 		// Those that wait for a place in the window get it in turn.
@@ -124,12 +156,12 @@ func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 		}
 	}
 	if f.Segment == nil {
-		finish(nil)
+		finish(nil, false)
 		return
 	}
 	w.World.Go(func() func() {
-		replay, _ := w.trace(f) // the full form will show what is wrong, if anything is
-		return func() { finish(replay) }
+		replay, founded, _ := w.trace(f) // the full form will show what is wrong, if anything is
+		return func() { finish(replay, founded) }
 	})
 }
 
@@ -140,18 +172,21 @@ func (t *track) askedFor(replay *evidence.Replay) bool {
 	return s.End.Position > t.retraceFrom && (s.First() <= t.retraceFrom || replay.Opened != 0) && replay.Opened <= t.retraceTo
 }
 
-// trace checks a stamped segment. It touches nothing that changes.
-func (w *Witness) trace(f *frame.Retrace) (*evidence.Replay, error) {
+// trace checks a stamped segment, and reports whether this witness stamped it as founded. It touches nothing that changes.
+func (w *Witness) trace(f *frame.Retrace) (_ *evidence.Replay, founded bool, _ error) {
 	s := f.Segment
 	if s.End.Stream != f.Stream || len(s.Entries) == 0 {
-		return nil, errors.New("the segment is of another stream")
+		return nil, false, errors.New("the segment is of another stream")
 	}
 	digest := frame.StampDigest(f.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
 	genuine := slices.DeleteFunc(slices.Clone(f.Stamps), func(stamp evidence.Word) bool {
-		return !w.Checker.Signed(stamp.Member, keys.ForStamp, digest, stamp.Signature)
+		founds := w.Checker.Signed(stamp.Member, keys.ForStamp, foundedDigest(digest), stamp.Signature)
+		founded = founded || founds && stamp.Member == w.Signer.Member
+		return !founds && !w.Checker.Signed(stamp.Member, keys.ForStamp, digest, stamp.Signature)
 	})
 	if !Stamped(w.Checker.Charter(), f.Stream, w.Signer.Member, genuine) {
-		return nil, errors.New("the segment is not stamped by this witness, nor by two other firms")
+		return nil, false, errors.New("the segment is not stamped by this witness, nor by two other firms")
 	}
-	return s.Trace(w.Checker, f.Handover)
+	replay, err := s.Trace(w.Checker, f.Handover)
+	return replay, founded, err
 }

@@ -83,7 +83,7 @@ type Witness struct {
 	holding     []*track // those that hold acknowledgements, or lately did
 	pledgeLog   pledgeLog
 	testimonies testimonies
-	stamps      []frame.Stamp // to be sent at the next Tick
+	stamps      []dueStamp
 	presence
 
 	past      []pastPiece // audited pieces that are still in memory, oldest first
