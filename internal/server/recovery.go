@@ -85,7 +85,8 @@ func (s *shard) compareAgain() error {
 			}
 			reached = reached && audited[in.Seat]
 		}
-		end = checkpoints[i].Position
+		// One from a server that has since been silent may be behind many that were compared.
+		end, reached = checkpoints[i].Position, reached && !s.n.witness.Waited(s.id)
 	}
 	return nil
 }

@@ -340,3 +340,17 @@ func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
 	}
 	u.await(promised, "the rogue is exposed", func() bool { return u.node(1).docket.State(u.seats[0]) == witness.Exposed })
 }
+
+func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	silent, disk := u.node(0), u.backup(0)
+	delete(u.nodes, u.seats[0])
+	u.node(1).witness.Compare(new(silent.signer.Authenticate(chain.Stream{Server: u.seats[0], Incarnation: silent.incarnation}, 1000, wire.Hash{}, wire.Hash{})))
+	u.run(3 * time.Second)
+	u.losePower(1, 9)
+	u.start(u.seats[0], disk, 8)
+	u.await(promised, "it admits a loss", func() bool {
+		return slices.ContainsFunc(u.node(1).docket.Files(), func(f witness.File) bool { return f.Item.Kind() == evidence.KindLoss })
+	})
+}

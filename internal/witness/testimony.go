@@ -234,6 +234,9 @@ func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimo
 	list := w.testimonies.byShard[ask.Shard]
 	for _, own := range [...]bool{true, false} {
 		if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] && (d.witness == to) == own && (own || !d.founds) }); i >= 0 {
+			if own { // it has lost its disk, and may again before it has lodged a release in its place
+				list[i].at = w.World.Now() + w.Checker.Charter().Limits().Retention
+			}
 			return w.readTestimony(&list[i])
 		}
 	}

@@ -100,7 +100,9 @@ type Witness struct {
 type shard struct {
 	seat  replica.Seat // this server's
 	state *storage.State
-	own   outputs // the messages of this server's replica
+	// waited says that an authenticator had long been waiting when the last incarnation ended.
+	waited bool
+	own    outputs // the messages of this server's replica
 	// live holds each other seat's tracks that have a replay, the most recently
 	// heard last. There is more than one around a restart.
 	live [charter.Seats][]*track
@@ -246,6 +248,9 @@ func (w *Witness) Compare(a *chain.Authenticator) {
 		t.expect(claimOf(a, nil, w.World.Now()))
 	}
 }
+
+// Waited reports whether the last incarnation left an old authenticator of a shard uncompared.
+func (w *Witness) Waited(id charter.Shard) bool { return w.shards[id] != nil && w.shards[id].waited }
 
 // Passed reports whether the audit of a stream is beyond a position, or over.
 func (w *Witness) Passed(stream chain.Stream, position uint64) bool {
