@@ -23,6 +23,7 @@ var plants = []plant{
 	{"voucher-waived-without-proof", linearizable, "replica/vouch.go", "m.Flag && third.condemned {", "true {"},
 	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
 	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
+	{"replica-overrules-its-witness", heeded, "internal/server/messages.go", "n.witness.Hear(p)\n\tfor i := range p.Items {\n\t\tin := p.Items[i].Input", "sent := append([]frame.Item(nil), p.Items...)\nn.witness.Hear(p)\nfor i := range p.Items {\nin := sent[i].Input"},
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
 	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
 	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", "make([]held, len(f.Items))\nfor i := range receipts {\nreceipts[i] = held{point: i, position: f.Seal.Points[i].Position}\n}"},

@@ -22,6 +22,7 @@ const (
 	cleared      = "P4: an honest server clears itself"
 	truncated    = "R15: no single firm can fill an honest server's disk"
 	compared     = "R9: every receipt is compared"
+	heeded       = "R9: no replica acts on a message that its witness rejects"
 )
 
 const (

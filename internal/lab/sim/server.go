@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -56,6 +57,7 @@ type driver struct {
 	core              server.Core
 	node              *server.Node
 	sealing, auditing bool
+	heard             *frame.Parcel // that is being handled
 }
 
 // spotScale inflates the bytes that a server believes it has sent, so that spot
@@ -86,14 +88,29 @@ func startServer(p *process) {
 	}
 	p.docket = func() *witness.Docket { return d.node.Docket() }
 	p.machine.node = d.node
-	p.handle, p.pump, p.leave = d.core.Handle, d.drive, d.core.Leave
+	p.handle, p.pump, p.leave = d.receive, d.drive, d.core.Leave
 	p.every(server.TickEvery, d.core.Tick)
 	d.drive()
+}
+
+func (d *driver) receive(from transport.Peer, f frame.Frame) {
+	d.heard, _ = f.(*frame.Parcel)
+	d.core.Handle(from, f)
+	d.heard = nil
+}
+
+// checkHeeded demands that a replica is not given a message that its witness has struck out
+// of the parcel. Nearly all of those are honest and merely late, so no other check would tell.
+func (d *driver) checkHeeded(shard charter.Shard, in *replica.Input) {
+	if d.heard != nil && in.Message != nil && !slices.ContainsFunc(d.heard.Items, func(item frame.Item) bool { return item.Input == in }) {
+		d.w.breach(heeded, "%s was given position %d of %s on shard %d", d.member, in.Position, d.w.member(in.From), shard)
+	}
 }
 
 // step runs the reference unchanged, and lets the observer look.
 func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	d.replicas[shard] = r
+	d.checkHeeded(shard, in)
 	d.w.oracle.actingOn(d.process, shard, in)
 	foreseen := d.w.foresee(r, state, in)
 	lacked := d.behind && in.Message != nil && in.Message.Type == replica.Voucher && !r.View().Peers[third(in)].Vouched
