@@ -5,8 +5,12 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // Seat 0 invents incarnations until its witnesses must put its real history out of memory.
@@ -41,4 +45,44 @@ func TestInventedIncarnationsShedNoHistory(t *testing.T) {
 	fork := u.forge(0, old.Stream.Incarnation, old.Position, frame.Item{Entry: []byte("another history")})
 	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: fork.Seal.Authenticator(0)})
 	u.expectProof()
+}
+
+// A witness replays only a few incarnations of a server. The one that makes way for another
+// must stay out, whatever is disputed in it, or it would displace the newcomer in turn.
+func TestDisputedIncarnationMakesWayForAnother(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue, fooled := u.seats[0], u.seats[1]
+	for seed := range uint64(2) {
+		u.start(rogue, storage.NewMemory(), 7+seed)
+		for range 10 {
+			u.shard(0).prompt(replica.Rehail, 1)
+		}
+		batch, err := u.node(0).Seal()
+		u.must(err)
+		for _, out := range batch.Frames {
+			if p, ok := out.Frame.(*frame.Parcel); ok && out.To.Member == fooled {
+				other := u.forge(0, u.node(0).incarnation, 1, frame.Item{Entry: []byte("not what the feed says")})
+				other.Feeds = p.Feeds
+				u.deliver(rogue, fooled, other)
+			}
+		}
+		for u.node(1).Audit() {
+		}
+	}
+
+	// The witness learns of the next from a tip and its full form alone.
+	u.start(rogue, storage.NewMemory(), 9)
+	head := u.head(0)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		e, ok := f.(*frame.Evidence)
+		if !ok {
+			_, parcel := f.(*frame.Parcel)
+			return parcel && (from == rogue || to == rogue)
+		}
+		ch, ok := e.Item.(*evidence.Challenge)
+		return ok && ch.Audit != nil && ch.Audit.Target.Stream != head.Stream
+	}
+	u.deliver(u.client, fooled, &frame.Tip{Authenticator: head})
+	u.await(promised, "the newest is audited", func() bool { return u.node(1).witness.Passed(head.Stream, head.Position) })
 }

@@ -15,10 +15,6 @@ import (
 // expect takes on a claim, and reports whether it will be compared. One at a
 // released position cannot be (R15), nor can one too many.
 func (t *track) expect(c claim) bool {
-	if c.parcel != nil && t.shard != nil {
-		t.heard = c.at
-		t.enliven()
-	}
 	if _, inMemory := t.hashAt(c.position); !inMemory && c.position <= t.releasedTo() {
 		return false
 	} else if !inMemory && c.position <= t.head.Position {

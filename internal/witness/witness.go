@@ -186,6 +186,8 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			t.shard.heard[seat], t.predates, t.firstHeard = true, true, point.Position
 			t.shard.blank = t.shard.blank || w.Own(t.stream.Shard).View().Last == 0
 		}
+		t.heard = now
+		t.enliven()
 		c := claim{position: point.Position, hash: p.Seal.Hash(i), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
 		if !t.heeds(c) {
 			item.Input = nil
