@@ -393,3 +393,54 @@ func TestWitnessWithNoRecordsTakesOnTrustAHandoverThatItHasReleased(t *testing.T
 	u.await(patience, "seat 1 has the records", func() bool { return u.view(1).CaughtUp })
 	u.expectTruth()
 }
+
+// Seat 0 shows a witness on an old disk an invented beginning of its stream, and a stream that
+// continues that. Then it shows the true releases, and the true end, which the witness once founded.
+func TestFoundingSaysNothingOfWhatCameBeforeASkip(t *testing.T) {
+	t.Parallel()
+	const seed = 7
+	u := newUnion(t, shortRetention)
+	u.readOften(400)
+	u.run(5 * shortRetention)
+	old := u.backup(1)
+	u.loseDisk(0, u.backup(0), seed)
+	genuine, stream, opened := u.node(0), u.head(0).Stream, u.head(0).Position
+	u.everyMoment = func() {
+		if u.now%(2*time.Second) == 0 {
+			u.shard(0).prompt(replica.Checkpoint, 0)
+		}
+	}
+	u.await(20*shortRetention, "its opening is dropped", func() bool { return u.shard(0).log.Checkpoints[0].Position > opened })
+	u.everyMoment = nil
+	u.readOften(5)
+	end, founding := u.head(0), u.node(1).witness.Testify(u.seats[0], &frame.TestimonyAsk{Found: stream.Incarnation})
+
+	delete(u.nodes, u.seats[2])
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if r, ok := f.(*frame.Retrace); ok {
+			r.Stamps, r.Segment = nil, nil
+		}
+		switch f.(type) {
+		case *frame.TestimonyPart, *frame.Parcel:
+			return true
+		}
+		return from == u.outside() || to == u.outside()
+	}
+	u.start(u.seats[0], fewRecords(u), seed)
+	u.step()
+	u.start(u.seats[0], u.backup(0), seed+1)
+	u.start(u.seats[1], old, 9)
+	w, child := u.node(1).witness, u.head(0)
+	w.Compare(&child)
+	if u.run(2 * patience); !w.NeedsAgreement(child.Stream) {
+		t.Fatal("the invented stream must be audited, and in doubt")
+	}
+
+	u.nodes[u.seats[0]] = genuine
+	w.Keep(founding)
+	w.Compare(&end)
+	u.await(promised, "the true stream is founded", func() bool { return w.Founded(stream) })
+	if w.Founded(child.Stream) {
+		t.Error("so is the invented one")
+	}
+}

@@ -46,11 +46,15 @@ func (t *track) foundByTestimony() {
 	if d == nil || d.through > t.confirmed.position || !t.beyondComparison() {
 		return
 	}
-	if t.parent.Stream == t.stream && d.through < t.parent.Position { // it says nothing of what was skipped
+	var skip uint64 // it says nothing across one, in either direction
+	if t.parent.Stream == t.stream {
+		skip = t.parent.Position
+	}
+	if d.through < skip {
 		return
 	}
 	p, ok := t.printAt(d.through)
 	if said := t.w.readTestimony(d); ok && said != nil && said.Prints[0] == p {
-		t.agree(d.after)
+		t.agree(max(d.after, skip))
 	}
 }
