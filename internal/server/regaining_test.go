@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
@@ -221,5 +222,55 @@ func TestAFloodOfRequestsForTestimonyGetsOnlyItsFirmsShare(t *testing.T) {
 	}
 	if got := answers(u.seats[2], 100); got != 100 {
 		t.Errorf("another firm got %d answers of 100", got)
+	}
+}
+
+// Seat 1 alone could bear out a reply that seat 0 has lost, and then loses its own disk twice.
+// It lodges a release in its testimony's place only once it has run for all of grace.
+func TestTestimonyIsKeptUntilItsSignerCanHaveReleasedIt(t *testing.T) {
+	const grace = 3 * shortRetention
+	for name, meanwhile := range map[string]func(*union){
+		"it is handed back late": func(u *union) { u.run(grace * 3 / 4); u.loseDisk(1, storage.NewMemory(), 5) },
+		"its signer restarts":    func(u *union) { u.run(grace * 3 / 4); u.losePower(1, 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			receipt := u.receipt()
+			u.run(2 * time.Second)
+			u.loseDisk(0, storage.NewMemory(), 3)
+			u.loseDisk(1, storage.NewMemory(), 4)
+			meanwhile(u)
+			u.run(grace - time.Second)
+			if u.loseDisk(1, storage.NewMemory(), 6); !u.node(1).witness.BearsOut(receipt) {
+				t.Error("nobody has kept the testimony")
+			}
+		})
+	}
+}
+
+// A rogue can have its testimonies kept for ever by asking for them, but no more than its share.
+func TestAskingForTestimonyKeepsOnlyTheAskersOwn(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	w, kept := u.node(0).witness, map[charter.ID]int{}
+	for _, id := range u.seats[1:] {
+		for full := false; !full; kept[id]++ {
+			_, full = w.Keep(&frame.Testimony{Stream: chain.Stream{Server: u.seats[0], Incarnation: chain.Incarnation{1}}, Witness: id, Released: uint64(1 + kept[id])})
+		}
+	}
+	for range 10 {
+		w.Testify(u.seats[1], new(frame.TestimonyAsk))
+		u.run(shortRetention)
+	}
+	left := map[charter.ID]int{}
+	u.must(storage.Each(u.node(0).Disk, storage.RowTestimony, func(_, row []byte) error {
+		var said frame.Testimony
+		said.Read(wire.NewReader(row))
+		left[said.Witness]++
+		return nil
+	}))
+	if kept[u.seats[1]] != kept[u.seats[2]] || left[u.seats[1]] >= kept[u.seats[1]] || left[u.seats[2]] > 0 {
+		t.Errorf("it was offered %v before it was full, and still keeps %v", kept, left)
 	}
 }

@@ -85,10 +85,18 @@ func parseTestimony(row []byte) (*frame.Testimony, error) {
 func (w *Witness) loadTestimony(_, row []byte) error {
 	t, err := parseTestimony(row)
 	if err == nil {
-		w.testimonies.byShard[t.Stream.Shard] = append(w.testimonies.byShard[t.Stream.Shard], w.indexOf(t))
+		d := w.indexOf(t)
+		if d.witness != w.Signer.Member {
+			w.prolong(&d)
+		}
+		w.testimonies.byShard[t.Stream.Shard] = append(w.testimonies.byShard[t.Stream.Shard], d)
 	}
 	return err
 }
+
+// prolong is for a testimony whose signer has, or may have, just started again. Its wait to lodge
+// a release has then begun anew, and it could lose its disk meanwhile. So this copy must outlast that wait.
+func (w *Witness) prolong(d *filed) { d.at = w.World.Now() + w.Checker.Charter().Limits().Retention }
 
 // readTestimony returns nil if the disk has failed.
 func (w *Witness) readTestimony(d *filed) *frame.Testimony {
@@ -209,6 +217,12 @@ func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimo
 		said.Signature = w.Signer.Sign(keys.ForTestimony, said.Digest())
 		return said
 	}
+	list := w.testimonies.byShard[ask.Shard]
+	for i := range list {
+		if list[i].witness == to {
+			w.prolong(&list[i])
+		}
+	}
 	if said := w.byName[chain.Stream{Server: to, Incarnation: ask.Found, Shard: ask.Shard}].founding(); said != nil && ask.Found != (chain.Incarnation{}) {
 		return sign(said)
 	}
@@ -231,12 +245,8 @@ func (w *Witness) Testify(to charter.ID, ask *frame.TestimonyAsk) *frame.Testimo
 		}
 	}
 	// Its own come first, since it stops asking once it has no room for one.
-	list := w.testimonies.byShard[ask.Shard]
 	for _, own := range [...]bool{true, false} {
 		if i := slices.IndexFunc(list, func(d filed) bool { return !known[d.id] && (d.witness == to) == own && (own || !d.founds) }); i >= 0 {
-			if own { // it has lost its disk, and may again before it has lodged a release in its place
-				list[i].at = w.World.Now() + w.Checker.Charter().Limits().Retention
-			}
 			return w.readTestimony(&list[i])
 		}
 	}
