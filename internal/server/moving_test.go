@@ -339,3 +339,36 @@ func TestAClosedPortEndsTheWaitForSilence(t *testing.T) {
 	u.await(deadAfter/2, "seat 1 leads", func() bool { return u.view(2).Lead == 1 })
 	u.expectTruth()
 }
+
+func TestShunnedWitnessSuspectsNobodyAndSoonStopsFetching(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention) // or its fellows would ask it for releases, and so for an audit
+	delete(u.nodes, u.outside())    // so that it keeps its seat
+	u.put(theKey, truth)
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+	u.retire(charter.EvictServer, 2)
+	u.put(theKey, truth)
+	u.node(2).witness.Compare(new(u.head(0)))
+	work := func(d time.Duration) {
+		for end := u.now + d; u.now < end; u.run(100 * time.Millisecond) {
+			u.put(theKey, truth)
+			if docket := u.node(2).docket; docket.State(u.seats[0]) != witness.Trusted || docket.State(u.seats[1]) != witness.Trusted {
+				t.Fatalf("it suspects an honest server\n%s", u)
+			}
+		}
+	}
+	work(8 * patience)
+	leader, follower := u.watchSegments(u.seats[0], u.seats[2]), u.watchSegments(u.seats[1], u.seats[2])
+	if work(4 * patience); len(leader.full)+len(follower.full) > 0 {
+		t.Errorf("it is still shown full forms, from %v and %v", leader.full, follower.full)
+	}
+}
+
+func TestSuccessorIsInvitedAsSoonAsAFellowIsExposed(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.await(patience, "the chores are done", func() bool { return u.node(1).choresAt > u.now+900*time.Millisecond })
+	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position, wire.Hash{}, wire.Hash{})))
+	u.awaitProofAt(1)
+	u.await(2*TickEvery, "it invites a successor", func() bool { return slices.Contains(u.shard(1).successors, u.outside()) })
+}

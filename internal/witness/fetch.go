@@ -195,6 +195,9 @@ func (t *track) learnFrom(replay *evidence.Replay, audited uint64, opens, firstH
 	if opens { // what comes before is compared as part of the stream that this continues
 		audited = replay.Opened
 	}
+	if w.Docket.Shunned(w.Signer.Member) { // it is sent no feed, so each fellow's segment would have it fetch the other's
+		senders = nil
+	}
 	for i, entry := range s.Entries {
 		if replica.KindOf(entry) == replica.KindReceive && len(senders) > 0 { // whoever stamped a segment compared its senders
 			if s.First()+uint64(i) > audited {
