@@ -103,7 +103,10 @@ func TestEveryStreamGetsItsTurnToAskForStamps(t *testing.T) {
 	for i := range streams {
 		u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(invented(i), 1000, wire.Hash{}, wire.Hash{})))
 	}
-	u.await(promised, "the last stream is asked for", func() bool { return asked[invented(streams-1)] })
+	if u.run(time.Second / 2); len(asked) > streams-3 {
+		t.Fatalf("%d streams are asked for at once, so the test shows nothing", len(asked))
+	}
+	u.await(promised-time.Second/2, "the last stream is asked for", func() bool { return asked[invented(streams-1)] })
 }
 
 // sendChallengeBy returns a new challenge to seat 0 by the client of a seat's firm.
@@ -382,4 +385,31 @@ func TestSilentServerIsLeftToItsSendChallenge(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Once the server answers the send challenge, that no longer stands in for the audit.
+func TestAuditChallengeSpreadsOnceItsServerAnswersAnything(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	open, spread := [...]*evidence.Challenge{u.sendChallengeBy(1, 1), u.sendChallengeBy(2, 1)}, false
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		e, ok := f.(*frame.Evidence)
+		if !ok || to != u.seats[0] {
+			return false
+		}
+		ch, ok := e.Item.(*evidence.Challenge)
+		spread = spread || ok && ch.Audit != nil && from == u.outside()
+		return ok && (ch.Audit != nil || ch.ID() == open[0].ID() || ch.ID() == open[1].ID())
+	}
+	u.everyMoment = func() { // it always owes one of two firms', and answers each just in time
+		if i := u.now / (2 * time.Second) % 2; u.now%(2*time.Second) == 0 {
+			u.deliver(u.seats[1], u.seats[0], &frame.Evidence{Item: open[i]})
+			open[i] = u.sendChallengeBy(replica.Seat(1+i), uint64(u.now))
+		}
+		for _, ch := range open {
+			u.deliver(u.seats[2], u.seats[1], &frame.Evidence{Item: ch})
+		}
+	}
+	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position+1<<20, wire.Hash{}, wire.Hash{})))
+	u.await(promised, "the outside witness tries the audit challenge", func() bool { return spread })
 }

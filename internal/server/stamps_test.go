@@ -275,10 +275,12 @@ func TestBothWitnessesAreShownOneFullForm(t *testing.T) {
 
 // The witness goes back to a disk from before all that is retained, and others' releases answer it.
 func TestOwnStampFoundsOnlyWhatWasFounded(t *testing.T) {
-	for name, invented := range map[string]bool{"a true stream": false, "an invented one": true} {
+	for name, c := range map[string]struct{ invented, perjured bool }{
+		"a true stream": {}, "an invented one": {invented: true}, "that a colluder stamps as founded": {invented: true, perjured: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u := newUnion(t, shortRetention)
+			u, invented := newUnion(t, shortRetention), c.invented
 			old := u.backup(1)
 			u.readOften(400)
 			if u.run(5 * shortRetention); invented {
@@ -301,6 +303,10 @@ func TestOwnStampFoundsOnlyWhatWasFounded(t *testing.T) {
 				switch f := f.(type) {
 				case *frame.Retrace:
 					retraced = retraced || to == u.seats[1] && f.Stream == stream && f.Segment != nil
+					if s := f.Segment; s != nil && c.perjured {
+						digest := frame.StampDigest(f.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
+						f.Stamps = append(f.Stamps, evidence.Say(u.node(2).signer, keys.ForStamp, wire.Sum(append([]byte("founded"), digest[:]...))))
+					}
 				case *frame.Evidence:
 					if a, ok := f.Item.(*evidence.Answer); ok && len(a.Releases) > 0 && a.Releases[0].Stream == stream {
 						a.Releases = []evidence.Release{forged(u.seats[2]), forged(u.outside())}
@@ -353,4 +359,23 @@ func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
 	u.await(promised, "it admits a loss", func() bool {
 		return slices.ContainsFunc(u.node(1).docket.Files(), func(f witness.File) bool { return f.Item.Kind() == evidence.KindLoss })
 	})
+}
+
+// The segment in which a stream agrees begins with records that may be invented.
+func TestSegmentThatBeginsBeforeAnAgreementIsNotStampedAsFounded(t *testing.T) {
+	t.Parallel()
+	u := leadOnInventedRecords(t, shortRetention, fewRecords)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.run(2 * time.Second)
+	before := u.head(0).Position
+	u.discardAndAgree()
+	after := u.closeSegments(2) - 1
+	for from, want := range map[uint64]bool{before: true, after: false} {
+		shown := u.stampedSegment(from)
+		s := shown.Segment
+		digest := frame.StampDigest(shown.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
+		if plain := u.node(1).Checker.Signed(u.seats[1], keys.ForStamp, digest, shown.Stamps[0].Signature); plain != want {
+			t.Errorf("it agreed after %d, and the segment from %d is stamped as founded: %t", before, s.First(), !plain)
+		}
+	}
 }
