@@ -46,32 +46,27 @@ func (n *Node) openShard(id charter.Shard) (err error) {
 	return nil
 }
 
-// maxLookBack bounds the segments that compareAgain reads.
-const maxLookBack = 8
-
 // compareAgain hands the witness the authenticators that it had yet to compare when the last
 // incarnation ended (R9). They were only in its memory, but their messages are in this log.
 func (s *shard) compareAgain() error {
 	checkpoints, end := s.log.Checkpoints, s.log.Head.Position
-	for i, reached := len(checkpoints)-1, !chain.Accountable; i >= max(0, len(checkpoints)-maxLookBack) && !reached; i-- {
+	first := max(0, len(checkpoints)-1-s.n.witness.LookBack(s.id))
+	for i := len(checkpoints) - 1; i >= first && chain.Accountable; i-- {
 		entries, beside, err := storage.ReadSegment(s.n.Disk, s.id, checkpoints[i], end)
 		if err != nil {
 			return err
 		}
 		var inputs []*replica.Input
 		var signed [][]byte
-		var audited [charter.Seats]bool
 		for k, entry := range entries {
-			if replica.KindOf(entry) != replica.KindReceive {
+			if replica.KindOf(entry) != replica.KindReceive || len(beside[k]) == 0 {
 				continue
 			}
 			in, err := replica.ParseInput(entry)
 			if err != nil {
 				return err
 			}
-			if s.n.witness.Passed(chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: s.id}, in.Position) {
-				audited[in.Seat], reached = true, true
-			} else if len(beside[k]) > 0 {
+			if !s.n.witness.Passed(chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: s.id}, in.Position) {
 				inputs, signed = append(inputs, in), append(signed, beside[k])
 			}
 		}
@@ -83,10 +78,8 @@ func (s *shard) compareAgain() error {
 			if a, err := s.replica.Gate().Sender(in, senders[k].Path, senders[k].Signature); err == nil {
 				s.n.witness.Compare(&a)
 			}
-			reached = reached && audited[in.Seat]
 		}
-		// One from a server that has since been silent may be behind many that were compared.
-		end, reached = checkpoints[i].Position, reached && !s.n.witness.Waited(s.id)
+		end = checkpoints[i].Position
 	}
 	return nil
 }

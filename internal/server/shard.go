@@ -131,6 +131,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		if replica.KindOf(out.Entry) == replica.KindCheckpoint {
 			s.log.AppendCheckpoint(out.Entry, s.state.Ordinal(s.replica.View().RootIndex))
 			s.checkpointed(now)
+			n.witness.Checkpointed(s.id)
 			s.keys.Forget()
 			continue
 		}

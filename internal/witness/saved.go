@@ -3,7 +3,6 @@ package witness
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sort"
 	"time"
 
@@ -121,19 +120,8 @@ func findPrint(list []print, position uint64) (found frame.Print, ok bool) {
 type savedTrack struct {
 	confirmed, horizon, released, printed, kept, opened, forgotten, agreed, lodged, made uint64
 	foreseen, pledged                                                                    int
-	waiting                                                                              uint64
+	waiting, lookBack                                                                    uint64
 	lost, founded                                                                        bool
-}
-
-// longWaiting returns the claims to take up again after a restart: the first that is
-// disputed, and the furthest if some have waited long. A silent server may not have been
-// challenged for them yet, and would otherwise never have to show or admit anything.
-func (t *track) longWaiting() []claim {
-	list := slices.Clone(t.disputed[:min(len(t.disputed), 1)])
-	if n := len(t.claims); n > 0 && t.shard != nil && t.w.World.Now()-t.claims[0].at > stuckFor {
-		list = append(list, t.claims[n-1])
-	}
-	return list
 }
 
 func (t *track) toSave(founded bool) savedTrack {
@@ -141,7 +129,7 @@ func (t *track) toSave(founded bool) savedTrack {
 	for _, c := range t.longWaiting() {
 		waiting += c.position
 	}
-	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.opened, t.forgotten, t.agreedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), waiting, t.lost, founded}
+	return savedTrack{t.confirmed.position, t.horizon, t.released, t.printed, t.kept, t.opened, t.forgotten, t.agreedAt, t.lodgedSum(), t.made, len(t.foreseen), len(t.pledged), waiting, t.lookBack(), t.lost, founded}
 }
 
 // save writes how far the stream is audited, so that a restart goes on from there.
@@ -158,7 +146,7 @@ func (t *track) save() {
 	}
 	t.saved = s
 	b := t.stream.Append(nil)
-	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept, s.opened, s.forgotten} {
+	for _, v := range [...]uint64{s.horizon, s.released, s.printed, s.kept, s.opened, s.forgotten, s.lookBack} {
 		b = wire.AppendUint(b, v)
 	}
 	if b = wire.AppendBool(wire.AppendBool(b, s.lost), s.confirmed > 0); s.confirmed > 0 {
@@ -194,7 +182,7 @@ func (w *Witness) loadTrack(row []byte) error {
 		return r.Err()
 	}
 	t.horizon, t.released, t.printed, t.kept = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	t.opened, t.forgotten, t.lost = r.Uint(), r.Uint(), r.Bool()
+	t.opened, t.forgotten, t.closedOver, t.lost = r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	if r.Bool() {
 		a := new(chain.Authenticator)
 		a.Read(r)
@@ -211,20 +199,12 @@ func (w *Witness) loadTrack(row []byte) error {
 	}
 	t.foreseen = wire.ReadList(r, len(row), func(p *frame.Print, r *wire.Reader) { r.Fill(p[:]) })
 	t.pledged = wire.ReadList(r, len(row), (*pledge).read)
-	waiting := wire.ReadList(r, 2, (*chain.Authenticator).Read)
+	waiting := wire.ReadList(r, maxSavedOld+2, (*chain.Authenticator).Read)
 	t.lodged = wire.ReadList(r, len(row), (*evidence.Release).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the record of an audit: %w", err)
 	}
-	for i := range waiting {
-		if t.shard != nil && waiting[i].Position > t.confirmed.position {
-			t.shard.waited = true
-			t.file(&t.claims, claimOf(&waiting[i], nil, w.World.Now()))
-		}
-	}
+	t.resume(waiting)
 	t.saved = t.toSave(t.parent == nil)
-	for _, a := range waiting { // so that the row is written again once they are settled
-		t.saved.waiting += a.Position
-	}
 	return nil
 }

@@ -65,6 +65,8 @@ type track struct {
 	printed uint64  // the position up to which they are
 	saved   savedTrack
 	saveAt  time.Duration
+	// closedOver is how many segments this server's log has closed since the oldest claim came: see waiting.go.
+	closedOver uint64
 
 	lately   [2]auditedAt // how far the audit was a little while ago, and a while before that
 	audited  []auditedAt  // not yet released, oldest first

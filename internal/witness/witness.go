@@ -100,9 +100,9 @@ type Witness struct {
 type shard struct {
 	seat  replica.Seat // this server's
 	state *storage.State
-	// waited says that an authenticator had long been waiting when the last incarnation ended.
-	waited bool
-	own    outputs // the messages of this server's replica
+	own   outputs // the messages of this server's replica
+	// closedAt is when this server's log last closed a segment, or 0 if not in this run.
+	closedAt time.Duration
 	// live holds each other seat's tracks that have a replay, the most recently
 	// heard last. There is more than one around a restart.
 	live [charter.Seats][]*track
@@ -249,18 +249,6 @@ func (w *Witness) Compare(a *chain.Authenticator) {
 	if t := w.resident(a.Stream); t != nil {
 		t.expect(claimOf(a, nil, w.World.Now()))
 	}
-}
-
-// Waited reports whether the last incarnation left an old authenticator of a shard uncompared.
-func (w *Witness) Waited(id charter.Shard) bool { return w.shards[id] != nil && w.shards[id].waited }
-
-// Passed reports whether the audit of a stream is beyond a position, or over.
-func (w *Witness) Passed(stream chain.Stream, position uint64) bool {
-	if w.shards[stream.Shard] == nil || !w.audits(stream) {
-		return true
-	}
-	t := w.known(stream)
-	return t != nil && (position <= max(t.confirmed.position, t.releasedTo()) || t.lost && position > t.kept)
 }
 
 // Tip acts on an authenticator that a member passed on.
