@@ -87,7 +87,7 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 		return nil, err
 	}
 	// Signatures cost half as much in batches. If any is bad, the replay is done again
-	// without, so no batch ever convicts.
+	// one by one, so that guilt never rests on a batch that failed.
 	batch := c.NewBatch()
 	if err = p.run(gate, batch.Checker(), state); !batch.Verify() {
 		p = &Replay{Segment: s, Links: p.Links}
@@ -151,9 +151,9 @@ func (p *Replay) link(c *chain.Checker) error {
 }
 
 // run steps the reference through the entries, and stops at the first that
-// should not be there. It never looks for an entry beyond the last. The inputs'
-// signatures are put to signatures.
-func (p *Replay) run(gate replica.Gate, signatures *chain.Checker, state trie.State) (err error) {
+// should not be there. It never looks for an entry beyond the last. It checks the inputs'
+// signatures with c, which may be a batch's and put that off.
+func (p *Replay) run(gate replica.Gate, c *chain.Checker, state trie.State) (err error) {
 	s := p.Segment
 	next := 0
 	if s.First() == 1 && s.Prev == (wire.Hash{}) {
@@ -193,7 +193,7 @@ func (p *Replay) run(gate replica.Gate, signatures *chain.Checker, state trie.St
 			return err
 		}
 		current := p.Replica.Gate()
-		current.Checker = signatures
+		current.Checker = c
 		in, refusal := current.Admit(entry)
 		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil {
 			if len(p.Senders) == len(s.Full.Senders) {

@@ -109,24 +109,3 @@ func (f *Retrace) size() (n int) {
 	}
 	return n
 }
-
-// size spares the encoding of a full form from growing by steps.
-func (f *Evidence) size() (n int) {
-	if a, ok := f.Item.(*evidence.Answer); ok && a.Segment != nil && a.Segment.Full != nil {
-		n = entriesSize(a.Segment)
-		for _, s := range a.Segment.Full.Senders {
-			n += len(s.Signature) + 8 + len(s.Path.Siblings)*len(wire.Hash{})
-		}
-	}
-	return n
-}
-
-func entriesSize(s *evidence.Segment) int {
-	n := 4 << 10 // for the authenticators
-	for _, list := range [...][][]byte{s.Entries, s.Exhibits} {
-		for _, b := range list {
-			n += len(b) + 2
-		}
-	}
-	return n
-}

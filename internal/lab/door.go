@@ -73,7 +73,7 @@ func (d Door) do(ctx context.Context, op client.Op) (*client.Result, error) {
 // result believes the response, and takes from the receipt only what HTTP leaves
 // out: the revision that a write found, and the one as of which a get was answered.
 func (d Door) result(op client.Op, response *http.Response, body []byte) (*client.Result, error) {
-	file, _ := base64.StdEncoding.DecodeString(response.Header.Get("Ledgerwatch-Receipt")) // what is left does not decode
+	file, _ := base64.StdEncoding.DecodeString(response.Header.Get("Ledgerwatch-Receipt")) // a bad one fails in Decode
 	item, err := evidence.Decode(d.Union, file)
 	receipt, ok := item.(*evidence.Receipt)
 	if !ok {

@@ -1,8 +1,10 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -191,4 +193,20 @@ func (u *Union) faultOn(server string, do func(*node) error) error {
 		return fmt.Errorf("%s runs on %s: give the command there", server, hostOf(m.Address))
 	}
 	return fmt.Errorf("nothing named %q runs here: choose from s1 to s%d, or a gateway such as gateway-f1", server, len(u.Charter.Servers()))
+}
+
+// awaitListening returns once a node accepts connections.
+func (u *Union) awaitListening(n *node) error {
+	ctx, cancel := context.WithTimeout(u.ctx, startPatience)
+	defer cancel()
+	for n.run.alive() {
+		c, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
+		if err == nil {
+			return c.Close()
+		}
+		if Sleep(ctx, pollEvery) != nil {
+			return fmt.Errorf("%s does not listen yet (%w): see %s", n.name, err, u.LogFile(n.name))
+		}
+	}
+	return fmt.Errorf("%s did not start; %s", n.name, lastWords(u.LogFile(n.name)))
 }

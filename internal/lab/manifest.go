@@ -89,16 +89,6 @@ func (u *Union) manifest() Manifest {
 	return m
 }
 
-func (n *node) state() string {
-	switch {
-	case !n.run.alive():
-		return "down"
-	case n.paused:
-		return "paused"
-	}
-	return "running"
-}
-
 // publish rewrites lab.json, if it is due to exist. The caller holds u.mu.
 func (u *Union) publish() error {
 	if !u.published {

@@ -1,26 +1,16 @@
 package lab
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 )
-
-// RogueCommand is the command of ledgerwatch-lab that runs a rogue server. It
-// takes the flags of `ledgerwatch serve`, and --orders.
-const RogueCommand = "serve-rogue"
 
 // A node is a server or gateway on this host, through all its runs.
 type node struct {
@@ -38,113 +28,10 @@ type node struct {
 	paused bool
 }
 
-// plan works out this host's nodes and their command lines.
-func (u *Union) plan(ctx context.Context, cfg Config) error {
-	hosts := u.Hosts()
-	host := cfg.Host
-	if host == "" {
-		if host = hosts[0]; len(hosts) > 1 {
-			host, _ = os.Hostname() // "" is refused below
-		}
-	}
-	if !slices.Contains(hosts, host) {
-		return fmt.Errorf("%q is not among the union's hosts (%s): say which of them this is with --host", host, strings.Join(hosts, ", "))
-	}
-	for _, name := range cfg.Rogues {
-		if m := u.Charter.Named(name); m == nil || !m.Server {
-			return fmt.Errorf("the union has no server %q to be a rogue: choose from s1 to s%d", name, len(u.Charter.Servers()))
-		}
-	}
-	program, err := u.Program(ctx, "ledgerwatch")
-	if err != nil {
-		return err
-	}
-	var rogueProgram string
-	if len(cfg.Rogues) > 0 {
-		if rogueProgram, err = u.Program(ctx, "ledgerwatch-lab"); err != nil {
-			return err
-		}
-	}
-	var firms []string // whose gateways are here
-	for i, id := range u.Charter.Servers() {
-		m := u.Charter.Member(id)
-		if hostOf(m.Address) != host {
-			continue
-		}
-		command := []string{program, "serve"}
-		if slices.Contains(cfg.Rogues, m.Name) {
-			command = []string{rogueProgram, RogueCommand, "--orders", u.OrdersFile(m.Name)}
-		}
-		if err := u.planServer(m, command, cfg.Pprof); err != nil {
-			return err
-		}
-		if i < u.Charter.Firms() { // a gateway lives beside its firm's first server
-			firms = append(firms, u.Charter.FirmName(m.Firm))
-		}
-	}
-	// Only now, or a gateway could pick a port that the charter gives to a server.
-	for _, firm := range firms {
-		if err := u.planGateway(u.Charter.Named(GatewayOf(firm)), program); err != nil {
-			return err
-		}
-	}
-	// Go's scheduler spins on idle processors, so many processes that each think
-	// they own the machine waste much of it. Twice a fair share allows for bursts.
-	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(2, (2*cores+len(u.servers)-1)/len(u.servers)))
-	for _, n := range slices.Concat(u.servers, u.gateways) {
-		n.procs = cmp.Or(cfg.Procs, share)
-	}
-	for _, n := range u.servers {
-		if cfg.CacheMiB > 0 && !n.rogue {
-			n.command = append(n.command, "--cache-mib", fmt.Sprint(cfg.CacheMiB))
-		}
-	}
-	return nil
-}
-
 func (u *Union) newNode(c *charter.Charter, m *charter.Member, command ...string) *node {
 	name := labName(c, m)
 	return &node{name: name, firm: u.Charter.FirmName(m.Firm), address: m.Address, command: append(command,
 		"--charter", u.CharterFile(), "--key", u.KeyFile(name), "--data", u.DataDir(name), "--routes", u.RoutesFile(m.Name))}
-}
-
-func (u *Union) planServer(m *charter.Member, command []string, pprof bool) error {
-	n := u.newNode(u.Charter, m, command...)
-	n.rogue = command[1] == RogueCommand
-	host, port, _ := net.SplitHostPort(m.Address) // the charter has checked it
-	number, _ := strconv.Atoi(port)
-	if err := u.ports.reserve(number); err != nil {
-		return fmt.Errorf("the charter gives %s port %s, which is taken (%w): stop whatever uses it, or choose another directory", m.Name, port, err)
-	}
-	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
-		// A machine often resolves its own name to an address that no other can reach.
-		n.command = append(n.command, "--listen", ":"+port)
-	}
-	if pprof && !n.rogue {
-		number, err := u.ports.pick()
-		if err != nil {
-			return err
-		}
-		n.pprof = onLoopback(number)
-		n.command = append(n.command, "--pprof", n.pprof)
-	}
-	u.servers = append(u.servers, n)
-	return nil
-}
-
-func (u *Union) planGateway(m *charter.Member, program string) error {
-	n := u.newNode(u.Charter, m, program, "gateway")
-	for _, address := range []*string{&n.etcd, &n.address} {
-		port, err := u.ports.pick()
-		if err != nil {
-			return err
-		}
-		*address = onLoopback(port)
-	}
-	n.command = append(n.command, "--etcd", n.etcd, "--http", n.address)
-	u.gateways = append(u.gateways, n)
-	return nil
 }
 
 // stagger waits for the turn of one of many launches. Hundreds of servers that start
@@ -186,4 +73,14 @@ func (u *Union) ended(n *node, p *process) {
 	if err := u.publish(); err != nil {
 		u.log.Warn("cannot keep lab.json current", "why", err)
 	}
+}
+
+func (n *node) state() string {
+	switch {
+	case !n.run.alive():
+		return "down"
+	case n.paused:
+		return "paused"
+	}
+	return "running"
 }

@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +28,7 @@ type Config struct {
 	// Rogues are servers that run the lab's own program. They behave until told
 	// otherwise.
 	Rogues []string
-	// Procs is each server's GOMAXPROCS. The default shares out this machine.
+	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.
 	Procs int
 	// CacheMiB is each honest server's --cache-mib, unless it is zero.
 	CacheMiB uint32
@@ -166,20 +164,4 @@ func (u *Union) Crashes() error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return errors.Join(u.crashes...)
-}
-
-// awaitListening returns once a node accepts connections.
-func (u *Union) awaitListening(n *node) error {
-	ctx, cancel := context.WithTimeout(u.ctx, startPatience)
-	defer cancel()
-	for n.run.alive() {
-		c, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
-		if err == nil {
-			return c.Close()
-		}
-		if Sleep(ctx, pollEvery) != nil {
-			return fmt.Errorf("%s does not listen yet (%w): see %s", n.name, err, u.LogFile(n.name))
-		}
-	}
-	return fmt.Errorf("%s did not start; %s", n.name, lastWords(u.LogFile(n.name)))
 }

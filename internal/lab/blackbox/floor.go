@@ -32,13 +32,3 @@ func belowFloor(forget func(*union, string)) scene {
 		u.recover("the return of the replica that has the writes")
 	}
 }
-
-// awaited names the servers for whose vouchers some shard waits.
-func (v view) awaited() (servers []string) {
-	for _, t := range v.Troubles {
-		if t.Condition == "waiting" {
-			servers = append(servers, t.Server)
-		}
-	}
-	return servers
-}

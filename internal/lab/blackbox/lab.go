@@ -63,20 +63,6 @@ func (u *union) stopLab() {
 	}
 }
 
-// judgeExpiries reads the gateways' logs, since their status does not tell a receipt
-// that was confirmed from one that was given up.
-func (u *union) judgeExpiries() {
-	var expired []string
-	for _, path := range must(filepath.Glob(u.dir + "/logs/*.log")) {
-		for line := range strings.Lines(string(must(os.ReadFile(path)))) {
-			if strings.Contains(line, "level=WARN") && strings.Contains(line, "receipts") && strings.Contains(line, "witness=") {
-				expired = append(expired, strings.TrimSpace(line))
-			}
-		}
-	}
-	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v", len(expired), few(expired))
-}
-
 func (u *union) fault(args ...string) {
 	u.command("ledgerwatch-lab", append([]string{"fault", "--dir", u.dir}, args...)...)
 }

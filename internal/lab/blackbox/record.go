@@ -3,11 +3,10 @@ package main
 import (
 	"compress/gzip"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"time"
 )
 
 // saveRecord keeps the calls, one to a line, so that a verdict can be looked into.
@@ -20,6 +19,13 @@ func (u *union) saveRecord() {
 	}
 	check(zip.Close())
 	check(file.Close())
+}
+
+// completeRecord reads every key back, and saves the record with those reads.
+func (u *union) completeRecord() {
+	unread := u.load.readBack()
+	u.verdict(unread == 0, "every key can be read", "%d could not", unread)
+	u.saveRecord()
 }
 
 // judgeRecord holds the calls against P1, P2 and the promises to callers, and demands
@@ -87,19 +93,20 @@ func (u *union) plantStaleRead(record []*call) {
 	u.verdict(false, "the checker notices a planted stale read", "the record has no place for one")
 }
 
-func receipted(record []*call) []*call {
-	return slices.DeleteFunc(slices.Clone(record), func(c *call) bool { return c.Receipt == "" })
-}
-
-func (u *union) judgeReceipts(record []*call) {
-	var bad []string
-	sampled, kept := 0, receipted(record)
-	for i := 0; i < len(kept); i += len(kept)/100 + 1 {
-		c := kept[i]
-		said, exit := u.verify(u.write("receipt", []byte(c.Receipt)))
-		if sampled++; exit != genuine || !strings.Contains(said, c.Key) || c.Kind == "get" && c.Outcome == "ok" && !strings.Contains(said, c.Value[:16]) {
-			bad = append(bad, fmt.Sprint(c, exit, said))
-		}
+// settle ends the load once the faults are over, and judges all that it left. It returns
+// the number of answers that were lies.
+func (u *union) settle() int {
+	u.load.halt()
+	u.loaded = len(u.load.calls())
+	took, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() })
+	if u.verdict(ok, "P4 every honest server is trusted again, and every shard serves", "after %v %v", took, few(u.mistrusted())); !ok {
+		u.note("%+v", u.view(1))
 	}
-	u.verdict(len(bad) == 0 && sampled > 0, "receipts verify offline, and name their key and value", "%d sampled %v", sampled, few(bad))
+	u.completeRecord()
+	u.fetchCharter()
+	record, lies := u.judgeRecord(1000)
+	u.plantStaleRead(record)
+	u.judgeReceipts(u.load.calls())
+	u.judgeConfirmations()
+	return lies
 }

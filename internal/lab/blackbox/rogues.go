@@ -63,7 +63,7 @@ func (r rogueRun) play(leave func()) {
 	var ok bool
 	switch r.end {
 	case "proven":
-		took, ok = await(time.Minute, func() bool { return u.holdThat("s1", "exposed") == len(u.doors) })
+		took, ok = await(time.Minute, func() bool { return u.exposed("s1") })
 		u.sprees, u.gone["s1"] = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}, true
 		u.expect("an exposed server's seats are refilled", func() bool { return u.unseated("s1") })
 	case "suspected":
@@ -100,9 +100,7 @@ func (r rogueRun) judge(u *union) {
 	if r.end == "suspected" { // or it may keep its shards from serving
 		u.fault("rogue", "s1", "honest")
 	}
-	unread := u.load.readBack()
-	u.verdict(unread == 0, "every key can be read", "%d could not", unread)
-	u.saveRecord()
+	u.completeRecord()
 	if _, lies := u.judgeRecord(0); r.behaviour+r.twist == "wrong-value" {
 		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
 	}

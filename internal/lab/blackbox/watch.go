@@ -33,7 +33,7 @@ func watch(t timetable) {
 	lies := u.settle()
 	files := u.judgeEvidence(u.rogues...)
 	for _, liar := range u.rogues {
-		u.verdict(u.holdThat(liar, "exposed") == len(u.doors) && slices.ContainsFunc(files, func(f file) bool { return f.proof() && f.Server == liar }),
+		u.verdict(u.exposed(liar) && slices.ContainsFunc(files, func(f file) bool { return f.proof() && f.Server == liar }),
 			"P3 a proof is kept by every gateway, and verifies", "%s", liar)
 	}
 	if slices.ContainsFunc(t.Acts, func(a act) bool { return a.Lie == "wrong-value" }) {
@@ -69,7 +69,7 @@ func (u *union) watchAct(a act) {
 		for _, trouble := range v.Troubles {
 			signs["shards "+trouble.Condition] = true
 		}
-		if a.Liar != "" && exposed == 0 && v.server(a.Liar).State == "exposed" && u.holdThat(a.Liar, "exposed") == len(u.doors) {
+		if a.Liar != "" && exposed == 0 && v.server(a.Liar).State == "exposed" && u.exposed(a.Liar) {
 			exposed, signs["an exposure"] = u.now(), true
 		}
 		if doubts, well = nil, u.whole(); well {
@@ -93,7 +93,7 @@ func (u *union) watchAct(a act) {
 	}
 	if a.Liar != "" {
 		if exposed == 0 { // P3 allows a minute, at the price of overlapping the next act
-			if _, ok := await(seconds(a.Reunited+60)-u.now(), func() bool { return u.holdThat(a.Liar, "exposed") == len(u.doors) }); ok {
+			if _, ok := await(seconds(a.Reunited+60)-u.now(), func() bool { return u.exposed(a.Liar) }); ok {
 				exposed = u.now()
 			}
 		}

@@ -2,16 +2,11 @@ package chaos
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -27,11 +22,8 @@ const (
 )
 
 const (
-	keysPerShard   = 4
-	insertPercent  = 15
-	pollEvery      = 500 * time.Millisecond
-	pollPatience   = 2 * time.Second
-	searchPatience = 2 * time.Minute // for each key
+	keysPerShard  = 4
+	insertPercent = 15
 )
 
 // Load describes what clients do in a trial.
@@ -114,158 +106,4 @@ func (t *Trial) Close() {
 		_ = t.observer.Close()
 	}
 	_, _ = t.log.Close(), os.RemoveAll(t.disks) // they are litter at worst
-}
-
-// Judge waits, still under load, for the union to be whole again. Then it stops the
-// load, reads back all that was written, and checks the record against each promise.
-// If one is broken, it leaves the history and the evidence in the union's directory.
-func (t *Trial) Judge(ctx context.Context) *Report {
-	r, healed := &Report{Seed: t.cfg.Seed}, time.Now()
-	recovery, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
-	defer cancel()
-	t.Note("the faults are over")
-	t.Mark()
-	r.fail("service", t.await(recovery, func() error { return cmp.Or(t.Whole(ctx), t.Served(1)) }))
-	r.ServingAfter = time.Since(healed)
-	r.fail("P4", t.await(recovery, func() error { return t.trusting(ctx) }))
-	r.TrustedAfter = time.Since(healed)
-	r.count(t.Stop())
-
-	last, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
-	defer cancel()
-	r.fail("P1", t.ReadBack(last))
-	r.fail("P3", t.confirmed(last))
-	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
-		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
-	}
-	r.Moves = len(t.observer.Charter().AllMoves())
-	h := t.History()
-	var err error
-	r.Acknowledged, err = h.Kept()
-	r.fail("P1", err)
-	r.fail("P2", h.Check(t.dir.Path, searchPatience))
-	r.fail("P4", t.innocent(ctx, r))
-	if len(r.Failures) > 0 {
-		r.fail("the lab", h.Save(t.dir.Path))
-	}
-	return r
-}
-
-// await returns nil once check does, or its last complaint.
-func (t *Trial) await(ctx context.Context, check func() error) error {
-	for {
-		if err := check(); err == nil || lab.Sleep(ctx, pollEvery) != nil {
-			return err
-		}
-	}
-}
-
-// poll returns a client's view of the servers that are not excused.
-func (t *Trial) poll(ctx context.Context, c *client.Client) client.Status {
-	ctx, cancel := context.WithTimeout(ctx, pollPatience)
-	defer cancel()
-	status := c.Poll(ctx)
-	status.Servers = slices.DeleteFunc(status.Servers, func(s client.ServerStatus) bool { return t.excused(s.Name) })
-	return status
-}
-
-func (t *Trial) excused(server string) bool { return slices.Contains(t.Excused, server) }
-
-// Whole returns nil if every shard has a leader, and every replica has caught up.
-func (t *Trial) Whole(ctx context.Context) error {
-	status := t.poll(ctx, t.observer)
-	for _, s := range status.Servers {
-		if s.Recovering > 0 {
-			return fmt.Errorf("%s has not caught up on %d shards", s.Name, s.Recovering)
-		}
-	}
-	return t.dir.Serving(status)
-}
-
-// trusting returns nil if every server, client and gateway trusts every server.
-func (t *Trial) trusting(ctx context.Context) error {
-	for _, s := range t.poll(ctx, t.observer).Servers {
-		if suspects := slices.DeleteFunc(s.Suspects, t.excused); len(suspects) > 0 {
-			return fmt.Errorf("%s suspects %v", s.Name, suspects)
-		} else if s.Detained > len(t.Excused) {
-			return fmt.Errorf("%s suspects %d servers of dragging out an audit", s.Name, s.Detained)
-		} else if s.State != "trusted" || !s.Reachable {
-			return fmt.Errorf("%s is %s, or does not answer", s.Name, s.State)
-		}
-	}
-	for name, c := range t.clients {
-		for _, s := range c.Status().Servers {
-			if s.State != "trusted" && !t.excused(s.Name) {
-				return fmt.Errorf("%s is %s at %s", s.Name, s.State, name)
-			}
-		}
-	}
-	return lab.CheckViews(ctx, t.gateways, func(v lab.View) error {
-		for _, s := range v.Servers {
-			if s.State != "trusted" && !t.excused(s.Name) {
-				return fmt.Errorf("%s is %s", s.Name, s.State)
-			}
-		}
-		return nil
-	})
-}
-
-// confirmed returns nil once witnesses have compared every receipt. One that escaped
-// them could as well have been a lie that nobody would ever prove.
-func (t *Trial) confirmed(ctx context.Context) error {
-	errs := make(chan error, len(t.clients))
-	var waiting sync.WaitGroup
-	for name, c := range t.clients {
-		waiting.Go(func() {
-			// The receipts of a server that is exposed or gone for good are given up.
-			if err := c.Confirm(ctx); err != nil && (len(t.Excused) == 0 || !errors.Is(err, client.ErrUnconfirmed)) {
-				errs <- fmt.Errorf("the receipts of %s, of which %d wait: %w", name, c.Status().Receipts, err)
-			}
-		})
-	}
-	err := t.await(ctx, func() error {
-		return lab.CheckViews(context.WithoutCancel(ctx), t.gateways, func(v lab.View) error {
-			if v.Receipts > 0 {
-				return fmt.Errorf("%d receipts are unconfirmed", v.Receipts)
-			}
-			return nil
-		})
-	})
-	waiting.Wait()
-	close(errs)
-	return cmp.Or(<-errs, err)
-}
-
-// innocent returns nil if nobody holds a proof. It saves proofs and open challenges.
-func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
-	seen := map[string]bool{}
-	weigh := func(e client.Evidence, file func() []byte) {
-		if seen[e.ID] || t.excused(e.Server) {
-			return
-		}
-		if seen[e.ID] = true; e.Kind == "loss" {
-			r.Losses++
-			return
-		}
-		path := filepath.Join(t.dir.Path, fmt.Sprintf("%s-%s.%s", e.Server, e.ID, e.Kind))
-		if verdict = errors.Join(verdict, os.WriteFile(path, file(), 0o644)); e.Kind != "challenge" {
-			verdict = errors.Join(verdict, fmt.Errorf("there is a proof against %s, which is honest: %s", e.Server, path))
-		}
-	}
-	for _, c := range append(slices.Collect(maps.Values(t.clients)), t.observer) {
-		for _, e := range c.Evidence() {
-			weigh(e, func() []byte { return c.EvidenceFile(e.ID) })
-		}
-	}
-	for _, g := range t.gateways {
-		list, err := g.Evidence(ctx)
-		verdict = errors.Join(verdict, err)
-		for _, e := range list {
-			weigh(e, func() []byte {
-				file, _ := g.Call(ctx, "GET", "/v1/evidence/"+e.ID, nil) // the verdict does not need it
-				return file
-			})
-		}
-	}
-	return verdict
 }

@@ -146,7 +146,7 @@ func (d *demo) suspectAndClear(ctx context.Context) error {
 	if err := d.Heal(); err != nil {
 		return err
 	}
-	if err := d.awaitState(ctx, honest, "trusted"); err != nil {
+	if err := d.Await(ctx, func() error { return agreeOn(ctx, honest, "trusted", d.Manifest().Gateways...) }); err != nil {
 		return err
 	}
 	d.say("   %.1f s later %s has answered, and every gateway trusts it again.", time.Since(healed).Seconds(), honest)
@@ -174,31 +174,21 @@ func (d *demo) trickle(ctx context.Context) (stop func()) {
 	return func() { cancel(); running.Wait() }
 }
 
-// awaitState waits until every gateway agrees on a server's state.
-func (d *demo) awaitState(ctx context.Context, server, state string) error {
-	return d.Await(ctx, func() error {
-		for _, g := range d.Manifest().Gateways {
-			if err := holds(ctx, g, server, state); err != nil {
-				return err
-			}
+// agreeOn returns nil if all of the gateways give a server that state.
+func agreeOn(ctx context.Context, server, state string, gateways ...lab.Gateway) error {
+	return lab.CheckViews(ctx, gateways, func(v lab.View) error {
+		if v.State(server) != state {
+			return fmt.Errorf("%s is %s and not %s", server, v.State(server), state)
 		}
 		return nil
 	})
-}
-
-func holds(ctx context.Context, g lab.Gateway, server, state string) error {
-	view, err := g.View(ctx)
-	if err == nil && view.State(server) != state {
-		err = fmt.Errorf("at the gateway of %s, %s is %s and not %s", g.Firm, server, view.State(server), state)
-	}
-	return err
 }
 
 // awaitEvidence waits until the gateway gives a server that state, and lists
 // evidence of one of the kinds against it.
 func (d *demo) awaitEvidence(ctx context.Context, server, state string, kinds ...string) (id string, err error) {
 	err = d.Await(ctx, func() error {
-		if err := holds(ctx, d.gateway, server, state); err != nil {
+		if err := agreeOn(ctx, server, state, d.gateway); err != nil {
 			return err
 		}
 		listed, err := d.gateway.Evidence(ctx)

@@ -161,17 +161,16 @@ func (w *watch) lookAtServers(ctx context.Context, status client.Status) (unclea
 }
 
 func (w *watch) lookAtGateways(ctx context.Context) (mostSuspected int, unclear string) {
-	gateways := w.gateways
-	views, errs := make([]lab.View, len(gateways)), make([]error, len(gateways))
+	views, errs := make([]lab.View, len(w.gateways)), make([]error, len(w.gateways))
 	var asking sync.WaitGroup // each waits a while for the servers that are away
-	for i, g := range gateways {
+	for i, g := range w.gateways {
 		asking.Go(func() { views[i], errs[i] = g.View(ctx) })
 	}
 	asking.Wait()
 	if err := cmp.Or(errs...); err != nil {
 		unclear = err.Error()
 	}
-	for i, g := range gateways {
+	for i, g := range w.gateways {
 		suspected := 0
 		for _, s := range views[i].Servers {
 			switch {

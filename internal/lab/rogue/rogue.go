@@ -197,19 +197,5 @@ func (r *Rogue) Audit() (more bool) { return r.node.Audit() }
 // Idle implements server.Core.
 func (r *Rogue) Idle() bool { return r.node.Idle() && len(r.out) == 0 && r.err == nil }
 
-// dropping returns a say hook that withholds the frames which it matches.
-func dropping(match func(frame.Outgoing) bool) func([]frame.Outgoing) []frame.Outgoing {
-	return func(frames []frame.Outgoing) []frame.Outgoing { return slices.DeleteFunc(frames, match) }
-}
-
-// carried returns the evidence of type T in a frame, or nil.
-func carried[T any](f frame.Frame) *T {
-	if e, ok := f.(*frame.Evidence); ok {
-		item, _ := any(e.Item).(*T)
-		return item
-	}
-	return nil
-}
-
 // Leave implements server.Core. A rogue just stops.
 func (r *Rogue) Leave() bool { return true }

@@ -166,16 +166,3 @@ func (s *seat) preempt(in *replica.Input, answer func(replica.Request) *replica.
 	}
 	return outputs
 }
-
-// calls returns the requests in a frame, if it has any.
-func calls(f frame.Frame) []frame.Call {
-	if f, ok := f.(*frame.Requests); ok {
-		return f.Calls
-	}
-	return nil
-}
-
-// without returns a frame of all the calls but one.
-func without(all []frame.Call, i int) frame.Frame {
-	return &frame.Requests{Calls: slices.Delete(slices.Clone(all), i, i+1)}
-}

@@ -101,8 +101,8 @@ func lazyWitness(r *Rogue) conduct {
 					status.Summary = frame.Summary{}
 				}
 				_, gossip := out.Frame.(*frame.Summary)
-				_, tip := out.Frame.(*frame.Tip)
-				return gossip || tip && r.isServer(out.To) && out.Frame.(*frame.Tip).Why != frame.ToRelease
+				tip, _ := out.Frame.(*frame.Tip)
+				return gossip || tip != nil && r.isServer(out.To) && tip.Why != frame.ToRelease
 			})
 		},
 	}
