@@ -96,9 +96,10 @@ A second reader, who wrote neither the store nor the checker, listed its lenienc
 
 - **An answer by etcd's API has no receipt**, so its server is unknown. While a leader skips its round, any stale read by that API on a
   shard that it has answered for is put down to it.
-- **Not every receipt that is given up fails a run.** A gateway now logs and counts those of a server that has ended, and those of an earlier run, but the
-  check reads only warnings that name a witness. Nor can a gateway tell whether an earlier run had its receipts confirmed, since the directory keeps no verdicts.
-  `keeping` counts them through one crash. Unions whose outages outlast `retention` or `grace` are not asked whether any were given up, and a liar
+- **Not every receipt that is given up fails a run.** Two causes are allowed, and counted: its server was exposed or evicted as planned; or it is from a
+  gateway's earlier run, and a witness has released it. The directory keeps no verdicts, so that witness may have confirmed it before. In `keeping` that goes for
+  every receipt that is kept through the crash, and nothing shows whether the witness that was away then compares them. On several machines only
+  the gateways' logs are judged, and not their counters. Unions whose outages outlast `retention` or `grace` are not asked whether any were given up, and a liar
   that wiped its log leaves one that nobody can confirm.
 - **Suspicion by fellows alone counts only at the end of a run**, and not for an act's recovery.
 - **An act needs one fresh sign** on a server that it strikes, and not one for each of its faults.

@@ -61,6 +61,11 @@ func playHost(t timetable, name string) {
 		p.write("progress", must(json.Marshal(progress)))
 	}
 	<-interrupted.Done()
+	for _, a := range t.Acts {
+		if a.Liar != "" {
+			p.gone[a.Liar] = true
+		}
+	}
 	p.judgeExpiries()
 }
 

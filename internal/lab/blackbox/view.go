@@ -16,9 +16,11 @@ type view struct {
 		Condition, Server string
 		Shards            []int
 	}
-	Lag         float64 `json:"audit_lag_s"`
-	Unconfirmed int     `json:"unconfirmed_receipts"`
-	Servers     []serverView
+	Lag            float64 `json:"audit_lag_s"`
+	Unconfirmed    int     `json:"unconfirmed_receipts"`
+	GivenUp        int     `json:"receipts_given_up"`
+	GivenUpEarlier int     `json:"earlier_receipts_given_up"`
+	Servers        []serverView
 }
 
 type serverView struct {
