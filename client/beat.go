@@ -9,11 +9,11 @@ import (
 )
 
 // A batch of requests costs a signature here, and a verification at every replica
-// that its writes reach. So a few callers are served at once, and a crowd in beats:
+// that its writes reach. So a few callers are served at once, and many in beats:
 // the client sleeps, hears every reply that has come, and sends all that was started.
 const (
 	beat      = 3 * time.Millisecond
-	crowd     = 12 // operations under way
+	beatFrom  = 12 // operations under way
 	calmBeats = 8  // in a row with fewer, and the beats stop
 )
 
@@ -54,7 +54,7 @@ func (c *Client) runBeat(e loop.Event) {
 func (c *Client) flush() {
 	c.loop.SendAll(c.session.Flush())
 	switch {
-	case c.session.UnderWay() >= crowd:
+	case c.session.UnderWay() >= beatFrom:
 		if c.busyFor == 0 {
 			c.announceBeat(true)
 			c.loop.SetBeat(beat)

@@ -164,7 +164,8 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 	d.stir()
 }
 
-// keepTime starts or stops the beats, by how many frames a seal has just answered.
+// keepTime starts or stops the beats, by how many frames a seal has just answered. A server
+// that is short of processors beats slowly: see hunger.go.
 func (d *driver) keepTime(frames int) {
 	if d.beaten = false; d.hunger.starving {
 		d.beatsLeft = 1

@@ -58,7 +58,7 @@ type NodeConfig struct {
 	Step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)
 }
 
-// A Core is what drives like a Node. The lab wraps Nodes to make rogues.
+// A Core is what [Run] needs of a Node. The lab wraps Nodes to make rogues.
 type Core interface {
 	Handle(from transport.Peer, f frame.Frame)
 	Tick()

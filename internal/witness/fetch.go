@@ -12,7 +12,7 @@ import (
 // Whatever stops the compact audit (a gap in the feed, a pointer to a message
 // that this witness never saw, a root that it never had, a restart on either
 // side, a mismatch), the last remedy is the same: challenge for the full form, which
-// needs nothing else, and carry on from its end. spelling.go has a cheaper one to try first.
+// needs nothing else, and carry on from its end. spelling.go and stamp.go have cheaper ones.
 
 // stuckFor is longer than an authenticator should wait for its feed, and for the third
 // replica's feed that this points into, which is sent lazily.
@@ -140,9 +140,8 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 	}
 }
 
-// examine acts on a full form that replayed cleanly, or on a segment that is stamped as clean.
-// Its first checkpoint is only
-// the server's word, so it clears nothing until it is joined to the audited chain.
+// examine acts on a full form that replayed cleanly, or on a segment that is stamped as clean. Its
+// first checkpoint is only the server's word, so it clears nothing until it joins the audited chain.
 func (t *track) examine(replay *evidence.Replay, firstHand bool) {
 	s, audited := replay.Segment, t.confirmed.position
 	if t.forks(replay) {

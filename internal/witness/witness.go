@@ -3,9 +3,10 @@
 // A [Witness] follows the streams of the servers with which it shares a shard. It
 // replays each from its compact feed (feed.go, replay.go), compares every
 // authenticator that it hears of with the chain that results (compare.go,
-// report.go), asks for the full form whenever it is stuck or in doubt (fetch.go),
-// and releases what it has audited (release.go). It holds its own server's
+// report.go), and releases what it has audited (release.go). It holds its own server's
 // acknowledgements until it could bear out the replies that they let go (pledge.go).
+// When it is stuck it asks to be fed again (spelling.go), or for stamped segments
+// (stamp.go), and as a last remedy challenges for the full form (fetch.go).
 //
 // That is the usual way, and track.go has its state. The other files are for when a
 // server restarts (ancestry.go, founding.go), loses its log (loss.go, bearout.go, testimony.go),
