@@ -69,6 +69,29 @@ func TestRestartFromAnInventedCheckpointIsNotAccepted(t *testing.T) {
 	u.expectUnfounded()
 }
 
+// A witness with no records goes by a segment that leads to the handover, but only from a checkpoint that it audited.
+func TestInventedCheckpointIsNoOffshoot(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.readOften(40)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.start(u.seats[2], storage.NewMemory(), 9)
+	heard := false // seat 0, and never seat 1, so that it cannot catch up
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		return parcel && to == u.seats[2] && (!heard || from == u.seats[1])
+	}
+	head := u.head(0)
+	u.node(2).witness.Study(&head)
+	u.run(forgotten)
+	u.start(u.seats[0], inventedDisk(u, firstBoot, 0), 7)
+	heard = true
+	u.await(promised, "the handover is known as lost", func() bool { return u.node(2).witness.Liable(u.head(0).Stream) })
+	if u.run(promised); u.node(2).witness.Founded(u.head(0).Stream) {
+		t.Fatal("the invented stream is founded")
+	}
+}
+
 // showBeforeHailing has seat 0's new stream audited before its hails arrive.
 func (u *union) showBeforeHailing() {
 	before := u.intercept

@@ -372,3 +372,36 @@ func TestSuccessorIsInvitedAsSoonAsAFellowIsExposed(t *testing.T) {
 	u.awaitProofAt(1)
 	u.await(2*TickEvery, "it invites a successor", func() bool { return slices.Contains(u.shard(1).successors, u.outside()) })
 }
+
+// The successor has audited more of a stayer's stream than that one's backup holds. The
+// other stayer fails once the seat has moved, so nobody can back the first one's snapshot.
+func TestSuccessorThatAuditedBeyondABackupTakesItsSnapshot(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	spare := u.charter.Outside(0)[0]
+	u.put(theKey, truth)
+	u.writeMuch()
+	u.put("before the backup", "v")
+	backup := u.backup(0)
+	u.put("after the backup", "v")
+	head := u.head(0)
+	u.nodes[spare].witness.Study(&head)
+	u.await(promised, "the successor has audited the leader", func() bool { return u.nodes[spare].witness.Studied(&head) })
+	u.run(forgotten)
+
+	u.start(u.seats[0], backup, 2)
+	u.expectHealth()
+	delete(u.nodes, u.seats[2])
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool { // it is too soon to catch up
+		p, ok := f.(*frame.Parcel)
+		return ok && to == spare && slices.ContainsFunc(p.Items, func(i frame.Item) bool { return i.Message != nil && i.Message.Type == replica.Offer })
+	}
+	u.await(absence+promised, "the successor is vouched for", func() bool {
+		s := u.nodes[spare].byShard[0]
+		return s != nil && s.seated && !s.replica.View().Waiting
+	})
+	delete(u.nodes, u.seats[1])
+	u.seats[2], u.intercept = spare, nil
+	u.await(promised, "the successor has caught up", func() bool { return u.view(2).CaughtUp })
+	u.expectTruth()
+}

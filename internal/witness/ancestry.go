@@ -170,7 +170,7 @@ func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case predates && t.lostPast(c.position) && t.cannotCompare(c.position):
+	case predates && t.lostPast(c.position) && (t.cannotCompare(c.position) || t.shootsOff(c.hash)):
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:

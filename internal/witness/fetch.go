@@ -166,6 +166,9 @@ func (t *track) examine(replay *evidence.Replay, firstHand bool) {
 		}
 		*list = slices.Delete(*list, from, to)
 	}
+	if end.position < audited {
+		t.noteOffshoots(replay, end.riders)
+	}
 	if hash, replayed := t.hashAt(end.position); end.position > audited && (!replayed || hash != end.hash) {
 		if !opens {
 			t.noteSkip(s)

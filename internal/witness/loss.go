@@ -32,6 +32,7 @@ type loss struct {
 	forgone []claim
 	owed    []owedReply
 	excused map[uint64]frame.Print // the receipts that need no more checking
+	offshoots
 	tail
 }
 
