@@ -144,3 +144,26 @@ func TestOutsideWitnessStandsInWhenOneIsShunnedAndTheOtherSilent(t *testing.T) {
 	}
 	u.await(promised, "the outside witness has a proof", func() bool { return outside.docket.State(u.seats[0]) == witness.Exposed })
 }
+
+// The other's silence is known by then, and a second wait would only use up the retention.
+func TestLaterReceiptGoesToTheStandInAtOnce(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[2])
+	evicted := u.charter.Member(u.seats[2])
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+	var confirmed int
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if v, ok := f.(*frame.Verdicts); ok && from != u.seats[1] && v.Verdicts[0] == frame.Confirmed {
+			confirmed++
+		}
+		_, invites := f.(*frame.Invite)
+		return invites || from == u.seats[1] && to == u.client
+	}
+	u.get()
+	u.await(promised, "an outside witness confirms a receipt", func() bool { return confirmed > 0 })
+	u.run(patience)
+	confirmed = 0
+	u.get()
+	u.await(2*patience, "it confirms the next", func() bool { return confirmed > 0 })
+}

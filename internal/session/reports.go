@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type reports struct {
 	reportAt time.Duration
 	sent     []sentReport // those of the last round that have no verdicts yet
 	judgedAt time.Duration
+	// silentSince is when the first report was sent since the last verdict, or 0.
+	silentSince time.Duration
 }
 
 type sentReport struct {
@@ -78,6 +81,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 				}
 				report, positions = &frame.Report{Salt: s.Host.Random()}, 0
 				v.sent = append(v.sent, sentReport{salt: report.Salt})
+				v.silentSince = cmp.Or(v.silentSince, now)
 				s.send(v.id, report)
 			}
 			sighting := frame.Sighting{Stream: q.sighted.stream, Positions: make([]uint64, len(chunk))}
@@ -114,7 +118,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		return
 	}
 	sightings := v.sent[i].sightings
-	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
+	v.sent, v.judgedAt, v.silentSince = slices.Delete(v.sent, i, i+1), s.Host.Now(), 0
 	var show []*held
 	var overdue int
 	for i, sent := range sightings {

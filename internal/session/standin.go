@@ -23,7 +23,11 @@ func (s *Session) witnessOf(q *queue) *server {
 		return s.server(holder)
 	}
 	c, other := s.charter(), s.server(s.holderOf(q, 1-q.which))
-	turn := int((s.Host.Now() - max(q.oldest, other.judgedAt)) / (2 * c.Limits().Patience))
+	wait, since := 2*c.Limits().Patience, max(q.oldest, other.judgedAt)
+	if other.silentSince != 0 { // what it kept earlier receipts waiting counts towards the first turn
+		since = min(since, max(q.oldest-wait, other.silentSince))
+	}
+	turn := int((s.Host.Now() - since) / wait)
 	outside := slices.DeleteFunc(c.Outside(q.sighted.stream.Shard), func(id charter.ID) bool {
 		return s.shunned(id) || c.Member(id).Firm == c.Member(q.sighted.stream.Server).Firm
 	})
