@@ -66,6 +66,8 @@ const (
 	kindStamps
 	kindRetraceAsk
 	kindRetrace
+	kindOpinionAsk
+	kindOpinion
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -115,6 +117,8 @@ var kinds = [...]struct {
 	kindStamps:        {func() Frame { return new(Stamps) }, audit, transport.Fast},
 	kindRetraceAsk:    {func() Frame { return new(RetraceAsk) }, audit, transport.Bulk},
 	kindRetrace:       {func() Frame { return new(Retrace) }, audit, transport.Bulk},
+	kindOpinionAsk:    {func() Frame { return new(OpinionAsk) }, audit, transport.Fast},
+	kindOpinion:       {func() Frame { return new(Opinion) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

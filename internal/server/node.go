@@ -218,6 +218,10 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.retrace(from, f)
 	case *frame.Retrace:
 		n.witness.Retraced(from.Member, f)
+	case *frame.OpinionAsk:
+		n.witness.Opine(from.Member, f)
+	case *frame.Opinion:
+		n.witness.Opined(from.Member, f)
 	case *frame.TestimonyAsk:
 		n.testify(from, f)
 	case *frame.TestimonyPart:

@@ -76,10 +76,11 @@ func (w *Witness) Liable(stream chain.Stream) bool {
 	return ancestor != nil
 }
 
-// NeedsAgreement reports whether no further audit of its ancestors can found a stream.
+// NeedsAgreement reports whether no further audit of its ancestors can found a stream,
+// and it is not about to be taken on trust either.
 func (w *Witness) NeedsAgreement(stream chain.Stream) bool {
 	t := w.byName[stream]
-	return t != nil && t.beyondComparison()
+	return t != nil && t.beyondComparison() && (t.alone || !t.wantsOpinion() || w.Reachable(t.third()))
 }
 
 func (t *track) founded() bool {
@@ -96,7 +97,7 @@ func (t *track) doubtAt(position uint64) (*track, *chain.Authenticator) {
 	inherited := false // u is continued by a stream that predates this witness
 	for u, handover, depth := t, t.restsOn(position), 0; handover != nil; depth++ {
 		if handover.Stream == u.stream {
-			if predates := inherited || u.predates && handover.Position <= u.firstHeard; !predates || !u.lostPast(handover.Position) {
+			if predates := inherited || u.predates && handover.Position <= u.firstHeard; !predates || !t.alone || !u.lostPast(handover.Position) {
 				return u, handover
 			}
 			if handover == u.parent {
@@ -109,7 +110,7 @@ func (t *track) doubtAt(position uint64) (*track, *chain.Authenticator) {
 			return u, handover // the server is exposed, or out of room
 		}
 		parent.seenAt, parent.studied = t.w.World.Now(), parent.studied || u.studied
-		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(handover, u.predates) {
+		if parent.predates = parent.predates || u.predates; depth == maxAncestors || !parent.leadsTo(handover, u.predates && t.alone) {
 			return parent, handover
 		}
 		u, inherited, handover = parent, u.predates, parent.restsOn(handover.Position)
@@ -119,8 +120,8 @@ func (t *track) doubtAt(position uint64) (*track, *chain.Authenticator) {
 
 // lostPast reports whether this witness has cause to lack the stream up to a position: it
 // began with no records, or it has forgotten its own release. It may need a snapshot before
-// it can agree with anything, so it takes the word of two others for where its audit begins,
-// until its own replica has caught up.
+// it can agree with anything. So if the third has no opinion, it takes the server's word for
+// where its audit begins, until its own replica has caught up.
 func (t *track) lostPast(position uint64) bool {
 	return t.shard != nil && !t.shard.level && (t.shard.blank || position <= t.forgotten)
 }
@@ -163,14 +164,14 @@ func (t *track) restsOn(position uint64) *chain.Authenticator {
 
 // leadsTo reports whether a handover is on the audited chain, and sees to it that
 // it is compared if it still can be.
-func (t *track) leadsTo(handover *chain.Authenticator, predates bool) bool {
+func (t *track) leadsTo(handover *chain.Authenticator, trusting bool) bool {
 	c := claimOf(handover, nil, t.w.World.Now())
 	if c.handover = true; t.handovers == nil {
 		t.handovers = map[wire.Hash]handoverState{}
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case predates && t.lostPast(c.position) && (t.cannotCompare(c.position) || t.shootsOff(c.hash)):
+	case trusting && t.lostPast(c.position) && (t.cannotCompare(c.position) || t.shootsOff(c.hash)):
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:
@@ -214,6 +215,7 @@ func (t *track) pastAsking(position uint64) bool {
 func (t *track) foundByAgreement() {
 	if t.parent != nil {
 		t.foundByTestimony()
+		t.foundByOpinion()
 	}
 	if t.parent == nil || t.shard == nil || !t.certain() {
 		return

@@ -46,15 +46,18 @@ func (t *track) foundByTestimony() {
 	if d == nil || d.through > t.confirmed.position || !t.beyondComparison() {
 		return
 	}
-	var skip uint64 // it says nothing across one, in either direction
+	if said := t.w.readTestimony(d); said != nil {
+		t.foundAt(d.through, said.Prints[0], d.after)
+	}
+}
+
+// foundAt founds a stream in doubt from agreedAt on, if its audited chain has a print at which it is known to be.
+func (t *track) foundAt(position uint64, known frame.Print, agreedAt uint64) {
+	var skip uint64 // that says nothing across one, in either direction
 	if t.parent.Stream == t.stream {
 		skip = t.parent.Position
 	}
-	if d.through < skip {
-		return
-	}
-	p, ok := t.printAt(d.through)
-	if said := t.w.readTestimony(d); ok && said != nil && said.Prints[0] == p {
-		t.agree(max(d.after, skip))
+	if p, ok := t.printAt(position); ok && p == known && position >= skip {
+		t.agree(max(agreedAt, skip))
 	}
 }

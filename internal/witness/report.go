@@ -65,9 +65,8 @@ func (t *track) leadsInDoubt() bool {
 	if t.parent == nil || t.shard == nil {
 		return false
 	}
-	own, third := t.w.Own(t.stream.Shard), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
-	v := own.View()
-	return v.Lead == t.seat && !v.CaughtUp && t.current() && t.w.Reachable(third) && t.beyondComparison()
+	v := t.w.Own(t.stream.Shard).View()
+	return v.Lead == t.seat && !v.CaughtUp && t.current() && t.w.Reachable(t.third()) && t.beyondComparison()
 }
 
 // lacking is the verdict when the track cannot speak for a position. Handing over

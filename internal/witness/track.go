@@ -57,6 +57,7 @@ type track struct {
 	// horizon is how far two witnesses have released the stream, as far as is known.
 	horizon uint64
 	ancestry
+	consulting
 	loss
 	pledges
 	tenant

@@ -93,6 +93,8 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		&frame.Stamps{Stamps: []frame.Stamp{{Stream: genuine.Authenticator.Stream, End: position}, {Stream: stream, End: position}}},
 		&frame.RetraceAsk{Stream: genuine.Authenticator.Stream, From: position},
 		&frame.Retrace{RetraceAsk: frame.RetraceAsk{Stream: stream}, Stamps: []evidence.Word{{Member: server}}, Segment: &evidence.Segment{End: own}},
+		&frame.OpinionAsk{Stream: stream},
+		&frame.Opinion{Stream: genuine.Authenticator.Stream, Founded: &genuine.Authenticator, AgreedAt: position},
 		&frame.CharterAsk{Version: a.Uint64N(2), Moves: []frame.MoveCount{{Shard: shard, Count: a.Uint32()}}, Mutual: true},
 		&frame.News{Amendments: [][]byte{a.noise(a.IntN(80))}},
 		&frame.News{Moves: []charter.Move{move}},
