@@ -7,10 +7,11 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Bounds on a frame of stamps, and on those that come with one segment.
+// Bounds on a frame of stamps, on those that come with one segment, and on the segments of one Retrace.
 const (
 	MaxStamps    = 4096
 	MaxStampedBy = 8
+	MaxRetraced  = 8
 )
 
 // A Stamp is a witness's signature on a segment that it has replayed and found clean.
@@ -45,28 +46,33 @@ func (f *Stamps) read(r *wire.Reader, _ *coder) {
 	})
 }
 
-// A RetraceAsk asks for the segment that an audit challenge from there would get, if
-// it has stamps that the sender can go by.
+// A RetraceAsk asks for the segment that an audit challenge from there would get, and
+// some that follow on the way to a position, as far as they have stamps that the sender can go by.
 type RetraceAsk struct {
-	Stream chain.Stream
-	From   uint64
+	Stream   chain.Stream
+	From, To uint64
 }
 
 func (*RetraceAsk) kind() kind { return kindRetraceAsk }
 
 func (f *RetraceAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(f.Stream.Append(b), f.From)
+	return wire.AppendUint(wire.AppendUint(f.Stream.Append(b), f.From), f.To)
 }
 
 func (f *RetraceAsk) read(r *wire.Reader, _ *coder) {
 	f.Stream.Read(r)
-	f.From = r.UintBelow(chain.MaxPosition)
+	f.From, f.To = r.UintBelow(chain.MaxPosition), r.Uint()
 }
 
-// A Retrace answers a RetraceAsk with a segment's entries alone, or with none if it
-// has no stamps. Decoding checks nothing of it.
+// A Retrace answers a RetraceAsk. Decoding checks nothing of it.
 type Retrace struct {
-	RetraceAsk
+	Stream   chain.Stream
+	Segments []Stamped
+	More     bool // the segment after these may have stamps too
+}
+
+// Stamped is a segment's entries alone, with its stamps.
+type Stamped struct {
 	Stamps   []evidence.Word
 	Segment  *evidence.Segment
 	Handover *chain.Authenticator // as in a full form
@@ -74,38 +80,44 @@ type Retrace struct {
 
 func (*Retrace) kind() kind { return kindRetrace }
 
-func (f *Retrace) append(b []byte, c *coder) []byte {
-	b = wire.AppendList(f.RetraceAsk.append(b, c), f.Stamps, func(w *evidence.Word, b []byte) []byte {
+func (f *Retrace) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(wire.AppendBool(f.Stream.Append(b), f.More), f.Segments, (*Stamped).append)
+}
+
+func (f *Retrace) read(r *wire.Reader, c *coder) {
+	f.Stream.Read(r)
+	f.More = r.Bool()
+	f.Segments = wire.ReadList(r, MaxRetraced, func(s *Stamped, r *wire.Reader) { s.read(r, c) })
+}
+
+func (s *Stamped) append(b []byte) []byte {
+	b = wire.AppendList(b, s.Stamps, func(w *evidence.Word, b []byte) []byte {
 		return append(wire.AppendUint(b, w.Member), w.Signature[:]...)
 	})
-	if len(f.Stamps) == 0 {
-		return b
-	}
-	if b = wire.AppendBool(f.Segment.Append(b), f.Handover != nil); f.Handover != nil {
-		b = f.Handover.Append(b)
+	if b = wire.AppendBool(s.Segment.Append(b), s.Handover != nil); s.Handover != nil {
+		b = s.Handover.Append(b)
 	}
 	return b
 }
 
-func (f *Retrace) read(r *wire.Reader, c *coder) {
-	f.RetraceAsk.read(r, c)
-	f.Stamps = wire.ReadList(r, MaxStampedBy, func(w *evidence.Word, r *wire.Reader) {
+func (s *Stamped) read(r *wire.Reader, c *coder) {
+	s.Stamps = wire.ReadList(r, MaxStampedBy, func(w *evidence.Word, r *wire.Reader) {
 		w.Member = readServer(r, c)
 		r.Fill(w.Signature[:])
 	})
-	if len(f.Stamps) == 0 {
-		return
-	}
-	f.Segment = new(evidence.Segment)
-	if f.Segment.Read(r); r.Bool() {
-		f.Handover = new(chain.Authenticator)
-		f.Handover.Read(r)
+	s.Segment = new(evidence.Segment)
+	if s.Segment.Read(r); r.Bool() {
+		s.Handover = new(chain.Authenticator)
+		s.Handover.Read(r)
 	}
 }
 
+// Size is about how many bytes the segment takes in a frame.
+func (s *Stamped) Size() int { return entriesSize(s.Segment) }
+
 func (f *Retrace) size() (n int) {
-	if f.Segment != nil {
-		n = entriesSize(f.Segment)
+	for i := range f.Segments {
+		n += f.Segments[i].Size()
 	}
 	return n
 }

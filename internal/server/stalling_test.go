@@ -78,7 +78,7 @@ func TestEveryStreamGetsItsTurnToAskForStamps(t *testing.T) {
 	}
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		if ask, ok := f.(*frame.RetraceAsk); ok {
-			asked[ask.Stream], held = true, append(held, &frame.Retrace{RetraceAsk: *ask})
+			asked[ask.Stream], held = true, append(held, &frame.Retrace{Stream: ask.Stream})
 			return true
 		}
 		// Its fellow's release and an outside witness's move the audit on by one position.
@@ -244,7 +244,7 @@ func TestNothingBeforeAnOpeningIsStampedForItsStream(t *testing.T) {
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		switch f := f.(type) {
 		case *frame.Retrace:
-			f.Stamps, f.Segment = nil, nil
+			f.Segments = nil
 		case *frame.Evidence:
 			if ch, ok := f.Item.(*evidence.Challenge); ok && ch.Audit != nil && ch.Audit.Target.Stream == stream && ch.Audit.From == 0 {
 				u.deliver(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: whole}})
@@ -368,7 +368,7 @@ func TestSilentServerIsLeftToItsSendChallenge(t *testing.T) {
 			}
 			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 				if ask, ok := f.(*frame.RetraceAsk); ok {
-					u.deliver(to, from, &frame.Retrace{RetraceAsk: *ask})
+					u.deliver(to, from, &frame.Retrace{Stream: ask.Stream})
 				} else if e, ok := f.(*frame.Evidence); ok && to == u.seats[0] {
 					if ch, ok := e.Item.(*evidence.Challenge); ok && ch.Audit != nil {
 						audits[from]++

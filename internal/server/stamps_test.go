@@ -18,7 +18,10 @@ import (
 )
 
 // shown is the first positions of the segments that one server sent another, by their form.
-type shown struct{ full, stamped []uint64 }
+type shown struct {
+	full, stamped []uint64
+	retraces      int // the frames that the stamped ones came in
+}
 
 func (u *union) watchSegments(from, to charter.ID) *shown {
 	s, before := new(shown), u.intercept
@@ -29,8 +32,11 @@ func (u *union) watchSegments(from, to charter.ID) *shown {
 		if sender != from || receiver != to {
 			return false
 		}
-		if r, ok := f.(*frame.Retrace); ok && r.Segment != nil {
-			s.stamped = append(s.stamped, r.Segment.First())
+		if r, ok := f.(*frame.Retrace); ok {
+			for _, stamped := range r.Segments {
+				s.stamped = append(s.stamped, stamped.Segment.First())
+			}
+			s.retraces++
 		} else if e, ok := f.(*frame.Evidence); ok {
 			if a, ok := e.Item.(*evidence.Answer); ok && a.Segment != nil {
 				s.full = append(s.full, a.Segment.First())
@@ -56,6 +62,9 @@ func (s *shown) expectRetraced(t *testing.T, open uint64) {
 	t.Helper()
 	if len(s.stamped) < 5 || slices.ContainsFunc(s.full, func(first uint64) bool { return first < open }) {
 		t.Fatalf("of the segments before %d, it was shown %v stamped and %v in full", open, s.stamped, s.full)
+	}
+	if s.retraces >= len(s.stamped) {
+		t.Fatalf("%d stamped segments took %d requests", len(s.stamped), s.retraces)
 	}
 }
 
@@ -132,17 +141,18 @@ func TestFalseSegmentTakesThreeFirms(t *testing.T) {
 			var end *chain.Authenticator
 			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 				r, ok := f.(*frame.Retrace)
-				if !ok || from != u.seats[0] || r.Segment == nil {
+				if !ok || from != u.seats[0] || len(r.Segments) == 0 {
 					_, file := f.(*frame.Evidence)
 					return file
 				}
-				s := r.Segment
+				r.Segments = r.Segments[:1]
+				s := r.Segments[0].Segment
 				s.Entries[len(s.Entries)-1] = []byte{byte(replica.KindCheckpoint), 1, 2, 3}
 				end = new(u.node(0).signer.Authenticate(r.Stream, s.End.Position, s.End.Prev, wire.Sum(s.Entries[len(s.Entries)-1])))
 				s.End = *end
-				r.Stamps = c.stamps(u, func(id charter.ID) evidence.Word {
+				r.Segments[0].Stamps = c.stamps(u, func(id charter.ID) evidence.Word {
 					return evidence.Say(u.nodes[id].signer, keys.ForStamp, frame.StampDigest(r.Stream, s.First(), chain.Head{Position: end.Position, Hash: end.Hash()}))
-				}, r.Stamps[0])
+				}, r.Segments[0].Stamps[0])
 				return false
 			}
 			u.start(u.seats[1], storage.NewMemory(), 3)
@@ -302,10 +312,11 @@ func TestOwnStampFoundsOnlyWhatWasFounded(t *testing.T) {
 			u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 				switch f := f.(type) {
 				case *frame.Retrace:
-					retraced = retraced || to == u.seats[1] && f.Stream == stream && f.Segment != nil
-					if s := f.Segment; s != nil && c.perjured {
+					retraced = retraced || to == u.seats[1] && f.Stream == stream && len(f.Segments) > 0
+					for i := 0; i < len(f.Segments) && c.perjured; i++ {
+						s, stamps := f.Segments[i].Segment, &f.Segments[i].Stamps
 						digest := frame.StampDigest(f.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
-						f.Stamps = append(f.Stamps, evidence.Say(u.node(2).signer, keys.ForStamp, wire.Sum(append([]byte("founded"), digest[:]...))))
+						*stamps = append(*stamps, evidence.Say(u.node(2).signer, keys.ForStamp, wire.Sum(append([]byte("founded"), digest[:]...))))
 					}
 				case *frame.Evidence:
 					if a, ok := f.Item.(*evidence.Answer); ok && len(a.Releases) > 0 && a.Releases[0].Stream == stream {

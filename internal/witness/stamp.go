@@ -105,7 +105,7 @@ type retracing struct {
 	studied                bool // this server is to become a resident. One that stands in replays all.
 }
 
-// retraces asks for the segment after a position by its stamps, and reports whether to wait for that.
+// retraces asks for the segments after a position by their stamps, and reports whether to wait for that.
 func (t *track) retraces(to, from uint64, now time.Duration) bool {
 	switch r := t.room; {
 	case t.retraceAt != 0:
@@ -114,7 +114,7 @@ func (t *track) retraces(to, from uint64, now time.Duration) bool {
 	case r.retracing < retraceWindow:
 		t.retraceAt, t.retraceFrom, t.retraceTo = now, from, to
 		r.retracing++
-		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.RetraceAsk{Stream: t.stream, From: from})
+		t.w.World.Send(transport.Peer{Member: t.stream.Server}, &frame.RetraceAsk{Stream: t.stream, From: from, To: to})
 	}
 	return true
 }
@@ -127,42 +127,63 @@ func (t *track) watchRetrace(now time.Duration) {
 	}
 }
 
-func (t *track) endRetrace(advanced bool) {
-	t.retraceAt, t.checking, t.unstamped = 0, false, !advanced
+func (t *track) endRetrace(more bool) {
+	t.retraceAt, t.checking, t.unstamped = 0, false, !more
 	t.room.retracing--
 }
 
-// Retraced takes in a server's answer to a request for a stamped segment.
+// Retraced takes in a server's answer to a request for stamped segments.
 func (w *Witness) Retraced(from charter.ID, f *frame.Retrace) {
 	t := w.byName[f.Stream]
 	if t == nil || from != f.Stream.Server || t.retraceAt == 0 || t.checking {
 		return
 	}
-	t.checking = true
-	finish := func(replay *evidence.Replay, founded bool) {
-		before := t.progress()
-		if replay != nil && t.askedFor(replay) && len(t.disputed) == 0 && t.refused == 0 {
-			if t.examine(replay, false); founded {
-				t.foundByStamp(replay.Segment)
-			}
-		}
-		t.endRetrace(t.progress() != before)
-		// Those that wait for a place in the window get it in turn.
-		next := slices.Index(w.tracks, t) + 1
-		for _, u := range slices.Concat(w.tracks[next:], w.tracks[:next]) {
-			if u.room == t.room && u.retraceAt == 0 {
-				u.pursue(w.World.Now())
-			}
-		}
-	}
-	if f.Segment == nil {
-		finish(nil, false)
+	if t.checking = true; len(f.Segments) == 0 {
+		t.finishRetrace(nil, false)
 		return
 	}
 	w.World.Go(func() func() {
-		replay, founded, _ := w.trace(f) // the full form will show what is wrong, if anything is
-		return func() { finish(replay, founded) }
+		var good []traced
+		for i := range f.Segments {
+			replay, founded, err := w.trace(f.Stream, &f.Segments[i])
+			if err != nil {
+				break // the full form will show what is wrong, if anything is
+			}
+			good = append(good, traced{replay, founded})
+		}
+		return func() { t.finishRetrace(good, f.More && len(good) == len(f.Segments)) }
 	})
+}
+
+// traced is a segment whose stamps and hashes are good.
+type traced struct {
+	*evidence.Replay
+	founded bool // by this witness's own stamp
+}
+
+func (t *track) finishRetrace(segments []traced, more bool) {
+	for _, s := range segments {
+		before := t.progress()
+		if t.askedFor(s.Replay) && len(t.disputed) == 0 && t.refused == 0 {
+			if t.examine(s.Replay, false); s.founded {
+				t.foundByStamp(s.Segment)
+			}
+		}
+		if t.progress() == before {
+			more = false
+			break
+		}
+		t.retraceFrom = s.Segment.End.Position
+	}
+	t.endRetrace(more)
+	// Those that wait for a place in the window get it in turn.
+	tracks := t.w.tracks
+	next := slices.Index(tracks, t) + 1
+	for _, u := range slices.Concat(tracks[next:], tracks[:next]) {
+		if u.room == t.room && u.retraceAt == 0 {
+			u.pursue(t.w.World.Now())
+		}
+	}
 }
 
 // askedFor reports whether a segment would do in an answer to a challenge. Others could pass for
@@ -173,18 +194,18 @@ func (t *track) askedFor(replay *evidence.Replay) bool {
 }
 
 // trace checks a stamped segment, and reports whether this witness stamped it as founded. It touches nothing that changes.
-func (w *Witness) trace(f *frame.Retrace) (_ *evidence.Replay, founded bool, _ error) {
+func (w *Witness) trace(stream chain.Stream, f *frame.Stamped) (_ *evidence.Replay, founded bool, _ error) {
 	s := f.Segment
-	if s.End.Stream != f.Stream || len(s.Entries) == 0 {
+	if s.End.Stream != stream || len(s.Entries) == 0 {
 		return nil, false, errors.New("the segment is of another stream")
 	}
-	digest := frame.StampDigest(f.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
+	digest := frame.StampDigest(stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
 	genuine := slices.DeleteFunc(slices.Clone(f.Stamps), func(stamp evidence.Word) bool {
 		founds := w.Checker.Signed(stamp.Member, keys.ForStamp, foundedDigest(digest), stamp.Signature)
 		founded = founded || founds && stamp.Member == w.Signer.Member
 		return !founds && !w.Checker.Signed(stamp.Member, keys.ForStamp, digest, stamp.Signature)
 	})
-	if !Stamped(w.Checker.Charter(), f.Stream, w.Signer.Member, genuine) {
+	if !Stamped(w.Checker.Charter(), stream, w.Signer.Member, genuine) {
 		return nil, false, errors.New("the segment is not stamped by this witness, nor by two other firms")
 	}
 	replay, err := s.Trace(w.Checker, f.Handover)
