@@ -14,6 +14,7 @@ A figure is measured unless it is marked as arithmetic.
 - [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
 - [agreement.md](agreement.md): attacks on founding a stream by agreement, and on skipping released history.
+- [second-opinion.md](second-opinion.md): how a witness with no records keeps from being given invented ones.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 

@@ -418,7 +418,7 @@ func TestFoundingSaysNothingOfWhatCameBeforeASkip(t *testing.T) {
 	delete(u.nodes, u.seats[2])
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		if r, ok := f.(*frame.Retrace); ok {
-			r.Stamps, r.Segment = nil, nil
+			r.Segments = nil
 		}
 		switch f.(type) {
 		case *frame.TestimonyPart, *frame.Parcel:

@@ -383,9 +383,9 @@ func TestSegmentThatBeginsBeforeAnAgreementIsNotStampedAsFounded(t *testing.T) {
 	after := u.closeSegments(2) - 1
 	for from, want := range map[uint64]bool{before: true, after: false} {
 		shown := u.stampedSegment(from)
-		s := shown.Segment
+		s := shown.Segments[0].Segment
 		digest := frame.StampDigest(shown.Stream, s.First(), chain.Head{Position: s.End.Position, Hash: s.End.Hash()})
-		if plain := u.node(1).Checker.Signed(u.seats[1], keys.ForStamp, digest, shown.Stamps[0].Signature); plain != want {
+		if plain := u.node(1).Checker.Signed(u.seats[1], keys.ForStamp, digest, shown.Segments[0].Stamps[0].Signature); plain != want {
 			t.Errorf("it agreed after %d, and the segment from %d is stamped as founded: %t", before, s.First(), !plain)
 		}
 	}
