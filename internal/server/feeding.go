@@ -27,6 +27,7 @@ type feeding struct {
 	markAt  time.Duration
 
 	spellUntil, spellFor, spellEndedAt time.Duration // see spelling.go
+	fedAgainTo                         uint64        // the log's end when it was last fed again
 }
 
 func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {

@@ -39,6 +39,9 @@ func (n *Node) spell(from charter.ID, ask *frame.SpellAsk) {
 			}
 			f.spellFor = min(max(minSpell, 2*f.spellFor), maxSpell)
 			f.spellUntil = now + f.spellFor
+			fallthrough
+		case !ended && ask.From > f.fedAgainTo: // a new part is lost, which no spelling out mends
+			f.fedAgainTo = s.log.Head.Position
 			s.urge(f) // or its pointers would come later, and take the place of what is spelt out
 			s.feedAgain(f, ask)
 		}

@@ -212,6 +212,27 @@ func TestLostPartOfAFeedCostsNoFullForm(t *testing.T) {
 	}
 }
 
+// Each loss leaves a gap in the feed, also while that is being spelt out for the last one.
+func TestFeedThatKeepsLosingPartsTakesNoFullForm(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var lostAt time.Duration
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if ok = ok && from == u.seats[0] && to != u.client && len(p.Feeds) > 0 && len(p.Items) > 0; ok && u.now > lostAt+400*time.Millisecond {
+			lostAt = u.now
+		}
+		return ok && u.now == lostAt
+	}
+	term, shown := u.view(0).Term, u.watchSegments(u.seats[0], u.seats[1])
+	for end := u.now + 4*patience; u.now < end; {
+		u.expectTruth()
+	}
+	if len(shown.full) > 0 || u.view(0).Term != term {
+		t.Fatalf("it took %d full forms and %d elections", len(shown.full), u.view(0).Term-term)
+	}
+}
+
 func TestWitnessThatMissedSomeRootsTakesEachSegmentOnce(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
