@@ -55,3 +55,15 @@ Two stayers can always sign two moves, so the question is what members do then. 
 - **Follow the first, and excuse silence once a rival is seen** (chosen; `internal/witness/rivals.go`). The split lasts
   until a waiver, and [the threat model](../docs/threat-model.md) says so. We first stopped delivering the shard's
   challenges at all, which would have let old keys stall an honest shard's audits.
+
+## A successor that hears only one stayer
+
+In simulator seed 3,749, as it then was, the first in line for an exposed server's seat ignored one stayer's firm. That stayer passed it over. The other got
+answers and went on inviting it, so the shard would have been short for ten minutes. A firewall between two honest firms would do the same.
+
+The second stayer cannot tell a successor that does not hear the first from a first stayer that does not invite, hoping for a friend further down the line.
+
+- **Invite the next in line sooner.** Every honest move of a large shard would then start several copies.
+- **Relay the invitation, and then the audit.** That would tell the two apart, but is a protocol of its own.
+- **Follow the other stayer, for a shunned seat only** (chosen; the only one built). The successor says when it lacks a second invitation. A rogue stayer gains the choice only
+  where the shard has had a second rogue or an eviction, and there a quick refill matters most. A successor that lies about it still costs ten minutes.

@@ -91,19 +91,21 @@ func (f *Invite) read(r *wire.Reader, c *coder) {
 }
 
 // Progress answers an Invite. Ready says that the sender holds the shard's records,
-// and has audited the inviter's log.
+// and has audited the inviter's log. Unseconded says that it has not begun, as no other replica invites it.
 type Progress struct {
-	Shard charter.Shard
-	Ready bool
+	Shard             charter.Shard
+	Ready, Unseconded bool
 }
 
 func (*Progress) kind() kind { return kindProgress }
 
 func (f *Progress) append(b []byte, _ *coder) []byte {
-	return wire.AppendBool(wire.AppendUint(b, f.Shard), f.Ready)
+	return wire.AppendBool(wire.AppendBool(wire.AppendUint(b, f.Shard), f.Ready), f.Unseconded)
 }
 
-func (f *Progress) read(r *wire.Reader, c *coder) { f.Shard, f.Ready = readShard(r, c), r.Bool() }
+func (f *Progress) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Ready, f.Unseconded = readShard(r, c), r.Bool(), r.Bool()
+}
 
 // Consent brings a leader a move with the follower's signature alone: its consent
 // at first, and its certificate once it has committed the move.

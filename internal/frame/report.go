@@ -101,17 +101,18 @@ type Verdicts struct {
 	// Unvouched says, for each of the first few sightings, up to what position the witness
 	// found its replies on the chain but does not know where their records came from.
 	Unvouched []uint64
+	Version   uint64 // of the witness's charter, as a client may have no other way to hear of an amendment
 }
 
 func (*Verdicts) kind() kind { return kindVerdicts }
 
 func (f *Verdicts) append(b []byte, _ *coder) []byte {
-	b = wire.AppendList(wire.AppendUint(b, f.Salt), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
+	b = wire.AppendList(wire.AppendUint(wire.AppendUint(b, f.Salt), f.Version), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
 	return wire.AppendList(b, f.Unvouched, func(p *uint64, b []byte) []byte { return wire.AppendUint(b, *p) })
 }
 
 func (f *Verdicts) read(r *wire.Reader, _ *coder) {
-	f.Salt = r.Uint()
+	f.Salt, f.Version = r.Uint(), r.Uint()
 	f.Verdicts = wire.ReadList(r, MaxSightings, func(v *Verdict, r *wire.Reader) { *v = Verdict(r.UintBelow(uint64(Exposed) + 1)) })
 	f.Unvouched = wire.ReadList(r, len(f.Verdicts), func(p *uint64, r *wire.Reader) { *p = r.Uint() })
 }

@@ -72,7 +72,12 @@ func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 		*i = inviter{studied: f.Seat == seat} // the leaver's log is for the others to audit
 	}
 	i.newest, i.at, i.told = f, l.invitedAt, l.fetched && i.studied
-	n.send(from, &frame.Progress{Shard: id, Ready: i.told})
+	n.send(from, &frame.Progress{Shard: id, Ready: i.told, Unseconded: l.offer(n.invitedSince(l.invitedAt)) == nil})
+}
+
+// invitedSince returns the time before which an invitation has lapsed.
+func (n *Node) invitedSince(now time.Duration) time.Duration {
+	return now - 3*n.charter().Limits().Patience
 }
 
 // offer returns the invitation whose root to fetch, or nil. It takes two replicas
@@ -95,7 +100,7 @@ func (l *learner) offer(since time.Duration) (offer *frame.Invite) {
 // learn is called every tick.
 func (n *Node) learn(now time.Duration) {
 	fetching := map[charter.Firm]int{}
-	since := now - 3*n.charter().Limits().Patience
+	since := n.invitedSince(now)
 	for _, l := range slices.Clone(n.learning.queue) {
 		if l.invitedAt < since {
 			l.abandon()

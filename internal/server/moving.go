@@ -33,6 +33,8 @@ type moving struct {
 	successors, ready []charter.ID  // those invited, and those of them that are ready
 	theirs            *charter.Move // as the other replica that stays last signed it
 	certifyAt         time.Duration
+	// unseconded holds since when each successor has said that no other replica invites it.
+	unseconded map[charter.ID]time.Duration
 	// While vacating, as leader: an entry that the leaver was never sent.
 	mark, markTerm uint64
 }
@@ -117,6 +119,9 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 			}
 		}
 		return false
+	case s.outOfReach(move, now):
+		s.invite(move, now) // to hear when that ends
+		return false
 	case k.unansweredSince == 0 || now-k.unansweredSince < patience:
 		return true
 	case now >= k.probeAt:
@@ -125,6 +130,14 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 		s.invite(move, now)
 	}
 	return false
+}
+
+// outOfReach reports whether to follow the other stayer past a successor that it seems not to
+// reach. A rogue stayer could choose the successor that way, so that is only for a shunned seat,
+// whose shard cannot wait and has a second rogue already.
+func (s *shard) outOfReach(move *charter.Move, now time.Duration) bool {
+	since := s.unseconded[move.To]
+	return since != 0 && now-since > 2*s.n.charter().Limits().Patience && s.n.docket.Shunned(s.roster.Seats[move.Seat])
 }
 
 func (s *shard) invite(move *charter.Move, now time.Duration) {
@@ -160,7 +173,20 @@ func (s *shard) planMove(now time.Duration) {
 
 func (n *Node) progressed(from charter.ID, f *frame.Progress) {
 	delete(n.invitees, from)
-	if s := n.byShard[f.Shard]; s != nil && slices.Contains(s.successors, from) {
+	s := n.byShard[f.Shard]
+	if s == nil {
+		return
+	}
+	if !f.Unseconded {
+		delete(s.unseconded, from)
+	}
+	if slices.Contains(s.successors, from) {
+		if f.Unseconded && s.unseconded[from] == 0 {
+			if s.unseconded == nil {
+				s.unseconded = map[charter.ID]time.Duration{}
+			}
+			s.unseconded[from] = n.Host.Now()
+		}
 		if s.ready = slices.DeleteFunc(s.ready, func(id charter.ID) bool { return id == from }); f.Ready {
 			s.ready = append(s.ready, from)
 			s.consent(from)

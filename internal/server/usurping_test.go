@@ -226,6 +226,48 @@ func TestSuccessorCannotKeepAShardShort(t *testing.T) {
 }
 
 // Such a waiver looks harmless to the firms that are asked to sign it.
+// A successor that hears only one of the stayers may be cut off from the other, or that
+// one may be passing it over to get a friend. Only a shunned seat is worth that risk.
+func TestSuccessorThatOneStayerCannotReachIsPassedOver(t *testing.T) {
+	t.Parallel()
+	for name, evicted := range map[string]bool{"for an evicted seat": true, "not yet for an absent one": false} {
+		t.Run(name, func(t *testing.T) {
+			u, _ := movingUnion(t)
+			u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+			u.charter = u.newest()
+			fifth := u.charter.Named("fifth").ID
+			u.keys = append(u.keys, chartertest.KeyOf(u.charter, fifth))
+			u.start(fifth, storage.NewMemory(), firstBoot)
+			if delete(u.nodes, u.seats[2]); evicted {
+				u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(u.seats[2]).Name})
+			}
+			first := u.newest().Successors(0, 2)[0]
+			u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
+				return from == first && to == u.seats[1] || from == u.seats[1] && to == first
+			}
+			u.run(absence + promised)
+			if moved := u.node(0).charter().Seats(0)[2] != u.seats[2]; moved != evicted {
+				t.Fatalf("the seat has moved: %t\n%s", moved, u)
+			}
+		})
+	}
+}
+
+func TestBusyClientHearsOfAnAmendmentFromItsWitnesses(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.expectTruth()
+	amended := chartertest.Amended(u.newest(), chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, status := f.(*frame.Status); return status }
+	u.must(u.node(0).docket.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	for i := 0; i < 3*int(patience/time.Second); i++ {
+		u.expectTruth()
+		u.run(time.Second)
+	}
+	if u.newest().Version() != amended.Version() {
+		t.Fatal("the client still has the old charter")
+	}
+}
+
 func TestWaiverThatReordersSeatsLosesNothing(t *testing.T) {
 	u, _ := movingUnion(t)
 	u.seats = [...]charter.ID{u.seats[1], u.seats[2], u.seats[0]}

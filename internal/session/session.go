@@ -175,6 +175,9 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Age:
 		s.aged(v, f)
 	case *frame.Verdicts:
+		if f.Version > uint64(s.charter().Version()) {
+			s.docket.Inquire(from)
+		}
 		s.judged(v, f)
 	case *frame.Status:
 		v.answered(f, v.heardAt)

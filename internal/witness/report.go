@@ -10,7 +10,7 @@ import (
 
 // Report compares what a client was shown with what this witness has audited (R9).
 func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
-	verdicts := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams))}
+	verdicts := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams)), Version: uint64(w.Checker.Charter().Version())}
 	for i := range report.Streams {
 		s := &report.Streams[i]
 		if verdicts.Verdicts[i] = w.judge(report.Salt, s); verdicts.Verdicts[i] != frame.Confirmed {
