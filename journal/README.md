@@ -10,6 +10,7 @@ A figure is measured unless it is marked as arithmetic.
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [catching-up.md](catching-up.md): what that costs on a busy machine, and the cheaper remedies that now come first.
 - [stamps.md](stamps.md): a wiped or new witness does not replay what others have.
+- [waiting.md](waiting.md): authenticators that wait to be compared while their witness restarts.
 - [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
 - [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.

@@ -325,3 +325,22 @@ audit, both fail the same 10 seeds in the same words. If it compares a message b
 The test of a released invention, as 3f9476b wrote it, still fails where the witness has just restarted: nothing false is founded or read, but the shard has no leader. 2e1e2c0 says that
 its cases stayed as they were. In fact that one now also drops requests to spell messages out, and the workload without that was no longer asked for a read. The old demand did go
 beyond the promises, since the threat model already let a rogue put a floor out of reach. But it names a remedy, so the case now has the firms unseat the rogue by a waiver, and then demands the true value.
+
+## Four more seeds, and a second review
+
+| Seed | What happened | Now |
+|---|---|---|
+| 965 at 4063920, 1,000,505 at 3ed9f19 | A lie was never proven, as its witness restarted before comparing it | [waiting.md](waiting.md) |
+| 1,001,809 at 4063920 | A witness on an old disk could never found its leader's stream | [stamps.md](stamps.md#saying-that-a-stream-was-founded) |
+| 882 at 23cad3c | An honest server stayed suspected, as a testimony had expired | [testimony.md](testimony.md#what-we-had-missed) |
+
+Someone who wrote none of 2da5add to d5b5fdc attacked those commits. Each file above tells of a hole in the mend or beside it, and [catching-up.md](catching-up.md#what-it-cost) of a fourth.
+The three tests that came with the mends fail with their features taken out. The longer keeping of a testimony, the early invitation, the fetching by a shunned witness and two conditions on a
+stamp's word had no test, and now have.
+
+| The change to a test | The finding | What was done |
+|---|---|---|
+| `TestEveryStreamGetsItsTurnToAskForStamps`, from 7 streams to 11 (5021692) | As strict. With turns taken out, 7 fails under the old window of 4 and 11 under the new of 8. From 2da5add until then it could not fail. | It fails if the window outgrows it again |
+| `TestSilenceCostsOthersNoSegment` removed (2da5add) | Nothing is lost. `TestSilentServerIsLeftToItsSendChallenge` fails if an audit is spread in place of a send challenge, or is not put off. But nothing failed if send challenges were spread for ever. | `TestAuditChallengeSpreadsOnceItsServerAnswersAnything` |
+
+At fb20e25, on a busy 32-core AMD EPYC virtual machine, seeds 1 to 1,500 and 2,000 from 1,000,000 broke no promise. The slowest recovery took 37 s.

@@ -39,6 +39,18 @@ The new commit has all of [catching-up.md](catching-up.md) as well.
 
 Both times include fetching the records. No operation failed and no answer was wrong. We have not measured an hour of history.
 
+## Saying that a stream was founded
+
+In seed 1,001,809 at 4063920 a shard stood still for good. One replica was exposed, and another went back to a backup from before all that was retained. It had to skip
+released history, which put the leader's stream in doubt, and it could agree only after taking that leader's snapshot. A [testimony](testimony.md#a-fourth-thing-that-a-disk-holds)
+founds a stream only at the one hash that it names, and only a stream that continues another has one.
+
+So a stamp also says whether its stream was founded before the segment began (23cad3c). A witness that reaches such a stamp of its own founds the stream again from there. It goes
+by nobody else's, and a stamp names a hash, so it believes only what it once believed. That includes what it once took on trust with an empty disk.
+
+A review found no way to misuse such a stamp, but one to get it wrongly. A testimony founded the stream from its beginning, even across a skip. A rogue could show a witness on an old disk an
+invented beginning and a stream that continued it, then the true releases and the true end, and all was founded. That hole was older than stamps, and cfe4149 closes it.
+
 ## What it gives up
 
 - A successor no longer gives a fourth look at what three colluders have hidden.

@@ -44,6 +44,9 @@ place, unless it has one already or a reply is owed. Pledges have no position fo
 - **A testimony left out what its witness had released**, since releases are lodged outside. In seed 1,002,165 the witness was cut off when it
   lodged. A testimony now says how far the stream is released.
 - **At first a testimony simply expired.** In seed 1,002,005 a rogue client waited for that, and then showed a true receipt.
+- **A copy could expire before its signer had released anything.** In seed 882 at 23cad3c the witness lost its disk twice, and with it the time that it had waited. d5b5fdc kept a
+  testimony longer when it was handed back. A review showed that a plain restart begins the wait anew too. Since f66a6b5 every request of the signer's, and every restart of the keeper's,
+  gives the copy its whole time again and one `retention` more. A rogue can thus have its own testimonies kept for ever, but no more than its quota.
 - One quota for all of a shard's testimonies would have let a rogue crowd out an honest witness's own. That was found by reading.
 
 ## A fourth thing that a disk holds

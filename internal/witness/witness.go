@@ -9,7 +9,7 @@
 // (stamp.go), and as a last remedy challenges for the full form (fetch.go).
 //
 // That is the usual way, and track.go has its state. The other files are for when a
-// server restarts (ancestry.go, founding.go, opinion.go), loses its log (loss.go, bearout.go, testimony.go),
+// server restarts (ancestry.go, founding.go, opinion.go, waiting.go), loses its log (loss.go, bearout.go, testimony.go),
 // drags out an audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
 //
 // A [Docket] delivers and relays challenges and forms suspicion (challenge.go,
