@@ -31,6 +31,7 @@ wait for any of this.
 By arithmetic a testimony takes about 21 bytes for each reply of the last `retention`: 7 MB from each witness for a shard that
 serves 95 operations a second. It is kept for `grace`, or two retentions if that is longer. Its signer then lodges a release in its
 place, unless it has one already or a reply is owed. Pledges have no position for a release to cover, so up to 256 lists of those stay.
+Within the same bound a server keeps those that speak for it while their signer is away, since seed 1,028,518 had one come back after `grace` with no disk.
 
 ## What we had missed
 

@@ -232,6 +232,11 @@ func TestTestimonyIsKeptUntilItsSignerCanHaveReleasedIt(t *testing.T) {
 	for name, meanwhile := range map[string]func(*union){
 		"it is handed back late": func(u *union) { u.run(grace * 3 / 4); u.loseDisk(1, storage.NewMemory(), 5) },
 		"its signer restarts":    func(u *union) { u.run(grace * 3 / 4); u.losePower(1, 5) },
+		"its signer stays away": func(u *union) {
+			delete(u.nodes, u.seats[1])
+			u.run(3 * grace)
+			u.loseDisk(1, storage.NewMemory(), 5)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -159,6 +159,11 @@ func (w *Witness) sweepTestimonies(now time.Duration) {
 	var releases releaseBatch
 	for _, id := range slices.Sorted(maps.Keys(k.byShard)) {
 		spare := len(k.byShard[id]) - maxLasting
+		for i := range k.byShard[id] {
+			if d := &k.byShard[id][i]; spare <= 0 && w.awaitsSigner(d) {
+				w.prolong(d)
+			}
+		}
 		k.byShard[id] = slices.DeleteFunc(k.byShard[id], func(d filed) bool {
 			if d.founds || now-d.at <= max(2*c.Limits().Retention, c.Limits().Grace) || d.unplaced() && spare <= 0 || !w.outlive(&d, &releases) {
 				return false
@@ -169,6 +174,12 @@ func (w *Witness) sweepTestimonies(now time.Duration) {
 		})
 	}
 	releases.send(w.World)
+}
+
+// awaitsSigner reports whether a testimony for this server is by one that is away. That
+// one releases nothing meanwhile, and may come back with no disk.
+func (w *Witness) awaitsSigner(d *filed) bool {
+	return d.stream.Server == w.Signer.Member && !w.Reachable(d.witness) && !w.Docket.Shunned(d.witness)
 }
 
 // outlive lodges a release in place of this witness's own testimony, as the disk that
