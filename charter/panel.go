@@ -37,6 +37,13 @@ func (c *Charter) Outside(s Shard) []ID {
 	})
 }
 
+// StandIns returns who may compare receipts in place of a seat's holder, in order: the
+// outside witnesses, and then any other of the panel that is of the holder's own firm.
+func (c *Charter) StandIns(s Shard, holder ID) []ID {
+	own := slices.DeleteFunc(c.panel(s), func(id ID) bool { return id == holder || c.Member(id).Firm != c.Member(holder).Firm })
+	return append(c.Outside(s), own...)
+}
+
 // MayRelease reports whether a server has ever been, or could have been, a
 // witness of a shard. What a charter learns never makes that false again, so a
 // release that one member accepts is accepted by all who know more.

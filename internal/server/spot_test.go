@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
@@ -143,6 +144,28 @@ func TestOutsideWitnessStandsInWhenOneIsShunnedAndTheOtherSilent(t *testing.T) {
 		t.Fatal("the rogue has told no lie")
 	}
 	u.await(promised, "the outside witness has a proof", func() bool { return outside.docket.State(u.seats[0]) == witness.Exposed })
+}
+
+// The only outside witness is away, but the firm of the evicted resident has a new server.
+func TestServerOfAnEvictedWitnessesFirmStandsInIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var changes []charter.Change
+	for _, id := range []charter.ID{u.seats[2], u.charter.Outside(0)[0]} {
+		evicted := u.charter.Member(id)
+		changes = append(changes, chartertest.AddServer("for-"+evicted.Name, u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+		delete(u.nodes, id)
+	}
+	delete(u.nodes, u.seats[1])
+	u.amend(changes...)
+	u.charter = u.newest()
+	heir := u.charter.Named(changes[0].Name).ID
+	u.keys = append(u.keys, chartertest.KeyOf(u.charter, heir))
+	u.start(heir, storage.NewMemory(), firstBoot)
+	if u.lieAt(u.head(0).Position) != falsehood {
+		t.Fatal("the rogue has told no lie")
+	}
+	u.await(promised, "the new server has a proof", func() bool { return u.nodes[heir].docket.State(u.seats[0]) == witness.Exposed })
 }
 
 // The other's silence is known by then, and a second wait would only use up the retention.

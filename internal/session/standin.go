@@ -7,7 +7,8 @@ import (
 )
 
 // With one witness shunned and the other silent, nobody compares a receipt, and no seat
-// can move to bring a successor. So an outside witness stands in for the shunned one.
+// can move to bring a successor. So an outside witness stands in for the shunned one, or
+// failing that another server of its firm.
 
 // maxStandIns take turns, in case one is away too. Each has to replay the retained log.
 const maxStandIns = 2
@@ -28,7 +29,7 @@ func (s *Session) witnessOf(q *queue) *server {
 		since = min(since, max(q.oldest-wait, other.silentSince))
 	}
 	turn := int((s.Host.Now() - since) / wait)
-	outside := slices.DeleteFunc(c.Outside(q.sighted.stream.Shard), func(id charter.ID) bool {
+	outside := slices.DeleteFunc(c.StandIns(q.sighted.stream.Shard, holder), func(id charter.ID) bool {
 		return s.shunned(id) || c.Member(id).Firm == c.Member(q.sighted.stream.Server).Firm
 	})
 	if turn == 0 || len(outside) == 0 || s.shunned(other.id) {

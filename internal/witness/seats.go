@@ -55,8 +55,11 @@ func (t *track) current() bool {
 // standsIn reports whether this server compares a stream's receipts as an outside witness,
 // in place of a resident that is shunned.
 func (w *Witness) standsIn(stream chain.Stream) bool {
-	residents := w.Checker.Charter().Residents(stream.Shard, stream.Server)
-	return slices.ContainsFunc(residents[:], w.Docket.Shunned) && w.isOutside(stream.Shard) && w.independent(stream)
+	c := w.Checker.Charter()
+	residents := c.Residents(stream.Shard, stream.Server)
+	return slices.ContainsFunc(residents[:], func(id charter.ID) bool {
+		return w.Docket.Shunned(id) && slices.Contains(c.StandIns(stream.Shard, id), w.Signer.Member)
+	}) && w.independent(stream)
 }
 
 // independent reports whether this server's word counts for a stream. It does not
