@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -89,6 +90,37 @@ func TestReceiptsOfAShortIncarnationFromAnOldBackupAreConfirmed(t *testing.T) {
 	u.intercept = nil
 	u.await(2*patience, "every receipt is confirmed", func() bool { n, _ := u.session.Unconfirmed(); return n == 0 })
 	u.expectHealth()
+}
+
+// Seat 2 has missed the end of a stream, which seat 0 admits losing and then finds on a backup.
+func TestHandoverThatWasLostIsMetOnceItIsShown(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	first, withheld := u.head(0).Stream, true
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		switch f := f.(type) {
+		case *frame.Parcel:
+			return to == u.seats[2] && f.Seal.Incarnation == first.Incarnation
+		case *frame.Evidence:
+			ch, ok := f.Item.(*evidence.Challenge)
+			return ok && ch.Audit != nil && (ch.Audit.Target.Stream == first && withheld || ch.Audit.Owed != nil && to != u.seats[0])
+		}
+		_, plea := f.(*frame.Plea) // or seat 1 would bear the replies out
+		return plea
+	}
+	u.get()
+	u.start(u.seats[0], u.backup(0), 7)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 && u.view(0).CaughtUp })
+	u.get()
+	u.run(2 * time.Second)
+	second, backup := u.head(0).Stream, u.backup(0)
+
+	u.start(u.seats[0], storage.NewMemory(), 8)
+	withheld = false
+	u.await(promised, "the handover is known as lost", func() bool { return u.node(2).witness.Liable(second) })
+	u.run(2 * patience)
+	u.start(u.seats[0], backup, 9)
+	u.await(promised, "every receipt is confirmed", func() bool { return !u.session.Awaits(u.now) })
 }
 
 func TestWitnessCutOffUnderLoadCatchesUp(t *testing.T) {

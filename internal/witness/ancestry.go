@@ -179,7 +179,7 @@ func (t *track) leadsTo(handover *chain.Authenticator, trusting bool) bool {
 			return true
 		}
 		t.handovers[c.hash] = handoverLost
-	case state == 0 || c.position > t.confirmed.position: // or lost, and then regained
+	case state == 0 || c.position > t.confirmed.position || t.replayed(&c): // or lost, and then regained
 		if t.handovers[c.hash] = handoverPending; !t.expect(c) {
 			delete(t.handovers, c.hash)
 		}

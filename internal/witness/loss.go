@@ -62,6 +62,13 @@ func (t *track) regain(position uint64) {
 	}
 }
 
+// replayed reports whether a claim is on the chain in memory. One that was given up as lost
+// can be, as the answer for an owed reply takes the audit on without it.
+func (t *track) replayed(c *claim) bool {
+	hash, ok := t.hashAt(c.position)
+	return ok && hash == c.hash
+}
+
 // excuse stops waiting for the claims that the server can no longer answer for.
 func (t *track) excuse() {
 	t.contradicted = t.contradicted || findClaim(t.disputed, t.kept+1) < len(t.disputed)
