@@ -31,6 +31,19 @@ We count questions and not time, so that the asker's own pause is not taken for 
 - A rogue third can object falsely, and keep the newcomer from founding an honest leader until it backs the snapshot. It could always do as much by withholding its voucher.
 - A third that was cut off for all of `grace` objects in good faith. If its fellow loses its disk before it has caught up, the shard waits.
 
+## What a review found
+
+| The attack | What it achieved | Now |
+|---|---|---|
+| Have the audit skip to an invented checkpoint that is empty but for an offer, agree with the empty witness, and then install | Invented records in a founded stream, whatever the third said | A replica with a snapshot to install does not agree |
+| Put a reply that waits in such a checkpoint | Agreement did not look at it, if it was from the last root on. (Shown for `Replica.Within` only.) | Nor does one that owes a read from before a checkpoint |
+| As the third, say that an honest stream agreed far beyond its end | The witness called none of its replies fresh, until that server restarted | The agreement is at or before the authenticator |
+| Wait for one skip to be taken on trust, and skip again when the third is back | Trusted with no question | Each doubt is a new question |
+| Lift the doubt for a moment after each question (reasoned only) | The answers were not counted, so the third seemed mute | They count |
+| Be heard first with a thousand ancestors (reasoned only) | Each of them walked its ancestors at every tick | Only when a question could be due |
+
+The first two are older than the opinion, and worked on any witness that had to skip.
+
 ## What is left
 
 An empty replica still acts on appends that it has not audited, and cannot know that any entry was committed. So a rogue can give it a log that leaves out or

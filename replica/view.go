@@ -46,13 +46,17 @@ func (r *Replica) View() View {
 	if len(r.writes) > 0 {
 		v.Owed += r.writes[0].index
 	}
-	if r.offer != nil && r.offer.Message.Term >= r.term && r.offer.Message.Index > r.commit {
+	if r.awaitsInstall() {
 		v.Offer = r.offer
 	}
 	for seat, p := range r.peers {
 		v.Peers[seat] = PeerView{Vouched: p.vouched, Barred: p.barred, Condemned: p.condemned, Match: p.match, Commit: p.commit}
 	}
 	return v
+}
+
+func (r *Replica) awaitsInstall() bool {
+	return r.offer != nil && r.offer.Message.Term >= r.term && r.offer.Message.Index > r.commit
 }
 
 // Reaches reports whether r's log is at or beyond a replica's floor, as that one's vote demands.
@@ -72,10 +76,11 @@ func (r *Replica) Displaced(seat Seat, incarnation chain.Incarnation) bool {
 	return slices.Contains(r.peers[seat].displaced, incarnation)
 }
 
-// Within reports whether everything in r's state and log is in other's too, and it
-// owes no reply that it read from an earlier root.
+// Within reports whether everything in r's state and log is in other's too, and it owes
+// no reply that it read from an earlier root. Nor may it hold what an invented checkpoint
+// could have put there for later: a reply, or a snapshot to install.
 func (r *Replica) Within(other *Replica) bool {
-	if len(r.reads) > 0 && r.reads[0].reply.Index < r.rootIndex {
+	if r.awaitsInstall() || len(r.reads) > 0 && (r.reads[0].aged || r.reads[0].reply.Index < r.rootIndex) {
 		return false
 	}
 	if r.rootIndex != other.rootIndex || r.root != other.root || !bytes.Equal(r.rootTable, other.rootTable) ||

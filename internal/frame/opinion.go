@@ -21,7 +21,7 @@ type Opinion struct {
 	Stream chain.Stream
 	// Founded is the end of its sender's audit, if that has founded the stream. Once decoded it is genuine.
 	Founded *chain.Authenticator
-	// AgreedAt is the position from which it is founded, if that was by agreement.
+	// AgreedAt is the position from which it is founded, if that was by agreement. It is not beyond Founded.
 	AgreedAt uint64
 	// Abstains says that its sender has not founded the stream, and is in no position to object.
 	Abstains bool
@@ -43,7 +43,7 @@ func (f *Opinion) read(r *wire.Reader, c *coder) {
 	}
 	f.Founded = new(chain.Authenticator)
 	f.Founded.Read(r)
-	f.AgreedAt = r.UintBelow(chain.MaxPosition)
+	f.AgreedAt = r.UintBelow(f.Founded.Position + 1)
 	must(r, func() error {
 		if f.Founded.Stream != f.Stream {
 			return errors.New("an opinion names two streams")

@@ -215,6 +215,24 @@ func TestLeaderDoesNotAgreeWhileItOwesAReadFromAnEarlierRoot(t *testing.T) {
 	u.await(patience, "it agrees once it has replied", func() bool { return leader.Within(leader) })
 }
 
+// A checkpoint holds the replies that wait, so one that the audit skips to can hold any.
+func TestLeaderDoesNotAgreeWhileItOwesAReadFromBeforeACheckpoint(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		_, parcel := f.(*frame.Parcel)
+		return parcel && to == u.seats[0]
+	}
+	u.session.Start(session.Op{Kind: replica.Get, Key: []byte(theKey)}, promised, func(*session.Result, error) {})
+	u.await(patience, "the read is logged", func() bool { return u.view(0).Owed != 0 })
+	leader := u.shard(0).replica
+	if u.shard(0).prompt(replica.Checkpoint, 0); leader.Within(leader) {
+		t.Fatal("a reply that came with a checkpoint counts as agreed")
+	}
+	u.intercept = nil
+	u.await(patience, "it agrees once it has replied", func() bool { return leader.Within(leader) })
+}
+
 // Two witnesses release a stream after grace even if they could not found it.
 func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
 	for name, test := range map[string]struct{ restarts, movesOn bool }{

@@ -46,11 +46,17 @@ func (t *track) wantsOpinion() bool {
 // consult asks the third replica until the doubt ends. It counts questions and not
 // time, so that a pause of this server is not taken for the other's silence.
 func (t *track) consult(now time.Duration) {
-	if now < t.consultAt || !t.wantsOpinion() {
+	if t.parent == nil { // the next doubt is a new question
+		t.consulting = consulting{}
+	}
+	if t.parent == nil || t.shard == nil || !t.predates || now < t.consultAt {
 		return
 	}
 	if t.consultAt = now + askOpinionEvery; t.shard.level { // nothing waits for it any more
 		t.consultAt = now + t.w.Docket.patience
+	}
+	if !t.wantsOpinion() { // which walks all the ancestors, so it is not for every tick
+		return
 	}
 	third := t.third()
 	shunned := t.w.Docket.Shunned(third)
@@ -89,11 +95,14 @@ func (w *Witness) Opine(to charter.ID, ask *frame.OpinionAsk) {
 // Opined takes in the third replica's answer.
 func (w *Witness) Opined(from charter.ID, f *frame.Opinion) {
 	t := w.byName[f.Stream]
-	if t == nil || !t.wantsOpinion() || from != t.third() {
+	if t == nil || t.shard == nil || from != t.third() || w.Docket.Shunned(from) {
 		return
 	}
+	// It counts as an answer in any case, or the stream's server could make the third
+	// seem mute by lifting the doubt for a moment after each question.
 	t.unanswered, t.alone = 0, false
 	switch {
+	case !t.wantsOpinion():
 	case f.Abstains:
 		t.goAlone()
 	case f.Founded != nil && t.opinion == nil: // the first is kept, or an audit that is behind would never meet one

@@ -95,6 +95,7 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		&frame.Retrace{Stream: stream, Segments: []frame.Stamped{{Stamps: []evidence.Word{{Member: server}}, Segment: &evidence.Segment{End: own}}}},
 		&frame.OpinionAsk{Stream: stream},
 		&frame.Opinion{Stream: genuine.Authenticator.Stream, Founded: &genuine.Authenticator, AgreedAt: position},
+		&frame.Opinion{Stream: genuine.Authenticator.Stream, Founded: &genuine.Authenticator},
 		&frame.CharterAsk{Version: a.Uint64N(2), Moves: []frame.MoveCount{{Shard: shard, Count: a.Uint32()}}, Mutual: true},
 		&frame.News{Amendments: [][]byte{a.noise(a.IntN(80))}},
 		&frame.News{Moves: []charter.Move{move}},
