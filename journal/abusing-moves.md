@@ -67,3 +67,6 @@ The second stayer cannot tell a successor that does not hear the first from a fi
 - **Relay the invitation, and then the audit.** That would tell the two apart, but is a protocol of its own.
 - **Follow the other stayer, for a shunned seat only** (chosen; the only one built). The successor says when it lacks a second invitation. A rogue stayer gains the choice only
   where the shard has had a second rogue or an eviction, and there a quick refill matters most. A successor that lies about it still costs ten minutes.
+
+At first such a successor was dropped from the list. A review found that it could then keep the seat empty for ever: it told one stayer at a time, the rest of the line truly had no second
+invitation from the other, and an empty list restarted the ten minutes. It now stays invited, and the next is invited as well.

@@ -96,7 +96,9 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 		var found []charter.ID
 		for _, id := range c.Successors(s.id, seat) {
 			if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
-				found = append(found, id)
+				if found = append(found, id); s.outOfReach(id, seat, now) {
+					wanted++
+				}
 			}
 		}
 		if len(found) > 0 {
@@ -119,9 +121,6 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 			}
 		}
 		return false
-	case s.outOfReach(move, now):
-		s.invite(move, now) // to hear when that ends
-		return false
 	case k.unansweredSince == 0 || now-k.unansweredSince < patience:
 		return true
 	case now >= k.probeAt:
@@ -134,10 +133,10 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 
 // outOfReach reports whether to follow the other stayer past a successor that it seems not to
 // reach. A rogue stayer could choose the successor that way, so that is only for a shunned seat,
-// whose shard cannot wait and has a second rogue already.
-func (s *shard) outOfReach(move *charter.Move, now time.Duration) bool {
-	since := s.unseconded[move.To]
-	return since != 0 && now-since > 2*s.n.charter().Limits().Patience && s.n.docket.Shunned(s.roster.Seats[move.Seat])
+// whose shard cannot wait. The successor stays invited, so that its word never restarts pendingAt.
+func (s *shard) outOfReach(successor charter.ID, seat int, now time.Duration) bool {
+	since := s.unseconded[successor]
+	return since != 0 && now-since > 2*s.n.charter().Limits().Patience && s.n.docket.Shunned(s.roster.Seats[seat])
 }
 
 func (s *shard) invite(move *charter.Move, now time.Duration) {

@@ -225,7 +225,6 @@ func TestSuccessorCannotKeepAShardShort(t *testing.T) {
 	}
 }
 
-// Such a waiver looks harmless to the firms that are asked to sign it.
 // A successor that hears only one of the stayers may be cut off from the other, or that
 // one may be passing it over to get a friend. Only a shunned seat is worth that risk.
 func TestSuccessorThatOneStayerCannotReachIsPassedOver(t *testing.T) {
@@ -253,6 +252,27 @@ func TestSuccessorThatOneStayerCannotReachIsPassedOver(t *testing.T) {
 	}
 }
 
+// It tells each stayer in turn that the other does not invite it. The next in line then says so truly.
+func TestSuccessorCannotKeepAShunnedSeatEmptyByPlayingTheStayersOff(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
+	u.charter = u.newest()
+	fifth := u.charter.Named("fifth").ID
+	u.keys = append(u.keys, chartertest.KeyOf(u.charter, fifth))
+	u.start(fifth, storage.NewMemory(), firstBoot)
+	delete(u.nodes, u.seats[2])
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(u.seats[2]).Name})
+	line, start := u.newest().Successors(0, 2), u.now
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Progress); ok && from == line[0] {
+			minute := (u.now - start) / time.Minute % 4
+			p.Ready, p.Unseconded = false, minute%2 == 0 && to == u.seats[minute/2]
+		}
+		return false
+	}
+	u.await(12*time.Minute, "the next in line has the seat", func() bool { return u.node(0).charter().Seats(0)[2] == line[1] })
+}
+
 func TestBusyClientHearsOfAnAmendmentFromItsWitnesses(t *testing.T) {
 	u, _ := movingUnion(t)
 	u.expectTruth()
@@ -268,6 +288,7 @@ func TestBusyClientHearsOfAnAmendmentFromItsWitnesses(t *testing.T) {
 	}
 }
 
+// Such a waiver looks harmless to the firms that are asked to sign it.
 func TestWaiverThatReordersSeatsLosesNothing(t *testing.T) {
 	u, _ := movingUnion(t)
 	u.seats = [...]charter.ID{u.seats[1], u.seats[2], u.seats[0]}
