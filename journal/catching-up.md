@@ -84,7 +84,8 @@ sent the witness back to full forms. And only the stream that a successor was to
   witness came to suspect an honest server for good. Simulator seed 1,000,045 showed it, after some thousands had not.
   With that undone, each fellow's full form named senders that had it fetch the other's, for as long as it kept its seat. Now it fetches what it is shown, and follows up no senders (3a6dd57).
 - **A shard that stood still on a lossy network.** A server fed a witness again only once for each spell of spelling out, which grows to 8 s. A second lost frame then waited for
-  the full form, by when the leader had stepped down (seed 1,003,459, with 3% loss). It now feeds again for every gap beyond the last, which costs at most each entry once more.
+  the full form, by when the leader had stepped down (seed 1,003,459, with 3% loss). It now feeds again for every gap beyond the last, up to ten times a second.
+  We first set no such limit, thinking that each entry would be sent at most once more. But each time reads the whole open segment, and a rogue can make a new entry at will.
 - A leader that is in doubt could refuse its clients for ever and be trusted. The old code had hidden that by holding fewer elections (2e1e2c0).
 
 ## Not built

@@ -26,8 +26,8 @@ type feeding struct {
 	shown   uint64        // the last position whose authenticator the witness was sent
 	markAt  time.Duration
 
-	spellUntil, spellFor, spellEndedAt time.Duration // see spelling.go
-	fedAgainTo                         uint64        // the log's end when it was last fed again
+	spellUntil, spellFor, spellEndedAt, feedAgainAt time.Duration // see spelling.go
+	fedAgainTo                                      uint64        // the log's end when it was last fed again
 }
 
 func (f *fellow) feed(position uint64, in *replica.Input, from witness.Source, outputs []replica.Output, now time.Duration) {

@@ -19,6 +19,8 @@ import (
 const (
 	minSpell = 250 * time.Millisecond
 	maxSpell = 8 * time.Second
+	// Feeding again reads the whole open segment, however little is asked for.
+	feedAgainEvery = 100 * time.Millisecond
 )
 
 // spell feeds a witness again from a position on, and spells out what comes next for a while.
@@ -40,8 +42,8 @@ func (n *Node) spell(from charter.ID, ask *frame.SpellAsk) {
 			f.spellFor = min(max(minSpell, 2*f.spellFor), maxSpell)
 			f.spellUntil = now + f.spellFor
 			fallthrough
-		case !ended && ask.From > f.fedAgainTo: // a new part is lost, which no spelling out mends
-			f.fedAgainTo = s.log.Head.Position
+		case !ended && ask.From > f.fedAgainTo && now >= f.feedAgainAt: // a new part is lost, which no spelling out mends
+			f.fedAgainTo, f.feedAgainAt = s.log.Head.Position, now+feedAgainEvery
 			s.urge(f) // or its pointers would come later, and take the place of what is spelt out
 			s.feedAgain(f, ask)
 		}

@@ -233,6 +233,24 @@ func TestFeedThatKeepsLosingPartsTakesNoFullForm(t *testing.T) {
 	}
 }
 
+// Feeding again reads the whole open segment, and a witness can lengthen the log by itself.
+func TestWitnessCannotHaveASegmentReadForEachEntry(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	fed := 0
+	for end := u.now + time.Second; u.now < end; u.step() {
+		for range 10 {
+			u.shard(0).prompt(replica.Heed, 1)
+			before := len(u.node(0).afterCommit)
+			u.deliver(u.seats[1], u.seats[0], &frame.SpellAsk{Incarnation: u.node(0).incarnation, From: u.shard(0).log.Head.Position})
+			fed += len(u.node(0).afterCommit) - before
+		}
+	}
+	if fed == 0 || fed > 15 {
+		t.Fatalf("the segment was read %d times in a second", fed)
+	}
+}
+
 func TestWitnessThatMissedSomeRootsTakesEachSegmentOnce(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
