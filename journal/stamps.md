@@ -55,4 +55,6 @@ invented beginning and a stream that continued it, then the true releases and th
 
 - A successor no longer gives a fourth look at what three colluders have hidden.
 - A stamp stands for the senders' signatures too, which a witness that followed the feed never saw. It had the messages themselves.
+- A request brings up to eight segments or about 2 MiB, and a witness has eight before each server. By arithmetic, a link of under 27 Mbit/s to each cannot bring those within
+  `patience`, and the witness then falls back on full forms. We have not measured that.
 - A server owes no stamped segment, and can be `patience` late with each. The deadline for an authenticator still holds.
