@@ -193,6 +193,33 @@ func TestWitnessThatWentBackFoundsAStreamAgain(t *testing.T) {
 	u.expectTruth()
 }
 
+// The same, but seat 1 loses its disk before seat 0 has its word. The third answers pings, and backs nothing.
+func TestReplicaSaysWhyItWaitsForASnapshotThoughTheThirdIsThere(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.put("another", truth)
+	first := u.backup(0)
+	u.put("a third", truth)
+	u.run(2 * time.Second)
+	second := u.backup(1)
+	restored := false
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		switch f.(type) {
+		case *frame.TestimonyPart, *frame.Stamps:
+			return true
+		case *frame.Ping:
+			return false
+		}
+		return restored && (from == u.seats[2] || to == u.seats[2]) && !u.view(1).Waiting
+	}
+	u.start(u.seats[0], first, 3)
+	u.await(promised, "seat 0 leads", func() bool { return u.view(1).Lead == 0 && u.view(0).CaughtUp })
+	u.writeMuch()
+	u.start(u.seats[1], second, 4)
+	restored = true
+	u.await(promised, "seat 1 has warned", func() bool { return u.shard(1).snapshot.warned })
+}
+
 // A labouring host finds that a millisecond has passed whenever it reads its clock.
 type labouring struct {
 	witness.Host

@@ -29,7 +29,8 @@ type snapshot struct {
 	index      uint64
 	root       wire.Hash
 	askAt      time.Duration
-	gone       bool // its sender has moved on
+	wholeAt    time.Duration // when nothing more was wanted
+	gone       bool          // its sender has moved on
 }
 
 func (f *snapshot) abandon() {
@@ -62,6 +63,9 @@ func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole boo
 		f.askAt = now + askAgainAfter
 		n.send(transport.Peer{Member: f.from}, &frame.SnapshotAsk{Shard: id, Want: want})
 	}
+	if want == nil {
+		f.wholeAt = cmp.Or(f.wholeAt, now)
+	}
 	return want == nil
 }
 
@@ -81,19 +85,21 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 	if n.aim(f, s.id, from.peer.id, m.Index, m.Root) && n.pull(f, s.id, now) && n.witness.Backs(from.stream(s, v.Offer.Incarnation), v.Offer) {
 		s.prompt(replica.Install, 0)
 		f.abandon()
-	} else if !f.warned && s.stranded(&v) {
+	} else if !f.warned && s.stranded(&v, now) {
 		f.warned = true
-		n.Logger.Warn("a snapshot is from a server that went back to an old disk, and the third replica is not there to back it; bring that back, or reseat the shard with a waive-voucher amendment", "shard", s.id)
+		n.Logger.Warn("a snapshot is from a server that went back to an old disk, and the third replica does not back it; bring that back if it is away, or reseat the shard with a waive-voucher amendment", "shard", s.id)
 	}
 }
 
-// stranded reports whether the replica needs a snapshot that only the third could back, which is away.
-func (s *shard) stranded(v *replica.View) bool {
+// stranded reports whether the replica needs a snapshot that only the third could back, which
+// is away, or has long failed to: it may need that snapshot itself.
+func (s *shard) stranded(v *replica.View, now time.Duration) bool {
 	if v.Offer == nil {
 		return false
 	}
 	from := s.fellow(v.Offer.Seat)
-	return !s.third(from).peer.usable() && s.n.witness.NeedsAgreement(from.stream(s, v.Offer.Incarnation))
+	unbacked := !s.third(from).peer.usable() || s.snapshot.wholeAt != 0 && now-s.snapshot.wholeAt > 4*desperate
+	return unbacked && s.n.witness.NeedsAgreement(from.stream(s, v.Offer.Incarnation))
 }
 
 // fetched takes in a part of a snapshot, for a seat that is held or one that is being
