@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -305,4 +306,19 @@ func TestAskingForTestimonyKeepsOnlyTheAskersOwn(t *testing.T) {
 	if kept[u.seats[1]] != kept[u.seats[2]] || left[u.seats[1]] >= kept[u.seats[1]] || left[u.seats[2]] > 0 {
 		t.Errorf("it was offered %v before it was full, and still keeps %v", kept, left)
 	}
+}
+
+// Two firms release what the leader has yet to log. Were it to show those, a witness that
+// catches up would take all its later messages for history, and act on none.
+func TestReleasesOfTheFutureDoNotDeafenAWitness(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	for _, id := range []charter.ID{u.seats[2], u.charter.Outside(0)[0]} {
+		all := evidence.NewRelease(u.nodes[id].signer, u.head(0).Stream, chain.MaxPosition-1)
+		u.deliver(id, u.seats[0], &frame.Releases{Releases: []evidence.Release{all}})
+	}
+	u.writeMuch()
+	u.run(2 * time.Second)
+	u.start(u.seats[1], storage.NewMemory(), 3)
+	u.expectHealth()
 }

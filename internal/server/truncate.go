@@ -76,6 +76,9 @@ func (s *shard) addRelease(release evidence.Release) (added bool) {
 		return false
 	}
 	slices.SortStableFunc(list, func(a, b evidence.Release) int { return cmp.Compare(b.Position, a.Position) })
+	if incarnation == s.n.incarnation && len(list) > 1 && list[1].Position > s.log.Head.Position {
+		return false // a witness that was shown those two would act on none of the messages to come
+	}
 	if s.releases == nil {
 		s.releases = map[chain.Incarnation][]evidence.Release{}
 	}
