@@ -405,3 +405,19 @@ func TestSuccessorThatAuditedBeyondABackupTakesItsSnapshot(t *testing.T) {
 	u.await(promised, "the successor has caught up", func() bool { return u.view(2).CaughtUp })
 	u.expectTruth()
 }
+
+// An evicted server is sent no feed, and may be switched off at any moment.
+func TestEvictedServerPassesOnWhatItActsOn(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	audited := u.head(0).Position
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, invites := f.(*frame.Invite); return invites }
+	evicted := u.charter.Member(u.seats[2])
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+	u.readOften(10)
+	hail := &replica.Message{Type: replica.Hail, Seat: 2, Other: u.node(2).incarnation}
+	u.deliver(u.seats[0], u.seats[2], u.forge(0, u.node(0).incarnation, audited+20, frame.Item{Entry: hail.Append(nil)}))
+	u.step()
+	delete(u.nodes, u.seats[2])
+	u.await(promised, "the fork is proven", func() bool { return u.node(1).docket.State(u.seats[0]) == witness.Exposed })
+}

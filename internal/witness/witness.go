@@ -192,6 +192,9 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		c := claim{position: point.Position, hash: p.Seal.Hash(i), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
 		if !t.heeds(c) {
 			item.Input = nil
+		} else if item.Input != nil && w.Docket.Shunned(w.Signer.Member) {
+			// Nobody feeds this witness now, and it may be switched off before it has fetched the log.
+			w.Docket.toResidents(t.stream, &frame.Tip{Why: frame.ToCompare, Authenticator: c.authenticator()})
 		}
 	}
 	for _, feed := range p.Feeds {
