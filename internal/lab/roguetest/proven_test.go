@@ -53,6 +53,29 @@ func proven(t *testing.T, behaviour string, patience time.Duration) {
 	tr.carryOn()
 }
 
+func TestLongConfirmFailsForALie(t *testing.T) {
+	long(t)
+	tr := begin(t, lab.Terms{})
+	tr.load.Stop() // or the lie might be told to another client
+	key, _ := tr.villainsKey()
+	c := labtest.Client(t, tr.Union, bystander)
+	_, err := c.Put(tr.Context(), key, []byte("100"))
+	tr.must(err)
+	tr.must(c.Confirm(tr.Context()))
+
+	tr.must(tr.Rogue(villain, "wrong-value"))
+	tr.eventually("the lie", func() error {
+		got, err := c.Get(tr.Context(), key)
+		if err == nil && string(got.Value) == "100" {
+			err = errors.New("the answer is true")
+		}
+		return err
+	})
+	if err := c.Confirm(tr.Context()); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Fatalf("Confirm returns %v for a lie", err)
+	}
+}
+
 // The lie comes amid reads of keys that are all different, which is what makes a
 // segment's exhibits many.
 func TestLongProofIsSmallOnALargeShard(t *testing.T) {
