@@ -18,8 +18,10 @@ const (
 	// maxLearning bounds the first snapshots that are being fetched from one firm, so
 	// that a firm which never finishes any holds up no other's.
 	maxLearning = 4
-	// studiedIn is how quickly an audit must reach the log's end to count as level with it.
-	studiedIn = 3 * time.Second
+	// An audit is level with a log if it reaches its end so quickly, or finds it grown by less
+	// than a segment. Taking the seat costs that one again in any case.
+	studiedIn     = 3 * time.Second
+	studiedWithin = 4096
 )
 
 type learning struct {
@@ -142,7 +144,7 @@ func (n *Node) study(l *learner, i *inviter, now time.Duration) {
 		return
 	}
 	if i.target != nil && n.witness.Studied(i.target) {
-		i.target, i.studied = nil, now-i.since < studiedIn
+		i.target, i.studied = nil, now-i.since < studiedIn || i.newest.Head.Position < i.target.Position+studiedWithin
 	}
 	if i.target == nil && !i.studied {
 		i.target, i.since = &i.newest.Head, now

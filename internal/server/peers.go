@@ -69,6 +69,13 @@ func (n *Node) forgetPeers(now time.Duration) {
 func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byPeer[id].usable() }
 func (n *Node) trusts(id charter.ID) bool  { return n.docket.State(id) == witness.Trusted }
 
+func (n *Node) running(id charter.ID) (incarnation chain.Incarnation) {
+	if p := n.byPeer[id]; p != nil {
+		incarnation = p.incarnation
+	}
+	return incarnation
+}
+
 // absent reports whether the peer has been unheard for so long that its seats should move.
 func (p *peer) absent(now time.Duration) bool {
 	return now-max(p.heardAt, p.since) > p.n.charter().Limits().Absence

@@ -322,6 +322,42 @@ func TestBothWitnessesAreShownOneFullForm(t *testing.T) {
 	}
 }
 
+func TestPowerCutCostsEachWitnessOneFullFormOfEachFellow(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.readOften(5)
+	u.run(3 * time.Second)
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, parcel := f.(*frame.Parcel); return parcel }
+	u.shard(0).prompt(replica.Tick, 0) // so that the old stream is not audited to its end
+	u.step()
+	end, shown := u.head(0), u.watchSegments(u.seats[0], u.seats[1])
+	for seat := range replica.NoSeat {
+		u.losePower(seat, 9)
+	}
+	u.node(1).witness.Compare(&end)
+	u.run(2 * time.Second) // its pings come before its hail
+	early := shown.full
+	u.intercept = nil
+	shown = u.watchSegments(u.seats[0], u.seats[1])
+	if u.expectHealth(); len(early)+len(shown.full) != 1 {
+		t.Errorf("it was shown full forms from %v and %v", early, shown.full)
+	}
+}
+
+func TestExposedServerAsksForNoMoreSegments(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.outside()) // so that it keeps its seat
+	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position, wire.Hash{}, wire.Hash{})))
+	u.await(promised, "it has heard of the proof", func() bool { return u.node(0).docket.State(u.seats[0]) == witness.Exposed })
+	shown := u.watchSegments(u.seats[1], u.seats[0])
+	u.readOften(5)
+	u.node(0).witness.Compare(new(u.head(1)))
+	if u.run(4 * patience); len(shown.full)+len(shown.stamped) > 0 {
+		t.Errorf("it was shown %v in full and %v stamped", shown.full, shown.stamped)
+	}
+}
+
 // The witness goes back to a disk from before all that is retained, and others' releases answer it.
 func TestOwnStampFoundsOnlyWhatWasFounded(t *testing.T) {
 	for name, c := range map[string]struct{ invented, perjured bool }{

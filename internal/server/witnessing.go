@@ -26,7 +26,7 @@ func (n *Node) openWitness() error {
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
 		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
-		Reachable: n.reaches,
+		Reachable: n.reaches, Running: n.running,
 		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
 	})
 	if err == nil {

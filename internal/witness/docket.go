@@ -182,6 +182,10 @@ func (d *Docket) expose(proof evidence.Proof, guilt *evidence.Guilt) {
 	d.Logger.Error("a server is exposed", "server", d.name(s.server), "proof", s.proof.ID, "kind", proof.Kind(),
 		"shard", guilt.Stream.Shard, "signed", guilt.Signed, "required", guilt.Required)
 	d.closeAll(s)
+	// Nobody gossips to it from now on. It may be merely broken, and then its operator should know.
+	if c := d.Checker.Charter(); slices.Contains(fellows(c, s.server), d.Signer.Member) {
+		d.World.Send(transport.Peer{Member: s.server}, &frame.Summary{Charter: c.Digest(), Servers: []frame.Line{s.line()}})
+	}
 }
 
 func (d *Docket) closeAll(s *dossier) {

@@ -42,7 +42,7 @@ func (t *track) pursue(now time.Duration) {
 	case len(t.claims) > 0 && t.awaitsReturn(now):
 		t.spellSince = now
 	case len(t.claims) > 0 && t.beyondSpelling(now):
-		if !t.dirty && (t.atEnd || !t.retraces(t.claims[len(t.claims)-1].position, from, now)) { // or the feed may yet do; either way, old claims wait their turn
+		if !t.dirty && (t.atEnd || !t.retraces(t.claims[len(t.claims)-1].position, from, now)) && !t.awaitsNext(now) { // or the feed may yet do; either way, old claims wait their turn
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
 			// frees them all. Full forms for those would stall the next server.
 			last := t.claims[len(t.claims)-1].position
@@ -64,6 +64,19 @@ func (t *track) awaitsReturn(now time.Duration) bool {
 	d, since := t.w.Docket, t.claims[0].at
 	s := d.dossier(t.stream.Server)
 	return now-since < d.patience || s.answeredAt < since && d.sendChallenge(s) != nil
+}
+
+// awaitsNext reports whether to let the server's next incarnation be audited first. Its
+// first segment holds the end of this stream too (see endsIn).
+func (t *track) awaitsNext(now time.Duration) bool {
+	if t.shard == nil || t.replica != nil || t.lost || now-t.claims[0].at > 2*t.w.Docket.patience {
+		return false
+	}
+	next := t.stream
+	next.Incarnation = t.w.Running(next.Server)
+	_, seated := t.w.Checker.Charter().SeatOf(next.Shard, next.Server)
+	u := t.w.byName[next]
+	return seated && next != t.stream && t.w.Reachable(next.Server) && (u == nil || u.confirmed.position == 0)
 }
 
 // fetchOld pursues an authenticator from before what is in memory. Anyone can bring

@@ -63,6 +63,8 @@ type Config struct {
 	Own func(charter.Shard) *replica.Replica
 	// Reachable reports whether a server that shares a shard is answering pings.
 	Reachable func(charter.ID) bool
+	// Running returns the incarnation that such a server's pings last named.
+	Running func(charter.ID) chain.Incarnation
 	// Acknowledge sends an acknowledgement that was held, in the batch being built.
 	Acknowledge func(*chain.Point, *replica.Output)
 	// Fail is told of a disk error, after which the server must stop.
@@ -307,8 +309,10 @@ func (w *Witness) Tick() {
 	now := w.World.Now()
 	w.notePresence(now)
 	releases, unloaded := releaseBatch{}, false
+	// Nobody goes by an exposed server's audit, and its fellows have a successor to serve.
+	exposed := w.Docket.State(w.Signer.Member) == Exposed
 	for _, t := range w.tracks {
-		if t.watchRetrace(now); w.Docket.Ended(t.stream.Server) {
+		if t.watchRetrace(now); exposed || w.Docket.Ended(t.stream.Server) {
 			t.abandon()
 			continue
 		}
