@@ -118,7 +118,10 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 	all, now := make([]held, len(p.Items)), s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = held{parcel: parcel, at: now, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2, accepted: earlier}
+		*h = held{parcel: parcel, at: now, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2}
+		if reply := p.Items[i].Reply; earlier && reply != nil {
+			h.accepted = reply.Status.Succeeded() // for all that this run knows
+		}
 		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
 			h.entry = entry
 		}
