@@ -322,3 +322,57 @@ func TestReleasesOfTheFutureDoNotDeafenAWitness(t *testing.T) {
 	u.start(u.seats[1], storage.NewMemory(), 3)
 	u.expectHealth()
 }
+
+// The same releases, from the rogues themselves, in answer to the witness's first challenge.
+func TestAnswerWithReleasesOfTheFutureDoesNotDeafenAWitness(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	stream, answered := u.head(0).Stream, false
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		e, ok := f.(*frame.Evidence)
+		if !ok || answered || from != u.seats[1] {
+			_, retrace := f.(*frame.Retrace)
+			return retrace && !answered
+		}
+		ch, ok := e.Item.(*evidence.Challenge)
+		if answered = ok && ch.Audit != nil && ch.Audit.Target.Stream == stream; answered {
+			answer := &evidence.Answer{Challenge: ch.ID()}
+			for _, id := range []charter.ID{u.seats[2], u.outside()} {
+				answer.Releases = append(answer.Releases, evidence.NewRelease(u.nodes[id].signer, stream, chain.MaxPosition-1))
+			}
+			u.deliver(u.seats[2], from, &frame.Evidence{Item: answer})
+		}
+		return answered
+	}
+	u.start(u.seats[1], storage.NewMemory(), 3)
+	u.await(promised, "the rogues have answered", func() bool { return answered })
+	u.expectHealth()
+}
+
+// The follower has audited beyond the leader's backup, and then falls behind while the third brings the leader up to date.
+func TestFollowerThatIsBehindTakesAnOffshootsSnapshotOnceTheThirdIsShunned(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.outside()) // so that no seat moves
+	u.put("before the backup", "v")
+	backup := u.backup(0)
+	u.put("after the backup", "v")
+	u.run(forgotten)
+	u.start(u.seats[0], backup, 2)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool { // seat 1 only vouches
+		_, answer := f.(*frame.Evidence)
+		return (from == u.seats[1] || to == u.seats[1]) && (answer || !u.view(0).Waiting)
+	}
+	u.await(promised, "seat 0 leads", func() bool { return u.view(0).Lead == 0 && u.view(0).CaughtUp })
+	for range 3 {
+		u.writeMuch()
+	}
+	fork := u.node(2).signer.Authenticate(u.head(2).Stream, u.head(2).Position, wire.Hash{}, wire.Hash{})
+	u.node(0).witness.Compare(&fork)
+	u.await(promised, "the third is exposed", func() bool { return u.node(0).docket.Shunned(u.seats[2]) })
+	delete(u.nodes, u.seats[2])
+	u.intercept = nil
+	u.await(promised, "seat 1 has caught up", func() bool { return u.view(1).CaughtUp && u.view(1).RootIndex > 0 })
+	u.expectTruth()
+}

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // A server that keeps its seat and answers gives a client no other reason to ask for news.
@@ -134,6 +135,26 @@ func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A server that is catching up from an old disk refuses clients before its stream is founded.
+func TestOnlyASuccessOfAnEarlierRunNeedsVouchingFor(t *testing.T) {
+	for status, want := range map[replica.Status]int{replica.OK: 1, replica.NotLeader: 0} {
+		w := newWatcher(t, 8)
+		a := chain.Authenticator{Stream: chain.Stream{Server: w.charter().Seats(0)[0]}, Position: 1}
+		w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, 0, true)
+		for end := w.now + 3*reportEvery; w.now < end; w.now += TickEvery {
+			w.Tick()
+			for _, out := range w.Flush() {
+				if report, ok := out.Frame.(*frame.Report); ok {
+					w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: []frame.Verdict{frame.Confirmed}, Unvouched: []uint64{chain.MaxPosition}})
+				}
+			}
+		}
+		if w.Awaits(w.now) || w.MissedEarlier() != want {
+			t.Errorf("for a reply with status %v it gave up %d", status, w.MissedEarlier())
+		}
 	}
 }
 

@@ -171,7 +171,7 @@ func (t *track) leadsTo(handover *chain.Authenticator, trusting bool) bool {
 	}
 	switch state := t.handovers[c.hash]; {
 	case state == handoverMet:
-	case trusting && t.lostPast(c.position) && (t.cannotCompare(c.position) || t.shootsOff(c.hash)):
+	case trusting && t.lostPast(c.position) && (t.cannotCompare(c.position) || t.shootsOff(c.hash)), t.shootsOff(c.hash) && t.onlySource():
 		return true
 	case state == handoverPending:
 	case t.lost && c.position > t.kept:

@@ -138,7 +138,12 @@ func (t *track) answered(demand *evidence.AuditDemand, answer *evidence.Answer, 
 	}
 	if len(answer.Releases) == 2 {
 		t.noteReleases(answer.Releases)
-		t.horizon = max(t.horizon, min(answer.Releases[0].Position, answer.Releases[1].Position))
+		// Two rogue firms could release what is yet to be logged, and no message would be heeded again.
+		signed := max(demand.Target.Position, t.confirmed.position)
+		if n := len(t.claims); n > 0 {
+			signed = max(signed, t.claims[n-1].position)
+		}
+		t.horizon = max(t.horizon, min(answer.Releases[0].Position, answer.Releases[1].Position, signed))
 		for _, list := range [...]*[]claim{&t.claims, &t.disputed, &t.old} {
 			*list = slices.Delete(*list, 0, findClaim(*list, t.horizon+1))
 		}

@@ -38,3 +38,13 @@ func (t *track) shootsOff(handover wire.Hash) bool {
 	first, ok := t.offshoots[handover]
 	return ok && first >= t.agreedAt && t.handovers[handover] == handoverLost
 }
+
+// onlySource reports whether this server's replica needs a snapshot from the stream's server, and
+// the third is shunned. Its own records are then too old to agree with, and as good as none.
+func (t *track) onlySource() bool {
+	if t.shard == nil || !t.w.Docket.Shunned(t.third()) {
+		return false
+	}
+	offer := t.w.Own(t.stream.Shard).View().Offer
+	return offer != nil && offer.From == t.stream.Server
+}
