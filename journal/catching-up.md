@@ -74,6 +74,26 @@ but for one or two. All but the first and the last three logged each segment. We
 Two of those rows mend our own mistakes. Requests for stamps first waited in the line for challenges with 2 s to spare, timed out under load, and
 sent the witness back to full forms. And only the stream that a successor was told to study went by stamps, not the ones that it continued.
 
+## Counting again
+
+These rows are from a second set of such machines, one run each, and from the working copies just before the commits named. The last two logged each segment.
+
+| Commit | Change | Acts late, of 18 |
+|---|---|---:|
+| 2aee31a | Up to eight stamped segments for one request | 1 |
+| d968e80 | None meant to affect this | 3 |
+| ca4dd2a | Three kinds of needless full form are spared | 0 |
+
+We had expected the first to end it, and it made no difference that one run can show. So we counted the second run's full forms by why they were fetched.
+
+| Share of the entries fetched in full form | Why | Now |
+|---|---|---|
+| 33 to 46%, after power cuts of all eight | A restart's segment, once for the stream that ends in it and once for the one that opens. d89a1f5 had spared that only if the newer was asked for first, and it seldom was. | The older waits for the newer, for twice `patience` at most |
+| 21%, while seats moved | The exposed server went on auditing the two that stay. Nobody had ever told it that it was exposed. | Its fellows do, and it stops |
+| 19%, while seats moved | The same open segment again, mostly for a successor. It was level only if an audit took under 3 s, which on a busy machine it did not. | It is also level if the log has grown by less than a segment |
+
+The margin is thin: one move was over with a tenth of a second to spare.
+
 ## What it cost
 
 - **More ways to put off a challenge.** Someone who had written none of it found nine holes in a review, and each has a test in `stalling_test.go` or
@@ -86,6 +106,7 @@ sent the witness back to full forms. And only the stream that a successor was to
 - **A shard that stood still on a lossy network.** A server fed a witness again only once for each spell of spelling out, which grows to 8 s. A second lost frame then waited for
   the full form, by when the leader had stepped down (seed 1,003,459, with 3% loss). It now feeds again for every gap beyond the last, up to ten times a second.
   We first set no such limit, thinking that each entry would be sent at most once more. But each time reads the whole open segment, and a rogue can make a new entry at will.
+- A server that has restarted can put off an audit challenge for its earlier stream by twice `patience`, by not showing the later one.
 - A leader that is in doubt could refuse its clients for ever and be trusted. The old code had hidden that by holding fewer elections (2e1e2c0).
 
 ## Not built
@@ -93,4 +114,4 @@ sent the witness back to full forms. And only the stream that a successor was to
 - **Checking only what the challenge asks for**, after a restart. It would save about an eighth, and make the test of an answer depend on what its asker knows.
 - **Not checking one's own full form.** A signed full form with one damaged signature is a proof, so that check guards P4.
 - **Slowing the beats of a starving server's neighbours.** They take most of the machine, and nothing tells them. A signal from the kernel would also slow a busy machine that has no fault.
-- **Several stamped segments for one request.** A stream's are fetched one after another, at 0.3 to 0.5 s each on these machines. We would try that next.
+- **Workers of their own for snapshots.** A small shard's takes several round trips, each of which waits behind full forms, and came to 10 s from the busiest machine. We would try that next.

@@ -27,7 +27,7 @@ func (n *Node) openWitness() error {
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
 		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
 		Reachable: n.reaches, Running: n.running,
-		Own:       func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
+		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
 	})
 	if err == nil {
 		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
