@@ -22,6 +22,9 @@ type Authenticator struct {
 // Hash returns the chain's hash at the authenticator's position.
 func (a *Authenticator) Hash() wire.Hash { return Link(a.Prev, a.Position, a.Digest) }
 
+// Head returns the authenticator's position with the chain's hash there.
+func (a *Authenticator) Head() Head { return Head{Position: a.Position, Hash: a.Hash()} }
+
 // Append appends the authenticator's encoding.
 func (a *Authenticator) Append(b []byte) []byte {
 	b = a.Stream.Append(b)
@@ -53,7 +56,7 @@ func (a *Authenticator) Check(c *Checker) error {
 
 // CheckSignature is the part of Check that no move of a seat bears on.
 func (a *Authenticator) CheckSignature(c *Checker) error {
-	root := a.Path.Root(PositionLeaf(a.Stream.Shard, a.Position, a.Hash()))
+	root := a.Path.Root(PositionLeaf(a.Stream.Shard, a.Stream.Number, a.Position, a.Hash()))
 	if !c.Signed(a.Stream.Server, keys.ForSeal, sealed(a.Stream.Server, a.Stream.Incarnation, root), a.Signature) {
 		return errors.New("an authenticator's signature is wrong")
 	}
@@ -61,10 +64,10 @@ func (a *Authenticator) CheckSignature(c *Checker) error {
 }
 
 // PositionLeaf returns the leaf by which a seal covers a position.
-func PositionLeaf(shard charter.Shard, position uint64, hash wire.Hash) wire.Hash {
-	var buf [48]byte
+func PositionLeaf(shard charter.Shard, number, position uint64, hash wire.Hash) wire.Hash {
+	var buf [64]byte
 	b := wire.AppendUint(buf[:0], shard)
-	b = wire.AppendUint(b, position)
+	b = wire.AppendUint(wire.AppendUint(b, number), position)
 	return Leaf(append(b, hash[:]...))
 }
 
@@ -90,7 +93,7 @@ func (s Signer) Sign(purpose keys.Purpose, digest wire.Hash) keys.Signature {
 // Authenticate seals a single position.
 func (s Signer) Authenticate(stream Stream, position uint64, prev, digest wire.Hash) Authenticator {
 	a := Authenticator{Stream: stream, Position: position, Prev: prev, Digest: digest}
-	root := PositionLeaf(stream.Shard, position, a.Hash())
+	root := PositionLeaf(stream.Shard, stream.Number, position, a.Hash())
 	a.Signature = s.Sign(keys.ForSeal, sealed(s.Member, stream.Incarnation, root))
 	return a
 }

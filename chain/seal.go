@@ -11,6 +11,7 @@ import (
 // A Point is one position in a parcel.
 type Point struct {
 	Shard    charter.Shard
+	Number   uint64 // of the stream
 	Position uint64
 	Prev     wire.Hash
 	Digest   wire.Hash
@@ -40,7 +41,7 @@ func (p *Parcel) build() wire.Hash {
 	for i := range p.Points {
 		point := &p.Points[i]
 		room[i] = point.Hash()
-		room[n+i] = PositionLeaf(point.Shard, point.Position, room[i])
+		room[n+i] = PositionLeaf(point.Shard, point.Number, point.Position, room[i])
 	}
 	p.tree = growTree(room[n:])
 	return p.tree.Root()
@@ -72,7 +73,7 @@ func (p *Parcel) Check(c *Checker) error {
 		return errors.New("a parcel is empty or too large")
 	}
 	for i := range p.Points {
-		if position := p.Points[i].Position; position == 0 || position >= MaxPosition {
+		if position := p.Points[i].Position; position == 0 || position >= MaxPosition || p.Points[i].Number >= MaxPosition {
 			return errors.New("a parcel names a position that no entry can have")
 		}
 		if _, ok := c.Charter().Held(p.Points[i].Shard, p.Server); !ok {
@@ -93,7 +94,7 @@ func (p *Parcel) Hash(i int) wire.Hash { return p.hashes[i] }
 
 // Stream returns the stream of point i.
 func (p *Parcel) Stream(i int) Stream {
-	return Stream{Server: p.Server, Incarnation: p.Incarnation, Shard: p.Points[i].Shard}
+	return Stream{Server: p.Server, Incarnation: p.Incarnation, Shard: p.Points[i].Shard, Number: p.Points[i].Number}
 }
 
 // Authenticator returns the authenticator for point i of a sealed or checked parcel.
@@ -109,7 +110,7 @@ func (p *Parcel) Authenticator(i int) Authenticator {
 func (a *Authenticator) Parcel() *Parcel {
 	p := &Parcel{
 		Server: a.Stream.Server, Incarnation: a.Stream.Incarnation, Path: a.Path, Signature: a.Signature,
-		Points: []Point{{Shard: a.Stream.Shard, Position: a.Position, Prev: a.Prev, Digest: a.Digest}},
+		Points: []Point{{Shard: a.Stream.Shard, Number: a.Stream.Number, Position: a.Position, Prev: a.Prev, Digest: a.Digest}},
 	}
 	p.build()
 	return p

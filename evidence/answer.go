@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,9 +19,8 @@ type Answer struct {
 	// To an audit challenge, one of: a segment in full form; two releases beyond
 	// From; or an admission of loss. A segment that stops short comes with a loss.
 	Segment  *Segment
-	Releases []Release
+	Releases []Certificate
 	Loss     *Loss
-	BorneOut *Word // with a loss alone: a resident witness's word on what is owed
 }
 
 // Kind returns KindAnswer.
@@ -32,9 +30,8 @@ func (*Answer) Kind() Kind { return KindAnswer }
 func (a *Answer) Append(b []byte) []byte {
 	b = appendOptional(append(b, a.Challenge[:]...), a.Logged, (*chain.Authenticator).Append)
 	b = appendOptional(b, a.Segment, (*Segment).Append)
-	b = wire.AppendList(b, a.Releases, (*Release).Append)
-	b = appendOptional(b, a.Loss, (*Loss).Append)
-	return appendOptional(b, a.BorneOut, (*Word).append)
+	b = wire.AppendList(b, a.Releases, (*Certificate).Append)
+	return appendOptional(b, a.Loss, (*Loss).Append)
 }
 
 // Read decodes the answer.
@@ -42,16 +39,12 @@ func (a *Answer) Read(r *wire.Reader) {
 	a.Challenge = r.Hash()
 	a.Logged = readOptional(r, (*chain.Authenticator).Read)
 	a.Segment = readOptional(r, (*Segment).Read)
-	a.Releases = wire.ReadList(r, 2, (*Release).Read)
+	a.Releases = wire.ReadList(r, 2, (*Certificate).Read)
 	a.Loss = readOptional(r, (*Loss).Read)
-	a.BorneOut = readOptional(r, (*Word).read)
 }
 
 // An Outcome is what a genuine answer does to its challenge.
 type Outcome struct {
-	// Settled is false for an admission of loss that nobody bears out, unless an
-	// amendment has closed the matter.
-	Settled bool
 	// Replay is that of the answer's segment, if it has one.
 	Replay *Replay
 	// Proof is set if the answer convicts the server that gave it.
@@ -64,20 +57,20 @@ func (a *Answer) Settle(c *chain.Checker, ch *Challenge) (Outcome, error) {
 	if a.Challenge != ch.ID() {
 		return Outcome{}, errors.New("the answer is to another challenge")
 	}
-	others := len(a.Releases) > 0 || a.Segment != nil || a.Loss != nil || a.BorneOut != nil
+	others := len(a.Releases) > 0 || a.Segment != nil || a.Loss != nil
 	switch {
 	case ch.Send != nil && a.Logged != nil && !others:
 		if s := a.Logged.Stream; s.Server != ch.Accused || s.Shard != ch.Shard || a.Logged.Digest != wire.Sum(ch.Send.Entry) {
 			return Outcome{}, errors.New("the answer's entry is not the input that was sent")
 		}
-		return settledUnless(a.Logged.Check(c))
+		return Outcome{}, a.Logged.Check(c)
 	case ch.Audit == nil || a.Logged != nil:
-	case len(a.Releases) == 2 && a.Segment == nil && a.Loss == nil && a.BorneOut == nil:
-		return settledUnless(checkReleases(c, ch.Audit, a.Releases))
-	case len(a.Releases) == 0 && a.Segment != nil && a.BorneOut == nil:
+	case len(a.Releases) == 2 && a.Segment == nil && a.Loss == nil:
+		return Outcome{}, checkReleases(c, ch.Audit, a.Releases)
+	case len(a.Releases) == 0 && a.Segment != nil:
 		return a.settleBySegment(c, ch.Audit)
 	case len(a.Releases) == 0 && a.Segment == nil && a.Loss != nil:
-		return a.settleByLoss(c, ch.Audit)
+		return Outcome{}, a.Loss.covers(c, ch.Audit, ch.Audit.From)
 	}
 	return Outcome{}, errors.New("the answer is not of a form that meets this challenge")
 }
@@ -95,16 +88,14 @@ func (a *Answer) Strays(ch *Challenge) bool {
 		s.First() > demand.From && s.End.Position < demand.Target.Position && !slices.ContainsFunc(s.Entries, opens)
 }
 
-func settledUnless(err error) (Outcome, error) { return Outcome{Settled: err == nil}, err }
-
 // checkReleases accepts two firms' words that the server may drop what is asked for
 // (R15).
-func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Release) error {
+func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Certificate) error {
 	for i := range releases {
 		if err := releases[i].Check(c); err != nil {
 			return err
 		}
-		if releases[i].Stream != demand.Target.Stream || releases[i].Position <= demand.From {
+		if !releases[i].Releases(demand.Target.Stream, demand.From) {
 			return errors.New("a release does not cover what the challenge asks for")
 		}
 	}
@@ -126,10 +117,10 @@ func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome
 		return Outcome{}, err
 	}
 	if replay.Guilt != nil {
-		return Outcome{Settled: true, Proof: s}, nil
+		return Outcome{Proof: s}, nil
 	}
 	if fork := replay.Contradicts(&demand.Target); fork != nil {
-		return Outcome{Settled: true, Proof: fork}, nil
+		return Outcome{Proof: fork}, nil
 	}
 	// A stream opens before any position that it signs, so a later opening is a way round them.
 	if s.End.Position <= demand.From || s.First() > demand.From && replay.Opened == 0 || replay.Opened > demand.Target.Position {
@@ -143,33 +134,5 @@ func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome
 	} else if !whole {
 		return Outcome{}, errors.New("the segment stops short of both a checkpoint and the challenged position")
 	}
-	return Outcome{Settled: true, Replay: replay}, nil
-}
-
-// settleByLoss accepts an admission of loss. If a reply is owed, that settles the
-// challenge only with a witness's word, or by an amendment.
-func (a *Answer) settleByLoss(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
-	if err := a.Loss.covers(c, demand, demand.From); err != nil {
-		return Outcome{}, err
-	}
-	stream, w := demand.Target.Stream, a.BorneOut
-	if w == nil {
-		return Outcome{Settled: demand.Owed == nil || c.Charter().Closed(stream.Server, stream.Incarnation)}, nil
-	}
-	_, resident := c.Charter().Held(stream.Shard, w.Member)
-	if demand.Owed == nil || !resident || sameFirm(c, w.Member, stream.Server) || !c.Signed(w.Member, keys.ForBorneOut, owedDigest(demand.Owed), w.Signature) {
-		return Outcome{}, errors.New("the word that bears out the reply is not a resident witness's")
-	}
-	return Outcome{Settled: true}, nil
-}
-
-// BearOut returns a resident witness's word that a reply is what the rules required.
-func BearOut(s chain.Signer, owed *Receipt) *Word {
-	return new(Say(s, keys.ForBorneOut, owedDigest(owed)))
-}
-
-func owedDigest(owed *Receipt) wire.Hash {
-	a := &owed.Authenticator
-	hash := a.Hash()
-	return wire.Sum(append(wire.AppendUint(a.Stream.Append(nil), a.Position), hash[:]...))
+	return Outcome{Replay: replay}, nil
 }

@@ -34,9 +34,6 @@ type AuditDemand struct {
 	// From is the last position that the challenger has audited, or 0. The answer
 	// holds it and what follows, or else the stream's opening.
 	From uint64
-	// Owed is a successful reply that rests on this part of the log. While it is
-	// not borne out, an admission of loss does not settle the challenge.
-	Owed *Receipt
 }
 
 // A SendDemand asks the accused to log an input from the origin.
@@ -75,7 +72,7 @@ func (*Challenge) Kind() Kind { return KindChallenge }
 func (ch *Challenge) appendBody(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ch.Origin), ch.Accused), ch.Shard)
 	b = appendOptional(b, ch.Audit, func(a *AuditDemand, b []byte) []byte {
-		return appendOptional(wire.AppendUint(a.Target.Append(b), a.From), a.Owed, (*Receipt).Append)
+		return wire.AppendUint(a.Target.Append(b), a.From)
 	})
 	return appendOptional(b, ch.Send, func(s *SendDemand, b []byte) []byte {
 		return appendOptional(wire.AppendBytes(b, s.Entry), s.Sender, (*Sender).Append)
@@ -96,7 +93,6 @@ func (ch *Challenge) Read(r *wire.Reader) {
 	ch.Audit = readOptional(r, func(a *AuditDemand, r *wire.Reader) {
 		a.Target.Read(r)
 		a.From = r.Uint()
-		a.Owed = readOptional(r, (*Receipt).Read)
 	})
 	ch.Send = readOptional(r, func(s *SendDemand, r *wire.Reader) {
 		s.Entry = r.Bytes(replica.MaxEntry)
@@ -146,21 +142,11 @@ func (ch *Challenge) Check(c *chain.Checker) error {
 // checkAudit makes sure that the accused has signed what it is asked to show.
 func (ch *Challenge) checkAudit(c *chain.Checker) error {
 	a := ch.Audit
-	about := func(s chain.Stream) bool { return s.Server == ch.Accused && s.Shard == ch.Shard }
-	if !about(a.Target.Stream) || a.Owed != nil && !about(a.Owed.Authenticator.Stream) {
+	if s := a.Target.Stream; s.Server != ch.Accused || s.Shard != ch.Shard {
 		return errors.New("the challenge carries another server's or another shard's authenticator")
 	}
 	if a.From >= a.Target.Position {
 		return errors.New("the challenge asks for a range that ends before it begins")
-	}
-	if a.Owed != nil {
-		reply, err := a.Owed.Check(c)
-		if err != nil {
-			return err
-		}
-		if !reply.Status.Succeeded() {
-			return errors.New("a refusal need not be borne out")
-		}
 	}
 	return a.Target.Check(c)
 }
@@ -177,6 +163,8 @@ func (ch *Challenge) checkSend(gate replica.Gate) error {
 	switch {
 	case in.Kind == replica.KindRequests && s.Sender == nil && len(in.Requests) == 1 && in.Requests[0].Client == ch.Origin:
 		requests = in.Requests // the origin's signature on the challenge signs even a read
+	case in.Verified:
+		return errors.New("the challenge demands that a message be logged as verified, which only its receiver can decide")
 	case in.Kind == replica.KindReceive && s.Sender != nil && in.From == ch.Origin:
 		roster, known := gate.Checker.Charter().Numbered(ch.Shard, in.Message.Roster)
 		if !known || roster.Seats[in.Seat] != ch.Origin || roster.Seats[in.Message.Seat] != ch.Accused {

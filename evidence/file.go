@@ -10,7 +10,7 @@
 // A [Receipt], a [Challenge], an [Answer] and a [Loss] are genuine or not, but
 // prove no guilt.
 //
-// A file is the text "ledgerwatch evidence 1\n", the union's hash, one byte for
+// A file is the text "ledgerwatch evidence 2\n", the union's hash, one byte for
 // the kind, and then the item in the encoding of package wire. If seats of the
 // item's shard have moved, the list of those moves may follow, so that the charter
 // alone is still enough to judge it.
@@ -26,7 +26,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-const magic = "ledgerwatch evidence 1\n"
+const magic = "ledgerwatch evidence 2\n"
 
 // MaxFile bounds an evidence file. The reference's checkpoints keep real ones
 // well below it.

@@ -10,7 +10,7 @@ import (
 
 // A Loss is a server's admission that it has nothing of a stream beyond a
 // position, as after a return to an old or empty disk. It is a fault and not
-// guilt, but it stays on the server's record.
+// guilt, but it ends the stream and stays on the server's record.
 type Loss struct {
 	Stream    chain.Stream
 	Kept      uint64

@@ -26,7 +26,9 @@ type Replay struct {
 	Replica *replica.Replica      // as it is after the last input
 	Due     []replica.Output      // that input's outputs beyond the segment's end
 	Senders []chain.Authenticator // of the messages received, in a full form
+	Line    replica.Line          // as at the segment's first entry, if that is a checkpoint
 	Opened  uint64                // position of the last opening in the segment, or 0
+	Blank   bool                  // that opening is blank
 	// Handover is on the position before that, in the stream that this one continues.
 	Handover *chain.Authenticator
 	// Advances are how the exhibits' roots led to the replica's.
@@ -107,24 +109,6 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 	return p, nil
 }
 
-// Trace checks that the segment and its handover are signed, for a caller that knows it to
-// be clean. The result has no replica and no senders, and says nothing of guilt.
-func (s *Segment) Trace(c *chain.Checker, handover *chain.Authenticator) (*Replay, error) {
-	p := &Replay{Segment: s}
-	if err := p.link(c); err != nil {
-		return nil, err
-	}
-	for i, entry := range s.Entries {
-		if replica.KindOf(entry) == replica.KindOpen {
-			p.Opened = s.First() + uint64(i)
-		}
-	}
-	if err := p.checkHandover(c, handover); err != nil {
-		return nil, err
-	}
-	return p, nil
-}
-
 // link checks that the server signed every entry.
 func (p *Replay) link(c *chain.Checker) error {
 	s := p.Segment
@@ -156,12 +140,12 @@ func (p *Replay) link(c *chain.Checker) error {
 func (p *Replay) run(gate replica.Gate, c *chain.Checker, state trie.State) (err error) {
 	s := p.Segment
 	next := 0
-	if s.First() == 1 && s.Prev == (wire.Hash{}) {
-		p.Replica = replica.New(gate)
+	if s.StartsBlank() {
+		p.Replica = replica.NewAt(gate, s.First()-1)
 	} else if p.Replica, p.Due, err = replica.Restore(state, gate, s.First(), s.Entries[0]); err != nil {
 		return fmt.Errorf("the segment does not start from a usable checkpoint: %w", err)
 	} else {
-		next = 1
+		next, p.Line = 1, p.Replica.Line()
 	}
 
 	describe := func(entry []byte) string { return replica.Describe(gate.Checker.Charter(), gate.Shard, entry) }
@@ -213,11 +197,11 @@ func (p *Replay) run(gate replica.Gate, c *chain.Checker, state trie.State) (err
 			return fmt.Errorf("position %d cannot be replayed: %w", s.First()+uint64(i), err)
 		}
 		if cause = entry; in.Kind == replica.KindOpen {
-			p.Opened = s.First() + uint64(i)
+			p.Opened, p.Blank = s.First()+uint64(i), in.Blank()
 		}
 	}
-	if writer := p.Replica.Incarnation(); writer != s.End.Stream.Incarnation {
-		return deviate(len(s.Entries)-1, fmt.Sprintf("that only incarnation %s, which opened this stream, seal it", writer))
+	if writer := p.Replica.Stream(); writer != s.End.Stream.ID() {
+		return deviate(len(s.Entries)-1, fmt.Sprintf("that it be sealed only as part of stream %s, which it belongs to", writer))
 	}
 	return nil
 }
@@ -237,13 +221,8 @@ func (p *Replay) checkFull(c *chain.Checker) error {
 	if len(p.Senders) != len(s.Full.Senders) {
 		return errors.New("the full form has signatures for messages that it lacks")
 	}
-	return p.checkHandover(c, s.Full.Handover)
-}
-
-// checkHandover checks the signature on the position that the segment's opening continues.
-func (p *Replay) checkHandover(c *chain.Checker, handover *chain.Authenticator) error {
-	s := p.Segment
-	if p.Opened <= 1 {
+	handover := s.Full.Handover
+	if p.Opened == 0 || p.Blank {
 		if handover != nil {
 			return errors.New("the full form hands over to no opening")
 		}
@@ -253,8 +232,7 @@ func (p *Replay) checkHandover(c *chain.Checker, handover *chain.Authenticator) 
 	if err != nil {
 		return err
 	}
-	before := s.End.Stream
-	before.Incarnation = opening.Continues
+	before := chain.StreamOf(s.End.Stream.Server, s.End.Stream.Shard, opening.Continues)
 	hash, _ := p.Hash(p.Opened - 1)
 	if handover == nil || handover.Stream != before || handover.Position != p.Opened-1 || handover.Hash() != hash {
 		return errors.New("the full form does not sign the position that its opening continues")

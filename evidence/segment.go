@@ -14,7 +14,7 @@ const (
 	maxExhibit  = 1 << 13
 )
 
-// A Segment is a run of entries from a checkpoint, or from the very beginning, up
+// A Segment is a run of entries from a checkpoint, or from a blank opening, up
 // to an authenticator. Entries that hash to that authenticator are signed by its
 // server, whoever assembled them. As a file it claims to be a deviation.
 type Segment struct {
@@ -29,7 +29,7 @@ type Segment struct {
 // beside the entries, and the server's own signature on all of it.
 type Full struct {
 	Senders []Sender // one for each receive entry
-	// Handover is present if the segment opens an incarnation that continues
+	// Handover is present if the segment opens a stream that continues
 	// another. It is on that other's last entry, so that it can be audited too.
 	Handover  *chain.Authenticator
 	Signature keys.Signature
@@ -79,6 +79,19 @@ func (s *Segment) Read(r *wire.Reader) {
 
 // First returns the position of the first entry.
 func (s *Segment) First() uint64 { return s.End.Position + 1 - uint64(len(s.Entries)) }
+
+// StartsBlank reports whether the segment begins where a replica has no state: at the very
+// beginning of a chain, or at a blank opening.
+func (s *Segment) StartsBlank() bool {
+	if s.First() == 1 && s.Prev == (wire.Hash{}) {
+		return true
+	}
+	if replica.KindOf(s.Entries[0]) != replica.KindOpen {
+		return false
+	}
+	in, err := replica.ParseInput(s.Entries[0])
+	return err == nil && in.Blank()
+}
 
 // fullDigest is what the full form's signature covers. The authenticator stands
 // for the entries.

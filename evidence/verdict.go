@@ -87,9 +87,15 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 		return nil, err
 	}
 	a := &p.Authenticator
-	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Text: fmt.Sprintf(
-		"A genuine receipt, which proves no guilt.\nServer %s signed, at position %d of %s,\n  %s", j.name(a.Stream.Server),
-		a.Position, a.Stream.Describe(j.Charter()), replica.Describe(j.Charter(), a.Stream.Shard, p.Entry))}, nil
+	signed := fmt.Sprintf("Server %s signed, at position %d of %s,\n  %s", j.name(a.Stream.Server),
+		a.Position, a.Stream.Describe(j.Charter()), replica.Describe(j.Charter(), a.Stream.Shard, p.Entry))
+	text := "A genuine reply with one signature, which is no receipt and proves no guilt.\n" + signed
+	if p.Ack != nil {
+		second := &p.Ack.Authenticator
+		text = fmt.Sprintf("A genuine receipt, which proves no guilt.\n%s\nServer %s signed for that result too, at position %d of %s.",
+			signed, j.name(second.Stream.Server), second.Position, second.Stream.Describe(j.Charter()))
+	}
+	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Text: text}, nil
 }
 
 func (j judge) loss(l *Loss) (*Verdict, error) {
@@ -126,11 +132,7 @@ func (j judge) challenge(ch *Challenge, answerFile []byte) (*Verdict, error) {
 	if outcome.Proof != nil {
 		return j.proof(outcome.Proof)
 	}
-	if v.Open = !outcome.Settled; v.Open {
-		v.Text = "OPEN: the server admits losing its log, and no witness bears out the reply that it gave. That proves no guilt.\n" + j.demand(ch)
-	} else {
-		v.Text = fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(ch.Accused), j.means(ch, answer), j.demand(ch))
-	}
+	v.Open, v.Text = false, fmt.Sprintf("CLEARED: server %s answered the challenge, with %s.\n%s", j.name(ch.Accused), j.means(answer), j.demand(ch))
 	return v, nil
 }
 
@@ -138,9 +140,6 @@ func (j judge) demand(ch *Challenge) string {
 	text := fmt.Sprintf("%s challenged server %s, on shard %d,\n", j.name(ch.Origin), j.name(ch.Accused), ch.Shard)
 	if a := ch.Audit; a != nil {
 		text += fmt.Sprintf("  to show its log after position %d, on the way to its own seal on position %d", a.From, a.Target.Position)
-		if a.Owed != nil {
-			text += ",\n  on which rests " + replica.Describe(j.Charter(), ch.Shard, a.Owed.Entry)
-		}
 	} else {
 		text += "  to log " + replica.Describe(j.Charter(), ch.Shard, ch.Send.Entry)
 	}
@@ -154,19 +153,15 @@ func (j judge) demand(ch *Challenge) string {
 	return text + "."
 }
 
-func (j judge) means(ch *Challenge, a *Answer) string {
+func (j judge) means(a *Answer) string {
 	switch {
 	case a.Logged != nil:
 		return fmt.Sprintf("the entry that logs it, at position %d", a.Logged.Position)
 	case a.Segment != nil && a.Loss != nil:
-		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly, and an admission that it lost the rest; a reply that rests on the rest needs a challenge from there",
+		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly, and an admission that it lost the rest",
 			a.Segment.First(), a.Segment.End.Position)
 	case a.Segment != nil:
 		return fmt.Sprintf("positions %d to %d of its log, which replay cleanly", a.Segment.First(), a.Segment.End.Position)
-	case a.BorneOut != nil:
-		return fmt.Sprintf("an admission of loss, and the word of %s that the reply was right", j.name(a.BorneOut.Member))
-	case a.Loss != nil && ch.Audit.Owed != nil:
-		return "an admission of loss, which the firms have accepted by an amendment"
 	case a.Loss != nil:
 		return "an admission of loss"
 	}

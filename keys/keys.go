@@ -32,20 +32,17 @@ type Purpose string
 
 // Every purpose for which a member or a firm signs.
 const (
-	ForCharter   Purpose = "charter"   // a firm agrees to a charter; the union is all zeros
-	ForAmendment Purpose = "amendment" // a firm agrees to an amendment
-	ForConsent   Purpose = "consent"   // a replica agrees that another seat of its shard may move
-	ForMoved     Purpose = "moved"     // a replica certifies that it has committed such a move
-	ForSeal      Purpose = "seal"      // a server commits to stream positions
-	ForRequests  Purpose = "requests"  // a client asks for a batch of operations
-	ForFullForm  Purpose = "full form" // a server commits to a whole segment
-	ForChallenge Purpose = "challenge" // a member originates a challenge
-	ForTried     Purpose = "tried"     // a member delivered a challenge and waited in vain
-	ForLoss      Purpose = "loss"      // a server admits that it lost part of its log
-	ForBorneOut  Purpose = "borne out" // a witness bears out a reply whose log is lost
-	ForTestimony Purpose = "testimony" // a witness lists the replies that it can bear out, for its own later use
-	ForStamp     Purpose = "stamp"     // a witness has replayed a segment, which it and its successors then need not
-	ForRelease   Purpose = "release"   // a witness lets a server drop audited history
+	ForCharter     Purpose = "charter"     // a firm agrees to a charter; the union is all zeros
+	ForAmendment   Purpose = "amendment"   // a firm agrees to an amendment
+	ForConsent     Purpose = "consent"     // a replica agrees that another seat of its shard may move
+	ForMoved       Purpose = "moved"       // a replica certifies that it has committed such a move
+	ForSeal        Purpose = "seal"        // a server commits to stream positions
+	ForRequests    Purpose = "requests"    // a client asks for a batch of operations
+	ForFullForm    Purpose = "full form"   // a server commits to a whole segment
+	ForChallenge   Purpose = "challenge"   // a member originates a challenge
+	ForTried       Purpose = "tried"       // a member delivered a challenge and waited in vain
+	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log
+	ForCertificate Purpose = "certificate" // a witness has verified a checkpoint, and perhaps lets its server drop what precedes it
 )
 
 // SeedSize is the size of a private key's seed.

@@ -23,21 +23,37 @@ func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 	return state.Get(r.root, key)
 }
 
-func (r *Replica) get(key wire.Hash) trie.Record {
-	r.segment.touch(key)
-	record, err := r.Lookup(r.state, key)
+// records is what entries are executed on: the applied state, or a leader's view of its whole log.
+type records interface {
+	get(key wire.Hash) trie.Record
+	set(record trie.Record)
+}
+
+// applied is the records as of the commit index.
+type applied struct{ r *Replica }
+
+func (a applied) get(key wire.Hash) trie.Record {
+	record, err := a.r.Lookup(a.r.state, key)
 	if err != nil {
-		r.fail(err)
+		a.r.fail(err)
+	}
+	if a.r.ahead == nil { // or else it has counted the key
+		a.r.segment.touch(key)
 	}
 	return record
 }
 
+func (a applied) set(record trie.Record) { a.r.overlay.set(record) }
+
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
+	if r.ahead != nil {
+		r.ahead.executeThrough(index)
+	}
 	r.commit = index
-	q, res := r.decide(index, r.log.at(index))
-	if q.Op != 0 && len(r.writes) > 0 && r.writes[0].index == index {
-		r.reply(res.reply(r.takeWrite()))
+	q, res := r.execute(&r.table, applied{r}, index, r.log.at(index).data)
+	if r.ahead != nil {
+		r.ahead.forget(index)
 	}
 	if o, ok := r.state.(Onlooker); ok {
 		o.Decided(r.position, index, *res.reply(q))
@@ -52,18 +68,22 @@ func (r *Replica) apply(index uint64) {
 	}
 }
 
-// decide gives an entry its effect on the table and the records.
-func (r *Replica) decide(index uint64, e *logged) (q Request, res result) {
-	if q = e.write(); isOrder(e.data) {
-		o, _ := parseOrder(e.data) // it came through the gate
-		r.table.obey(o)
-	} else if q.Op != 0 {
-		// Every replica checks the rules, so a leader cannot wave a write through.
-		if terms := r.gate.terms.At(int(r.table.version)); terms == nil { // only after an invented checkpoint
-			r.fail(ErrUnknownCharter)
-		} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
-			res = r.table.once(&q, func() result { return r.write(index, &q) })
-		}
+// execute gives an entry of the Raft log its effect on a table and on records.
+func (r *Replica) execute(t *table, on records, index uint64, entry []byte) (q Request, res result) {
+	if len(entry) == 0 {
+		return q, res
+	}
+	if isOrder(entry) {
+		o, _ := parseOrder(entry) // it came through the gate
+		t.obey(o)
+		return q, res
+	}
+	q, _ = ParseWrite(entry)
+	// Every replica checks the rules, so a leader cannot wave a write through.
+	if terms := r.gate.terms.At(int(t.version)); terms == nil { // only after an invented checkpoint
+		r.fail(ErrUnknownCharter)
+	} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
+		res = t.once(&q, func() result { return write(on, index, &q) })
 	}
 	return q, res
 }
@@ -74,21 +94,21 @@ func (res result) reply(q Request) *Reply {
 
 // write is the whole of the key-value rules. A key's revision is the Raft index
 // of its last write, so it only ever rises, across deletes too.
-func (r *Replica) write(index uint64, q *Request) result {
+func write(on records, index uint64, q *Request) result {
 	key := wire.Sum(q.Key)
-	old := r.get(key)
+	old := on.get(key)
 	res := result{status: OK, index: index, before: old.Revision}
 	switch {
 	case q.If && q.Expect != old.Revision:
 		res.status = Conflict
 	case q.Op == Delete:
-		r.overlay.set(trie.Record{Key: key})
+		on.set(trie.Record{Key: key})
 	default:
 		record := trie.Record{Key: key, Value: q.Value, Revision: index, Created: index, Version: 1, Writer: uint32(q.Client)}
 		if old.Revision != 0 {
 			record.Created, record.Version = old.Created, old.Version+1
 		}
-		r.overlay.set(record)
+		on.set(record)
 	}
 	return res
 }
@@ -105,9 +125,9 @@ func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte) {
 
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
-	root, table := wire.Hash(s.Data), s.Data[len(wire.Hash{}):]
+	logHash, root, table := splitSnapshot(s)
 	r.table, _ = parseTable(table) // it came through the gate
-	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}}
+	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}, baseHash: logHash}
 	r.commit = r.log.base.index
 	r.takeRoot(r.commit, root, table)
 }

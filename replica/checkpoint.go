@@ -13,7 +13,6 @@ import (
 // bytes and from nothing else, exactly as a replay that starts there will: state
 // that a checkpoint forgot could otherwise convict an honest server.
 func (r *Replica) checkpoint() {
-	r.age()
 	r.compact(r.rootIndex)
 	r.scratch.entry = r.kept.append(r.scratch.entry[:0])
 	r.emit(Output{})
@@ -54,7 +53,7 @@ func (r *Replica) restore(checkpoint []byte) {
 		r.fail(err)
 		return
 	}
-	r.kept, r.segment = k, segmentSize{start: len(checkpoint)}
+	r.kept, r.ahead, r.segment = k, nil, segmentSize{start: len(checkpoint)}
 	r.overlay.clear()
 	if r.goBy(k.edition); r.err != nil {
 		return
@@ -63,9 +62,9 @@ func (r *Replica) restore(checkpoint []byte) {
 		r.apply(index)
 	}
 	r.rebuild()
-	if r.opened+1 == r.position && r.seated {
+	if r.opened+1 == r.position && r.membership == joining {
 		for _, seat := range r.others() {
-			r.hail(seat)
+			r.requestJoin(seat)
 		}
 	}
 }
@@ -80,17 +79,17 @@ func (p *logPoint) read(r *wire.Reader) {
 
 func (k *kept) append(b []byte) []byte {
 	b = wire.AppendCount(append(b, byte(KindCheckpoint)), Rules)
-	b = wire.AppendUint(append(b, k.incarnation[:]...), k.opened)
-	b = k.edition.append(b)
+	b = wire.AppendUint(k.line.Append(k.stream.Append(b)), k.opened)
+	b = k.edition.append(wire.AppendBool(append(b, byte(k.membership)), k.lost))
 	for _, p := range k.peers {
-		b = append(append(b, p.current[:]...), p.knowsUsAs[:]...)
-		b = wire.AppendList(b, p.displaced, func(i *chain.Incarnation, b []byte) []byte { return append(b, i[:]...) })
-		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendBool(b, p.vouched), p.barred), p.match), p.commit)
-		b = p.acked.append(wire.AppendBool(wire.AppendBool(b, p.shunned), p.condemned))
+		if b = wire.AppendBool(p.stream.Append(b), p.grant != nil); p.grant != nil {
+			b = p.grant.Append(b)
+		}
+		b = wire.AppendUint(wire.AppendUint(p.acked.append(wire.AppendBool(b, p.condemned)), p.match), p.commit)
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
-	b = wire.AppendList(k.log.base.append(b), k.log.entries, func(e *logged, b []byte) []byte {
+	b = wire.AppendList(append(k.log.base.append(b), k.log.baseHash[:]...), k.log.entries, func(e *logged, b []byte) []byte {
 		return (&LogEntry{Term: e.term, Write: e.data}).append(b)
 	})
 	b = append(wire.AppendUint(b, k.commit), k.root[:]...)
@@ -99,9 +98,7 @@ func (k *kept) append(b []byte) []byte {
 	if k.offer != nil {
 		offer = k.offer.Append(nil)
 	}
-	b = wire.AppendBytes(b, offer)
-	b = wire.AppendList(b, k.reads, func(p *pendingRead, b []byte) []byte { return p.reply.Append(wire.AppendUint(b, p.after)) })
-	return wire.AppendList(b, k.writes, func(w *pendingWrite, b []byte) []byte { return wire.AppendUint(b, w.index) })
+	return k.pending.append(wire.AppendBytes(b, offer))
 }
 
 func parseCheckpoint(entry []byte) (k kept, err error) {
@@ -112,22 +109,27 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	if Kind(r.Byte()) != KindCheckpoint || r.Uint() != Rules {
 		r.Fail("not a checkpoint")
 	}
-	r.Fill(k.incarnation[:])
-	k.opened = chain.ReadPosition(r)
+	k.stream.Read(r)
+	k.line.Read(r)
+	k.opened, k.membership, k.lost = chain.ReadPosition(r), membership(r.UintBelow(uint64(joined)+1)), r.Bool()
 	k.edition.read(r)
 	for seat := range k.peers {
 		p := &k.peers[seat]
-		r.Fill(p.current[:])
-		r.Fill(p.knowsUsAs[:])
-		p.displaced = wire.ReadList(r, maxDisplaced, func(i *chain.Incarnation, r *wire.Reader) { r.Fill(i[:]) })
-		p.vouched, p.barred, p.match, p.commit = r.Bool(), r.Bool(), r.Uint(), r.Uint()
-		p.shunned, p.condemned = r.Bool(), r.Bool()
+		if p.stream.Read(r); r.Bool() {
+			p.grant = new(Message)
+			if p.grant.read(r); p.grant.Type != JoinGrant {
+				r.Fail("a malformed join grant")
+			}
+		}
+		p.condemned = r.Bool()
 		p.acked.read(r)
+		p.match, p.commit = r.Uint(), r.Uint()
 	}
 	k.floor.read(r)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))
 	k.quick = Seat(r.UintBelow(uint64(NoSeat) + 1))
 	k.log.base.read(r)
+	k.log.baseHash = r.Hash()
 	for _, e := range wire.ReadList(r, 4*maxTail, (*LogEntry).read) {
 		k.log.put(k.log.lastIndex()+1, e)
 	}
@@ -142,20 +144,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 			r.Fail("a malformed offer")
 		}
 	}
-	k.reads = wire.ReadList(r, maxReadBytes/readSize(&Request{}), func(p *pendingRead, r *wire.Reader) {
-		*p = pendingRead{after: r.Uint(), reply: new(Reply), aged: true}
-		p.reply.read(r)
-		k.readBytes += readSize(&p.reply.Request)
-	})
-	previous := k.commit
-	k.writes = wire.ReadList(r, maxTail, func(w *pendingWrite, r *wire.Reader) {
-		index := r.Uint()
-		if index <= previous || index > k.log.lastIndex() || k.log.at(index).write().Op == 0 {
-			r.Fail("a pending write that is not in the log")
-			return
-		}
-		*w, previous = pendingWrite{request: k.log.at(index).write(), index: index, aged: true}, index
-	})
+	k.pending.read(r, k.log.lastIndex())
 	if err := r.Done(); err != nil {
 		return k, fmt.Errorf("checkpoint: %w", err)
 	}
@@ -196,7 +185,7 @@ func inputSize(in *Input) (size int) {
 		size += 64 + len(in.Requests[i].Key) + len(in.Requests[i].Signature)
 	}
 	if m := in.Message; m != nil {
-		size += 64 + len(m.Table)
+		size += 160 + len(m.Table)
 		for _, e := range m.Entries {
 			size += 8 + len(e.Write)
 		}

@@ -37,20 +37,19 @@ func Describe(c *charter.Charter, shard charter.Shard, entry []byte) string {
 
 var (
 	reasons = [...]string{
-		NotCurrent: "its sender is not the current incarnation", Misaddressed: "it is meant for another incarnation",
-		Unvouched: "a voucher is missing", Unasked: "it answers nothing in this stream",
+		NotCurrent: "its sender has another stream", Misaddressed: "it is meant for another stream",
+		NotJoined: "a join grant is missing", Unasked: "it answers nothing in this stream",
 		BelowFloor: "the candidate is behind the floor", Barred: "its sender is barred", Unsound: "Raft could not take it safely",
-		OtherRoster: "it is of another roster",
+		OtherRoster: "it is of another roster", Unverified: "it is not verified", Diverged: "it contradicts a committed entry",
 	}
 	prompts = [...]string{
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
-		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rehail: "hail again", Checkpoint: "take a checkpoint",
-		Bar: "bar a candidate", Unbar: "lift a bar", Shun: "shun a replica", Heed: "heed a replica again",
-		Condemn: "do without a replica that is proven guilty", Discard: "discard its records", Canvass: "ask both followers",
+		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rejoin: "ask again to join", Checkpoint: "take a checkpoint",
+		Condemn: "do without a replica that is proven guilty", Canvass: "ask both followers",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",
-		Waiting: "refused, waiting for a voucher", Unknown: "outcome unknown", Expired: "refused, the session has moved on",
+		Waiting: "refused, waiting for a join grant", Unknown: "outcome unknown", Expired: "refused, the session has moved on",
 		Denied: "refused by the access rules",
 	}
 )
@@ -120,7 +119,7 @@ func (d describer) reply(p *Reply) string {
 
 func (d describer) message(m *Message) string {
 	verdict := "granted"
-	if m.Flag {
+	if m.Rejected {
 		verdict = "rejected"
 	}
 	var text string
@@ -141,12 +140,13 @@ func (d describer) message(m *Message) string {
 		text = fmt.Sprintf("a snapshot at index %d with state root %s", m.Index, m.Root.Short())
 	case TakeOver:
 		text = "an order to campaign"
-	case Hail:
-		return fmt.Sprintf("a request for a voucher, displacing incarnation %s", m.Other)
-	case Current:
-		return fmt.Sprintf("word that the seat's incarnation is %s", m.Other)
-	case Voucher:
-		text = fmt.Sprintf("a voucher for incarnation %s, with a floor at term %d, index %d", m.To, m.LogTerm, m.Index)
+	case JoinRequest:
+		return "a request to join"
+	case JoinGrant:
+		text = fmt.Sprintf("a join grant for stream %s, with a floor at term %d, index %d", m.To, m.LogTerm, m.Index)
+	}
+	if m.Results != (wire.Hash{}) {
+		text += ", for the results with root " + m.Results.Short()
 	}
 	return fmt.Sprintf("in term %d, %s", m.Term, text)
 }
@@ -161,7 +161,10 @@ func ballotName(t Type) string {
 func (d describer) input(in *Input) string {
 	switch in.Kind {
 	case KindOpen:
-		return fmt.Sprintf("the opening of incarnation %s, continuing %s", in.Incarnation, in.Continues)
+		if in.Blank() {
+			return fmt.Sprintf("the blank opening of stream %s", in.Stream)
+		}
+		return fmt.Sprintf("the opening of stream %s, continuing %s", in.Stream, in.Continues)
 	case KindRequests:
 		return "the arrival of " + d.requests(in.Requests)
 	case KindReceive:

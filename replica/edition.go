@@ -63,17 +63,13 @@ func (r *Replica) goBy(e Edition) {
 		r.fail(err)
 		return
 	}
-	r.edition, r.gate.terms, r.seat, r.seated = e, terms, 0, false
-	for seat, id := range e.Roster.Seats {
-		if id == r.gate.Server {
-			r.seat, r.seated = Seat(seat), true
-		}
-	}
+	r.edition, r.gate.terms = e, terms
+	r.seat = Seat(max(0, slices.Index(e.Roster.Seats[:], r.gate.Server)))
 }
 
 // adopt moves on to whatever is newer in an edition.
 func (r *Replica) adopt(e Edition) {
-	was, seat, seated := r.edition, r.seat, r.seated
+	was := r.edition
 	if e.Version <= was.Version {
 		e.Version, e.Hash = was.Version, was.Hash
 	}
@@ -82,60 +78,63 @@ func (r *Replica) adopt(e Edition) {
 		r.goBy(e)
 		return
 	}
-	// Only a replica that keeps its seat through one certified move knows that it has
-	// all that was committed. Any other starts again as after a restart.
-	stays := seated && e.Roster.Seats[seat] == r.gate.Server
-	fresh := !stays || e.Roster.Number != was.Roster.Number+1 || r.waiting()
-	// A waiver may give all three another seat, and they must not all give up their records.
-	waived := e.Roster.Waiver() != was.Roster.Waiver()
-	leaves := seated && !stays && (!waived || !slices.Contains(e.Roster.Seats[:], r.gate.Server))
-	// But one that slept through a waiver, to a later move, may hold a history which it gave up.
-	leaves = leaves || seated && waived && e.Roster.Number != e.Roster.Waiver()<<32
-	if fresh {
+	next, seat := r.membershipUnder(e.Roster), r.seat
+	if next != joined {
 		r.standDown()
-	}
-	if leaves {
-		r.discard()
 	}
 	if r.goBy(e); r.err != nil {
 		return
 	}
+	r.membership = next
+	waived := e.Roster.Waiver() != was.Roster.Waiver()
 	if waived {
-		r.floor = logPoint{} // the firms accept that it may be out of reach
+		r.acceptLoss()
 	}
-	if waived && e.Roster.Seats != was.Roster.Seats { // any seat may now stand for the one that it acknowledged
-		acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
-		r.peers[0].acked, r.peers[1].acked, r.peers[2].acked = acked, acked, acked
+	for _, other := range r.others() {
+		if waived || r.seat != seat || was.Roster.Seats[other] != e.Roster.Seats[other] {
+			r.reseat(other)
+		}
+		if r.peers[other].grant = nil; next == joining {
+			r.requestJoin(other)
+		}
 	}
-	r.reseat(was.Roster, stays, fresh)
-	if leaves {
-		r.checkpoint() // so that nothing replays from the records that it gave up
-	} else {
-		r.rebuild()
+	r.rebuild()
+}
+
+// membershipUnder returns what a newer roster makes of this replica.
+func (r *Replica) membershipUnder(next charter.Roster) membership {
+	was := r.edition.Roster
+	waived := next.Waiver() != was.Waiver()
+	switch {
+	case r.membership == outside || !slices.Contains(next.Seats[:], r.gate.Server):
+		return outside
+	case waived && next.Number == next.Waiver()<<32:
+		return joining // a waiver may give all three another seat, and they must not all give up their records
+	case waived || next.Seats[r.seat] != r.gate.Server:
+		return outside // it has slept through its own departure, or may hold a history that a waiver gave up
+	case next.Number == was.Number+1:
+		return r.membership // through one certified move it still has all that it acknowledged
 	}
+	return joining
+}
+
+// acceptLoss obeys a waiver, by which the firms accept that the shard may have lost writes.
+func (r *Replica) acceptLoss() {
+	r.floor, r.lost = logPoint{}, false
+	// Any seat may now stand for the one that this replica acknowledged.
+	acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
+	r.peers[0].acked, r.peers[1].acked, r.peers[2].acked = acked, acked, acked
 }
 
 // reseat treats a seat's new holder as that seat come back with an empty disk. Its
-// floor covers all that was acknowledged to the old one, who is heard no more (R14).
-func (r *Replica) reseat(was charter.Roster, stays, fresh bool) {
-	for _, seat := range r.others() {
-		p := &r.peers[seat]
-		changed := !stays || was.Seats[seat] != r.edition.Roster.Seats[seat]
-		if changed {
-			*p = peer{acked: p.acked, vouched: p.vouched}
-			if r.lead == seat {
-				r.lead = NoSeat
-			}
-			if r.offer != nil && r.offer.Seat == seat {
-				r.offer = nil
-			}
-		}
-		if fresh {
-			p.vouched = false
-		}
-		if r.seated && (changed || fresh) {
-			r.hail(seat)
-		}
+// floor covers all that was acknowledged to the old one, who is heard no more.
+func (r *Replica) reseat(seat Seat) {
+	r.peers[seat] = peer{acked: r.peers[seat].acked}
+	if r.lead == seat {
+		r.lead = NoSeat
+	}
+	if r.offer != nil && r.offer.Seat == seat {
+		r.offer = nil
 	}
 }
 
@@ -144,19 +143,5 @@ func (r *Replica) standDown() {
 	led := r.leads()
 	if r.lead, r.offer = NoSeat, nil; led {
 		r.resign()
-	}
-}
-
-// discard gives up the log and the records, as a lost disk would, but keeps a floor
-// at all that was committed with their help. A checkpoint must end the step.
-func (r *Replica) discard() {
-	r.standDown()
-	r.floor = r.floorFor(r.others()[0]).orLater(r.floorFor(r.others()[1]))
-	r.log, r.commit, r.table = raftLog{}, 0, table{}
-	r.rootIndex, r.root, r.rootTable = 0, wire.Hash{}, r.table.encode()
-	if r.keeper != nil {
-		if err := r.keeper.Discarded(); err != nil {
-			r.fail(err)
-		}
 	}
 }

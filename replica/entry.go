@@ -41,9 +41,13 @@ func (k Kind) IsInput() bool { return k >= KindOpen && k <= KindPrompt }
 type Input struct {
 	Kind Kind
 
-	// KindOpen: Incarnation starts, from where Continues, or nobody, stopped.
-	// KindReceive: Incarnation is the sender's.
-	Incarnation, Continues chain.Incarnation
+	// Stream is the one that opens (KindOpen), or the sender's (KindReceive).
+	Stream chain.StreamID
+
+	// KindOpen: Continues is the stream that ends just before. If it is zero the opening
+	// is blank, and has an Edition. Lost says that the server has been shown to have lost data.
+	Continues chain.StreamID
+	Lost      bool
 
 	Requests []Request // KindRequests
 
@@ -54,11 +58,17 @@ type Input struct {
 	Position uint64
 	Prev     wire.Hash
 	Message  *Message
+	// Verified says that the receiver has replayed the sender's stream through the message.
+	// Either value is allowed. A message that is not verified has no effect.
+	Verified bool
 
 	Edition *Edition      // KindEdition: the charter to go by from here on
 	Move    *charter.Move // KindMove: one that both staying seats consent to
 	Prompt  Prompt        // KindPrompt, with Seat
 }
+
+// Blank reports whether the input opens a stream with an empty Raft log and no records.
+func (in *Input) Blank() bool { return in.Kind == KindOpen && in.Continues == (chain.StreamID{}) }
 
 // ErrUnknownRules reports an entry written under rules that this program lacks.
 var ErrUnknownRules = errors.New("unknown rules version")
@@ -81,11 +91,13 @@ func (in *Input) Append(b []byte) []byte {
 	switch in.Kind {
 	case KindOpen:
 		b = wire.AppendCount(b, Rules)
-		b = append(append(b, in.Incarnation[:]...), in.Continues[:]...)
+		if b = in.Continues.Append(in.Stream.Append(b)); in.Blank() {
+			b = in.Edition.append(wire.AppendBool(b, in.Lost))
+		}
 	case KindRequests:
 		b = wire.AppendList(b, in.Requests, (*Request).Append)
 	case KindReceive:
-		b = append(append(wire.AppendUint(b, in.From), byte(in.Seat)), in.Incarnation[:]...)
+		b = in.Stream.Append(append(wire.AppendUint(wire.AppendBool(b, in.Verified), in.From), byte(in.Seat)))
 		b = append(wire.AppendUint(b, in.Position), in.Prev[:]...)
 		b = in.Message.Append(b)
 	case KindEdition:
@@ -107,13 +119,16 @@ func ParseInput(entry []byte) (*Input, error) {
 		if r.Uint() != Rules {
 			r.Fail("another rules version")
 		}
-		r.Fill(in.Incarnation[:])
-		r.Fill(in.Continues[:])
+		in.Stream.Read(r)
+		if in.Continues.Read(r); in.Blank() {
+			in.Lost, in.Edition = r.Bool(), new(Edition)
+			in.Edition.read(r)
+		}
 	case KindRequests:
 		in.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)
 	case KindReceive:
-		in.From, in.Seat = charter.ID(r.Uint32()), readSeat(r)
-		r.Fill(in.Incarnation[:])
+		in.Verified, in.From, in.Seat = r.Bool(), charter.ID(r.Uint32()), readSeat(r)
+		in.Stream.Read(r)
 		in.Position = chain.ReadPosition(r)
 		in.Prev = r.Hash()
 		in.Message = new(Message)
@@ -144,6 +159,10 @@ type Output struct {
 	Entry   []byte
 	Message *Message
 	Reply   *Reply
+	// Results is set for a reply that the step's input acknowledges. That input repeats
+	// the tree's root, and the reply is the leaf numbered Leaf.
+	Results *chain.Tree
+	Leaf    int
 }
 
 // A Reason says why a message was logged but not acted on. A refusal proves
@@ -152,12 +171,14 @@ type Reason byte
 
 // The reasons. A refusal's entry is KindRefusal and the reason.
 const (
-	NotCurrent   Reason = 1 + iota // the sender is not its seat's incarnation
-	Misaddressed                   // it names another incarnation of the receiver
-	Unvouched                      // the receiver still lacks a voucher
+	NotCurrent   Reason = 1 + iota // the receiver hears another stream of the sender's
+	Misaddressed                   // it names another stream of the receiver's
+	NotJoined                      // the receiver still lacks a join grant
 	Unasked                        // it answers a position that this stream has not written
 	BelowFloor                     // the candidate's log is behind the receiver's floor
-	Barred                         // the receiver shuns the sender, or gives it no votes
+	Barred                         // the sender is proven guilty, or its seat is being vacated
 	OtherRoster                    // it is not between two seats of the roster that the receiver goes by
+	Unverified                     // the receiver has not replayed the sender's stream that far
+	Diverged                       // it contradicts an entry that the receiver has committed
 	Unsound                        // Raft could not take it safely
 )

@@ -54,8 +54,8 @@ func (g Gate) Input(in *Input) error {
 		if from := g.terms.Member(in.From); from == nil || !from.Server || in.From == g.Server || in.Seat == in.Message.Seat {
 			return errors.New("a message is not from another server in another seat")
 		}
-		if in.Incarnation == (chain.Incarnation{}) {
-			return errors.New("a message is from no incarnation")
+		if in.Stream.Number == 0 {
+			return errors.New("a message is from no stream")
 		}
 		for _, o := range in.Message.orders() {
 			if err := g.order(o); err != nil {
@@ -124,7 +124,7 @@ func (g Gate) Request(q *Request) error {
 // holds the seat is for the reference to say, by the roster that its stream names.
 func (g Gate) Sender(in *Input, path chain.Path, signature keys.Signature) (chain.Authenticator, error) {
 	a := chain.Authenticator{
-		Stream:   chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: g.Shard},
+		Stream:   chain.StreamOf(in.From, g.Shard, in.Stream),
 		Position: in.Position, Prev: in.Prev, Digest: wire.Sum(in.Message.Append(nil)),
 		Path: path, Signature: signature,
 	}

@@ -3,7 +3,7 @@ package replica
 // Rules is the version of the rules that this package implements (R2). Anything
 // that changes an output, the Raft library's version included, needs a new one;
 // the golden traces in testdata hold it to that.
-const Rules = 2
+const Rules = 3
 
 // Limits that clients see.
 const (
@@ -26,7 +26,7 @@ const RootEvery = 128
 const (
 	segmentEntries = 4096
 	segmentBytes   = 1 << 20
-	segmentKeys    = 768 // each needs an exhibit
+	segmentKeys    = 1280 // each needs an exhibit
 	// Reached together, the three above would allow a proof of 10 MB. This bounds
 	// their sum, and leaves room under 8 MiB for the step that crosses it.
 	segmentCost = 5 << 20
@@ -43,10 +43,9 @@ const (
 	maxUncommitted = 256 << 10 // weight of the log beyond the commit index
 	maxKept        = 256 << 10 // weight of the log kept for a follower that lags
 	maxTail        = 1 << 12   // entries, empty ones included, beyond the commit index
-	maxReadBytes   = 256 << 10 // reads that await their round
+	maxPending     = 512 << 10 // results that await a follower's acknowledgement; see [resultSize]
 	maxSessions    = 8         // for each client
 	maxTable       = 8192      // sessions and results together
-	maxDisplaced   = 4         // incarnations remembered for each seat
 )
 
 const (

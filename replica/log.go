@@ -1,13 +1,34 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/wire"
 )
 
-// A logPoint is the end of a Raft log.
+// A Point names a Raft log up to an index by the running hash of its entries, terms included.
+// Raft compares logs by term and index alone, which is enough only while no leader forks.
+type Point struct {
+	Index uint64
+	Hash  wire.Hash
+}
+
+// next returns the point after one more entry.
+func (p Point) next(e LogEntry) Point {
+	if !chain.Accountable {
+		binary.BigEndian.PutUint64(p.Hash[:], e.Term)
+		return Point{p.Index + 1, p.Hash}
+	}
+	var buf [512]byte
+	return Point{p.Index + 1, wire.Sum(e.append(append(buf[:0], p.Hash[:]...)))}
+}
+
+// A logPoint is the end of a Raft log, as elections and floors compare it.
 type logPoint struct{ term, index uint64 }
 
 func (p logPoint) behind(q logPoint) bool {
@@ -24,15 +45,17 @@ func (p logPoint) orLater(q logPoint) logPoint {
 // raftLog is the tail of the Raft log. It always reaches back to the root, so a
 // snapshot can be continued from it.
 type raftLog struct {
-	base    logPoint // the last entry dropped
-	entries []logged
+	base     logPoint // the last entry dropped
+	baseHash wire.Hash
+	entries  []logged
 }
 
 // A logged entry is small and has one pointer, as a server holds a few hundred thousand.
 type logged struct {
 	term   uint64
-	data   []byte // a write, an order, or nothing
-	size   int32  // of the write's value
+	hash   wire.Hash // of the log up to here
+	data   []byte    // a write, an order, or nothing
+	size   int32     // of the write's value
 	weight int32
 	total  int // the weight of the log up to here, from an arbitrary origin
 }
@@ -68,10 +91,21 @@ func (l *raftLog) termAt(index uint64) uint64 {
 	return l.at(index).term
 }
 
-// holds reports whether the log has that entry.
-func (l *raftLog) holds(p logPoint) bool {
-	return p.index >= l.base.index && p.index <= l.lastIndex() && l.termAt(p.index) == p.term
+func (l *raftLog) pointAt(index uint64) Point {
+	if index == l.base.index {
+		return Point{index, l.baseHash}
+	}
+	return Point{index, l.at(index).hash}
 }
+
+// reaches reports whether the log can say what it has at an index.
+func (l *raftLog) reaches(index uint64) bool { return index >= l.base.index && index <= l.lastIndex() }
+
+// holds reports whether the log is known to be the one that p names, up to there.
+func (l *raftLog) holds(p Point) bool { return l.reaches(p.Index) && l.pointAt(p.Index) == p }
+
+// differs reports whether the log is known to be another.
+func (l *raftLog) differs(p Point) bool { return l.reaches(p.Index) && l.pointAt(p.Index) != p }
 
 // weightOf returns the weight of the entries in (after, upTo].
 func (l *raftLog) weightOf(after, upTo uint64) int {
@@ -85,7 +119,7 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 // put stores an entry, dropping any that it replaces, and returns its write.
 func (l *raftLog) put(index uint64, e LogEntry) Request {
 	l.entries = l.entries[:index-l.base.index-1]
-	item := logged{term: e.Term, data: e.Write}
+	item := logged{term: e.Term, hash: l.pointAt(index - 1).next(e).Hash, data: e.Write}
 	q := item.write()
 	item.size, item.weight = int32(q.Size), int32(weight(e.Write, &q))
 	if item.total = int(item.weight); len(l.entries) > 0 {
@@ -96,9 +130,9 @@ func (l *raftLog) put(index uint64, e LogEntry) Request {
 }
 
 func (l *raftLog) dropThrough(index uint64) {
-	base := l.point(index)
+	base, hash := l.point(index), l.pointAt(index).Hash
 	l.entries = slices.Delete(l.entries, 0, int(index-l.base.index))
-	l.base = base
+	l.base, l.baseHash = base, hash
 }
 
 // storage shows a replica to Raft.
@@ -159,10 +193,16 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	if r.rootIndex == 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshot(r.log.point(r.rootIndex), append(r.root[:len(r.root):len(r.root)], r.rootTable...)), nil
+	return snapshot(r.log.point(r.rootIndex), r.log.pointAt(r.rootIndex).Hash, r.root, r.rootTable), nil
 }
 
-// snapshot's data is the root followed by the table.
-func snapshot(at logPoint, data []byte) *pb.Snapshot {
+// snapshot's data is the log's hash, the root and the table.
+func snapshot(at logPoint, logHash, root wire.Hash, table []byte) *pb.Snapshot {
+	data := slices.Concat(logHash[:], root[:], table)
 	return &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{ConfState: voters(), Index: &at.index, Term: &at.term}}
+}
+
+func splitSnapshot(s *pb.Snapshot) (logHash, root wire.Hash, table []byte) {
+	r := wire.NewReader(s.Data)
+	return r.Hash(), r.Hash(), r.Rest()
 }

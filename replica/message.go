@@ -27,33 +27,32 @@ type Type byte
 
 // Each Ack directly follows the type that it answers.
 const (
-	// Round asks whether the sender still leads. With Flag it is also Raft's
-	// heartbeat, and its answer prompts the leader to resend what is missing.
+	// Round asks whether the sender still leads, and whether the receiver holds its log
+	// up to Index.
 	Round Type = 1 + iota
 	RoundAck
 	Append
-	AppendAck // Flag: rejected
+	AppendAck
 	PreVote
-	PreVoteAck // Flag: rejected
-	Vote       // Flag: the leader is being replaced on purpose
-	VoteAck    // Flag: rejected
+	PreVoteAck
+	Vote
+	VoteAck
 	// Offer says that the state at Index has the root Root. The receiver fetches
 	// that state outside the log, and then logs the prompt Install.
 	Offer
 	// TakeOver tells a follower to campaign at once.
 	TakeOver
-	// Hail asks for a voucher, naming in Other the incarnation that it displaces.
-	// With Flag the sender has no log, whatever it has acknowledged before.
-	Hail
-	// Voucher gives the issuer's term and a floor for the newcomer (R14). With
-	// Flag the issuer has condemned the third seat.
-	Voucher
-	// Current says that the issuer knows the seat as the incarnation Other.
-	Current
+	// JoinRequest asks the receiver to hear the sender's stream, and none of its earlier ones.
+	JoinRequest
+	// JoinGrant agrees to that, and gives the issuer's term and a floor for the newcomer (join.go).
+	JoinGrant
 )
 
-// Introduces reports whether the type is part of vouching and not of Raft.
-func (t Type) Introduces() bool { return t >= Hail }
+// Joins reports whether the type is part of joining and not of Raft.
+func (t Type) Joins() bool { return t >= JoinRequest }
+
+// Acknowledges reports whether a message of this type can repeat a root of results.
+func (t Type) Acknowledges() bool { return t == RoundAck || t == AppendAck }
 
 // A LogEntry is an entry of the Raft log. Empty ones have no Write.
 type LogEntry struct {
@@ -93,54 +92,102 @@ func ParseWrite(b []byte) (q Request, err error) {
 // A Message is an output addressed to another replica of the shard.
 type Message struct {
 	Type   Type
-	Roster uint64            // the number of the one that the sender goes by
-	Seat   Seat              // the receiver's
-	To     chain.Incarnation // the receiver, as the sender knows it
-	// Answers is the position, in To's stream, of the message that this one
-	// answers. An acknowledgement counts for that message alone (R5).
+	Roster uint64         // the number of the one that the sender goes by
+	Seat   Seat           // the receiver's
+	To     chain.StreamID // the receiver's stream that the sender hears
+	// Answers is the position, in To, of the message that this one answers.
 	Answers uint64
 
 	Term, Index, LogTerm, Commit, Hint uint64 // as in Raft
-	Flag                               bool
+	// LogHash is the running hash of the sender's Raft log at Index. An acknowledgement
+	// with Results needs none, since it is given only if the two logs agree.
+	LogHash wire.Hash
+	// Results is zero, or the Merkle root of some results that the leader has worked out
+	// (results.go). A Round or an Append brings it, and the acknowledgement repeats it.
+	Results wire.Hash
 
-	Entries []LogEntry        // Append
-	Root    wire.Hash         // Offer
-	Table   []byte            // Offer: the sessions and orders at Index
-	Other   chain.Incarnation // Hail, Current
+	Heartbeat bool // Round, RoundAck: Raft's heartbeat, whose answer has the leader resend what is missing
+	Rejected  bool // AppendAck, PreVoteAck, VoteAck
+	Forced    bool // Vote: the leader is being replaced on purpose
+	Lost      bool // JoinGrant: the issuer has lost data, and has not joined since
+	Waives    bool // JoinGrant: the issuer holds a proof against the third seat
+
+	Entries []LogEntry     // Append
+	Root    wire.Hash      // Offer
+	Table   []byte         // Offer: the sessions and orders at Index
+	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
 }
+
+// flags lists the message's booleans in the order of their bits, lowest first. The next
+// two bits say whether LogHash and Results follow; one that is zero is left out.
+func (m *Message) flags() [5]*bool {
+	return [...]*bool{&m.Heartbeat, &m.Rejected, &m.Forced, &m.Lost, &m.Waives}
+}
+
+const (
+	hasLogHash = 1 << 5
+	hasResults = 1 << 6
+)
 
 // Append appends the message's entry.
 func (m *Message) Append(b []byte) []byte {
-	b = append(b, byte(KindMessage), byte(m.Type), byte(m.Seat))
-	b = append(b, m.To[:]...)
+	b = m.To.Append(append(b, byte(KindMessage), byte(m.Type), byte(m.Seat)))
 	for _, v := range [...]uint64{m.Roster, m.Answers, m.Term, m.Index, m.LogTerm, m.Commit, m.Hint} {
 		b = wire.AppendUint(b, v)
 	}
-	b = wire.AppendBool(b, m.Flag)
+	bits := len(b)
+	b = append(b, 0)
+	for i, flag := range m.flags() {
+		if *flag {
+			b[bits] |= 1 << i
+		}
+	}
+	if m.LogHash != (wire.Hash{}) {
+		b = append(b, m.LogHash[:]...)
+		b[bits] |= hasLogHash
+	}
+	if m.Results != (wire.Hash{}) {
+		b = append(b, m.Results[:]...)
+		b[bits] |= hasResults
+	}
 	switch m.Type {
 	case Append:
 		b = wire.AppendList(b, m.Entries, (*LogEntry).append)
 	case Offer:
 		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
-	case Hail, Current:
-		b = append(b, m.Other[:]...)
+	case JoinGrant:
+		b = m.Third.Append(b)
 	}
 	return b
+}
+
+func readHashIf(r *wire.Reader, present bool) (h wire.Hash) {
+	if !present {
+		return h
+	}
+	if h = r.Hash(); h == (wire.Hash{}) {
+		r.Fail("a hash of zeros, spelt out")
+	}
+	return h
 }
 
 func (m *Message) read(r *wire.Reader) {
 	if Kind(r.Byte()) != KindMessage {
 		r.Fail("not a message")
 	}
-	if m.Type = Type(r.Byte()); m.Type < Round || m.Type > Current {
+	if m.Type = Type(r.Byte()); m.Type < Round || m.Type > JoinGrant {
 		r.Fail("an unknown type of message")
 	}
 	m.Seat = readSeat(r)
-	r.Fill(m.To[:])
+	m.To.Read(r)
 	for _, v := range [...]*uint64{&m.Roster, &m.Answers, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint} {
 		*v = r.UintBelow(maxNumber)
 	}
-	m.Flag = r.Bool()
+	bits := r.UintBelow(2 * hasResults)
+	for i, flag := range m.flags() {
+		*flag = bits>>i&1 == 1
+	}
+	m.LogHash, m.Results = readHashIf(r, bits&hasLogHash != 0), readHashIf(r, bits&hasResults != 0)
 	switch m.Type {
 	case Append:
 		m.Entries = wire.ReadList(r, MaxRequests, (*LogEntry).read)
@@ -150,8 +197,8 @@ func (m *Message) read(r *wire.Reader) {
 		if _, err := parseTable(m.Table); err != nil {
 			r.Fail("a malformed table")
 		}
-	case Hail, Current:
-		r.Fill(m.Other[:])
+	case JoinGrant:
+		m.Third.Read(r)
 	}
 }
 

@@ -16,11 +16,13 @@ import (
 const (
 	opEnact  = Delete + 1 + iota // an amendment's number
 	opVacate                     // a move, with both consents
+	opMark                       // the number of a roster, whose move is committed: see [Replica.Marked]
 )
 
 type order struct {
 	version uint64
 	move    *charter.Move
+	mark    uint64 // one more than the number of the roster that is marked, or 0
 }
 
 func isOrder(entry []byte) bool { return len(entry) > 0 && Op(entry[0]) > Delete }
@@ -33,6 +35,8 @@ func parseOrder(entry []byte) (o order, err error) {
 	case opVacate:
 		o.move = new(charter.Move)
 		o.move.Read(r)
+	case opMark:
+		o.mark = 1 + r.UintBelow(maxNumber)
 	default:
 		r.Fail("an unknown order")
 	}
@@ -48,6 +52,9 @@ type table struct {
 // obey applies an order. Of two moves from one roster, the first stands.
 func (t *table) obey(o order) {
 	t.version = max(t.version, o.version)
+	if t.move != nil && o.mark == t.move.From.Number+1 {
+		t.mark = o.mark
+	}
 	if o.move != nil && (t.move == nil || o.move.From.Number > t.move.From.Number) {
 		t.move = o.move
 	}
@@ -60,7 +67,7 @@ func (t *table) encode() []byte {
 		return b
 	}
 	if b = wire.AppendBool(wire.AppendUint(b, t.version), t.move != nil); t.move != nil {
-		b = t.move.Append(b)
+		b = wire.AppendUint(t.move.Append(b), t.mark)
 	}
 	return b
 }
@@ -73,6 +80,7 @@ func parseTable(b []byte) (t table, err error) {
 	if t.version = uint64(r.Uint32()); r.Bool() {
 		t.move = new(charter.Move)
 		t.move.Read(r)
+		t.mark = r.Uint()
 	} else if t.version == 0 {
 		r.Fail("no orders, spelt out")
 	}
@@ -114,6 +122,14 @@ func (r *Replica) Vacating() *charter.Move {
 	return nil
 }
 
+// Marked reports whether the mark is committed here: an entry that a leader appends once it
+// has committed a move, and that the leaver is never sent. A replica that has committed the
+// mark holds all that was ever committed with the leaver's help, and will never vote for the
+// leaver again. Only then may it certify the move.
+func (r *Replica) Marked() bool {
+	return r.Vacating() != nil && r.table.mark == r.edition.Roster.Number+1
+}
+
 // parted reports whether another seat is being vacated, and is no longer needed. A
 // replica below its floor may need it: the two may have committed what the third lacks.
 func (r *Replica) parted(seat Seat) bool {
@@ -122,7 +138,7 @@ func (r *Replica) parted(seat Seat) bool {
 }
 
 // keepOrder ends every step. A leader enacts the amendments that it knows before it
-// takes another write, and nobody follows a seat that it has parted from.
+// takes another write, and marks a committed move. Nobody follows a seat that it has parted from.
 func (r *Replica) keepOrder() {
 	switch {
 	case r.lead != NoSeat && r.parted(r.lead):
@@ -130,6 +146,9 @@ func (r *Replica) keepOrder() {
 		r.rebuild()
 	case r.leads() && r.table.version < r.edition.Version:
 		r.order(wire.AppendUint([]byte{byte(opEnact)}, r.edition.Version), func(o order) bool { return o.version >= r.edition.Version })
+	case r.leads() && r.Vacating() != nil && r.parted(Seat(r.Vacating().Seat)) && !r.Marked():
+		number := r.edition.Roster.Number
+		r.order(wire.AppendUint([]byte{byte(opMark)}, number), func(o order) bool { return o.mark == number+1 })
 	}
 }
 
@@ -149,17 +168,18 @@ func (r *Replica) order(entry []byte, like func(order) bool) {
 		}
 	}
 	if r.log.weightOf(r.commit, r.log.lastIndex())+weight(entry, &Request{}) <= maxUncommitted {
-		r.submit([]*pb.Entry{{Data: entry}})
+		r.propose([]*pb.Entry{{Data: entry}})
+		r.drain(nil)
 	}
 }
 
-// submit proposes entries. Raft takes none while leadership is being handed over.
-func (r *Replica) submit(entries []*pb.Entry) (taken bool) {
+// propose hands Raft entries, which the next drain puts in the log. Raft takes none while
+// leadership is being handed over.
+func (r *Replica) propose(entries []*pb.Entry) (taken bool) {
 	err := r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(raftID(r.seat)), Entries: entries})
 	if errors.Is(err, raft.ErrProposalDropped) {
 		return false
 	}
 	r.check(err)
-	r.drain(nil)
 	return true
 }

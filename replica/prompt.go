@@ -15,36 +15,26 @@ const (
 	Transfer                     // hand leadership to a seat
 	Reoffer                      // offer a seat the newest snapshot
 	Install                      // the offered state is stored whole
-	Rehail                       // ask a seat for its voucher again
-	Bar                          // give a seat no votes
-	Unbar                        // undo that
-	Shun                         // act on no Raft message from a seat
-	Heed                         // undo that
+	Rejoin                       // ask a seat for its join grant again
 	Checkpoint                   // close the segment early
-	Condemn                      // a seat's holder is proven guilty: hear it no more, and miss no voucher from it
-	Discard                      // give up the records, to fetch them afresh
+	Condemn                      // a seat's holder is proven guilty: hear it no more, and need no join grant from it
 	Canvass                      // a leader asks both followers for its rounds, until one has answered
 )
 
 // prompt handles one of the server's own decisions. One that makes no sense just
 // now does nothing.
 func (r *Replica) prompt(p Prompt, seat Seat) {
-	if !r.seated {
+	if r.membership == outside {
 		return
 	}
-	if p == Rehail && seat != r.seat {
-		r.hail(seat)
+	if p == Rejoin && seat != r.seat {
+		r.requestJoin(seat)
 	}
 	if p == Condemn && seat != r.seat {
 		r.peers[seat].condemned = true
+		r.tryJoin()
 	}
-	if p == Shun || p == Heed {
-		r.peers[seat].shunned = p == Shun
-	}
-	if p == Bar || p == Unbar {
-		r.peers[seat].barred = p == Bar
-	}
-	if r.waiting() {
+	if r.membership != joined {
 		return
 	}
 	switch leads := r.leads(); {
@@ -56,22 +46,19 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 		r.node.TransferLeader(raftID(seat))
 	case p == Reoffer && leads && seat != r.seat:
 		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
-		r.ask(seat, true)
+		r.ask(seat, nil, true)
 	case p == Forget && !leads:
 		r.forget()
 	case p == Campaign && r.mayCampaign():
 		r.check(r.node.Campaign())
 	case p == Depose && r.lead != NoSeat && r.mayCampaign():
 		r.stepRaft(r.lead, &Message{Type: TakeOver, Term: r.term})
-	case p == Discard:
-		r.discard()
-		r.hail(r.others()[0])
-		r.hail(r.others()[1])
-		r.checkpoint()
 	case p == Install && r.offer != nil:
-		r.answering = r.offer.Position
-		r.stepRaft(r.offer.Seat, r.offer.Message)
-		r.offer = nil
+		offer := r.offer
+		r.answering, r.offer = offer.Position, nil
+		if r.reconcile(offer.Seat, offer.Message) {
+			r.stepRaft(offer.Seat, offer.Message)
+		}
 	}
 	r.drain(nil)
 }

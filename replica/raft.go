@@ -3,12 +3,9 @@ package replica
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"quayside.example/ledgerwatch/wire"
 )
 
 // This file is the whole boundary with etcd's Raft. Its only randomness is the
@@ -39,7 +36,7 @@ type raftMessage struct {
 	kind                               pb.MessageType
 	from, to                           uint64
 	term, index, logTerm, commit, hint uint64
-	flag                               bool
+	rejected                           bool
 }
 
 // stepRaft gives Raft a message as if it came from a seat. An answer may point into it,
@@ -48,7 +45,7 @@ func (r *Replica) stepRaft(from Seat, m *Message) {
 	box := &r.scratch.message
 	*box = raftMessage{
 		kind: raftTypes[m.Type], from: raftID(from), to: raftID(r.seat),
-		term: m.Term, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.Hint, flag: m.Flag,
+		term: m.Term, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.Hint, rejected: m.Rejected,
 	}
 	msg := &box.Message
 	msg.Type, msg.From, msg.To = &box.kind, &box.from, &box.to
@@ -57,13 +54,13 @@ func (r *Replica) stepRaft(from Seat, m *Message) {
 	case Append:
 		msg.Entries = raftEntries(m.Index+1, len(m.Entries), func(i int) LogEntry { return m.Entries[i] })
 	case AppendAck, PreVoteAck, VoteAck:
-		msg.Reject, msg.RejectHint = &box.flag, &box.hint
+		msg.Reject, msg.RejectHint = &box.rejected, &box.hint
 	case Vote:
-		if m.Flag {
+		if m.Forced {
 			msg.Context = []byte(transferContext)
 		}
 	case Offer:
-		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, slices.Concat(m.Root[:], m.Table))
+		msg.Snapshot = snapshot(logPoint{m.LogTerm, m.Index}, m.LogHash, m.Root, m.Table)
 	}
 	r.check(r.node.Step(msg))
 }
@@ -123,33 +120,32 @@ func (r *Replica) send(msg *pb.Message) {
 		return
 	}
 	to := seatOf(msg.GetTo())
-	m := &Message{Term: msg.GetTerm(), Index: msg.GetIndex(), LogTerm: msg.GetLogTerm(), Commit: msg.GetCommit(), Flag: msg.GetReject()}
+	m := &Message{Term: msg.GetTerm(), Index: msg.GetIndex(), LogTerm: msg.GetLogTerm(), Commit: msg.GetCommit(), Rejected: msg.GetReject()}
 	switch msg.GetType() {
 	case pb.MsgApp:
 		m.Type = Append
 		r.sendEntries(to, m, msg.Entries)
 		return
 	case pb.MsgHeartbeat:
-		m.Type, m.Flag = Round, true
+		r.ask(to, nil, true)
+		return
 	case pb.MsgAppResp:
 		m.Type, m.Answers, m.Hint, m.Commit = AppendAck, r.answering, msg.GetRejectHint(), r.commit
-		// Only an entry of the leader's own term commits by being acknowledged. An older
-		// one can be on two disks and still be overwritten on both.
-		if p := &r.peers[to]; !m.Flag && m.Index > r.commit && r.log.termAt(m.Index) == r.term {
-			p.acked = p.acked.orLater(r.log.point(m.Index))
+		if !m.Rejected {
+			r.acknowledge(to, m, r.endorsing)
 		}
 	case pb.MsgPreVote:
 		m.Type = PreVote
 	case pb.MsgPreVoteResp:
 		m.Type, m.Answers = PreVoteAck, r.answering
 	case pb.MsgVote:
-		m.Type, m.Flag = Vote, len(msg.Context) > 0
+		m.Type, m.Forced = Vote, len(msg.Context) > 0
 	case pb.MsgVoteResp:
 		m.Type, m.Answers = VoteAck, r.answering
 	case pb.MsgSnap:
-		meta, data := msg.Snapshot.Metadata, msg.Snapshot.Data
+		meta := msg.Snapshot.Metadata
 		m.Type, m.Index, m.LogTerm = Offer, meta.GetIndex(), meta.GetTerm()
-		m.Root, m.Table = wire.Hash(data), data[len(m.Root):]
+		m.LogHash, m.Root, m.Table = splitSnapshot(msg.Snapshot)
 	case pb.MsgTimeoutNow:
 		m.Type = TakeOver
 	default: // Raft's answer to a heartbeat: see round
@@ -164,12 +160,22 @@ func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 	for _, e := range entries {
 		value := int(r.log.at(e.GetIndex()).size)
 		if len(m.Entries) == MaxRequests || size+value > MaxValues {
-			r.tell(to, m)
+			r.sendAppend(to, m)
 			m = &Message{Type: Append, Term: m.Term, Commit: m.Commit, Index: e.GetIndex() - 1, LogTerm: r.log.termAt(e.GetIndex() - 1)}
 			size = 0
 		}
 		m.Entries = append(m.Entries, LogEntry{Term: e.GetTerm(), Write: e.Data})
 		size += value
+	}
+	r.sendAppend(to, m)
+}
+
+// sendAppend names the log that an append continues. An append that ends where the newest
+// results rest brings their root, so they need no round.
+func (r *Replica) sendAppend(to Seat, m *Message) {
+	m.LogHash = r.log.pointAt(m.Index).Hash
+	if b := r.pending.newest(); b != nil && b.askedAt[to] == 0 && b.index == m.Index+uint64(len(m.Entries)) {
+		m.Results, b.askedAt[to] = b.tree.Root(), r.position+1
 	}
 	r.tell(to, m)
 }

@@ -1,59 +1,123 @@
 package replica
 
+import "quayside.example/ledgerwatch/wire"
+
 // receive handles a message from another replica.
 func (r *Replica) receive(in *Input) {
 	m := in.Message
 	r.answering = in.Position
 	switch roster := &r.edition.Roster; {
+	case !in.Verified:
+		r.refuse(Unverified)
 	case max(m.Term, m.Index, m.LogTerm, m.Hint) >= maxHeard:
 		r.refuse(Unsound)
-	case !r.seated || m.Roster != roster.Number || m.Seat != r.seat || in.From != roster.Seats[in.Seat]:
+	case r.membership == outside || m.Roster != roster.Number || m.Seat != r.seat || in.From != roster.Seats[in.Seat]:
 		r.refuse(OtherRoster)
 	case r.peers[in.Seat].condemned:
 		r.refuse(Barred)
-	case m.Type.Introduces():
-		r.introduce(in)
-	case r.peers[in.Seat].shunned || r.parted(in.Seat):
-		r.refuse(Barred)
-	case in.Incarnation != r.peers[in.Seat].current:
-		r.refuse(NotCurrent)
-		r.sayCurrent(in)
-	case m.To != r.incarnation:
+	case m.Type == JoinRequest:
+		r.grantJoin(in)
+	case m.To != r.stream:
 		r.refuse(Misaddressed)
-		r.peers[in.Seat].knowsUsAs = m.To
-		r.hail(in.Seat)
-	case r.waiting():
-		r.refuse(Unvouched)
 	case m.Type.answers() && !r.asked(m):
 		r.refuse(Unasked)
+	case m.Type == JoinGrant:
+		r.granted(in)
+	case in.Stream != r.peers[in.Seat].stream:
+		r.refuse(NotCurrent)
+	case r.parted(in.Seat):
+		r.refuse(Barred)
+	case r.membership != joined:
+		r.refuse(NotJoined)
 	case !r.sound(m):
 		r.refuse(Unsound)
+	default:
+		r.stepMessage(in)
+	}
+}
+
+// stepMessage handles a sound message of Raft's, from a stream that this replica hears.
+func (r *Replica) stepMessage(in *Input) {
+	switch m := in.Message; {
 	case m.Type == Round:
 		r.round(in.Seat, m)
-	case m.Type == RoundAck || m.Type == AppendAck:
-		owed := len(r.reads) + len(r.writes)
-		if r.acknowledged(in.Seat, m); r.leads() && len(r.reads)+len(r.writes) < owed {
-			r.quick = in.Seat
-		}
+	case m.Type.Acknowledges():
+		r.acknowledged(in.Seat, m)
 	case m.Type == PreVote || m.Type == Vote:
 		r.ballot(in.Seat, m)
-	case m.Type == Offer:
-		r.offered(in)
 	case m.Type == TakeOver && r.belowFloor(r.log.last()):
 		r.refuse(BelowFloor)
+	case (m.Type == Append || m.Type == Offer) && !r.reconcile(in.Seat, m):
+		r.refuse(Diverged)
+	case m.Type == Offer:
+		r.offered(in)
+	case m.Type == Append:
+		r.appended(in.Seat, m)
 	default:
 		r.stepRaft(in.Seat, m)
 		r.drain(nil)
 	}
 }
 
-func (t Type) answers() bool {
-	return t == RoundAck || t == AppendAck || t == PreVoteAck || t == VoteAck
+// point returns the log that a message names.
+func (m *Message) point() Point { return Point{m.Index, m.LogHash} }
+
+// reconcile makes this replica's log safe for Raft to compare with a leader's append or offer.
+// After a fork, two entries with one term and index can differ, and Raft would take them for
+// the same. So the log is cut at the first entry that is seen to differ. If that entry is
+// committed, nothing is cut and the result is false.
+func (r *Replica) reconcile(from Seat, m *Message) bool {
+	if m.Term < r.term {
+		return true // Raft looks no further
+	}
+	p, term := m.point(), m.LogTerm
+	for i := 0; i < len(m.Entries) && r.log.holds(p) && p.Index < r.log.lastIndex(); i++ {
+		p, term = p.next(m.Entries[i]), m.Entries[i].Term
+	}
+	switch {
+	case !r.log.differs(p):
+	case p.Index <= r.commit:
+		return false
+	case r.log.termAt(p.Index) == term: // Raft sees any other difference for itself
+		r.stepRaft(from, &Message{Type: Round, Term: m.Term})
+		r.drain(nil)
+		r.log.entries = r.log.entries[:p.Index-r.log.base.index-1]
+		r.rebuild()
+	}
+	return true
 }
 
-// asked reports whether m answers a position that this incarnation wrote.
+// appended steps an append. If it brings a root of results and its entries are taken, then
+// this replica holds the log that they rest on, and its acknowledgement repeats the root.
+func (r *Replica) appended(from Seat, m *Message) {
+	if m.Term >= r.term && m.Index >= r.commit {
+		r.endorsing = m.Results
+	}
+	r.stepRaft(from, m)
+	r.drain(nil)
+	r.endorsing = wire.Hash{}
+}
+
+// acknowledge completes an acknowledgement of the log up to ack.Index, and counts that for
+// the floor of the leader's seat.
+func (r *Replica) acknowledge(leader Seat, ack *Message, results wire.Hash) {
+	if ack.Results = results; results == (wire.Hash{}) && r.log.reaches(ack.Index) {
+		ack.LogHash = r.log.pointAt(ack.Index).Hash
+	}
+	// Only an entry of the leader's own term commits by being acknowledged. An older
+	// one can be on two disks and still be overwritten on both.
+	if p := &r.peers[leader]; ack.Index > r.commit && r.log.termAt(ack.Index) == r.term {
+		p.acked = p.acked.orLater(r.log.point(ack.Index))
+	}
+}
+
+func (t Type) answers() bool {
+	return t == RoundAck || t == AppendAck || t == PreVoteAck || t == VoteAck || t == JoinGrant
+}
+
+// asked reports whether m answers a position that this stream has written.
 func (r *Replica) asked(m *Message) bool {
-	return m.To == r.incarnation && m.Answers > r.opened && m.Answers < r.position
+	return m.Answers > r.opened && m.Answers < r.position
 }
 
 // sound reports whether Raft can take the message without panicking, looping or
@@ -70,8 +134,8 @@ func (r *Replica) sound(m *Message) bool {
 	}
 	switch m.Type {
 	case Round:
-		return m.Commit <= r.log.lastIndex()
-	case AppendAck:
+		return m.Commit <= m.Index
+	case RoundAck, AppendAck:
 		return m.Term > r.term || !r.leads() || m.Index <= r.log.lastIndex()
 	case Offer:
 		return m.Index > 0 && m.Index%RootEvery == 0 && m.LogTerm > 0 && r.soundOrders(m)
@@ -102,7 +166,7 @@ func (r *Replica) soundAppend(m *Message) bool {
 		}
 		term = e.Term
 	}
-	if m.Index < r.commit || !r.log.holds(logPoint{m.LogTerm, m.Index}) {
+	if m.Index < r.commit || !r.log.holds(m.point()) {
 		return true // nothing will be appended
 	}
 	// An honest leader keeps its own uncommitted tail within these bounds, and
@@ -121,42 +185,61 @@ func (r *Replica) soundAppend(m *Message) bool {
 	return tail <= maxUncommitted && m.Index+uint64(len(m.Entries)) <= commit+maxTail
 }
 
-// round answers a leader's question with this replica's term. Most rounds do
-// not go through Raft: a commit index can wait for the next append or heartbeat.
+// round answers a leader's question with this replica's term, and repeats the root of its
+// results if this replica follows it and holds the log that they rest on. Most rounds do not
+// go through Raft: a commit index can wait for the next append or heartbeat.
 func (r *Replica) round(from Seat, m *Message) {
-	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Flag && m.Commit > r.commit) {
-		r.stepRaft(from, m)
+	holds, commit := r.log.holds(m.point()), uint64(0)
+	if holds {
+		commit = m.Commit
+	}
+	if m.Term > r.term || m.Term == r.term && (r.lead != from || m.Heartbeat && commit > r.commit) {
+		r.stepRaft(from, &Message{Type: Round, Term: m.Term, Commit: commit})
 		r.drain(nil)
 	}
-	r.tell(from, &Message{Type: RoundAck, Answers: r.answering, Term: r.term, Commit: r.commit, Flag: m.Flag})
+	ack := &Message{Type: RoundAck, Answers: r.answering, Term: r.term, Commit: r.commit, Heartbeat: m.Heartbeat}
+	if holds && m.Term == r.term && m.Results != (wire.Hash{}) {
+		ack.Index = m.Index
+		r.acknowledge(from, ack, m.Results)
+	}
+	r.tell(from, ack)
 }
 
-// acknowledged counts a follower's answer for the reads that it confirms, and passes
-// Raft those that concern the log or the term.
+// acknowledged takes in a follower's answer. Raft hears of it if it concerns the log or the
+// term, and the results whose root it repeats are then sent.
 func (r *Replica) acknowledged(from Seat, m *Message) {
-	if r.leads() && m.Term == r.term {
-		p := &r.peers[from]
-		p.commit = max(p.commit, m.Commit)
-		if m.Type == AppendAck && !m.Flag {
-			p.match = max(p.match, m.Index)
-		}
-		r.confirm(m.Answers)
-		if m.Type == AppendAck && m.Flag && m.Index <= p.match {
-			// It is late, or a rogue has made the two logs differ. Raft would resend
-			// at once, and be rejected again, for ever.
-			return
-		}
-	}
-	if m.Type == AppendAck || m.Flag || m.Term > r.term {
-		r.quiet = m.Type == AppendAck && !m.Flag
+	if m.Term > r.term {
 		r.stepRaft(from, m)
 		r.drain(nil)
+	}
+	if m.Term < r.term || !r.leads() {
+		return
+	}
+	p := &r.peers[from]
+	matched, endorses := p.match, m.Results != wire.Hash{}
+	p.commit = max(p.commit, m.Commit)
+	switch {
+	case m.Rejected && m.Index <= p.match:
+		// It is late. Raft would resend at once, and be rejected again.
+	case m.Rejected, m.Heartbeat:
+		r.stepRaft(from, m)
+		r.drain(nil)
+	case m.Type == AppendAck && !endorses && r.log.differs(m.point()):
+		// The follower has committed another log, so it holds none of this one.
+	case m.Type == AppendAck || endorses && m.Index > p.match:
+		p.match = max(p.match, m.Index)
+		r.quiet = true
+		r.stepRaft(from, &Message{Type: AppendAck, Term: m.Term, Index: m.Index})
+		r.drain(nil)
 		r.quiet = false
+	}
+	if sent := endorses && r.sendResults(from, m); sent || m.Heartbeat || p.match > matched {
+		r.askAgain(from, m, matched)
 	}
 }
 
 // ballot lets Raft answer a request for a vote, unless the candidate is below this
-// replica's floor (R14) or is barred.
+// replica's floor.
 func (r *Replica) ballot(from Seat, m *Message) {
 	if from == r.lead && m.Term > r.term {
 		r.forget() // the leader itself says that it no longer leads
@@ -165,22 +248,18 @@ func (r *Replica) ballot(from Seat, m *Message) {
 		r.refuse(BelowFloor)
 		return
 	}
-	if r.peers[from].barred {
-		r.refuse(Barred)
-	} else {
-		r.stepRaft(from, m)
-		r.drain(nil)
-	}
+	r.stepRaft(from, m)
+	r.drain(nil)
 	if r.leads() && m.Type == PreVote {
 		// An idle leader sends nothing, so remind the doubter.
-		r.ask(from, true)
+		r.ask(from, nil, true)
 	}
 }
 
 // offered steps a snapshot that needs no state, and keeps any other for Install.
 func (r *Replica) offered(in *Input) {
 	m := in.Message
-	if m.Term < r.term || m.Index <= r.commit || r.log.holds(logPoint{m.LogTerm, m.Index}) {
+	if m.Term < r.term || m.Index <= r.commit || r.log.holds(m.point()) {
 		r.stepRaft(in.Seat, m)
 	} else {
 		r.offer = in

@@ -8,7 +8,7 @@
 // provably at fault, and one that runs it never is.
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go),
-// for requests (serve.go), for restarts (vouch.go), for messages that Raft could
+// for requests and their results (serve.go, results.go), for restarts (join.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (prompt.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
 package replica
@@ -37,7 +37,7 @@ type Keeper interface {
 }
 
 // ErrOutOfTurn reports an input that no honest stream holds at this point.
-var ErrOutOfTurn = errors.New("a stream must begin by opening a new incarnation that continues the one before")
+var ErrOutOfTurn = errors.New("a stream must begin with an opening that is blank or continues the stream before, under a higher number")
 
 // A Replica is the state of one server's copy of one shard.
 type Replica struct {
@@ -47,29 +47,33 @@ type Replica struct {
 	kept // all that a checkpoint holds
 
 	// Derived from the checkpoint and from the inputs since.
-	seat    Seat // 0 unless seated
-	seated  bool
+	seat    Seat // 0 unless the roster has this server
 	node    *raft.RawNode
 	table   table
 	overlay overlay
+	ahead   *ahead // nil unless this replica leads, and has served since the checkpoint
 	segment segmentSize
 
 	// For the length of one step.
 	state     trie.State
 	keeper    Keeper
-	answering uint64 // position of the message being handled, in its sender's stream
-	quiet     bool   // an acknowledgement is being handled: see send
+	answering uint64    // position of the message being handled, in its sender's stream
+	endorsing wire.Hash // the root of results that the append being handled brings
+	quiet     bool      // an acknowledgement is being handled: see send
 	scratch   *Scratch
 	err       error
 }
 
 // kept is the part of a replica that survives a checkpoint.
 type kept struct {
-	incarnation chain.Incarnation
-	opened      uint64 // position of the incarnation's first entry
-	edition     Edition
-	peers       [charter.Seats]peer
-	floor       logPoint
+	stream     chain.StreamID
+	line       Line
+	opened     uint64 // position of the stream's first entry
+	membership membership
+	lost       bool // the server has lost data, and has not joined since
+	edition    Edition
+	peers      [charter.Seats]peer
+	floor      logPoint
 
 	term       uint64
 	vote, lead Seat
@@ -81,20 +85,14 @@ type kept struct {
 	root      wire.Hash
 	rootTable []byte
 
-	offer     *Input // the newest Offer whose state is not installed
-	reads     []pendingRead
-	readBytes int
-	writes    []pendingWrite
+	offer   *Input // the newest Offer whose state is not installed
+	pending pending
 }
 
 // peer is what a replica knows of another seat.
 type peer struct {
-	current   chain.Incarnation   // the only one whose messages count
-	displaced []chain.Incarnation // never current again
-	knowsUsAs chain.Incarnation   // what our next Hail displaces
-	vouched   bool
-	barred    bool
-	shunned   bool
+	stream    chain.StreamID // the only one whose messages count
+	grant     *Message       // its newest join grant, while this replica is joining
 	condemned bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
 
@@ -102,13 +100,13 @@ type peer struct {
 }
 
 // New returns the replica with which every chain begins. Its first input must be
-// of KindOpen.
-func New(gate Gate) *Replica {
-	r := &Replica{gate: gate, scratch: new(Scratch)}
-	founding := gate.Checker.Charter().At(0)
-	r.goBy(Edition{Hash: founding.Hash(), Roster: charter.Roster{Seats: founding.Home(gate.Shard)}})
-	r.term, r.vote, r.lead, r.quick = 1, NoSeat, NoSeat, NoSeat
-	r.rootTable = r.table.encode()
+// a blank opening.
+func New(gate Gate) *Replica { return &Replica{gate: gate, scratch: new(Scratch)} }
+
+// NewAt is New for a blank opening that follows a position of a chain.
+func NewAt(gate Gate, position uint64) *Replica {
+	r := New(gate)
+	r.position = position
 	return r
 }
 
@@ -180,25 +178,27 @@ func (r *Replica) fail(err error) {
 // emit logs the output whose entry is being encoded.
 func (r *Replica) emit(out Output) {
 	out.Entry = r.scratch.keep()
+	r.output(out)
+}
+
+func (r *Replica) output(out Output) {
 	r.scratch.out = append(r.scratch.out, out)
 	r.position++
 	r.segment.add(len(out.Entry))
 }
 
 func (r *Replica) tell(seat Seat, m *Message) {
-	if !m.Type.Introduces() && r.parted(seat) {
+	if !m.Type.Joins() && r.parted(seat) {
 		return
 	}
-	m.Roster, m.Seat = r.edition.Roster.Number, seat
-	if m.To == (chain.Incarnation{}) {
-		m.To = r.peers[seat].current
-	}
+	m.Roster, m.Seat, m.To = r.edition.Roster.Number, seat, r.peers[seat].stream
 	r.scratch.entry = m.Append(r.scratch.entry[:0])
 	r.emit(Output{Message: m})
 }
 
-func (r *Replica) reply(p *Reply) {
-	p.Request.Signature, p.Record.Key = nil, wire.Hash{}
+// decline answers a request with a refusal, which needs no second signature.
+func (r *Replica) decline(p *Reply) {
+	p.Request.Signature = nil
 	r.scratch.entry = p.Append(r.scratch.entry[:0])
 	r.emit(Output{Reply: p})
 }

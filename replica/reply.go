@@ -10,13 +10,14 @@ import (
 // A Status says how a request ended.
 type Status byte
 
-// The first two rest on a quorum round. The others are refusals.
+// The first two say something about the key, and count only with a follower's signature
+// too. The others are refusals, and none of them shows that a write will never apply.
 const (
 	OK        Status = 1 + iota
 	Conflict         // the write's condition did not hold
 	NotLeader        // ask another replica
 	Busy             // ask again shortly
-	Waiting          // this incarnation still lacks a voucher
+	Waiting          // this replica still lacks a join grant
 	Unknown          // the write is in the log and may yet apply; ask again
 	Expired          // the write's session has moved on; this copy did not apply
 	Denied           // the charter's access rules forbid it; this copy did not apply

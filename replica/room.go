@@ -5,7 +5,7 @@ import "math"
 // Room returns the weight of the writes that a leader would take before it answered
 // Busy. A replica that does not lead refuses for other reasons, so its room has no limit.
 func (r *Replica) Room() int {
-	if r.waiting() || !r.leads() {
+	if r.membership != joined || !r.leads() {
 		return math.MaxInt
 	}
 	return maxUncommitted - r.log.weightOf(r.commit, r.log.lastIndex())

@@ -9,7 +9,6 @@ type Scratch struct {
 	entry   []byte // the one being encoded
 	chunk   []byte // the small ones so far, and room for more
 	message raftMessage
-	ahead   overlay // see Foresee
 }
 
 // Share has the replica use s. Its outputs are then valid until the next step of any

@@ -3,158 +3,135 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A pendingRead is a reply that waits for its quorum round. Its contents are
-// fixed when the read is logged: if the round then shows that this replica still
-// led, nothing newer had been committed at that moment.
-type pendingRead struct {
-	reply *Reply
-	after uint64 // the round must answer a position beyond this
-	aged  bool   // it has seen a checkpoint
-}
-
-func readSize(q *Request) int { return 128 + len(q.Key) }
-
-// A pendingWrite is a proposal of this leader that is not yet committed.
-type pendingWrite struct {
-	request Request
-	index   uint64
-	aged    bool
-}
-
-// serve handles clients' requests.
+// serve handles clients' requests. A leader works out every result at once, and holds it until a
+// follower has signed it too (results.go).
 func (r *Replica) serve(requests []Request) {
-	asked, reads := r.position, len(r.reads)
-	// A new leader may not know what is committed until it commits an entry itself.
-	current := r.leads() && r.log.termAt(r.commit) == r.term
-	tail := r.log.weightOf(r.commit, r.log.lastIndex())
+	asked := r.position
+	tail, room := r.log.weightOf(r.commit, r.log.lastIndex()), maxPending-r.pending.size
+	var replies []*Reply
+	var writes []*Request
 	var entries []*pb.Entry
 	for i := range requests {
 		switch q := &requests[i]; {
 		case !r.gate.terms.May(q.Client, q.Op != Get, q.Key):
-			r.reply(&Reply{Request: *q, Status: Denied})
-		case r.waiting():
-			r.reply(&Reply{Request: *q, Status: Waiting})
+			r.decline(&Reply{Request: *q, Status: Denied})
+		case r.membership != joined:
+			r.decline(&Reply{Request: *q, Status: Waiting})
 		case !r.leads():
-			r.reply(&Reply{Request: *q, Status: NotLeader, Index: raftID(r.lead)})
-		case q.Op != Get:
+			r.decline(&Reply{Request: *q, Status: NotLeader, Index: raftID(r.lead)})
+		case resultSize(q) > room:
+			r.decline(&Reply{Request: *q, Status: Busy})
+		case q.Op == Get:
+			room -= resultSize(q)
+			replies = append(replies, r.lookAhead().read(q))
+		default:
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
 			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
-				tail += w
-				entries = append(entries, &pb.Entry{Data: r.scratch.keep()}) // Raft copies it
-				r.writes = append(r.writes, pendingWrite{request: *q, index: r.log.lastIndex() + uint64(len(entries))})
+				tail, room = tail+w, room-resultSize(q)
+				writes, entries = append(writes, q), append(entries, &pb.Entry{Data: r.scratch.keep()}) // Raft copies it
 			} else {
-				r.reply(&Reply{Request: *q, Status: Busy})
-			}
-		case !current || r.readBytes+readSize(q) > maxReadBytes:
-			r.reply(&Reply{Request: *q, Status: Busy})
-		default:
-			p := &Reply{Request: *q, Status: OK, Index: r.commit, Record: r.get(wire.Sum(q.Key))}
-			r.reads = append(r.reads, pendingRead{reply: p, after: asked})
-			r.readBytes += readSize(q)
-		}
-	}
-
-	sent := len(r.scratch.out)
-	if len(entries) > 0 {
-		r.propose(entries)
-	}
-	if len(r.reads) > reads {
-		// One follower makes a quorum, and each message is logged twice and replayed four
-		// times. So only the one that lately answered first is asked, unless it is in arrears.
-		for _, seat := range r.others() {
-			if (seat == r.quick || r.quick == NoSeat || reads > 0) && !appendsTo(r.scratch.out[sent:], seat) { // an append is a round too
-				r.ask(seat, false)
+				r.decline(&Reply{Request: *q, Status: Busy})
 			}
 		}
 	}
-}
-
-// canvass stops relying on one follower, and asks the other for the reads that wait.
-func (r *Replica) canvass() {
-	if r.quick != NoSeat && len(r.reads) > 0 {
-		r.ask(r.seat.Third(r.quick), false)
-	}
-	r.quick = NoSeat
-}
-
-func appendsTo(outputs []Output, seat Seat) bool {
-	for _, out := range outputs {
-		if m := out.Message; m != nil && m.Type == Append && m.Seat == seat {
-			return true
+	proposed := len(entries) > 0 && r.propose(entries)
+	for i, q := range writes {
+		if proposed {
+			replies = append(replies, r.lookAhead().executeNext(entries[i].Data))
+		} else {
+			r.decline(&Reply{Request: *q, Status: Busy})
 		}
 	}
-	return false
-}
-
-// propose proposes the last len(entries) pending writes.
-func (r *Replica) propose(entries []*pb.Entry) {
-	if !r.submit(entries) {
-		first := len(r.writes) - len(entries)
-		for _, w := range r.writes[first:] {
-			r.reply(&Reply{Request: w.request, Status: Busy})
-		}
-		r.writes = r.writes[:first]
+	if len(replies) == 0 {
+		return
 	}
-}
-
-// ask begins a quorum round with one follower.
-func (r *Replica) ask(seat Seat, heartbeat bool) {
-	r.tell(seat, &Message{Type: Round, Term: r.term, Commit: min(r.commit, r.peers[seat].match), Flag: heartbeat})
-}
-
-// confirm answers the reads that were logged before a position which a follower
-// has answered in this term: with the leader, that follower is a quorum (R4).
-func (r *Replica) confirm(answered uint64) {
-	for len(r.reads) > 0 && r.reads[0].after < answered {
-		r.reply(r.takeRead())
+	b := r.hold(asked, replies)
+	if proposed {
+		r.drain(nil) // the appends bring the root
+		return
 	}
-}
-
-func (r *Replica) takeRead() *Reply {
-	p := r.reads[0].reply
-	r.reads = rest(r.reads)
-	r.readBytes -= readSize(&p.Request)
-	return p
-}
-
-func (r *Replica) takeWrite() Request {
-	q := r.writes[0].request
-	r.writes = rest(r.writes)
-	return q
-}
-
-// rest drops the first of a queue. One that empties, as most do, keeps its last place.
-func rest[T any](queue []T) []T {
-	if clear(queue[:1]); len(queue) == 1 {
-		return queue[:0]
-	}
-	return queue[1:]
-}
-
-// resign refuses everything that a leader owed.
-func (r *Replica) resign() {
-	for len(r.reads) > 0 {
-		r.reply(&Reply{Request: r.takeRead().Request, Status: NotLeader, Index: raftID(r.lead)})
-	}
-	for len(r.writes) > 0 {
-		r.reply(&Reply{Request: r.takeWrite(), Status: Unknown})
-	}
+	// One follower makes a quorum, and each message is logged twice and replayed four
+	// times. So only the one that lately answered first is asked, unless it is in arrears.
 	for _, seat := range r.others() {
-		r.peers[seat].match, r.peers[seat].commit = 0, 0
+		if seat == r.quick || r.quick == NoSeat || len(r.pending.batches) > maxArrears {
+			r.ask(seat, b, false)
+		}
 	}
-	r.quick = NoSeat
 }
 
-// age refuses the requests that are about to see their second checkpoint, so
-// that two segments always show what became of a request.
-func (r *Replica) age() {
-	for len(r.reads) > 0 && r.reads[0].aged {
-		r.reply(&Reply{Request: r.takeRead().Request, Status: Busy})
+// maxArrears is how many batches of results may wait before both followers are asked.
+const maxArrears = 2
+
+// ahead is the state that a leader's whole log leads to, uncommitted entries included. Results
+// come from it, reads too. A read at the commit index would not do: a rogue leader could have a
+// write acknowledged, hand out its receipt, never log that acknowledgement, and then answer reads
+// from before the write by a correct run.
+type ahead struct {
+	r       *Replica
+	index   uint64 // of the last entry executed
+	table   table
+	changed map[wire.Hash]change
+	order   []wire.Hash // the keys changed, by ascending index
+	indexes []uint64    // of those changes
+}
+
+// A change is the newest uncommitted record of a key.
+type change struct {
+	record trie.Record
+	index  uint64
+}
+
+// lookAhead returns the state at the end of the log, or beyond it if this step has added to that.
+func (r *Replica) lookAhead() *ahead {
+	if r.ahead == nil {
+		r.ahead = &ahead{r: r, index: r.commit, table: table{r.table.order, r.table.clone()}, changed: map[wire.Hash]change{}}
 	}
-	for len(r.writes) > 0 && r.writes[0].aged {
-		r.reply(&Reply{Request: r.takeWrite(), Status: Unknown})
+	r.ahead.executeThrough(r.log.lastIndex())
+	return r.ahead
+}
+
+func (a *ahead) executeThrough(index uint64) {
+	for a.index < index && a.r.err == nil {
+		a.index++
+		a.r.execute(&a.table, a, a.index, a.r.log.at(a.index).data)
 	}
+}
+
+// executeNext executes a write that is about to enter the log, and returns its result.
+func (a *ahead) executeNext(entry []byte) *Reply {
+	a.index++
+	q, res := a.r.execute(&a.table, a, a.index, entry)
+	return res.reply(q)
+}
+
+func (a *ahead) read(q *Request) *Reply {
+	return &Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
+}
+
+func (a *ahead) get(key wire.Hash) trie.Record {
+	a.r.segment.touch(key)
+	if c, ok := a.changed[key]; ok {
+		return c.record
+	}
+	return applied{a.r}.get(key)
+}
+
+func (a *ahead) set(record trie.Record) {
+	a.changed[record.Key] = change{record, a.index}
+	a.order, a.indexes = append(a.order, record.Key), append(a.indexes, a.index)
+}
+
+// forget drops the change made at an index, which the applied state now has.
+func (a *ahead) forget(index uint64) {
+	if len(a.indexes) == 0 || a.indexes[0] != index {
+		return
+	}
+	if key := a.order[0]; a.changed[key].index == index {
+		delete(a.changed, key)
+	}
+	a.order, a.indexes = a.order[1:], a.indexes[1:]
 }

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A server cannot know that its disk is an old copy, and a rogue may run several processes
+// under one key. So every start opens a new stream, with a higher number, which takes no part
+// in Raft until both other seats have granted its request to join. A replica hears only the
+// highest-numbered stream that it knows of each seat. Once a stream has joined, then, neither
+// of the others will hear an earlier one again.
+//
+// From the two grants a stream also learns every term that its server may have voted in, and a
+// floor: a place in the Raft log at or beyond every entry that was committed with its help. It
+// never votes for a log that is behind its floor.
+
+// membership is a replica's standing in its shard.
+type membership byte
+
+const (
+	outside membership = iota // it has no seat, or has had none since it opened blank, or has left one since
+	joining                   // it lacks a join grant
+	joined
+)
+
+// A Line identifies the list of a server's streams from a blank opening on, each with the
+// position at which the next took over. A witness uses it to check that a new stream carries on
+// from what it has verified, without replaying all that lies between.
+type Line struct {
+	Start uint64 // the number of the stream that opened blank
+	Hash  wire.Hash
+}
+
+// Next returns the line after a stream has opened, following the entry at handover.
+func (l Line) Next(handover uint64, stream chain.StreamID) Line {
+	return Line{Start: l.Start, Hash: wire.Sum(stream.Append(wire.AppendUint(l.Hash[:], handover)))}
+}
+
+// Append appends the line's encoding.
+func (l *Line) Append(b []byte) []byte { return append(wire.AppendUint(b, l.Start), l.Hash[:]...) }
+
+// Read decodes the line.
+func (l *Line) Read(r *wire.Reader) { l.Start, l.Hash = chain.ReadNumber(r), r.Hash() }
+
+// open starts a stream, as a follower with no grants.
+func (r *Replica) open(in *Input) {
+	if in.Stream.Number <= r.stream.Number || !in.Blank() && (r.opened == 0 || in.Continues != r.stream) {
+		r.err = ErrOutOfTurn
+		return
+	}
+	if in.Blank() {
+		r.empty(in)
+	}
+	if r.err != nil {
+		return
+	}
+	r.stream, r.line, r.opened = in.Stream, r.line.Next(r.position-1, in.Stream), r.position
+	r.membership = min(r.membership, joining)
+	r.lead, r.quick, r.offer, r.pending = NoSeat, NoSeat, nil, pending{}
+	for seat := range r.peers {
+		p := &r.peers[seat]
+		p.grant, p.match, p.commit = nil, 0, 0
+	}
+	r.checkpoint()
+}
+
+// empty gives up the log and the records for a blank opening. There is no other way to give up
+// a committed entry, so a replica that does must join again.
+func (r *Replica) empty(opening *Input) {
+	if r.keeper != nil && r.log.lastIndex() > 0 {
+		if err := r.keeper.Discarded(); err != nil {
+			r.fail(err)
+		}
+	}
+	r.kept = kept{line: Line{Start: opening.Stream.Number}, lost: opening.Lost, term: 1, vote: NoSeat, lead: NoSeat, rootTable: new(table).encode()}
+	if r.goBy(*opening.Edition); slices.Contains(r.edition.Roster.Seats[:], r.gate.Server) {
+		r.membership = joining
+	}
+}
+
+func (r *Replica) belowFloor(candidate logPoint) bool { return candidate.behind(r.floor) }
+
+func (r *Replica) requestJoin(seat Seat) { r.tell(seat, &Message{Type: JoinRequest}) }
+
+// hear turns to a stream of another seat's, unless it knows one with as high a number. It
+// reports whether that is the stream which it hears from now on.
+func (r *Replica) hear(seat Seat, stream chain.StreamID) bool {
+	p := &r.peers[seat]
+	if stream.Number <= p.stream.Number {
+		return stream == p.stream
+	}
+	*p = peer{stream: stream, acked: p.acked}
+	if r.offer != nil && r.offer.Seat == seat {
+		r.offer = nil
+	}
+	if r.lead == seat {
+		r.forget()
+	} else if r.leads() {
+		r.rebuild() // so that Raft forgets what the earlier stream held
+	}
+	return true
+}
+
+// grantJoin answers a join request, as often as it is asked.
+func (r *Replica) grantJoin(in *Input) {
+	if !r.hear(in.Seat, in.Stream) {
+		r.refuse(NotCurrent)
+		return
+	}
+	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
+	r.tell(in.Seat, &Message{
+		Type: JoinGrant, Answers: in.Position, Term: r.term, Index: floor.index, LogTerm: floor.term,
+		Third: third.stream, Waives: third.condemned, Lost: r.lost,
+	})
+}
+
+// floorFor returns a point at or beyond every entry that this seat and another
+// committed together. If this one led, that is within its commit index; if the
+// other led, within what this one acknowledged to it; and if this one has lost its
+// own disk since, within its floor.
+//
+// The end of the log would be safe too, but it may be an entry that no other disk
+// holds. With this disk lost, nobody could ever reach that floor again.
+func (r *Replica) floorFor(seat Seat) logPoint {
+	acked := r.peers[seat].acked
+	if last := r.log.last(); last.behind(acked) {
+		acked = last // what was overwritten was never committed
+	}
+	return r.log.point(r.commit).orLater(acked).orLater(r.floor)
+}
+
+func (r *Replica) granted(in *Input) {
+	switch m := in.Message; {
+	case m.LogTerm > m.Term:
+		r.refuse(Unsound)
+	case !r.hear(in.Seat, in.Stream):
+		r.refuse(NotCurrent)
+	case r.membership == joining:
+		r.peers[in.Seat].grant = m
+		r.tryJoin()
+	}
+}
+
+// counts reports whether a seat's grant may be one of the two. If both this replica and the
+// issuer have lost data, neither knows what they committed together, and the shard must wait
+// for the firms to accept that.
+func (r *Replica) counts(seat Seat) bool {
+	grant := r.peers[seat].grant
+	return grant != nil && !(r.lost && grant.Lost)
+}
+
+// tryJoin joins if the grants at hand are enough.
+func (r *Replica) tryJoin() {
+	if r.membership != joining {
+		return
+	}
+	first, second := r.others()[0], r.others()[1]
+	a, b := &r.peers[first], &r.peers[second]
+	switch {
+	// Each grant must name the other's issuer, or one could be from a process that the other has stopped hearing.
+	case r.counts(first) && r.counts(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
+		r.join(a.grant, b.grant)
+	// A proof waives its server's grant. It is too large to log, so it takes the word of both other seats that they hold one.
+	case r.counts(first) && a.grant.Waives && b.condemned:
+		r.join(a.grant)
+	case r.counts(second) && b.grant.Waives && a.condemned:
+		r.join(b.grant)
+	}
+}
+
+func (r *Replica) join(grants ...*Message) {
+	for _, grant := range grants {
+		r.term, r.floor = max(r.term, grant.Term), r.floor.orLater(logPoint{grant.LogTerm, grant.Index})
+	}
+	r.membership, r.lost = joined, false
+	r.vote = r.seat // no vote is left in this term
+	for seat := range r.peers {
+		r.peers[seat].grant = nil
+	}
+	r.rebuild()
+}
