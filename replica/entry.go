@@ -70,7 +70,7 @@ func CheckRules(entry []byte) error {
 	}
 	r := wire.NewReader(entry[1:])
 	if version := r.Uint(); r.Err() == nil && version != Rules {
-		return fmt.Errorf("%w %d: this program knows version %d; get a newer one", ErrUnknownRules, version, Rules)
+		return fmt.Errorf("%w %d: this program knows version %d; use one that knows version %[2]d", ErrUnknownRules, version, Rules)
 	}
 	return nil
 }

@@ -99,6 +99,6 @@ func TestDamagedValueIsNotServed(t *testing.T) {
 	if err := u.runToFailure(key); !errors.Is(err, storage.ErrDamaged) {
 		t.Fatalf("it stopped with: %v", err)
 	}
-	u.start(u.seats[0], storage.NewMemory(), 3) // as the error says
+	u.start(u.seats[0], storage.NewMemory(), 3) // as docs/operations.md says
 	u.expectHealth()
 }

@@ -140,6 +140,9 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
+	if err := storage.CheckRules(cfg.Disk); err != nil {
+		return nil, err
+	}
 	if err := n.claimDisk(); err != nil {
 		return nil, err
 	}

@@ -116,7 +116,7 @@ func (s *shard) recover() error {
 		err = errors.New("it ends within a step")
 	}
 	if err != nil {
-		return fmt.Errorf("the log cannot be continued, so nothing will be signed on it; start with an empty data directory: %w", err)
+		return fmt.Errorf("the log cannot be continued, so nothing will be signed on it; keep the data directory, and run the program that wrote it, or report this: %w", err)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if self := cfg.Charter.Owner(cfg.Key); self == nil || !self.Server {
 		return errNotServer
 	}
+	if err := storage.CheckRulesLabel(cfg.Dir); err != nil {
+		return err
+	}
 	disk, err := storage.OpenDisk(cfg.Dir, storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger})
 	if err != nil {
 		return err
@@ -61,6 +64,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})
 	if err != nil {
+		return err
+	}
+	if err := storage.WriteRulesLabel(cfg.Dir); err != nil {
 		return err
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)

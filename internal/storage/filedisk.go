@@ -27,7 +27,7 @@ type Options struct {
 }
 
 // ErrDamaged is wrapped when a disk does not hold what was written to it.
-var ErrDamaged = errors.New("the data directory is damaged; check the disk, move the directory aside and start with an empty one, which the other replicas will refill")
+var ErrDamaged = errors.New("the data directory is damaged; keep it, check the disk, and follow \"Damaged\" in docs/operations.md")
 
 func damage(format string, args ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), ErrDamaged)
@@ -111,7 +111,7 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 	if d.index, err = pebble.Open(dir, d.indexOptions(o)); errors.Is(err, syscall.ENOSPC) {
 		return nil, errors.Join(cannotWrite(dir, err), lock.Close())
 	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open %s; if it is damaged, move it aside and start with an empty directory, which the other replicas will refill: %w", dir, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("cannot open %s; keep it, and check the disk, the permissions and the version of this program: %w", dir, err), lock.Close())
 	}
 	if err := d.recover(o.Logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.closeFiles())

@@ -169,6 +169,6 @@ func (l pebbleLog) Errorf(format string, args ...any) {
 
 // Fatalf writes to standard error, which no choice of logger can silence.
 func (l pebbleLog) Fatalf(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, "the server has stopped signing: its index cannot go on: %s\nCheck the disk and its free space, and restart. If the data is damaged, start with an empty directory.\n", fmt.Sprintf(format, args...))
+	fmt.Fprintf(os.Stderr, "the server has stopped signing: its index cannot go on: %s\nKeep the data directory, check the disk and its free space, and restart.\n", fmt.Sprintf(format, args...))
 	os.Exit(1)
 }

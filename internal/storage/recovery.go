@@ -81,7 +81,7 @@ func (d *fileDisk) readMark(noFiles bool) (seen address, err error) {
 	case !errors.Is(err, pebble.ErrNotFound):
 		return 0, d.cannotRead(err)
 	case !noFiles || d.index.Metrics().Total().TablesCount > 0:
-		return 0, damage("the index is lost, or is of another format")
+		return 0, damage("unless another version of this program wrote it, the index is lost")
 	}
 	_, _ = rand.Read(d.salt[:]) // it never fails
 	if err := d.absorb(newLayer()); err != nil {

@@ -16,7 +16,7 @@ const trieGarbage = 'w'
 // dropped, as by DropRoots(Ordinal(0)).
 func (s *State) Reset() error {
 	if s.latest.ordinal >= 1<<63 {
-		return fmt.Errorf("shard %d has used up its ordinals; restart with an empty directory", s.shard)
+		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)
 	}
 	if s.fetch != nil {
 		s.fetch.Abandon()
