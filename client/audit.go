@@ -15,7 +15,9 @@ import (
 // An Audit is the result, or the progress so far, of replaying a server's
 // retained log for one shard.
 type Audit struct {
-	Verdict string // "clean", "proof" or "open"; empty until it ends
+	// Verdict is "clean", "proof" or "open", and empty until the audit ends. It is "none" if
+	// nothing could be replayed, or not the receipt's own entry, because that history is gone.
+	Verdict string
 	File    []byte // the proof, or the open challenge
 	Server  string
 	Shard   charter.Shard
@@ -117,8 +119,8 @@ func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Sha
 	return head, shown, nil
 }
 
-// audit runs an audit up to target, until it ends in a clean bill, a proof or an overdue
-// challenge.
+// audit runs an audit up to target, until it ends in a clean bill, a proof, an overdue
+// challenge or no verdict.
 func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, inspect func(*evidence.Replay) evidence.Proof, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
 	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}
@@ -148,6 +150,8 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 		case open != nil:
 			report.Verdict, report.File = "open", c.encode(open)
 		case !run.Done:
+		case run.Entries == 0, receipt != nil && !run.TargetReplayed:
+			report.Verdict = "none"
 		case receipt == nil || !c.session.Awaits(began):
 			report.Verdict, report.Compared = "clean", receipt != nil && c.session.Missed() == missed
 		case c.loop.Now()-began > 4*c.Charter().Limits().Patience: // a witness may be away

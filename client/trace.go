@@ -88,7 +88,7 @@ func (c *Client) Trace(ctx context.Context, key []byte, options TraceOptions) (*
 	}
 	// After a conviction the leader is often the newcomer, whose log starts from a snapshot.
 	for _, server := range c.Charter().Residents(shard, first) {
-		if best.Whole() || best.Verdict != "clean" {
+		if best.Whole() || best.Verdict == "proof" || best.Verdict == "open" {
 			break
 		}
 		t, err := c.trace(ctx, key, server, nil, options)

@@ -16,7 +16,7 @@ import (
 )
 
 // findings are the verdicts that have an exit status of their own.
-var findings = map[string]error{"proof": finding(exitProof), "open": finding(exitOpen)}
+var findings = map[string]error{"proof": finding(exitProof), "open": finding(exitOpen), "none": finding(exitNoVerdict)}
 
 func auditCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{
@@ -26,7 +26,8 @@ replica. This trusts no witness and no gateway, and needs only a client key.
 RECEIPT is a file from --receipt, or holds a Ledgerwatch-Receipt header's text.
 
 Exit status: 0 for a clean bill, 7 for a proof, and 8 for a challenge that the
-server leaves open. The proof or challenge is saved as a file.`,
+server leaves open. The proof or challenge is saved as a file. It is 9, for no
+verdict, if the receipt's part of the log is released or lost, or all of the log.`,
 	})
 	m, flags := memberFlags(cmd, "client"), cmd.Flags()
 	server := flags.String("server", "", "the `NAME` of the server to audit")
@@ -131,7 +132,7 @@ func progress(cmd *cobra.Command) func(client.Audit) {
 }
 
 type auditReport struct {
-	Verdict  string        `json:"verdict"` // clean, proof or open
+	Verdict  string        `json:"verdict"` // clean, proof, open or none
 	Server   string        `json:"server"`
 	Shard    charter.Shard `json:"shard"`
 	Segments int           `json:"segments"`
@@ -146,9 +147,12 @@ type auditReport struct {
 // concludeAudit saves an audit's proof or open challenge, and words its result.
 func concludeAudit(c *charter.Charter, charterPath string, a *client.Audit, out string) (*auditReport, error) {
 	r := &auditReport{Verdict: a.Verdict, Server: a.Server, Shard: a.Shard, Segments: a.Segments, Entries: a.Entries, Released: a.Released, Lost: a.Lost, Compared: a.Compared}
-	if a.Verdict == "clean" {
+	switch a.Verdict {
+	case "none":
+		r.Text = fmt.Sprintf("NO VERDICT: server %s no longer has the history of shard %d that was asked for, so it could not be checked.\n", a.Server, a.Shard)
+	case "clean":
 		r.Text = fmt.Sprintf("CLEAN: server %s followed the rules on shard %d, in the %d entries (%d segments) that were replayed.\n", a.Server, a.Shard, a.Entries, a.Segments)
-	} else {
+	default:
 		r.File = cmp.Or(out, fmt.Sprintf("%s-%s.evidence", a.Server, wire.Sum(a.File).Short()))
 		if err := writeFile(r.File, a.File); err != nil {
 			return nil, fmt.Errorf("the verdict is %q, but its file is not saved: %w", a.Verdict, err)

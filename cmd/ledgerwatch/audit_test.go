@@ -114,6 +114,28 @@ func TestAudits(t *testing.T) {
 	}
 }
 
+func TestAnAuditOfLostHistoryGivesNoVerdict(t *testing.T) {
+	sh := newShell(t)
+	c := sh.found()
+	stop := sh.serve()
+	const as = " --charter union.json --key c2.key"
+	sh.ok("put trade/17 settled --receipt receipt")
+	item, err := evidence.Decode(c.Union(), sh.read("receipt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := c.Member(item.(*evidence.Receipt).Authenticator.Stream.Server).Name
+	sh.want(0, "audit receipt"+as, "CLEAN")
+
+	stop[server]()
+	sh.background("serve --charter union.json --key %s.key --data empty", server)
+	sh.until("evidence --json", func(out string) bool { return strings.Contains(out, `"loss"`) })
+	if out := sh.want(exitNoVerdict, "audit receipt"+as, "NO VERDICT"); strings.Contains(out, "CLEAN") || !strings.Contains(out, "lost it") {
+		t.Errorf("the audit says:\n%s", out)
+	}
+	sh.want(exitNoVerdict, "audit receipt --json"+as, `"verdict":"none"`)
+}
+
 func TestATraceNeedsNoNewCharter(t *testing.T) {
 	sh := newShell(t)
 	sh.found()

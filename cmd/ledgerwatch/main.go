@@ -23,9 +23,9 @@ const about = `Ledgerwatch is a key-value store for firms that do not trust each
 A server that lies to anyone leaves a proof that ledgerwatch-verify accepts.
 
 Exit status:
-  0  success                 4  the condition did not hold    7  guilt is proven
-  1  an error                5  refused, with no effect       8  a challenge stays open
-  2  wrong usage             6  the write's outcome is unknown
+  0  success                 4  the condition did not hold        7  guilt is proven
+  1  an error                5  refused, with no effect           8  a challenge stays open
+  2  wrong usage             6  the write's outcome is unknown    9  no verdict: the history is gone
   3  the key or file is absent`
 
 const (
@@ -37,6 +37,7 @@ const (
 	exitUnknown
 	exitProof
 	exitOpen
+	exitNoVerdict
 )
 
 var exitOf = map[gateway.Outcome]int{

@@ -25,8 +25,9 @@ client whose signature was checked here. AUDITED BY names the other replicas tha
 say they have audited the same log beyond that write, which takes a second or two.
 Logs are dropped after the charter's retention, and older writes with them.
 
-Exit status: 0 if the log replays cleanly, 7 for a proof, and 8 for a challenge that
-the server leaves open. Then trace the key on another replica, with --server.`,
+Exit status: 0 if the log replays cleanly, 7 for a proof, 8 for a challenge that
+the server leaves open, and 9 if nothing is left to replay. After 8 or 9, trace
+the key on another replica, with --server.`,
 	})
 	m, flags, options := memberFlags(cmd, "client"), cmd.Flags(), client.TraceOptions{}
 	flags.StringVar(&options.Server, "server", "", "the `NAME` of the replica to ask, or a former one (default the leader, or one that holds more)")

@@ -12,7 +12,10 @@ type Audit struct {
 	Segments, Entries int
 	Released          bool // older history was released and dropped
 	Lost              bool // the server admits losing some of it
-	// Done is set when the audit has ended, with a clean bill unless the docket
+	// TargetReplayed is set once the entry that the audit began from has been replayed.
+	// Without that, the audit says nothing about that entry.
+	TargetReplayed bool
+	// Done is set when the audit has ended. What it replayed is clean unless the docket
 	// then holds a proof. Until then Waiting is the challenge that it waits on.
 	Done    bool
 	Waiting *evidence.Challenge
@@ -23,6 +26,7 @@ type Audit struct {
 	docket   *Docket
 	progress func()
 	owed     *evidence.Receipt
+	origin   chain.Authenticator // the first target
 	target   chain.Authenticator
 	reached  *chain.Authenticator // the end of the last segment
 	parent   *chain.Authenticator
@@ -32,7 +36,7 @@ type Audit struct {
 // StartAudit audits up to a genuine authenticator, and calls progress after each
 // answer. receipt is the genuine receipt that it came from, if any.
 func StartAudit(d *Docket, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
-	a := &Audit{docket: d, progress: progress, target: target}
+	a := &Audit{docket: d, progress: progress, origin: target, target: target}
 	if receipt != nil && succeeded(receipt) {
 		a.owed = receipt
 	}
@@ -89,6 +93,9 @@ func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 		}
 		s := replay.Segment
 		a.Segments, a.Entries = a.Segments+1, a.Entries+len(s.Entries)
+		if s.End.Stream == a.origin.Stream && s.First() <= a.origin.Position && a.origin.Position <= s.End.Position {
+			a.TargetReplayed = true
+		}
 		from, a.reached = s.End.Position, new(s.End)
 		if s.Full.Handover != nil {
 			a.parent = s.Full.Handover

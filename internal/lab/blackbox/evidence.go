@@ -90,7 +90,7 @@ func (u *union) flaws(f file) (flaws []string) {
 // auditReceipts replays the logs behind the last two receipts, as any member may.
 func (u *union) auditReceipts(mayBeReleased bool) {
 	kept := receipted(u.load.calls())
-	u.audit("R1 an audit on demand finds no deviation", kept[max(0, len(kept)-2):], mayBeReleased)
+	u.audit("R1 an audit on demand finds no deviation", kept[max(0, len(kept)-2):], mayBeReleased, false)
 }
 
 // auditEarlierReceipts does so for three from the time of the faults, whose servers may
@@ -103,15 +103,17 @@ func (u *union) auditEarlierReceipts(mayBeReleased bool) {
 			chosen = append(chosen, later[i])
 		}
 	}
-	u.audit("R11 the logs from the time of the faults are shown, or accounted for", chosen, mayBeReleased)
+	u.audit("R11 the logs from the time of the faults are shown, or accounted for", chosen, mayBeReleased, true)
 }
 
-func (u *union) audit(promise string, calls []*call, mayBeReleased bool) {
+func (u *union) audit(promise string, calls []*call, mayBeReleased, mayBeLost bool) {
+	const noVerdict = 9
 	var bad []string
 	for _, c := range calls {
 		said, exit := run("ledgerwatch", "audit", "--charter", u.charter, "--key", u.key("c1"), "--timeout", "15s", "-o", u.dir+"/audit.evidence", u.write("receipt", []byte(c.Receipt)))
 		u.note("audit of %v: exit %d: %s", c, exit, said)
-		if released := exit == 1 && strings.Contains(said, "releas"); exit != 0 && (!released || !mayBeReleased) {
+		accounted := mayBeReleased && strings.Contains(said, "have released it") || mayBeLost && strings.Contains(said, "admits that it lost it")
+		if exit != 0 && (exit != noVerdict || !accounted) {
 			bad = append(bad, fmt.Sprint(exit, said))
 		}
 	}

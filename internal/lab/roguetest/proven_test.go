@@ -199,7 +199,7 @@ func TestLongProofOutlivesTheLog(t *testing.T) {
 	tr.must(err)
 	receipt := tr.save(result.Receipt())
 	tr.eventually(fmt.Sprint("shard ", shard, " to be truncated"), func() error {
-		if v := tr.audit(receipt); v.Verdict != "clean" || !v.Released || v.Entries > 0 {
+		if v := tr.audit(receipt); v.Verdict != "none" || v.exit != 9 || !v.Released || v.Entries > 0 {
 			return errors.New(v.Text)
 		}
 		return nil
