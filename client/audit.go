@@ -9,7 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 // An Audit is the result, or the progress so far, of replaying a server's
@@ -124,7 +124,7 @@ func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Sha
 func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, inspect func(*evidence.Replay) evidence.Proof, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
 	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}
-	var run *witness.Audit
+	var run *dispute.Audit
 	var began time.Duration
 	var missed int
 	begin := func() {
@@ -132,7 +132,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 			c.session.Hold(receipt)
 		}
 		began = c.loop.Now() // after the receipt's arrival, or the verdict would not wait for it
-		run = witness.StartAudit(c.session.Docket(), target, receipt, func() {
+		run = dispute.StartAudit(c.session.Disputes(), target, receipt, func() {
 			if run != nil {
 				report.Segments, report.Entries, report.Released, report.Lost = run.Segments, run.Entries, run.Released, run.Lost
 			}
@@ -143,8 +143,8 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 		run.Inspect = inspect
 	}
 	err := c.await(ctx, begin, func() bool {
-		docket := c.session.Docket()
-		switch proof, open := docket.Proof(server), docket.Overdue(run.Waiting); {
+		disputes := c.session.Disputes()
+		switch proof, open := disputes.Proof(server), disputes.Overdue(run.Waiting); {
 		case proof != nil:
 			report.Verdict, report.File = "proof", c.encode(proof)
 		case open != nil:

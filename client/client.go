@@ -93,7 +93,7 @@ func Open(cfg Config) (*Client, error) {
 		if c.dir, sc.Files, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
-		sc.Spool, sc.Shelf = spooler{c.dir}, c.dir
+		sc.Spool, sc.Store = spooler{c.dir}, c.dir
 	}
 	c.loop, err = loop.Open(loop.Config{
 		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger, Beside: beside,

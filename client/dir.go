@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -63,7 +61,7 @@ func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][
 		}
 	}
 	var err error
-	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "lock")); err != nil {
+	if d.lock, err = lockFile(filepath.Join(path, "lock")); err != nil {
 		return nil, nil, fmt.Errorf("%s is in use by another client; give each its own directory: %w", path, err)
 	}
 	entries, err := os.ReadDir(filepath.Join(path, "evidence"))

@@ -7,7 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 // Evidence describes a file that the client holds.
@@ -21,15 +21,15 @@ type Evidence struct {
 
 // Evidence lists the proofs, the admissions of loss, and the challenges that are
 // overdue and unanswered.
-func (c *Client) Evidence() []Evidence { return c.list((*witness.Docket).Files) }
+func (c *Client) Evidence() []Evidence { return c.list((*dispute.Tracker).Files) }
 
 // Cleared lists the last few challenges that were overdue and are now answered.
 // [Client.AnswerFile] returns their answers.
-func (c *Client) Cleared() []Evidence { return c.list((*witness.Docket).Cleared) }
+func (c *Client) Cleared() []Evidence { return c.list((*dispute.Tracker).Cleared) }
 
-func (c *Client) list(files func(*witness.Docket) []witness.File) (list []Evidence) {
+func (c *Client) list(files func(*dispute.Tracker) []dispute.File) (list []Evidence) {
 	c.call(func() {
-		for _, f := range files(c.session.Docket()) {
+		for _, f := range files(c.session.Disputes()) {
 			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server})
 		}
 	})
@@ -40,14 +40,14 @@ func (c *Client) list(files func(*witness.Docket) []witness.File) (list []Eviden
 // for a while after it is answered.
 func (c *Client) EvidenceFile(id string) []byte {
 	var item evidence.Item
-	c.call(func() { item, _ = c.session.Docket().Find(id) })
+	c.call(func() { item, _ = c.session.Disputes().Find(id) })
 	return c.encode(item)
 }
 
 // AnswerFile returns the answer that cleared the challenge with that ID, or nil.
 func (c *Client) AnswerFile(id string) []byte {
 	var answer *evidence.Answer
-	if c.call(func() { _, answer = c.session.Docket().Find(id) }); answer == nil {
+	if c.call(func() { _, answer = c.session.Disputes().Find(id) }); answer == nil {
 		return nil
 	}
 	return c.encode(answer)
@@ -89,11 +89,11 @@ func (c *Client) Retry(ctx context.Context, challengeFile []byte) (answerFile []
 	var answer *evidence.Answer
 	var ended bool
 	err = c.await(ctx, func() {
-		c.session.Docket().Deliver(ch, func(a *evidence.Answer, _ evidence.Outcome) { answer, ended = a, true })
+		c.session.Disputes().Deliver(ch, func(a *evidence.Answer, _ evidence.Outcome) { answer, ended = a, true })
 	}, func() bool { return ended })
 	if err != nil {
 		var admission *evidence.Answer
-		if c.call(func() { admission = c.session.Docket().Admission(ch) }); admission != nil {
+		if c.call(func() { admission = c.session.Disputes().Admission(ch) }); admission != nil {
 			return c.encode(admission), fmt.Errorf("no witness has borne out the reply that the server lost: %w", err)
 		}
 		return nil, fmt.Errorf("the challenge is still unanswered: %w", err)

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -103,7 +103,7 @@ func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
 	status.GivenUp, status.GivenUpEarlier = c.session.Missed(), c.session.MissedEarlier()
 	for _, id := range c.Charter().Servers() {
-		m, state := c.Charter().Member(id), c.session.Docket().State(id)
+		m, state := c.Charter().Member(id), c.session.Disputes().State(id)
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}
 		s, age, reachable := c.session.StatusOf(id)
 		if s != nil {
@@ -112,7 +112,7 @@ func (c *Client) status(round uint64) (status Status) {
 			server.Charter, server.Digest = s.Charter, s.Summary.Charter
 			server.Reachable = s.Round >= round && (round > 0 || reachable)
 		}
-		if server.Reachable && state != witness.Exposed {
+		if server.Reachable && state != dispute.Exposed {
 			server.Leads, server.Waiting, server.Waits, server.AuditLag = int(s.Leads), int(s.Waiting), slices.Clone(s.Waits), s.AuditLag
 			if server.Recovering = int(s.Recovering); age < lagFor {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)

@@ -62,7 +62,7 @@ func (e Event) Run(handle Handler) {
 // queued bounds the events that wait. When it is reached, connections stop being read.
 const queued = 256
 
-// A Loop feeds one owning goroutine, which reads Events. It is a witness.Host.
+// A Loop feeds one owning goroutine, which reads Events. It is a dispute.Host.
 type Loop struct {
 	Events  chan Event
 	Checker *chain.Checker

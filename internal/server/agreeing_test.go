@@ -8,11 +8,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -157,7 +157,7 @@ func TestLieThatRestsOnALostHandoverIsNotBorneOutAfterAWitnessRestarts(t *testin
 	}
 	u.session.Hold(receipt)
 	u.intercept = nil
-	u.await(promised, "the rogue is suspected or exposed", func() bool { return !u.heldAs(0, witness.Trusted) })
+	u.await(promised, "the rogue is suspected or exposed", func() bool { return !u.heldAs(0, dispute.Trusted) })
 }
 
 func TestSnapshotOfferedBeforeAnAgreementIsNotAccepted(t *testing.T) {
@@ -275,7 +275,7 @@ func TestInventedStreamIsNotFoundedByBeingReleased(t *testing.T) {
 					t.Errorf("the client read %q", r.Value)
 				}
 			})
-			u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+			u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
 			u.run(promised)
 			u.amend(u.newest().Waiver(0, [...]charter.ID{u.charter.Outside(0)[0], u.seats[1], u.seats[2]}))
 			u.expectTruth() // once the firms have unseated it

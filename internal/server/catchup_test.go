@@ -7,10 +7,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -142,7 +142,7 @@ func TestWitnessCutOffUnderLoadCatchesUp(t *testing.T) {
 	// Challenges that went unanswered during the cut need a moment. After that nobody is suspected.
 	u.await(patience, "all are trusted", u.allTrusted)
 	for end := u.now + promised/2; u.now < end; u.step() {
-		if !u.heldAs(0, witness.Trusted) || !u.heldAs(1, witness.Trusted) || !u.heldAs(2, witness.Trusted) {
+		if !u.heldAs(0, dispute.Trusted) || !u.heldAs(1, dispute.Trusted) || !u.heldAs(2, dispute.Trusted) {
 			t.Fatalf("a server is suspected while the witness catches up\n%s", u)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -75,7 +75,7 @@ func (n *Node) lineUp(q delivery) {
 		i, d.turns = len(d.turns), append(d.turns, &challenger{member: q.from.Member})
 	}
 	repeated := func(o delivery) bool { return o.id == q.id && o.from == q.from }
-	if c := d.turns[i]; len(c.queue) < witness.MaxDelivered && !slices.ContainsFunc(c.queue, repeated) {
+	if c := d.turns[i]; len(c.queue) < dispute.MaxDelivered && !slices.ContainsFunc(c.queue, repeated) {
 		c.queue = append(c.queue, q)
 	}
 	n.defend()

@@ -11,11 +11,11 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
@@ -351,7 +351,7 @@ func (u *union) challenge(origin replica.Seat, to charter.ID, ch *evidence.Chall
 }
 
 // heldAs reports whether both of a seat's resident witnesses hold it in a state.
-func (u *union) heldAs(seat replica.Seat, state witness.State) bool {
+func (u *union) heldAs(seat replica.Seat, state dispute.State) bool {
 	others := seat.Others()
 	return u.node(others[0]).docket.State(u.seats[seat]) == state && u.node(others[1]).docket.State(u.seats[seat]) == state
 }
@@ -359,11 +359,11 @@ func (u *union) heldAs(seat replica.Seat, state witness.State) bool {
 // distrusted reports whether any member, the client too, suspects a seat or holds a proof against it.
 func (u *union) distrusted(seat replica.Seat) bool {
 	for _, n := range u.nodes {
-		if n.docket.State(u.seats[seat]) != witness.Trusted {
+		if n.docket.State(u.seats[seat]) != dispute.Trusted {
 			return true
 		}
 	}
-	return u.session.Docket().State(u.seats[seat]) != witness.Trusted
+	return u.session.Disputes().State(u.seats[seat]) != dispute.Trusted
 }
 
 func (u *union) allTrusted() bool { return !u.distrusted(0) && !u.distrusted(1) && !u.distrusted(2) }
@@ -372,7 +372,7 @@ func (u *union) allTrusted() bool { return !u.distrusted(0) && !u.distrusted(1) 
 // convicts it from the charter alone.
 func (u *union) expectProof() {
 	u.t.Helper()
-	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, witness.Exposed) })
+	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, dispute.Exposed) })
 	item, c, err := evidence.Open(u.charter, evidence.File(u.node(1).charter(), u.node(1).docket.Proof(u.seats[0])))
 	u.must(err)
 	guilt, err := item.(evidence.Proof).Convict(chain.NewChecker(c))
@@ -386,9 +386,9 @@ func (u *union) expectProof() {
 func (u *union) expectSuspicion() {
 	u.t.Helper()
 	lied := u.now
-	u.await(promised, "the rogue is suspected and deposed", func() bool { return u.heldAs(0, witness.Suspected) && u.view(1).Lead != 0 })
+	u.await(promised, "the rogue is suspected and deposed", func() bool { return u.heldAs(0, dispute.Suspected) && u.view(1).Lead != 0 })
 	for end := u.now + promised; u.now < end; u.step() {
-		if !u.heldAs(0, witness.Suspected) || !u.session.Awaits(lied) {
+		if !u.heldAs(0, dispute.Suspected) || !u.session.Awaits(lied) {
 			u.t.Fatalf("the rogue has cleared itself, or its lie is confirmed\n%s", u)
 		}
 	}

@@ -8,10 +8,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -278,7 +278,7 @@ func TestLieOfALeaderOfLastResortIsNotAcceptedOnceItsHandoverIsReleased(t *testi
 	}
 	u.leakAcknowledgements(1)
 	u.expectTruth()
-	u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+	u.await(promised, "the rogue is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
 }
 
 func TestLieAfterASecondOpeningIsSuspected(t *testing.T) {

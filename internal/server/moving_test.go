@@ -11,10 +11,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -207,10 +207,10 @@ func TestAmendmentClosesAChallenge(t *testing.T) {
 	lost := u.node(0).incarnation
 	u.lieAt(u.head(0).Position + 40)
 	u.start(u.seats[0], storage.NewMemory(), 2)
-	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
 	docket := u.node(1).docket
 	u.await(promised, "a witness holds the admission that leaves its challenge open", func() bool {
-		return slices.ContainsFunc(docket.Files(), func(f witness.File) bool {
+		return slices.ContainsFunc(docket.Files(), func(f dispute.File) bool {
 			ch, ok := f.Item.(*evidence.Challenge)
 			return ok && docket.Admission(ch) != nil
 		})
@@ -293,7 +293,7 @@ func TestAnOldCharterIsNoGroundForSuspicion(t *testing.T) {
 	u.amend(chartertest.AddClient("newcomer", "f1"))
 	u.readOften(1)
 	u.startClient(99) // with the founding charter
-	audit := witness.StartAudit(u.session.Docket(), u.head(0), nil, func() {})
+	audit := dispute.StartAudit(u.session.Disputes(), u.head(0), nil, func() {})
 	u.await(patience, "the audit ends", func() bool { return audit.Done })
 	if !u.allTrusted() {
 		t.Fatalf("somebody is distrusted\n%s", u)
@@ -352,7 +352,7 @@ func TestShunnedWitnessSuspectsNobodyAndSoonStopsFetching(t *testing.T) {
 	work := func(d time.Duration) {
 		for end := u.now + d; u.now < end; u.run(100 * time.Millisecond) {
 			u.put(theKey, truth)
-			if docket := u.node(2).docket; docket.State(u.seats[0]) != witness.Trusted || docket.State(u.seats[1]) != witness.Trusted {
+			if docket := u.node(2).docket; docket.State(u.seats[0]) != dispute.Trusted || docket.State(u.seats[1]) != dispute.Trusted {
 				t.Fatalf("it suspects an honest server\n%s", u)
 			}
 		}
@@ -419,5 +419,5 @@ func TestEvictedServerPassesOnWhatItActsOn(t *testing.T) {
 	u.deliver(u.seats[0], u.seats[2], u.forge(0, u.node(0).incarnation, audited+20, frame.Item{Entry: hail.Append(nil)}))
 	u.step()
 	delete(u.nodes, u.seats[2])
-	u.await(promised, "the fork is proven", func() bool { return u.node(1).docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "the fork is proven", func() bool { return u.node(1).docket.State(u.seats[0]) == dispute.Exposed })
 }

@@ -25,6 +25,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -43,7 +44,7 @@ type NodeConfig struct {
 	Key        *keys.Private
 	Disk       storage.Disk
 	CacheBytes int
-	Host       witness.Host
+	Host       dispute.Host
 	// RefillBytes is how much of snapshots is fetched in a second; 64 MiB if zero.
 	RefillBytes int
 	Logger      *slog.Logger
@@ -90,7 +91,7 @@ type Node struct {
 	peers   []*peer
 	byPeer  map[charter.ID]*peer
 	witness *witness.Witness
-	docket  *witness.Docket
+	docket  *dispute.Tracker
 	defence defence
 
 	invitees map[charter.ID]invitee
@@ -175,8 +176,8 @@ func (n *Node) fail(err error) {
 	}
 }
 
-// Docket returns the server's challenges and evidence.
-func (n *Node) Docket() *witness.Docket { return n.docket }
+// Disputes returns the server's challenges and evidence.
+func (n *Node) Disputes() *dispute.Tracker { return n.docket }
 
 // Witness returns the server's audit of others.
 func (n *Node) Witness() *witness.Witness { return n.witness }

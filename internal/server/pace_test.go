@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
@@ -25,7 +25,7 @@ func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
 		"two firms":         {behind: []charter.ID{2, 3}, least: period, most: period},
 		"two that are dead": {behind: []charter.ID{2, 3}, dead: true},
 	} {
-		n := &Node{NodeConfig: NodeConfig{Checker: checker}, docket: witness.NewDocket(witness.DocketConfig{Checker: checker}, nil)}
+		n := &Node{NodeConfig: NodeConfig{Checker: checker}, docket: dispute.NewTracker(dispute.Config{Checker: checker}, nil)}
 		for _, id := range test.behind {
 			p := &peer{n: n, id: id, complaints: complaints{behind: true}}
 			if n.peers = append(n.peers, p); !test.dead {

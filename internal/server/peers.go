@@ -6,9 +6,9 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 )
 
 // Liveness is per pair of servers, not per shard, so an idle shard logs nothing.
@@ -67,7 +67,7 @@ func (n *Node) forgetPeers(now time.Duration) {
 }
 
 func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byPeer[id].usable() }
-func (n *Node) trusts(id charter.ID) bool  { return n.docket.State(id) == witness.Trusted }
+func (n *Node) trusts(id charter.ID) bool  { return n.docket.State(id) == dispute.Trusted }
 
 func (n *Node) running(id charter.ID) (incarnation chain.Incarnation) {
 	if p := n.byPeer[id]; p != nil {

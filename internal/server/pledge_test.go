@@ -7,10 +7,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -214,7 +214,7 @@ func TestLeaderThatWithholdsItsLogGetsNoAcknowledgement(t *testing.T) {
 	if u.node(0).replies != replies {
 		t.Fatal("it has given a reply that nobody could bear out")
 	}
-	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, witness.Suspected) })
+	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
 }
 
 func TestPledgesLeaveTheDisk(t *testing.T) {

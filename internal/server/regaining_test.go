@@ -7,11 +7,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -223,7 +223,7 @@ func TestReplicaSaysWhyItWaitsForASnapshotThoughTheThirdIsThere(t *testing.T) {
 
 // A labouring host finds that a millisecond has passed whenever it reads its clock.
 type labouring struct {
-	witness.Host
+	dispute.Host
 	spent time.Duration
 }
 

@@ -7,9 +7,9 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -31,7 +31,7 @@ func TestInventedIncarnationsShedNoHistory(t *testing.T) {
 		}
 	}
 	invent(1200)
-	if u.node(1).docket.State(u.seats[0]) != witness.Suspected {
+	if u.node(1).docket.State(u.seats[0]) != dispute.Suspected {
 		t.Fatal("a server that has used up its room is trusted")
 	}
 	u.everyMoment = func() { invent(5) }

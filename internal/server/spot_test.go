@@ -9,10 +9,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 )
@@ -53,8 +53,8 @@ func TestDataPaysForSpotChecks(t *testing.T) {
 	for _, step := range []struct {
 		sent uint64
 		want int
-	}{{witness.SpotEvery - 1, 0}, {witness.SpotEvery, 1}, {2*witness.SpotEvery - 1, 1}, {2 * witness.SpotEvery, 2}, {9 * witness.SpotEvery, 3}} {
-		u.sent = map[charter.ID]transport.Tally{u.seats[1]: {Data: step.sent, Audit: 9 * witness.SpotEvery}}
+	}{{dispute.SpotEvery - 1, 0}, {dispute.SpotEvery, 1}, {2*dispute.SpotEvery - 1, 1}, {2 * dispute.SpotEvery, 2}, {9 * dispute.SpotEvery, 3}} {
+		u.sent = map[charter.ID]transport.Tally{u.seats[1]: {Data: step.sent, Audit: 9 * dispute.SpotEvery}}
 		if u.run(3 * time.Second); *counted != (spotChecks{step.want, step.want, step.want}) {
 			t.Fatalf("after %d bytes of data there were %+v, want %d of each", step.sent, *counted, step.want)
 		}
@@ -67,7 +67,7 @@ func TestAClientTipsOffAnOutsideWitness(t *testing.T) {
 	counted := u.countSpotChecks()
 	u.put(theKey, strings.Repeat("v", replica.MaxValue))
 	for read := 0; counted.tips == 0; read += len(u.get().Value) {
-		if read > 2*witness.SpotEvery {
+		if read > 2*dispute.SpotEvery {
 			t.Fatalf("the client has read %d bytes, and tipped nobody off", read)
 		}
 	}
@@ -98,11 +98,11 @@ func TestASpotCheckCatchesThreeWhoCollude(t *testing.T) {
 		return outputs, err
 	}
 	lie, docket := u.receipt(), u.nodes[u.outside()].docket
-	if u.run(patience / 4); docket.State(u.seats[0]) != witness.Trusted {
+	if u.run(patience / 4); docket.State(u.seats[0]) != dispute.Trusted {
 		t.Fatal("the outside witness has heard of the lie in some other way")
 	}
 	u.tipOff(u.client, u.outside(), lie.Authenticator)
-	u.await(patience/4, "the outside witness holds a proof", func() bool { return docket.State(u.seats[0]) == witness.Exposed })
+	u.await(patience/4, "the outside witness holds a proof", func() bool { return docket.State(u.seats[0]) == dispute.Exposed })
 }
 
 func TestAWithheldSpotCheckIsSuspected(t *testing.T) {
@@ -112,7 +112,7 @@ func TestAWithheldSpotCheckIsSuspected(t *testing.T) {
 		return evidence && from == u.seats[0]
 	}
 	u.tipOff(u.seats[1], u.outside(), u.head(0))
-	u.await(promised, "the outside witness suspects", func() bool { return u.nodes[u.outside()].docket.State(u.seats[0]) == witness.Suspected })
+	u.await(promised, "the outside witness suspects", func() bool { return u.nodes[u.outside()].docket.State(u.seats[0]) == dispute.Suspected })
 	u.intercept = nil
 	u.expectHealth()
 }
@@ -143,7 +143,7 @@ func TestOutsideWitnessStandsInWhenOneIsShunnedAndTheOtherSilent(t *testing.T) {
 	if u.lieAt(u.head(0).Position) != falsehood {
 		t.Fatal("the rogue has told no lie")
 	}
-	u.await(promised, "the outside witness has a proof", func() bool { return outside.docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "the outside witness has a proof", func() bool { return outside.docket.State(u.seats[0]) == dispute.Exposed })
 }
 
 // The only outside witness is away, but the firm of the evicted resident has a new server.
@@ -165,7 +165,7 @@ func TestServerOfAnEvictedWitnessesFirmStandsInIfNoOtherCan(t *testing.T) {
 	if u.lieAt(u.head(0).Position) != falsehood {
 		t.Fatal("the rogue has told no lie")
 	}
-	u.await(promised, "the new server has a proof", func() bool { return u.nodes[heir].docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "the new server has a proof", func() bool { return u.nodes[heir].docket.State(u.seats[0]) == dispute.Exposed })
 }
 
 // The other's silence is known by then, and a second wait would only use up the retention.

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -38,7 +39,7 @@ func (u *union) stampedSegment(from uint64) (shown *frame.Retrace) {
 
 func (u *union) awaitProofAt(seat replica.Seat) {
 	u.t.Helper()
-	u.await(promised, "the rogue is exposed", func() bool { return u.node(seat).docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "the rogue is exposed", func() bool { return u.node(seat).docket.State(u.seats[0]) == dispute.Exposed })
 }
 
 func TestForkIsProvenThoughOtherStampedSegmentsAreShown(t *testing.T) {
@@ -218,7 +219,7 @@ func TestAuditChallengeSpreadsThoughSendChallengesAreAnsweredToOthers(t *testing
 			u.deliver(u.seats[origin], u.seats[1], &frame.Evidence{Item: bait})
 			u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position+1<<20, wire.Hash{}, wire.Hash{})))
 			u.await(promised, "the others suspect it", func() bool {
-				return u.heldAs(0, witness.Suspected) && u.nodes[u.outside()].docket.State(u.seats[0]) == witness.Suspected
+				return u.heldAs(0, dispute.Suspected) && u.nodes[u.outside()].docket.State(u.seats[0]) == dispute.Suspected
 			})
 		})
 	}
@@ -315,7 +316,7 @@ func TestSendersBeforeAReopeningAreCompared(t *testing.T) {
 		return from == u.seats[2] || to == u.seats[2]
 	}
 	u.node(1).witness.Compare(&segment.End)
-	u.await(promised, "the colluder is exposed", func() bool { return u.node(1).docket.State(u.seats[2]) == witness.Exposed })
+	u.await(promised, "the colluder is exposed", func() bool { return u.node(1).docket.State(u.seats[2]) == dispute.Exposed })
 }
 
 // It is not parallel, as it counts the bytes that the process allocates.
@@ -380,7 +381,7 @@ func TestSilentServerIsLeftToItsSendChallenge(t *testing.T) {
 			u.run(time.Second)
 			u.deliver(u.seats[2], u.seats[1], &frame.Evidence{Item: u.sendChallengeBy(2, 1)})
 			u.run(3 * patience)
-			if u.nodes[u.outside()].docket.State(u.seats[0]) != witness.Suspected || audits[u.outside()] > 0 || audits[u.seats[1]] > 0 != old {
+			if u.nodes[u.outside()].docket.State(u.seats[0]) != dispute.Suspected || audits[u.outside()] > 0 || audits[u.seats[1]] > 0 != old {
 				t.Errorf("the outside witness does not suspect it, or these members sent audit challenges: %v", audits)
 			}
 		})

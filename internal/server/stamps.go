@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -124,7 +125,7 @@ func (l *retraceLine) add(job func(done func())) {
 	if l.reading < maxReading {
 		l.reading++
 		job(l.next)
-	} else if len(l.waiting) < witness.MaxDelivered {
+	} else if len(l.waiting) < dispute.MaxDelivered {
 		l.waiting = append(l.waiting, job)
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -108,7 +108,7 @@ func TestForkOfStampedHistoryIsProven(t *testing.T) {
 	u.loseDisk(1, storage.NewMemory(), 3)
 	u.loseDisk(2, storage.NewMemory(), 4)
 	u.lieAt(past)
-	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, witness.Exposed) })
+	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, dispute.Exposed) })
 }
 
 // Seat 0 shows an emptied witness a first segment that deviates, with what stamps it can get.
@@ -349,7 +349,7 @@ func TestExposedServerAsksForNoMoreSegments(t *testing.T) {
 	u := newUnion(t, longRetention)
 	delete(u.nodes, u.outside()) // so that it keeps its seat
 	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position, wire.Hash{}, wire.Hash{})))
-	u.await(promised, "it has heard of the proof", func() bool { return u.node(0).docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "it has heard of the proof", func() bool { return u.node(0).docket.State(u.seats[0]) == dispute.Exposed })
 	shown := u.watchSegments(u.seats[1], u.seats[0])
 	u.readOften(5)
 	u.node(0).witness.Compare(new(u.head(1)))
@@ -430,7 +430,7 @@ func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
 	for range 10 {
 		u.shard(0).prompt(replica.Tick, 0)
 	}
-	u.await(promised, "the rogue is exposed", func() bool { return u.node(1).docket.State(u.seats[0]) == witness.Exposed })
+	u.await(promised, "the rogue is exposed", func() bool { return u.node(1).docket.State(u.seats[0]) == dispute.Exposed })
 }
 
 func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
@@ -443,7 +443,7 @@ func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
 	u.losePower(1, 9)
 	u.start(u.seats[0], disk, 8)
 	u.await(promised, "it admits a loss", func() bool {
-		return slices.ContainsFunc(u.node(1).docket.Files(), func(f witness.File) bool { return f.Item.Kind() == evidence.KindLoss })
+		return slices.ContainsFunc(u.node(1).docket.Files(), func(f dispute.File) bool { return f.Item.Kind() == evidence.KindLoss })
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -64,7 +64,7 @@ func (s *shard) steer(now time.Duration) {
 		s.leaderlessSince = 0
 	}
 	for i := range s.fellows {
-		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.docket.State(f.peer.id) == witness.Exposed {
+		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.docket.State(f.peer.id) == dispute.Exposed {
 			s.prompt(replica.Condemn, f.seat)
 			s.planMove(now) // the shard is short from now on
 		}

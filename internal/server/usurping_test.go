@@ -9,10 +9,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -107,7 +107,7 @@ func TestRivalMovesFrameNobody(t *testing.T) {
 		return false
 	}
 	u.expectSeat(2, spare)
-	witness.StartAudit(u.session.Docket(), u.head(2), nil, func() {})
+	dispute.StartAudit(u.session.Disputes(), u.head(2), nil, func() {})
 	u.await(promised, "the successor has shown its log", func() bool { return answers > 0 })
 }
 
@@ -119,8 +119,8 @@ func TestServerOnARivalLineIsNotSuspectedForGood(t *testing.T) {
 	u.deliver(u.seats[0], spare, &frame.News{Moves: []charter.Move{chartertest.Move(c, 0, 2, c.Named("rival").ID)}})
 	u.must(u.session.Learn(chartertest.Moved(c, 0, 2, spare)))
 	read := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}
-	u.session.Docket().Ask(&evidence.Challenge{Accused: spare, Send: &evidence.SendDemand{Entry: read.Append(nil), Values: [][]byte{nil}}}, func(*evidence.Answer, evidence.Outcome) {})
-	if u.run(4 * patience); u.session.Docket().State(spare) != witness.Trusted || u.node(1).docket.State(spare) != witness.Trusted {
+	u.session.Disputes().Ask(&evidence.Challenge{Accused: spare, Send: &evidence.SendDemand{Entry: read.Append(nil), Values: [][]byte{nil}}}, func(*evidence.Answer, evidence.Outcome) {})
+	if u.run(4 * patience); u.session.Disputes().State(spare) != dispute.Trusted || u.node(1).docket.State(spare) != dispute.Trusted {
 		t.Fatal("it is suspected over a shard that it has never held")
 	}
 }

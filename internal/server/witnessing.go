@@ -2,6 +2,7 @@ package server
 
 import (
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -20,8 +21,8 @@ func (n *Node) openWitness() error {
 	if err != nil {
 		return err
 	}
-	n.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Shelf: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
+	n.docket = dispute.NewTracker(dispute.Config{
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
 	}, files)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
@@ -37,7 +38,7 @@ func (n *Node) openWitness() error {
 
 // world is the Node as its witness and its docket see it.
 type world struct {
-	witness.Host
+	dispute.Host
 	n *Node
 }
 

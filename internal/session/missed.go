@@ -109,7 +109,7 @@ func (s *Session) prune(v *server, now time.Duration) {
 		}
 		switch {
 		case len(q.held) == 0:
-		case s.docket.Ended(q.sighted.stream.Server):
+		case s.disputes.Ended(q.sighted.stream.Server):
 			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a server that is exposed or evicted")
 		case now-q.oldest > wait:
 			if !q.expired {

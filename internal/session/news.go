@@ -32,7 +32,7 @@ func (s *Session) inquireAnywhere() {
 
 // Learn takes over the amendments and moves of another copy of the charter, and spreads them.
 func (s *Session) Learn(other *charter.Charter) error {
-	return s.docket.Learn(&frame.News{Amendments: other.Amendments(0), Moves: other.AllMoves()})
+	return s.disputes.Learn(&frame.News{Amendments: other.Amendments(0), Moves: other.AllMoves()})
 }
 
 // amended follows the seats that have moved.

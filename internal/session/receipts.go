@@ -8,8 +8,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -204,7 +204,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 	now := s.Host.Now()
 	for _, v := range s.servers {
 		for _, q := range v.queues {
-			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.docket.State(q.sighted.stream.Server) == witness.Trusted {
+			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.disputes.State(q.sighted.stream.Server) == dispute.Trusted {
 				oldest = max(oldest, now-q.oldest)
 			}
 		}

@@ -161,7 +161,7 @@ func (s *Session) challenge(v *server, c *call, silent bool) {
 	in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{q}}
 	demand := &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{slices.Clone(value)}}
 	v.challenged = true
-	s.docket.Ask(&evidence.Challenge{Accused: v.id, Shard: c.shard.id, Send: demand}, func(*evidence.Answer, evidence.Outcome) {
+	s.disputes.Ask(&evidence.Challenge{Accused: v.id, Shard: c.shard.id, Send: demand}, func(*evidence.Answer, evidence.Outcome) {
 		v.challenged = false
 	})
 }

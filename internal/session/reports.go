@@ -163,7 +163,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			s.send(v.id, &frame.AgeAsk{Stream: sent.queue.sighted.stream})
 		case frame.Exposed:
 			claim := frame.Line{Server: sent.queue.sighted.stream.Server, Exposed: true}
-			s.docket.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
+			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
 		}
 	}
 	for chunk := range slices.Chunk(show, frame.MaxPositions) {

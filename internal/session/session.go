@@ -16,9 +16,9 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -29,29 +29,29 @@ const TickEvery = 20 * time.Millisecond
 type Config struct {
 	Checker *chain.Checker
 	Key     *keys.Private
-	Host    witness.Host
+	Host    dispute.Host
 	Logger  *slog.Logger
 	// Started is the wall-clock time. A wrong one costs a round trip, nothing more.
 	Started time.Time
 	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
 
-	// Spool and Shelf keep receipts and evidence across restarts, and may be nil.
-	// Files is what the shelf had kept.
+	// Spool and Store keep receipts and evidence across restarts, and may be nil.
+	// Files is what the store had kept.
 	Spool Spool
-	Shelf witness.Shelf
+	Store dispute.Store
 	Files [][]byte
 }
 
 // A Session is one run of a client.
 type Session struct {
 	Config
-	signer  chain.Signer
-	docket  *witness.Docket
-	servers []*server // in order of first use
-	byID    map[charter.ID]*server
-	shards  []*shard // made on first use
-	first   uint64   // the session number that every shard starts with
+	signer   chain.Signer
+	disputes *dispute.Tracker
+	servers  []*server // in order of first use
+	byID     map[charter.ID]*server
+	shards   []*shard // made on first use
+	first    uint64   // the session number that every shard starts with
 
 	calls    map[callKey]*call
 	active   []*call // new, in flight or pausing; Tick removes the others
@@ -103,22 +103,22 @@ func New(cfg Config) (*Session, error) {
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
 	s.drawSpot()
-	if cfg.Shelf == nil {
-		cfg.Shelf = noShelf{}
+	if cfg.Store == nil {
+		cfg.Store = noStore{}
 	}
-	s.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Shelf: cfg.Shelf, Logger: cfg.Logger, Amended: s.amended,
+	s.disputes = dispute.NewTracker(dispute.Config{
+		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Store: cfg.Store, Logger: cfg.Logger, Amended: s.amended,
 	}, cfg.Files)
 	return s, nil
 }
 
-type noShelf struct{}
+type noStore struct{}
 
-func (noShelf) Keep(string, []byte) {}
-func (noShelf) Drop(string)         {}
+func (noStore) Keep(string, []byte) {}
+func (noStore) Drop(string)         {}
 
 type world struct {
-	witness.Host
+	dispute.Host
 	s *Session
 }
 
@@ -141,19 +141,19 @@ func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 
 func (s *Session) name(v *server) string { return s.charter().Member(v.id).Name }
 
-func (s *Session) shunned(id charter.ID) bool { return s.docket.Shunned(id) }
+func (s *Session) shunned(id charter.ID) bool { return s.disputes.Shunned(id) }
 
-// Docket returns the client's challenges and evidence.
-func (s *Session) Docket() *witness.Docket { return s.docket }
+// Disputes returns the client's challenges and evidence.
+func (s *Session) Disputes() *dispute.Tracker { return s.disputes }
 
 // Handle acts on a decoded frame from a server.
 func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	v := s.server(from.Member)
 	if v.silent {
-		s.docket.Retry(v.id)
+		s.disputes.Retry(v.id)
 	}
 	v.heardAt, v.silent = s.Host.Now(), false
-	if s.docket.Handle(from, f) {
+	if s.disputes.Handle(from, f) {
 		return
 	}
 	switch f := f.(type) {
@@ -176,13 +176,13 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.aged(v, f)
 	case *frame.Verdicts:
 		if f.Version > uint64(s.charter().Version()) {
-			s.docket.Inquire(from)
+			s.disputes.Inquire(from)
 		}
 		s.judged(v, f)
 	case *frame.Status:
 		v.answered(f, v.heardAt)
-		s.docket.Notice(from, f.Summary.Charter)
-		if s.docket.Consider(from, &f.Summary); s.OnStatus != nil {
+		s.disputes.Notice(from, f.Summary.Charter)
+		if s.disputes.Consider(from, &f.Summary); s.OnStatus != nil {
 			s.OnStatus()
 		}
 	case *frame.Tip:
@@ -196,7 +196,7 @@ func (s *Session) Tick() {
 	s.tickAges(now)
 	s.tickCalls(now)
 	s.report(now)
-	s.docket.Tick()
+	s.disputes.Tick()
 	s.watch(now)
 }
 

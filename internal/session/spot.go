@@ -2,8 +2,8 @@ package session
 
 import (
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/witness"
 )
 
 // spot now and then hands an accepted reply's authenticator to an outside witness.
@@ -24,4 +24,4 @@ func (s *Session) spot(p *frame.Parcel, i int) {
 }
 
 // drawSpot leaves the next tip to chance, as servers can count bytes too.
-func (s *Session) drawSpot() { s.toSpot = int(s.Host.Random() % (2 * witness.SpotEvery)) }
+func (s *Session) drawSpot() { s.toSpot = int(s.Host.Random() % (2 * dispute.SpotEvery)) }

@@ -62,7 +62,7 @@ func (t *track) watchDeadline(now time.Duration) {
 	}
 
 	// A witness that was away has that much more to fetch.
-	limit, since := 4*t.w.Docket.patience, t.waitingSince(now)
+	limit, since := 4*t.w.Docket.Patience(), t.waitingSince(now)
 	away := t.w.Checker.Charter().Limits().Retention
 	if t.caughtUp != 0 {
 		away = min(away, max(0, since-t.caughtUp))
@@ -107,14 +107,13 @@ func (t *track) detain(detained bool) {
 	if detained == t.detained {
 		return
 	}
-	s := t.w.Docket.dossier(t.stream.Server)
 	if t.detained = detained; detained {
-		if s.detained++; s.detained == 1 {
+		if t.w.Docket.Detain(t.stream.Server) {
 			t.w.Docket.Logger.Warn("a server is dragging out an audit, and is suspected until that ends",
-				"server", t.w.Docket.name(s.server), "shard", t.stream.Shard)
+				"server", t.w.Checker.Charter().Member(t.stream.Server).Name, "shard", t.stream.Shard)
 		}
 	} else {
-		s.detained--
+		t.w.Docket.Undetain(t.stream.Server)
 	}
 }
 

@@ -46,7 +46,7 @@ func (t *track) pursue(now time.Duration) {
 			// A server that stalls leaves hundreds of tracks stuck at once, and its feed
 			// frees them all. Full forms for those would stall the next server.
 			last := t.claims[len(t.claims)-1].position
-			t.w.Docket.withdrawIf(t.fetch(&t.claims[len(t.claims)-1], from), func() bool { return t.confirmed.position >= last })
+			t.w.Docket.WithdrawIf(t.fetch(&t.claims[len(t.claims)-1], from), func() bool { return t.confirmed.position >= last })
 		}
 	case len(t.old) > 0:
 		t.fetchOld(now)
@@ -62,14 +62,13 @@ func (t *track) awaitsReturn(now time.Duration) bool {
 		return false
 	}
 	d, since := t.w.Docket, t.claims[0].at
-	s := d.dossier(t.stream.Server)
-	return now-since < d.patience || s.answeredAt < since && d.sendChallenge(s) != nil
+	return now-since < d.Patience() || d.SilentSince(t.stream.Server, since)
 }
 
 // awaitsNext reports whether to let the server's next incarnation be audited first. Its
 // first segment holds the end of this stream too (see endsIn).
 func (t *track) awaitsNext(now time.Duration) bool {
-	if t.shard == nil || t.replica != nil || t.lost || now-t.claims[0].at > 2*t.w.Docket.patience {
+	if t.shard == nil || t.replica != nil || t.lost || now-t.claims[0].at > 2*t.w.Docket.Patience() {
 		return false
 	}
 	next := t.stream

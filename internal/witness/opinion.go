@@ -53,7 +53,7 @@ func (t *track) consult(now time.Duration) {
 		return
 	}
 	if t.consultAt = now + askOpinionEvery; t.shard.level { // nothing waits for it any more
-		t.consultAt = now + t.w.Docket.patience
+		t.consultAt = now + t.w.Docket.Patience()
 	}
 	if !t.wantsOpinion() { // which walks all the ancestors, so it is not for every tick
 		return

@@ -85,7 +85,7 @@ func (t *track) acknowledge() {
 		return
 	}
 	// The rules make a leader enact the amendments that it has logged, but not log any.
-	if t.w.Docket.ignores(t.replica.Edition().Version) {
+	if t.w.Docket.Ignores(t.replica.Edition().Version) {
 		t.outdated = t.outdated || t.held[0].out.Message.Answers <= t.confirmed.position
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -31,7 +32,7 @@ type presence struct {
 // notePresence holds releases back until a while after an absence, for reports to come.
 func (w *Witness) notePresence(now time.Duration) {
 	if w.inTouchAt != 0 && now-w.inTouchAt > max(stuckFor, w.Checker.Charter().Limits().Retention/4) {
-		w.releaseFrom = now + 2*w.Docket.patience
+		w.releaseFrom = now + 2*w.Docket.Patience()
 	}
 	c := w.Checker.Charter()
 	shards := c.ShardsOf(w.Signer.Member)
@@ -115,7 +116,7 @@ func (b *releaseBatch) add(to charter.ID, release evidence.Release) {
 	b.frames[i].Releases = append(b.frames[i].Releases, release)
 }
 
-func (b *releaseBatch) send(world World) {
+func (b *releaseBatch) send(world dispute.World) {
 	for i, server := range b.servers {
 		world.Send(transport.Peer{Member: server}, b.frames[i])
 	}
@@ -150,7 +151,7 @@ func (w *Witness) isOutside(id charter.Shard) bool {
 
 func (w *Witness) lodgeOutside(release evidence.Release, batch *releaseBatch) {
 	outside := w.Checker.Charter().Outside(release.Stream.Shard)
-	for _, id := range outside[:min(len(outside), outsideRelays)] {
+	for _, id := range outside[:min(len(outside), dispute.OutsideRelays)] {
 		batch.add(id, release)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
@@ -25,7 +26,7 @@ func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
 
 // judge compares one sighting with the prints of the audited chain.
 func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
-	if w.Docket.State(s.Stream.Server) == Exposed {
+	if w.Docket.State(s.Stream.Server) == dispute.Exposed {
 		return frame.Exposed
 	}
 	t := w.byName[s.Stream]
@@ -73,7 +74,7 @@ func (t *track) leadsInDoubt() bool {
 // receipts is dear, so a witness that is merely catching up does not ask for them.
 func (t *track) lacking(position uint64, founded bool) frame.Verdict {
 	ancestor, _ := t.lostAncestor(position)
-	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == Suspected
+	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == dispute.Suspected
 	if troubled || t.gap() || founded && position <= t.confirmed.position {
 		return frame.Differs
 	}
@@ -98,7 +99,7 @@ func (w *Witness) Age(stream chain.Stream) *frame.Age {
 
 // agesAfter is how long after its audit a position counts as old, at the least.
 func (w *Witness) agesAfter() time.Duration {
-	return min(w.Docket.patience, w.Checker.Charter().Limits().Retention/4)
+	return min(w.Docket.Patience(), w.Checker.Charter().Limits().Retention/4)
 }
 
 func (t *track) age(now time.Duration) {

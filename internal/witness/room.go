@@ -86,8 +86,8 @@ func (w *Witness) crowded(stream chain.Stream) {
 	r := w.room(stream.Server)
 	if r.crowdedAt = w.World.Now(); !r.detained {
 		r.detained = true
-		w.Docket.dossier(stream.Server).detained++
-		w.Docket.Logger.Warn("a server has signed more than can wait to be audited, and is suspected until it answers", "server", w.Docket.name(stream.Server))
+		w.Docket.Detain(stream.Server)
+		w.Docket.Logger.Warn("a server has signed more than can wait to be audited, and is suspected until it answers", "server", w.Checker.Charter().Member(stream.Server).Name)
 	}
 }
 
@@ -131,9 +131,9 @@ func (t *track) recount(now time.Duration) {
 	}
 	share.behind += 64 * len(t.excused)
 	t.setShare(share, busy)
-	if r := t.room; r.detained && now-r.crowdedAt > t.w.Docket.patience {
+	if r := t.room; r.detained && now-r.crowdedAt > t.w.Docket.Patience() {
 		r.detained = false
-		t.w.Docket.dossier(t.stream.Server).detained--
+		t.w.Docket.Undetain(t.stream.Server)
 	}
 }
 

@@ -39,5 +39,5 @@ func (t *track) awaitsRoot(now time.Duration) bool {
 	}
 	needed := len(t.held) > 0 && t.held[len(t.held)-1].out.Message.Answers > t.confirmed.position || unaudited(t.w.Own(t.stream.Shard).View().Offer)
 	fed := len(t.feed) > 0 && !t.gap() || len(t.feed) == 0 && now-t.claims[0].at < stuckFor/2
-	return fed && !needed && now-t.adoptedAt < t.w.Docket.patience
+	return fed && !needed && now-t.adoptedAt < t.w.Docket.Patience()
 }

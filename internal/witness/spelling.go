@@ -62,7 +62,7 @@ func (t *track) beyondSpelling(now time.Duration) bool {
 	}
 	// A busy server is slow to feed again, and would be slower with a full form to make as well.
 	// But it may have lost a stream that has ended, and the shard may be waiting for this witness.
-	wait, third := max(stuckFor, t.w.Docket.patience/2), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
+	wait, third := max(stuckFor, t.w.Docket.Patience()/2), t.w.Checker.Charter().Seats(t.stream.Shard)[t.shard.seat.Third(t.seat)]
 	if t.w.Own(t.stream.Shard).Current(t.seat) != t.stream.Incarnation || len(t.held) > 0 && !t.w.Reachable(third) {
 		wait = stuckFor
 	}

@@ -6,16 +6,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
-
-// SpotEvery is how many bytes of data pay for one spot check, in which an outside
-// witness audits one segment. A resident's tips show that a server can still give
-// its full forms. A client's make a server that counts on both of its residents to
-// look away still run a risk. A full form is a megabyte or two, so the two together
-// stay within 1% of the data.
-const SpotEvery = 512 << 20
 
 type spotCheck struct {
 	paid uint64 // the count of data bytes at the last tip
@@ -27,7 +21,7 @@ type spotCheck struct {
 // Spot tips off an outside witness about a random stream, if this server has sent
 // enough data since it last did.
 func (w *Witness) Spot(dataSent uint64) {
-	if dataSent < w.spot.paid+SpotEvery || len(w.tracks) == 0 {
+	if dataSent < w.spot.paid+dispute.SpotEvery || len(w.tracks) == 0 {
 		return
 	}
 	w.spot.paid = dataSent

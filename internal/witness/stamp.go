@@ -121,8 +121,8 @@ func (t *track) retraces(to, from uint64, now time.Duration) bool {
 
 // watchRetrace stops asking a server for a while if it leaves a request unanswered.
 func (t *track) watchRetrace(now time.Duration) {
-	if t.retraceAt != 0 && !t.checking && now-t.retraceAt > t.w.Docket.patience {
-		t.room.unheededUntil = now + t.w.Docket.patience
+	if t.retraceAt != 0 && !t.checking && now-t.retraceAt > t.w.Docket.Patience() {
+		t.room.unheededUntil = now + t.w.Docket.Patience()
 		t.endRetrace(false)
 	}
 }

@@ -12,11 +12,9 @@
 // server restarts (ancestry.go, founding.go, opinion.go, waiting.go), loses its log (loss.go, bearout.go, testimony.go),
 // drags out an audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
 //
-// A [Docket] delivers and relays challenges and forms suspicion (challenge.go,
-// answers.go), and spreads proofs (gossip.go) and changes to the charter (news.go).
-// Clients have one too. An [Audit] walks a stream with no state of its own.
+// Challenges, suspicion and gossip are in package dispute.
 //
-// Nothing here has a clock, a socket or a goroutine: the [World] is passed in, and
+// Nothing here has a clock, a socket or a goroutine: the [dispute.World] is passed in, and
 // one goroutine makes every call. Nothing here convicts, either. It only collects
 // what package evidence then judges.
 package witness
@@ -27,38 +25,22 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Host is time, chance and spare processors.
-type Host interface {
-	// Now is a monotonic clock, above zero. Jobs may read it too.
-	Now() time.Duration
-	// Random returns bits that nobody else can predict.
-	Random() uint64
-	// Go runs job on any goroutine, and then what it returns on the owner's.
-	Go(job func() (then func()))
-}
-
-// A World is a Host with a way to the other members. Frames may be lost.
-type World interface {
-	Host
-	Send(to transport.Peer, f frame.Frame)
-}
-
 // Config is what a Witness shares with the rest of its server.
 type Config struct {
-	World       World
+	World       dispute.World
 	Checker     *chain.Checker
 	Signer      chain.Signer
 	Incarnation chain.Incarnation
 	Disk        storage.Disk
 	Store       *storage.Store
-	Docket      *Docket
+	Docket      *dispute.Tracker
 	// Own returns this server's own replica of a shard.
 	Own func(charter.Shard) *replica.Replica
 	// Reachable reports whether a server that shares a shard is answering pings.
@@ -196,12 +178,12 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			item.Input = nil
 		} else if item.Input != nil && w.Docket.Shunned(w.Signer.Member) {
 			// Nobody feeds this witness now, and it may be switched off before it has fetched the log.
-			w.Docket.toResidents(t.stream, &frame.Tip{Why: frame.ToCompare, Authenticator: c.authenticator()})
+			w.Docket.ToResidents(t.stream, &frame.Tip{Why: frame.ToCompare, Authenticator: c.authenticator()})
 		}
 	}
 	for _, feed := range p.Feeds {
 		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard}
-		if t := w.byName[stream]; t != nil && t.shard != nil && !t.lost && w.Docket.State(stream.Server) != Exposed {
+		if t := w.byName[stream]; t != nil && t.shard != nil && !t.lost && w.Docket.State(stream.Server) != dispute.Exposed {
 			t.hearFeed(feed.Run, now)
 		}
 	}
@@ -310,7 +292,7 @@ func (w *Witness) Tick() {
 	w.notePresence(now)
 	releases, unloaded := releaseBatch{}, false
 	// Nobody goes by an exposed server's audit, and its fellows have a successor to serve.
-	exposed := w.Docket.State(w.Signer.Member) == Exposed
+	exposed := w.Docket.State(w.Signer.Member) == dispute.Exposed
 	for _, t := range w.tracks {
 		if t.watchRetrace(now); exposed || w.Docket.Ended(t.stream.Server) {
 			t.abandon()

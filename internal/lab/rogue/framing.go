@@ -56,7 +56,7 @@ func frameOthers(r *Rogue) conduct {
 			}
 			if !asking && r.now() >= askAt && len(heard) > 0 {
 				asking, askAt = true, r.now()+frameEvery
-				r.node.Docket().Ask(r.audit(heard[r.below(len(heard))].authenticator()), func(_ *evidence.Answer, outcome evidence.Outcome) {
+				r.node.Disputes().Ask(r.audit(heard[r.below(len(heard))].authenticator()), func(_ *evidence.Answer, outcome evidence.Outcome) {
 					asking, fetched = false, outcome.Replay
 				})
 			}

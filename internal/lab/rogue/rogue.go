@@ -15,10 +15,10 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -82,7 +82,7 @@ func (r *Rogue) start() error {
 
 // A tenure is one Node's Host. Jobs that outlive their Node come to nothing.
 type tenure struct {
-	witness.Host
+	dispute.Host
 	r    *Rogue
 	node *server.Node
 }

@@ -42,7 +42,7 @@ func startClient(p *process) {
 	w := p.w
 	cfg := session.Config{
 		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
-		Watch: p.watches(), Spool: &p.desk, Shelf: p.files,
+		Watch: p.watches(), Spool: &p.desk, Store: p.files,
 	}
 	if w.skewed {
 		cfg.Started = cfg.Started.Add(w.between(-time.Hour, time.Hour))
@@ -59,7 +59,7 @@ func startClient(p *process) {
 		s.Recover(p.spool[ticket], ticket)
 	}
 	flushing := false
-	p.session, p.handle, p.closed, p.docket = s, s.Handle, s.Closed, s.Docket
+	p.session, p.handle, p.closed, p.docket = s, s.Handle, s.Closed, s.Disputes
 	p.pump = func() {
 		if flushing || s.Idle() {
 			return

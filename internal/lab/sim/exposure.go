@@ -5,7 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -19,7 +19,7 @@ const (
 func (r *reckoning) checkRogue(m *member) {
 	var convinced, unaware []*member
 	for _, h := range r.honest(r.members) {
-		if h.process.docket().State(m.ID) == witness.Exposed {
+		if h.process.docket().State(m.ID) == dispute.Exposed {
 			convinced = append(convinced, h)
 		} else if h.Server || h.watches() {
 			unaware = append(unaware, h)
@@ -62,7 +62,7 @@ func (r *reckoning) checkRogue(m *member) {
 // onFile reports whether an honest one of holders has evidence of a kind about a server.
 func (w *world) onFile(holders []*member, m *member, kind evidence.Kind) bool {
 	return slices.ContainsFunc(w.honest(holders), func(h *member) bool {
-		return slices.ContainsFunc(h.process.docket().Files(), func(f witness.File) bool { return f.Server == m.ID && f.Item.Kind() == kind })
+		return slices.ContainsFunc(h.process.docket().Files(), func(f dispute.File) bool { return f.Server == m.ID && f.Item.Kind() == kind })
 	})
 }
 

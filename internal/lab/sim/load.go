@@ -8,10 +8,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -35,7 +35,7 @@ type operation struct {
 
 // An audit is one that a client runs from a receipt, as `ledgerwatch audit` does.
 type audit struct {
-	*witness.Audit
+	*dispute.Audit
 	by *process
 }
 
@@ -145,7 +145,7 @@ func (p *process) audit(file []byte) {
 	}
 	receipt := item.(*evidence.Receipt)
 	w.count("audits on demand")
-	w.load.audits = append(w.load.audits, &audit{witness.StartAudit(p.docket(), receipt.Authenticator, receipt, func() {}), p})
+	w.load.audits = append(w.load.audits, &audit{dispute.StartAudit(p.docket(), receipt.Authenticator, receipt, func() {}), p})
 }
 
 // repeated notes the writes in a frame that will arrive twice. One copy may then

@@ -25,7 +25,7 @@ var plants = []plant{
 	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
 	{"replica-overrules-its-witness", heeded, "internal/server/messages.go", "n.witness.Hear(p)\n\tfor i := range p.Items {\n\t\tin := p.Items[i].Input", "sent := append([]frame.Item(nil), p.Items...)\nn.witness.Hear(p)\nfor i := range p.Items {\nin := sent[i].Input"},
 	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
-	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
+	{"witness-bears-out-anything", caught, "internal/dispute/legacy.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
 	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", "make([]held, len(f.Items))\nfor i := range receipts {\nreceipts[i] = held{point: i, position: f.Seal.Points[i].Position}\n}"},
 	{"verifier-accepts-unsigned-tail", noFraming, "evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"},
 	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
@@ -34,7 +34,7 @@ var plants = []plant{
 	{"one-firm-releases", released, "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
 	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if sameFirm(c, releases[0]", "if false && sameFirm(c, releases[0]"},
 	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
-	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"},
+	{"proofs-do-not-spread", spread, "internal/dispute/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"},
 
 	// These were real, and the simulator found them.
 	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
@@ -60,7 +60,7 @@ var changingPlants = []plant{
 
 	// These were real.
 	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "; !held ||", "; !held || w.shards[a.Stream.Shard] == nil ||"},
-	{"retired-server-hears-no-proof", spread, "internal/witness/docket.go", "d.tellRetired(from, f)", ""},
+	{"retired-server-hears-no-proof", spread, "internal/dispute/tracker.go", "d.tellRetired(from, f)", ""},
 }
 
 const moduleRoot = "../../.."

@@ -10,9 +10,9 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -48,7 +48,7 @@ func (m *member) signer() chain.Signer {
 	return chain.Signer{Member: m.ID, Union: m.w.charter.Union(), Key: m.key}
 }
 
-// A process is one run of a member, and is that run's [witness.Host].
+// A process is one run of a member, and is that run's [dispute.Host].
 type process struct {
 	*member
 	born, offset time.Duration
@@ -61,7 +61,7 @@ type process struct {
 	handle  func(transport.Peer, frame.Frame)
 	closed  func(charter.ID) // nil in a server
 	pump    func()           // sends whatever the last event left to send
-	docket  func() *witness.Docket
+	docket  func() *dispute.Tracker
 	leave   func() (left bool) // nil in a client
 	checker *chain.Checker
 	noted   *charter.Charter // the last of its charters that the observer has read
@@ -85,15 +85,15 @@ func (m *member) start() {
 	}
 }
 
-// Now implements [witness.Host].
+// Now implements [dispute.Host].
 func (p *process) Now() time.Duration {
 	return p.offset + time.Duration(float64(p.w.now-p.born)*p.rate)
 }
 
-// Random implements [witness.Host].
+// Random implements [dispute.Host].
 func (p *process) Random() uint64 { return p.w.rand.Uint64() }
 
-// Go implements [witness.Host]. Other events come between a job's start, its
+// Go implements [dispute.Host]. Other events come between a job's start, its
 // running and its result.
 func (p *process) Go(job func() func()) {
 	p.after(p.w.between(0, p.w.job), func() {

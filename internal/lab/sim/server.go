@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 )
@@ -86,7 +86,7 @@ func startServer(p *process) {
 		w.breach(noError, "%s cannot start: %v", p.member, err)
 		return
 	}
-	p.docket = func() *witness.Docket { return d.node.Docket() }
+	p.docket = func() *dispute.Tracker { return d.node.Disputes() }
 	p.machine.node = d.node
 	p.handle, p.pump, p.leave = d.receive, d.drive, d.core.Leave
 	p.every(server.TickEvery, d.core.Tick)

@@ -6,11 +6,11 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 func (w *world) exposed(m *member) bool {
-	return slices.ContainsFunc(w.honest(w.servers), func(h *member) bool { return h.process != nil && h.process.docket().State(m.ID) == witness.Exposed })
+	return slices.ContainsFunc(w.honest(w.servers), func(h *member) bool { return h.process != nil && h.process.docket().State(m.ID) == dispute.Exposed })
 }
 
 func (w *world) checkNobodyFramed(m *member) {
@@ -52,7 +52,7 @@ func (r *reckoning) checkTrust() {
 			}
 		}
 		for _, s := range r.honest(r.servers) {
-			if m.process.docket().State(s.ID) != witness.Trusted && !challenged[s] {
+			if m.process.docket().State(s.ID) != dispute.Trusted && !challenged[s] {
 				r.lacks(cleared, "%s still suspects %s, with no challenge overdue", m, s)
 			}
 		}
@@ -61,7 +61,7 @@ func (r *reckoning) checkTrust() {
 		if a.Done || a.by.process != a.by || a.by.rogue || a.by.standing() == charter.Revoked {
 			continue
 		}
-		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.docket().State(accused.ID) != witness.Suspected {
+		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.docket().State(accused.ID) != dispute.Suspected {
 			r.lacks(cleared, "an audit by %s still waits on %s", a.by.member, r.describe(a.Waiting))
 		}
 	}

@@ -1,9 +1,16 @@
-package witness
+package dispute
 
 import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 )
+
+// SpotEvery is how many bytes of data pay for one spot check, in which an outside
+// witness audits one segment. A resident's tips show that a server can still give
+// its full forms. A client's make a server that counts on both of its residents to
+// look away still run a risk. A full form is a megabyte or two, so the two together
+// stay within 1% of the data.
+const SpotEvery = 512 << 20
 
 // An Audit replays all that a server retains of a shard, up to an authenticator,
 // with no state of its own: first that authenticator's stream, then the stream
@@ -15,7 +22,7 @@ type Audit struct {
 	// TargetReplayed is set once the entry that the audit began from has been replayed.
 	// Without that, the audit says nothing about that entry.
 	TargetReplayed bool
-	// Done is set when the audit has ended. What it replayed is clean unless the docket
+	// Done is set when the audit has ended. What it replayed is clean unless the tracker
 	// then holds a proof. Until then Waiting is the challenge that it waits on.
 	Done    bool
 	Waiting *evidence.Challenge
@@ -23,7 +30,7 @@ type Audit struct {
 	// return a proof.
 	Inspect func(*evidence.Replay) evidence.Proof
 
-	docket   *Docket
+	tracker  *Tracker
 	progress func()
 	owed     *evidence.Receipt
 	origin   chain.Authenticator // the first target
@@ -35,9 +42,9 @@ type Audit struct {
 
 // StartAudit audits up to a genuine authenticator, and calls progress after each
 // answer. receipt is the genuine receipt that it came from, if any.
-func StartAudit(d *Docket, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
-	a := &Audit{docket: d, progress: progress, origin: target, target: target}
-	if receipt != nil && succeeded(receipt) {
+func StartAudit(d *Tracker, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
+	a := &Audit{tracker: d, progress: progress, origin: target, target: target}
+	if receipt != nil && Succeeded(receipt) {
 		a.owed = receipt
 	}
 	// A log that replays cleanly may still be one that only this member is shown.
@@ -54,7 +61,7 @@ func (a *Audit) ask(from uint64) {
 		Accused: a.target.Stream.Server, Shard: a.target.Stream.Shard,
 		Audit: &evidence.AuditDemand{Target: a.target, From: from, Owed: a.owed},
 	}
-	a.docket.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
+	a.tracker.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
 		carryOn := func() {
 			if !a.stopped {
 				a.answered(answer, outcome.Replay)
@@ -65,9 +72,9 @@ func (a *Audit) ask(from uint64) {
 			carryOn()
 			return
 		}
-		a.docket.World.Go(func() func() {
+		a.tracker.World.Go(func() func() {
 			if proof := a.Inspect(outcome.Replay); proof != nil {
-				return func() { a.docket.Accuse(proof) }
+				return func() { a.tracker.Accuse(proof) }
 			}
 			return carryOn
 		})
@@ -85,8 +92,8 @@ func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 	case replay != nil:
 		if a.reached != nil {
 			if fork := replay.Contradicts(a.reached); fork != nil {
-				// Asking again waits for the docket to expose the server.
-				a.docket.Accuse(fork)
+				// Asking again waits for the tracker to expose the server.
+				a.tracker.Accuse(fork)
 				a.ask(a.Waiting.Audit.From)
 				return
 			}

@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"slices"
@@ -21,9 +21,9 @@ const (
 	ownWindow = 4
 	// MaxDelivered is thus more than any honest member has before one server.
 	MaxDelivered = 64
-	// outsideRelays is how many outside witnesses are asked to relay a challenge.
+	// OutsideRelays is how many outside witnesses are asked to relay a challenge.
 	// They are also the ones with which residents lodge their releases.
-	outsideRelays = 2
+	OutsideRelays = 2
 	maxInterested = 16
 	maxFormer     = 16 // holders of a shard who are asked to bear out a reply
 )
@@ -58,21 +58,13 @@ func (p *pending) file() File {
 
 // Ask signs a challenge and delivers it until it is settled. Then it calls done,
 // with no answer if the server was exposed or evicted instead, or the shard is contested.
-func (d *Docket) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
+func (d *Tracker) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	ch.Sign(d.Signer)
 	d.Deliver(ch, done)
 }
 
-// withdrawIf drops a challenge that waits for its turn, if by then it is needless.
-// Its done is called with no answer.
-func (d *Docket) withdrawIf(ch *evidence.Challenge, needless func() bool) {
-	if p := d.cases[ch.ID()]; p != nil && len(p.done) == 1 {
-		p.needless = needless
-	}
-}
-
 // Deliver is Ask for a valid challenge that is already signed, by anyone.
-func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
+func (d *Tracker) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	s, id := d.dossier(ch.Accused), ch.ID()
 	if d.Ended(s.server) {
 		done(nil, evidence.Outcome{})
@@ -93,24 +85,15 @@ func (d *Docket) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, evi
 
 // Overdue returns a challenge with the words of those who tried it, if this
 // member has waited for it in vain, and otherwise nil.
-func (d *Docket) Overdue(ch *evidence.Challenge) *evidence.Challenge {
+func (d *Tracker) Overdue(ch *evidence.Challenge) *evidence.Challenge {
 	if p := d.cases[ch.ID()]; p != nil && p.overdue {
 		return p.challenge
 	}
 	return nil
 }
 
-// Admission returns the admission of loss with which an open challenge was answered,
-// and which no witness has borne out; or nil.
-func (d *Docket) Admission(ch *evidence.Challenge) *evidence.Answer {
-	if p := d.cases[ch.ID()]; p != nil {
-		return p.admission
-	}
-	return nil
-}
-
 // dequeue delivers as many of this member's own waiting challenges as ownWindow allows.
-func (d *Docket) dequeue(s *dossier) {
+func (d *Tracker) dequeue(s *dossier) {
 	room := ownWindow
 	for _, p := range s.open {
 		if p.own && p.challenge.Audit != nil && !p.parked() {
@@ -129,13 +112,13 @@ func (d *Docket) dequeue(s *dossier) {
 	}
 }
 
-func (d *Docket) begin(p *pending) {
+func (d *Tracker) begin(p *pending) {
 	p.dossier.open = append(p.dossier.open, p)
 	p.waitingSince, p.backoff = d.World.Now(), d.patience/5
 	d.deliver(p)
 }
 
-func (d *Docket) deliver(p *pending) {
+func (d *Tracker) deliver(p *pending) {
 	d.send(transport.Peer{Member: p.challenge.Accused}, p.challenge)
 	if p.overdue && !p.parked() {
 		d.askForRivals(p)
@@ -153,7 +136,7 @@ func (d *Docket) deliver(p *pending) {
 // if it is too soon. The answer to an audit is a segment, which each of them would have
 // to replay. A server that answers nothing is shown up as well by a send challenge, whose
 // answer is one signature. Once it answers anything, it has a moment to answer p too.
-func (d *Docket) toSpread(p *pending) *pending {
+func (d *Tracker) toSpread(p *pending) *pending {
 	switch send := d.sendChallenge(p.dossier); {
 	case p.challenge.Send != nil:
 	case p.stirredAt == 0 && send != nil:
@@ -166,7 +149,7 @@ func (d *Docket) toSpread(p *pending) *pending {
 
 // sendChallenge returns one that the server has yet to answer, or nil. Its own firm's do
 // not count, since it can keep others from taking those up.
-func (d *Docket) sendChallenge(s *dossier) *pending {
+func (d *Tracker) sendChallenge(s *dossier) *pending {
 	for _, p := range s.open {
 		if p.challenge.Send != nil && !d.sameFirm(p.challenge.Origin, s.server) {
 			return p
@@ -175,20 +158,20 @@ func (d *Docket) sendChallenge(s *dossier) *pending {
 	return nil
 }
 
-func (d *Docket) sameFirm(a, b charter.ID) bool {
+func (d *Tracker) sameFirm(a, b charter.ID) bool {
 	return d.Checker.Charter().Member(a).Firm == d.Checker.Charter().Member(b).Firm
 }
 
 // relays returns the witnesses that are asked to try a challenge too.
-func (d *Docket) relays(ch *evidence.Challenge) []charter.ID {
+func (d *Tracker) relays(ch *evidence.Challenge) []charter.ID {
 	all := slices.DeleteFunc(witnesses(d.Checker.Charter(), ch.Shard), func(id charter.ID) bool {
 		return id == ch.Accused || id == d.Signer.Member || d.Shunned(id)
 	})
-	return all[:min(len(all), charter.Seats-1+outsideRelays)]
+	return all[:min(len(all), charter.Seats-1+OutsideRelays)]
 }
 
 // relay takes up another member's valid challenge.
-func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
+func (d *Tracker) relay(from transport.Peer, ch *evidence.Challenge) {
 	s, id := d.dossier(ch.Accused), ch.ID()
 	// By handing on another firm's challenges, the accused could fill that firm's one place here,
 	// or the list of those who are to have the answer.
@@ -226,7 +209,7 @@ func (d *Docket) relay(from transport.Peer, ch *evidence.Challenge) {
 }
 
 // addWords adds to a challenge the word of members who tried it, one for each firm.
-func (d *Docket) addWords(p *pending, words ...evidence.Word) {
+func (d *Tracker) addWords(p *pending, words ...evidence.Word) {
 	firm := func(w evidence.Word) charter.Firm { return d.Checker.Charter().Member(w.Member).Firm }
 	ch := *p.challenge
 	ch.Tried = slices.Clip(ch.Tried)
@@ -240,7 +223,7 @@ func (d *Docket) addWords(p *pending, words ...evidence.Word) {
 
 // Tick retries challenges, forms suspicion and gossips. Call it every few tens of
 // milliseconds.
-func (d *Docket) Tick() {
+func (d *Tracker) Tick() {
 	now := d.World.Now()
 	// Time during which this member was itself paused, or slow to check, is not held against anyone.
 	passed := now - d.lastTick
@@ -274,14 +257,14 @@ func (d *Docket) Tick() {
 	d.gossip(now)
 }
 
-func (d *Docket) suspect(p *pending) {
+func (d *Tracker) suspect(p *pending) {
 	p.overdue = true
 	if p.dossier.overdue++; p.dossier.overdue == 1 {
 		d.Logger.Warn("a server is suspected", "server", d.name(p.challenge.Accused), "challenge", fileID(p.id))
 	}
 	d.changed(0)
 	d.addWords(p, evidence.Say(d.Signer, keys.ForTried, p.id))
-	d.Shelf.Keep(fileID(p.id), evidence.File(d.Checker.Charter(), p.challenge))
+	d.Store.Keep(fileID(p.id), evidence.File(d.Checker.Charter(), p.challenge))
 	for _, peer := range p.interested {
 		d.send(peer, p.challenge)
 	}
@@ -289,7 +272,7 @@ func (d *Docket) suspect(p *pending) {
 
 // Retry delivers a server's challenges again at once, as when it has come back, and
 // soon tells it what it may have missed.
-func (d *Docket) Retry(server charter.ID) {
+func (d *Tracker) Retry(server charter.ID) {
 	d.gossipAt = min(d.gossipAt, d.World.Now()+gossipEvery)
 	if s := d.dossiers[server]; s != nil {
 		for _, p := range s.open {

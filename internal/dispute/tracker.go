@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"encoding/hex"
@@ -27,18 +27,18 @@ const (
 // String returns the state's name.
 func (s State) String() string { return [...]string{"trusted", "suspected", "exposed"}[s] }
 
-// A Shelf keeps evidence files across restarts.
-type Shelf interface {
+// A Store keeps evidence files across restarts.
+type Store interface {
 	Keep(id string, file []byte)
 	Drop(id string)
 }
 
-// DocketConfig is what a Docket shares with the rest of its member.
-type DocketConfig struct {
+// Config is what a Tracker shares with the rest of its member.
+type Config struct {
 	World   World
 	Checker *chain.Checker
 	Signer  chain.Signer
-	Shelf   Shelf
+	Store   Store
 	Logger  *slog.Logger
 	// Compare, if set, is given the authenticators found in challenges and answers.
 	Compare func(*chain.Authenticator)
@@ -48,10 +48,10 @@ type DocketConfig struct {
 	Amended func()
 }
 
-// A Docket holds a member's open challenges, its evidence, and the amendments and
+// A Tracker holds a member's open challenges, its evidence, and the amendments and
 // moves that it has learnt.
-type Docket struct {
-	DocketConfig
+type Tracker struct {
+	Config
 	patience time.Duration
 	dossiers map[charter.ID]*dossier
 	accused  []*dossier // by ascending server
@@ -84,7 +84,7 @@ type dossier struct {
 	invitedUntil time.Duration
 }
 
-// A File is a piece of evidence in a docket.
+// A File is a piece of evidence in a tracker.
 type File struct {
 	ID     string
 	Server charter.ID
@@ -103,10 +103,10 @@ const (
 
 func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
 
-// NewDocket returns a docket that holds the files which its shelf had kept.
-func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
-	d := &Docket{
-		DocketConfig: cfg, patience: cfg.Checker.Charter().Limits().Patience,
+// NewTracker returns a tracker that holds the files which its store had kept.
+func NewTracker(cfg Config, files [][]byte) *Tracker {
+	d := &Tracker{
+		Config: cfg, patience: cfg.Checker.Charter().Limits().Patience,
 		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{}, wastePaidAt: map[charter.ID]time.Duration{},
 	}
 	for _, file := range d.loadNews(files) {
@@ -120,7 +120,7 @@ func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
 			}
 		case *evidence.Challenge:
 			if err = item.Check(d.Checker); err == nil {
-				d.Shelf.Drop(fileID(item.ID())) // it is kept again if it is overdue again
+				d.Store.Drop(fileID(item.ID())) // it is kept again if it is overdue again
 				d.relay(transport.Peer{}, item)
 			}
 		}
@@ -131,7 +131,7 @@ func NewDocket(cfg DocketConfig, files [][]byte) *Docket {
 	return d
 }
 
-func (d *Docket) dossier(server charter.ID) *dossier {
+func (d *Tracker) dossier(server charter.ID) *dossier {
 	s := d.dossiers[server]
 	if s == nil {
 		s = &dossier{server: server, relayAt: map[charter.Firm]time.Duration{}}
@@ -142,7 +142,7 @@ func (d *Docket) dossier(server charter.ID) *dossier {
 }
 
 // State returns what this member makes of a server.
-func (d *Docket) State(server charter.ID) State {
+func (d *Tracker) State(server charter.ID) State {
 	switch s := d.dossiers[server]; {
 	case s == nil:
 		return Trusted
@@ -155,7 +155,7 @@ func (d *Docket) State(server charter.ID) State {
 }
 
 // Accuse exposes a server if the verifier's code finds that the proof convicts it.
-func (d *Docket) Accuse(proof evidence.Proof) {
+func (d *Tracker) Accuse(proof evidence.Proof) {
 	d.World.Go(func() func() {
 		guilt, err := proof.Convict(d.Checker)
 		if err != nil {
@@ -166,14 +166,14 @@ func (d *Docket) Accuse(proof evidence.Proof) {
 	})
 }
 
-func (d *Docket) shelve(server charter.ID, item evidence.Item) *File {
+func (d *Tracker) shelve(server charter.ID, item evidence.Item) *File {
 	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
-	d.Shelf.Keep(f.ID, evidence.File(d.Checker.Charter(), item))
+	d.Store.Keep(f.ID, evidence.File(d.Checker.Charter(), item))
 	d.changed(0)
 	return f
 }
 
-func (d *Docket) expose(proof evidence.Proof, guilt *evidence.Guilt) {
+func (d *Tracker) expose(proof evidence.Proof, guilt *evidence.Guilt) {
 	s := d.dossier(guilt.Stream.Server)
 	if s.proof != nil {
 		return
@@ -188,13 +188,13 @@ func (d *Docket) expose(proof evidence.Proof, guilt *evidence.Guilt) {
 	}
 }
 
-func (d *Docket) closeAll(s *dossier) {
+func (d *Tracker) closeAll(s *dossier) {
 	for _, p := range slices.Concat(s.queued, s.open) {
 		d.close(p, nil, evidence.Outcome{})
 	}
 }
 
-func (d *Docket) recordLoss(loss *evidence.Loss) {
+func (d *Tracker) recordLoss(loss *evidence.Loss) {
 	s := d.dossier(loss.Stream.Server)
 	// One admission stands for all the shards that an incarnation lost.
 	known := slices.ContainsFunc(s.losses, func(f *File) bool {
@@ -206,11 +206,11 @@ func (d *Docket) recordLoss(loss *evidence.Loss) {
 	}
 }
 
-func (d *Docket) name(id charter.ID) string { return d.Checker.Charter().Member(id).Name }
+func (d *Tracker) name(id charter.ID) string { return d.Checker.Charter().Member(id).Name }
 
-// Handle acts on a frame that is for the docket, and reports whether it was. A
+// Handle acts on a frame that is for the tracker, and reports whether it was. A
 // challenge to the member itself is not.
-func (d *Docket) Handle(from transport.Peer, f frame.Frame) bool {
+func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
 	switch f := f.(type) {
 	case *frame.Summary:
 		d.Notice(from, f.Charter)
@@ -250,12 +250,12 @@ func (d *Docket) Handle(from transport.Peer, f frame.Frame) bool {
 	return true
 }
 
-func (d *Docket) send(to transport.Peer, item evidence.Item) {
+func (d *Tracker) send(to transport.Peer, item evidence.Item) {
 	d.World.Send(to, &frame.Evidence{Item: item})
 }
 
 // Files lists the proofs, the admissions of loss and the overdue challenges.
-func (d *Docket) Files() (files []File) {
+func (d *Tracker) Files() (files []File) {
 	for _, s := range d.accused {
 		if s.proof != nil {
 			files = append(files, *s.proof)
@@ -273,7 +273,7 @@ func (d *Docket) Files() (files []File) {
 }
 
 // Cleared lists the last few challenges that were overdue and are now answered.
-func (d *Docket) Cleared() (files []File) {
+func (d *Tracker) Cleared() (files []File) {
 	for _, c := range d.cleared {
 		files = append(files, c.File)
 	}
@@ -282,7 +282,7 @@ func (d *Docket) Cleared() (files []File) {
 
 // Find returns a listed file or a challenge that was cleared lately, and for such
 // a challenge its answer. Both are nil if there is none.
-func (d *Docket) Find(id string) (evidence.Item, *evidence.Answer) {
+func (d *Tracker) Find(id string) (evidence.Item, *evidence.Answer) {
 	for _, f := range d.Files() {
 		if f.ID == id {
 			return f.Item, nil
@@ -297,7 +297,7 @@ func (d *Docket) Find(id string) (evidence.Item, *evidence.Answer) {
 }
 
 // Proof returns the proof against a server, or nil.
-func (d *Docket) Proof(server charter.ID) evidence.Item {
+func (d *Tracker) Proof(server charter.ID) evidence.Item {
 	if s := d.dossiers[server]; s != nil && s.proof != nil {
 		return s.proof.Item
 	}

@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"cmp"
@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// What a docket makes of the answers to its challenges.
+// What a tracker makes of the answers to its challenges.
 
 // A false answer can take seconds to replay. So a sender gets one part in wasteShare of a
 // worker's time for those, and may run up wasteOwed. Then its segments are ignored for a while.
@@ -40,7 +39,7 @@ func (p *pending) examining() bool {
 }
 
 // answered takes in one answer from each sender at a time, so that false ones crowd out no true one.
-func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
+func (d *Tracker) answered(from transport.Peer, answer *evidence.Answer) {
 	p := d.cases[answer.Challenge]
 	if p == nil || slices.ContainsFunc(p.arrived, func(a arrival) bool { return a.from.Member == from.Member }) {
 		return
@@ -54,7 +53,7 @@ func (d *Docket) answered(from transport.Peer, answer *evidence.Answer) {
 
 // checkNext starts on the answers whose turn has come. A segment that others pass on is
 // nearly always a copy, so it waits until those before it have failed.
-func (d *Docket) checkNext(p *pending) {
+func (d *Tracker) checkNext(p *pending) {
 	for i := 0; i < len(p.arrived) && d.cases[p.id] == p; i++ {
 		if a := &p.arrived[i]; !a.checking && (i == 0 || a.from.Member == p.challenge.Accused || a.answer.Segment == nil) {
 			a.checking = true
@@ -68,7 +67,7 @@ func (d *Docket) checkNext(p *pending) {
 const maxReplaying = 2
 
 // check replays a segment, so it is done aside.
-func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer) {
+func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer) {
 	if answer.Segment != nil && d.replaying == maxReplaying {
 		d.unreplayed = append(d.unreplayed, func() {
 			if d.cases[p.id] == p {
@@ -104,7 +103,7 @@ func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer)
 			}
 			for len(d.unreplayed) > 0 && d.replaying < maxReplaying {
 				next := d.unreplayed[0]
-				d.unreplayed = dropFirst(d.unreplayed, 1)
+				d.unreplayed = slices.Delete(d.unreplayed, 0, 1)
 				next()
 			}
 			d.checkNext(p)
@@ -114,7 +113,7 @@ func (d *Docket) check(p *pending, from transport.Peer, answer *evidence.Answer)
 
 // settle acts on a genuine answer. It ends the challenge, unless it is an admission of
 // loss that still needs a witness's word.
-func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
+func (d *Tracker) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
 	if outcome.Proof != nil {
 		d.Accuse(outcome.Proof)
 		return
@@ -152,54 +151,22 @@ func (d *Docket) settle(p *pending, answer *evidence.Answer, outcome evidence.Ou
 
 // compare has an authenticator compared, by the stream's residents if this member
 // is not one.
-func (d *Docket) compare(a *chain.Authenticator) {
+func (d *Tracker) compare(a *chain.Authenticator) {
 	if _, resident := d.Checker.Charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
 		d.Compare(a)
 	} else {
-		d.toResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
-	}
-}
-
-func (d *Docket) toResidents(stream chain.Stream, f frame.Frame) {
-	for _, id := range d.Checker.Charter().Residents(stream.Shard, stream.Server) {
-		if id != d.Signer.Member {
-			d.World.Send(transport.Peer{Member: id}, f)
-		}
-	}
-}
-
-func (d *Docket) bearOut(ch *evidence.Challenge) *evidence.Word {
-	if d.BearsOut == nil || !d.BearsOut(ch.Audit.Owed) {
-		return nil
-	}
-	return evidence.BearOut(d.Signer, ch.Audit.Owed)
-}
-
-// plead asks those who may have acknowledged a lost reply to bear it out. The challenge
-// stays open meanwhile, but makes room for the next.
-func (d *Docket) plead(p *pending, answer *evidence.Answer) {
-	p.admission = answer
-	d.dequeue(p.dossier)
-	// Whoever acknowledged the reply may have left the shard since.
-	asked, former := d.relays(p.challenge), d.Checker.Charter().Holders(p.challenge.Shard)[charter.Seats:]
-	for _, id := range former[:min(len(former), maxFormer)] {
-		if id != p.challenge.Accused && id != d.Signer.Member && !d.Shunned(id) && !slices.Contains(asked, id) {
-			asked = append(asked, id)
-		}
-	}
-	for _, id := range asked {
-		d.World.Send(transport.Peer{Member: id}, &frame.Plea{Challenge: p.challenge, Answer: answer})
+		d.ToResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
 	}
 }
 
 // close ends a challenge, with its answer or because its server is exposed.
-func (d *Docket) close(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
+func (d *Tracker) close(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
 	s := p.dossier
 	delete(d.cases, p.id)
 	same := func(q *pending) bool { return q == p }
 	s.open, s.queued = slices.DeleteFunc(s.open, same), slices.DeleteFunc(s.queued, same)
 	if p.overdue {
-		d.Shelf.Drop(fileID(p.id))
+		d.Store.Drop(fileID(p.id))
 		if s.overdue--; answer != nil {
 			d.cleared = append(d.cleared[max(0, len(d.cleared)+1-maxCleared):], clearance{p.file(), answer})
 		}

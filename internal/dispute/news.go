@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"bytes"
@@ -24,34 +24,34 @@ const (
 	newsMagic = "ledgerwatch news 1\n"
 )
 
-// news is a docket's dealings in amendments and moves.
+// news is a tracker's dealings in amendments and moves.
 type news struct {
 	askedAt   map[charter.ID]time.Duration
 	newsUntil time.Duration
 	amendedAt time.Duration
 	told      int                              // answers given
 	contested map[charter.Shard][]charter.Firm // see rivals.go
-	// What the shelf holds.
+	// What the store holds.
 	keptVersion int
 	keptMoves   map[charter.Shard]int
 }
 
 // Notice compares a member's digest of the charter with this member's own.
-func (d *Docket) Notice(from transport.Peer, digest uint64) {
+func (d *Tracker) Notice(from transport.Peer, digest uint64) {
 	if digest != d.Checker.Charter().Digest() {
 		d.Inquire(from)
 	}
 }
 
 // Inquire asks a member for the amendments and moves that this one lacks.
-func (d *Docket) Inquire(to transport.Peer) {
+func (d *Tracker) Inquire(to transport.Peer) {
 	if now := d.World.Now(); now-d.askedAt[to.Member] >= askEvery {
 		d.askedAt[to.Member] = now
 		d.askCharter(to, true)
 	}
 }
 
-func (d *Docket) askCharter(to transport.Peer, mutual bool) {
+func (d *Tracker) askCharter(to transport.Peer, mutual bool) {
 	ask := &frame.CharterAsk{Version: uint64(d.keptVersion), Mutual: mutual}
 	for _, shard := range d.Checker.Charter().MovedShards() {
 		ask.Moves = append(ask.Moves, frame.MoveCount{Shard: shard, Count: uint32(d.keptMoves[shard]), Newest: d.Checker.Charter().Roster(shard).Number})
@@ -61,7 +61,7 @@ func (d *Docket) askCharter(to transport.Peer, mutual bool) {
 
 // tellNews sends a member the amendments and moves that it lacks, and asks in return if
 // it seems to know more.
-func (d *Docket) tellNews(to transport.Peer, ask *frame.CharterAsk) {
+func (d *Tracker) tellNews(to transport.Peer, ask *frame.CharterAsk) {
 	c, f := d.Checker.Charter(), new(frame.News)
 	behind := ask.Version > uint64(c.Version())
 	if !behind {
@@ -101,7 +101,7 @@ func lacked(c *charter.Charter, shard charter.Shard, kept int, theirs frame.Move
 	return moves[max(0, min(int(theirs.Count), kept)-retold):]
 }
 
-func (d *Docket) hearNews(from transport.Peer, f *frame.News) {
+func (d *Tracker) hearNews(from transport.Peer, f *frame.News) {
 	before := d.Checker.Charter()
 	if err := d.Learn(f); err != nil {
 		d.Logger.Debug("some news of the charter cannot be used yet", "from", d.name(from.Member), "error", err)
@@ -115,7 +115,7 @@ func (d *Docket) hearNews(from transport.Peer, f *frame.News) {
 }
 
 // Learn takes what is genuine and new, keeps it, spreads it, and returns the first error.
-func (d *Docket) Learn(f *frame.News) error {
+func (d *Tracker) Learn(f *frame.News) error {
 	before := d.Checker.Charter()
 	c, err := extended(before, f)
 	if c == before {
@@ -138,7 +138,7 @@ func (d *Docket) Learn(f *frame.News) error {
 	return err
 }
 
-func (d *Docket) spreadNews() {
+func (d *Tracker) spreadNews() {
 	d.changed(askEvery)
 	d.newsUntil = d.eagerUntil
 }
@@ -156,13 +156,13 @@ func extended(c *charter.Charter, f *frame.News) (*charter.Charter, error) {
 	return c, cmp.Or(failed, err)
 }
 
-// keepNews shelves what the shelf lacks. A server's log names it, so it must be
+// keepNews shelves what the store lacks. A server's log names it, so it must be
 // on the disk by the same commit.
-func (d *Docket) keepNews() {
+func (d *Tracker) keepNews() {
 	c := d.Checker.Charter()
 	keep := func(id string, f *frame.News) {
 		encoded, _ := frame.Encode(d.Checker, f)
-		d.Shelf.Keep(id, slices.Concat([]byte(newsMagic+id+"\n"), encoded))
+		d.Store.Keep(id, slices.Concat([]byte(newsMagic+id+"\n"), encoded))
 	}
 	for _, signed := range c.Amendments(d.keptVersion) {
 		d.keptVersion++
@@ -177,8 +177,8 @@ func (d *Docket) keepNews() {
 	}
 }
 
-// loadNews learns from the shelf's files of news, and returns the others.
-func (d *Docket) loadNews(files [][]byte) (others [][]byte) {
+// loadNews learns from the store's files of news, and returns the others.
+func (d *Tracker) loadNews(files [][]byte) (others [][]byte) {
 	d.askedAt, d.keptMoves = map[charter.ID]time.Duration{}, map[charter.Shard]int{}
 	d.contested = map[charter.Shard][]charter.Firm{}
 	var all frame.News
@@ -211,19 +211,14 @@ func (d *Docket) loadNews(files [][]byte) (others [][]byte) {
 	return others
 }
 
-// ignores reports whether a server that goes by a version has had time to learn a newer one.
-func (d *Docket) ignores(version uint64) bool {
-	return version < uint64(d.Checker.Charter().Version()) && d.World.Now()-d.amendedAt > d.patience
-}
-
 // Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.
-func (d *Docket) Shunned(server charter.ID) bool {
+func (d *Tracker) Shunned(server charter.ID) bool {
 	return d.State(server) == Exposed || d.Checker.Charter().Member(server).Standing == charter.Evicted
 }
 
 // Ended reports whether there is nothing more to ask of a server: it is exposed,
 // or evicted and out of its last seat.
-func (d *Docket) Ended(server charter.ID) bool {
+func (d *Tracker) Ended(server charter.ID) bool {
 	c := d.Checker.Charter()
 	return d.State(server) == Exposed || c.Member(server).Standing == charter.Evicted && len(c.ShardsOf(server)) == 0
 }

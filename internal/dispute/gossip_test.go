@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"log/slog"
@@ -16,7 +16,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A crowd is the dockets of a large union, on a network where each hop takes one step.
+// A crowd is the trackers of a large union, on a network where each hop takes one step.
 type crowd struct {
 	*testing.T
 	charter *charter.Charter
@@ -27,7 +27,7 @@ type crowd struct {
 }
 
 type speaker struct {
-	*Docket
+	*Tracker
 	crowd   *crowd
 	away    bool
 	dialled map[charter.ID]bool
@@ -62,8 +62,8 @@ func newCrowd(t *testing.T, servers int) *crowd {
 	u := &crowd{T: t, charter: c, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
 	for _, id := range slices.Concat(c.Servers(), c.Clients()) {
 		s := &speaker{crowd: u, dialled: map[charter.ID]bool{}}
-		s.Docket = NewDocket(DocketConfig{
-			World: s, Checker: chain.NewChecker(c), Shelf: s, Logger: slog.New(slog.DiscardHandler),
+		s.Tracker = NewTracker(Config{
+			World: s, Checker: chain.NewChecker(c), Store: s, Logger: slog.New(slog.DiscardHandler),
 			Signer: chain.Signer{Member: id, Union: c.Union(), Key: private[id]},
 		}, nil)
 		u.members = append(u.members, s)

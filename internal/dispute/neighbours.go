@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ func witnesses(c *charter.Charter, shard charter.Shard) []charter.ID {
 
 // concerns reports whether this member takes up others' challenges to a server. A
 // client does, as it is told only of those that it asks about.
-func (d *Docket) concerns(s *dossier) bool {
+func (d *Tracker) concerns(s *dossier) bool {
 	c, self := d.Checker.Charter(), d.Signer.Member
 	if s.nearUnder != c.Digest() {
 		s.nearUnder = c.Digest()
@@ -43,12 +43,12 @@ func (d *Docket) concerns(s *dossier) bool {
 
 // Invited makes a successor this member's concern for a while. Both stayers must choose
 // the same one, so if the other suspects it, this one must try the challenge too.
-func (d *Docket) Invited(server charter.ID) {
+func (d *Tracker) Invited(server charter.ID) {
 	d.dossier(server).invitedUntil = d.World.Now() + 2*d.patience
 }
 
 // PassedOver tells the other stayer of a challenge that a successor has left unanswered.
-func (d *Docket) PassedOver(server, stayer charter.ID) {
+func (d *Tracker) PassedOver(server, stayer charter.ID) {
 	if s := d.dossiers[server]; s != nil && s.overdue > 0 && s.proof == nil {
 		summary := &frame.Summary{Charter: d.Checker.Charter().Digest(), Servers: []frame.Line{s.line()}}
 		d.World.Send(transport.Peer{Member: stayer}, summary)
@@ -66,7 +66,7 @@ type contacts struct {
 // next server of its own firm, and a server of each firm, drawn at random. The second
 // and third join all honest firms whatever the others do, and chance makes the way
 // short. One is drawn afresh now and then, to get round any number of dead servers.
-func (d *Docket) neighbours(now time.Duration) []charter.ID {
+func (d *Tracker) neighbours(now time.Duration) []charter.ID {
 	c, self := d.Checker.Charter(), d.Checker.Charter().Member(d.Signer.Member)
 	staff := make([][]charter.ID, c.Firms())
 	for _, id := range c.Servers() {

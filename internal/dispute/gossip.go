@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"maps"
@@ -30,13 +30,13 @@ type gossiping struct {
 }
 
 // changed has the member gossip within a delay, and eagerly for a while.
-func (d *Docket) changed(delay time.Duration) {
+func (d *Tracker) changed(delay time.Duration) {
 	now := d.World.Now()
 	d.gossipAt, d.eagerUntil = min(d.gossipAt, now+delay), now+eagerFor
 }
 
-// Summary lists the servers against which the docket holds evidence.
-func (d *Docket) Summary() (summary frame.Summary) {
+// Summary lists the servers against which the tracker holds evidence.
+func (d *Tracker) Summary() (summary frame.Summary) {
 	summary.Charter = d.Checker.Charter().Digest()
 	for _, s := range d.accused {
 		if line := s.line(); line != (frame.Line{Server: s.server}) {
@@ -46,24 +46,13 @@ func (d *Docket) Summary() (summary frame.Summary) {
 	return summary
 }
 
-// Detained counts the servers that are suspected for dragging out an audit. No file
-// shows that, so no summary does.
-func (d *Docket) Detained() (n int) {
-	for _, s := range d.accused {
-		if s.detained > 0 && s.proof == nil {
-			n++
-		}
-	}
-	return n
-}
-
 func (s *dossier) line() frame.Line {
 	return frame.Line{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
 }
 
 // gossip sends summaries: of suspicions to those near the suspect, and of proofs, losses
 // and news to this member's neighbours.
-func (d *Docket) gossip(now time.Duration) {
+func (d *Tracker) gossip(now time.Duration) {
 	if now < d.gossipAt {
 		return
 	}
@@ -106,7 +95,7 @@ func (d *Docket) gossip(now time.Duration) {
 }
 
 // tellRetired answers the gossip of a retired server with the proofs that it lacks.
-func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
+func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
 	c := d.Checker.Charter()
 	if !c.Member(to.Member).Server || !c.Retired(to.Member) || d.Shunned(to.Member) {
 		return
@@ -125,7 +114,7 @@ func (d *Docket) tellRetired(to transport.Peer, theirs *frame.Summary) {
 // toAlert returns whom to tell that a server is suspected: its fellows, and the outside
 // witnesses of the shard in question. That falls to the server that made a challenge and
 // to those that had it from its maker.
-func (d *Docket) toAlert(s *dossier) []charter.ID {
+func (d *Tracker) toAlert(s *dossier) []charter.ID {
 	c := d.Checker.Charter()
 	i := slices.IndexFunc(s.open, func(p *pending) bool {
 		return p.overdue && (p.own || p.challenge.Origin == d.Signer.Member || p.fromOrigin)
@@ -136,8 +125,8 @@ func (d *Docket) toAlert(s *dossier) []charter.ID {
 	return slices.DeleteFunc(slices.Concat(fellows(c, s.server), witnesses(c, s.open[i].challenge.Shard)), func(id charter.ID) bool { return id == s.server })
 }
 
-// Consider asks a member for the evidence in its summary that this docket lacks.
-func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
+// Consider asks a member for the evidence in its summary that this tracker lacks.
+func (d *Tracker) Consider(from transport.Peer, summary *frame.Summary) {
 	want, now := new(frame.Want), d.World.Now()
 	for _, theirs := range summary.Known(d.Checker.Charter()) {
 		s := d.dossier(theirs.Server)
@@ -161,7 +150,7 @@ func (d *Docket) Consider(from transport.Peer, summary *frame.Summary) {
 	}
 }
 
-func (d *Docket) supply(to transport.Peer, want *frame.Want) {
+func (d *Tracker) supply(to transport.Peer, want *frame.Want) {
 	for _, line := range want.Servers {
 		s := d.dossiers[line.Server]
 		if s == nil {

@@ -1,4 +1,4 @@
-package witness
+package dispute
 
 import (
 	"math"
@@ -17,7 +17,7 @@ import (
 // firms that signed are suspected over that shard (R11).
 
 // askForRivals asks the accused for the next stretch of its moves of a challenge's shard.
-func (d *Docket) askForRivals(p *pending) {
+func (d *Tracker) askForRivals(p *pending) {
 	shard := p.challenge.Shard
 	if d.keptMoves[shard] == 0 {
 		return
@@ -37,7 +37,7 @@ func (d *Docket) askForRivals(p *pending) {
 }
 
 // noteRival acts on a move if it is the rival of a known one.
-func (d *Docket) noteRival(m *charter.Move) {
+func (d *Tracker) noteRival(m *charter.Move) {
 	c := d.Checker.Charter()
 	if d.contested[m.Shard] != nil {
 		return
@@ -55,7 +55,7 @@ func (d *Docket) noteRival(m *charter.Move) {
 }
 
 // moot reports whether silence on a challenge is no ground for suspicion.
-func (d *Docket) moot(ch *evidence.Challenge) bool {
+func (d *Tracker) moot(ch *evidence.Challenge) bool {
 	signers := d.contested[ch.Shard]
 	return signers != nil && !slices.Contains(signers, d.Checker.Charter().Member(ch.Accused).Firm)
 }
