@@ -7,113 +7,174 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// What a tracker makes of the answers to its challenges.
-
-// A false answer can take seconds to replay. So a sender gets one part in wasteShare of a
-// worker's time for those, and may run up wasteOwed. Then its segments are ignored for a while.
-const (
-	wasteShare = 16
-	wasteOwed  = 8 * time.Second
-)
+// maxReplaying bounds the segments that are with the workers. The rest wait here, so that
+// this server's own answers to others do not wait behind them all.
+const maxReplaying = 2
 
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
 
-// An arrival is an answer that has yet to be found true or false.
-type arrival struct {
+// An answerInbox holds the answers to one challenge that have yet to be found true or false.
+// It has one from each sender at most, so that false ones crowd out no true one.
+type answerInbox struct {
+	unjudged []receivedAnswer
+	rejected int
+}
+
+type receivedAnswer struct {
 	from     transport.Peer
 	answer   *evidence.Answer
 	checking bool
 }
 
-// examining reports whether a segment that the accused has sent is being checked. That
-// holds for one segment only, since a false one is the last to count.
-func (p *pending) examining() bool {
-	return !p.misanswered && slices.ContainsFunc(p.arrived, func(a arrival) bool {
-		return a.from.Member == p.challenge.Accused && a.answer.Segment != nil
+func (in *answerInbox) holdsOneFrom(member charter.ID) bool {
+	return slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool { return a.from.Member == member })
+}
+
+// checkingSegmentOf reports whether a segment that the accused has sent is being checked. After
+// one false answer that no longer counts, or the accused could put off suspicion for ever.
+func (in *answerInbox) checkingSegmentOf(accused charter.ID) bool {
+	return in.rejected == 0 && slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool {
+		return a.from.Member == accused && a.answer.Segment != nil
 	})
 }
 
-// answered takes in one answer from each sender at a time, so that false ones crowd out no true one.
-func (d *Tracker) answered(from transport.Peer, answer *evidence.Answer) {
-	p := d.cases[answer.Challenge]
-	if p == nil || slices.ContainsFunc(p.arrived, func(a arrival) bool { return a.from.Member == from.Member }) {
-		return
-	}
-	if answer.Segment != nil && d.wastePaidAt[from.Member] > d.World.Now()+wasteOwed {
-		return
-	}
-	p.arrived = append(p.arrived, arrival{from: from, answer: answer})
-	d.checkNext(p)
+func (in *answerInbox) add(from transport.Peer, answer *evidence.Answer) {
+	in.unjudged = append(in.unjudged, receivedAnswer{from: from, answer: answer})
 }
 
-// checkNext starts on the answers whose turn has come. A segment that others pass on is
-// nearly always a copy, so it waits until those before it have failed.
-func (d *Tracker) checkNext(p *pending) {
-	for i := 0; i < len(p.arrived) && d.cases[p.id] == p; i++ {
-		if a := &p.arrived[i]; !a.checking && (i == 0 || a.from.Member == p.challenge.Accused || a.answer.Segment == nil) {
-			a.checking = true
-			d.check(p, a.from, a.answer)
+// takeNext marks and returns an answer whose turn to be checked has come. A segment that others
+// pass on is nearly always a copy, so it waits until the answers before it have failed.
+func (in *answerInbox) takeNext(accused charter.ID) (next receivedAnswer, found bool) {
+	for i, a := range in.unjudged {
+		inTurn := i == 0 || a.from.Member == accused || a.answer.Segment == nil
+		if inTurn && !a.checking {
+			in.unjudged[i].checking = true
+			return a, true
 		}
 	}
+	return receivedAnswer{}, false
 }
 
-// maxReplaying bounds the segments that are with the workers. The rest wait here, so that
-// this server's own answers to others do not wait behind them all.
-const maxReplaying = 2
+// judged removes a sender's answer, and counts it if it was false.
+func (in *answerInbox) judged(from transport.Peer, verdict error) {
+	in.unjudged = slices.DeleteFunc(in.unjudged, func(a receivedAnswer) bool { return a.from == from })
+	if verdict != nil {
+		in.rejected++
+	}
+}
 
-// check replays a segment, so it is done aside.
+// wasteAccounts holds the time at which each sender will have made up for its false answers.
+type wasteAccounts map[charter.ID]time.Duration
+
+func (w wasteAccounts) overdrawn(sender charter.ID, now time.Duration) bool {
+	return w[sender] > now+maxWasteDebt
+}
+
+func (w wasteAccounts) charge(sender charter.ID, began, took time.Duration) {
+	w[sender] = max(w[sender], began) + wasteShare*took
+}
+
+// A replayQueue runs at most maxReplaying replays at once.
+type replayQueue struct {
+	running int
+	waiting []func()
+}
+
+func (q *replayQueue) full() bool        { return q.running == maxReplaying }
+func (q *replayQueue) wait(start func()) { q.waiting = append(q.waiting, start) }
+func (q *replayQueue) started()          { q.running++ }
+
+// finished gives the free place to the replays that wait. Some may no longer want it.
+func (q *replayQueue) finished() {
+	q.running--
+	for len(q.waiting) > 0 && !q.full() {
+		start := q.waiting[0]
+		q.waiting = slices.Delete(q.waiting, 0, 1)
+		start()
+	}
+}
+
+func (d *Tracker) receiveAnswer(from transport.Peer, answer *evidence.Answer) {
+	p := d.challenges[answer.Challenge]
+	if p == nil || p.answers.holdsOneFrom(from.Member) {
+		return
+	}
+	if answer.Segment != nil && d.waste.overdrawn(from.Member, d.World.Now()) {
+		return
+	}
+	p.answers.add(from, answer)
+	d.checkAnswers(p)
+}
+
+// checkAnswers starts to check the answers whose turn has come.
+func (d *Tracker) checkAnswers(p *pending) {
+	for !p.isClosed() {
+		next, found := p.answers.takeNext(p.accused.id)
+		if !found {
+			return
+		}
+		d.check(p, next.from, next.answer)
+	}
+}
+
+// check judges an answer on a worker, since that may mean replaying a segment.
 func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer) {
-	if answer.Segment != nil && d.replaying == maxReplaying {
-		d.unreplayed = append(d.unreplayed, func() {
-			if d.cases[p.id] == p {
+	needsReplay := answer.Segment != nil
+	if needsReplay && d.replays.full() {
+		d.replays.wait(func() {
+			if !p.isClosed() {
 				d.check(p, from, answer)
 			}
 		})
 		return
 	}
-	ch := p.challenge
-	if answer.Segment != nil {
-		d.replaying++
+	if needsReplay {
+		d.replays.started()
 	}
+	ch := p.challenge
 	d.World.Go(func() func() {
-		began, outcome, err := d.World.Now(), evidence.Outcome{}, errStray
-		if !answer.Strays(ch) {
-			outcome, err = answer.Settle(d.Checker, ch)
-		}
+		began := d.World.Now()
+		outcome, err := judge(d.Checker, ch, answer)
 		took := d.World.Now() - began
 		return func() {
-			p.arrived = slices.DeleteFunc(p.arrived, func(a arrival) bool { return a.from == from })
+			p.answers.judged(from, err)
 			if err != nil {
-				if !p.misanswered { // once, or anyone could fill the log
-					d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
-				}
-				p.misanswered = true
-				d.wastePaidAt[from.Member] = max(d.wastePaidAt[from.Member], began) + wasteShare*took
-				d.Inquire(from) // it may rest on amendments or moves that this member lacks
-			} else if d.cases[p.id] == p {
-				d.settle(p, answer, outcome)
+				d.waste.charge(from.Member, began, took)
+				d.reject(p, from, err)
+			} else if !p.isClosed() {
+				d.accept(p, answer, outcome)
 			}
-			if answer.Segment != nil {
-				d.replaying--
+			if needsReplay {
+				d.replays.finished()
 			}
-			for len(d.unreplayed) > 0 && d.replaying < maxReplaying {
-				next := d.unreplayed[0]
-				d.unreplayed = slices.Delete(d.unreplayed, 0, 1)
-				next()
-			}
-			d.checkNext(p)
+			d.checkAnswers(p)
 		}
 	})
 }
 
-// settle acts on a genuine answer. It ends the challenge, unless it is an admission of
-// loss that still needs a witness's word.
-func (d *Tracker) settle(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
+func judge(c *chain.Checker, ch *evidence.Challenge, answer *evidence.Answer) (evidence.Outcome, error) {
+	if answer.Strays(ch) {
+		return evidence.Outcome{}, errStray
+	}
+	return answer.Settle(c, ch)
+}
+
+// reject acts on an answer that does not meet its challenge.
+func (d *Tracker) reject(p *pending, from transport.Peer, err error) {
+	if p.answers.rejected == 1 { // once, or anyone could fill the log
+		d.Logger.Warn("an answer does not meet its challenge", "from", d.name(from.Member), "challenge", fileID(p.id), "error", err)
+	}
+	d.Inquire(from) // it may rest on amendments or moves that this member lacks
+}
+
+// accept acts on a genuine answer.
+func (d *Tracker) accept(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
 	if outcome.Proof != nil {
 		d.Accuse(outcome.Proof)
 		return
@@ -121,27 +182,9 @@ func (d *Tracker) settle(p *pending, answer *evidence.Answer, outcome evidence.O
 	if answer.Loss != nil {
 		d.recordLoss(answer.Loss)
 	}
-	// The accused serves each challenger in order, so one that is being served
-	// does not count the time that earlier answers took.
-	if i := slices.Index(p.dossier.open, p); i >= 0 && !p.parked() {
-		for _, later := range p.dossier.open[i+1:] {
-			if !later.parked() {
-				later.waitingSince = d.World.Now()
-			}
-		}
-	}
-	p.dossier.answeredAt = d.World.Now()
-	for _, q := range p.dossier.open {
-		q.stirredAt = cmp.Or(q.stirredAt, d.World.Now())
-	}
-	if !outcome.Settled {
-		word := d.bearOut(p.challenge)
-		if word == nil {
-			d.plead(p, answer)
-			return
-		}
-		answer = new(*answer)
-		answer.BorneOut = word
+	d.creditAnswer(p)
+	if answer = d.completeOrPark(p, answer, outcome); answer == nil {
+		return
 	}
 	if answer.Logged != nil {
 		d.compare(answer.Logged)
@@ -149,38 +192,37 @@ func (d *Tracker) settle(p *pending, answer *evidence.Answer, outcome evidence.O
 	d.close(p, answer, outcome)
 }
 
-// compare has an authenticator compared, by the stream's residents if this member
-// is not one.
-func (d *Tracker) compare(a *chain.Authenticator) {
-	if _, resident := d.Checker.Charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
-		d.Compare(a)
-	} else {
-		d.ToResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
+// creditAnswer notes on a server's other challenges that it has answered p. A server answers
+// each challenger in order, so the wait for the later ones starts again.
+func (d *Tracker) creditAnswer(p *pending) {
+	now, open := d.World.Now(), p.accused.open
+	if i := slices.Index(open, p); i >= 0 && !p.legacy.parked() {
+		for _, later := range open[i+1:] {
+			if !later.legacy.parked() {
+				later.waitingSince = now
+			}
+		}
+	}
+	p.accused.legacy.answered(now)
+	for _, other := range open {
+		other.answeredOtherAt = cmp.Or(other.answeredOtherAt, now)
 	}
 }
 
-// close ends a challenge, with its answer or because its server is exposed.
-func (d *Tracker) close(p *pending, answer *evidence.Answer, outcome evidence.Outcome) {
-	s := p.dossier
-	delete(d.cases, p.id)
-	same := func(q *pending) bool { return q == p }
-	s.open, s.queued = slices.DeleteFunc(s.open, same), slices.DeleteFunc(s.queued, same)
-	if p.overdue {
-		d.Store.Drop(fileID(p.id))
-		if s.overdue--; answer != nil {
-			d.cleared = append(d.cleared[max(0, len(d.cleared)+1-maxCleared):], clearance{p.file(), answer})
-		}
-		if d.State(s.server) == Trusted {
-			d.Logger.Info("a suspected server has cleared itself", "server", d.name(s.server))
-		}
+// compare has an authenticator compared, by the stream's resident witnesses if this member
+// is not one.
+func (d *Tracker) compare(a *chain.Authenticator) {
+	if _, resident := d.charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
+		d.Compare(a)
+	} else {
+		d.sendToResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})
 	}
-	if answer != nil {
-		for _, peer := range p.interested {
-			d.send(peer, answer)
+}
+
+func (d *Tracker) sendToResidents(stream chain.Stream, f frame.Frame) {
+	for _, id := range d.charter().Residents(stream.Shard, stream.Server) {
+		if id != d.Signer.Member {
+			d.World.Send(transport.Peer{Member: id}, f)
 		}
-	}
-	d.dequeue(s)
-	for _, done := range p.done {
-		done(answer, outcome)
 	}
 }

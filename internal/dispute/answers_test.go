@@ -9,21 +9,21 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// A toiler is a world in which every job takes a second.
-type toiler struct {
-	*speaker
+// A slowWorld is a world in which every job takes a second.
+type slowWorld struct {
+	*member
 	working bool
 	jobs    int
 }
 
-func (w *toiler) Now() time.Duration {
+func (w *slowWorld) Now() time.Duration {
 	if w.working {
-		w.crowd.now += time.Second
+		w.union.now += time.Second
 	}
-	return w.crowd.now
+	return w.union.now
 }
 
-func (w *toiler) Go(job func() func()) {
+func (w *slowWorld) Go(job func() func()) {
 	w.jobs, w.working = w.jobs+1, true
 	then := job()
 	w.working = false
@@ -31,8 +31,8 @@ func (w *toiler) Go(job func() func()) {
 }
 
 func TestFalseAnswersGetOnlyTheirSendersShare(t *testing.T) {
-	u := newCrowd(t, 8)
-	w := &toiler{speaker: u.member(1)}
+	u := newUnion(t, 8)
+	w := &slowWorld{member: u.member(1)}
 	w.World = w
 	target := u.signed(2, "entry")
 	ch := &evidence.Challenge{Accused: 2, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target}}
@@ -41,7 +41,7 @@ func TestFalseAnswersGetOnlyTheirSendersShare(t *testing.T) {
 	expect := func(what string, from charter.ID, answer *evidence.Answer, checked bool) {
 		t.Helper()
 		before := w.jobs
-		if w.answered(transport.Peer{Member: from}, answer); w.jobs > before != checked {
+		if w.receiveAnswer(transport.Peer{Member: from}, answer); w.jobs > before != checked {
 			t.Fatalf("%s was checked: %t", what, !checked)
 		}
 	}

@@ -6,10 +6,10 @@ import (
 )
 
 // SpotEvery is how many bytes of data pay for one spot check, in which an outside
-// witness audits one segment. A resident's tips show that a server can still give
-// its full forms. A client's make a server that counts on both of its residents to
-// look away still run a risk. A full form is a megabyte or two, so the two together
-// stay within 1% of the data.
+// witness audits one segment. Those that a resident witness asks for show that a server can
+// still give self-contained segments. Those that a client asks for put a server at risk even
+// if both of its resident witnesses look away. Such a segment is a megabyte or two, so the
+// two kinds together stay within 1% of the data.
 const SpotEvery = 512 << 20
 
 // An Audit replays all that a server retains of a shard, up to an authenticator,
@@ -26,17 +26,17 @@ type Audit struct {
 	// then holds a proof. Until then Waiting is the challenge that it waits on.
 	Done    bool
 	Waiting *evidence.Challenge
-	// Inspect, if set, is shown each clean segment, aside and one at a time. It may
+	// Inspect, if set, is shown each clean segment, on a worker and one at a time. It may
 	// return a proof.
 	Inspect func(*evidence.Replay) evidence.Proof
 
 	tracker  *Tracker
 	progress func()
 	owed     *evidence.Receipt
-	origin   chain.Authenticator // the first target
-	target   chain.Authenticator
+	origin   chain.Authenticator  // the first target
+	target   chain.Authenticator  // the end of the stream that is being audited
 	reached  *chain.Authenticator // the end of the last segment
-	parent   *chain.Authenticator
+	parent   *chain.Authenticator // the end of the stream that this one continues, once known
 	stopped  bool
 }
 
@@ -99,24 +99,30 @@ func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 			}
 		}
 		s := replay.Segment
-		a.Segments, a.Entries = a.Segments+1, a.Entries+len(s.Entries)
+		a.Segments++
+		a.Entries += len(s.Entries)
 		if s.End.Stream == a.origin.Stream && s.First() <= a.origin.Position && a.origin.Position <= s.End.Position {
 			a.TargetReplayed = true
 		}
-		from, a.reached = s.End.Position, new(s.End)
+		from = s.End.Position
+		a.reached = new(s.End)
 		if s.Full.Handover != nil {
 			a.parent = s.Full.Handover
 		}
 	case answer.Loss != nil:
-		a.Lost, from = true, a.target.Position
+		a.Lost = true
+		from = a.target.Position
 	default:
-		a.Released, from, a.parent = true, min(answer.Releases[0].Position, answer.Releases[1].Position), nil
+		a.Released = true
+		a.parent = nil
+		from = min(answer.Releases[0].Position, answer.Releases[1].Position)
 	}
 	switch {
 	case from < a.target.Position:
 		a.ask(from)
 	case a.parent != nil:
-		a.target, a.parent, a.reached = *a.parent, nil, nil
+		a.target = *a.parent
+		a.parent, a.reached = nil, nil
 		a.ask(0)
 	default:
 		a.Done = true

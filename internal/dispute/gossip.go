@@ -1,7 +1,6 @@
 package dispute
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,139 +9,124 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Evidence spreads by pulling. A member that holds any says whom it is about, when
-// that changes and now and then for ever, and the hearers ask for what they lack. So
-// it also reaches whoever was away, and travels to each member about once.
+// A member that holds any evidence says which servers it is about, when that changes and now
+// and then for ever, and the hearers ask for what they lack. So evidence also reaches whoever
+// was away, and travels to each member about once.
 //
-// Proofs and admissions are for everyone. An overdue challenge is only for those near
-// the accused (neighbours.go), since each taker has to deliver it for itself.
+// Proofs and admissions of loss are for everyone. An overdue challenge is only for the servers
+// near the accused, since each that takes it has to deliver it for itself.
 
-const (
-	gossipEvery = 2 * time.Second
-	// eagerFor is how long after a change a member gossips that often. After that it
-	// does so only this often.
-	eagerFor = 5 * gossipEvery
-)
+// wantAnywayOneIn is the chance of asking for evidence that another member has just been asked
+// for. The member that always speaks first may be a rogue that never delivers.
+const wantAnywayOneIn = 4
 
-type gossiping struct {
-	gossipAt, eagerUntil time.Duration
-	contacts
-}
-
-// changed has the member gossip within a delay, and eagerly for a while.
-func (d *Tracker) changed(delay time.Duration) {
-	now := d.World.Now()
-	d.gossipAt, d.eagerUntil = min(d.gossipAt, now+delay), now+eagerFor
-}
+func isBlank(line frame.Line) bool { return line == frame.Line{Server: line.Server} }
 
 // Summary lists the servers against which the tracker holds evidence.
 func (d *Tracker) Summary() (summary frame.Summary) {
-	summary.Charter = d.Checker.Charter().Digest()
-	for _, s := range d.accused {
-		if line := s.line(); line != (frame.Line{Server: s.server}) {
+	summary.Charter = d.charter().Digest()
+	for _, s := range d.servers.sorted {
+		if line := s.summaryLine(); !isBlank(line) {
 			summary.Servers = append(summary.Servers, line)
 		}
 	}
 	return summary
 }
 
-func (s *dossier) line() frame.Line {
-	return frame.Line{Server: s.server, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
+func (d *Tracker) sendSummary(to transport.Peer, lines ...frame.Line) {
+	d.World.Send(to, &frame.Summary{Charter: d.charter().Digest(), Servers: lines})
 }
 
-// gossip sends summaries: of suspicions to those near the suspect, and of proofs, losses
-// and news to this member's neighbours.
+// gossip sends summaries: of suspicions to the servers near the suspect, and of everything
+// else to this member's neighbours.
 func (d *Tracker) gossip(now time.Duration) {
-	if now < d.gossipAt {
-		return
+	lines := d.Summary().Servers
+	alerted := map[charter.ID][]charter.ID{} // by suspect
+	var hearers []charter.ID
+	for _, line := range lines {
+		alerted[line.Server] = d.toAlert(d.servers.find(line.Server))
+		hearers = append(hearers, alerted[line.Server]...)
 	}
-	if d.gossipAt = now + eagerFor; now < d.eagerUntil {
-		d.gossipAt = now + gossipEvery
+	if d.needsNeighbours(lines, now) {
+		hearers = append(hearers, d.neighbours(now)...)
 	}
-	hearers, alerted := map[charter.ID]bool{}, map[*dossier][]charter.ID{}
-	var known []*dossier
-	// A server with no seat hears no pings, and nobody gossips to one that has retired.
-	self := d.Checker.Charter().Member(d.Signer.Member)
-	lasting := now < d.newsUntil || self.Server && len(d.Checker.Charter().ShardsOf(self.ID)) == 0
-	for _, s := range d.accused {
-		if s.line() != (frame.Line{Server: s.server}) {
-			known, alerted[s] = append(known, s), d.toAlert(s)
-			// A client hears no pings, and an amendment may have ended what it waits for.
-			lasting = lasting || s.proof != nil || len(s.losses) > 0 || !self.Server
-		}
-		for _, id := range alerted[s] {
-			hearers[id] = true
-		}
-	}
-	if lasting {
-		for _, id := range d.neighbours(now) {
-			hearers[id] = true
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(hearers)) {
-		if id == d.Signer.Member || d.Shunned(id) {
+	slices.Sort(hearers)
+	for _, hearer := range slices.Compact(hearers) {
+		if hearer == d.Signer.Member || d.Shunned(hearer) {
 			continue
 		}
-		summary := &frame.Summary{Charter: d.Checker.Charter().Digest()}
-		for _, s := range known {
-			line := s.line()
-			if line.Suspected = slices.Contains(alerted[s], id); line != (frame.Line{Server: s.server}) {
-				summary.Servers = append(summary.Servers, line)
+		var told []frame.Line
+		for _, line := range lines {
+			line.Suspected = slices.Contains(alerted[line.Server], hearer)
+			if !isBlank(line) {
+				told = append(told, line)
 			}
 		}
-		d.World.Send(transport.Peer{Member: id}, summary)
+		d.sendSummary(transport.Peer{Member: hearer}, told...)
 	}
 }
 
-// tellRetired answers the gossip of a retired server with the proofs that it lacks.
-func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
-	c := d.Checker.Charter()
-	if !c.Member(to.Member).Server || !c.Retired(to.Member) || d.Shunned(to.Member) {
-		return
+// needsNeighbours reports whether a member with this summary has reason to gossip beyond the
+// servers near its suspects.
+func (d *Tracker) needsNeighbours(lines []frame.Line, now time.Duration) bool {
+	switch self := d.Signer.Member; {
+	case now < d.gossipTimer.charterUntil:
+		return true
+	case !d.isServer(self):
+		// A client hears no pings, and an amendment may have ended what it waits for.
+		return len(lines) > 0
+	case len(d.charter().ShardsOf(self)) == 0:
+		// A server with no seat hears no pings, and nobody gossips to one that has retired.
+		return true
 	}
-	summary := &frame.Summary{Charter: c.Digest()}
-	for _, s := range d.accused {
-		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, func(line frame.Line) bool { return line.Server == s.server && line.Exposed }) {
-			summary.Servers = append(summary.Servers, frame.Line{Server: s.server, Exposed: true})
-		}
-	}
-	if len(summary.Servers) > 0 && !c.Retired(d.Signer.Member) {
-		d.World.Send(to, summary)
-	}
+	return slices.ContainsFunc(lines, func(line frame.Line) bool { return line.Exposed || line.Losses > 0 })
 }
 
-// toAlert returns whom to tell that a server is suspected: its fellows, and the outside
-// witnesses of the shard in question. That falls to the server that made a challenge and
-// to those that had it from its maker.
-func (d *Tracker) toAlert(s *dossier) []charter.ID {
-	c := d.Checker.Charter()
-	i := slices.IndexFunc(s.open, func(p *pending) bool {
-		return p.overdue && (p.own || p.challenge.Origin == d.Signer.Member || p.fromOrigin)
+// toAlert returns whom to tell that a server is suspected: its peer replicas, and the outside
+// witnesses of the shard in question. That falls to the server that signed the challenge, and
+// to those that had it from that server.
+func (d *Tracker) toAlert(s *serverRecord) []charter.ID {
+	self := d.Signer.Member
+	p := s.firstOpen(func(p *pending) bool {
+		return p.isOverdue() && (p.source != sourceSecondHand || p.challenge.Origin == self)
 	})
-	if i < 0 || !c.Member(d.Signer.Member).Server {
+	if p == nil || !d.isServer(self) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Concat(fellows(c, s.server), witnesses(c, s.open[i].challenge.Shard)), func(id charter.ID) bool { return id == s.server })
+	near := slices.Concat(peerReplicas(d.charter(), s.id), witnesses(d.charter(), p.challenge.Shard))
+	return slices.DeleteFunc(near, func(id charter.ID) bool { return id == s.id })
+}
+
+// tellRetired answers the gossip of a retired server with a summary of the proofs that it lacks.
+func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
+	retiredServer := d.isServer(to.Member) && d.charter().Retired(to.Member)
+	if !retiredServer || d.Shunned(to.Member) || d.charter().Retired(d.Signer.Member) {
+		return
+	}
+	var lacked []frame.Line
+	for _, s := range d.servers.sorted {
+		exposes := func(line frame.Line) bool { return line.Server == s.id && line.Exposed }
+		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, exposes) {
+			lacked = append(lacked, frame.Line{Server: s.id, Exposed: true})
+		}
+	}
+	if len(lacked) > 0 {
+		d.sendSummary(to, lacked...)
+	}
 }
 
 // Consider asks a member for the evidence in its summary that this tracker lacks.
 func (d *Tracker) Consider(from transport.Peer, summary *frame.Summary) {
 	want, now := new(frame.Want), d.World.Now()
-	for _, theirs := range summary.Known(d.Checker.Charter()) {
-		s := d.dossier(theirs.Server)
-		lack := frame.Line{
-			Server:    s.server,
-			Exposed:   theirs.Exposed,
-			Suspected: theirs.Suspected && s.overdue == 0 && d.concerns(s) && !slices.ContainsFunc(s.open, func(p *pending) bool { return !p.own }),
+	for _, theirs := range summary.Known(d.charter()) {
+		s := d.servers.findOrAdd(theirs.Server)
+		lacked := d.lackedEvidence(s, theirs)
+		if isBlank(lacked) {
+			continue
 		}
-		if int(theirs.Losses) > len(s.losses) {
-			lack.Losses = theirs.Losses
-		}
-		// Ask one member at a time, but not always the one that speaks first: that
-		// may be a rogue that never delivers.
-		if s.proof == nil && (lack.Exposed || !d.Ended(s.server)) && lack != (frame.Line{Server: s.server}) && (now >= s.wantAt || d.World.Random()%4 == 0) {
-			s.wantAt = now + gossipEvery/4
-			want.Servers = append(want.Servers, lack)
+		if now >= s.nextWantAt || d.World.Random()%wantAnywayOneIn == 0 {
+			s.nextWantAt = now + wantEvery
+			want.Servers = append(want.Servers, lacked)
 		}
 	}
 	if len(want.Servers) > 0 {
@@ -150,17 +134,32 @@ func (d *Tracker) Consider(from transport.Peer, summary *frame.Summary) {
 	}
 }
 
-func (d *Tracker) supply(to transport.Peer, want *frame.Want) {
+// lackedEvidence returns the part of another member's evidence on a server that is of use here.
+func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Line) frame.Line {
+	lacked := frame.Line{Server: s.id}
+	if s.proof != nil || !theirs.Exposed && d.Ended(s.id) {
+		return lacked
+	}
+	lacked.Exposed = theirs.Exposed
+	alreadyTrying := s.overdue > 0 || s.firstOpen((*pending).isForeign) != nil
+	lacked.Suspected = theirs.Suspected && !alreadyTrying && d.relaysFor(s)
+	if int(theirs.Losses) > len(s.losses) {
+		lacked.Losses = theirs.Losses
+	}
+	return lacked
+}
+
+func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 	for _, line := range want.Servers {
-		s := d.dossiers[line.Server]
+		s := d.servers.find(line.Server)
 		if s == nil {
 			continue
 		}
 		if line.Exposed && s.proof != nil {
 			d.send(to, s.proof.Item)
 		}
-		if i := slices.IndexFunc(s.open, func(p *pending) bool { return p.overdue }); line.Suspected && i >= 0 {
-			if p := d.toSpread(s.open[i]); p != nil {
+		if overdue := s.firstOpen((*pending).isOverdue); line.Suspected && overdue != nil {
+			if p := d.chooseForOthers(overdue); p != nil {
 				d.send(to, p.challenge)
 			}
 		}

@@ -1,9 +1,7 @@
 package dispute
 
 import (
-	"encoding/hex"
 	"log/slog"
-	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -27,7 +25,7 @@ const (
 // String returns the state's name.
 func (s State) String() string { return [...]string{"trusted", "suspected", "exposed"}[s] }
 
-// A Store keeps evidence files across restarts.
+// A Store keeps evidence, amendments and moves across restarts, as named files.
 type Store interface {
 	Keep(id string, file []byte)
 	Drop(id string)
@@ -42,7 +40,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// Compare, if set, is given the authenticators found in challenges and answers.
 	Compare func(*chain.Authenticator)
-	// BearsOut, if set, says whether this member can bear out a reply.
+	// BearsOut, if set, says whether this member can bear out a reply. Only legacy.go uses it.
 	BearsOut func(*evidence.Receipt) bool
 	// Amended, if set, is called when the Checker has a newer charter.
 	Amended func()
@@ -52,161 +50,91 @@ type Config struct {
 // moves that it has learnt.
 type Tracker struct {
 	Config
-	patience time.Duration
-	dossiers map[charter.ID]*dossier
-	accused  []*dossier // by ascending server
-	cases    map[wire.Hash]*pending
-	cleared  []clearance // the last few challenges that were answered late
+	timeouts timeouts
 	lastTick time.Duration
-	// wastePaidAt is when each sender will have made up for its false answers: see answers.go.
-	wastePaidAt map[charter.ID]time.Duration
-	replaying   int
-	unreplayed  []func() // one for each segment that waits for a worker
-	gossiping
-	news
+
+	servers    serverRecords
+	challenges map[wire.Hash]*pending // all that are not closed, by ID
+	cleared    clearedChallenges
+	replays    replayQueue
+	waste      wasteAccounts
+
+	gossipTimer gossipTimer
+	partners    gossipPartners
+	saved       savedCharter
+	exchange    charterExchange
+	conflicts   conflicts
+
+	legacy legacyTracker
 }
-
-// A dossier is everything that a member has about one server.
-type dossier struct {
-	server charter.ID
-	proof  *File
-	losses []*File
-	// open holds the challenges delivered, oldest first; queued, the member's own
-	// that wait for room among them.
-	open, queued []*pending
-	overdue      int
-	detained     int                            // streams whose audit it is dragging out: see deadline.go
-	relayAt      map[charter.Firm]time.Duration // when the next of a firm's challenges is taken up
-	answeredAt   time.Duration                  // when it last met any challenge
-	wantAt       time.Duration
-	near         bool   // what concerns found
-	nearUnder    uint64 // and under which charter
-	invitedUntil time.Duration
-}
-
-// A File is a piece of evidence in a tracker.
-type File struct {
-	ID     string
-	Server charter.ID
-	Item   evidence.Item
-}
-
-type clearance struct {
-	File
-	answer *evidence.Answer
-}
-
-const (
-	maxLosses  = 16 // for each server; one is enough to mark its record
-	maxCleared = 64
-)
-
-func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
 
 // NewTracker returns a tracker that holds the files which its store had kept.
 func NewTracker(cfg Config, files [][]byte) *Tracker {
 	d := &Tracker{
-		Config: cfg, patience: cfg.Checker.Charter().Limits().Patience,
-		dossiers: map[charter.ID]*dossier{}, cases: map[wire.Hash]*pending{}, wastePaidAt: map[charter.ID]time.Duration{},
+		Config:     cfg,
+		timeouts:   newTimeouts(cfg.Checker.Charter().Limits().Patience),
+		servers:    serverRecords{byID: map[charter.ID]*serverRecord{}},
+		challenges: map[wire.Hash]*pending{},
+		waste:      wasteAccounts{},
+		saved:      savedCharter{moves: map[charter.Shard]int{}},
+		exchange:   charterExchange{askedAt: map[charter.ID]time.Duration{}},
+		conflicts:  conflicts{},
 	}
-	for _, file := range d.loadNews(files) {
-		item, err := evidence.Decode(d.Signer.Union, file)
-		switch item := item.(type) {
-		case evidence.Proof:
-			d.Accuse(item)
-		case *evidence.Loss:
-			if err = item.Check(d.Checker); err == nil {
-				d.recordLoss(item)
-			}
-		case *evidence.Challenge:
-			if err = item.Check(d.Checker); err == nil {
-				d.Store.Drop(fileID(item.ID())) // it is kept again if it is overdue again
-				d.relay(transport.Peer{}, item)
-			}
-		}
-		if err != nil {
+	evidenceFiles := d.loadCharterChanges(files)
+	for _, file := range evidenceFiles {
+		if err := d.loadEvidence(file); err != nil {
 			d.Logger.Warn("ignoring a damaged evidence file", "error", err)
 		}
 	}
 	return d
 }
 
-func (d *Tracker) dossier(server charter.ID) *dossier {
-	s := d.dossiers[server]
-	if s == nil {
-		s = &dossier{server: server, relayAt: map[charter.Firm]time.Duration{}}
-		i, _ := slices.BinarySearchFunc(d.accused, server, func(s *dossier, id charter.ID) int { return int(s.server) - int(id) })
-		d.dossiers[server], d.accused = s, slices.Insert(d.accused, i, s)
+func (d *Tracker) loadEvidence(file []byte) error {
+	item, err := evidence.Decode(d.Signer.Union, file)
+	if err != nil {
+		return err
 	}
-	return s
+	switch item := item.(type) {
+	case evidence.Proof:
+		d.Accuse(item)
+	case *evidence.Loss:
+		if err := item.Check(d.Checker); err != nil {
+			return err
+		}
+		d.recordLoss(item)
+	case *evidence.Challenge:
+		if err := item.Check(d.Checker); err != nil {
+			return err
+		}
+		d.Store.Drop(fileID(item.ID())) // it is kept again if it is overdue again
+		d.relay(fromStore, item)
+	}
+	return nil
 }
 
 // State returns what this member makes of a server.
 func (d *Tracker) State(server charter.ID) State {
-	switch s := d.dossiers[server]; {
+	switch s := d.servers.find(server); {
 	case s == nil:
 		return Trusted
 	case s.proof != nil:
 		return Exposed
-	case s.overdue > 0 || s.detained > 0:
+	case s.overdue > 0, s.legacy.detained():
 		return Suspected
 	}
 	return Trusted
 }
 
-// Accuse exposes a server if the verifier's code finds that the proof convicts it.
-func (d *Tracker) Accuse(proof evidence.Proof) {
-	d.World.Go(func() func() {
-		guilt, err := proof.Convict(d.Checker)
-		if err != nil {
-			d.Logger.Warn("a supposed proof does not convict", "error", err)
-			return nil
-		}
-		return func() { d.expose(proof, guilt) }
-	})
+// Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.
+func (d *Tracker) Shunned(server charter.ID) bool {
+	return d.State(server) == Exposed || d.evicted(server)
 }
 
-func (d *Tracker) shelve(server charter.ID, item evidence.Item) *File {
-	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
-	d.Store.Keep(f.ID, evidence.File(d.Checker.Charter(), item))
-	d.changed(0)
-	return f
+// Ended reports whether there is nothing more to ask of a server: it is exposed,
+// or evicted and out of its last seat.
+func (d *Tracker) Ended(server charter.ID) bool {
+	return d.State(server) == Exposed || d.evicted(server) && len(d.charter().ShardsOf(server)) == 0
 }
-
-func (d *Tracker) expose(proof evidence.Proof, guilt *evidence.Guilt) {
-	s := d.dossier(guilt.Stream.Server)
-	if s.proof != nil {
-		return
-	}
-	s.proof = d.shelve(s.server, proof)
-	d.Logger.Error("a server is exposed", "server", d.name(s.server), "proof", s.proof.ID, "kind", proof.Kind(),
-		"shard", guilt.Stream.Shard, "signed", guilt.Signed, "required", guilt.Required)
-	d.closeAll(s)
-	// Nobody gossips to it from now on. It may be merely broken, and then its operator should know.
-	if c := d.Checker.Charter(); slices.Contains(fellows(c, s.server), d.Signer.Member) {
-		d.World.Send(transport.Peer{Member: s.server}, &frame.Summary{Charter: c.Digest(), Servers: []frame.Line{s.line()}})
-	}
-}
-
-func (d *Tracker) closeAll(s *dossier) {
-	for _, p := range slices.Concat(s.queued, s.open) {
-		d.close(p, nil, evidence.Outcome{})
-	}
-}
-
-func (d *Tracker) recordLoss(loss *evidence.Loss) {
-	s := d.dossier(loss.Stream.Server)
-	// One admission stands for all the shards that an incarnation lost.
-	known := slices.ContainsFunc(s.losses, func(f *File) bool {
-		return f.Item.(*evidence.Loss).Stream.Incarnation == loss.Stream.Incarnation
-	})
-	if !known && len(s.losses) < maxLosses {
-		s.losses = append(s.losses, d.shelve(s.server, loss))
-		d.Logger.Warn("a server admits losing part of its log", "server", d.name(s.server), "incarnation", loss.Stream.Incarnation)
-	}
-}
-
-func (d *Tracker) name(id charter.ID) string { return d.Checker.Charter().Member(id).Name }
 
 // Handle acts on a frame that is for the tracker, and reports whether it was. A
 // challenge to the member itself is not.
@@ -217,89 +145,63 @@ func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
 		d.Consider(from, f)
 		d.tellRetired(from, f)
 	case *frame.CharterAsk:
-		d.tellNews(from, f)
+		d.sendCharterChanges(from, f)
 	case *frame.News:
-		d.hearNews(from, f)
+		d.receiveCharterChanges(from, f)
 	case *frame.Want:
-		d.supply(from, f)
-	case *frame.Plea:
-		if word := d.bearOut(f.Challenge); word != nil {
-			answer := *f.Answer
-			answer.BorneOut = word
-			d.send(from, &answer)
-		}
+		d.sendWanted(from, f)
 	case *frame.Evidence:
-		switch item := f.Item.(type) {
-		case evidence.Proof:
-			d.expose(item, f.Guilt)
-		case *evidence.Loss:
-			d.recordLoss(item)
-		case *evidence.Answer:
-			d.answered(from, item)
-		case *evidence.Challenge:
-			if item.Accused == d.Signer.Member {
-				return false
-			}
-			if d.cases[item.ID()] != nil || d.concerns(d.dossier(item.Accused)) {
-				d.relay(from, item)
-			}
-		}
+		return d.receiveEvidence(from, f)
 	default:
-		return false
+		return d.handleLegacy(from, f)
 	}
 	return true
 }
 
+// receiveEvidence relies on package frame, which has checked all but an answer.
+func (d *Tracker) receiveEvidence(from transport.Peer, f *frame.Evidence) bool {
+	switch item := f.Item.(type) {
+	case evidence.Proof:
+		d.expose(item, f.Guilt)
+	case *evidence.Loss:
+		d.recordLoss(item)
+	case *evidence.Answer:
+		d.receiveAnswer(from, item)
+	case *evidence.Challenge:
+		if item.Accused == d.Signer.Member {
+			return false
+		}
+		if d.challenges[item.ID()] != nil || d.relaysFor(d.servers.findOrAdd(item.Accused)) {
+			d.relay(from, item)
+		}
+	}
+	return true
+}
+
+// Tick retries challenges, forms suspicion and gossips. Call it every few tens of
+// milliseconds.
+func (d *Tracker) Tick() {
+	now := d.World.Now()
+	elapsed := now - d.lastTick
+	paused := d.lastTick != 0 && elapsed > d.timeouts.pause
+	d.lastTick = now
+	d.tickChallenges(now, elapsed, paused)
+	if d.gossipTimer.due(now) {
+		d.gossipTimer.restart(now)
+		d.gossip(now)
+	}
+}
+
+func (d *Tracker) charter() *charter.Charter       { return d.Checker.Charter() }
+func (d *Tracker) name(id charter.ID) string       { return d.charter().Member(id).Name }
+func (d *Tracker) firm(id charter.ID) charter.Firm { return d.charter().Member(id).Firm }
+func (d *Tracker) sameFirm(a, b charter.ID) bool   { return d.firm(a) == d.firm(b) }
+func (d *Tracker) isServer(id charter.ID) bool     { return d.charter().Member(id).Server }
+
+func (d *Tracker) evicted(id charter.ID) bool {
+	return d.charter().Member(id).Standing == charter.Evicted
+}
+
 func (d *Tracker) send(to transport.Peer, item evidence.Item) {
 	d.World.Send(to, &frame.Evidence{Item: item})
-}
-
-// Files lists the proofs, the admissions of loss and the overdue challenges.
-func (d *Tracker) Files() (files []File) {
-	for _, s := range d.accused {
-		if s.proof != nil {
-			files = append(files, *s.proof)
-		}
-		for _, f := range s.losses {
-			files = append(files, *f)
-		}
-		for _, p := range s.open {
-			if p.overdue {
-				files = append(files, p.file())
-			}
-		}
-	}
-	return files
-}
-
-// Cleared lists the last few challenges that were overdue and are now answered.
-func (d *Tracker) Cleared() (files []File) {
-	for _, c := range d.cleared {
-		files = append(files, c.File)
-	}
-	return files
-}
-
-// Find returns a listed file or a challenge that was cleared lately, and for such
-// a challenge its answer. Both are nil if there is none.
-func (d *Tracker) Find(id string) (evidence.Item, *evidence.Answer) {
-	for _, f := range d.Files() {
-		if f.ID == id {
-			return f.Item, nil
-		}
-	}
-	for _, c := range d.cleared {
-		if c.ID == id {
-			return c.Item, c.answer
-		}
-	}
-	return nil, nil
-}
-
-// Proof returns the proof against a server, or nil.
-func (d *Tracker) Proof(server charter.ID) evidence.Item {
-	if s := d.dossiers[server]; s != nil && s.proof != nil {
-		return s.proof.Item
-	}
-	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// A Host is time, chance and spare processors.
+// A Host gives a member its clock, its randomness and its workers.
 type Host interface {
 	// Now is a monotonic clock, above zero. Jobs may read it too.
 	Now() time.Duration

@@ -1,0 +1,193 @@
+package dispute
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	maxLosses  = 16 // for each server; one is enough to mark its record
+	maxCleared = 64
+)
+
+// A File is a piece of evidence that a tracker holds.
+type File struct {
+	ID     string
+	Server charter.ID
+	Item   evidence.Item
+}
+
+func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
+
+// A serverRecord is everything that a member holds about one server.
+type serverRecord struct {
+	id     charter.ID
+	proof  *File
+	losses []*File
+
+	// Only the changes of state in challenge.go write these three.
+	queued  []*pending
+	open    []*pending // delivering or overdue, oldest first
+	overdue int        // how many of those are overdue
+
+	relay      relayPolicy
+	witnessed  witnessCache
+	nextWantAt time.Duration // when evidence on this server may next be asked for
+
+	legacy legacyRecord
+}
+
+// summaryLine says what evidence there is on the server.
+func (s *serverRecord) summaryLine() frame.Line {
+	return frame.Line{Server: s.id, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
+}
+
+// firstOpen returns the oldest open challenge that matches, or nil.
+func (s *serverRecord) firstOpen(matches func(*pending) bool) *pending {
+	if i := slices.IndexFunc(s.open, matches); i >= 0 {
+		return s.open[i]
+	}
+	return nil
+}
+
+// serverRecords holds a record for each server that has come up in a dispute.
+type serverRecords struct {
+	byID   map[charter.ID]*serverRecord
+	sorted []*serverRecord // by ID, so that a simulation repeats
+}
+
+func (r *serverRecords) find(id charter.ID) *serverRecord { return r.byID[id] }
+
+func (r *serverRecords) findOrAdd(id charter.ID) *serverRecord {
+	s := r.byID[id]
+	if s == nil {
+		s = &serverRecord{id: id}
+		i, _ := slices.BinarySearchFunc(r.sorted, id, func(s *serverRecord, id charter.ID) int { return cmp.Compare(s.id, id) })
+		r.byID[id] = s
+		r.sorted = slices.Insert(r.sorted, i, s)
+	}
+	return s
+}
+
+// clearedChallenges are the last few that were overdue and then answered, oldest first.
+type clearedChallenges []clearedChallenge
+
+type clearedChallenge struct {
+	File
+	answer *evidence.Answer
+}
+
+func (c *clearedChallenges) add(challenge File, answer *evidence.Answer) {
+	excess := max(0, len(*c)+1-maxCleared)
+	*c = append((*c)[excess:], clearedChallenge{challenge, answer})
+}
+
+func (c *clearedChallenges) find(id string) *clearedChallenge {
+	if i := slices.IndexFunc(*c, func(c clearedChallenge) bool { return c.ID == id }); i >= 0 {
+		return &(*c)[i]
+	}
+	return nil
+}
+
+// Accuse exposes a server if the verifier's code finds that the proof convicts it.
+func (d *Tracker) Accuse(proof evidence.Proof) {
+	d.World.Go(func() func() {
+		guilt, err := proof.Convict(d.Checker)
+		if err != nil {
+			d.Logger.Warn("a supposed proof does not convict", "error", err)
+			return nil
+		}
+		return func() { d.expose(proof, guilt) }
+	})
+}
+
+func (d *Tracker) expose(proof evidence.Proof, guilt *evidence.Guilt) {
+	s := d.servers.findOrAdd(guilt.Stream.Server)
+	if s.proof != nil {
+		return
+	}
+	s.proof = d.keep(s.id, proof)
+	d.Logger.Error("a server is exposed", "server", d.name(s.id), "proof", s.proof.ID, "kind", proof.Kind(),
+		"shard", guilt.Stream.Shard, "signed", guilt.Signed, "required", guilt.Required)
+	d.closeAll(s)
+	// Nobody gossips to it from now on. It may be merely broken, and then its operator should know.
+	if slices.Contains(peerReplicas(d.charter(), s.id), d.Signer.Member) {
+		d.sendSummary(transport.Peer{Member: s.id}, s.summaryLine())
+	}
+}
+
+func (d *Tracker) recordLoss(loss *evidence.Loss) {
+	s := d.servers.findOrAdd(loss.Stream.Server)
+	// One admission stands for all the shards that an incarnation lost.
+	known := slices.ContainsFunc(s.losses, func(f *File) bool {
+		return f.Item.(*evidence.Loss).Stream.Incarnation == loss.Stream.Incarnation
+	})
+	if !known && len(s.losses) < maxLosses {
+		s.losses = append(s.losses, d.keep(s.id, loss))
+		d.Logger.Warn("a server admits losing part of its log", "server", d.name(s.id), "incarnation", loss.Stream.Incarnation)
+	}
+}
+
+// keep stores a proof or an admission of loss, and has it gossiped.
+func (d *Tracker) keep(server charter.ID, item evidence.Item) *File {
+	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
+	d.Store.Keep(f.ID, evidence.File(d.charter(), item))
+	d.gossipTimer.evidenceChanged(d.World.Now())
+	return f
+}
+
+// Files lists the proofs, the admissions of loss and the overdue challenges.
+func (d *Tracker) Files() (files []File) {
+	for _, s := range d.servers.sorted {
+		if s.proof != nil {
+			files = append(files, *s.proof)
+		}
+		for _, f := range s.losses {
+			files = append(files, *f)
+		}
+		for _, p := range s.open {
+			if p.isOverdue() {
+				files = append(files, p.file())
+			}
+		}
+	}
+	return files
+}
+
+// Cleared lists the last few challenges that were overdue and are now answered.
+func (d *Tracker) Cleared() (files []File) {
+	for _, c := range d.cleared {
+		files = append(files, c.File)
+	}
+	return files
+}
+
+// Find returns a listed file or a challenge that was cleared lately, and for such
+// a challenge its answer. Both are nil if there is none.
+func (d *Tracker) Find(id string) (evidence.Item, *evidence.Answer) {
+	for _, f := range d.Files() {
+		if f.ID == id {
+			return f.Item, nil
+		}
+	}
+	if c := d.cleared.find(id); c != nil {
+		return c.Item, c.answer
+	}
+	return nil, nil
+}
+
+// Proof returns the proof against a server, or nil.
+func (d *Tracker) Proof(server charter.ID) evidence.Item {
+	if s := d.servers.find(server); s != nil && s.proof != nil {
+		return s.proof.Item
+	}
+	return nil
+}
