@@ -149,7 +149,7 @@ func TestLockedOrDamagedDirectory(t *testing.T) {
 	for _, name := range got(filepath.Glob(filepath.Join(dir, "MANIFEST-*"))) {
 		orPanic(os.Remove(name))
 	}
-	if _, err := OpenDisk(dir, Options{}); err == nil || !strings.Contains(err.Error(), "move it aside") {
+	if _, err := OpenDisk(dir, Options{}); err == nil || !strings.Contains(err.Error(), `follow "Damaged" in docs/operations.md`) {
 		t.Errorf("damaged: %v", err)
 	}
 }

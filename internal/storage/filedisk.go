@@ -111,7 +111,7 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 	if d.index, err = pebble.Open(dir, d.indexOptions(o)); errors.Is(err, syscall.ENOSPC) {
 		return nil, errors.Join(cannotWrite(dir, err), lock.Close())
 	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open %s; keep it, and check the disk, the permissions and the version of this program: %w", dir, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("cannot open %s; keep it, check the permissions and the version of this program, and if those are right follow \"Damaged\" in docs/operations.md: %w", dir, err), lock.Close())
 	}
 	if err := d.recover(o.Logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open %s: %w", dir, err), d.closeFiles())

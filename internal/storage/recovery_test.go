@@ -275,7 +275,7 @@ func TestDamageIsNeverBelieved(t *testing.T) {
 		}
 		d, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
-			if noticed++; !strings.Contains(err.Error(), "aside") {
+			if noticed++; !strings.Contains(err.Error(), `follow "Damaged" in docs/operations.md`) {
 				t.Fatalf("with %s damaged, the error does not say what to do: %v", name, err)
 			}
 			continue
