@@ -33,7 +33,7 @@ Built (84a9b6f):
   suspicion. Seven, so that a turn does not fall on one of eight firms.
 - A connection between servers closes after 30 s unused.
 
-[gossip_test.go](../internal/witness/gossip_test.go) holds this with 1,000 dockets: a proof gets past two silent firms, and
+[gossip_test.go](../internal/dispute/gossip_test.go) holds this with 1,000 dockets: a proof gets past two silent firms, and
 with 300 away no server sends to more than 40 others.
 
 ## Results
