@@ -1,9 +1,16 @@
-package witness
+package dispute
 
 import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 )
+
+// SpotEvery is how many bytes of data pay for one spot check, in which an outside
+// witness audits one segment. Those that a resident witness asks for show that a server can
+// still give self-contained segments. Those that a client asks for put a server at risk even
+// if both of its resident witnesses look away. Such a segment is a megabyte or two, so the
+// two kinds together stay within 1% of the data.
+const SpotEvery = 512 << 20
 
 // An Audit replays all that a server retains of a shard, up to an authenticator,
 // with no state of its own: first that authenticator's stream, then the stream
@@ -12,28 +19,32 @@ type Audit struct {
 	Segments, Entries int
 	Released          bool // older history was released and dropped
 	Lost              bool // the server admits losing some of it
-	// Done is set when the audit has ended, with a clean bill unless the docket
+	// TargetReplayed is set once the entry that the audit began from has been replayed.
+	// Without that, the audit says nothing about that entry.
+	TargetReplayed bool
+	// Done is set when the audit has ended. What it replayed is clean unless the tracker
 	// then holds a proof. Until then Waiting is the challenge that it waits on.
 	Done    bool
 	Waiting *evidence.Challenge
-	// Inspect, if set, is shown each clean segment, aside and one at a time. It may
+	// Inspect, if set, is shown each clean segment, on a worker and one at a time. It may
 	// return a proof.
 	Inspect func(*evidence.Replay) evidence.Proof
 
-	docket   *Docket
+	tracker  *Tracker
 	progress func()
 	owed     *evidence.Receipt
-	target   chain.Authenticator
+	origin   chain.Authenticator  // the first target
+	target   chain.Authenticator  // the end of the stream that is being audited
 	reached  *chain.Authenticator // the end of the last segment
-	parent   *chain.Authenticator
+	parent   *chain.Authenticator // the end of the stream that this one continues, once known
 	stopped  bool
 }
 
 // StartAudit audits up to a genuine authenticator, and calls progress after each
 // answer. receipt is the genuine receipt that it came from, if any.
-func StartAudit(d *Docket, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
-	a := &Audit{docket: d, progress: progress, target: target}
-	if receipt != nil && succeeded(receipt) {
+func StartAudit(d *Tracker, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
+	a := &Audit{tracker: d, progress: progress, origin: target, target: target}
+	if receipt != nil && Succeeded(receipt) {
 		a.owed = receipt
 	}
 	// A log that replays cleanly may still be one that only this member is shown.
@@ -50,7 +61,7 @@ func (a *Audit) ask(from uint64) {
 		Accused: a.target.Stream.Server, Shard: a.target.Stream.Shard,
 		Audit: &evidence.AuditDemand{Target: a.target, From: from, Owed: a.owed},
 	}
-	a.docket.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
+	a.tracker.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
 		carryOn := func() {
 			if !a.stopped {
 				a.answered(answer, outcome.Replay)
@@ -61,9 +72,9 @@ func (a *Audit) ask(from uint64) {
 			carryOn()
 			return
 		}
-		a.docket.World.Go(func() func() {
+		a.tracker.World.Go(func() func() {
 			if proof := a.Inspect(outcome.Replay); proof != nil {
-				return func() { a.docket.Accuse(proof) }
+				return func() { a.tracker.Accuse(proof) }
 			}
 			return carryOn
 		})
@@ -81,28 +92,37 @@ func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 	case replay != nil:
 		if a.reached != nil {
 			if fork := replay.Contradicts(a.reached); fork != nil {
-				// Asking again waits for the docket to expose the server.
-				a.docket.Accuse(fork)
+				// Asking again waits for the tracker to expose the server.
+				a.tracker.Accuse(fork)
 				a.ask(a.Waiting.Audit.From)
 				return
 			}
 		}
 		s := replay.Segment
-		a.Segments, a.Entries = a.Segments+1, a.Entries+len(s.Entries)
-		from, a.reached = s.End.Position, new(s.End)
+		a.Segments++
+		a.Entries += len(s.Entries)
+		if s.End.Stream == a.origin.Stream && s.First() <= a.origin.Position && a.origin.Position <= s.End.Position {
+			a.TargetReplayed = true
+		}
+		from = s.End.Position
+		a.reached = new(s.End)
 		if s.Full.Handover != nil {
 			a.parent = s.Full.Handover
 		}
 	case answer.Loss != nil:
-		a.Lost, from = true, a.target.Position
+		a.Lost = true
+		from = a.target.Position
 	default:
-		a.Released, from, a.parent = true, min(answer.Releases[0].Position, answer.Releases[1].Position), nil
+		a.Released = true
+		a.parent = nil
+		from = min(answer.Releases[0].Position, answer.Releases[1].Position)
 	}
 	switch {
 	case from < a.target.Position:
 		a.ask(from)
 	case a.parent != nil:
-		a.target, a.parent, a.reached = *a.parent, nil, nil
+		a.target = *a.parent
+		a.parent, a.reached = nil, nil
 		a.ask(0)
 	default:
 		a.Done = true

@@ -1,0 +1,172 @@
+package dispute
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// A member that holds any evidence says which servers it is about, when that changes and now
+// and then for ever, and the hearers ask for what they lack. So evidence also reaches whoever
+// was away, and travels to each member about once.
+//
+// Proofs and admissions of loss are for everyone. An overdue challenge is only for the servers
+// near the accused, since each that takes it has to deliver it for itself.
+
+// wantAnywayOneIn is the chance of asking for evidence that another member has just been asked
+// for. The member that always speaks first may be a rogue that never delivers.
+const wantAnywayOneIn = 4
+
+func isBlank(line frame.Line) bool { return line == frame.Line{Server: line.Server} }
+
+// Summary lists the servers against which the tracker holds evidence.
+func (d *Tracker) Summary() (summary frame.Summary) {
+	summary.Charter = d.charter().Digest()
+	for _, s := range d.servers.sorted {
+		if line := s.summaryLine(); !isBlank(line) {
+			summary.Servers = append(summary.Servers, line)
+		}
+	}
+	return summary
+}
+
+func (d *Tracker) sendSummary(to transport.Peer, lines ...frame.Line) {
+	d.World.Send(to, &frame.Summary{Charter: d.charter().Digest(), Servers: lines})
+}
+
+// gossip sends summaries: of suspicions to the servers near the suspect, and of everything
+// else to this member's neighbours.
+func (d *Tracker) gossip(now time.Duration) {
+	lines := d.Summary().Servers
+	alerted := map[charter.ID][]charter.ID{} // by suspect
+	var hearers []charter.ID
+	for _, line := range lines {
+		alerted[line.Server] = d.toAlert(d.servers.find(line.Server))
+		hearers = append(hearers, alerted[line.Server]...)
+	}
+	if d.needsNeighbours(lines, now) {
+		hearers = append(hearers, d.neighbours(now)...)
+	}
+	slices.Sort(hearers)
+	for _, hearer := range slices.Compact(hearers) {
+		if hearer == d.Signer.Member || d.Shunned(hearer) {
+			continue
+		}
+		var told []frame.Line
+		for _, line := range lines {
+			line.Suspected = slices.Contains(alerted[line.Server], hearer)
+			if !isBlank(line) {
+				told = append(told, line)
+			}
+		}
+		d.sendSummary(transport.Peer{Member: hearer}, told...)
+	}
+}
+
+// needsNeighbours reports whether a member with this summary has reason to gossip beyond the
+// servers near its suspects.
+func (d *Tracker) needsNeighbours(lines []frame.Line, now time.Duration) bool {
+	switch self := d.Signer.Member; {
+	case now < d.gossipTimer.charterUntil:
+		return true
+	case !d.isServer(self):
+		// A client hears no pings, and an amendment may have ended what it waits for.
+		return len(lines) > 0
+	case len(d.charter().ShardsOf(self)) == 0:
+		// A server with no seat hears no pings, and nobody gossips to one that has retired.
+		return true
+	}
+	return slices.ContainsFunc(lines, func(line frame.Line) bool { return line.Exposed || line.Losses > 0 })
+}
+
+// toAlert returns whom to tell that a server is suspected: its peer replicas, and the outside
+// witnesses of the shard in question. That falls to the server that signed the challenge, and
+// to those that had it from that server.
+func (d *Tracker) toAlert(s *serverRecord) []charter.ID {
+	self := d.Signer.Member
+	p := s.firstOpen(func(p *pending) bool {
+		return p.isOverdue() && (p.source != sourceSecondHand || p.challenge.Origin == self)
+	})
+	if p == nil || !d.isServer(self) {
+		return nil
+	}
+	near := slices.Concat(peerReplicas(d.charter(), s.id), witnesses(d.charter(), p.challenge.Shard))
+	return slices.DeleteFunc(near, func(id charter.ID) bool { return id == s.id })
+}
+
+// tellRetired answers the gossip of a retired server with a summary of the proofs that it lacks.
+func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
+	retiredServer := d.isServer(to.Member) && d.charter().Retired(to.Member)
+	if !retiredServer || d.Shunned(to.Member) || d.charter().Retired(d.Signer.Member) {
+		return
+	}
+	var lacked []frame.Line
+	for _, s := range d.servers.sorted {
+		exposes := func(line frame.Line) bool { return line.Server == s.id && line.Exposed }
+		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, exposes) {
+			lacked = append(lacked, frame.Line{Server: s.id, Exposed: true})
+		}
+	}
+	if len(lacked) > 0 {
+		d.sendSummary(to, lacked...)
+	}
+}
+
+// Consider asks a member for the evidence in its summary that this tracker lacks.
+func (d *Tracker) Consider(from transport.Peer, summary *frame.Summary) {
+	want, now := new(frame.Want), d.World.Now()
+	for _, theirs := range summary.Known(d.charter()) {
+		s := d.servers.findOrAdd(theirs.Server)
+		lacked := d.lackedEvidence(s, theirs)
+		if isBlank(lacked) {
+			continue
+		}
+		if now >= s.nextWantAt || d.World.Random()%wantAnywayOneIn == 0 {
+			s.nextWantAt = now + wantEvery
+			want.Servers = append(want.Servers, lacked)
+		}
+	}
+	if len(want.Servers) > 0 {
+		d.World.Send(from, want)
+	}
+}
+
+// lackedEvidence returns the part of another member's evidence on a server that is of use here.
+func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Line) frame.Line {
+	lacked := frame.Line{Server: s.id}
+	if s.proof != nil || !theirs.Exposed && d.Ended(s.id) {
+		return lacked
+	}
+	lacked.Exposed = theirs.Exposed
+	alreadyTrying := s.overdue > 0 || s.firstOpen((*pending).isForeign) != nil
+	lacked.Suspected = theirs.Suspected && !alreadyTrying && d.relaysFor(s)
+	if int(theirs.Losses) > len(s.losses) {
+		lacked.Losses = theirs.Losses
+	}
+	return lacked
+}
+
+func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
+	for _, line := range want.Servers {
+		s := d.servers.find(line.Server)
+		if s == nil {
+			continue
+		}
+		if line.Exposed && s.proof != nil {
+			d.send(to, s.proof.Item)
+		}
+		if overdue := s.firstOpen((*pending).isOverdue); line.Suspected && overdue != nil {
+			if p := d.chooseForOthers(overdue); p != nil {
+				d.send(to, p.challenge)
+			}
+		}
+		if line.Losses > 0 {
+			for _, f := range s.losses {
+				d.send(to, f.Item)
+			}
+		}
+	}
+}
