@@ -50,7 +50,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	if len(r.waived) > 0 {
 		next.rosters = c.rosters.clone(len(next.members))
 		for s, seats := range r.waived {
-			next.record(s, Roster{uint64(next.Version()) << 32, seats}, nil)
+			next.record(s, Roster{Number: uint64(next.Version()) << 32, Seats: seats}, nil)
 		}
 	}
 	return &next, nil

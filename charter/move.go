@@ -25,6 +25,9 @@ type Move struct {
 	From  Roster
 	Seat  int
 	To    ID
+	// Mark is zero in a consent. In a certified move it is the running hash of the shard's Raft
+	// log at the mark, an entry that both stayers have committed without the leaver.
+	Mark wire.Hash
 	// Signatures are the stayers' on the digest, in seat order: for [keys.ForConsent]
 	// in the shard's log, and for [keys.ForMoved] in a certified move. A replica may
 	// consent to several moves from a roster, but certifies only the one it committed.
@@ -32,7 +35,7 @@ type Move struct {
 }
 
 func (m *Move) appendTerms(b []byte) []byte {
-	return wire.AppendUint(wire.AppendCount(m.From.Append(wire.AppendUint(b, m.Shard)), m.Seat), m.To)
+	return append(wire.AppendUint(wire.AppendCount(m.From.Append(wire.AppendUint(b, m.Shard)), m.Seat), m.To), m.Mark[:]...)
 }
 
 // Append appends the move's encoding: its fields in order.
@@ -44,12 +47,12 @@ func (m *Move) Append(b []byte) []byte {
 func (m *Move) Read(r *wire.Reader) {
 	m.Shard = Shard(r.UintBelow(MaxShards))
 	m.From.Read(r)
-	m.Seat, m.To = int(r.UintBelow(Seats)), ID(r.Uint32())
+	m.Seat, m.To, m.Mark = int(r.UintBelow(Seats)), ID(r.Uint32()), r.Hash()
 	r.Fill(m.Signatures[0][:])
 	r.Fill(m.Signatures[1][:])
 }
 
-// Digest returns the hash of the encoding of Shard, From, Seat and To.
+// Digest returns the hash of the encoding of Shard, From, Seat, To and Mark.
 func (m *Move) Digest() wire.Hash { return wire.Sum(m.appendTerms(nil)) }
 
 // Stayers returns the holders of the other two seats, in seat order.
@@ -57,7 +60,7 @@ func (m *Move) Stayers() [2]ID { return others(m.From.Seats, m.Seat) }
 
 // Next returns the roster after the move.
 func (m *Move) Next() Roster {
-	next := Roster{m.From.Number + 1, m.From.Seats}
+	next := Roster{Number: m.From.Number + 1, Seats: m.From.Seats, Mark: m.Mark}
 	next.Seats[m.Seat] = m.To
 	return next
 }

@@ -13,6 +13,7 @@ import (
 type Roster struct {
 	Number uint64
 	Seats  [Seats]ID
+	Mark   wire.Hash // that of the [Move] which made the roster, or zero if none did
 }
 
 // Waiver returns the version of the last waiver that the roster comes of, or 0.
@@ -21,13 +22,13 @@ func (r Roster) Waiver() uint64 { return r.Number >> 32 }
 // spent reports whether only a waiver can follow the roster.
 func (r Roster) spent() bool { return uint32(r.Number) >= MaxMoves }
 
-// Append appends the roster's encoding: four numbers.
+// Append appends the roster's encoding: four numbers and the mark.
 func (r Roster) Append(b []byte) []byte {
 	b = wire.AppendUint(b, r.Number)
 	for _, id := range r.Seats {
 		b = wire.AppendUint(b, id)
 	}
-	return b
+	return append(b, r.Mark[:]...)
 }
 
 // Read decodes a roster.
@@ -36,6 +37,7 @@ func (r *Roster) Read(from *wire.Reader) {
 	for i := range r.Seats {
 		r.Seats[i] = ID(from.Uint32())
 	}
+	r.Mark = from.Hash()
 }
 
 // rosters are all the known rosters. Charters share the inner slices.

@@ -51,7 +51,11 @@ func (r *Replica) apply(index uint64) {
 		r.ahead.executeThrough(index)
 	}
 	r.commit = index
+	mark := r.table.mark
 	q, res := r.execute(&r.table, applied{r}, index, r.log.at(index).data)
+	if r.table.mark != mark {
+		r.table.markHash = r.log.at(index).hash
+	}
 	if r.ahead != nil {
 		r.ahead.forget(index)
 	}

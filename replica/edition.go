@@ -103,19 +103,17 @@ func (r *Replica) adopt(e Edition) {
 
 // membershipUnder returns what a newer roster makes of this replica.
 func (r *Replica) membershipUnder(next charter.Roster) membership {
-	was := r.edition.Roster
-	waived := next.Waiver() != was.Waiver()
 	switch {
-	case r.membership == outside || !slices.Contains(next.Seats[:], r.gate.Server):
+	case !slices.Contains(next.Seats[:], r.gate.Server):
 		return outside
-	case waived && next.Number == next.Waiver()<<32:
-		return joining // a waiver may give all three another seat, and they must not all give up their records
-	case waived || next.Seats[r.seat] != r.gate.Server:
-		return outside // it has slept through its own departure, or may hold a history that a waiver gave up
-	case next.Number == was.Number+1:
-		return r.membership // through one certified move it still has all that it acknowledged
+	case next.Number == next.Waiver()<<32:
+		return joining // a waiver's own roster: the firms have named this server, whatever log it has
+	case next.Number == r.edition.Roster.Number+1 && next.Seats[r.seat] == r.gate.Server && next.Mark == r.table.markHash:
+		return r.membership
 	}
-	return joining
+	// A stayer has committed the move's mark, or it would not have certified it. So this log is an
+	// old copy, or a rogue's side branch, which must not be handed on to the successor.
+	return outside
 }
 
 // acceptLoss obeys a waiver, by which the firms accept that the shard may have lost writes.

@@ -21,7 +21,7 @@ import (
 type membership byte
 
 const (
-	outside membership = iota // it has no seat, or has had none since it opened blank, or has left one since
+	outside membership = iota // it has no seat, or its log does not lead up to the roster that gives it one
 	joining                   // it lacks a join grant
 	joined
 )
@@ -150,6 +150,14 @@ func (r *Replica) granted(in *Input) {
 func (r *Replica) counts(seat Seat) bool {
 	grant := r.peers[seat].grant
 	return grant != nil && !(r.lost && grant.Lost)
+}
+
+// condemn does without a seat whose holder is proven guilty. The floor goes too: a rogue that forks
+// can give one that no honest log reaches. From here on an election takes both other replicas, and
+// so is won by the longer log of the two.
+func (r *Replica) condemn(seat Seat) {
+	r.peers[seat].condemned, r.peers[seat].grant, r.floor = true, nil, logPoint{}
+	r.tryJoin()
 }
 
 // tryJoin joins if the grants at hand are enough.

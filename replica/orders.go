@@ -45,7 +45,8 @@ func parseOrder(entry []byte) (o order, err error) {
 
 // A table is the replicated state other than the records.
 type table struct {
-	order // the newest of each kind that is applied
+	order              // the newest of each kind that is applied
+	markHash wire.Hash // the log's running hash at that mark
 	sessions
 }
 
@@ -67,7 +68,7 @@ func (t *table) encode() []byte {
 		return b
 	}
 	if b = wire.AppendBool(wire.AppendUint(b, t.version), t.move != nil); t.move != nil {
-		b = wire.AppendUint(t.move.Append(b), t.mark)
+		b = append(wire.AppendUint(t.move.Append(b), t.mark), t.markHash[:]...)
 	}
 	return b
 }
@@ -80,7 +81,7 @@ func parseTable(b []byte) (t table, err error) {
 	if t.version = uint64(r.Uint32()); r.Bool() {
 		t.move = new(charter.Move)
 		t.move.Read(r)
-		t.mark = r.Uint()
+		t.mark, t.markHash = r.Uint(), r.Hash()
 	} else if t.version == 0 {
 		r.Fail("no orders, spelt out")
 	}
@@ -129,6 +130,9 @@ func (r *Replica) Vacating() *charter.Move {
 func (r *Replica) Marked() bool {
 	return r.Vacating() != nil && r.table.mark == r.edition.Roster.Number+1
 }
+
+// Mark returns the running hash of the log at the last mark that is committed here.
+func (r *Replica) Mark() wire.Hash { return r.table.markHash }
 
 // parted reports whether another seat is being vacated, and is no longer needed. A
 // replica below its floor may need it: the two may have committed what the third lacks.

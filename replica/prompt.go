@@ -30,9 +30,8 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 	if p == Rejoin && seat != r.seat {
 		r.requestJoin(seat)
 	}
-	if p == Condemn && seat != r.seat {
-		r.peers[seat].condemned = true
-		r.tryJoin()
+	if p == Condemn && seat != r.seat && !r.peers[seat].condemned {
+		r.condemn(seat)
 	}
 	if r.membership != joined {
 		return

@@ -88,7 +88,7 @@ type change struct {
 // lookAhead returns the state at the end of the log, or beyond it if this step has added to that.
 func (r *Replica) lookAhead() *ahead {
 	if r.ahead == nil {
-		r.ahead = &ahead{r: r, index: r.commit, table: table{r.table.order, r.table.clone()}, changed: map[wire.Hash]change{}}
+		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, sessions: r.table.clone()}, changed: map[wire.Hash]change{}}
 	}
 	r.ahead.executeThrough(r.log.lastIndex())
 	return r.ahead

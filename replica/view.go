@@ -15,7 +15,7 @@ type View struct {
 	Base, RootIndex, Commit, Last uint64
 	Root                          wire.Hash
 	Enacted                       uint64 // the amendment whose access rules the shard applies
-	Outside                       bool   // it can take no part until it opens blank with a seat
+	Outside                       bool   // it can take no part until it opens blank with a seat, or a waiver names it
 	Waiting                       bool   // it has not joined
 	Lost                          bool   // it has lost data, and has not joined since
 	BelowFloor                    bool   // so it may not campaign
