@@ -41,7 +41,7 @@ func (r *Replica) serve(requests []Request) {
 	proposed := len(entries) > 0 && r.propose(entries)
 	for i, q := range writes {
 		if proposed {
-			replies = append(replies, r.lookAhead().executeNext(entries[i].Data))
+			replies = append(replies, r.lookAhead().executeNext(q, entries[i].Data))
 		} else {
 			r.decline(&Reply{Request: *q, Status: Busy})
 		}
@@ -102,10 +102,10 @@ func (a *ahead) executeThrough(index uint64) {
 }
 
 // executeNext executes a write that is about to enter the log, and returns its result.
-func (a *ahead) executeNext(entry []byte) *Reply {
+func (a *ahead) executeNext(q *Request, entry []byte) *Reply {
 	a.index++
-	q, res := a.r.execute(&a.table, a, a.index, entry)
-	return res.reply(q)
+	_, res := a.r.execute(&a.table, a, a.index, entry)
+	return res.reply(*q) // and not the parsed one, which points into scratch memory
 }
 
 func (a *ahead) read(q *Request) *Reply {

@@ -183,9 +183,6 @@ func (d *Tracker) accept(p *pending, answer *evidence.Answer, outcome evidence.O
 		d.recordLoss(answer.Loss)
 	}
 	d.creditAnswer(p)
-	if answer = d.completeOrPark(p, answer, outcome); answer == nil {
-		return
-	}
 	if answer.Logged != nil {
 		d.compare(answer.Logged)
 	}
@@ -196,14 +193,11 @@ func (d *Tracker) accept(p *pending, answer *evidence.Answer, outcome evidence.O
 // each challenger in order, so the wait for the later ones starts again.
 func (d *Tracker) creditAnswer(p *pending) {
 	now, open := d.World.Now(), p.accused.open
-	if i := slices.Index(open, p); i >= 0 && !p.legacy.parked() {
+	if i := slices.Index(open, p); i >= 0 {
 		for _, later := range open[i+1:] {
-			if !later.legacy.parked() {
-				later.waitingSince = now
-			}
+			later.waitingSince = now
 		}
 	}
-	p.accused.legacy.answered(now)
 	for _, other := range open {
 		other.answeredOtherAt = cmp.Or(other.answeredOtherAt, now)
 	}

@@ -32,7 +32,6 @@ type Audit struct {
 
 	tracker  *Tracker
 	progress func()
-	owed     *evidence.Receipt
 	origin   chain.Authenticator  // the first target
 	target   chain.Authenticator  // the end of the stream that is being audited
 	reached  *chain.Authenticator // the end of the last segment
@@ -41,12 +40,9 @@ type Audit struct {
 }
 
 // StartAudit audits up to a genuine authenticator, and calls progress after each
-// answer. receipt is the genuine receipt that it came from, if any.
-func StartAudit(d *Tracker, target chain.Authenticator, receipt *evidence.Receipt, progress func()) *Audit {
+// answer.
+func StartAudit(d *Tracker, target chain.Authenticator, progress func()) *Audit {
 	a := &Audit{tracker: d, progress: progress, origin: target, target: target}
-	if receipt != nil && Succeeded(receipt) {
-		a.owed = receipt
-	}
 	// A log that replays cleanly may still be one that only this member is shown.
 	d.compare(&target)
 	a.ask(0)
@@ -59,7 +55,7 @@ func (a *Audit) Stop() { a.stopped = true }
 func (a *Audit) ask(from uint64) {
 	a.Waiting = &evidence.Challenge{
 		Accused: a.target.Stream.Server, Shard: a.target.Stream.Shard,
-		Audit: &evidence.AuditDemand{Target: a.target, From: from, Owed: a.owed},
+		Audit: &evidence.AuditDemand{Target: a.target, From: from},
 	}
 	a.tracker.Ask(a.Waiting, func(answer *evidence.Answer, outcome evidence.Outcome) {
 		carryOn := func() {
@@ -115,7 +111,12 @@ func (a *Audit) answered(answer *evidence.Answer, replay *evidence.Replay) {
 	default:
 		a.Released = true
 		a.parent = nil
-		from = min(answer.Releases[0].Position, answer.Releases[1].Position)
+		from = a.target.Position
+		for _, release := range answer.Releases {
+			if release.Stream == a.target.Stream {
+				from = min(from, release.Checkpoint.Position)
+			}
+		}
 	}
 	switch {
 	case from < a.target.Position:

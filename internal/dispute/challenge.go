@@ -56,7 +56,6 @@ type pending struct {
 	answeredOtherAt time.Duration // when the accused first answered another challenge, or 0
 	movesCompared   int           // how many of the shard's moves the accused has been asked for
 
-	legacy legacyChallenge
 }
 
 func (p *pending) isOverdue() bool { return p.state == stateOverdue }

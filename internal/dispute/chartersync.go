@@ -179,7 +179,7 @@ func (d *Tracker) Learn(changes *frame.News) error {
 	}
 	d.Checker.Learn(c)
 	if c.Version() > before.Version() {
-		d.legacy.amended(d.World.Now())
+		d.amendedAt = d.World.Now()
 		d.Logger.Info("the charter is amended", "version", c.Version(), "hash", c.Hash().Short())
 	}
 	d.saved.catchUp(d.Checker, d.Store)
@@ -239,4 +239,9 @@ func (d *Tracker) loadCharterChanges(files [][]byte) (others [][]byte) {
 	}
 	d.saved.catchUp(d.Checker, d.Store)
 	return others
+}
+
+// Outdated reports whether a server that goes by a version of the charter has had time to learn a newer one.
+func (d *Tracker) Outdated(version uint64) bool {
+	return version < uint64(d.charter().Version()) && d.World.Now()-d.amendedAt > d.timeouts.patience
 }

@@ -40,7 +40,6 @@ func (d *Tracker) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, ev
 		}
 	}
 	p.callbacks = append(p.callbacks, done)
-	p.legacy.askedAgain()
 	d.deliverQueued(p.accused)
 }
 
@@ -68,16 +67,12 @@ func (d *Tracker) Retry(server charter.ID) {
 func (d *Tracker) deliverQueued(s *serverRecord) {
 	free := ownWindow
 	for _, p := range s.open {
-		if p.isOwn() && p.challenge.Audit != nil && !p.legacy.parked() {
+		if p.isOwn() && p.challenge.Audit != nil {
 			free--
 		}
 	}
 	for free > 0 && len(s.queued) > 0 && !d.Ended(s.id) {
 		p := s.queued[0]
-		if p.legacy.withdrawn() {
-			d.withdraw(p)
-			continue
-		}
 		d.beginDelivery(p)
 		free--
 	}
@@ -86,7 +81,7 @@ func (d *Tracker) deliverQueued(s *serverRecord) {
 // transmit sends a challenge once, by its route.
 func (d *Tracker) transmit(p *pending) {
 	d.send(transport.Peer{Member: p.accused.id}, p.challenge)
-	if p.isOverdue() && !p.legacy.parked() {
+	if p.isOverdue() {
 		d.askForConflictingMoves(p)
 	}
 	if p.isRelayed() {

@@ -42,7 +42,6 @@ type serverRecord struct {
 	witnessed  witnessCache
 	nextWantAt time.Duration // when evidence on this server may next be asked for
 
-	legacy legacyRecord
 }
 
 // summaryLine says what evidence there is on the server.

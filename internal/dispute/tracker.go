@@ -40,8 +40,6 @@ type Config struct {
 	Logger  *slog.Logger
 	// Compare, if set, is given the authenticators found in challenges and answers.
 	Compare func(*chain.Authenticator)
-	// BearsOut, if set, says whether this member can bear out a reply. Only legacy.go uses it.
-	BearsOut func(*evidence.Receipt) bool
 	// Amended, if set, is called when the Checker has a newer charter.
 	Amended func()
 }
@@ -65,7 +63,7 @@ type Tracker struct {
 	exchange    charterExchange
 	conflicts   conflicts
 
-	legacy legacyTracker
+	amendedAt time.Duration // when the charter last was
 }
 
 // NewTracker returns a tracker that holds the files which its store had kept.
@@ -119,7 +117,7 @@ func (d *Tracker) State(server charter.ID) State {
 		return Trusted
 	case s.proof != nil:
 		return Exposed
-	case s.overdue > 0, s.legacy.detained():
+	case s.overdue > 0:
 		return Suspected
 	}
 	return Trusted
@@ -153,7 +151,7 @@ func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
 	case *frame.Evidence:
 		return d.receiveEvidence(from, f)
 	default:
-		return d.handleLegacy(from, f)
+		return false
 	}
 	return true
 }

@@ -45,32 +45,6 @@ func (f *Evidence) read(r *wire.Reader, c *coder) {
 	})
 }
 
-// A Plea asks a resident witness to bear out the reply that a challenge says is
-// owed, now that the accused has admitted a loss. The witness returns the answer
-// with its word added.
-type Plea struct {
-	Challenge *evidence.Challenge
-	Answer    *evidence.Answer
-}
-
-func (*Plea) kind() kind { return kindPlea }
-
-func (f *Plea) append(b []byte, _ *coder) []byte { return f.Answer.Append(f.Challenge.Append(b)) }
-
-func (f *Plea) read(r *wire.Reader, c *coder) {
-	f.Challenge, f.Answer = new(evidence.Challenge), new(evidence.Answer)
-	f.Challenge.Read(r)
-	f.Answer.Read(r)
-	must(r, func() error { return f.Challenge.Check(c.checker) })
-	must(r, func() error {
-		if a := f.Answer; a.Segment != nil || a.Loss == nil || a.BorneOut != nil || f.Challenge.Audit == nil || f.Challenge.Audit.Owed == nil {
-			return errors.New("a plea is not an admission of loss alone, with a reply owed")
-		}
-		_, err := f.Answer.Settle(c.checker, f.Challenge) // an amendment that the sender lacks may settle it
-		return err
-	})
-}
-
 // A Summary lists the servers against which the sender holds evidence. It is
 // never believed: the receiver asks for what it lacks, and checks that.
 type Summary struct {
@@ -119,25 +93,6 @@ type Want struct{ Summary }
 
 func (*Want) kind() kind { return kindWant }
 
-// Releases carries a witness's releases to their server. Once decoded they are genuine.
-type Releases struct{ Releases []evidence.Release }
-
-// MaxReleases bounds a frame of releases.
-const MaxReleases = 4096
-
-func (*Releases) kind() kind { return kindReleases }
-
-func (f *Releases) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(b, f.Releases, (*evidence.Release).Append)
-}
-
-func (f *Releases) read(r *wire.Reader, c *coder) {
-	f.Releases = wire.ReadList(r, MaxReleases, func(l *evidence.Release, r *wire.Reader) {
-		l.Read(r)
-		must(r, func() error { return l.Check(c.checker) })
-	})
-}
-
 // A Tip passes on an authenticator. Once decoded it is genuine.
 type Tip struct {
 	Why           Why
@@ -166,25 +121,6 @@ func (f *Tip) read(r *wire.Reader, c *coder) {
 	must(r, func() error { return f.Authenticator.Check(c.checker) })
 }
 
-// A SpellAsk asks a server to feed a stream again from a position on, with every input
-// spelt out, since the witness lacks a part or cannot find what the pointers name.
-type SpellAsk struct {
-	Shard       charter.Shard
-	Incarnation chain.Incarnation
-	From        uint64
-}
-
-func (*SpellAsk) kind() kind { return kindSpellAsk }
-
-func (f *SpellAsk) append(b []byte, _ *coder) []byte {
-	return append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.From), f.Incarnation[:]...)
-}
-
-func (f *SpellAsk) read(r *wire.Reader, c *coder) {
-	f.Shard, f.From = readShard(r, c), chain.ReadPosition(r)
-	r.Fill(f.Incarnation[:])
-}
-
 // A HeadAsk asks a server, or one of its witnesses, for its latest authenticator
 // on a shard, with which an audit can begin.
 type HeadAsk struct {
@@ -202,23 +138,10 @@ func (f *HeadAsk) read(r *wire.Reader, c *coder) {
 	f.Server, f.Shard = readServer(r, c), readShard(r, c)
 }
 
-// size spares the encoding of a full form from growing by steps.
-func (f *Evidence) size() (n int) {
-	if a, ok := f.Item.(*evidence.Answer); ok && a.Segment != nil && a.Segment.Full != nil {
-		n = entriesSize(a.Segment)
-		for _, s := range a.Segment.Full.Senders {
-			n += len(s.Signature) + 8 + len(s.Path.Siblings)*len(wire.Hash{})
-		}
+// size spares the encoding of a large answer from growing by steps.
+func (f *Evidence) size() int {
+	if a, ok := f.Item.(*evidence.Answer); ok && a.Segment != nil {
+		return segmentSize(a.Segment)
 	}
-	return n
-}
-
-func entriesSize(s *evidence.Segment) int {
-	n := 4 << 10 // for the authenticators
-	for _, list := range [...][][]byte{s.Entries, s.Exhibits} {
-		for _, b := range list {
-			n += len(b) + 2
-		}
-	}
-	return n
+	return 0
 }

@@ -1,8 +1,6 @@
 package frame
 
 import (
-	"errors"
-
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -59,10 +57,9 @@ func (f *News) read(r *wire.Reader, _ *coder) {
 	f.Amendments, f.Moves = r.Strings(MaxAmendments, charter.MaxAmendment), wire.ReadList(r, MaxMoves, (*charter.Move).Read)
 }
 
-// An Invite asks a server to learn a shard, so that it can take over a seat. Once
-// decoded, Head is a genuine authenticator of the sender's.
+// An Invite asks a server to fetch a shard's records, so that it can take over a seat.
 type Invite struct {
-	Head   chain.Authenticator
+	Shard  charter.Shard
 	Roster uint64
 	Seat   int
 	Leads  bool
@@ -74,24 +71,17 @@ type Invite struct {
 func (*Invite) kind() kind { return kindInvite }
 
 func (f *Invite) append(b []byte, _ *coder) []byte {
-	b = wire.AppendBool(wire.AppendCount(wire.AppendUint(f.Head.Append(b), f.Roster), f.Seat), f.Leads)
+	b = wire.AppendBool(wire.AppendCount(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Seat), f.Leads)
 	return append(wire.AppendUint(b, f.Index), f.Root[:]...)
 }
 
 func (f *Invite) read(r *wire.Reader, c *coder) {
-	f.Head.Read(r)
-	f.Roster, f.Seat, f.Leads = r.Uint(), int(r.UintBelow(charter.Seats)), r.Bool()
+	f.Shard, f.Roster, f.Seat, f.Leads = readShard(r, c), r.Uint(), int(r.UintBelow(charter.Seats)), r.Bool()
 	f.Index, f.Root = r.UintBelow(chain.MaxPosition), r.Hash()
-	must(r, func() error {
-		if f.Head.Stream.Server != c.from || uint64(f.Head.Stream.Shard) >= uint64(c.checker.Charter().Shards()) {
-			return errors.New("an invitation in another's name, or to no shard")
-		}
-		return f.Head.CheckSignature(c.checker)
-	})
 }
 
-// Progress answers an Invite. Ready says that the sender holds the shard's records,
-// and has audited the inviter's log. Unseconded says that it has not begun, as no other replica invites it.
+// Progress answers an Invite. Ready says that the sender holds the shard's records.
+// Unseconded says that it has not begun, as no other replica invites it.
 type Progress struct {
 	Shard             charter.Shard
 	Ready, Unseconded bool

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -37,30 +38,79 @@ func (f *Requests) size() (n int) {
 }
 
 func (f *Requests) append(b []byte, c *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Batch), f.Calls, func(call *Call, b []byte) []byte {
-		c.tally.Commitment += uint64(len(call.Request.Signature))
-		return append(call.Request.Append(b), call.Value...)
-	})
+	return wire.AppendList(wire.AppendUint(b, f.Batch), f.Calls, func(call *Call, b []byte) []byte { return call.append(b, c) })
+}
+
+func (call *Call) append(b []byte, c *coder) []byte {
+	c.tally.Commitment += uint64(len(call.Request.Signature))
+	return append(call.Request.Append(b), call.Value...)
 }
 
 func (f *Requests) read(r *wire.Reader, c *coder) {
 	f.Batch = r.Uint()
-	f.Calls = wire.ReadList(r, MaxCalls, func(call *Call, r *wire.Reader) {
-		q := &call.Request
-		q.Read(r)
-		call.Value = r.Fixed(int(q.Size))
-		must(r, func() error {
-			if q.Client != c.from || !q.Carries(call.Value) {
-				return errors.New("a request in another's name, or with the wrong value")
-			}
-			call.Shard = c.checker.Charter().ShardOf(wire.Sum(q.Key))
-			gate, err := replica.NewGate(c.checker, call.Shard, c.self)
-			if err != nil {
-				return err
-			}
-			return gate.Request(q)
-		})
+	f.Calls = wire.ReadList(r, MaxCalls, func(call *Call, r *wire.Reader) { call.read(r, c, false) })
+}
+
+// read decodes a call, which only a server may relay in another member's name.
+func (call *Call) read(r *wire.Reader, c *coder, relayed bool) {
+	q := &call.Request
+	q.Read(r)
+	call.Value = r.Fixed(int(q.Size))
+	must(r, func() error {
+		if q.Client != c.from && !relayed || !q.Carries(call.Value) {
+			return errors.New("a request in another's name, or with the wrong value")
+		}
+		call.Shard = c.checker.Charter().ShardOf(wire.Sum(q.Key))
+		gate, err := replica.NewGate(c.checker, call.Shard, c.self)
+		if err != nil {
+			return err
+		}
+		return gate.Request(q)
 	})
+}
+
+// A Relay is a call that the leader seems to ignore. A client sends it to a follower, which passes
+// it on, and stops following a leader that gives no receipt for it.
+type Relay struct{ Call Call }
+
+func (*Relay) kind() kind { return kindRelay }
+func (f *Relay) size() int {
+	return 80 + len(f.Call.Request.Key) + len(f.Call.Request.Signature) + len(f.Call.Value)
+}
+func (f *Relay) append(b []byte, c *coder) []byte { return f.Call.append(b, c) }
+func (f *Relay) read(r *wire.Reader, c *coder) {
+	sender := c.checker.Charter().Member(c.from)
+	f.Call.read(r, c, sender != nil && sender.Server)
+}
+
+// Relayed brings a client the leader's answer to a Relay. Once decoded, the receipt has both signatures.
+type Relayed struct {
+	Receipt evidence.Receipt
+	Values  [][]byte // as beside a reply in a parcel
+}
+
+func (*Relayed) kind() kind { return kindRelayed }
+func (f *Relayed) append(b []byte, _ *coder) []byte {
+	return wire.AppendStrings(f.Receipt.Append(b), f.Values)
+}
+
+func (f *Relayed) read(r *wire.Reader, c *coder) {
+	f.Receipt.Read(r)
+	f.Values = r.Strings(1, replica.MaxValue)
+	must(r, func() error {
+		if f.Receipt.Ack == nil {
+			return errors.New("a relayed reply has one signature")
+		}
+		_, err := f.Receipt.Check(c.checker)
+		return err
+	})
+}
+
+// Parcel returns a decoded answer as the leader would have sent it.
+func (f *Relayed) Parcel() *Parcel {
+	item := Item{Entry: f.Receipt.Entry, Values: f.Values, Ack: f.Receipt.Ack, Path: f.Receipt.Path}
+	item.readReply()
+	return &Parcel{Seal: f.Receipt.Authenticator.Parcel(), Items: []Item{item}}
 }
 
 // PeekRequests reports whether a frame claims to be Requests, and if so its Batch

@@ -42,32 +42,27 @@ const (
 	kindVerdicts
 	kindReceipts
 	kindEvidence
-	kindPlea
 	kindSummary
 	kindWant
-	kindReleases
 	kindTip
 	kindHeadAsk
 	kindSnapshotAsk
 	kindSnapshotPart
 	kindValueAsk
 	kindValue
-	kindAgeAsk
-	kindAge
 	kindBusy
 	kindCharterAsk
 	kindNews
 	kindInvite
 	kindProgress
 	kindConsent
-	kindSpellAsk
-	kindTestimonyAsk
-	kindTestimonyPart
-	kindStamps
-	kindRetraceAsk
-	kindRetrace
-	kindOpinionAsk
-	kindOpinion
+	kindFeedAsk
+	kindSegmentAsk
+	kindSegment
+	kindReminder
+	kindCertificates
+	kindRelay
+	kindRelayed
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -84,41 +79,36 @@ var kinds = [...]struct {
 	class class
 	lane  transport.Lane
 }{
-	kindRequests:      {func() Frame { return new(Requests) }, data, transport.Fast},
-	kindParcel:        {func() Frame { return new(Parcel) }, data, transport.Fast},
-	kindPing:          {func() Frame { return new(Ping) }, ping, transport.Fast},
-	kindStatusAsk:     {func() Frame { return new(StatusAsk) }, ping, transport.Fast},
-	kindStatus:        {func() Frame { return new(Status) }, ping, transport.Fast},
-	kindReport:        {func() Frame { return new(Report) }, audit, transport.Fast},
-	kindVerdicts:      {func() Frame { return new(Verdicts) }, audit, transport.Fast},
-	kindReceipts:      {func() Frame { return new(Receipts) }, audit, transport.Bulk},
-	kindEvidence:      {func() Frame { return new(Evidence) }, audit, transport.Bulk},
-	kindPlea:          {func() Frame { return new(Plea) }, audit, transport.Bulk},
-	kindSummary:       {func() Frame { return new(Summary) }, audit, transport.Fast},
-	kindWant:          {func() Frame { return new(Want) }, audit, transport.Bulk},
-	kindReleases:      {func() Frame { return new(Releases) }, audit, transport.Fast},
-	kindTip:           {func() Frame { return new(Tip) }, audit, transport.Fast},
-	kindHeadAsk:       {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
-	kindSnapshotAsk:   {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
-	kindSnapshotPart:  {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
-	kindValueAsk:      {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
-	kindValue:         {func() Frame { return new(Value) }, data, transport.Bulk},
-	kindAgeAsk:        {func() Frame { return new(AgeAsk) }, audit, transport.Fast},
-	kindAge:           {func() Frame { return new(Age) }, audit, transport.Fast},
-	kindBusy:          {func() Frame { return new(Busy) }, data, transport.Fast},
-	kindCharterAsk:    {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
-	kindNews:          {func() Frame { return new(News) }, audit, transport.Fast},
-	kindInvite:        {func() Frame { return new(Invite) }, audit, transport.Fast},
-	kindProgress:      {func() Frame { return new(Progress) }, audit, transport.Fast},
-	kindConsent:       {func() Frame { return new(Consent) }, audit, transport.Fast},
-	kindSpellAsk:      {func() Frame { return new(SpellAsk) }, audit, transport.Fast},
-	kindTestimonyAsk:  {func() Frame { return new(TestimonyAsk) }, audit, transport.Bulk},
-	kindTestimonyPart: {func() Frame { return new(TestimonyPart) }, audit, transport.Bulk},
-	kindStamps:        {func() Frame { return new(Stamps) }, audit, transport.Fast},
-	kindRetraceAsk:    {func() Frame { return new(RetraceAsk) }, audit, transport.Bulk},
-	kindRetrace:       {func() Frame { return new(Retrace) }, audit, transport.Bulk},
-	kindOpinionAsk:    {func() Frame { return new(OpinionAsk) }, audit, transport.Fast},
-	kindOpinion:       {func() Frame { return new(Opinion) }, audit, transport.Fast},
+	kindRequests:     {func() Frame { return new(Requests) }, data, transport.Fast},
+	kindParcel:       {func() Frame { return new(Parcel) }, data, transport.Fast},
+	kindPing:         {func() Frame { return new(Ping) }, ping, transport.Fast},
+	kindStatusAsk:    {func() Frame { return new(StatusAsk) }, ping, transport.Fast},
+	kindStatus:       {func() Frame { return new(Status) }, ping, transport.Fast},
+	kindReport:       {func() Frame { return new(Report) }, audit, transport.Fast},
+	kindVerdicts:     {func() Frame { return new(Verdicts) }, audit, transport.Fast},
+	kindReceipts:     {func() Frame { return new(Receipts) }, audit, transport.Bulk},
+	kindEvidence:     {func() Frame { return new(Evidence) }, audit, transport.Bulk},
+	kindSummary:      {func() Frame { return new(Summary) }, audit, transport.Fast},
+	kindWant:         {func() Frame { return new(Want) }, audit, transport.Bulk},
+	kindTip:          {func() Frame { return new(Tip) }, audit, transport.Fast},
+	kindHeadAsk:      {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
+	kindSnapshotAsk:  {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
+	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
+	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
+	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
+	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
+	kindCharterAsk:   {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
+	kindNews:         {func() Frame { return new(News) }, audit, transport.Fast},
+	kindInvite:       {func() Frame { return new(Invite) }, audit, transport.Fast},
+	kindProgress:     {func() Frame { return new(Progress) }, audit, transport.Fast},
+	kindConsent:      {func() Frame { return new(Consent) }, audit, transport.Fast},
+	kindFeedAsk:      {func() Frame { return new(FeedAsk) }, audit, transport.Fast},
+	kindSegmentAsk:   {func() Frame { return new(SegmentAsk) }, audit, transport.Fast},
+	kindSegment:      {func() Frame { return new(Segment) }, audit, transport.Bulk},
+	kindReminder:     {func() Frame { return new(Reminder) }, audit, transport.Fast},
+	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
+	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
+	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.
@@ -182,14 +172,14 @@ func Decode(checker *chain.Checker, from, self charter.ID, b []byte) (Frame, err
 // Routine reports whether a frame claims to be of a type that a busy member gets all
 // the time. Decoding those has no signature checked but by the Checker.
 func Routine(b []byte) bool {
-	routine := [...]kind{kindRequests, kindParcel, kindPing, kindReport, kindVerdicts, kindAgeAsk, kindAge, kindBusy}
+	routine := [...]kind{kindRequests, kindParcel, kindPing, kindReport, kindVerdicts, kindBusy}
 	return len(b) > 0 && slices.Contains(routine[:], kind(b[0]))
 }
 
-// Sound reports whether a frame was decoded, and no message in it failed the gate.
+// Sound reports whether a frame was decoded, and no message in it failed the gate, nor any acknowledgement its check.
 func Sound(f Frame) bool {
 	if p, ok := f.(*Parcel); ok {
-		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil })
+		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil || item.badAck })
 	}
 	return f != nil
 }

@@ -1,10 +1,12 @@
 package frame
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -14,14 +16,16 @@ import (
 // feeds that explain them. It may hold feeds alone, and is then unsigned.
 type Parcel struct {
 	Feeds []Feed
+	Salt  uint32 // of the checks in the feeds; only the sender and the receiver know it
 	Seal  *chain.Parcel
 	Items []Item // one for each of the seal's points
 }
 
 // A Feed is a run of one stream's inputs, in compact form.
 type Feed struct {
-	Shard charter.Shard
-	Run   []byte
+	Shard  charter.Shard
+	Number uint64 // of the stream
+	Run    []byte
 }
 
 // An Item is an output with the values beside it. One with no Entry is a mark: an
@@ -30,6 +34,14 @@ type Item struct {
 	Entry  []byte
 	Values [][]byte // one for each write of an append, or that of a reply
 
+	// With a result: the acknowledgement that completes its receipt, and the path to the root
+	// in that. Decoding leaves Ack nil unless it is genuine and of this reply.
+	Ack  *evidence.Ack
+	Path chain.Path
+	// With a join grant: the last authenticator that its issuer has verified of the third
+	// replica's stream. Once decoded it is genuine.
+	Third *chain.Authenticator
+
 	// The entry, decoded; nil if it is malformed.
 	Message *replica.Message
 	Reply   *replica.Reply
@@ -37,13 +49,20 @@ type Item struct {
 	// admits it and its values match. Whole says that a reply's value matches.
 	Input *replica.Input
 	Whole bool
+
+	badAck bool
 }
 
 func (*Parcel) kind() kind { return kindParcel }
 
 // CarriesEntry reports whether the parcel holds more than feeds and marks.
 func (f *Parcel) CarriesEntry() bool {
-	return slices.ContainsFunc(f.Items, func(item Item) bool { return item.Entry != nil })
+	for i := range f.Items {
+		if f.Items[i].Entry != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Size returns about how many bytes the item takes in a frame.
@@ -52,7 +71,16 @@ func (item *Item) Size() int {
 	for _, value := range item.Values {
 		n += 3 + len(value)
 	}
+	if item.Ack != nil || item.Third != nil {
+		n += 640
+	}
 	return n
+}
+
+// Receipt returns item i, a reply, with its signatures.
+func (f *Parcel) Receipt(i int) *evidence.Receipt {
+	item := &f.Items[i]
+	return &evidence.Receipt{Authenticator: f.Seal.Authenticator(i), Entry: item.Entry, Ack: item.Ack, Path: item.Path}
 }
 
 func (f *Parcel) size() int {
@@ -73,14 +101,18 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 		start = len(b)
 	}
 	b = wire.AppendList(b, f.Feeds, func(feed *Feed, b []byte) []byte {
-		return wire.AppendBytes(wire.AppendUint(b, feed.Shard), feed.Run)
+		return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, feed.Shard), feed.Number), feed.Run)
 	})
+	if len(f.Feeds) > 0 {
+		b = binary.BigEndian.AppendUint32(b, f.Salt)
+	}
 	count(&c.tally.Audit)
 	b = wire.AppendCount(append(b, f.Seal.Incarnation[:]...), len(f.Items))
 	count(&c.tally.Commitment)
+	var acks ackCoder
 	for i := range f.Items {
 		item, point := &f.Items[i], &f.Seal.Points[i]
-		if b = wire.AppendUint(wire.AppendUint(b, point.Shard), point.Position); chain.Accountable {
+		if b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, point.Shard), point.Number), point.Position); chain.Accountable {
 			b = append(b, point.Prev[:]...)
 		}
 		if item.Entry == nil {
@@ -91,6 +123,15 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 		count(&c.tally.Commitment)
 		b = wire.AppendStrings(wire.AppendBytes(b, item.Entry), item.Values)
 		start = len(b)
+		if replica.KindOf(item.Entry) == replica.KindReply {
+			b = acks.append(b, item)
+			count(&c.tally.Commitment)
+		} else if isGrant(item.Entry) {
+			if b = wire.AppendBool(b, item.Third != nil); item.Third != nil {
+				b = item.Third.Append(b)
+			}
+			count(&c.tally.Audit)
+		}
 		if item.Message != nil {
 			for _, e := range item.Message.Entries {
 				if e.IsWrite() {
@@ -108,16 +149,22 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 }
 
 func (f *Parcel) read(r *wire.Reader, c *coder) {
-	f.Feeds = wire.ReadList(r, c.checker.Charter().Shards(), func(feed *Feed, r *wire.Reader) {
+	f.Feeds = wire.ReadList(r, 4*c.checker.Charter().Shards(), func(feed *Feed, r *wire.Reader) {
 		// Feeds and entries outlive the frame, and must not keep its values alive.
-		feed.Shard, feed.Run = readShard(r, c), slices.Clone(r.Bytes(transport.MaxFrame))
+		feed.Shard, feed.Number, feed.Run = readShard(r, c), chain.ReadNumber(r), slices.Clone(r.Bytes(transport.MaxFrame))
 	})
+	if len(f.Feeds) > 0 {
+		var salt [4]byte
+		r.Fill(salt[:])
+		f.Salt = binary.BigEndian.Uint32(salt[:])
+	}
+	var acks ackCoder
 	f.Seal = &chain.Parcel{Server: c.from}
 	r.Fill(f.Seal.Incarnation[:])
 	ahead := *r
 	f.Seal.Points = make([]chain.Point, 0, min(ahead.Count(chain.MaxPoints), 256))
 	f.Items = wire.ReadList(r, chain.MaxPoints, func(item *Item, r *wire.Reader) {
-		point := chain.Point{Shard: readShard(r, c), Position: chain.ReadPosition(r)}
+		point := chain.Point{Shard: readShard(r, c), Number: chain.ReadNumber(r), Position: chain.ReadPosition(r)}
 		if chain.Accountable {
 			point.Prev = r.Hash()
 		}
@@ -128,6 +175,13 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 				point.Digest = wire.Sum(entry)
 			}
 			item.Values = r.Strings(replica.MaxRequests, replica.MaxValue)
+		}
+		if replica.KindOf(item.Entry) == replica.KindReply {
+			acks.read(r, item, point.Shard)
+		} else if isGrant(item.Entry) && r.Bool() {
+			item.Third = new(chain.Authenticator)
+			item.Third.Read(r)
+			must(r, func() error { return item.Third.Check(c.checker) })
 		}
 		f.Seal.Points = append(f.Seal.Points, point)
 	})
@@ -148,10 +202,21 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 		case replica.KindMessage:
 			item.admit(f.Seal, &f.Seal.Points[i], c)
 		case replica.KindReply:
-			if item.Reply, _ = replica.ParseReply(item.Entry); item.Reply != nil {
-				item.Whole = !item.Reply.Found() || len(item.Values) == 1 && (!chain.Accountable || wire.Sum(item.Values[0]) == item.Reply.Record.Value)
+			item.readReply()
+			if item.Ack != nil && !acks.covers(c.checker, item, f.Seal.Stream(i)) {
+				item.Ack, item.badAck = nil, true
 			}
 		}
+	}
+}
+
+func isGrant(entry []byte) bool {
+	return len(entry) > 1 && replica.KindOf(entry) == replica.KindMessage && replica.Type(entry[1]) == replica.JoinGrant
+}
+
+func (item *Item) readReply() {
+	if item.Reply, _ = replica.ParseReply(item.Entry); item.Reply != nil {
+		item.Whole = !item.Reply.Found() || len(item.Values) == 1 && (!chain.Accountable || wire.Sum(item.Values[0]) == item.Reply.Record.Value)
 	}
 }
 
@@ -169,7 +234,7 @@ func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 		return
 	}
 	in := &replica.Input{
-		Kind: replica.KindReceive, From: seal.Server, Seat: replica.Seat(seat), Incarnation: seal.Incarnation,
+		Kind: replica.KindReceive, From: seal.Server, Seat: replica.Seat(seat), Stream: chain.StreamID{Number: point.Number, Incarnation: seal.Incarnation},
 		Position: point.Position, Prev: point.Prev, Message: item.Message,
 	}
 	if gate.Input(in) == nil && replica.Accompany(item.Message.AppendWrites(make([]replica.Request, 0, 4)), item.Values) {

@@ -46,12 +46,11 @@ type Status struct {
 	Round                    uint64
 	Leads, Waiting, LogBytes uint64
 	Recovering               uint64
-	Detained                 uint64 // servers that it suspects with no challenge to show
 	AuditLag, CPU            time.Duration
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
 	DiskFree, DiskSize       uint64
-	// Waits are for vouchers, and Moves for servers that are to take a seat. Each
+	// Waits are for join grants, and Moves for servers that are to take a seat. Each
 	// has the first MaxWaits.
 	Waits, Moves []Wait
 	Charter      wire.Hash // of its newest version
@@ -63,6 +62,9 @@ type Status struct {
 type Wait struct {
 	Shard charter.Shard
 	For   charter.ID
+	// Lost says that waiting will not help, as too many of the shard's replicas have lost data.
+	// It takes a waive-voucher amendment.
+	Lost bool
 }
 
 // MaxWaits bounds the waits in a Status.
@@ -73,7 +75,7 @@ func (*Status) kind() kind { return kindStatus }
 func (f *Status) numbers() []*uint64 {
 	return []*uint64{
 		&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping,
-		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering, &f.Detained,
+		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering,
 	}
 }
 
@@ -83,7 +85,9 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
 	for _, waits := range [][]Wait{f.Waits, f.Moves} {
-		b = wire.AppendList(b, waits, func(w *Wait, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, w.Shard), w.For) })
+		b = wire.AppendList(b, waits, func(w *Wait, b []byte) []byte {
+			return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, w.Shard), w.For), w.Lost)
+		})
 	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
@@ -94,7 +98,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	}
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
 	for _, waits := range []*[]Wait{&f.Waits, &f.Moves} {
-		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32())} })
+		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32()), r.Bool()} })
 	}
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)

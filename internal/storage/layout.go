@@ -18,15 +18,13 @@ const (
 	rowCheckpoint = 'd' // shard, position → a Checkpoint
 	rowOpening    = 'e' // shard, position → an Opening
 	rowBatch      = 'f' // no batch from this number on is used
-	rowStamp      = 'S' // shard, position, witness → its stamp on the segment that ends there
 
-	RowPledges   = 'P' // batch → a witness's newest pledges of replies
-	RowPrints    = 'h' // a witness's prints of replies
-	RowTrack     = 'i' // how far a witness has audited a stream
-	RowEvidence  = 'j' // evidence files
-	RowRelease   = 'k' // releases of this server's streams
-	RowOwner     = 'l' // whose disk this is
-	RowTestimony = 'T' // what witnesses have signed that they bear out
+	RowAudit        = 'i' // shard, server → what a witness has verified of that server's log
+	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
+	RowVerified     = 'P' // batch → the same for what that batch acted on, until RowDigests has it
+	RowEvidence     = 'j' // evidence files
+	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
+	RowOwner        = 'l' // whose disk this is
 )
 
 // The keys of the [Store]:

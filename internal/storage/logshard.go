@@ -12,12 +12,12 @@ import (
 
 var errHole = fmt.Errorf("the log has a hole: %w", ErrDamaged)
 
-// A ShardLog is one shard's chain, across the incarnations that extended it.
+// A ShardLog is one shard's chain, across all its streams.
 type ShardLog struct {
 	Head        chain.Head
 	Last        chain.Point  // the entry at Head
 	Checkpoints []Checkpoint // where each retained segment starts
-	Openings    []Opening    // every incarnation, also those whose entries are dropped
+	Openings    []Opening    // of every stream, also those whose entries are dropped
 
 	log   *Log
 	shard charter.Shard
@@ -29,8 +29,7 @@ type ShardLog struct {
 	packer    packer
 }
 
-// A Checkpoint is the first entry of a segment. The chain's very first entry
-// counts as one.
+// A Checkpoint is the first entry of a segment. A blank opening counts as one.
 type Checkpoint struct {
 	chain.Point
 	RootOrdinal uint64 // the [State.Ordinal] of the oldest root that the segment reads
@@ -38,10 +37,11 @@ type Checkpoint struct {
 	bytes       uint64
 }
 
-// An Opening is the first entry of an incarnation.
+// An Opening is the first entry of a stream.
 type Opening struct {
-	Incarnation chain.Incarnation
-	Before      chain.Point // the last entry of the incarnation that it continues
+	Stream chain.StreamID
+	Blank  bool
+	Before chain.Point // the last entry of the stream before
 }
 
 // Position returns the position of the opening entry.
@@ -56,14 +56,15 @@ func (s *ShardLog) rows(kind byte, from uint64, visit func(position uint64, row 
 func (s *ShardLog) load() error {
 	err := s.rows(rowOpening, 0, func(position uint64, row []byte) error {
 		r, o := wire.NewReader(row), Opening{}
-		r.Fill(o.Incarnation[:])
-		o.Before = chain.Point{Shard: s.shard, Position: position - 1, Prev: r.Hash(), Digest: r.Hash()}
+		o.Stream.Read(r)
+		o.Blank = r.Bool()
+		o.Before = chain.Point{Shard: s.shard, Number: s.number(), Position: position - 1, Prev: r.Hash(), Digest: r.Hash()}
 		s.Openings = append(s.Openings, o)
 		return r.Done()
 	})
 	err = errors.Join(err, s.rows(rowCheckpoint, 0, func(position uint64, row []byte) error {
 		r := wire.NewReader(row)
-		point := chain.Point{Shard: s.shard, Position: position, Prev: r.Hash(), Digest: r.Hash()}
+		point := chain.Point{Shard: s.shard, Number: s.OpeningAt(position).Stream.Number, Position: position, Prev: r.Hash(), Digest: r.Hash()}
 		s.Checkpoints = append(s.Checkpoints, Checkpoint{Point: point, RootOrdinal: r.Uint(), batch: r.Uint(), bytes: r.Uint()})
 		return r.Done()
 	}))
@@ -86,10 +87,10 @@ func (s *ShardLog) load() error {
 func (s *ShardLog) extend(entry []byte) {
 	if !chain.Accountable {
 		s.Head.Position++
-		s.Last = chain.Point{Shard: s.shard, Position: s.Head.Position}
+		s.Last = chain.Point{Shard: s.shard, Number: s.number(), Position: s.Head.Position}
 		return
 	}
-	s.Last = chain.Point{Shard: s.shard, Position: s.Head.Position + 1, Prev: s.Head.Hash, Digest: wire.Sum(entry)}
+	s.Last = chain.Point{Shard: s.shard, Number: s.number(), Position: s.Head.Position + 1, Prev: s.Head.Hash, Digest: wire.Sum(entry)}
 	s.Head = s.Head.Next(s.Last.Digest)
 }
 
@@ -126,16 +127,33 @@ func (s *ShardLog) saveCheckpoint() {
 	s.log.disk.Set(positionRow(rowCheckpoint, s.shard, c.Position), row)
 }
 
-// AppendOpening is Append for an incarnation's first entry.
-func (s *ShardLog) AppendOpening(entry []byte, incarnation chain.Incarnation) {
-	s.Openings = append(s.Openings, Opening{Incarnation: incarnation, Before: s.Last})
-	row := append(append(incarnation[:], s.Last.Prev[:]...), s.Last.Digest[:]...)
+// AppendOpening is Append for a stream's first entry. A blank one starts a segment, which
+// reads no root older than rootOrdinal.
+func (s *ShardLog) AppendOpening(entry []byte, stream chain.StreamID, blank bool, rootOrdinal uint64) {
+	s.Openings = append(s.Openings, Opening{Stream: stream, Blank: blank, Before: s.Last})
+	row := append(append(wire.AppendBool(stream.Append(nil), blank), s.Last.Prev[:]...), s.Last.Digest[:]...)
 	s.log.disk.Set(positionRow(rowOpening, s.shard, s.Head.Position+1), row)
-	if s.Head.Position == 0 {
-		s.AppendCheckpoint(entry, 0)
+	if blank {
+		s.AppendCheckpoint(entry, rootOrdinal)
 	} else {
 		s.Append(entry, nil)
 	}
+}
+
+// number returns that of the newest stream.
+func (s *ShardLog) number() uint64 {
+	if len(s.Openings) == 0 {
+		return 0
+	}
+	return s.Openings[len(s.Openings)-1].Stream.Number
+}
+
+// OpeningAt returns the opening of the stream that holds a position.
+func (s *ShardLog) OpeningAt(position uint64) Opening {
+	if next := sort.Search(len(s.Openings), func(i int) bool { return s.Openings[i].Position() > position }); next > 0 {
+		return s.Openings[next-1]
+	}
+	return Opening{}
 }
 
 // Flush writes the shard's newest entries as a piece, where ReadSegment finds them.
@@ -150,18 +168,22 @@ func (s *ShardLog) Flush() {
 	s.grown += uint64(len(l.packed))
 }
 
-// Span returns the first and the last entry that an incarnation wrote, if this
-// chain passes through it.
-func (s *ShardLog) Span(incarnation chain.Incarnation) (first uint64, last chain.Point, ok bool) {
-	for i := range s.Openings {
-		if s.Openings[i].Incarnation == incarnation {
-			return s.Openings[i].Position(), s.LastOf(i), true
-		}
-	}
-	return 0, last, false
+// Find returns the index of a stream's opening, if this chain passes through that stream.
+func (s *ShardLog) Find(stream chain.StreamID) (i int, ok bool) {
+	i = sort.Search(len(s.Openings), func(i int) bool { return s.Openings[i].Stream.Number >= stream.Number })
+	return i, i < len(s.Openings) && s.Openings[i].Stream == stream
 }
 
-// LastOf returns the last entry of the incarnation with the i-th opening.
+// Span returns the first and the last entry of a stream, if this chain passes through it.
+func (s *ShardLog) Span(stream chain.StreamID) (first uint64, last chain.Point, ok bool) {
+	i, ok := s.Find(stream)
+	if !ok {
+		return 0, last, false
+	}
+	return s.Openings[i].Position(), s.LastOf(i), true
+}
+
+// LastOf returns the last entry of the stream with the i-th opening.
 func (s *ShardLog) LastOf(i int) chain.Point {
 	if i+1 < len(s.Openings) {
 		return s.Openings[i+1].Before
@@ -188,7 +210,6 @@ func (s *ShardLog) DropSegments(n int) {
 	for _, kind := range [...]byte{rowPiece, rowCheckpoint} {
 		s.log.disk.DeleteRange(positionRow(kind, s.shard, from), positionRow(kind, s.shard, to))
 	}
-	s.log.disk.DeleteRange(positionRow(rowStamp, s.shard, from), positionRow(rowStamp, s.shard, to+1))
 	s.Checkpoints = s.Checkpoints[n:]
 }
 
