@@ -1,0 +1,114 @@
+// Package model is an executable model of one shard under rules A to E, and an exhaustive search of it.
+//
+// It shares no code with the servers. Three seats run a small Raft (raft.go), join one another after
+// every start (join.go) and act only on what they have replayed (witness.go). One seat may belong to a
+// rogue (rogue.go). Search tries every order of every step (steps.go) within a Scenario's bounds, and
+// checks each state against the promises (properties.go). README.md says what is left out.
+package model
+
+// A Scenario is a first state, and bounds that count over a whole run.
+type Scenario struct {
+	Start Start
+	Rogue bool // the third seat is a rogue's
+
+	Terms   uint8 // the highest term
+	Entries uint8 // the longest log
+	Writes  uint8 // writes that clients send
+
+	Delay      bool // one message at a time may be delayed, for any time
+	CutBatches bool // an append may carry any prefix of the leader's log
+	Move       bool // the second seat may move to a successor
+
+	Restarts     uint8 // restarts of honest servers
+	Losses       uint8 // how many of those may be on an empty or an old disk
+	OldDisks     bool  // one disk may be backed up, and restored later
+	OldDisksShow bool  // but only if its peers can show it to be old
+	LossesClash  bool  // a disk may be lost before the last loss is repaired
+
+	Copies   uint8 // further processes that the rogue starts from its own state, at most 2
+	Openings uint8 // streams that the rogue opens
+	Numbers  uint8 // the highest number that it gives them
+}
+
+// Start names a first state.
+type Start uint8
+
+// In the first four, every replica holds its join grants and is in term 1.
+const (
+	NoLeader   Start = iota // all three have committed one write, which is confirmed
+	FirstLeads              // the same, and the first seat leads
+	ThirdLeads              // the same, and the third seat leads
+	EmptyLog                // the third seat leads, and nothing is written yet
+	JustMoved               // the second seat has just moved, and its successor is blank
+	FirstBoot               // three empty disks
+
+	// These lie a few steps into a rogue's run, so that a small search reaches what comes much later.
+
+	DoubleVote   // the rogue has forked, and elected both honest replicas in term 2
+	RivalLeader  // it has forked, and both it and the first seat lead term 2
+	CloneAndMove // it has kept a process that a later stream displaced, and the second seat has moved
+)
+
+// Faults is a set of switches. Each takes out a rule, or puts an earlier draft in its place.
+// With none set, the model follows the rules.
+type Faults uint64
+
+// Whole rules taken out.
+const (
+	NoRuleA Faults = 1 << iota // a replica acts on any signed message
+	NoRuleB                    // a client accepts a reply with one signature
+	NoRuleC                    // the latest join request wins, whatever its number and line
+	NoRuleD                    // an audit may start at a checkpoint that only its server has signed
+	NoRuleE                    // an admission of loss does not settle a challenge
+
+	// Drafts of rule B.
+
+	ReadsAtCommitIndex  // a read leaves out the leader's uncommitted entries
+	RoundCommitsNothing // a follower acknowledges results without holding the log that they rest on
+	RoundIsHalfAReceipt // the leader's signature on its round stands for its reply
+	NoHashInPoints      // logs are compared by term and index alone
+	DiscardInStream     // a replica may drop its log without opening a new stream
+	GiveUpToAnyLeader   // committed entries are given up for a leader that had no vote from this replica
+
+	// Drafts of rule C.
+
+	BlankKeepsName      // a blank opening keeps the name of the stream before it
+	GrantsAddUp         // a stream keeps its grants when it raises its number
+	NumbersPerRoster    // the numbers of peers are forgotten at a move
+	BlankKnowsNoNumbers // a replica learns its peers' numbers only from their join requests
+	GrantsOnce          // a repeated join request gets no answer
+	StopsAtHigherNumber // a process that is shown a higher number of its own stops
+	PairByNameAlone     // a grant names the third seat's stream, but no entry of it
+	GrantNamesGranted   // a grant names the last stream that its issuer granted, not the one it hears
+	NoLostData          // nobody keeps track of who has lost data
+	TwoBlanksStop       // instead, a blank replica counts no blank one's grant, unless every floor is zero
+	OtherLineRefused    // a request from another line is refused even if it admits the loss
+	NoLineCheck         // an intact opening may continue from anywhere
+	WipedStayerIsNew    // a stayer that is blank after a move may pass for a first boot
+	NoMark              // a move is certified once the stayers have committed its order
+	NoFloor             // a grant gives only a term
+	FloorIsCommitIndex  // a floor leaves out what the issuer acknowledged
+	FloorIsEndOfLog     // a floor covers the issuer's whole log
+	FloorOutlivesProof  // floors still bind when the third seat is proven guilty
+	VoteInJoiningTerm   // a replica that joins may vote in the term of its grants
+
+	// Drafts of rule D.
+
+	AnyFirmCertifies        // an outside witness's signature serves every witness
+	OutsiderServesNewLine   // it serves any witness that has verified nothing of that line
+	JoiningWitnessCertifies // a witness signs checkpoints before it holds its join grants
+	SwapNewestOnly          // a witness forgets its last authenticator from before a skip
+)
+
+// A Property is a promise that a run can break.
+type Property string
+
+// The first four are the claims that hold against one rogue firm. The last two are the halves of P4.
+const (
+	Linearizable   Property = "the history is linearizable, or the rogue is proven guilty"
+	NothingMadeUp  Property = "no invented value is accepted"
+	ConfirmedKept  Property = "no confirmed write is lost"
+	ServesAgain    Property = "honest replicas that reach each other serve again"
+	NeverFramed    Property = "no proof exists against an honest server"
+	AlwaysClearing Property = "an honest server can answer every challenge"
+)

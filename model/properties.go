@@ -1,0 +1,168 @@
+package model
+
+// acceptResults gives clients the receipts that an acknowledgement completes.
+//
+// A read returns every record. So the history is linearizable exactly if all results are prefixes of one
+// list, and each read includes what had been accepted when it was sent. Clients accept each receipt at the
+// first moment that it exists, which is the hardest case.
+func (r *run) acceptResults(m *message) {
+	if !m.hasResults {
+		return
+	}
+	written, read := m.log.records(), m.log.upTo(m.read).records()
+	if r.telling {
+		r.story += "  a client accepts writes " + written.String() + " and a read of " + read.String() + "\n"
+	}
+	ordered := written.extends(r.accepted) || r.accepted.extends(written)
+	switch {
+	case written.has(madeUp):
+		r.broken = NothingMadeUp
+	case r.forkIsProvable():
+	case !ordered || !read.extends(m.accepted):
+		r.broken = Linearizable
+	case written.extends(r.accepted):
+		r.accepted = written
+	}
+}
+
+// finishStep confirms what every honest holder has committed. A rogue confirms anything.
+func (r *run) finishStep() {
+	r.useOutsider = false
+	everywhere := r.replicas[first].committed()
+	for _, p := range r.honestHolders() {
+		everywhere = everywhere.upTo(everywhere.shared(r.replicas[p].committed()))
+	}
+	if records := everywhere.records(); records != r.confirmed && records.extends(r.confirmed) {
+		r.confirmed = records
+		if r.telling {
+			r.story += "  Confirm passes for " + records.String() + "\n"
+		}
+	}
+	r.tidy()
+}
+
+// judge checks the properties that are about a state, and not about a step.
+func (r *run) judge() {
+	kept := false
+	for _, p := range r.honestHolders() {
+		kept = kept || r.replicas[p].log.records().extends(r.confirmed)
+		if r.has(NoRuleE) && r.hasUnanswerableChallenge(p) {
+			r.tell(p, "is challenged for an entry that it no longer has")
+			r.broken = AlwaysClearing
+			return
+		}
+	}
+	if !kept && !r.lossesClashed {
+		r.broken = ConfirmedKept
+		return
+	}
+	r.heal()
+}
+
+// hasUnanswerableChallenge reports whether a peer has verified an entry that is not in a server's history.
+// Only an admission of loss can answer a challenge for it.
+func (r *run) hasUnanswerableChallenge(p process) bool {
+	for _, witness := range r.honestHolders() {
+		known := &r.replicas[witness].peers[r.replicas[p].seat]
+		if known.hears.incarnation != 0 && !known.verified.has(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// heal checks that the shard serves again if the faults stop here and the rogue falls silent.
+// Whichever honest replica can then be elected must serve every confirmed write.
+func (r *run) heal() {
+	calm := *r
+	calm.delayed = message{}
+	if r.telling {
+		calm.story += "From here on the network is perfect, and any rogue is silent.\n"
+	}
+	if !calm.convicted && calm.forkIsProvable() {
+		calm.convict()
+	}
+	holders := r.honestHolders()
+	for _, p := range holders {
+		if calm.certified && calm.replicas[p].roster == 0 {
+			calm.adoptMove(p)
+		}
+	}
+	joined := calm.joinAll()
+	needsAmendment := r.lossesClashed || // two losses wait
+		r.Rogue && !calm.convicted && !joined || // the rogue withholds its grant
+		r.Rogue && calm.replicas[first].parted() // or does not certify a committed move
+
+	served := false
+	for _, nominee := range holders {
+		for _, voter := range holders {
+			if nominee == voter || !calm.mayAddress(nominee, voter) {
+				continue
+			}
+			n := calm
+			served = n.serves(nominee, voter) || served
+			if n.broken != "" {
+				r.broken, r.story = n.broken, n.story
+				return
+			}
+		}
+	}
+	switch {
+	case calm.broken != "":
+		r.broken, r.story = calm.broken, calm.story
+	case !needsAmendment && !(served && joined):
+		for _, p := range holders {
+			if me := &calm.replicas[p]; r.telling {
+				calm.tell(p, "ends with log %v and floor %v (holds its grants: %t)", me.log, me.floor, me.serving())
+			}
+		}
+		r.broken, r.story = ServesAgain, calm.story
+	}
+}
+
+// joinAll has the honest holders ask one another for grants, and reports whether all end up with theirs.
+func (r *run) joinAll() bool {
+	const rounds = 6 // more than any state needs in which they do
+	for range rounds {
+		done := true
+		for _, p := range r.honestHolders() {
+			for _, to := range r.honestHolders() {
+				if p != to && r.needsToAsk(p, to) {
+					done = false
+					r.exchange(r.requestJoin(p, to))
+				}
+			}
+			done = done && r.replicas[p].serving()
+		}
+		if done {
+			return true
+		}
+		if r.Rogue && !r.convicted {
+			break
+		}
+	}
+	return false
+}
+
+// serves holds an election in a new term, and reports whether the two then commit one and the same log.
+func (r *run) serves(nominee, voter process) bool {
+	me, other := &r.replicas[nominee], &r.replicas[voter]
+	if !r.reachesFloor(me, me.log.last()) {
+		return false
+	}
+	r.exchange(r.campaign(nominee, voter, max(me.term, other.term)+1))
+	if me.status != leader {
+		return false
+	}
+	r.exchange(r.replicate(appendEntries, nominee, voter, me.log.length()))
+	if other.status == joining && r.joinAll() { // it gave up its log
+		r.exchange(r.replicate(appendEntries, nominee, voter, me.log.length()))
+	}
+	if me.committed() != me.log || other.log != me.log {
+		return false
+	}
+	if r.broken == "" && !me.log.records().extends(r.confirmed) {
+		r.broken = ConfirmedKept
+	}
+	return true
+}

@@ -1,0 +1,287 @@
+package model
+
+import "fmt"
+
+// A process is one running copy of the replica program, or a backup of one's disk.
+type process uint8
+
+const (
+	first     process = iota // A, always honest
+	second                   // B, always honest, and the leaver in a move
+	third                    // C, or the rogue's first process
+	successor                // S, which takes the second seat in a move
+	spare                    // this slot and the next hold the rogue's copies, or an honest backup
+	processes = spare + 2
+)
+
+// A processSet has a bit for each process.
+type processSet uint8
+
+const everyProcess processSet = 1<<processes - 1
+
+func only(p process) processSet         { return 1 << p }
+func (s processSet) has(p process) bool { return s&only(p) != 0 }
+
+type seat uint8
+
+const (
+	movingSeat seat = 1
+	thirdSeat  seat = 2
+	noSeat     seat = 3
+)
+
+func remaining(a, b seat) seat { return 3 - a - b }
+
+// A stream is known by its number and its incarnation. Incarnations are random in the real
+// system. Here they are counted for each seat, and are only ever compared for equality.
+type stream struct{ number, incarnation uint8 }
+
+func (s stream) String() string { return fmt.Sprintf("#%d%c", s.number, 'a'+s.incarnation-1) }
+
+type status uint8
+
+const (
+	absent   status = iota
+	backedUp        // a copy of a disk, which does not run
+	joining         // waits for its two join grants
+	follower
+	candidate
+	leader
+	stopped
+)
+
+// A replica is the state of one process.
+type replica struct {
+	status status
+	seat   seat
+	roster uint8 // 1 once it has heard of the move
+
+	stream     stream
+	line       stream // the blank opening that its line began with
+	lineJoined bool   // some stream of this line has held both grants
+	lostData   bool
+
+	term   uint8
+	vote   seat
+	log    raftLog
+	commit uint8
+	floor  point
+
+	peers [3]peer
+}
+
+func (r *replica) running() bool      { return r.status == joining || r.serving() }
+func (r *replica) serving() bool      { return r.status >= follower && r.status <= leader }
+func (r *replica) committed() raftLog { return r.log.upTo(r.commit) }
+
+// A peer is what a replica knows of another seat.
+type peer struct {
+	hears   stream // the highest-numbered stream that it knows
+	line    stream // where that stream's line began
+	granted stream // the last stream that it gave a grant; only two drafts use it
+	acked   point  // the most that it has acknowledged to that seat
+	grant   grant  // from that seat, while it is joining
+
+	// verified stands for the last entry that it has replayed of that seat. The model keeps no positions
+	// or hashes. It keeps instead the processes whose history passes through that entry.
+	verified processSet
+	// forked is the branch.forked of that entry: the forks that it lies beyond.
+	forked processSet
+	// skipped is the forks that the replay began beyond, at a checkpoint that an outside witness had signed.
+	skipped processSet
+}
+
+// A grant is the content of a join grant.
+type grant struct {
+	issuer   stream
+	third    stream     // the stream that the issuer hears in the remaining seat
+	through  processSet // the last entry that it has verified there, as in peer.verified
+	forked   processSet // and as in peer.forked
+	term     uint8
+	floor    point
+	lostData bool
+}
+
+// A world is one state of the search. It holds only bytes, so that it can be copied and hashed cheaply.
+type world struct {
+	replicas [processes]replica
+	branches [processes]branch
+	delayed  message
+
+	incarnations [3]uint8 // how many each seat has used
+	certified    bool     // the move has its certificate
+	convicted    bool     // the honest replicas hold a proof against the rogue
+
+	// What clients know.
+	accepted  raftLog // the most records that a receipt has shown
+	confirmed raftLog // the most records that have passed Confirm
+
+	// What has been used of the bounds.
+	writes, restarts, losses, copies, openings uint8
+	repairing                                  processSet // lost a disk, and has not caught up with a leader
+	lossesClashed                              bool
+}
+
+// A run is a world in the middle of a step. Steps branch by copying it.
+type run struct {
+	world
+	*Scenario
+	faults Faults
+	broken Property
+
+	useOutsider bool // in this step the rogue offers a checkpoint that an outside witness has signed
+
+	telling bool // set only when a trace is written
+	story   string
+}
+
+func (r *run) has(f Faults) bool { return r.faults&f != 0 }
+
+func (r *run) isRogue(p process) bool { return r.Rogue && r.replicas[p].seat == thirdSeat }
+
+// holder returns the honest process that has a seat in a roster.
+func holder(s seat, roster uint8) process {
+	if s == movingSeat && roster == 1 {
+		return successor
+	}
+	return process(s)
+}
+
+// honestHolders lists the honest processes that hold the shard now.
+func (r *run) honestHolders() []process {
+	holders := &[3]process{first, second, third}
+	if r.certified {
+		holders[1] = successor
+	}
+	if r.Rogue {
+		return holders[:2]
+	}
+	return holders[:]
+}
+
+// tell adds a line about a process to the trace. Callers with costly arguments check r.telling first.
+func (r *run) tell(p process, format string, args ...any) {
+	if r.telling {
+		r.story += fmt.Sprintf("%s%v %s\n", r.name(p), r.replicas[p].stream, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) name(p process) string {
+	if r.Rogue {
+		return [processes]string{"A", "B", "R", "S", "R'", "R''"}[p]
+	}
+	return [processes]string{"A", "B", "C", "S", "backup"}[p]
+}
+
+// begin returns a scenario's first state.
+func begin(s *Scenario, faults Faults) run {
+	r := run{Scenario: s, faults: faults}
+	if s.Start == FirstBoot {
+		for p := range successor {
+			r.replicas[p].seat = seat(p)
+			r.openBlank(p, 1, false)
+		}
+		return r
+	}
+	var log raftLog
+	if s.Start != EmptyLog && s.Start != RivalLeader {
+		log = log.with(1, 1)
+		r.writes = 1
+	}
+	r.accepted, r.confirmed = log.records(), log.records()
+	r.incarnations = [3]uint8{1, 1, 1}
+	opening := stream{1, 1}
+	for p := range successor {
+		me := &r.replicas[p]
+		*me = replica{
+			status: follower, seat: seat(p), stream: opening, line: opening, lineJoined: true,
+			term: 1, vote: seat(p), log: log, commit: log.length(),
+		}
+		for other := range successor {
+			if other != p {
+				me.peers[other] = peer{hears: opening, line: opening, granted: opening, verified: only(other)}
+			}
+		}
+	}
+	switch s.Start {
+	case FirstLeads:
+		r.replicas[first].status = leader
+	case ThirdLeads, EmptyLog:
+		r.replicas[third].status = leader
+	case JustMoved:
+		r.replicas[third].status = leader
+		r.replicas[second].status = stopped
+		r.certifyMove()
+		r.adoptMove(first)
+		r.adoptMove(third)
+	case DoubleVote:
+		r.copyProcess(third)
+		r.exchange(r.campaign(first, third, 2))
+		r.exchange(r.campaign(second, spare, 2))
+	case RivalLeader:
+		r.copyProcess(third)
+		r.exchange(r.campaign(first, third, 2))
+		r.exchange(r.campaign(spare, second, 2))
+	case CloneAndMove:
+		r.replicas[first].status = leader
+		r.copyProcess(third)
+		r.openBlank(third, 2, true)
+		r.exchange(r.requestJoin(third, first))
+		r.exchange(r.requestJoin(third, second))
+		r.exchange(r.replicate(appendEntries, first, third, 1))
+		r.replicas[second].status = stopped
+		r.certifyMove()
+		for _, p := range []process{first, third, spare} {
+			r.adoptMove(p)
+		}
+	}
+	r.tidy()
+	return r
+}
+
+// tidy erases what can no longer matter, so that states which differ only there count as one.
+func (r *run) tidy() {
+	mayJoin := r.Restarts > 0 || r.Move || r.certified // some honest replica may have to pair two grants
+	for p := range processes {
+		me := &r.replicas[p]
+		if me.status == absent {
+			continue
+		}
+		if r.isRogue(p) && r.isSpent(p) {
+			*me = replica{status: stopped, seat: thirdSeat}
+			continue
+		}
+		if me.status == candidate && r.delayed.kind != voteRequest && r.delayed.kind != voteGranted {
+			me.status = follower // its request or the answer was lost
+		}
+		committed := me.log.pointAt(me.commit)
+		if me.floor <= committed {
+			me.floor = 0
+		}
+		for s := range me.peers {
+			other := &me.peers[s]
+			if other.acked <= committed {
+				other.acked = 0
+			}
+			if r.isRogue(p) {
+				other.verified = 0 // a rogue need not check anything
+			}
+			if !mayJoin {
+				other.forked = 0
+			}
+			if !r.has(GrantNamesGranted | BlankKnowsNoNumbers) {
+				other.granted = stream{}
+			}
+		}
+	}
+	if r.forkIsProvable() {
+		r.accepted = raftLog{}
+		r.delayed.accepted = raftLog{}
+	}
+	if r.losses == r.Losses {
+		r.repairing = 0
+	}
+	if r.convicted {
+		r.forgetRogue()
+	}
+}
