@@ -30,25 +30,6 @@ type Scenario struct {
 	Numbers  uint8 // the highest number that it gives them
 }
 
-// Start names a first state.
-type Start uint8
-
-// In the first four, every replica holds its join grants and is in term 1.
-const (
-	NoLeader   Start = iota // all three have committed one write, which is confirmed
-	FirstLeads              // the same, and the first seat leads
-	ThirdLeads              // the same, and the third seat leads
-	EmptyLog                // the third seat leads, and nothing is written yet
-	JustMoved               // the second seat has just moved, and its successor is blank
-	FirstBoot               // three empty disks
-
-	// These lie a few steps into a rogue's run, so that a small search reaches what comes much later.
-
-	DoubleVote   // the rogue has forked, and elected both honest replicas in term 2
-	RivalLeader  // it has forked, and both it and the first seat lead term 2
-	CloneAndMove // it has kept a process that a later stream displaced, and the second seat has moved
-)
-
 // Faults is a set of switches. Each takes out a rule, or puts an earlier draft in its place.
 // With none set, the model follows the rules.
 type Faults uint64
@@ -86,6 +67,7 @@ const (
 	NoLineCheck         // an intact opening may continue from anywhere
 	WipedStayerIsNew    // a stayer that is blank after a move may pass for a first boot
 	NoMark              // a move is certified once the stayers have committed its order
+	AdoptsWithoutMark   // a stayer enters the new roster whether or not its log holds the mark
 	NoFloor             // a grant gives only a term
 	FloorIsCommitIndex  // a floor leaves out what the issuer acknowledged
 	FloorIsEndOfLog     // a floor covers the issuer's whole log

@@ -212,7 +212,10 @@ func (r *run) mayCertifyMove() bool {
 }
 
 func (r *run) certifyMove() {
-	r.certified = true
+	r.certified, r.mark = true, r.replicas[first].committed()
+	for r.mark.upTo(r.mark.length() - 1).has(moveMark) { // drop what follows the mark
+		r.mark = r.mark.upTo(r.mark.length() - 1)
+	}
 	r.replicas[successor] = replica{seat: movingSeat, roster: 1}
 	r.openBlank(successor, 1, false)
 	r.tell(successor, "is given the second seat")
@@ -229,8 +232,13 @@ func (r *run) adoptMove(p process) {
 	if r.has(NumbersPerRoster) {
 		me.peers[remaining(me.seat, movingSeat)].hears.number = 0
 	}
-	// It has certified this move, so it did once hold its grants.
-	if !me.lineJoined && !me.lostData && !r.has(WipedStayerIsNew|NoLostData|TwoBlanksStop) {
+	// It certified the move only when it had committed the mark. If its log lacks that, it has lost data.
+	lacksMark := !me.log.extends(r.mark) && !r.has(NoMark|NoLostData|TwoBlanksStop)
+	excused := r.has(AdoptsWithoutMark)
+	if !me.lineJoined {
+		excused = r.has(WipedStayerIsNew)
+	}
+	if lacksMark && !excused {
 		r.openBlank(p, me.stream.number+1, true)
 		r.tell(p, "has lost data, and opens blank")
 	}

@@ -1,51 +1,75 @@
 package model
 
 import (
+	"maps"
 	"os"
+	"slices"
 	"testing"
 )
 
-// The scenarios. Writes and Entries include the write that most of them start with.
-var (
-	forkedLeader   = Scenario{Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Copies: 1}
-	forkedVoter    = Scenario{Rogue: true, Start: NoLeader, Terms: 2, Entries: 3, Writes: 3, Copies: 1, Delay: true}
-	forkAndRestart = Scenario{Rogue: true, Start: NoLeader, Terms: 2, Entries: 3, Writes: 2, Copies: 1, Restarts: 1}
-	rogueReopens   = Scenario{Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 2, Copies: 1, Openings: 1, Numbers: 2}
-	rogueTwins     = Scenario{Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 3, Numbers: 3}
-	rogueDelays    = Scenario{Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Delay: true, Openings: 1, Numbers: 2}
-	rogueFollows   = Scenario{Rogue: true, Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Delay: true}
-	rogueAndMove   = Scenario{Rogue: true, Start: EmptyLog, Terms: 1, Entries: 2, Writes: 2, Copies: 1, Move: true}
-	rogueAfterMove = Scenario{Rogue: true, Start: JustMoved, Terms: 2, Entries: 3, Writes: 2, Copies: 1, Openings: 1, Numbers: 2}
-
-	oneLoss       = Scenario{Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 2, Losses: 1}
-	oldDisk       = Scenario{Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, OldDisks: true}
-	lateMessages  = Scenario{Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1, Delay: true, CutBatches: true}
-	lossesInTurn  = Scenario{Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 2, Losses: 2}
-	twoLosses     = Scenario{Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true}
-	firstBoot     = Scenario{Start: FirstBoot, Terms: 1, Entries: 2, Writes: 1, Restarts: 1, Losses: 1}
-	honestMove    = Scenario{Start: EmptyLog, Terms: 2, Entries: 2, Writes: 1, Restarts: 1, Losses: 1, Move: true}
-	lossAfterMove = Scenario{Start: JustMoved, Terms: 1, Entries: 2, Writes: 2, Restarts: 2, Losses: 2, LossesClash: true}
-)
-
-type named struct {
-	name     string
-	scenario Scenario
+// Writes and Entries include what a scenario starts with.
+var small = map[string]Scenario{
+	"rogue-follows":       {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Delay: true},
+	"rogue-leads":         {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Delay: true},
+	"fork":                {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Copies: 1},
+	"two-forks":           {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 3, Copies: 2},
+	"fork-and-restart":    {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1},
+	"fork-and-opening":    {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 2},
+	"twin-openings":       {Rogue: true, Start: TwinOpenings, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 3},
+	"rogue-and-move":      {Rogue: true, Start: EmptyLog, Terms: 2, Entries: 3, Writes: 1, Move: true},
+	"fork-and-move":       {Rogue: true, Start: EmptyLog, Terms: 1, Entries: 2, Writes: 2, Copies: 1, Move: true},
+	"fork-after-move":     {Rogue: true, Start: JustMoved, Terms: 1, Entries: 2, Writes: 2, Copies: 1},
+	"clone-and-move":      {Rogue: true, Start: CloneAndMove, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 2},
+	"side-branch":         {Rogue: true, Start: SideBranch, Terms: 2, Entries: 4, Writes: 4, Copies: 1, Move: true},
+	"one-loss":            {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1},
+	"loss-and-restart":    {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 2, Losses: 1},
+	"old-disk":            {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, OldDisks: true},
+	"late-messages":       {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, Delay: true, CutBatches: true},
+	"losses-in-turn":      {Start: FirstLeads, Terms: 1, Entries: 2, Writes: 2, Restarts: 2, Losses: 2},
+	"two-losses":          {Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true},
+	"first-boot":          {Start: FirstBoot, Terms: 1, Entries: 2, Writes: 1, Restarts: 1, Losses: 1},
+	"move":                {Start: EmptyLog, Terms: 2, Entries: 2, Writes: 1, Restarts: 1, Losses: 1, Move: true},
+	"loss-after-move":     {Start: JustMoved, Terms: 1, Entries: 2, Writes: 2, Restarts: 1, Losses: 1},
+	"two-lost-after-move": {Start: JustMoved, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true},
 }
 
-var scenarios = []named{
-	{"forkedLeader", forkedLeader}, {"forkedVoter", forkedVoter}, {"forkAndRestart", forkAndRestart},
-	{"rogueReopens", rogueReopens}, {"rogueTwins", rogueTwins}, {"rogueDelays", rogueDelays},
-	{"rogueFollows", rogueFollows}, {"rogueAndMove", rogueAndMove}, {"rogueAfterMove", rogueAfterMove},
-	{"oneLoss", oneLoss}, {"oldDisk", oldDisk}, {"lateMessages", lateMessages}, {"lossesInTurn", lossesInTurn},
-	{"twoLosses", twoLosses}, {"firstBoot", firstBoot}, {"honestMove", honestMove}, {"lossAfterMove", lossAfterMove},
+var large = map[string]Scenario{
+	"double-vote":          {Rogue: true, Start: DoubleVote, Terms: 2, Entries: 3, Writes: 3, Copies: 1, Delay: true},
+	"rival-leader":         {Rogue: true, Start: RivalLeader, Terms: 2, Entries: 3, Writes: 3, Copies: 1, Restarts: 1},
+	"fork-and-election":    {Rogue: true, Start: NoLeader, Terms: 2, Entries: 3, Writes: 2, Copies: 1, Restarts: 1},
+	"fork-and-cut-batches": {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Copies: 1, CutBatches: true},
+	"fork-and-delay":       {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 2, Copies: 1, Delay: true},
+	"two-openings":         {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 2, Numbers: 3},
+	"opening-and-delay":    {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Delay: true, Openings: 1, Numbers: 2},
+	"opening-and-restart":  {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 2, Restarts: 1},
+	"opening-and-move":     {Rogue: true, Start: EmptyLog, Terms: 1, Entries: 2, Writes: 1, Copies: 1, Openings: 1, Numbers: 2, Move: true},
+	"opening-after-move":   {Rogue: true, Start: JustMoved, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 2},
+	"side-branch-opening":  {Rogue: true, Start: SideBranch, Terms: 2, Entries: 4, Writes: 4, Copies: 1, Openings: 1, Numbers: 2, Move: true},
+	"rogue-at-first-boot":  {Rogue: true, Start: FirstBoot, Terms: 1, Entries: 2, Writes: 1, Copies: 1},
+	"three-terms":          {Start: FirstLeads, Terms: 3, Entries: 3, Writes: 2, Restarts: 1, Losses: 1, CutBatches: true},
+	"three-restarts":       {Start: FirstLeads, Terms: 1, Entries: 2, Writes: 2, Restarts: 3, Losses: 3},
+	"longer-late-messages": {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1, Delay: true, CutBatches: true},
+	"late-and-two-losses":  {Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true, Delay: true},
+	"two-lost-and-restart": {Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 3, Losses: 2, LossesClash: true},
+	"old-and-empty-disks": {
+		Start: FirstLeads, Terms: 1, Entries: 2, Writes: 2, Restarts: 2, Losses: 2, LossesClash: true, OldDisks: true, OldDisksShow: true,
+	},
+	"longer-move": {Start: EmptyLog, Terms: 2, Entries: 3, Writes: 1, Restarts: 1, Losses: 1, Move: true},
 }
 
-func TestTheRulesHold(t *testing.T) { allHold(t, scenarios) }
+func TestTheRulesHold(t *testing.T) { allHold(t, small) }
 
-func allHold(t *testing.T, list []named) {
-	for _, s := range list {
-		t.Run(s.name, func(t *testing.T) {
-			result := Search(s.scenario, 0)
+func TestLongTheRulesHold(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") == "" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run it")
+	}
+	allHold(t, large)
+}
+
+func allHold(t *testing.T, scenarios map[string]Scenario) {
+	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		t.Run(name, func(t *testing.T) {
+			result := Search(scenarios[name], 0)
 			if result.Broken != "" {
 				t.Fatalf("after %d states:\n%s", result.States, result.Trace)
 			}
@@ -54,8 +78,97 @@ func allHold(t *testing.T, list []named) {
 	}
 }
 
-func long(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") == "" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run it")
+// A failing case names a scenario that the tests above search with no fault, so the fault alone breaks it.
+type failing struct {
+	name     string
+	fault    Faults
+	scenario string
+	breaks   Property
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	allFail(t, []failing{
+		{"NoRuleA", NoRuleA, "rogue-follows", NothingMadeUp},
+		{"NoRuleB", NoRuleB, "rogue-follows", NothingMadeUp},
+		{"NoRuleC", NoRuleC, "twin-openings", ServesAgain},
+		{"NoRuleD", NoRuleD, "rogue-follows", NothingMadeUp},
+		{"NoRuleE", NoRuleE, "one-loss", AlwaysClearing},
+		{"NoLineCheck", NoLineCheck, "old-and-empty-disks", Linearizable},
+		{"NoLostData", NoLostData, "two-losses", Linearizable},
+		{"NoMark", NoMark, "rogue-and-move", ServesAgain},
+		{"NoFloor", NoFloor, "one-loss", Linearizable},
+	})
+}
+
+func TestEachDraftFails(t *testing.T) {
+	allFail(t, []failing{
+		{"ReadsAtCommitIndex", ReadsAtCommitIndex, "rogue-leads", Linearizable},
+		{"RoundCommitsNothing", RoundCommitsNothing, "rogue-follows", Linearizable},
+		{"RoundIsHalfAReceipt", RoundIsHalfAReceipt, "rogue-follows", Linearizable},
+		{"NoHashInPoints", NoHashInPoints, "fork", ServesAgain},
+		{"DiscardInStream", DiscardInStream, "rogue-leads", Linearizable},
+		{"BlankKeepsName", BlankKeepsName, "one-loss", NeverFramed},
+		{"GrantsAddUp", GrantsAddUp, "twin-openings", ServesAgain},
+		{"NumbersPerRoster", NumbersPerRoster, "clone-and-move", Linearizable},
+		{"BlankKnowsNoNumbers", BlankKnowsNoNumbers, "clone-and-move", Linearizable},
+		{"GrantsOnce", GrantsOnce, "loss-and-restart", ServesAgain},
+		{"StopsAtHigherNumber", StopsAtHigherNumber, "loss-and-restart", ServesAgain},
+		{"PairByNameAlone", PairByNameAlone, "fork-after-move", Linearizable},
+		{"GrantNamesGranted", GrantNamesGranted, "loss-and-restart", ServesAgain},
+		{"TwoBlanksStop-two-losses", TwoBlanksStop, "two-losses", Linearizable},
+		{"TwoBlanksStop-successor", TwoBlanksStop, "loss-after-move", ServesAgain},
+		{"OtherLineRefused", OtherLineRefused, "one-loss", ServesAgain},
+		{"FloorIsCommitIndex", FloorIsCommitIndex, "one-loss", Linearizable},
+		{"FloorIsEndOfLog", FloorIsEndOfLog, "loss-and-restart", ServesAgain},
+		{"VoteInJoiningTerm", VoteInJoiningTerm, "one-loss", Linearizable},
+		{"AnyFirmCertifies", AnyFirmCertifies, "fork", Linearizable},
+		{"SwapNewestOnly", SwapNewestOnly, "fork", Linearizable},
+	})
+}
+
+// These drafts had passed review, and were broken by this model.
+func TestEachDraftThatTheModelBrokeFails(t *testing.T) {
+	allFail(t, []failing{
+		{"OutsiderServesNewLine", OutsiderServesNewLine, "fork-and-opening", ServesAgain},
+		{"JoiningWitnessCertifies", JoiningWitnessCertifies, "fork-after-move", Linearizable},
+		{"FloorOutlivesProof", FloorOutlivesProof, "rival-leader", ServesAgain},
+		{"GiveUpToAnyLeader", GiveUpToAnyLeader, "double-vote", ConfirmedKept},
+		{"WipedStayerIsNew", WipedStayerIsNew, "two-lost-after-move", Linearizable},
+		{"AdoptsWithoutMark", AdoptsWithoutMark, "side-branch", ConfirmedKept},
+	})
+}
+
+func allFail(t *testing.T, cases []failing) {
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			scenario, found := small[c.scenario]
+			if !found {
+				scenario, found = large[c.scenario]
+			}
+			if !found {
+				t.Fatalf("there is no scenario %q", c.scenario)
+			}
+			expectBroken(t, Search(scenario, c.fault), c.breaks)
+		})
+	}
+}
+
+// The rules do not promise to survive these, and the model agrees that they do not.
+func TestWhereThePromisesStop(t *testing.T) {
+	for name, scenario := range map[string]Scenario{
+		"a lost disk and a rogue": {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1},
+		"a lost disk and an old one that nobody can show to be old": {
+			Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true, OldDisks: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) { expectBroken(t, Search(scenario, 0), Linearizable) })
+	}
+}
+
+func expectBroken(t *testing.T, result Result, want Property) {
+	t.Helper()
+	t.Logf("after %d states:\n%s", result.States, result.Trace)
+	if result.Broken != want {
+		t.Errorf("the search should have broken %q, and broke %q", want, result.Broken)
 	}
 }

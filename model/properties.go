@@ -89,9 +89,10 @@ func (r *run) heal() {
 		}
 	}
 	joined := calm.joinAll()
-	needsAmendment := r.lossesClashed || // two losses wait
-		r.Rogue && !calm.convicted && !joined || // the rogue withholds its grant
-		r.Rogue && calm.replicas[first].parted() // or does not certify a committed move
+	twoFaults := r.lossesClashed || r.Rogue && r.losses > 0
+	grantWithheld := r.Rogue && !calm.convicted && !joined
+	moveUncertified := r.Rogue && calm.replicas[first].parted()
+	mayWait := twoFaults || grantWithheld || moveUncertified // for an amendment
 
 	served := false
 	for _, nominee := range holders {
@@ -110,7 +111,7 @@ func (r *run) heal() {
 	switch {
 	case calm.broken != "":
 		r.broken, r.story = calm.broken, calm.story
-	case !needsAmendment && !(served && joined):
+	case !mayWait && (!served || !joined):
 		for _, p := range holders {
 			if me := &calm.replicas[p]; r.telling {
 				calm.tell(p, "ends with log %v and floor %v (holds its grants: %t)", me.log, me.floor, me.serving())

@@ -7,10 +7,15 @@ func (r *run) reachesFloor(me *replica, last point) bool {
 	return last >= me.floor || r.convicted && !r.has(FloorOutlivesProof)
 }
 
+// hears reports whether a replica exchanges Raft's messages with a stream.
+func (r *replica) hears(s seat, sender stream) bool {
+	return r.peers[s].hears == sender && (s != movingSeat || !r.parted())
+}
+
 // mayAddress reports whether a replica would send Raft's messages to a process.
 func (r *run) mayAddress(from, to process) bool {
 	me, other := &r.replicas[from], &r.replicas[to]
-	return me.serving() && me.peers[other.seat].hears == other.stream && !(other.seat == movingSeat && me.parted())
+	return me.serving() && me.hears(other.seat, other.stream)
 }
 
 func (r *run) campaign(p, voter process, term uint8) message {
@@ -19,6 +24,11 @@ func (r *run) campaign(p, voter process, term uint8) message {
 	m := r.compose(voteRequest, p, voter)
 	m.last = me.log.last()
 	return m
+}
+
+func (r *run) write(p process) {
+	r.writes++
+	r.propose(p, value(r.writes))
 }
 
 func (r *run) propose(p process, v value) {
@@ -47,8 +57,7 @@ func (r *run) replicate(k kind, p, to process, index uint8) message {
 
 func (r *run) onRaftMessage(m *message) (message, bool) {
 	me, from := &r.replicas[m.to], r.replicas[m.from].seat
-	heard := m.sender == me.peers[from].hears && !(from == movingSeat && me.parted())
-	if !me.serving() || !heard || m.term < me.term || !r.verifiable(m) {
+	if !me.serving() || !me.hears(from, m.sender) || m.term < me.term || !r.verifiable(m) {
 		return message{}, false
 	}
 	r.verify(m)

@@ -45,7 +45,8 @@ func (r *run) copyProcess(p process) {
 	for q := range processes {
 		b := &r.branches[q]
 		b.split[twin] = b.split[p]
-		for _, set := range []*processSet{&b.forked, &b.unseen, &b.shown} {
+		known := &r.replicas[q].peers[thirdSeat]
+		for _, set := range []*processSet{&b.forked, &b.unseen, &b.shown, &known.forked, &known.skipped} {
 			if set.has(p) {
 				*set |= only(twin)
 			}

@@ -110,6 +110,7 @@ type world struct {
 
 	incarnations [3]uint8 // how many each seat has used
 	certified    bool     // the move has its certificate
+	mark         raftLog  // and that names this point
 	convicted    bool     // the honest replicas hold a proof against the rogue
 
 	// What clients know.
@@ -173,75 +174,8 @@ func (r *run) name(p process) string {
 	return [processes]string{"A", "B", "C", "S", "backup"}[p]
 }
 
-// begin returns a scenario's first state.
-func begin(s *Scenario, faults Faults) run {
-	r := run{Scenario: s, faults: faults}
-	if s.Start == FirstBoot {
-		for p := range successor {
-			r.replicas[p].seat = seat(p)
-			r.openBlank(p, 1, false)
-		}
-		return r
-	}
-	var log raftLog
-	if s.Start != EmptyLog && s.Start != RivalLeader {
-		log = log.with(1, 1)
-		r.writes = 1
-	}
-	r.accepted, r.confirmed = log.records(), log.records()
-	r.incarnations = [3]uint8{1, 1, 1}
-	opening := stream{1, 1}
-	for p := range successor {
-		me := &r.replicas[p]
-		*me = replica{
-			status: follower, seat: seat(p), stream: opening, line: opening, lineJoined: true,
-			term: 1, vote: seat(p), log: log, commit: log.length(),
-		}
-		for other := range successor {
-			if other != p {
-				me.peers[other] = peer{hears: opening, line: opening, granted: opening, verified: only(other)}
-			}
-		}
-	}
-	switch s.Start {
-	case FirstLeads:
-		r.replicas[first].status = leader
-	case ThirdLeads, EmptyLog:
-		r.replicas[third].status = leader
-	case JustMoved:
-		r.replicas[third].status = leader
-		r.replicas[second].status = stopped
-		r.certifyMove()
-		r.adoptMove(first)
-		r.adoptMove(third)
-	case DoubleVote:
-		r.copyProcess(third)
-		r.exchange(r.campaign(first, third, 2))
-		r.exchange(r.campaign(second, spare, 2))
-	case RivalLeader:
-		r.copyProcess(third)
-		r.exchange(r.campaign(first, third, 2))
-		r.exchange(r.campaign(spare, second, 2))
-	case CloneAndMove:
-		r.replicas[first].status = leader
-		r.copyProcess(third)
-		r.openBlank(third, 2, true)
-		r.exchange(r.requestJoin(third, first))
-		r.exchange(r.requestJoin(third, second))
-		r.exchange(r.replicate(appendEntries, first, third, 1))
-		r.replicas[second].status = stopped
-		r.certifyMove()
-		for _, p := range []process{first, third, spare} {
-			r.adoptMove(p)
-		}
-	}
-	r.tidy()
-	return r
-}
-
 // tidy erases what can no longer matter, so that states which differ only there count as one.
 func (r *run) tidy() {
-	mayJoin := r.Restarts > 0 || r.Move || r.certified // some honest replica may have to pair two grants
 	for p := range processes {
 		me := &r.replicas[p]
 		if me.status == absent {
@@ -265,9 +199,6 @@ func (r *run) tidy() {
 			}
 			if r.isRogue(p) {
 				other.verified = 0 // a rogue need not check anything
-			}
-			if !mayJoin {
-				other.forked = 0
 			}
 			if !r.has(GrantNamesGranted | BlankKnowsNoNumbers) {
 				other.granted = stream{}

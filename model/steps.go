@@ -52,8 +52,7 @@ func (r *run) localSteps(p process, next func(run)) {
 	}
 	if r.writes < r.Writes {
 		n := *r
-		n.writes++
-		n.propose(p, value(n.writes))
+		n.write(p)
 		next(n)
 	}
 	if r.Move && me.roster == 0 && !me.log.has(moveOrder) {

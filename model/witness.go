@@ -73,7 +73,7 @@ func (r *run) routeTo(p, witness process) route {
 	switch {
 	case rivals == 0 && r.has(NoRuleC|NoLineCheck):
 		return byReplay
-	case rivals&(b.shown|b.unseen) != 0 && r.otherWitnessCertifies(p, witness):
+	case r.otherWitnessCertifies(p, witness, rivals):
 		return bySkip
 	case rivals != 0 && r.useOutsider && r.has(AnyFirmCertifies):
 		return byOutsider
@@ -82,12 +82,12 @@ func (r *run) routeTo(p, witness process) route {
 }
 
 // otherWitnessCertifies reports whether the other present witness has signed a checkpoint
-// on a branch that this one has not seen.
-func (r *run) otherWitnessCertifies(p, witness process) bool {
+// in the history of a process, beyond its fork from one of some rivals.
+func (r *run) otherWitnessCertifies(p, witness process, rivals processSet) bool {
 	me, audited := &r.replicas[witness], r.replicas[p].seat
 	other := &r.replicas[holder(remaining(me.seat, audited), me.roster)]
 	theirs := &other.peers[audited]
-	if !theirs.verified.has(p) || theirs.verified&me.peers[audited].verified != 0 {
+	if !theirs.verified.has(p) || theirs.forked&rivals == 0 || theirs.verified&me.peers[audited].verified != 0 {
 		return false
 	}
 	signedBeforeRestart := other.lineJoined && theirs.skipped == 0
