@@ -106,7 +106,7 @@ its shard has enacted a rule against it is never answered, and counts as refused
 | A client that keeps an old roster, and gives up every receipt (seed 1,001,922 at f310bc8) | It knew both witnesses as evicted and the leader stayed, so nothing made it ask for their successors | `Session.prune` |
 
 Our first cure for the silent leaver was a message that told the stayer to forget it. The second row showed that to be
-beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in [model/](../model/README.md)),
+beside the point: the leaver has to be able to lead. The model agrees (`leaver-quits` in `model/` at f721e62),
 and finds five other planted faults in the move, but none in the rule as it now is. Two more faults were found by reading,
 and no seed has shown them: a replica that slept through a waiver kept the history which that gave up, and a waiver that
 reorders seats forgot to whom an entry had been acknowledged (4adfc9e).

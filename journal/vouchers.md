@@ -48,7 +48,7 @@ an incarnation that it has itself displaced.
 
 ## What the model checker said
 
-The rule was then written in Promela (`model/`, run by `model/check`). No search with one disk lost at a time found two
+The rule was then written in Promela (`model/` at f721e62, since replaced by [a model in Go](../model/README.md)). No search with one disk lost at a time found two
 leaders or a lost entry, and the checker finds each of six planted faults. But
 "every such point was on two disks, so one lost disk cannot put it out of reach" was wrong twice.
 

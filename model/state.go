@@ -110,7 +110,7 @@ type world struct {
 
 	incarnations [3]uint8 // how many each seat has used
 	certified    bool     // the move has its certificate
-	mark         raftLog  // and that names this point
+	mark         raftLog  // which names the point at the end of this log
 	convicted    bool     // the honest replicas hold a proof against the rogue
 
 	// What clients know.
