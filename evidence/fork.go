@@ -25,12 +25,14 @@ func TrailOf(a chain.Authenticator) Trail {
 	return Trail{From: chain.Head{Position: a.Position, Hash: a.Hash()}, To: a}
 }
 
-func (t *Trail) append(b []byte) []byte {
+// Append appends the trail's encoding.
+func (t *Trail) Append(b []byte) []byte {
 	b = append(wire.AppendUint(b, t.From.Position), t.From.Hash[:]...)
 	return t.To.Append(wire.AppendHashes(b, t.Digests))
 }
 
-func (t *Trail) read(r *wire.Reader) {
+// Read decodes the trail.
+func (t *Trail) Read(r *wire.Reader) {
 	t.From = chain.Head{Position: r.UintBelow(chain.MaxPosition), Hash: r.Hash()}
 	t.Digests = r.Hashes(MaxTrail)
 	t.To.Read(r)
@@ -56,10 +58,10 @@ type Fork struct{ A, B Trail }
 func (*Fork) Kind() Kind { return KindFork }
 
 // Append appends the fork's encoding.
-func (f *Fork) Append(b []byte) []byte { return f.B.append(f.A.append(b)) }
+func (f *Fork) Append(b []byte) []byte { return f.B.Append(f.A.Append(b)) }
 
 // Read decodes the fork.
-func (f *Fork) Read(r *wire.Reader) { f.A.read(r); f.B.read(r) }
+func (f *Fork) Read(r *wire.Reader) { f.A.Read(r); f.B.Read(r) }
 
 // Convict returns the guilt that the fork proves.
 func (f *Fork) Convict(c *chain.Checker) (*Guilt, error) {

@@ -3,7 +3,6 @@ package witness
 import (
 	"bytes"
 	"encoding/binary"
-	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -20,29 +19,39 @@ import (
 // first byte holds its form (2 bits), a seat (2 bits), and how far its position
 // is beyond the last one (4 bits; 0 says that a number follows).
 const (
-	// A message from the seat's current incarnation: its position there. That is
+	// A verified message from the stream that the server hears of that seat: its position there. That is
 	// a difference from the run's last pointer to the seat, if it is not below it.
 	formPointer = iota
-	// A message from any incarnation: the incarnation and its position there.
+	// A verified message from any stream: the stream's ID and the position there. Either
+	// pointer is followed by four bytes of check, unless the message is the witness's own.
 	formFarPointer
 	// Requests. The seat bits are their number, or 0 if that follows. A write is
-	// either spelt out, or a 0 and where to find it in an append to this witness. A read
-	// is spelt out, or is recentRead plus its key's slot, and then its client and nonce.
+	// either inlined, or a 0 and where to find it in an append to this witness. A read
+	// is inlined, or is recentRead plus its key's slot, and then its client and nonce.
 	formRequests
-	// Any input, spelt out. A message is followed by its sender's signature.
+	// Any input, inlined. A message is followed by its sender's signature.
 	formLiteral
 )
 
 // recentRead is above every operation, which is what a request begins with.
 const recentRead = 256 - recentSlots
 
-// maxLiteral bounds an input that is spelt out.
-const maxLiteral = 4 << 10
+// checkOf returns the check on a pointer to the entry with a hash. The salt keeps the entry's
+// server from making two that have the same check.
+func checkOf(salt uint32, hash wire.Hash) [4]byte {
+	var b [4 + len(hash)]byte
+	binary.BigEndian.PutUint32(b[:], salt)
+	copy(b[4:], hash[:])
+	sum := wire.Sum(b[:])
+	return [4]byte(sum[:])
+}
 
 // A Source says how the witness can come by the parts of an input.
 type Source struct {
-	// Current says that a message was from its seat's current incarnation before the step.
+	// Current says that a message was from the stream that the replica heard of its seat before the step.
 	Current bool
+	// Hash is that of the message's entry in its sender's chain.
+	Hash wire.Hash
 	// Sender is set if the witness is unlikely to have the message to point to.
 	Sender *evidence.Sender
 	// Keys are the stream's before the input, if they are known.
@@ -51,6 +60,9 @@ type Source struct {
 
 // A Feed gathers a stream's inputs for one witness.
 type Feed struct {
+	// Salt goes with the runs, in their parcels.
+	Salt uint32
+
 	run      []byte
 	last     uint64
 	pointers [replica.NoSeat]uint64
@@ -62,7 +74,7 @@ func (f *Feed) Empty() bool { return len(f.run) == 0 }
 // Take returns the run so far, and starts another.
 func (f *Feed) Take() []byte {
 	run := f.run
-	*f = Feed{}
+	*f = Feed{Salt: f.Salt}
 	return run
 }
 
@@ -81,21 +93,25 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 		}
 		f.last = position
 	}
-	var literal []byte
-	if from.Sender != nil {
-		literal = in.Append(nil)
+	check := func() {
+		if in.Seat != witness {
+			sum := checkOf(f.Salt, from.Hash)
+			f.run = append(f.run, sum[:]...)
+		}
 	}
 	switch {
-	case len(literal) > 0 && len(literal) <= maxLiteral:
+	case from.Sender != nil:
 		begin(formLiteral, 0)
-		f.run = from.Sender.Append(wire.AppendBytes(f.run, literal))
+		f.run = from.Sender.Append(wire.AppendBytes(f.run, in.Append(nil)))
 	case in.Kind == replica.KindReceive && from.Current && in.Position >= f.pointers[in.Seat]:
 		begin(formPointer, byte(in.Seat))
 		f.run = wire.AppendUint(f.run, in.Position-f.pointers[in.Seat])
 		f.pointers[in.Seat] = in.Position
+		check()
 	case in.Kind == replica.KindReceive:
 		begin(formFarPointer, byte(in.Seat))
-		f.run = wire.AppendUint(append(f.run, in.Incarnation[:]...), in.Position)
+		f.run = wire.AppendUint(in.Stream.Append(f.run), in.Position)
+		check()
 	case in.Kind == replica.KindRequests:
 		if n := len(in.Requests); n < 4 {
 			begin(formRequests, byte(n))
@@ -137,15 +153,15 @@ func (f *Feed) addRequest(q *replica.Request, witness replica.Seat, keys RecentK
 // A fed input is one item of a feed.
 type fed struct {
 	position uint64
-	at       time.Duration
 	form     byte
-	weight   int           // in memory
 	batched  bool          // see checkTogether
 	admitted bool          // the gate is known to admit it
-	input    replica.Input // as far as the feed spells it out
+	check    [4]byte       // of a pointer to the third replica's message
+	salt     uint32        // of that
+	input    replica.Input // as far as the feed has it
 	writes   []writePointer
 	reads    []keyPointer
-	sender   *evidence.Sender // of a message that is spelt out, until it is checked
+	sender   *evidence.Sender // of a message that is inlined, until it is checked
 }
 
 // A writePointer says that a request is an entry of the append at a position.
@@ -157,54 +173,58 @@ type writePointer struct {
 // A keyPointer says that a read is of one of the [RecentKeys].
 type keyPointer struct{ request, slot byte }
 
-// parseRun appends a run's items to list, up to the first that is malformed or for
-// which there is no room, and returns their weight.
-func parseRun(list []fed, run []byte, at time.Duration, room int) (_ []fed, weight int) {
+// parseRun returns the items of a run that is for the witness in a seat, up to the first that is
+// malformed or for which there is no room, and about how much memory they keep alive.
+func parseRun(run []byte, witness replica.Seat, salt uint32, room int) (items []fed, size int) {
 	r := wire.NewReader(run)
 	position := r.UintBelow(chain.MaxPosition)
 	var pointers [replica.NoSeat + 1]uint64
-	for len(r.Rest()) > 0 && len(list) < 2*maxFed && weight+len(run) < room {
+	for size = len(run); len(r.Rest()) > 0 && size < room; {
 		first := r.Byte()
 		gap, seat := uint64(first&15), replica.Seat(first>>4&3)
 		if gap == 0 {
 			gap = r.UintBelow(1 << 20)
 		}
 		position += gap
-		item := fed{position: position, at: at, form: first >> 6}
+		item := fed{position: position, form: first >> 6, salt: salt}
 		in := &item.input
 		switch item.form {
-		case formPointer:
-			pointers[seat] += r.Uint()
-			*in = replica.Input{Kind: replica.KindReceive, Seat: seat, Position: pointers[seat]}
-		case formFarPointer:
-			*in = replica.Input{Kind: replica.KindReceive, Seat: seat}
-			r.Fill(in.Incarnation[:])
-			in.Position = r.Uint()
+		case formPointer, formFarPointer:
+			*in = replica.Input{Kind: replica.KindReceive, Seat: seat, Verified: true}
+			if item.form == formPointer {
+				pointers[seat] += r.Uint()
+				in.Position = pointers[seat]
+			} else {
+				in.Stream.Read(r)
+				in.Position = r.Uint()
+			}
+			if seat != witness {
+				r.Fill(item.check[:])
+			}
 		case formRequests:
 			item.readRequests(r, int(seat))
 		case formLiteral:
-			if literal, err := replica.ParseInput(r.Bytes(maxLiteral)); err == nil {
-				*in = *literal
-			}
-			if in.Kind == replica.KindReceive {
-				item.sender = new(evidence.Sender)
-				item.sender.Read(r)
-			}
+			item.readLiteral(r)
 		}
-		if r.Err() != nil || in.Kind == 0 || in.Seat == replica.NoSeat {
+		if r.Err() != nil || gap == 0 || in.Kind == 0 || in.Seat == replica.NoSeat {
 			break
 		}
-		item.weight = 512 + 256*len(in.Requests)
-		if in.Message != nil {
-			item.weight += 32 * len(in.Message.Entries)
+		if size += 512 + 256*len(in.Requests); in.Message != nil {
+			size += 32 * len(in.Message.Entries)
 		}
-		list, weight = append(list, item), weight+item.weight
+		items = append(items, item)
 	}
-	if weight > 0 { // the items point into the run, and the last is kept longest
-		list[len(list)-1].weight += len(run)
-		weight += len(run)
+	return items, size
+}
+
+func (item *fed) readLiteral(r *wire.Reader) {
+	if literal, err := replica.ParseInput(r.Bytes(replica.MaxEntry)); err == nil {
+		item.input = *literal
 	}
-	return list, weight
+	if item.input.Kind == replica.KindReceive {
+		item.sender = new(evidence.Sender)
+		item.sender.Read(r)
+	}
 }
 
 func (item *fed) readRequests(r *wire.Reader, n int) {

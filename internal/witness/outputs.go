@@ -9,16 +9,12 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// outputsFor is how long a message is kept for feeds to point to. A feed that is
-// later than that costs a full form.
-const outputsFor = 4 * time.Second
-
 // An output is a message that a stream holds.
 type output struct {
-	position uint64
-	prev     wire.Hash
-	message  *replica.Message
-	at       time.Duration
+	position   uint64
+	prev, hash wire.Hash // hash is left out for this server's own
+	message    *replica.Message
+	at         time.Duration
 }
 
 // outputs are the recent messages of one stream that their receivers' feeds have
@@ -39,7 +35,7 @@ func dropFirst[T any](list []T, n int) []T {
 func (o *outputs) add(out output) {
 	list := o[out.message.Seat]
 	if len(list) == cap(list) {
-		list = dropFirst(list, sort.Search(len(list), func(i int) bool { return out.at-list[i].at <= outputsFor }))
+		list = dropFirst(list, sort.Search(len(list), func(i int) bool { return out.at-list[i].at <= outputLife }))
 	}
 	o[out.message.Seat] = append(list, out)
 }
@@ -70,11 +66,4 @@ func (o *outputs) find(to replica.Seat, position uint64) (output, bool) {
 		o[to] = dropFirst(list, i-spare)
 	}
 	return out, true
-}
-
-// dropFrom forgets the messages at a position and beyond.
-func (o *outputs) dropFrom(position uint64) {
-	for seat, list := range o {
-		o[seat] = list[:search(list, position)]
-	}
 }

@@ -2,236 +2,292 @@ package witness
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
+// A replayState says whether a replay can follow the feed.
+//
+//	          a segment               this server gets its root
+//	absent ──────────────▶ rootless ─────────────────────────▶ following
+//	   ▲                                                         │   │
+//	   └─────────────────── a step fails ────────────────────────┘   ▼
+//	                      a segment starts it again ◀──────── contradicted
+type replayState byte
+
+const (
+	absent       replayState = iota // there is no replica
+	rootless                        // it came from a segment, and this server lacks the records that it reads
+	following                       // it can be stepped on the feed
+	contradicted                    // the server has signed something else: either the feed was false, or the log is
+)
+
+// A replay is a witness's copy of another server's replica. It runs ahead of the record on the
+// feed's word alone, and nothing beyond the record is believed.
+type replay struct {
+	state   replayState
+	replica *replica.Replica
+	head    chain.Head
+	feed    feedQueue
+	outputs outputs // for the third replica's feed to point to
+	keys    RecentKeys
+
+	links      []evidence.Link // from the end of the record up to head
+	aheadSince time.Duration   // since when there have been any
+	// inputs are those of the open segment. closed are those of the segment before, until
+	// the checkpoint between the two is verified.
+	inputs, closed *inputs
+	checkpoint     chain.Head // that one
+	inadmissible   uint64     // the position of an input that the gate refuses, or 0
+	delivered      uint64     // the position of the last message that was
+}
+
+// inputs holds a segment's first entry and its inputs, each after its position. Outputs can be made again.
+type inputs struct {
+	before chain.Head
+	blocks [][]byte
+}
+
+const inputBlock = 4 << 10
+
+func (s *inputs) add(position uint64, entry []byte) {
+	if n := len(s.blocks); n == 0 || len(s.blocks[n-1])+len(entry)+16 > cap(s.blocks[n-1]) {
+		s.blocks = append(s.blocks, make([]byte, 0, max(len(entry)+16, inputBlock)))
+	}
+	block := &s.blocks[len(s.blocks)-1]
+	*block = wire.AppendBytes(wire.AppendUint(*block, position-s.before.Position), entry)
+}
+
+func (p *replay) becomeAbsent() { *p = replay{feed: p.feed, delivered: p.delivered} }
+
+func (p *replay) becomeContradicted() { p.state = contradicted }
+
+// mayStep reports whether the replay may take another input. It passes no checkpoint that the
+// server has not signed, so all that is unverified is in one segment, and fits in one proof.
+func (p *replay) mayStep() bool { return p.state == following && p.closed == nil }
+
+func (p *replay) reached(position uint64) bool {
+	return (p.state == following || p.state == rootless) && position <= p.head.Position
+}
+
+// unverifiedThrough returns the links from the end of the record to a position that the replay has reached.
+func (p *replay) unverifiedThrough(position uint64) []evidence.Link {
+	return p.links[:uint64(len(p.links))-(p.head.Position-position)]
+}
+
+// agrees reports whether a signature beyond the record is on a correct run, as this replay has it.
+func (p *replay) agrees(signed chain.Head) bool {
+	links := p.unverifiedThrough(signed.Position)
+	return links[len(links)-1].Hash == signed.Hash && (p.inadmissible == 0 || signed.Position < p.inadmissible)
+}
+
+// verifiedThrough forgets the links up to a position, and returns the checkpoint among them if there is one.
+func (p *replay) verifiedThrough(position uint64, now time.Duration) (checkpoint chain.Head, passed bool) {
+	p.links, p.aheadSince = dropFirst(p.links, len(p.unverifiedThrough(position))), now
+	if p.closed == nil || position < p.checkpoint.Position {
+		return checkpoint, false
+	}
+	p.closed = nil
+	return p.checkpoint, true
+}
+
+// push extends the replayed chain by an entry.
+func (p *replay) push(entry []byte, digest wire.Hash) {
+	before, kind := p.head, replica.KindOf(entry)
+	p.head = before.Next(digest)
+	p.links = append(p.links, evidence.Link{Digest: digest, Hash: p.head.Hash})
+	if kind == replica.KindCheckpoint {
+		p.closed, p.inputs, p.checkpoint = p.inputs, &inputs{before: before}, p.head
+		p.keys.Forget()
+	}
+	if kind == replica.KindCheckpoint || kind.IsInput() {
+		p.inputs.add(p.head.Position, entry)
+	}
+}
+
+func (a *audit) pushOutput(out *replica.Output, digest wire.Hash, now time.Duration) {
+	p := &a.replay
+	prev := p.head.Hash
+	if p.push(out.Entry, digest); out.Message != nil && out.Message.Seat != a.shard.seat {
+		p.outputs.add(output{position: p.head.Position, prev: prev, hash: p.head.Hash, message: out.Message, at: now})
+	}
+}
+
 // hearFeed queues a run of the feed, for advance to replay.
-func (t *track) hearFeed(run []byte, now time.Duration) {
-	t.heard = now
-	t.enliven()
-	had := len(t.feed)
-	var weight int
-	t.feed, weight = parseRun(t.feed, run, now, maxBacklog-t.room.ahead)
-	t.occupy(backlog{ahead: weight})
-	for i := had; i < len(t.feed); i++ {
-		for _, q := range t.feed[i].input.Requests {
-			if q.Key != nil { // or else it is a pointer, to something that was expected before
-				t.shard.state.Expect(q.Key, false)
+func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
+	a.heardAt = now
+	for _, item := range a.replay.feed.add(run, a.shard.seat, salt) {
+		for i := range item.input.Requests {
+			if key := item.input.Requests[i].Key; key != nil { // or else it is a pointer, to something that was expected before
+				a.shard.state.Expect(key, false)
 			}
 		}
 	}
-	if had > 0 && had < len(t.feed) && t.feed[had].position <= t.feed[had-1].position {
-		if t.room.paysForOverlay(len(t.feed), now) {
-			t.feed = overlay(t.feed[:had], t.feed[had:])
-		} else {
-			t.feed = slices.Delete(t.feed, had, len(t.feed))
-		}
-	}
-	if extra := len(t.feed) - maxFed; extra > 0 {
-		t.feed = dropFirst(t.feed, extra)
-	}
-	t.w.wake(t)
+	a.wake()
 }
 
-// An overlay copies the whole queue, however short the run. So each item that it moves is
-// charged at many times its cost, and a server may be a second in debt.
-const overlayPrice = 2 * time.Microsecond
-
-func (r *room) paysForOverlay(items int, now time.Duration) bool {
-	if r.overlaysPaidAt > now+time.Second {
-		return false
+// stepFeed replays the next input, if the feed has it and all that it points to is here. A large
+// checkpoint costs as much as many inputs, and is charged so.
+func (a *audit) stepFeed() (cost int, ok bool) {
+	p, w := &a.replay, a.w
+	item := p.feed.next(p.head.Position+1, a.resolve)
+	if item == nil {
+		return 0, false
 	}
-	r.overlaysPaidAt = max(r.overlaysPaidAt, now) + time.Duration(items)*overlayPrice
-	return true
-}
-
-// overlay puts a run that is repeated or out of order in its place, instead of what was there.
-func overlay(feed, run []fed) []fed {
-	from := sort.Search(len(feed), func(i int) bool { return feed[i].position >= run[0].position })
-	to := sort.Search(len(feed), func(i int) bool { return feed[i].position > run[len(run)-1].position })
-	return slices.Concat(feed[:from], run, feed[max(from, to):])
-}
-
-// advance replays as much of the feed as it can, up to budget inputs, compares
-// the authenticators that the replay reaches, and returns the inputs spent.
-func (t *track) advance(budget int) (spent int) {
-	if t.shard == nil { // its seat has moved since it was woken
-		return 1
+	in := &item.input
+	if !item.admitted && p.inadmissible == 0 && p.replica.Gate().Input(in) != nil {
+		p.inadmissible = p.head.Position + 1
 	}
-	used, before := 0, t.head.Position
-	for ; used < len(t.feed); used++ {
-		item := &t.feed[used]
-		if item.position <= t.head.Position {
-			continue
-		}
-		if spent == budget {
-			t.w.wake(t)
-			break
-		}
-		if item.position == 1 {
-			t.replica = replica.New(t.gate)
-		}
-		if t.replica == nil || item.position != t.head.Position+1 || t.rootless() || len(t.pieces)-t.settled > maxUnconfirmed {
-			break
-		}
-		if item.sender != nil && !item.batched && len(t.feed)-used >= minTogether {
-			t.checkTogether(t.feed[used:])
-		}
-		if spent++; !t.resolve(item) {
-			break
-		}
-		t.step(&item.input, item.admitted)
-		// What the feed says next may be false, so pledges are made before it is replayed.
-		if len(t.held) > 0 && t.head.Position >= t.held[0].out.Message.Answers {
-			t.compareReached()
-			t.acknowledge()
-		}
+	p.replica.Share(&w.steps)
+	outputs, err := p.replica.Step(a.shard.state, in)
+	if err != nil || in.Kind == replica.KindOpen { // as when it reads a root that this server never had
+		a.leaveTip()
+		p.becomeAbsent()
+		return 1, false
 	}
-	t.feed = dropFirst(t.feed, used)
-	if t.head.Position > before {
-		if before <= t.confirmed.position {
-			t.ahead = t.w.World.Now()
-		}
-		t.wakeNeighbours()
+	now := w.World.Now()
+	if len(p.links) == 0 {
+		p.aheadSince = now
 	}
-	t.compareReached()
-	t.acknowledge()
-	return max(spent, 1)
-}
-
-// wakeNeighbours lets the third replica's feed use this stream's new messages.
-func (t *track) wakeNeighbours() {
-	for _, seat := range t.seat.Others() {
-		for _, u := range t.shard.live[seat] {
-			if len(u.feed) > 0 {
-				t.w.wake(u)
-			}
-		}
+	w.entry = in.Append(w.entry[:0])
+	p.keys.Note(in)
+	p.push(w.entry, wire.Sum(w.entry))
+	size := len(w.entry)
+	for i := range outputs {
+		size += len(outputs[i].Entry)
+		a.pushOutput(&outputs[i], wire.Sum(outputs[i].Entry), now)
 	}
+	w.steps.Reuse()
+	return 1 + size>>12, true
 }
 
 // resolve completes an item's input, and reports whether all that it points to is here.
-func (t *track) resolve(item *fed) bool {
-	in := &item.input
+func (a *audit) resolve(item *fed) bool {
+	switch in := &item.input; {
+	case in.Kind == replica.KindRequests:
+		return a.resolveRequests(item)
+	case in.Kind == replica.KindEdition:
+		_, err := in.Edition.Terms(a.w.charter(), a.shard.id)
+		return err == nil
+	case in.Kind != replica.KindReceive:
+		return true
+	case item.form == formLiteral:
+		return a.checkSender(item)
+	}
+	return a.resolveMessage(item)
+}
+
+func (a *audit) resolveRequests(item *fed) bool {
+	requests := item.input.Requests
 	for _, p := range item.writes {
-		i := findClaim(t.claims, p.position)
-		if i == len(t.claims) || t.claims[i].position != p.position || t.claims[i].message == nil || p.entry >= len(t.claims[i].message.Entries) {
+		i, found := a.inbox.search(p.position)
+		if !found || a.inbox.claims[i].message == nil {
 			return false
 		}
-		var err error
-		if in.Requests[p.request], err = replica.ParseWrite(t.claims[i].message.Entries[p.entry].Write); err != nil {
+		entries := a.inbox.claims[i].message.Input.Message.Entries
+		if p.entry >= len(entries) || !entries[p.entry].IsWrite() {
 			return false
 		}
+		requests[p.request], _ = replica.ParseWrite(entries[p.entry].Write) // it has been parsed before
 	}
 	for _, p := range item.reads {
-		if in.Requests[p.request].Key = slices.Clone(t.keys.at(p.slot)); len(in.Requests[p.request].Key) == 0 {
+		if requests[p.request].Key = slices.Clone(a.replay.keys.at(p.slot)); len(requests[p.request].Key) == 0 {
 			return false
 		}
 	}
-	if in.Kind == replica.KindEdition {
-		_, err := in.Edition.Terms(t.w.Checker.Charter(), t.stream.Shard)
-		return err == nil
-	}
-	if in.Kind != replica.KindReceive {
-		return true
-	}
-	if item.form == formLiteral {
-		if item.sender == nil {
-			return false
-		}
-		a, err := t.gate.Sender(in, item.sender.Path, item.sender.Signature)
-		if item.sender = nil; err == nil {
-			t.w.Compare(&a)
-		}
-		if err == nil && in.Message.Type.Acknowledges() {
-			t.speltFor = max(t.speltFor, in.Message.Answers)
-		}
-		return err == nil && t.replica.Gate().Input(in) == nil
-	}
-	if in.From = t.replica.Edition().Roster.Seats[in.Seat]; item.form == formPointer {
-		in.Incarnation = t.replica.Current(in.Seat)
-	}
-	var source *outputs
-	var third *track
-	if in.From == t.w.Signer.Member && in.Incarnation == t.w.Incarnation {
-		source = &t.shard.own
-	}
-	for _, u := range t.shard.live[in.Seat] {
-		if u.stream.Server == in.From && u.stream.Incarnation == in.Incarnation {
-			source, third = &u.outputs, u
-		}
-	}
-	if source == nil {
+	return true
+}
+
+// checkSender checks the signature of a message that is inlined, once.
+func (a *audit) checkSender(item *fed) bool {
+	if item.sender == nil {
 		return false
 	}
-	out, ok := source.find(t.seat, in.Position)
-	if in.Prev, in.Message = out.prev, out.message; ok && third != nil {
-		t.lean(third, out)
+	a.replay.feed.checkTogether(a.w.Checker, a.replay.replica.Gate())
+	signed, err := a.gate.Sender(&item.input, item.sender.Path, item.sender.Signature)
+	if item.sender = nil; err != nil {
+		return false
 	}
-	// What a message carries passed the gate when its sender logged it.
-	version := t.replica.Edition().Version
-	if third == nil {
-		item.admitted = version == uint64(t.w.Checker.Charter().Version())
-	} else if third.replica != nil {
-		item.admitted = version >= third.replica.Edition().Version && third.refused == 0 && third.parent == nil
+	if sender := a.w.find(signed.Stream.Server, a.shard.id); sender != nil && sender != a {
+		sender.settle(&claim{signature: signatureOf(&signed)})
 	}
-	return ok
+	return true
 }
 
-// step replays one input.
-func (t *track) step(fed *replica.Input, admitted bool) {
-	in := fed
-	if in.Kind == replica.KindReceive && in.Message.Type == replica.Offer {
-		in = new(*fed) // the replica keeps it, and the feed's memory is reused
+// resolveMessage finds a message that a pointer names: this server's own, or one in the replay of the third.
+func (a *audit) resolveMessage(item *fed) bool {
+	in, r := &item.input, a.replay.replica
+	if in.From = r.Edition().Roster.Seats[in.Seat]; item.form == formPointer {
+		in.Stream = r.Hears(in.Seat)
 	}
-	if !admitted && t.refused == 0 && t.replica.Gate().Input(in) != nil {
-		t.refused = t.head.Position + 1
+	sender, source := a.own(), &a.shard.own
+	if in.From != a.w.Signer.Member {
+		third := a.shard.peers[in.Seat]
+		if third == nil || third.server != in.From || third.replay.replica == nil || third.replay.inadmissible != 0 {
+			return false
+		}
+		sender, source = third.replay.replica, &third.replay.outputs
 	}
-	t.replica.Share(&t.w.steps)
-	outputs, err := t.replica.Step(t.shard.state, in)
-	if err != nil || t.replica.Incarnation() != t.stream.Incarnation {
-		t.replica = nil // as when it reads a root that this server never had
+	if sender.Stream() != in.Stream {
+		return false
+	}
+	out, ok := source.find(a.seat, in.Position)
+	// The third's replay is on its own unsigned word. Without the check, a false feed from
+	// it could make this replay produce messages that an honest server never sent.
+	if !ok || in.From != a.w.Signer.Member && item.check != checkOf(item.salt, out.hash) {
+		return false
+	}
+	in.Prev, in.Message = out.prev, out.message
+	// What a message carries passed the gate when its sender logged it.
+	item.admitted = in.From != a.server && r.Edition().Version >= sender.Edition().Version && in.Seat != out.message.Seat
+	return true
+}
+
+// restart takes the replay from a segment that ends where the record now does.
+func (a *audit) restart(from *evidence.Replay) {
+	s, p, now := from.Segment, &a.replay, a.w.World.Now()
+	p.becomeAbsent()
+	p.head = chain.Head{Position: s.First() - 1, Hash: s.Prev}
+	p.inputs = &inputs{before: p.head}
+	for i, entry := range s.Entries {
+		out := replica.Output{Entry: entry}
+		switch kind := replica.KindOf(entry); {
+		case kind == replica.KindMessage && p.head.Position >= from.Opened:
+			out.Message, _ = replica.ParseMessage(slices.Clone(entry)) // it has been replayed
+		case kind == replica.KindRequests:
+			in, _ := replica.ParseInput(entry)
+			p.keys.Note(in)
+		}
+		a.pushOutput(&out, from.Links[i].Digest, now)
+	}
+	if p.checkpoint.Position > from.Opened {
+		a.certifier.newest = checkpointOf{s.End.Stream, p.checkpoint}
+	}
+	p.links, p.closed, p.aheadSince = nil, nil, now
+	for i := range from.Due {
+		a.pushOutput(&from.Due[i], wire.Sum(from.Due[i].Entry), now)
+	}
+	p.state, p.replica = rootless, from.Replica
+	if !a.resident() {
 		return
 	}
-	t.stepped, t.w.entry = t.head.Position+1, in.Append(t.w.entry[:0])
-	t.keys.Note(in)
-	if t.push(t.w.entry, wire.Sum(t.w.entry)); t.refused != 0 {
-		t.pieces[len(t.pieces)-1].unstampable = true
+	// A witness that was away for a short while can make the segment's roots from the last that it had.
+	for _, step := range from.Advances {
+		if !a.shard.state.Has(p.replica.Root()) {
+			_, _ = a.shard.state.Advance(step.Root, step.Changes) // findRoot sees what came of it
+		}
 	}
-	t.pushOutputs(outputs)
-	t.w.steps.Reuse()
+	a.findRoot()
 }
 
-func (t *track) pushOutputs(outputs []replica.Output) {
-	for _, out := range outputs {
-		t.remember(t.head, out.Message)
-		t.push(out.Entry, wire.Sum(out.Entry))
-	}
-}
-
-// remember keeps the message after a position for the third replica's feed.
-func (t *track) remember(before chain.Head, m *replica.Message) {
-	if m != nil && t.shard != nil && m.Seat != t.shard.seat {
-		out := output{position: before.Position + 1, prev: before.Hash, message: m, at: t.w.World.Now()}
-		t.outputs.add(out)
-		t.shard.acknowledged(t.stream.Server, t.seat, t.stream.Incarnation, t, out)
-	}
-}
-
-func (t *track) push(entry []byte, digest wire.Hash) {
-	t.history.push(entry, digest)
-	kind := replica.KindOf(entry)
-	if kind == replica.KindCheckpoint {
-		t.keys.Forget()
-	}
-	// An outside witness keeps them too, as it may yet take a seat.
-	if (kind == replica.KindReply || kind == replica.KindCheckpoint) && t.head.Position > t.printed {
-		t.prints = append(t.prints, print{t.head.Position, frame.PrintOf(t.head.Hash)})
+// findRoot lets a replay follow the feed once this server has the records that it reads.
+func (a *audit) findRoot() {
+	if a.replay.state == rootless && a.resident() && a.shard.state.Has(a.replay.replica.Root()) {
+		a.replay.state = following
+		a.wake()
 	}
 }

@@ -1,133 +1,197 @@
 package witness
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
-// Report compares what a client was shown with what this witness has audited (R9).
-func (w *Witness) Report(report *frame.Report) *frame.Verdicts {
-	verdicts := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams)), Version: uint64(w.Checker.Charter().Version())}
-	for i := range report.Streams {
+// A receipt is confirmed when it is on the verified stream, and this server's replica has itself
+// committed a point that the stream had committed at or after the reply. Being on the stream is not
+// enough: if its server has forked, that branch may be the one that is given up.
+
+// A commit says that a run had committed a point of the Raft log by a position.
+type commit struct {
+	run      *run
+	position uint64
+	point    replica.Point
+}
+
+// commits are those of an audit that this server's replica has yet to reach, oldest first.
+type commits struct{ waiting []commit }
+
+const maxCommits = 16
+
+func (c *commits) add(next commit) {
+	if n := len(c.waiting); n == maxCommits || n > 0 && c.waiting[n-1].run == next.run && c.waiting[n-1].point == next.point {
+		c.waiting = c.waiting[:n-1]
+	}
+	c.waiting = append(c.waiting, next)
+}
+
+// capAt makes the commits of a run say nothing beyond its last verified entry.
+func (c *commits) capAt(r *run) {
+	for i := range c.waiting {
+		if c.waiting[i].run == r {
+			c.waiting[i].position = min(c.waiting[i].position, r.last.Position)
+		}
+	}
+}
+
+// noteCommit notes how far the replay has committed. It may be beyond the record, but any correct
+// run from there only adds to what was committed.
+func (a *audit) noteCommit() {
+	if p := &a.replay; p.replica != nil && a.resident() {
+		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed()})
+		a.noteOwnProgress()
+	}
+}
+
+// noteOwnProgress is called after each step of this server's replica, while its log still shows what it committed.
+func (a *audit) noteOwnProgress() {
+	a.findRoot()
+	if len(a.commits.waiting) == 0 {
+		return
+	}
+	own, reached := a.own(), 0
+	for _, c := range a.commits.waiting {
+		if c.point.Index > own.Committed().Index {
+			break
+		}
+		if reached++; own.HasCommitted(c.point) {
+			a.record.commitThrough(c.run, c.position)
+			a.record.changed = a.record.changed || c.run != a.record.tip()
+		}
+	}
+	a.commits.waiting = slices.Delete(a.commits.waiting, 0, reached)
+}
+
+// A place says where a position of a stream is, as far as an audit knows.
+type place byte
+
+const (
+	covered  place = iota // in a run
+	coming                // not verified yet, but it may be
+	released              // before all that is kept
+	offLine               // beyond the end of its stream, or in a stream that the line does not pass through
+)
+
+// locate places a position. For one that will never be covered it returns the positions that share its fate.
+func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span) {
+	lost := frame.Span{From: position, Through: chain.MaxPosition}
+	if a.record.covering(stream, position) != nil {
+		return covered, lost
+	}
+	for i, r := range a.record.runs {
+		switch {
+		case !r.follows(stream, position):
+			continue
+		case r.origin == skipped || r.origin == unseen:
+			r.want(position)
+			return coming, lost
+		case stream == r.last.stream:
+			return released, frame.Span{From: position, Through: r.first - 1}
+		case i == 0 && r.first > 1:
+			return released, lost
+		case i > 0 && a.record.runs[i-1].awaitsSignature(stream, position):
+			return coming, lost
+		}
+		return offLine, lost
+	}
+	if a.resident() && stream != a.ended && (a.present() || stream.Number <= a.target.stream.Number && a.replay.state != absent) {
+		return coming, lost
+	}
+	return offLine, lost
+}
+
+func (r *run) want(position uint64) { r.wanted = min(cmp.Or(r.wanted, position), max(position, 1)) }
+
+func (r *run) awaitsSignature(stream chain.Stream, position uint64) bool {
+	return r.last.stream == stream && position > r.last.Position && position <= r.last.Position+uint64(len(r.unsigned))
+}
+
+// reportBudget bounds the hashes that one report has this server work out from its disk.
+const reportBudget = 1 << 18
+
+// Report compares what a member has seen of some streams with what this witness has verified.
+func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts {
+	n, budget := len(report.Streams), reportBudget
+	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
+	spans := make([]frame.Span, n)
+	for k := range n {
+		i := (k + int(report.Salt%uint64(n))) % n // so that the budget does not always go to the same sightings
 		s := &report.Streams[i]
-		if verdicts.Verdicts[i] = w.judge(report.Salt, s); verdicts.Verdicts[i] != frame.Confirmed {
-			continue
-		}
-		if through := w.byName[s.Stream].unvouched(s.Positions[0]); through > 0 {
-			verdicts.Unvouched = append(append(verdicts.Unvouched, make([]uint64, i-len(verdicts.Unvouched))...), through)
-		}
-	}
-	return verdicts
-}
-
-// judge compares one sighting with the prints of the audited chain.
-func (w *Witness) judge(salt uint64, s *frame.Sighting) frame.Verdict {
-	if w.Docket.State(s.Stream.Server) == dispute.Exposed {
-		return frame.Exposed
-	}
-	t := w.byName[s.Stream]
-	if t == nil || t.shard == nil && !w.standsIn(s.Stream) {
-		return frame.Ahead
-	}
-	if t.servedAt == 0 && t.leadsInDoubt() {
-		t.servedAt = w.World.Now()
-	}
-	if s.Positions[0] <= t.releasedTo() {
-		return frame.TooLate
-	}
-	// A receipt that matches the replay is not safe to forget until the server has
-	// signed that replay too, or has admitted that it never will.
-	prints := make([]frame.Print, len(s.Positions))
-	for i, position := range s.Positions {
-		p, ok := t.excused[position]
-		founded := t.confirmable(position)
-		if !ok && founded && (position <= t.confirmed.position || t.lost && position > t.kept) {
-			p, ok = t.printAt(position)
-		}
-		if !ok {
-			return t.lacking(position, founded)
-		}
-		prints[i] = p
-	}
-	if frame.DigestOf(salt, prints) != s.Digest {
-		return frame.Differs
-	}
-	return frame.Confirmed
-}
-
-// leadsInDoubt reports whether a stream that only agreement can found leads this server's
-// replica, and has not brought it up to date. An honest one soon does, with the third there to
-// back a snapshot. One with an invented log could refuse its clients for ever.
-func (t *track) leadsInDoubt() bool {
-	if t.parent == nil || t.shard == nil {
-		return false
-	}
-	v := t.w.Own(t.stream.Shard).View()
-	return v.Lead == t.seat && !v.CaughtUp && t.current() && t.w.Reachable(t.third()) && t.beyondComparison()
-}
-
-// lacking is the verdict when the track cannot speak for a position. Handing over
-// receipts is dear, so a witness that is merely catching up does not ask for them.
-func (t *track) lacking(position uint64, founded bool) frame.Verdict {
-	ancestor, _ := t.lostAncestor(position)
-	troubled := t.lost || ancestor != nil || len(t.disputed) > 0 || t.w.Docket.State(t.stream.Server) == dispute.Suspected
-	if troubled || t.gap() || founded && position <= t.confirmed.position {
-		return frame.Differs
-	}
-	return frame.Ahead
-}
-
-// Age says how much of a stream holds no fresh reply. A lie put there might soon be
-// released and beyond proof, so clients accept none.
-func (w *Witness) Age(stream chain.Stream) *frame.Age {
-	age := &frame.Age{Stream: stream, Old: chain.MaxPosition, Roster: w.Checker.Charter().Roster(stream.Shard).Number}
-	t := w.byName[stream]
-	if t == nil || t.shard == nil && !w.standsIn(stream) {
-		return age
-	}
-	// A fresh reply is from the incarnation that this server has vouched for, since it was founded.
-	age.Released = t.releasedTo()
-	if t.current() && w.Founded(stream) {
-		age.Old = max(age.Released, t.lately[0].position, t.opened, t.agreedAt)
-	}
-	return age
-}
-
-// agesAfter is how long after its audit a position counts as old, at the least.
-func (w *Witness) agesAfter() time.Duration {
-	return min(w.Docket.Patience(), w.Checker.Charter().Limits().Retention/4)
-}
-
-func (t *track) age(now time.Duration) {
-	if now-t.lately[1].at >= t.w.agesAfter() {
-		t.lately = [2]auditedAt{t.lately[1], {t.confirmed.position, now}}
-	}
-}
-
-// Receipts compares the authenticators that a client hands over.
-func (w *Witness) Receipts(receipts []evidence.Receipt) {
-	for i := range receipts {
-		receipt := new(receipts[i])
-		t := w.resident(receipt.Authenticator.Stream)
-		if t == nil && w.standsIn(receipt.Authenticator.Stream) {
-			t = w.track(receipt.Authenticator.Stream)
-		}
-		if t == nil {
-			continue
-		}
-		if ancestor, handover := t.lostAncestor(receipt.Authenticator.Position); ancestor == nil {
-			t.expect(claimOf(&receipt.Authenticator, receipt.Entry, w.World.Now()))
-			if t.servedAt == 0 && !t.founded() && succeeded(receipt) {
-				t.servedAt = w.World.Now()
+		switch a := w.find(s.Stream.Server, s.Stream.Shard); {
+		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
+			f.Verdicts[i] = frame.Exposed
+		case a != nil:
+			if f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); f.Verdicts[i] == frame.Ahead {
+				a.showFormer(from, s.Stream)
 			}
-		} else if succeeded(receipt) {
-			ancestor.owe(handover, receipt)
-		} else {
-			t.markExcused(receipt)
+		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
+			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
+		default:
+			f.Verdicts[i] = frame.Ahead
 		}
 	}
+	for i, verdict := range f.Verdicts {
+		if verdict == frame.Gone {
+			f.Gone = append(f.Gone, spans[i])
+		}
+	}
+	return f
+}
+
+// judge compares one sighting with the record.
+func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int) (frame.Verdict, frame.Span) {
+	hashes, verdict, gone := make([]wire.Hash, len(s.Positions)), frame.Confirmed, frame.Span{}
+	var r *run
+	for i, position := range s.Positions {
+		if r == nil || !r.covers(s.Stream, position) {
+			r = a.record.covering(s.Stream, position)
+			*budget -= len(a.record.runs)
+		}
+		if r == nil {
+			if place, span := a.locate(s.Stream, position); place != coming {
+				return frame.Gone, span
+			}
+			return frame.Ahead, gone
+		}
+		var cost int
+		var ok bool
+		if *budget > 0 {
+			hashes[i], cost, ok = a.record.hashAt(r, position)
+		}
+		if *budget -= cost; !ok {
+			return frame.Ahead, gone
+		}
+		if position > r.committed && verdict == frame.Confirmed {
+			if verdict = frame.Found; !a.mayCommit(r) {
+				verdict, gone = frame.Gone, frame.Span{From: position, Through: r.last.Position}
+			}
+		}
+	}
+	if frame.DigestOf(salt, hashes) != s.Digest {
+		return frame.Differs, gone
+	}
+	return verdict, gone
+}
+
+// mayCommit reports whether more of a run may yet be found to be committed here.
+func (a *audit) mayCommit(r *run) bool {
+	for _, next := range a.record.runs[slices.Index(a.record.runs, r):] {
+		if next != r && (next.origin == beginning || next.origin == unseen) {
+			return !a.resident() // a former witness says only what it has found
+		}
+		if slices.ContainsFunc(a.commits.waiting, func(c commit) bool { return c.run == next }) {
+			return true
+		}
+	}
+	return a.present() || !a.resident()
 }

@@ -1,22 +1,3 @@
-// Package witness audits other servers and keeps track of who is trusted.
-//
-// A [Witness] follows the streams of the servers with which it shares a shard. It
-// replays each from its compact feed (feed.go, replay.go), compares every
-// authenticator that it hears of with the chain that results (compare.go,
-// report.go), and releases what it has audited (release.go). It holds its own server's
-// acknowledgements until it could bear out the replies that they let go (pledge.go).
-// When it is stuck it asks to be fed again (spelling.go), or for stamped segments
-// (stamp.go), and as a last remedy challenges for the full form (fetch.go).
-//
-// That is the usual way, and track.go has its state. The other files are for when a
-// server restarts (ancestry.go, founding.go, opinion.go, waiting.go), loses its log (loss.go, bearout.go, testimony.go),
-// drags out an audit (deadline.go), floods its witnesses (room.go) or changes seats (seats.go).
-//
-// Challenges, suspicion and gossip are in package dispute.
-//
-// Nothing here has a clock, a socket or a goroutine: the [dispute.World] is passed in, and
-// one goroutine makes every call. Nothing here convicts, either. It only collects
-// what package evidence then judges.
 package witness
 
 import (
@@ -25,217 +6,274 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // Config is what a Witness shares with the rest of its server.
 type Config struct {
-	World       dispute.World
-	Checker     *chain.Checker
-	Signer      chain.Signer
-	Incarnation chain.Incarnation
-	Disk        storage.Disk
-	Store       *storage.Store
-	Docket      *dispute.Tracker
-	// Own returns this server's own replica of a shard.
+	World    dispute.World
+	Checker  *chain.Checker
+	Signer   chain.Signer
+	Disk     storage.Disk
+	Store    *storage.Store
+	Disputes *dispute.Tracker
+	// Own returns this server's own replica of a shard in which it has a seat.
 	Own func(charter.Shard) *replica.Replica
 	// Reachable reports whether a server that shares a shard is answering pings.
 	Reachable func(charter.ID) bool
-	// Running returns the incarnation that such a server's pings last named.
-	Running func(charter.ID) chain.Incarnation
-	// Acknowledge sends an acknowledgement that was held, in the batch being built.
-	Acknowledge func(*chain.Point, *replica.Output)
+	// Deliver is given each verified message, in the order of its stream. What was verified
+	// reaches the disk in the same batch as whatever the server does about it.
+	Deliver func(charter.Shard, *Message)
 	// Fail is told of a disk error, after which the server must stop.
 	Fail func(error)
 }
 
-// A Witness audits the streams of other servers.
+// A Message is one from another replica, as it arrived.
+type Message struct {
+	Input  *replica.Input
+	Values [][]byte
+	// Its signature is that of point Index of Seal.
+	Seal  *chain.Parcel
+	Index int
+
+	third *chain.Authenticator // with a join grant
+}
+
+// A Witness audits the logs of other servers.
 type Witness struct {
 	Config
-	shards map[charter.Shard]*shard
-	tracks []*track // in order of creation, so that a simulation repeats
-	byName map[chain.Stream]*track
-	rooms  map[charter.ID]*room
-	dirty  []*track // those that may be able to replay further
+	shards  map[charter.Shard]*shard
+	audits  []*audit // in order of creation, so that a simulation repeats
+	firms   []share
+	turn    int // the firm whose ready audits are replayed next
+	journal journal
+	rows    rowCache
+	nextRun uint32
+
+	challenges challenges
+	swaps      swaps
+	presence   presence
+	spot       spotChecks
 
 	steps replica.Scratch
 	entry []byte // the input being replayed
-
-	holding     []*track // those that hold acknowledgements, or lately did
-	pledgeLog   pledgeLog
-	testimonies testimonies
-	stamps      []dueStamp
-	presence
-
-	past      []pastPiece // audited pieces that are still in memory, oldest first
-	pastLinks int
-	spot      spotCheck
-
-	// The row of prints that was last read, from a position on.
-	row     []print
-	rowOf   *track
-	rowFrom uint64
 }
 
-// shard is what a resident witness has of one shard beyond its tracks.
+// A shard is what a witness has of one shard.
 type shard struct {
-	seat  replica.Seat // this server's
-	state *storage.State
-	own   outputs // the messages of this server's replica
-	// closedAt is when this server's log last closed a segment, or 0 if not in this run.
-	closedAt time.Duration
-	// live holds each other seat's tracks that have a replay, the most recently
-	// heard last. There is more than one around a restart.
-	live [charter.Seats][]*track
-	// caughtUp is when any of each seat's tracks last was; a new one starts from there.
-	caughtUp [charter.Seats]time.Duration
-	heard    [charter.Seats]bool
-	blank    bool // this server's replica was empty when it first heard from a fellow
-	level    bool // it has caught up with a leader, in this run
+	id     charter.Shard
+	audits []*audit
+	// The rest is set only while this server has a seat.
+	seated bool
+	seat   replica.Seat
+	state  *storage.State
+	own    outputs               // the messages of this server's replica
+	peers  [charter.Seats]*audit // of the other two holders
 }
 
-// maxLive bounds the replays of one server in a shard, however many incarnations it invents.
-const maxLive = 3
+// A share is what one firm's servers take up at this witness. Replay is on the way of every
+// commit, so each firm has as much time and memory for it as any other, and no more.
+type share struct {
+	bytes    int      // of feeds and messages that wait
+	ready    []*audit // that may be able to replay further
+	segments int      // asked for, or being checked
+}
 
-// New returns a server's witness, as far along as its disk says.
+// Bounds on a firm's share.
+const (
+	maxShareBytes    = 96 << 20
+	maxShareSegments = 4
+)
+
+// New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, byName: map[chain.Stream]*track{}, rooms: map[charter.ID]*room{}}
-	for _, id := range w.Checker.Charter().ShardsOf(w.Signer.Member) {
-		if err := w.Reseat(id); err != nil {
-			return nil, err
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, firms: make([]share, cfg.Checker.Charter().Firms())}
+	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
+		return nil, err
+	}
+	return w, storage.Each(w.Disk, storage.RowVerified, w.loadJournal)
+}
+
+func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
+
+func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
+
+func (w *Witness) shard(id charter.Shard) *shard {
+	if w.shards[id] == nil {
+		w.shards[id] = &shard{id: id}
+	}
+	return w.shards[id]
+}
+
+// Reseat follows a change in who holds a shard.
+func (w *Witness) Reseat(id charter.Shard) (err error) {
+	s, roster := w.shard(id), w.charter().Roster(id)
+	seat := slices.Index(roster.Seats[:], w.Signer.Member)
+	s.seated, s.seat, s.peers = seat >= 0, replica.Seat(max(seat, 0)), [charter.Seats]*audit{}
+	if s.state, err = w.Store.State(id); err != nil {
+		return err
+	}
+	for _, a := range s.audits {
+		a.reseat()
+	}
+	for other, server := range roster.Seats {
+		if s.seated && other != seat {
+			s.peers[other] = w.auditOf(server, id)
 		}
-	}
-	if err := storage.Each(w.Disk, storage.RowTrack, w.loadEarly); err != nil {
-		return nil, err
-	}
-	w.testimonies.byShard = map[charter.Shard][]filed{}
-	if err := storage.Each(w.Disk, storage.RowTestimony, w.loadTestimony); err != nil {
-		return nil, err
-	}
-	return w, storage.Each(w.Disk, storage.RowPledges, w.loadPledgeLog)
-}
-
-func (w *Witness) audits(stream chain.Stream) bool {
-	return chain.Accountable && stream.Server != w.Signer.Member && !w.Docket.Ended(stream.Server)
-}
-
-// track returns the track of a stream that a genuine authenticator names, or nil
-// if there is no call to audit it, or no room.
-func (w *Witness) track(stream chain.Stream) *track {
-	if !w.audits(stream) {
-		return nil
-	}
-	if w.byName[stream] == nil && w.room(stream.Server).busy[stream.Shard] >= maxTracks {
-		w.crowded(stream)
-		return nil
-	}
-	if t := w.known(stream); t != nil {
-		return t
-	}
-	return w.newTrack(stream)
-}
-
-// resident is track for streams of which this server is a resident witness.
-func (w *Witness) resident(stream chain.Stream) *track {
-	if w.shards[stream.Shard] == nil {
-		return nil
-	}
-	if t := w.track(stream); t != nil && t.shard != nil {
-		return t
 	}
 	return nil
 }
 
-// Hear takes in a parcel from another server. It clears the Input of any message
-// that the server must not act on, because its authenticator could never be compared.
-func (w *Witness) Hear(p *frame.Parcel) {
-	if !chain.Accountable {
-		return
+// find returns the audit of a server's log of a shard, or nil.
+func (w *Witness) find(server charter.ID, id charter.Shard) *audit {
+	if s := w.shards[id]; s != nil {
+		for _, a := range s.audits {
+			if a.server == server {
+				return a
+			}
+		}
 	}
+	return nil
+}
+
+// auditOf is find that begins an audit if there is none, unless there is nothing to audit.
+func (w *Witness) auditOf(server charter.ID, id charter.Shard) *audit {
+	if a := w.find(server, id); a != nil {
+		return a
+	}
+	gate, err := replica.NewGate(w.Checker, id, server)
+	if err != nil || server == w.Signer.Member || !chain.Accountable {
+		return nil
+	}
+	a := newAudit(w, gate)
+	a.shard.audits, w.audits = append(a.shard.audits, a), append(w.audits, a)
+	return a
+}
+
+// residentAudit is auditOf for a stream of which this server is a resident witness.
+func (w *Witness) residentAudit(stream chain.Stream) *audit {
+	if s := w.shards[stream.Shard]; s == nil || !s.seated {
+		return nil
+	}
+	if a := w.auditOf(stream.Server, stream.Shard); a != nil && a.resident() && !a.over() {
+		return a
+	}
+	return nil
+}
+
+// hearBudget bounds the replay that one parcel causes at once. The rest waits for its firm's turn.
+const hearBudget = 4096
+
+// Hear takes in a parcel from another server, and delivers the messages that it can verify now.
+func (w *Witness) Hear(p *frame.Parcel) {
 	now := w.World.Now()
 	for i := range p.Items {
-		item, point := &p.Items[i], &p.Seal.Points[i]
-		t := w.resident(p.Seal.Stream(i))
-		if t == nil {
-			item.Input = nil
-			continue
+		item := &p.Items[i]
+		var m *Message
+		if item.Input != nil {
+			m = &Message{Input: item.Input, Values: item.Values, Seal: p.Seal, Index: i, third: item.Third}
 		}
-		if t.firstHeard == 0 {
-			t.firstHeard = point.Position
-		}
-		if seat := t.seat; !t.shard.heard[seat] {
-			t.shard.heard[seat], t.predates, t.firstHeard = true, true, point.Position
-			t.shard.blank = t.shard.blank || w.Own(t.stream.Shard).View().Last == 0
-		}
-		t.heard = now
-		t.enliven()
-		c := claim{position: point.Position, hash: p.Seal.Hash(i), at: now, entry: item.Entry, message: item.Message, parcel: p.Seal, index: i}
-		if !t.heeds(c) {
-			item.Input = nil
-		} else if item.Input != nil && w.Docket.Shunned(w.Signer.Member) {
-			// Nobody feeds this witness now, and it may be switched off before it has fetched the log.
-			w.Docket.ToResidents(t.stream, &frame.Tip{Why: frame.ToCompare, Authenticator: c.authenticator()})
+		if !chain.Accountable && m != nil {
+			w.Deliver(p.Seal.Points[i].Shard, m)
+		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
+			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m})
 		}
 	}
 	for _, feed := range p.Feeds {
-		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard}
-		if t := w.byName[stream]; t != nil && t.shard != nil && !t.lost && w.Docket.State(stream.Server) != dispute.Exposed {
-			t.hearFeed(feed.Run, now)
+		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard, Number: feed.Number}
+		if a := w.residentAudit(stream); a != nil && a.follows(stream) {
+			a.hearFeed(feed.Run, p.Salt, now)
+		}
+	}
+	budget := hearBudget
+	for _, feed := range p.Feeds {
+		budget -= w.hasten(feed.Shard, budget)
+	}
+	for i := range p.Items {
+		budget -= w.hasten(p.Seal.Points[i].Shard, budget)
+	}
+}
+
+// hasten replays what a shard's messages wait for, and returns the work spent. The two peers'
+// feeds point into each other, so both may have to take several turns.
+func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
+	s := w.shards[id]
+	if s == nil {
+		return 0
+	}
+	waits := func(a *audit) bool { return a != nil && a.inbox.messages > 0 }
+	for more := true; more && slices.ContainsFunc(s.peers[:], waits); {
+		more = false
+		for _, a := range s.peers {
+			if a != nil && a.ready && spent < budget {
+				spent, more = spent+a.advance(budget-spent), true
+			}
+		}
+	}
+	for _, a := range s.peers {
+		if waits(a) && a.replay.state == absent {
+			a.catchUp(w.World.Now())
+		}
+	}
+	return spent
+}
+
+// Replay audits what has arrived, up to about budget inputs of the firm whose turn it is, and
+// reports whether more is waiting.
+func (w *Witness) Replay(budget int) (more bool) {
+	for i := 0; i < len(w.firms) && budget > 0; i++ {
+		w.turn = (w.turn + 1) % len(w.firms)
+		firm, done := &w.firms[w.turn], 0
+		for ; done < len(firm.ready) && budget > 0; done++ {
+			a := firm.ready[done]
+			if a.listed = false; a.ready {
+				budget -= a.advance(budget)
+			}
+		}
+		firm.ready = slices.Delete(firm.ready, 0, done)
+	}
+	return slices.ContainsFunc(w.firms, func(firm share) bool { return len(firm.ready) > 0 })
+}
+
+// Sent tells the witness of a message that this server's own replica has logged, which the
+// receiver's feed will point to.
+func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
+	if s := w.shards[point.Shard]; s != nil && chain.Accountable {
+		s.own.add(output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()})
+	}
+}
+
+// Stepped tells the witness that this server's own replica has taken a step.
+func (w *Witness) Stepped(id charter.Shard) {
+	if s := w.shards[id]; s != nil && s.seated {
+		for _, a := range s.audits {
+			a.noteOwnProgress()
 		}
 	}
 }
 
-// Heeds is Hear for a message that came with its own genuine authenticator, and
-// reports whether the server may act on it.
-func (w *Witness) Heeds(a *chain.Authenticator) bool {
-	t := w.resident(a.Stream)
-	return t != nil && t.heeds(claimOf(a, nil, w.World.Now()))
+// Compare checks a genuine authenticator against its stream, if this server is a witness of it.
+func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil) }
+
+// Receipts compares the signed replies that a client hands over.
+func (w *Witness) Receipts(receipts []evidence.Receipt) {
+	for i := range receipts {
+		w.compare(new(receipts[i].Authenticator), receipts[i].Entry)
+	}
 }
 
-// Backs reports whether the offer of a snapshot is on the audited chain.
-// If the stream is not founded, the third replica must have the same snapshot.
-func (w *Witness) Backs(stream chain.Stream, offer *replica.Input) bool {
-	if !chain.Accountable {
-		return true
+func (w *Witness) compare(signed *chain.Authenticator, entry []byte) {
+	a := w.residentAudit(signed.Stream)
+	if a == nil {
+		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
-	t, position := w.byName[stream], offer.Position
-	if t == nil || t.shard == nil || position <= t.opened || position > t.confirmed.position || len(t.disputed) > 0 {
-		return false
-	}
-	if hash, ok := t.hashAt(position); !ok || hash != chain.Link(offer.Prev, position, wire.Sum(offer.Message.Append(nil))) {
-		return false
-	}
-	third := t.shard.seat.Third(t.seat)
-	holder := w.Checker.Charter().Seats(stream.Shard)[third] // a former one may be of the offerer's firm
-	return position > t.agreedAt && t.founded() || slices.ContainsFunc(t.shard.live[third], func(u *track) bool {
-		return u.stream.Server == holder && u.replica != nil && u.replica.WouldOffer(offer.Message)
-	})
-}
-
-// Sent tells the witness of a message that this server's own replica has logged,
-// which other streams' feeds will point to.
-func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
-	if !chain.Accountable {
-		return
-	}
-	s := w.shards[point.Shard]
-	if s == nil {
-		return
-	}
-	out := output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()}
-	s.own.add(out)
-	s.acknowledged(w.Signer.Member, s.seat, w.Incarnation, nil, out)
-}
-
-// Compare checks a genuine authenticator against its stream, if this server is a
-// resident witness of it.
-func (w *Witness) Compare(a *chain.Authenticator) {
-	if t := w.resident(a.Stream); t != nil {
-		t.expect(claimOf(a, nil, w.World.Now()))
+	if a != nil && !a.over() {
+		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry})
 	}
 }
 
@@ -243,7 +281,7 @@ func (w *Witness) Compare(a *chain.Authenticator) {
 func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	switch a := &tip.Authenticator; {
 	case tip.Why == frame.ToRelease && from == a.Stream.Server:
-		w.standIn(a)
+		w.askedToRelease(a)
 	case tip.Why == frame.ToSpot:
 		w.spotCheck(from, a)
 	default:
@@ -251,83 +289,42 @@ func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	}
 }
 
-// Latest returns the newest authenticator that this witness has confirmed for a
-// server's shard, or nil.
+// Latest returns the last authenticator that this witness has verified of a server's log of a shard, or nil.
 func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticator {
-	var latest *track
-	for _, t := range w.tracks {
-		if t.stream.Server == server && t.stream.Shard == id && t.confirmed.position > 0 && (latest == nil || t.heard >= latest.heard) {
-			latest = t
-		}
+	if a := w.find(server, id); a != nil && a.record.tip() != nil {
+		return new(a.record.tip().last.authenticator())
 	}
-	if latest == nil {
-		return nil
-	}
-	return new(latest.confirmed.authenticator())
+	return nil
 }
 
-func (w *Witness) wake(t *track) {
-	if !t.dirty {
-		t.dirty, w.dirty = true, append(w.dirty, t)
+// Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed.
+func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica {
+	if a := w.find(server, id); a != nil && a.replay.state != contradicted {
+		return a.replay.replica
 	}
-}
-
-// Replay audits what has arrived, up to about budget inputs, and reports whether
-// more is waiting.
-func (w *Witness) Replay(budget int) (more bool) {
-	done := 0
-	for ; done < len(w.dirty) && budget > 0; done++ {
-		if t := w.dirty[done]; t.dirty {
-			t.dirty = false
-			budget -= t.advance(budget)
-		}
-	}
-	w.dirty = w.dirty[:copy(w.dirty, w.dirty[done:])]
-	return len(w.dirty) > 0
+	return nil
 }
 
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()
-	w.notePresence(now)
-	releases, unloaded := releaseBatch{}, false
-	// Nobody goes by an exposed server's audit, and its fellows have a successor to serve.
-	exposed := w.Docket.State(w.Signer.Member) == dispute.Exposed
-	for _, t := range w.tracks {
-		if t.watchRetrace(now); exposed || w.Docket.Ended(t.stream.Server) {
-			t.abandon()
-			continue
-		}
-		t.consult(now)
-		t.retryHeld(now)
-		t.pursue(now)
-		if now >= t.saveAt {
-			t.saveAt = now + saveEvery
-			t.tidy(now)
-			t.watchDeadline(now)
-			t.age(now)
-			t.release(now, &releases)
-			t.save()
-			t.recount(now)
-			unloaded = t.unload(now) || unloaded
-		}
+	w.presence.tick(now, w.inTouch())
+	var certificates certificateBatch
+	for _, a := range w.audits {
+		a.tick(now, &certificates)
 	}
-	if unloaded {
-		w.tracks = slices.DeleteFunc(w.tracks, func(t *track) bool { return w.byName[t.stream] != t })
-	}
-	releases.send(w.World)
-	w.sendStamps()
-	w.trimPledgeLog(now)
-	w.sweepTestimonies(now)
-	w.forgetPast(now)
+	certificates.send(w)
+	w.challengeAll(now)
+	w.swap(now)
+	w.journal.trim(w.Disk, now)
 }
 
-// Lag returns the age of the oldest thing that is not yet checked, in the streams
-// of the servers that counts accepts.
+// Lag returns the age of the oldest thing that this server has yet to check as a resident
+// witness, in the logs of the servers that counts accepts.
 func (w *Witness) Lag(counts func(charter.ID) bool) (lag time.Duration) {
 	now := w.World.Now()
-	for _, t := range w.tracks {
-		if since := t.uncheckedSince(now); now-since > lag && t.shard != nil && counts(t.stream.Server) {
+	for _, a := range w.audits {
+		if since := a.uncheckedSince(now); now-since > lag && a.resident() && !a.over() && counts(a.server) {
 			lag = now - since
 		}
 	}

@@ -1,0 +1,355 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// An audit is a witness's following of one server's log of one shard.
+type audit struct {
+	w      *Witness
+	shard  *shard
+	server charter.ID
+	seat   replica.Seat // that the server has, or had last
+	gate   replica.Gate
+	share  *share
+
+	// target is a signature on the highest-numbered stream that the server has itself sent. The
+	// inbox and the feed are of that stream, and none with a lower number is heard again.
+	target signature
+	// ended is a stream that the server has admitted losing.
+	ended chain.Stream
+	// waiver is that of the roster under which the server last joined. A newer one lets it
+	// start again from any disk.
+	waiver uint64
+
+	inbox     inbox
+	replay    replay
+	record    record
+	catching  catching
+	commits   commits
+	certifier certifier
+	grant     *Message             // that waits for the third replica's stream
+	replaced  *chain.Authenticator // the end of a line that another has replaced, until it is challenged for
+	strays    []claim              // that neither the record nor the inbox has a place for
+
+	ready, listed bool // it may be able to replay further; its firm's list has it
+	heardAt       time.Duration
+	choresAt      time.Duration
+	accuseAt      time.Duration
+	remindAt      time.Duration
+	showAt        time.Duration
+}
+
+func newAudit(w *Witness, gate replica.Gate) *audit {
+	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: &w.firms[w.charter().Member(gate.Server).Firm]}
+	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
+	a.waiver = w.charter().Roster(gate.Shard).Waiver()
+	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
+	a.reseat()
+	return a
+}
+
+func (a *audit) reseat() {
+	seat, _ := a.w.charter().Held(a.shard.id, a.server)
+	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
+		a.stop()
+	}
+}
+
+// resident reports whether this server holds one of the other two seats.
+func (a *audit) resident() bool { return a.shard.seated && a.shard.seat != a.seat }
+
+// present reports whether this server and the audited one both hold the shard now.
+func (a *audit) present() bool { return a.shard.peers[a.seat] == a }
+
+// third returns the audit of the holder of the remaining seat, for a resident witness.
+func (a *audit) third() *audit { return a.shard.peers[a.shard.seat.Third(a.seat)] }
+
+// over reports whether there is no more point in the audit. Nobody goes by an exposed server's.
+func (a *audit) over() bool {
+	return a.w.Disputes.Ended(a.server) || a.w.Disputes.State(a.w.Signer.Member) == dispute.Exposed
+}
+
+func (a *audit) own() *replica.Replica { return a.w.Own(a.shard.id) }
+
+func (a *audit) waived() bool { return a.waiver != a.w.charter().Roster(a.shard.id).Waiver() }
+
+// follows reports whether a stream is the one that the inbox and the feed are for.
+func (a *audit) follows(stream chain.Stream) bool {
+	return stream == a.target.stream && stream != a.ended
+}
+
+// level reports whether the record has reached the stream that is followed.
+func (a *audit) level() bool {
+	tip := a.record.tip()
+	return tip != nil && tip.last.stream == a.target.stream
+}
+
+// hear takes in a claim that came from the server itself.
+func (a *audit) hear(c claim) {
+	a.heardAt = c.at
+	rejoins := c.message != nil && c.message.Input.Message.Type.Joins() && a.waived()
+	switch {
+	case c.stream == a.target.stream:
+	case c.stream.Number > a.target.stream.Number || rejoins:
+		a.retarget(c.signature, c.at)
+	default:
+		a.remind(&a.target, c.at)
+		return
+	}
+	a.compare(c)
+}
+
+// retarget turns to another stream. The last thing that the old one signed must still be accounted for.
+func (a *audit) retarget(to signature, now time.Duration) {
+	if a.inbox.first() != nil {
+		a.addStray(*a.inbox.last())
+	}
+	a.inbox.clear()
+	a.replay.feed.clear()
+	a.target, a.grant = to, nil
+	a.catching.newStream(now)
+}
+
+// remind shows the server a signature of its own. If it has come back with an old or empty disk,
+// that is how it finds out.
+func (a *audit) remind(signed *signature, now time.Duration) {
+	if now >= a.remindAt && a.present() && !a.waived() {
+		a.remindAt = now + feedAskEvery
+		a.w.send(a.server, &frame.Reminder{Roster: a.w.charter().Roster(a.shard.id).Number, Authenticator: signed.authenticator()})
+	}
+}
+
+// compare sees to it that a claim meets the log, now or when the audit has come that far.
+func (a *audit) compare(c claim) {
+	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
+		if conflict := a.inbox.add(c); conflict != nil {
+			a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: conflict.trail()})
+		}
+		a.wake()
+	} else if !a.settle(&c) {
+		a.addStray(c)
+	}
+}
+
+// settle compares a claim with the record, and reports whether the record had its position.
+func (a *audit) settle(c *claim) bool {
+	a.extendEnded(&c.signature)
+	r := a.record.covering(c.stream, c.Position)
+	if r == nil {
+		return false
+	}
+	hash, _, ok := a.record.hashAt(r, c.Position)
+	if ok && hash == c.Hash {
+		a.deliver(c)
+	} else if trail, ok := a.record.trail(r, c.Position); ok {
+		a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: trail})
+	}
+	return true
+}
+
+// extendEnded verifies the end of a stream that was replayed, but not signed before the next began.
+func (a *audit) extendEnded(signed *signature) {
+	for _, r := range a.record.runs {
+		if r.last.stream != signed.stream || signed.Position <= r.last.Position {
+			continue
+		}
+		if n := signed.Position - r.last.Position; n <= uint64(len(r.unsigned)) && r.unsigned[n-1].Hash == signed.Hash {
+			a.record.extendEnded(r, r.unsigned[:n], *signed)
+			r.unsigned = r.unsigned[n:]
+		}
+	}
+}
+
+func (a *audit) wake() {
+	if a.ready = true; !a.listed {
+		a.listed, a.share.ready = true, append(a.share.ready, a)
+	}
+}
+
+// advance replays as much of the feed as it can, up to about budget inputs, verifies the claims
+// that the replay reaches, and returns the work spent.
+func (a *audit) advance(budget int) (spent int) {
+	a.ready = false
+	before := a.replay.head.Position
+	for a.verify(); a.replay.mayStep() && a.level(); a.verify() {
+		if spent >= budget {
+			a.wake()
+			break
+		}
+		cost, ok := a.stepFeed()
+		if spent += cost; !ok {
+			break
+		}
+	}
+	if a.replay.head.Position > before && a.resident() {
+		a.noteCommit()
+		if third := a.third(); third != nil {
+			third.tryGrant()
+			if !third.replay.feed.empty() { // it may point to this stream's new messages
+				third.wake()
+			}
+		}
+	}
+	return max(spent, 1)
+}
+
+// verify compares the claims that the replay has reached.
+func (a *audit) verify() {
+	for a.level() && a.inbox.first() != nil {
+		c, verified := a.inbox.first(), a.record.tip().last.Position
+		switch {
+		case c.Position <= verified:
+			// One that the record lacks was skipped. Its message is late, and a client brings its receipt again.
+			a.settle(new(a.inbox.pop()))
+		case !a.replay.reached(c.Position):
+			return
+		case !a.replay.agrees(c.Head):
+			a.replay.becomeContradicted()
+			return
+		default:
+			found := a.inbox.pop()
+			a.verified(found.signature)
+			a.deliver(&found)
+		}
+	}
+}
+
+// verified moves the replay's links, up to a signature that agrees with them, into the record.
+func (a *audit) verified(to signature) {
+	now := a.w.World.Now()
+	a.record.extend(a.replay.unverifiedThrough(to.Position), to, now)
+	if checkpoint, passed := a.replay.verifiedThrough(to.Position, now); passed {
+		a.certifier.newest = checkpointOf{to.stream, checkpoint}
+	}
+	a.catching.progressed(now)
+}
+
+// deliver hands the server a verified message, unless it is late.
+func (a *audit) deliver(c *claim) {
+	if c.message == nil || !a.present() || !a.follows(c.stream) || !a.level() || c.Position <= a.replay.delivered {
+		return
+	}
+	a.replay.delivered = c.Position
+	kind := c.message.Input.Message.Type
+	if kind.Joins() && a.waived() {
+		a.waiver, a.record.changed = a.w.charter().Roster(a.shard.id).Waiver(), true
+		a.save()
+	}
+	if kind == replica.JoinGrant {
+		a.grant = c.message
+		a.awaitThird()
+		a.tryGrant()
+		return
+	}
+	a.w.journal.note(a)
+	a.w.Deliver(a.shard.id, c.message)
+}
+
+// A join grant names the third seat's stream that its issuer hears, and comes with the last entry
+// that the issuer has verified there. It counts only once this witness's own replay has passed through
+// that entry. Otherwise a rogue could start a newcomer on a side branch of the same stream.
+
+// awaitThird has the entry that comes with the grant compared.
+func (a *audit) awaitThird() {
+	if signed, third := a.grant.third, a.third(); signed != nil && third != nil && signed.Stream.Server == third.server && signed.Stream.Shard == a.shard.id {
+		third.compare(claim{signature: signatureOf(signed), at: a.w.World.Now()})
+	}
+}
+
+// tryGrant delivers the grant that waits, if it may count now or can never count.
+func (a *audit) tryGrant() {
+	if a.grant == nil || !a.present() {
+		return
+	}
+	m, third, v := a.grant.Input.Message, a.third(), a.own().View()
+	unpaired := !v.Waiting || m.Third == (chain.StreamID{}) || v.Peers[third.seat].Condemned
+	if signed := a.grant.third; unpaired || signed != nil && signed.Stream.ID() == m.Third && third.passesThrough(signed) {
+		grant := a.grant
+		a.grant = nil
+		a.w.journal.note(a)
+		a.w.Deliver(a.shard.id, grant)
+	}
+}
+
+func (a *audit) passesThrough(signed *chain.Authenticator) bool {
+	r := a.record.covering(signed.Stream, signed.Position)
+	if r == nil {
+		return false
+	}
+	hash, _, ok := a.record.hashAt(r, signed.Position)
+	if ok && hash == signed.Hash() {
+		a.w.journal.note(a)
+		return true
+	}
+	return false
+}
+
+// stop frees all that waits, and the replay. The record stays.
+func (a *audit) stop() {
+	a.inbox.clear()
+	a.replay.feed.clear()
+	a.leaveTip()
+	a.replay.becomeAbsent()
+	a.grant, a.strays = nil, nil
+	a.endRequest()
+}
+
+// leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.
+func (a *audit) leaveTip() {
+	if tip := a.record.tip(); tip != nil {
+		tip.committed = min(tip.committed, tip.last.Position)
+		a.commits.capAt(tip)
+	}
+}
+
+func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
+	if a.over() {
+		a.stop()
+		return
+	}
+	a.tryGrant()
+	a.accuse(now)
+	a.catchUp(now)
+	a.certify(certificates)
+	if now < a.choresAt {
+		return
+	}
+	a.choresAt = now + choresEvery
+	a.inbox.expire(now - messageLife)
+	a.strays = slices.DeleteFunc(a.strays, func(c claim) bool { return a.settle(&c) })
+	a.release(certificates)
+	a.save()
+	a.record.trim(now)
+	if a.target.detach(); a.record.tip() != nil {
+		a.record.tip().last.detach()
+	}
+	if !a.present() && a.replay.state != absent && a.inbox.first() == nil && now-a.heardAt > replayFor {
+		a.stop()
+	}
+}
+
+// uncheckedSince returns since when the oldest unchecked part of the log has been waiting.
+func (a *audit) uncheckedSince(now time.Duration) time.Duration {
+	since := now
+	if c := a.inbox.first(); c != nil {
+		since = c.at
+	}
+	if len(a.replay.links) > 0 && now-a.heardAt < outputLife {
+		since = min(since, a.replay.aheadSince)
+	}
+	for i, r := range a.record.runs {
+		if r.origin == skipped && i > 0 {
+			since = min(since, a.record.runs[i-1].movedAt)
+		}
+	}
+	return since
+}

@@ -1,0 +1,171 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A witness certifies each checkpoint as soon as it has verified it, so that the other can start
+// there. Later it releases it, and the server may drop what precedes it once two firms have.
+
+// A checkpointOf is a checkpoint of a stream. The zero value is none.
+type checkpointOf struct {
+	stream chain.Stream
+	chain.Head
+}
+
+func (c *checkpointOf) append(b []byte) []byte {
+	return append(wire.AppendUint(c.stream.Append(b), c.Position), c.Hash[:]...)
+}
+
+func (c *checkpointOf) read(r *wire.Reader) {
+	c.stream.Read(r)
+	c.Position, c.Hash = r.Uint(), r.Hash()
+}
+
+// A certifier follows an audit's checkpoints from verified to certified to released.
+type certifier struct {
+	newest    checkpointOf // that is verified
+	certified checkpointOf
+	aging     []agingCheckpoint // oldest first
+	released  checkpointOf
+	// keptSince is since when the record has been kept beyond a release, for the other witness; or 0.
+	keptSince time.Duration
+}
+
+// An agingCheckpoint waits to be released. Its time is on this witness's own clock of presence.
+type agingCheckpoint struct {
+	checkpointOf
+	at time.Duration
+}
+
+// presence is a clock that runs only while this server is running and in touch with others. One
+// that was paused or cut off must not at once release the history that clients have kept receipts for.
+type presence struct{ now, lastTick time.Duration }
+
+func (p *presence) tick(now time.Duration, inTouch bool) {
+	if inTouch {
+		p.now += min(now-p.lastTick, maxTickGap)
+	}
+	p.lastTick = now
+}
+
+func (w *Witness) inTouch() bool {
+	return !slices.ContainsFunc(w.audits, (*audit).present) ||
+		slices.ContainsFunc(w.audits, func(a *audit) bool { return a.present() && w.Reachable(a.server) })
+}
+
+// maySign reports whether this witness's word counts for the audited server, and is safe to give.
+// Until it has joined, it may be replaying a side branch.
+func (a *audit) maySign() bool {
+	c, self := a.w.charter(), a.w.Signer.Member
+	independent := c.Member(self).Firm != c.Member(a.server).Firm && c.MayRelease(a.shard.id, self)
+	return independent && !(a.present() && a.own().View().Waiting)
+}
+
+func (a *audit) certify(batch *certificateBatch) {
+	c := &a.certifier
+	if c.certified == c.newest || !a.resident() || !a.maySign() {
+		return
+	}
+	c.certified, a.record.changed = c.newest, true
+	a.save() // whoever skips to the checkpoint counts on this record to cover what it skips
+	batch.add(evidence.NewCertificate(a.w.Signer, c.newest.stream, c.newest.Head, false))
+}
+
+// release releases what was verified long enough ago: retention for a resident witness, and grace
+// for an outside one that stands in. It then drops that much of the record.
+func (a *audit) release(batch *certificateBatch) {
+	c, now, limits := &a.certifier, a.w.presence.now, a.w.charter().Limits()
+	if !a.maySign() {
+		return
+	}
+	last := agingCheckpoint{c.released, now - limits.Retention}
+	if n := len(c.aging); n > 0 {
+		last = c.aging[n-1]
+	}
+	if c.newest != last.checkpointOf && a.shard.id.HadTurn(limits.Retention/releaseSteps, last.at, now) {
+		c.aging = append(c.aging, agingCheckpoint{c.newest, now})
+	}
+	wait, before := limits.Retention, c.released
+	if !a.resident() {
+		wait = limits.Grace
+	}
+	for len(c.aging) > 0 && now-c.aging[0].at >= wait && !a.skippedBefore(&c.aging[0].checkpointOf) {
+		c.released, c.aging = c.aging[0].checkpointOf, c.aging[1:]
+	}
+	if c.released != before {
+		batch.add(a.newRelease())
+	}
+	a.dropReleased()
+}
+
+func (a *audit) newRelease() evidence.Certificate {
+	return evidence.NewCertificate(a.w.Signer, a.certifier.released.stream, a.certifier.released.Head, true)
+}
+
+// skippedBefore reports whether some history before a checkpoint has yet to be replayed.
+func (a *audit) skippedBefore(c *checkpointOf) bool {
+	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.origin == skipped && !r.follows(c.stream, c.Position) })
+}
+
+// dropReleased drops the record up to the release, once the other witness has no more need of it or has had its grace.
+func (a *audit) dropReleased() {
+	c, now := &a.certifier, a.w.presence.now
+	r := a.record.covering(c.released.stream, c.released.Position)
+	if r == nil || r == a.record.runs[0] && r.first == c.released.Position {
+		return
+	}
+	needed := !a.swapped(r, c.released.Position) ||
+		slices.ContainsFunc(a.record.runs[:slices.Index(a.record.runs, r)], func(old *run) bool { return !a.swapped(old, old.last.Position) })
+	if c.keptSince = cmp.Or(c.keptSince, now); !needed || now-c.keptSince > a.w.charter().Limits().Grace {
+		c.keptSince = 0
+		a.record.dropBefore(r, c.released.Position)
+	}
+}
+
+// askedToRelease answers a server whose releases are overdue. A resident has perhaps missed the end
+// of the log, or its release was lost. An outside witness replays all that is retained, and will release
+// it after grace, so that no single firm can fill an honest server's disk.
+func (w *Witness) askedToRelease(signed *chain.Authenticator) {
+	id := signed.Stream.Shard
+	a := w.residentAudit(signed.Stream)
+	if a == nil && (w.isOutside(id) || w.shards[id] != nil && w.shards[id].seated) {
+		a = w.auditOf(signed.Stream.Server, id)
+	}
+	if a == nil || a.over() {
+		return
+	}
+	a.hear(claim{signature: signatureOf(signed), at: w.World.Now()})
+	if a.certifier.released.Position != 0 {
+		w.send(a.server, &frame.Certificates{Certificates: []evidence.Certificate{a.newRelease()}})
+	}
+}
+
+func (w *Witness) isOutside(id charter.Shard) bool {
+	return slices.Contains(w.charter().Outside(id), w.Signer.Member)
+}
+
+// A certificateBatch is the certificates of one tick.
+type certificateBatch struct{ list []evidence.Certificate }
+
+func (b *certificateBatch) add(c evidence.Certificate) { b.list = append(b.list, c) }
+
+func (b *certificateBatch) send(w *Witness) {
+	slices.SortStableFunc(b.list, func(x, y evidence.Certificate) int { return cmp.Compare(x.Stream.Server, y.Stream.Server) })
+	for rest := b.list; len(rest) > 0; {
+		n := 1
+		for n < min(len(rest), frame.MaxCertificates) && rest[n].Stream.Server == rest[0].Stream.Server {
+			n++
+		}
+		w.send(rest[0].Stream.Server, &frame.Certificates{Certificates: rest[:n]})
+		rest = rest[n:]
+	}
+}

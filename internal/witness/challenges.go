@@ -1,0 +1,132 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+)
+
+// A witness challenges a server for three reasons, the most pressing first. Asking gets it no nearer
+// to an authenticator that the server has signed. Somebody has brought an authenticator that the
+// record has no place for. Or it has skipped some history, and has yet to replay that.
+//
+// An answer is a whole segment, so only one challenge to each server is open at a time. If that
+// goes unanswered the server is suspected, which a second would add nothing to.
+
+// challenges is the servers that have one of this witness's open.
+type challenges struct {
+	open map[charter.ID]bool
+	last int // the audit that last made one
+}
+
+// maxStrays bounds an audit's strays. Nothing has been acted on for their sake, so one that is
+// crowded out only lets a failed lie go unproven.
+const maxStrays = 16
+
+// addStray keeps a claim that the record may come to cover, or else that the server must account for.
+func (a *audit) addStray(c claim) {
+	known := slices.ContainsFunc(a.strays, func(s claim) bool { return s.Head == c.Head })
+	if place, _ := a.locate(c.stream, c.Position); known || len(a.strays) >= maxStrays || place == released || !a.resident() {
+		return
+	}
+	c.message, c.entry = nil, nil
+	c.detach()
+	a.strays = append(a.strays, c)
+}
+
+// challengeAll makes the challenges that are due, for the audits in turn.
+func (w *Witness) challengeAll(now time.Duration) {
+	for _, try := range [...]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped} {
+		for i, start := 0, w.challenges.last+1; i < len(w.audits); i++ {
+			at := (start + i) % len(w.audits)
+			if try(w.audits[at], now) {
+				w.challenges.last = at
+			}
+		}
+	}
+}
+
+func (a *audit) mayChallenge() bool { return !a.w.challenges.open[a.server] && !a.over() }
+
+// challenge demands the segment that follows a position, on the way to a signature.
+func (a *audit) challenge(target chain.Authenticator, from uint64, answered func(*evidence.Answer, *evidence.Replay)) {
+	w := a.w
+	if w.challenges.open == nil {
+		w.challenges.open = map[charter.ID]bool{}
+	}
+	w.challenges.open[a.server] = true
+	ch := &evidence.Challenge{Accused: a.server, Shard: a.shard.id, Audit: &evidence.AuditDemand{Target: target, From: from}}
+	w.Disputes.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
+		delete(w.challenges.open, a.server)
+		if answer == nil || a.over() {
+			return
+		}
+		answered(answer, outcome.Replay)
+		if answer.Loss != nil && a.follows(answer.Loss.Stream) {
+			a.ended = answer.Loss.Stream
+			a.inbox.clear()
+			a.replay.feed.clear()
+		}
+		w.challengeAll(w.World.Now())
+	})
+}
+
+func (a *audit) challengeStall(now time.Duration) bool {
+	c := &a.catching
+	if c.stalledAt == 0 || a.inbox.first() == nil || now < max(c.stalledAt, c.challengedAt)+a.w.charter().Limits().Patience/2 || c.request == checking || !a.mayChallenge() {
+		return false
+	}
+	var from uint64
+	if a.level() {
+		from = a.record.tip().last.Position
+	}
+	a.challenge(a.inbox.last().authenticator(), min(from, a.inbox.last().Position-1), func(_ *evidence.Answer, p *evidence.Replay) {
+		if p == nil || !a.adopt(p, nil, nil) {
+			c.challengedAt = a.w.World.Now()
+		}
+	})
+	return true
+}
+
+// challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.
+func (a *audit) challengeStray(now time.Duration) bool {
+	if end := a.replaced; end != nil && a.mayChallenge() {
+		a.replaced = nil
+		a.challenge(*end, end.Position-1, func(*evidence.Answer, *evidence.Replay) {})
+		return true
+	}
+	i := slices.IndexFunc(a.strays, func(c claim) bool { return now-c.at >= strayWait })
+	if i < 0 || !a.mayChallenge() {
+		return false
+	}
+	stray := a.strays[i]
+	if a.strays = slices.Delete(a.strays, i, i+1); a.settle(&stray) {
+		return false
+	}
+	a.challenge(stray.authenticator(), stray.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
+		if p != nil {
+			a.forks(stretchesOf(p))
+		}
+	})
+	return true
+}
+
+// challengeSkipped replays skipped history backwards, a segment at a time, so that each is tied by
+// its hashes to what is verified. It gives way to all catching up that a shard may be waiting for.
+func (a *audit) challengeSkipped(time.Duration) bool {
+	i := slices.IndexFunc(a.record.runs, (*run).incomplete)
+	if i < 0 || a.share.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
+		return false
+	}
+	r := a.record.runs[i]
+	a.challenge(r.last.authenticator(), r.first-1, func(_ *evidence.Answer, p *evidence.Replay) {
+		if slices.Contains(a.record.runs, r) && r.incomplete() && (p == nil || !a.fillBefore(r, p)) {
+			r.origin = beginning
+		}
+		a.record.changed = true
+	})
+	return true
+}

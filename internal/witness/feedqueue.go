@@ -1,0 +1,105 @@
+package witness
+
+import (
+	"slices"
+	"sort"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A feedQueue holds the runs of a feed that are not replayed yet, by their first position. Runs
+// overlap when a part is fed again, and any of them will do for a position.
+type feedQueue struct {
+	runs  []queuedRun
+	bytes int
+	share *share
+}
+
+type queuedRun struct {
+	items []fed
+	bytes int
+}
+
+// Bounds on what one stream's feed can make a witness hold. Beyond them the oldest runs go.
+const (
+	maxQueuedRuns  = 1 << 12
+	maxQueuedBytes = 32 << 20
+	// maxOverlap is how many runs are tried for one position.
+	maxOverlap = 8
+)
+
+func (q *feedQueue) empty() bool { return len(q.runs) == 0 }
+
+// add parses a run and queues it, as far as there is room.
+func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32) []fed {
+	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > maxShareBytes) {
+		q.remove(0)
+	}
+	items, bytes := parseRun(run, witness, salt, min(maxQueuedBytes, maxShareBytes+maxQueuedBytes-q.share.bytes))
+	if len(items) == 0 {
+		return nil
+	}
+	i := len(q.runs)
+	if i > 0 && q.runs[i-1].items[0].position >= items[0].position { // it is fed again, and is the better one to try
+		i = sort.Search(i, func(i int) bool { return q.runs[i].items[0].position >= items[0].position })
+	}
+	q.runs = slices.Insert(q.runs, i, queuedRun{items, bytes})
+	q.bytes, q.share.bytes = q.bytes+bytes, q.share.bytes+bytes
+	return items
+}
+
+func (q *feedQueue) remove(i int) {
+	q.bytes, q.share.bytes = q.bytes-q.runs[i].bytes, q.share.bytes-q.runs[i].bytes
+	copy(q.runs[1:], q.runs[:i])
+	q.runs = dropFirst(q.runs, 1)
+}
+
+func (q *feedQueue) clear() {
+	q.share.bytes -= q.bytes
+	q.runs, q.bytes = nil, 0
+}
+
+// next drops all that is before a position, and takes an item for it that resolve accepts.
+func (q *feedQueue) next(position uint64, resolve func(*fed) bool) *fed {
+	for i := 0; i < min(len(q.runs), maxOverlap) && q.runs[i].items[0].position <= position; i++ {
+		r := &q.runs[i]
+		for len(r.items) > 0 && r.items[0].position < position {
+			r.items = r.items[1:]
+		}
+		if len(r.items) == 0 || r.items[0].position != position {
+			q.remove(i) // it is spent, or its inputs are not where the replay has any
+			i--
+		} else if item := &r.items[0]; resolve(item) {
+			if len(r.items) == 1 {
+				q.remove(i)
+			}
+			return item
+		}
+	}
+	return nil
+}
+
+// Signatures are checked together if a run has so many inputs left, up to so many at once.
+const minTogether, maxTogether = 16, 128
+
+// checkTogether has the signatures of many inlined inputs remembered, at half the price of
+// checking each as it is replayed. It decides nothing.
+func (q *feedQueue) checkTogether(checker *chain.Checker, gate replica.Gate) {
+	items := q.runs[0].items
+	if len(items) < minTogether || items[0].batched {
+		return
+	}
+	batch := checker.NewBatch()
+	gate.Checker = batch.Checker()
+	for i := 0; i < min(len(items), 4*maxTogether) && batch.Len() < maxTogether; i++ {
+		item := &items[i]
+		if item.batched = true; item.sender != nil {
+			_, _ = gate.Sender(&item.input, item.sender.Path, item.sender.Signature)
+		}
+		if item.sender != nil || item.form == formRequests && len(item.writes)+len(item.reads) == 0 {
+			_ = gate.Input(&item.input)
+		}
+	}
+	batch.Verify()
+}

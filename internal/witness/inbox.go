@@ -1,0 +1,162 @@
+package witness
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+)
+
+// A signature is a server's on one position. Most are never shown to anyone, so they stay inside
+// their parcel until then.
+type signature struct {
+	chain.Head
+	stream chain.Stream
+
+	parcel *chain.Parcel
+	index  int
+	whole  *chain.Authenticator
+}
+
+func signatureOf(a *chain.Authenticator) signature {
+	return signature{Head: a.Head(), stream: a.Stream, whole: a}
+}
+
+func signatureIn(p *chain.Parcel, i int) signature {
+	return signature{Head: chain.Head{Position: p.Points[i].Position, Hash: p.Hash(i)}, stream: p.Stream(i), parcel: p, index: i}
+}
+
+func (s *signature) authenticator() chain.Authenticator {
+	if s.whole != nil {
+		return *s.whole
+	}
+	return s.parcel.Authenticator(s.index)
+}
+
+func (s *signature) trail() evidence.Trail { return evidence.TrailOf(s.authenticator()) }
+
+// detach lets go of the parcel, which may be far larger.
+func (s *signature) detach() {
+	if s.parcel != nil {
+		s.whole, s.parcel = new(s.authenticator()), nil
+	}
+}
+
+// A claim is a signature that has yet to be found on its stream.
+type claim struct {
+	signature
+	at      time.Duration
+	entry   []byte   // if it came with one
+	message *Message // that entry, if the server may act on it
+}
+
+// size is about the memory that the claim keeps alive.
+func (c *claim) size() int {
+	n := 512 + len(c.entry)
+	if c.message != nil {
+		for _, value := range c.message.Values {
+			n += 64 + len(value)
+		}
+	}
+	return n
+}
+
+// An inbox holds the claims on one stream that the replay has not reached, by ascending position.
+type inbox struct {
+	claims   []claim
+	messages int // how many of them have one
+	share    *share
+}
+
+// maxClaims bounds an inbox.
+const maxClaims = 1 << 14
+
+func (b *inbox) search(position uint64) (i int, found bool) {
+	if n := len(b.claims); n == 0 || b.claims[n-1].Position < position {
+		return n, false
+	}
+	i = sort.Search(len(b.claims), func(i int) bool { return b.claims[i].Position >= position })
+	return i, b.claims[i].Position == position
+}
+
+// add keeps a claim if there is room. It returns a claim for the same position with another hash, or nil.
+func (b *inbox) add(c claim) (conflict *claim) {
+	i, found := b.search(c.Position)
+	switch {
+	case found && b.claims[i].Hash != c.Hash:
+		return &b.claims[i]
+	case found:
+		if known := &b.claims[i]; known.entry == nil || known.message == nil && c.message != nil {
+			b.count(known, -1)
+			c.at = known.at
+			*known = c
+			b.count(known, +1)
+		}
+	case len(b.claims) == 0 || len(b.claims) < maxClaims && b.share.bytes < maxShareBytes:
+		b.claims = slices.Insert(b.claims, i, c)
+		b.count(&c, +1)
+	}
+	return nil
+}
+
+func (b *inbox) count(c *claim, sign int) {
+	if b.share.bytes += sign * c.size(); c.message != nil {
+		b.messages += sign
+	}
+}
+
+// first returns the claim with the lowest position, or nil.
+func (b *inbox) first() *claim {
+	if len(b.claims) == 0 {
+		return nil
+	}
+	return &b.claims[0]
+}
+
+func (b *inbox) last() *claim { return &b.claims[len(b.claims)-1] }
+
+// needed returns the position that catching up should aim at: that of the first message, or else the last.
+func (b *inbox) needed() uint64 {
+	if i := slices.IndexFunc(b.claims, func(c claim) bool { return c.message != nil }); i >= 0 {
+		return b.claims[i].Position
+	}
+	return b.last().Position
+}
+
+func (b *inbox) pop() claim {
+	c := b.claims[0]
+	b.count(&c, -1)
+	b.claims = dropFirst(b.claims, 1)
+	return c
+}
+
+func (b *inbox) clear() {
+	for len(b.claims) > 0 {
+		b.pop()
+	}
+}
+
+// expire gives up the messages that came before a time. The first and the last claim stay, so
+// that the server must still show its log that far.
+func (b *inbox) expire(before time.Duration) {
+	if len(b.claims) == 0 || b.claims[0].at >= before {
+		return
+	}
+	kept := b.claims[:0]
+	for i, c := range b.claims {
+		if c.at < before {
+			b.count(&c, -1)
+			if i > 0 && i < len(b.claims)-1 {
+				continue
+			}
+			c.message = nil
+			c.detach()
+			b.count(&c, +1)
+		}
+		kept = append(kept, c)
+	}
+	clear(b.claims[len(kept):])
+	b.claims = kept
+}

@@ -1,0 +1,178 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A rogue's one remaining move is to show its two witnesses different correct runs of one stream.
+// So they report to each other how far they have verified, just as a client reports its receipts.
+// Whichever is further along finds the other's hash in its record, or has a fork to prove.
+//
+// Every run is reported until the other has matched its end, and so also the last entry before a
+// skip or before a stream ended. A witness that has left the shard goes on reporting for as long.
+
+// swapProgress is how far another witness has matched one run.
+type swapProgress struct {
+	witness charter.ID
+	matched uint64
+	// pinned is reported again until it is matched, beside the newest position. With the newest
+	// alone, a rogue could keep each witness ahead of the other whenever it reports.
+	pinned signature
+	tries  int // reports since the last match
+	nextAt time.Duration
+}
+
+// swaps is the reports that await their verdicts.
+type swaps struct {
+	nextAt time.Duration
+	sent   map[charter.ID][2]*sentSwap // the newest first
+}
+
+type sentSwap struct {
+	report    frame.Report
+	sightings []sentSighting
+}
+
+type sentSighting struct {
+	audit  *audit
+	run    *run
+	signed signature
+}
+
+// eagerSwaps is how many reports of a run are sent before they become rarer.
+const eagerSwaps = 6
+
+func (r *run) swapWith(witness charter.ID) *swapProgress {
+	i := slices.IndexFunc(r.swaps, func(p swapProgress) bool { return p.witness == witness })
+	if i < 0 {
+		i, r.swaps = len(r.swaps), append(r.swaps, swapProgress{witness: witness})
+	}
+	return &r.swaps[i]
+}
+
+// otherWitnesses returns the audited server's present witnesses, but for this one and any that is shunned.
+func (a *audit) otherWitnesses() []charter.ID {
+	residents := a.w.charter().Residents(a.shard.id, a.server)
+	return slices.DeleteFunc(residents[:], func(id charter.ID) bool { return id == a.w.Signer.Member || a.w.Disputes.Shunned(id) })
+}
+
+// swapped reports whether the other witnesses have matched a run up to a position.
+func (a *audit) swapped(r *run, position uint64) bool {
+	return !slices.ContainsFunc(a.otherWitnesses(), func(id charter.ID) bool {
+		return !slices.ContainsFunc(r.swaps, func(p swapProgress) bool { return p.witness == id && p.matched >= position })
+	})
+}
+
+func (w *Witness) swap(now time.Duration) {
+	if now < w.swaps.nextAt {
+		return
+	}
+	w.swaps.nextAt = now + swapEvery
+	round := map[charter.ID]*sentSwap{}
+	for _, a := range w.audits {
+		for _, r := range a.record.runs {
+			if now-r.movedAt < w.charter().Limits().Grace && !a.over() {
+				a.reportRun(r, round, now)
+			}
+		}
+	}
+	if w.swaps.sent == nil {
+		w.swaps.sent = map[charter.ID][2]*sentSwap{}
+	}
+	for _, id := range slices.Sorted(maps.Keys(round)) {
+		w.swaps.sent[id] = [2]*sentSwap{round[id], w.swaps.sent[id][0]}
+		w.send(id, &round[id].report)
+	}
+}
+
+func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Duration) {
+	for _, id := range a.otherWitnesses() {
+		r.swapWith(id)
+	}
+	for i := range r.swaps {
+		p := &r.swaps[i]
+		if p.matched >= r.last.Position || now < p.nextAt && !a.w.Reachable(p.witness) || now < p.nextAt && r != a.record.tip() || a.w.Disputes.Shunned(p.witness) {
+			continue
+		}
+		sent := round[p.witness]
+		if sent == nil {
+			sent = &sentSwap{report: frame.Report{Salt: a.w.World.Random()}}
+			round[p.witness] = sent
+		}
+		if len(sent.sightings)+2 > frame.MaxSightings {
+			continue
+		}
+		if p.pinned.Position <= p.matched {
+			p.pinned = r.last
+		} else if p.pinned.detach(); p.pinned.Position != r.last.Position {
+			sent.add(a, r, r.last)
+		}
+		sent.add(a, r, p.pinned)
+		if p.tries++; p.tries >= eagerSwaps {
+			p.nextAt = now + maxSwapWait
+		}
+	}
+}
+
+func (s *sentSwap) add(a *audit, r *run, signed signature) {
+	s.sightings = append(s.sightings, sentSighting{a, r, signed})
+	s.report.Streams = append(s.report.Streams, frame.Sighting{
+		Stream: signed.stream, Positions: []uint64{signed.Position}, Digest: frame.DigestOf(s.report.Salt, []wire.Hash{signed.Hash}),
+	})
+}
+
+// Verdicts takes in another witness's answer to a report.
+func (w *Witness) Verdicts(from charter.ID, f *frame.Verdicts) {
+	sent := w.swaps.sent[from]
+	i := slices.IndexFunc(sent[:], func(s *sentSwap) bool {
+		return s != nil && s.report.Salt == f.Salt && len(s.sightings) == len(f.Verdicts)
+	})
+	if i < 0 {
+		return
+	}
+	for k, s := range sent[i].sightings {
+		s.judged(from, f.Verdicts[k])
+	}
+	sent[i] = nil
+	w.swaps.sent[from] = sent
+}
+
+func (s *sentSighting) judged(by charter.ID, verdict frame.Verdict) {
+	p, w := s.run.swapWith(by), s.audit.w
+	switch verdict {
+	case frame.Confirmed, frame.Found, frame.Gone:
+		p.matched, p.tries, p.nextAt = max(p.matched, s.signed.Position), 0, 0
+		if verdict == frame.Gone && !slices.Contains(s.audit.otherWitnesses(), by) {
+			p.matched = chain.MaxPosition // it has left, and will verify no more
+		}
+	case frame.Differs:
+		w.send(by, &frame.Tip{Authenticator: s.signed.authenticator()})
+	case frame.Ahead:
+		// With the signature the other can make the server show its log that far.
+		if s.signed.Head == p.pinned.Head && p.tries%eagerSwaps == eagerSwaps/2 {
+			w.send(by, &frame.Tip{Authenticator: s.signed.authenticator()})
+		}
+	case frame.Exposed:
+		w.Disputes.Consider(transport.Peer{Member: by}, &frame.Summary{Servers: []frame.Line{{Server: s.audit.server, Exposed: true}}})
+	}
+}
+
+// showFormer answers a witness that has left the shard, and is ahead of this one, with this one's
+// last authenticator. It is sent no reports of its own that it could compare.
+func (a *audit) showFormer(to charter.ID, stream chain.Stream) {
+	now, tip := a.w.World.Now(), a.record.tip()
+	if _, seated := a.w.charter().SeatOf(a.shard.id, to); seated || !a.w.charter().Member(to).Server || now < a.showAt {
+		return
+	}
+	if a.showAt = now + swapEvery/2; tip != nil && tip.last.stream == stream {
+		a.w.send(to, &frame.Tip{Authenticator: tip.last.authenticator()})
+	}
+}

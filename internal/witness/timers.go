@@ -1,0 +1,50 @@
+package witness
+
+import "time"
+
+// When a replay is stuck. The first of each pair is for when a message waits, and so perhaps the
+// shard. The second is longer than the third replica may hold back the feed that this one points into.
+const (
+	feedAskSoon, feedAskLater = 20 * time.Millisecond, 500 * time.Millisecond
+	// feedAskEvery is the least time between two requests for the same part of a feed.
+	feedAskEvery = 100 * time.Millisecond
+	// segmentAfter is how long requests for the feed may get nowhere.
+	segmentAfter = 1500 * time.Millisecond
+	// idleSegmentEvery is the least time between segments that the shard is not waiting for,
+	// and after one that was of no use.
+	idleSegmentEvery = 2 * time.Second
+	// Each new stream costs a segment. A server that keeps opening them waits longer each
+	// time, up to maxNewStreamWait, until it has opened none for newStreamsForgotten.
+	minNewStreamWait, maxNewStreamWait = 50 * time.Millisecond, 2 * time.Second
+	newStreamsForgotten                = 10 * time.Second
+)
+
+const (
+	// messageLife is how long a message waits to be verified. By then its sender has repeated it.
+	messageLife = 5 * time.Second
+	// outputLife is how long a message is kept for feeds to point to.
+	outputLife = 4 * time.Second
+	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
+	strayWait = 1500 * time.Millisecond
+	// accuseEvery is the time between attempts at a proof, which may need a root that is not here yet.
+	accuseEvery = time.Second
+)
+
+const (
+	// choresEvery is how often a record that has grown is written to its own rows.
+	choresEvery = time.Second
+	// linksFor is how long verified hashes stay in memory, for the reports that are to come.
+	linksFor = 4 * time.Second
+	// replayFor is how long the replay of a server that has left the shard outlasts its last word.
+	replayFor = time.Minute
+	// swapEvery is how often two witnesses compare the streams that have moved, and maxSwapWait
+	// how seldom if one does not answer.
+	swapEvery, maxSwapWait = 500 * time.Millisecond, 8 * time.Second
+	// maxTickGap is the most that one tick adds to the time that this server has been in touch.
+	maxTickGap = time.Second
+	// spotEvery is the least time between two spot checks that one member asks for.
+	spotEvery = time.Second
+)
+
+// releaseSteps is in how many steps a retention's worth of history is released.
+const releaseSteps = 8
