@@ -132,7 +132,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 			c.session.Hold(receipt)
 		}
 		began = c.loop.Now() // after the receipt's arrival, or the verdict would not wait for it
-		run = dispute.StartAudit(c.session.Disputes(), target, receipt, func() {
+		run = dispute.StartAudit(c.session.Disputes(), target, func() {
 			if run != nil {
 				report.Segments, report.Entries, report.Released, report.Lost = run.Segments, run.Entries, run.Released, run.Lost
 			}

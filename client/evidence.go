@@ -77,7 +77,6 @@ func decode[T evidence.Item](c *Client, file []byte) (item T, err error) {
 }
 
 // Retry delivers anyone's challenge again, and returns the answer that settles it.
-// If ctx ends first, the error comes with any admission of loss that failed to.
 func (c *Client) Retry(ctx context.Context, challengeFile []byte) (answerFile []byte, err error) {
 	ch, err := decode[*evidence.Challenge](c, challengeFile)
 	if err != nil {
@@ -92,10 +91,6 @@ func (c *Client) Retry(ctx context.Context, challengeFile []byte) (answerFile []
 		c.session.Disputes().Deliver(ch, func(a *evidence.Answer, _ evidence.Outcome) { answer, ended = a, true })
 	}, func() bool { return ended })
 	if err != nil {
-		var admission *evidence.Answer
-		if c.call(func() { admission = c.session.Disputes().Admission(ch) }); admission != nil {
-			return c.encode(admission), fmt.Errorf("no witness has borne out the reply that the server lost: %w", err)
-		}
 		return nil, fmt.Errorf("the challenge is still unanswered: %w", err)
 	}
 	if answer == nil {

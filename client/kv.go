@@ -101,12 +101,11 @@ func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error)
 }
 
 // ErrUnconfirmed says that some reply will never be confirmed: its server was
-// exposed, which [Client.Evidence] shows, it was given up as too old, or no witness
-// knows where its server's records came from.
+// exposed or has lost its disk, which [Client.Evidence] shows, or it was given up as too old.
 var ErrUnconfirmed = errors.New("some replies could not be confirmed by their witnesses: check for evidence, and do not rely on them")
 
-// Confirm waits until every receipt so far has been confirmed by both of its
-// witnesses, which takes two or three seconds. It returns ErrUnconfirmed if any was
+// Confirm waits until every receipt so far has been confirmed by its shard's other replicas, but for any
+// that is proven guilty. Each has then committed it too. That takes two or three seconds. It returns ErrUnconfirmed if any was
 // given up instead, since the last call that said so.
 func (c *Client) Confirm(ctx context.Context) error {
 	var began time.Duration

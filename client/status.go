@@ -44,7 +44,6 @@ type ServerStatus struct {
 	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
 	Suspects   []string // the servers that it suspects for an unanswered challenge
-	Detained   int      // counts those that it suspects for dragging out an audit
 	Proofs     int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
@@ -118,7 +117,6 @@ func (c *Client) status(round uint64) (status Status) {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)
 			}
 			server.Moves = slices.Clone(s.Moves)
-			server.Detained = int(s.Detained)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++

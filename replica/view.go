@@ -88,3 +88,6 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 	}
 	return r.commit > shared && r.log.termAt(r.commit) < leader.term
 }
+
+// Term returns the replica's term.
+func (r *Replica) Term() uint64 { return r.term }

@@ -320,7 +320,7 @@ components:
     Server:
       type: object
       description: The state is this gateway's own finding. From `leads` on, the figures are the server's word.
-      required: [name, firm, state, standing, reachable, seats, leads, waiting, recovering, detains, audit_lag_s, served, ops_s, cpu_s, log_bytes, disk_free_bytes, disk_size_bytes, sent_bytes]
+      required: [name, firm, state, standing, reachable, seats, leads, waiting, recovering, audit_lag_s, served, ops_s, cpu_s, log_bytes, disk_free_bytes, disk_size_bytes, sent_bytes]
       properties:
         name: {type: string, description: "Once its key is rotated, the old server is NAME#ID."}
         firm: {type: string}
@@ -331,7 +331,6 @@ components:
         leads: {type: integer}
         waiting: {type: integer, description: Shards in which it lacks a voucher.}
         recovering: {type: integer, description: "Shards in which it has not caught up since it started. If it lost its disk, no other disk of those may go yet."}
-        detains: {type: integer, description: "Servers that it suspects for dragging out an audit, with no challenge to show. Its log names them."}
         audit_lag_s: {type: number, description: Of the streams that it witnesses.}
         served: {type: integer, description: Operations since it started.}
         ops_s: {type: number}

@@ -43,7 +43,6 @@ type ServerStatus struct {
 	Leads      int     `json:"leads"`
 	Waiting    int     `json:"waiting"`    // shards that lack a voucher
 	Recovering int     `json:"recovering"` // shards on which it has not caught up since it started
-	Detains    int     `json:"detains"`    // servers that it suspects with no challenge to show
 	AuditLag   float64 `json:"audit_lag_s"`
 	Served     uint64  `json:"served"` // operations, since it started
 	Rate       float64 `json:"ops_s"`
@@ -78,7 +77,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
 			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
-			Detains: s.Detained, Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),
+			Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
@@ -29,58 +30,77 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 		if call.Request.Op == replica.Get {
 			s.state.Expect(call.Request.Key, true)
 		}
-		if len(s.calls) == 0 {
-			n.asked = append(n.asked, s)
-		}
+		n.queue(s)
 		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), from
 	}
 }
 
-// serve steps the reference on the requests that have queued since the last seal, in as
-// few inputs for each shard as the gate allows.
+// queue lists a shard as having requests for the next seal.
+func (n *Node) queue(s *shard) {
+	if !s.queued {
+		s.queued, n.asked = true, append(n.asked, s)
+	}
+}
+
+// serve steps the reference on the requests that have queued since the last seal.
 func (n *Node) serve() {
 	n.askForCrowds()
 	for _, s := range n.asked {
-		s.calls = s.ration(s.calls)
-		for calls := s.calls; len(calls) > 0; {
-			in, values := &n.requests, n.values[:0]
-			*in = replica.Input{Kind: replica.KindRequests, Requests: in.Requests[:0]}
-			for size := 0; len(calls) > 0 && len(values) < replica.MaxRequests; calls = calls[1:] {
-				if size += len(calls[0].Value); size > replica.MaxValues {
-					break
-				}
-				in.Requests, values = append(in.Requests, calls[0].Request), append(values, calls[0].Value)
-			}
-			s.stepWith(in, arrival{}, values)
-			clear(in.Requests)
-			clear(values)
-			n.values = values
-		}
+		s.serve(s.relayedCalls)
+		s.calls = s.admit(s.calls)
+		s.serve(s.calls)
 		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
 			s.calls = nil
 		}
-		s.calls = s.calls[:0]
+		s.calls, s.relayedCalls, s.queued = s.calls[:0], nil, false
 	}
 	n.asked = n.asked[:0]
 }
 
-// reply sends the reply that was just logged.
-func (s *shard) reply(out *replica.Output) {
+// serve makes calls into as few inputs as the gate allows.
+func (s *shard) serve(calls []frame.Call) {
+	for n := s.n; len(calls) > 0; {
+		in, values := &n.requests, n.values[:0]
+		*in = replica.Input{Kind: replica.KindRequests, Requests: in.Requests[:0]}
+		for size := 0; len(calls) > 0 && len(values) < replica.MaxRequests; calls = calls[1:] {
+			if size += len(calls[0].Value); size > replica.MaxValues {
+				break
+			}
+			in.Requests, values = append(in.Requests, calls[0].Request), append(values, calls[0].Value)
+			if s.rationed {
+				s.ration -= s.replica.Weigh(&calls[0].Request)
+			}
+		}
+		s.stepWith(in, arrival{}, values)
+		clear(in.Requests)
+		clear(values)
+		n.values = values
+	}
+}
+
+// reply sends the reply that was just logged. A result goes with the acknowledgement that let it go.
+func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	route := s.routeOf(&out.Reply.Request)
-	to, ok := s.n.routes[route]
-	if !ok {
+	to, routed := s.n.routes[route]
+	if !routed && len(s.fellows[0].awaits)+len(s.fellows[1].awaits) == 0 {
 		return // it came in a challenge, or twice
 	}
-	delete(s.n.routes, route)
-	if out.Reply.Status.Succeeded() {
-		s.n.replies++
-	}
 	item := frame.Item{Entry: out.Entry, Reply: out.Reply}
+	if out.Results != nil && ack != nil {
+		item.Ack, item.Path = ack, out.Results.Path(out.Leaf)
+	}
 	if out.Reply.Found() {
 		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
 	}
 	for i := range s.fellows { // or a lie in the last batch before a silence could not be proven (R8)
 		s.urge(&s.fellows[i])
+	}
+	if s.answerRelays(&item); !routed {
+		return
+	}
+	delete(s.n.routes, route)
+	if out.Reply.Status.Succeeded() {
+		s.n.replies++
 	}
 	s.n.outbox.add(to, &s.log.Last, item)
 }

@@ -39,8 +39,8 @@ type crowded struct {
 
 func crowdWeight(call *frame.Call) int { return 1 + (len(call.Request.Key)+len(call.Value))>>10 }
 
-// ration returns the calls to step the reference on now, and keeps the others.
-func (s *shard) ration(calls []frame.Call) []frame.Call {
+// admit returns the calls to step the reference on now, and keeps the others.
+func (s *shard) admit(calls []frame.Call) []frame.Call {
 	if s.crowd == nil {
 		if s.fit(calls) {
 			return calls
@@ -59,7 +59,7 @@ func (s *shard) fit(calls []frame.Call) bool {
 	for i := range calls {
 		weight += s.replica.Weigh(&calls[i].Request)
 	}
-	return weight == 0 || weight <= s.replica.Room()
+	return weight == 0 || weight <= s.room()
 }
 
 // lineUp puts writes in their firms' lines, and returns the reads and the writes with no place.
@@ -90,7 +90,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 		s.n.crowdWeight[firm] -= crowdWeight(&l.waiting[0].Call)
 		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), crowded{}, l.waiting[1:]
 	}
-	for room := s.replica.Room(); ; {
+	for room := s.room(); ; {
 		firm := s.crowd.next()
 		if firm < 0 {
 			s.crowd = nil
@@ -127,8 +127,6 @@ func (c *crowd) next() (firm int) {
 func (n *Node) askForCrowds() {
 	n.crowded = slices.DeleteFunc(n.crowded, func(s *shard) bool { return s.crowd == nil })
 	for _, s := range n.crowded {
-		if len(s.calls) == 0 {
-			n.asked = append(n.asked, s)
-		}
+		n.queue(s)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
@@ -19,29 +18,31 @@ import (
 // order, so that a flood only ever delays the flooder (R12).
 
 const (
-	maxAnswering = 2  // full forms being built
-	maxRecent    = 16 // answers kept, as many members may deliver one challenge
-	recentFor    = 3 * time.Second
+	maxBuilding = 2  // segments being built
+	maxRecent   = 16 // answers kept, as many members may deliver one challenge
+	recentFor   = 3 * time.Second
 )
 
+// defence is a server's queue of the segments that others want, and its latest answers.
 type defence struct {
-	turns      []*challenger // those who wait, the next first
-	answering  int
-	recent     []recentAnswer
-	forms      []*fullForm // oldest first
-	formsBytes int
+	turns    []*asker // those who wait, the next first
+	building int
+	recent   []recentAnswer
+	built    builtSegments
 }
 
-type challenger struct {
+type asker struct {
 	member charter.ID
-	queue  []delivery
+	queue  []demand
 	served bool // the first of the queue is being answered
 }
 
-type delivery struct {
-	from      transport.Peer
-	id        wire.Hash
-	challenge *evidence.Challenge
+// A demand is an audit challenge, or a witness's plain request for a segment.
+type demand struct {
+	from transport.Peer
+	id   wire.Hash // the same for one that is repeated
+	// meet sends the answer, at once or later, and then calls done.
+	meet func(done func())
 }
 
 type recentAnswer struct {
@@ -56,74 +57,62 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	if !ok {
 		return
 	}
-	q := delivery{from: from, id: ch.ID(), challenge: ch}
+	id := ch.ID()
 	if ch.Send == nil {
-		n.lineUp(q)
+		n.lineUp(demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
 		return
 	}
-	answer := n.recentAnswer(q.id) // it is no dearer than the input itself, so it need not wait
+	answer := n.recentAnswer(id) // it is no dearer than the input itself, so it need not wait
 	if answer == nil {
 		answer = n.byShard[ch.Shard].logDemanded(ch.Send)
 	}
-	n.give(q, answer)
+	n.give(from, id, answer)
 }
 
-func (n *Node) lineUp(q delivery) {
+func (n *Node) lineUp(next demand) {
 	d := &n.defence
-	i := slices.IndexFunc(d.turns, func(c *challenger) bool { return c.member == q.from.Member })
+	i := slices.IndexFunc(d.turns, func(a *asker) bool { return a.member == next.from.Member })
 	if i < 0 {
-		i, d.turns = len(d.turns), append(d.turns, &challenger{member: q.from.Member})
+		i, d.turns = len(d.turns), append(d.turns, &asker{member: next.from.Member})
 	}
-	repeated := func(o delivery) bool { return o.id == q.id && o.from == q.from }
-	if c := d.turns[i]; len(c.queue) < dispute.MaxDelivered && !slices.ContainsFunc(c.queue, repeated) {
-		c.queue = append(c.queue, q)
+	repeated := func(o demand) bool { return o.id == next.id && o.from == next.from }
+	if a := d.turns[i]; len(a.queue) < dispute.MaxDelivered && !slices.ContainsFunc(a.queue, repeated) {
+		a.queue = append(a.queue, next)
 	}
 	n.defend()
 }
 
-// defend starts on as many challenges as there is room for.
+// defend starts on as many demands as there is room for. An asker that has been served goes to the back.
 func (n *Node) defend() {
 	d := &n.defence
-	for d.answering < maxAnswering && n.err == nil {
-		i := slices.IndexFunc(d.turns, func(c *challenger) bool { return !c.served })
+	for d.building < maxBuilding && n.err == nil {
+		i := slices.IndexFunc(d.turns, func(a *asker) bool { return !a.served })
 		if i < 0 {
 			return
 		}
-		c := d.turns[i]
-		c.served = true
-		d.answering++
-		if answer, later := n.answer(c.queue[0]); later == nil {
-			n.served(c, answer)
-		} else {
-			later(func(answer *evidence.Answer) {
-				n.served(c, answer)
-				n.defend()
-			})
-		}
+		a := d.turns[i]
+		a.served = true
+		d.building++
+		a.queue[0].meet(func() {
+			d.building--
+			d.turns = slices.DeleteFunc(d.turns, func(o *asker) bool { return o == a })
+			if a.queue, a.served = a.queue[1:], false; len(a.queue) > 0 {
+				d.turns = append(d.turns, a)
+			}
+			n.defend()
+		})
 	}
 }
 
-// served sends the answer to a challenger's first challenge, if there is one, and
-// sends the challenger to the back.
-func (n *Node) served(c *challenger, answer *evidence.Answer) {
-	d := &n.defence
-	n.give(c.queue[0], answer)
-	d.answering--
-	d.turns = slices.DeleteFunc(d.turns, func(o *challenger) bool { return o == c })
-	if c.queue, c.served = c.queue[1:], false; len(c.queue) > 0 {
-		d.turns = append(d.turns, c)
-	}
-}
-
-func (n *Node) give(q delivery, answer *evidence.Answer) {
+func (n *Node) give(to transport.Peer, challenge wire.Hash, answer *evidence.Answer) {
 	if answer == nil {
 		return
 	}
-	if d := &n.defence; n.recentAnswer(q.id) == nil {
-		answer.Challenge = q.id
+	if d := &n.defence; n.recentAnswer(challenge) == nil {
+		answer.Challenge = challenge
 		d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, n.Host.Now()})
 	}
-	n.send(q.from, &frame.Evidence{Item: n.recentAnswer(q.id)})
+	n.send(to, &frame.Evidence{Item: n.recentAnswer(challenge)})
 }
 
 func (n *Node) recentAnswer(id wire.Hash) *evidence.Answer {
@@ -136,52 +125,60 @@ func (n *Node) recentAnswer(id wire.Hash) *evidence.Answer {
 }
 
 func (d *defence) forget(now time.Duration) {
-	d.forgetForms(now)
+	d.built.forget(now)
 	d.recent = slices.DeleteFunc(d.recent, func(r recentAnswer) bool { return now-r.at > recentFor })
 }
 
-// answer returns the answer to a valid audit challenge, or a function that will make it.
-func (n *Node) answer(q delivery) (now *evidence.Answer, later func(done func(*evidence.Answer))) {
-	if answer := n.recentAnswer(q.id); answer != nil {
-		return answer, nil
+// answerAudit answers a valid audit challenge: with the segment, or the releases that let this
+// server drop it, or an admission that it is lost.
+func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challenge, done func()) {
+	give := func(answer *evidence.Answer) {
+		n.give(to, id, answer)
+		done()
 	}
-	s := n.byShard[q.challenge.Shard]
-	demand := q.challenge.Audit
-	stream := demand.Target.Stream
-	_, last, known := s.log.Span(stream.Incarnation)
-	if !known || demand.From >= last.Position {
-		return &evidence.Answer{Loss: evidence.NewLoss(n.signer, stream, last.Position)}, nil
+	s, stream, from := n.byShard[ch.Shard], ch.Audit.Target.Stream, ch.Audit.From
+	first, last, known := s.log.Span(stream.ID())
+	if answer := n.recentAnswer(id); answer != nil {
+		give(answer)
+		return
 	}
-	start, end, retained := s.segmentAfter(stream.Incarnation, demand.From)
+	if !known || from >= last.Position {
+		give(&evidence.Answer{Loss: evidence.NewLoss(n.signer, stream, last.Position)})
+		return
+	}
+	if !s.log.OpeningAt(first).Blank {
+		first-- // the opening is in a segment of the stream before
+	}
+	start, end, retained := s.segmentAt(max(from, first), last)
 	if !retained {
-		return &evidence.Answer{Releases: s.bestReleases(stream.Incarnation)}, nil
+		give(&evidence.Answer{Releases: s.certificates.releases(n.charter())})
+		return
 	}
 	answer := new(evidence.Answer)
-	if end.Position == last.Position && end.Position < demand.Target.Position {
+	if end.Position == last.Position && end.Position < ch.Audit.Target.Position {
 		answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
 	}
-	return nil, func(done func(*evidence.Answer)) {
-		s.log.Flush()
-		n.afterCommit = append(n.afterCommit, func() { s.buildFullForm(stream, start, end, answer, done) })
-	}
+	s.buildSegment(start, end, func(segment *evidence.Segment) {
+		if answer.Segment = segment; segment == nil {
+			answer = nil
+		}
+		give(answer)
+	})
 }
 
-// logDemanded logs the input of a send challenge, again if it was logged before.
+// logDemanded logs the input of a send challenge, again if it was logged before. A message
+// is logged as unverified, and so has no effect.
 func (s *shard) logDemanded(demand *evidence.SendDemand) *evidence.Answer {
 	in, _ := replica.ParseInput(demand.Entry) // the challenge is valid
 	var from arrival
 	if demand.Sender != nil {
 		sender, _ := s.replica.Gate().Sender(in, demand.Sender.Path, demand.Sender.Signature)
-		s.prepare(in, s.n.witness.Heeds(&sender) && !s.n.docket.Shunned(in.From))
+		s.n.witness.Compare(&sender)
 		from = alone(demand.Sender)
 	}
 	logged := s.stepWith(in, from, demand.Values)
 	if s.n.err != nil {
 		return nil
 	}
-	return &evidence.Answer{Logged: new(s.authenticate(s.n.incarnation, logged))}
-}
-
-func (s *shard) authenticate(incarnation chain.Incarnation, p chain.Point) chain.Authenticator {
-	return s.n.signer.Authenticate(s.stream(incarnation), p.Position, p.Prev, p.Digest)
+	return &evidence.Answer{Logged: new(s.authenticate(logged))}
 }

@@ -359,7 +359,7 @@ func (u *union) heldAs(seat replica.Seat, state dispute.State) bool {
 // distrusted reports whether any member, the client too, suspects a seat or holds a proof against it.
 func (u *union) distrusted(seat replica.Seat) bool {
 	for _, n := range u.nodes {
-		if n.docket.State(u.seats[seat]) != dispute.Trusted {
+		if n.disputes.State(u.seats[seat]) != dispute.Trusted {
 			return true
 		}
 	}

@@ -4,24 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// A server learns a shard before it takes a seat there: it fetches the records,
-// and audits the logs, of the two replicas that stay. It has no part in
+// A server learns a shard before it takes a seat there: it fetches the records of a
+// replica that stays. It has no part in
 // Raft meanwhile, and installs nothing, so it need trust nobody.
 
 const (
 	// maxLearning bounds the first snapshots that are being fetched from one firm, so
 	// that a firm which never finishes any holds up no other's.
 	maxLearning = 4
-	// An audit is level with a log if it reaches its end so quickly, or finds it grown by less
-	// than a segment. Taking the seat costs that one again in any case.
-	studiedIn     = 3 * time.Second
-	studiedWithin = 4096
 )
 
 type learning struct {
@@ -38,12 +33,10 @@ type learner struct {
 }
 
 type inviter struct {
-	newest  *frame.Invite
-	at      time.Duration
-	target  *chain.Authenticator // of the audit under way
-	since   time.Duration
-	studied bool
-	told    bool // that the learner is ready
+	from   charter.ID
+	newest *frame.Invite
+	at     time.Duration
+	told   bool // that the learner is ready
 }
 
 func (g *learning) forget(l *learner) {
@@ -54,13 +47,13 @@ func (g *learning) forget(l *learner) {
 // invited begins or goes on learning a shard, if the sender holds it and the charter
 // lets this server succeed to that seat. It answers with how far it has come.
 func (n *Node) invited(from transport.Peer, f *frame.Invite) {
-	c, id := n.charter(), f.Head.Stream.Shard
+	c, id := n.charter(), f.Shard
 	if f.Roster != c.Roster(id).Number {
-		n.docket.Inquire(from)
+		n.disputes.Inquire(from)
 		return
 	}
 	seat, seated := c.SeatOf(id, from.Member)
-	if !seated || n.docket.Shunned(from.Member) || !slices.Contains(c.Successors(id, f.Seat), n.signer.Member) || n.leaving() {
+	if !seated || n.disputes.Shunned(from.Member) || !slices.Contains(c.Successors(id, f.Seat), n.signer.Member) || n.leaving() {
 		return
 	}
 	l := n.learning.of[id]
@@ -70,10 +63,7 @@ func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 	}
 	l.invitedAt = n.Host.Now()
 	i := &l.inviters[seat]
-	if i.newest == nil || i.newest.Head.Stream != f.Head.Stream || i.newest.Seat != f.Seat {
-		*i = inviter{studied: f.Seat == seat} // the leaver's log is for the others to audit
-	}
-	i.newest, i.at, i.told = f, l.invitedAt, l.fetched && i.studied
+	*i = inviter{from: from.Member, newest: f, at: l.invitedAt, told: l.fetched}
 	n.send(from, &frame.Progress{Shard: id, Ready: i.told, Unseconded: l.offer(n.invitedSince(l.invitedAt)) == nil})
 }
 
@@ -84,7 +74,7 @@ func (n *Node) invitedSince(now time.Duration) time.Duration {
 
 // offer returns the invitation whose root to fetch, or nil. It takes two replicas
 // that name the same seat, and is from one that stays, the leader if it can be.
-func (l *learner) offer(since time.Duration) (offer *frame.Invite) {
+func (l *learner) offer(since time.Duration) (offer *inviter) {
 	var named [charter.Seats]int
 	for _, i := range l.inviters {
 		if i.newest != nil && i.at >= since {
@@ -93,7 +83,7 @@ func (l *learner) offer(since time.Duration) (offer *frame.Invite) {
 	}
 	for seat, i := range l.inviters {
 		if f := i.newest; f != nil && i.at >= since && named[f.Seat] > 1 && f.Seat != seat && (offer == nil || f.Leads) {
-			offer = f
+			offer = &l.inviters[seat]
 		}
 	}
 	return offer
@@ -113,45 +103,31 @@ func (n *Node) learn(now time.Duration) {
 		if offer == nil {
 			continue
 		}
-		if firm := n.charter().Member(offer.Head.Stream.Server).Firm; !l.fetched {
+		if firm := n.charter().Member(offer.from).Firm; !l.fetched {
 			if fetching[firm]++; fetching[firm] > maxLearning {
 				continue
 			}
 		}
-		n.fetchFor(l, offer, now)
-		for i := range l.inviters {
-			n.study(l, &l.inviters[i], now)
+		n.fetchFor(l, offer.from, offer.newest, now)
+		for seat := range l.inviters {
+			if i := &l.inviters[seat]; i.newest != nil && l.fetched && !i.told {
+				i.told = true
+				n.send(transport.Peer{Member: i.from}, &frame.Progress{Shard: l.shard, Ready: true})
+			}
 		}
 	}
 }
 
 // fetchFor keeps to one root until it is whole or gone, and then follows its sender's.
-func (n *Node) fetchFor(l *learner, offer *frame.Invite, now time.Duration) {
+func (n *Node) fetchFor(l *learner, from charter.ID, offer *frame.Invite, now time.Duration) {
 	if offer.Index == 0 {
 		l.fetched = true
 		return
 	}
-	if from := offer.Head.Stream.Server; l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != from {
+	if l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != from {
 		if !n.aim(&l.snapshot, l.shard, from, offer.Index, offer.Root) {
 			return
 		}
 	}
 	l.fetched = n.pull(&l.snapshot, l.shard, now) || l.fetched
-}
-
-func (n *Node) study(l *learner, i *inviter, now time.Duration) {
-	if i.newest == nil {
-		return
-	}
-	if i.target != nil && n.witness.Studied(i.target) {
-		i.target, i.studied = nil, now-i.since < studiedIn || i.newest.Head.Position < i.target.Position+studiedWithin
-	}
-	if i.target == nil && !i.studied {
-		i.target, i.since = &i.newest.Head, now
-		n.witness.Study(i.target)
-	}
-	if l.fetched && i.studied && !i.told {
-		i.told = true
-		n.send(transport.Peer{Member: i.newest.Head.Stream.Server}, &frame.Progress{Shard: l.shard, Ready: true})
-	}
 }

@@ -56,5 +56,5 @@ func (s *shard) passLead(v *replica.View, now time.Duration) bool {
 // mayLead reports whether a follower is fit to be handed leadership.
 func (s *shard) mayLead(f *fellow, v *replica.View) bool {
 	return f.peer.usable() && f.peer.trusted() && !f.peer.leaving && !s.yields(f.seat) &&
-		v.Peers[f.seat].Match > 0 && s.founded(f, s.replica.Current(f.seat))
+		v.Peers[f.seat].Match > 0 && !s.ignores(f, s.n.Host.Now())
 }

@@ -3,26 +3,41 @@ package server
 import (
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// Messages between the replicas of a shard: out by post, and in by receive.
+// Messages between the replicas of a shard: out by post, and in by deliver once the witness has verified them.
 
-// post sends the message that was just logged.
+// post sends the message that was just logged, behind the feed that its receiver will verify it by.
 func (s *shard) post(out *replica.Output, now time.Duration) {
 	m, f := out.Message, s.fellow(out.Message.Seat)
 	s.n.witness.Sent(&s.log.Last, m)
-	if m.Roster != s.roster.Number || f.peer.shunned() && !m.Type.Introduces() {
+	if m.Roster != s.roster.Number || f.peer.shunned() && !m.Type.Joins() {
 		return
 	}
-	if m.Type.Acknowledges() {
-		s.n.witness.Hold(chain.Stream{Server: f.peer.id, Incarnation: m.To, Shard: s.id}, &s.log.Last, out)
-		return
+	item := frame.Item{Entry: out.Entry, Message: m, Values: s.valuesOf(m)}
+	third := s.third(f)
+	switch {
+	case m.Type == replica.JoinGrant:
+		item.Third = s.n.witness.Latest(third.peer.id, s.id)
+	case m.Type == replica.PreVoteAck && !m.Rejected:
+		f.nuisance.invited = m.Term
+	case m.Type == replica.Offer:
+		f.offers.note(m.Index, now)
+	case m.Type.Acknowledges() && third.peer.usable():
+		s.urge(third) // the leader's feed will point to this message
 	}
-	item := frame.Item{Entry: out.Entry, Message: m}
+	s.urge(f)
+	p := s.n.outbox.add(f.peer.address(), &s.log.Last, item)
+	f.shown, f.markAt = s.log.Head.Position, 0
+	f.sent.watch(p, now)
+}
+
+// valuesOf returns the values that belong beside an append's writes.
+func (s *shard) valuesOf(m *replica.Message) (values [][]byte) {
 	for i, e := range m.Entries {
 		if !e.IsWrite() {
 			continue
@@ -34,72 +49,63 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 				s.n.fail(err)
 			}
 		}
-		item.Values = append(item.Values, value)
+		values = append(values, value)
 	}
-	s.urge(f)
-	p := s.n.outbox.add(f.peer.address(), &s.log.Last, item)
-	f.shown, f.markAt = s.log.Head.Position, 0
-	f.sent.watch(p, now)
-}
-
-// acknowledge sends an acknowledgement that the witness has held. The other follower
-// will need it to replay the leader, and so before it can acknowledge anything more.
-func (n *Node) acknowledge(point *chain.Point, out *replica.Output) {
-	s := n.byShard[point.Shard]
-	if out.Message.Roster != s.roster.Number {
-		return
-	}
-	f := s.fellow(out.Message.Seat)
-	if third := s.third(f); third.peer.usable() {
-		s.urge(third)
-	}
-	n.outbox.add(f.peer.address(), point, frame.Item{Entry: out.Entry, Message: out.Message})
-	f.shown, f.markAt = max(f.shown, point.Position), 0
+	return values
 }
 
 // receive handles a parcel from another server.
-func (n *Node) receive(p *frame.Parcel) {
-	from := n.byPeer[p.Seal.Server]
-	if from == nil {
-		return
+func (n *Node) receive(from charter.ID, p *frame.Parcel) {
+	for i := range p.Items {
+		item, s := &p.Items[i], n.byShard[p.Seal.Points[i].Shard]
+		switch {
+		case s == nil:
+		case item.Input != nil && item.Message.To == s.replica.Stream() && item.Message.Roster == s.roster.Number:
+			s.fellow(item.Input.Seat).sent.answered(item.Message.Answers)
+		case item.Ack != nil:
+			s.relayAnswered(from, p, i)
+		}
 	}
 	n.witness.Hear(p)
-	for i := range p.Items {
-		in := p.Items[i].Input
-		// An evicted server is shunned, but its vouchers are needed until its seats are refilled.
-		if in == nil || from.shunned() && !in.Message.Type.Introduces() {
-			continue
-		}
-		s := n.byShard[p.Seal.Points[i].Shard]
-		if in.Message.Roster != s.roster.Number { // a seat has moved since it was decoded
-			continue
-		}
-		s.prepare(in, true)
-		if from.shunned() {
-			s.step(in, alone(evidence.SenderOf(p.Seal.Authenticator(i))))
-		} else {
-			s.stepWith(in, arrival{beside: s.log.Beside(p.Seal, i), seal: p.Seal, index: i}, p.Items[i].Values)
-		}
+}
+
+// deliver acts on a message that the witness has verified, unless its sender is not to be heeded.
+func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
+	s, in, now := n.byShard[id], verified.Input, n.Host.Now()
+	if in.Message.Roster != s.roster.Number { // a seat has moved since it was decoded
+		return
+	}
+	f := s.fellow(in.Seat)
+	if !s.heeds(f, in.Message, now) {
+		return
+	}
+	term := s.replica.Term()
+	in.Verified = true
+	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)
+	if s.replica.Term() > term && !in.Message.Type.Joins() {
+		s.termEndedBy(f, in.Message, now)
 	}
 }
 
-// prepare does what must come just before a message is stepped. One that is not
-// to be heeded is normally dropped, but a challenge can force it into the log.
-func (s *shard) prepare(in *replica.Input, heed bool) {
-	m := in.Message
-	if !s.seated || m.Roster != s.roster.Number || m.Seat != s.seat || in.From != s.roster.Seats[in.Seat] {
-		return // the reference refuses it
+// heeds reports whether to act on a verified message.
+func (s *shard) heeds(f *fellow, m *replica.Message, now time.Duration) bool {
+	switch {
+	case m.Type.Joins(): // even an evicted server's grants are needed, until its seats are refilled
+		return true
+	case f.peer.shunned(), s.ignores(f, now):
+		return false
+	case m.Type == replica.PreVote || m.Type == replica.Vote:
+		return !s.bars(f, now) && !s.outdated(f)
 	}
-	switch shuns := s.replica.Shuns(in.Seat); {
-	case heed && shuns:
-		s.prompt(replica.Heed, in.Seat)
-	case !heed && !shuns:
-		s.prompt(replica.Shun, in.Seat)
+	return !s.outdated(f)
+}
+
+// outdated reports whether a peer goes by an old charter. The rules make a leader enact the
+// amendments that it has logged, but not log any, and so it could keep a revoked client writing.
+func (s *shard) outdated(f *fellow) bool {
+	if s.n.charter().Version() == 0 {
+		return false
 	}
-	if m.Type == replica.PreVote || m.Type == replica.Vote {
-		s.vet(in)
-	}
-	if m.To == s.n.incarnation {
-		s.fellow(in.Seat).sent.answered(m.Answers)
-	}
+	theirs := s.n.witness.Replica(f.peer.id, s.id)
+	return theirs != nil && s.n.disputes.Outdated(theirs.Edition().Version)
 }

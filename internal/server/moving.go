@@ -18,11 +18,11 @@ import (
 //  1. Each replica decides for itself that a seat is due, and invites the first
 //     of the charter's successors that answers; and in time the next ones too, since a
 //     rogue could keep a shard short by learning it for ever.
-//  2. That server fetches the records and audits the logs (learning.go).
+//  2. That server fetches the records (learning.go).
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
 //     From there on they do without the third.
-//  4. Each certifies the move that it has committed, the leader once both hold all that
-//     was ever committed with the third's help. The new holder then starts as if from
+//  4. Each certifies the move once it has committed the mark that follows it, and so holds all
+//     that was ever committed with the third's help. The new holder then starts as if from
 //     an empty disk (R14).
 
 // moving is a replica's part in the next move.
@@ -35,8 +35,6 @@ type moving struct {
 	certifyAt         time.Duration
 	// unseconded holds since when each successor has said that no other replica invites it.
 	unseconded map[charter.ID]time.Duration
-	// While vacating, as leader: an entry that the leaver was never sent.
-	mark, markTerm uint64
 }
 
 // An invitee is a server that this one has invited.
@@ -55,7 +53,7 @@ const (
 func (s *shard) urgency(seat int, now time.Duration) urgency {
 	c, holder := s.n.charter(), s.roster.Seats[seat]
 	switch {
-	case s.n.docket.Shunned(holder), holder != s.n.signer.Member && s.fellow(replica.Seat(seat)).peer.absent(now):
+	case s.n.disputes.Shunned(holder), holder != s.n.signer.Member && s.fellow(replica.Seat(seat)).peer.absent(now):
 		return missing
 	case c.Member(holder).Standing != charter.Active:
 		return draining
@@ -117,7 +115,7 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 	case !n.trusts(move.To):
 		for _, stayer := range move.Stayers() {
 			if stayer != n.signer.Member {
-				n.docket.PassedOver(move.To, stayer)
+				n.disputes.PassedOver(move.To, stayer)
 			}
 		}
 		return false
@@ -136,7 +134,7 @@ func (s *shard) available(move *charter.Move, now time.Duration) bool {
 // whose shard cannot wait. The successor stays invited, so that its word never restarts pendingAt.
 func (s *shard) outOfReach(successor charter.ID, seat int, now time.Duration) bool {
 	since := s.unseconded[successor]
-	return since != 0 && now-since > 2*s.n.charter().Limits().Patience && s.n.docket.Shunned(s.roster.Seats[seat])
+	return since != 0 && now-since > 2*s.n.charter().Limits().Patience && s.n.disputes.Shunned(s.roster.Seats[seat])
 }
 
 func (s *shard) invite(move *charter.Move, now time.Duration) {
@@ -145,9 +143,9 @@ func (s *shard) invite(move *charter.Move, now time.Duration) {
 		k.unansweredSince = now
 		n.invitees[move.To] = k
 	}
-	n.docket.Invited(move.To)
+	n.disputes.Invited(move.To)
 	n.send(transport.Peer{Member: move.To}, &frame.Invite{
-		Head: s.authenticate(n.incarnation, s.log.Last), Roster: s.roster.Number, Seat: move.Seat,
+		Shard: s.id, Roster: s.roster.Number, Seat: move.Seat,
 		Leads: v.Lead == s.seat, Index: v.RootIndex, Root: v.Root,
 	})
 }
@@ -195,10 +193,10 @@ func (n *Node) progressed(from charter.ID, f *frame.Progress) {
 
 func (n *Node) consented(from charter.ID, move *charter.Move) {
 	s := n.byShard[move.Shard]
-	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.docket.Shunned(from) {
+	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.disputes.Shunned(from) {
 		return
 	}
-	if move.Digest() == cmp.Or(s.replica.Vacating(), s.moveTo(move.To, s.leaver)).Digest() {
+	if move.Digest() == cmp.Or(s.marked(), s.moveTo(move.To, s.leaver)).Digest() {
 		// A follower would send its own back, for ever if each takes the other for the leader.
 		if s.theirs = move; s.replica.View().Lead == s.seat {
 			s.consent(move.To)
@@ -221,7 +219,7 @@ func (s *shard) consent(successor charter.ID) {
 // cosign signs a move, and reports whether it then has both signatures. Only a leader's can.
 func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Seat) bool {
 	n := s.n
-	if lead == s.seat && (s.theirs == nil || s.theirs.To != move.To) {
+	if lead == s.seat && (s.theirs == nil || s.theirs.Digest() != move.Digest()) {
 		return false
 	}
 	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
@@ -244,25 +242,27 @@ func (s *shard) vacates(seat replica.Seat) bool {
 	return move != nil && move.Seat == int(seat)
 }
 
-// certify completes a committed move. The leaver could not be elected without the
-// mark, so once the other stayer has committed that, no later disk loss can bring
-// the old roster back.
-func (s *shard) certify(v *replica.View, vacating charter.Move, now time.Duration) {
-	if v.Lead != s.seat {
-		if now >= s.certifyAt {
-			s.certifyAt = now + resendAfter
-			s.cosign(&vacating, keys.ForMoved, v.Lead)
-		}
+// marked returns the committed move with its mark, once that is committed too; or nil.
+func (s *shard) marked() *charter.Move {
+	if !s.replica.Marked() {
+		return nil
+	}
+	move := *s.replica.Vacating()
+	move.Mark = s.replica.Mark()
+	return &move
+}
+
+// certify completes a committed move.
+func (s *shard) certify(v *replica.View, now time.Duration) {
+	move := s.marked()
+	if move == nil || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}
-	if s.markTerm != v.Term {
-		s.prompt(replica.Checkpoint, 0) // which adds an entry
-		s.mark, s.markTerm = v.Last+1, v.Term
+	s.certifyAt = now + resendAfter
+	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return
 	}
-	if stayer := s.third(s.fellow(replica.Seat(vacating.Seat))); v.Peers[stayer.seat].Commit < s.mark || !s.cosign(&vacating, keys.ForMoved, v.Lead) {
-		return
-	}
+	vacating := *move
 	n := s.n
 	news := &frame.News{Moves: []charter.Move{vacating}}
 	for _, id := range append(vacating.From.Seats[:], vacating.To) {
@@ -270,7 +270,7 @@ func (s *shard) certify(v *replica.View, vacating charter.Move, now time.Duratio
 			n.send(transport.Peer{Member: id}, news)
 		}
 	}
-	if err := n.docket.Learn(news); err != nil {
+	if err := n.disputes.Learn(news); err != nil {
 		n.fail(err)
 	}
 }

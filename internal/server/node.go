@@ -8,13 +8,13 @@
 // A write's way through a Node: Handle queues it (clients.go). Seal steps the
 // reference, which logs the input and its outputs (shard.go); signs everything
 // that the moment produced (messages.go, outbox.go); and commits it as one batch. The
-// batch's frames leave only once it is on disk (drive.go, R5). A follower's
-// acknowledgement waits for its witness to replay the leader that far, and Audit
-// replays the rest (witnessing.go).
+// batch's frames leave only once it is on disk (drive.go, R5). Another
+// server's message goes to the witness first, and is acted on once that has replayed it
+// (messages.go). Audit replays what no message waits for (witnessing.go).
 //
-// All else is off that way: elections and resending (steer.go), catching up
-// (snapshot.go), answering challenges (defence.go), dropping history (truncate.go),
-// and moving seats (moving.go, learning.go).
+// All else is off that way: elections and resending (steer.go, nuisance.go), restarts and
+// lost disks (opening.go), catching up (snapshot.go), answering challenges (defence.go,
+// segments.go), dropping history (certificates.go, truncate.go), and moving seats (moving.go, learning.go).
 package server
 
 import (
@@ -34,9 +34,6 @@ import (
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 )
-
-// TickEvery is how often a Node needs Tick.
-const TickEvery = 50 * time.Millisecond
 
 // NodeConfig is everything that a Node knows of the world.
 type NodeConfig struct {
@@ -83,16 +80,16 @@ type Node struct {
 	signer      chain.Signer
 	incarnation chain.Incarnation
 
-	keptUp  *charter.Charter // the one that every shard has logged
-	store   *storage.Store
-	log     *storage.Log
-	shards  []*shard
-	byShard map[charter.Shard]*shard
-	peers   []*peer
-	byPeer  map[charter.ID]*peer
-	witness *witness.Witness
-	docket  *dispute.Tracker
-	defence defence
+	keptUp   *charter.Charter // the one that every shard has logged
+	store    *storage.Store
+	log      *storage.Log
+	shards   []*shard
+	byShard  map[charter.Shard]*shard
+	peers    []*peer
+	byPeer   map[charter.ID]*peer
+	witness  *witness.Witness
+	disputes *dispute.Tracker
+	defence  defence
 
 	invitees map[charter.ID]invitee
 	learning learning
@@ -111,9 +108,6 @@ type Node struct {
 	writes      []replica.Request // of the message being stepped
 	steps       replica.Scratch
 	replies     uint64 // that succeeded
-
-	retraces      []retraceLine   // by firm
-	testifyPaidAt []time.Duration // by firm: when its share will have paid for its testimonies
 
 	pacing
 	resumeBy           time.Duration // 0 once that has passed
@@ -136,8 +130,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
-		testifyPaidAt: make([]time.Duration, c.Firms()), crowdWeight: make([]int, c.Firms()),
-		retraces: make([]retraceLine, c.Firms()),
+		crowdWeight: make([]int, c.Firms()),
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
@@ -147,6 +140,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	if err := n.claimDisk(); err != nil {
 		return nil, err
 	}
+	n.outbox.secret = cfg.Host.Random()
 	var err error
 	n.resumeBy = cfg.Host.Now() + resumeWithin
 	if n.store, err = storage.NewStore(cfg.Disk, cfg.CacheBytes); err != nil {
@@ -161,7 +155,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	if n.keepUp(); n.err != nil {
 		return nil, n.err
 	}
-	if err := n.loadReleases(); err != nil {
+	if err := n.loadCertificates(); err != nil {
 		return nil, err
 	}
 	return n, n.err
@@ -177,7 +171,7 @@ func (n *Node) fail(err error) {
 }
 
 // Disputes returns the server's challenges and evidence.
-func (n *Node) Disputes() *dispute.Tracker { return n.docket }
+func (n *Node) Disputes() *dispute.Tracker { return n.disputes }
 
 // Witness returns the server's audit of others.
 func (n *Node) Witness() *witness.Witness { return n.witness }
@@ -188,48 +182,38 @@ func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
 // Handle acts on a decoded frame.
 func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	n.keepUp()
-	if plea, ok := f.(*frame.Plea); ok {
-		n.witness.Remind(plea.Challenge.Audit.Owed)
-	}
-	if n.err != nil || n.docket.Handle(from, f) {
+	if n.err != nil || n.disputes.Handle(from, f) {
 		return
 	}
 	switch f := f.(type) {
 	case *frame.Requests:
 		n.request(from, f)
 	case *frame.Parcel:
-		n.receive(f)
+		n.receive(from.Member, f)
 	case *frame.Ping:
 		n.pinged(from.Member, f)
 	case *frame.Report:
-		n.send(from, n.witness.Report(f))
-	case *frame.AgeAsk:
-		n.send(from, n.witness.Age(f.Stream))
+		n.send(from, n.witness.Report(from.Member, f))
+	case *frame.Verdicts:
+		n.witness.Verdicts(from.Member, f)
 	case *frame.Receipts:
 		n.witness.Receipts(f.Receipts)
 	case *frame.Tip:
 		n.witness.Tip(from.Member, f)
 	case *frame.Evidence:
 		n.challenged(from, f.Item)
-	case *frame.Releases:
-		n.released(f.Releases)
-		n.witness.Lodge(f.Releases)
-	case *frame.SpellAsk:
-		n.spell(from.Member, f)
-	case *frame.Stamps:
-		n.stamped(from.Member, f)
-	case *frame.RetraceAsk:
-		n.retrace(from, f)
-	case *frame.Retrace:
-		n.witness.Retraced(from.Member, f)
-	case *frame.OpinionAsk:
-		n.witness.Opine(from.Member, f)
-	case *frame.Opinion:
-		n.witness.Opined(from.Member, f)
-	case *frame.TestimonyAsk:
-		n.testify(from, f)
-	case *frame.TestimonyPart:
-		n.testified(from.Member, f)
+	case *frame.Certificates:
+		n.certified(f.Certificates)
+	case *frame.FeedAsk:
+		n.refeed(from.Member, f)
+	case *frame.SegmentAsk:
+		n.askedForSegment(from, f)
+	case *frame.Segment:
+		n.witness.Segment(from.Member, f)
+	case *frame.Reminder:
+		n.reminded(from.Member, f)
+	case *frame.Relay:
+		n.relayed(from, &f.Call)
 	case *frame.HeadAsk:
 		n.showHead(from, f)
 	case *frame.SnapshotAsk:
@@ -258,7 +242,6 @@ func (n *Node) Tick() {
 	n.ping(now)
 	for _, s := range n.shards {
 		s.steer(now)
-		s.regain(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
 		if s.id.HadTurn(time.Second, n.lastTick, now) {
@@ -267,13 +250,11 @@ func (n *Node) Tick() {
 	}
 	n.learn(now)
 	n.witness.Tick()
-	n.docket.Tick()
+	n.disputes.Tick()
 	if now >= n.choresAt {
 		n.choresAt, n.wrote = now+time.Second, true
 		for _, s := range n.shards {
 			s.planMove(now)
-			s.compareWithFellows(now)
-			s.warnOfDisplaced(now)
 		}
 		n.forgetPeers(now)
 		n.log.DropSeals()
@@ -290,8 +271,7 @@ func (n *Node) Tick() {
 // Idle reports whether a Seal can wait. What nobody is told of, such as the second
 // acknowledgement of a round, is worth no sync of its own before the next Tick.
 func (n *Node) Idle() bool {
-	due := n.overdue || n.wrote && n.witness.Holding()
-	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !due && n.err == nil
+	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !n.overdue && n.err == nil
 }
 
 // Seal ends the moment. After an error the server must stop.

@@ -1,16 +1,20 @@
 package server
 
 import (
+	"encoding/binary"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A parcel is closed at either size, well within what a frame may hold.
 const (
 	parcelBytes = 4 << 20
 	parcelItems = 4096
+	largeFeed   = 4 << 10 // counts towards that
 )
 
 // The outbox gathers what will leave with the next seal.
@@ -20,6 +24,7 @@ type outbox struct {
 	feeds   []dueFeed
 	usual   [2]int // items in a parcel lately, to servers and to clients
 	others  []frame.Outgoing
+	secret  uint64 // that the feeds' salts come from
 }
 
 type openParcel struct {
@@ -30,7 +35,7 @@ type openParcel struct {
 }
 
 type dueFeed struct {
-	shard  charter.Shard
+	shard  *shard
 	fellow *fellow
 }
 
@@ -75,15 +80,39 @@ func (o *outbox) add(to transport.Peer, point *chain.Point, item frame.Item) pos
 	return posted{p.frame.Seal, len(p.frame.Items) - 1, item}
 }
 
+// salt returns that of the feeds to a server.
+func (o *outbox) salt(to charter.ID) uint32 {
+	var b [12]byte
+	sum := wire.Sum(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b[:0], o.secret), uint32(to)))
+	return binary.BigEndian.Uint32(sum[:])
+}
+
+func (o *outbox) addFeed(to transport.Peer, feed frame.Feed) {
+	if len(feed.Run) == 0 {
+		return
+	}
+	first := o.firstFor(to)
+	p := first // so that a feed is ahead of all that it explains
+	if len(feed.Run) > largeFeed {
+		if first.last.bytes >= parcelBytes {
+			first.last = o.open(to)
+		}
+		p = first.last
+		p.bytes += len(feed.Run)
+	}
+	if len(p.frame.Feeds) == 0 {
+		p.frame.Salt = o.salt(to.Member)
+	}
+	p.frame.Feeds = append(p.frame.Feeds, feed)
+}
+
 // seal signs all the parcels at once, and empties the outbox. Servers' frames
 // come before clients', so that a reply's feed is on its way before the reply.
 func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
 	for _, due := range o.feeds {
-		if !due.fellow.due { // its seat has moved since
-			continue
+		if due.fellow.due { // or else its seat has moved since, or its stream has ended
+			o.addFeed(due.fellow.peer.address(), due.shard.takeFeed(due.fellow))
 		}
-		p := &o.firstFor(due.fellow.peer.address()).frame
-		p.Feeds = append(p.Feeds, frame.Feed{Shard: due.shard, Run: due.fellow.take()})
 	}
 	var signed []*chain.Parcel
 	frames := make([]frame.Outgoing, 0, len(o.parcels)+len(o.others))

@@ -32,7 +32,6 @@ type peer struct {
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
 	complaints
-	displacement
 
 	challenged bool // with a message that it left unanswered
 	asks       []*frame.SnapshotAsk
@@ -67,14 +66,7 @@ func (n *Node) forgetPeers(now time.Duration) {
 }
 
 func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byPeer[id].usable() }
-func (n *Node) trusts(id charter.ID) bool  { return n.docket.State(id) == dispute.Trusted }
-
-func (n *Node) running(id charter.ID) (incarnation chain.Incarnation) {
-	if p := n.byPeer[id]; p != nil {
-		incarnation = p.incarnation
-	}
-	return incarnation
-}
+func (n *Node) trusts(id charter.ID) bool  { return n.disputes.State(id) == dispute.Trusted }
 
 // absent reports whether the peer has been unheard for so long that its seats should move.
 func (p *peer) absent(now time.Duration) bool {
@@ -82,7 +74,8 @@ func (p *peer) absent(now time.Duration) bool {
 }
 
 func (p *peer) address() transport.Peer { return transport.Peer{Member: p.id} }
-func (p *peer) shunned() bool           { return p.n.docket.Shunned(p.id) }
+func (p *peer) shunned() bool           { return p.n.disputes.Shunned(p.id) }
+func (p *peer) exposed() bool           { return p.n.disputes.State(p.id) == dispute.Exposed }
 func (p *peer) trusted() bool           { return p.n.trusts(p.id) }
 func (p *peer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
@@ -91,11 +84,16 @@ func (p *peer) steady(now, d time.Duration) bool { return p.usable() && now-p.up
 
 func (p *peer) heard(now time.Duration) bool { return p.heardAt != 0 && now-p.heardAt < deadAfter }
 
+// wasPaused reports whether the present tick comes far too late.
+func (n *Node) wasPaused(now time.Duration) bool {
+	return now-n.lastTick > max(n.tickIn, TickEvery)+3*TickEvery
+}
+
 func (n *Node) ping(now time.Duration) {
 	for _, p := range n.peers {
 		// If this server was itself held up, its peers' pings are still in a queue.
-		if gap := now - n.lastTick; gap > max(n.tickIn, TickEvery)+3*TickEvery && p.heard(n.lastTick) {
-			p.heardAt = min(now, p.heardAt+gap)
+		if n.wasPaused(now) && p.heard(n.lastTick) {
+			p.heardAt = min(now, p.heardAt+now-n.lastTick)
 		}
 		if !p.heard(now) {
 			p.upSince = 0
@@ -119,7 +117,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 		}
 		return
 	}
-	if n.docket.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
+	if n.disputes.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
 		return
 	}
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
@@ -136,12 +134,12 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 
 // returned repeats what a peer may have missed while it was away.
 func (n *Node) returned(p *peer) {
-	n.docket.Retry(p.id)
+	n.disputes.Retry(p.id)
 	for _, s := range n.shards {
 		for i := range s.fellows {
 			if f := &s.fellows[i]; f.peer == p {
 				f.shown, f.lagging = 0, lagging{}
-				s.hailAt, s.hailWait = 0, 0
+				s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
 			}
 		}
 	}

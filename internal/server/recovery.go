@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -38,49 +37,12 @@ func (n *Node) openShard(id charter.Shard) (err error) {
 	if err := s.recover(); err != nil {
 		return err
 	}
-	if err := s.compareAgain(); err != nil {
-		return err
+	if s.log.Head.Position == 0 {
+		s.openBlank(s.stayed())
+	} else {
+		s.openIntact()
 	}
-	s.step(&replica.Input{Kind: replica.KindOpen, Incarnation: n.incarnation, Continues: s.replica.Incarnation()}, arrival{})
 	s.keepUp()
-	return nil
-}
-
-// compareAgain hands the witness the authenticators that it had yet to compare when the last
-// incarnation ended (R9). They were only in its memory, but their messages are in this log.
-func (s *shard) compareAgain() error {
-	checkpoints, end := s.log.Checkpoints, s.log.Head.Position
-	first := max(0, len(checkpoints)-1-s.n.witness.LookBack(s.id))
-	for i := len(checkpoints) - 1; i >= first && chain.Accountable; i-- {
-		entries, beside, err := storage.ReadSegment(s.n.Disk, s.id, checkpoints[i], end)
-		if err != nil {
-			return err
-		}
-		var inputs []*replica.Input
-		var signed [][]byte
-		for k, entry := range entries {
-			if replica.KindOf(entry) != replica.KindReceive || len(beside[k]) == 0 {
-				continue
-			}
-			in, err := replica.ParseInput(entry)
-			if err != nil {
-				return err
-			}
-			if !s.n.witness.Passed(chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: s.id}, in.Position) {
-				inputs, signed = append(inputs, in), append(signed, beside[k])
-			}
-		}
-		senders, err := storage.ReadSenders(s.n.Disk, signed)
-		if err != nil {
-			return err
-		}
-		for k, in := range inputs {
-			if a, err := s.replica.Gate().Sender(in, senders[k].Path, senders[k].Signature); err == nil {
-				s.n.witness.Compare(&a)
-			}
-		}
-		end = checkpoints[i].Position
-	}
 	return nil
 }
 

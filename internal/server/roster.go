@@ -35,6 +35,7 @@ func (s *shard) keepUp() {
 	if edition != s.replica.Edition() {
 		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
 	}
+	s.reopenIfDue(s.n.Host.Now())
 	if l := s.n.learning.of[s.id]; l != nil && s.seated {
 		s.snapshot = l.snapshot // the first offer will differ from it by little
 		s.n.learning.forget(l)
@@ -45,16 +46,17 @@ func (s *shard) keepUp() {
 func (s *shard) reseat(roster charter.Roster) {
 	n := s.n
 	seat, _ := n.charter().Held(s.id, n.signer.Member)
-	if s.sources == nil || !s.seated && roster.Seats[seat] == n.signer.Member {
-		s.regaining = regaining{sources: map[charter.ID]*source{}}
+	if roster.Waiver() != s.roster.Waiver() {
+		s.opening = opening{} // the firms have named this disk, as it is
 	}
 	s.roster, s.seat, s.seated = roster, replica.Seat(seat), roster.Seats[seat] == n.signer.Member
 	for i, other := range s.seat.Others() {
 		if f, p := &s.fellows[i], n.peer(roster.Seats[other]); f.peer != p || f.seat != other {
 			*f = fellow{seat: other, peer: p}
+			f.pending.Salt = n.outbox.salt(p.id)
 		}
 	}
-	s.moving, s.hailAt, s.hailWait = moving{}, 0, 0
+	s.moving, s.relays, s.rejoinAt, s.rejoinWait = moving{}, nil, 0, 0
 	if err := n.witness.Reseat(s.id); err != nil {
 		n.fail(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A shard is this server's replica of one shard, with its chain and its records.
@@ -25,14 +26,17 @@ type shard struct {
 	fellows [2]fellow
 	keys    witness.RecentKeys
 
-	calls []frame.Call // requests that wait for the next seal
-	crowd *crowd       // writes that wait for room, or nil
+	calls        []frame.Call // requests that wait for the next seal
+	relayedCalls []frame.Call // those that a follower has relayed
+	queued       bool         // the Node lists it as having some
+	crowd        *crowd       // writes that wait for room, or nil
+	relays       []relay      // as a follower
 
 	steering
-	regaining
+	opening opening
 	moving
-	doubting
-	snapshot snapshot
+	snapshot     snapshot
+	certificates certificates
 	retained
 }
 
@@ -41,8 +45,11 @@ type fellow struct {
 	seat replica.Seat
 	peer *peer
 	feeding
-	sent    watched
-	lagging lagging
+	sent     watched
+	lagging  lagging
+	offers   offers
+	nuisance nuisance
+	awaits   []wire.Hash // the requests that it has relayed to this leader
 }
 
 func (s *shard) fellow(seat replica.Seat) *fellow {
@@ -52,12 +59,17 @@ func (s *shard) fellow(seat replica.Seat) *fellow {
 	return &s.fellows[1]
 }
 
-func (s *shard) stream(incarnation chain.Incarnation) chain.Stream {
-	return chain.Stream{Server: s.n.signer.Member, Incarnation: incarnation, Shard: s.id}
+// stream returns the stream that is being written.
+func (s *shard) stream() chain.Stream { return s.streamAt(s.log.Head.Position) }
+
+// streamAt returns the stream that holds a position of the log.
+func (s *shard) streamAt(position uint64) chain.Stream {
+	return chain.StreamOf(s.n.signer.Member, s.id, s.log.OpeningAt(position).Stream)
 }
 
-func (f *fellow) stream(s *shard, incarnation chain.Incarnation) chain.Stream {
-	return chain.Stream{Server: f.peer.id, Incarnation: incarnation, Shard: s.id}
+// authenticate signs an entry of the log.
+func (s *shard) authenticate(p chain.Point) chain.Authenticator {
+	return s.n.signer.Authenticate(s.streamAt(p.Position), p.Position, p.Prev, p.Digest)
 }
 
 func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
@@ -67,7 +79,7 @@ func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
 // An arrival is the signature that a message came with. Other inputs have the zero one.
 type arrival struct {
 	beside []byte           // as the log keeps it
-	sender *evidence.Sender // as a feed spells it out, if it must
+	sender *evidence.Sender // as a feed inlines it, if it must
 	// Otherwise it is at this index of this seal, for a witness that asks.
 	seal  *chain.Parcel
 	index int
@@ -77,6 +89,14 @@ type arrival struct {
 // seen, or does not follow.
 func alone(sender *evidence.Sender) arrival {
 	return arrival{beside: storage.BesideWhole(sender), sender: sender}
+}
+
+// ack returns a message with the signature that it arrived with, as part of a receipt.
+func (a *arrival) ack(in *replica.Input) *evidence.Ack {
+	if !chain.Accountable || a.seal == nil {
+		return nil
+	}
+	return &evidence.Ack{Authenticator: a.seal.Authenticator(a.index), Entry: in.Message.Append(nil)}
 }
 
 // stepWith is step for an input that has values beside its requests or writes.
@@ -98,7 +118,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	if n.err != nil {
 		return logged
 	}
-	current := in.Kind == replica.KindReceive && in.Incarnation == s.replica.Current(in.Seat)
+	heard := in.Kind == replica.KindReceive && in.Stream == s.replica.Hears(in.Seat)
 	s.replica.Share(&n.steps)
 	var outputs []replica.Output
 	var err error
@@ -113,7 +133,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	}
 	n.scratch = in.Append(n.scratch[:0])
 	if in.Kind == replica.KindOpen {
-		s.log.AppendOpening(n.scratch, in.Incarnation)
+		s.log.AppendOpening(n.scratch, in.Stream, in.Blank(), s.state.Ordinal(0))
 	} else {
 		s.log.Append(n.scratch, from.beside)
 	}
@@ -122,17 +142,18 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	now := n.Host.Now()
 	n.activeAt = now
 	for i := range s.fellows {
-		f := &s.fellows[i]
-		f.feed(logged.Position, in, witness.Source{Current: current, Sender: f.spelling(in, from, now), Keys: s.keys}, outputs, now)
+		s.feed(&s.fellows[i], in, from, heard, outputs, now)
 	}
 	s.keys.Note(in)
+	var ack *evidence.Ack // that completes the receipts, if the input is one
 	for i := range outputs {
 		out := &outputs[i]
 		if replica.KindOf(out.Entry) == replica.KindCheckpoint {
 			s.log.AppendCheckpoint(out.Entry, s.state.Ordinal(s.replica.View().RootIndex))
 			s.checkpointed(now)
-			n.witness.Checkpointed(s.id)
 			s.keys.Forget()
+			s.mark(&s.fellows[0]) // a witness replays past no checkpoint that is not signed
+			s.mark(&s.fellows[1])
 			continue
 		}
 		s.log.Append(out.Entry, nil)
@@ -140,8 +161,12 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		case out.Message != nil:
 			s.post(out, now)
 		case out.Reply != nil:
-			s.reply(out)
+			if ack == nil && out.Results != nil {
+				ack = from.ack(in)
+			}
+			s.reply(out, ack)
 		}
 	}
+	n.witness.Stepped(s.id)
 	return logged
 }

@@ -24,13 +24,11 @@ const (
 type snapshot struct {
 	fetch      *storage.Fetch
 	mismatched bool
-	warned     bool // that nobody backs it
 	from       charter.ID
 	index      uint64
 	root       wire.Hash
 	askAt      time.Duration
-	wholeAt    time.Duration // when nothing more was wanted
-	gone       bool          // its sender has moved on
+	gone       bool // its sender has moved on
 }
 
 func (f *snapshot) abandon() {
@@ -63,16 +61,11 @@ func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole boo
 		f.askAt = now + askAgainAfter
 		n.send(transport.Peer{Member: f.from}, &frame.SnapshotAsk{Shard: id, Want: want})
 	}
-	if want == nil {
-		f.wholeAt = cmp.Or(f.wholeAt, now)
-	}
 	return want == nil
 }
 
 // fetchSnapshot fetches the state that the replica was offered. The offer is logged
-// at once, but is installed only when the state is stored whole (R15), and the
-// offer itself is audited: a rogue could otherwise hand over invented records and
-// then admit losing the log that would prove it.
+// at once, but is installed only when the state is stored whole.
 func (s *shard) fetchSnapshot(now time.Duration) {
 	n, f, v := s.n, &s.snapshot, s.replica.View()
 	if v.Offer == nil {
@@ -81,25 +74,10 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		}
 		return
 	}
-	m, from := v.Offer.Message, s.fellow(v.Offer.Seat)
-	if n.aim(f, s.id, from.peer.id, m.Index, m.Root) && n.pull(f, s.id, now) && n.witness.Backs(from.stream(s, v.Offer.Incarnation), v.Offer) {
+	if m := v.Offer.Message; n.aim(f, s.id, s.fellow(v.Offer.Seat).peer.id, m.Index, m.Root) && n.pull(f, s.id, now) {
 		s.prompt(replica.Install, 0)
 		f.abandon()
-	} else if !f.warned && s.stranded(&v, now) {
-		f.warned = true
-		n.Logger.Warn("a snapshot is from a server that went back to an old disk, and the third replica does not back it; bring that back if it is away, or reseat the shard with a waive-voucher amendment", "shard", s.id)
 	}
-}
-
-// stranded reports whether the replica needs a snapshot that only the third could back, which
-// is away, or has long failed to: it may need that snapshot itself.
-func (s *shard) stranded(v *replica.View, now time.Duration) bool {
-	if v.Offer == nil {
-		return false
-	}
-	from := s.fellow(v.Offer.Seat)
-	unbacked := !s.third(from).peer.usable() || s.snapshot.wholeAt != 0 && now-s.snapshot.wholeAt > 4*desperate
-	return unbacked && s.n.witness.NeedsAgreement(from.stream(s, v.Offer.Incarnation))
 }
 
 // fetched takes in a part of a snapshot, for a seat that is held or one that is being
@@ -136,7 +114,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 // supply sends a part of a snapshot to a fellow replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	s := n.byShard[ask.Shard]
-	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.docket.Shunned(to.Member) {
+	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.disputes.Shunned(to.Member) {
 		return
 	}
 	p := n.peer(to.Member)

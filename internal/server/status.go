@@ -2,37 +2,46 @@ package server
 
 import (
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // Status returns the server's account of itself.
 func (n *Node) Status(round uint64) *frame.Status {
-	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Charter: n.charter().Hash(), Summary: n.docket.Summary()}
+	status := &frame.Status{Round: round, LogBytes: n.log.Bytes(), Served: n.replies, Charter: n.charter().Hash(), Summary: n.disputes.Summary()}
 	status.CPU, status.Sent = n.Usage()
-	status.Detained = uint64(n.docket.Detained())
 	if n.Space != nil {
 		status.DiskFree, status.DiskSize = n.Space()
 	}
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
-		if s.recovering() {
-			status.Recovering++
-		}
 		if !s.seated {
 			continue
+		}
+		if !s.opening.caughtUp {
+			status.Recovering++
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0]})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
-			for i := range s.fellows {
-				if f := &s.fellows[i]; !v.Peers[f.seat].Vouched && len(status.Waits) < frame.MaxWaits {
-					status.Waits = append(status.Waits, frame.Wait{Shard: s.id, For: f.peer.id})
-				}
-			}
+			status.Waits = append(status.Waits, s.waits(&v)...)
+			status.Waits = status.Waits[:min(len(status.Waits), frame.MaxWaits)]
 		} else if v.Lead == s.seat && (s.followed(&v, 0) || s.followed(&v, 1)) {
 			status.Leads++
 		}
 	}
 	return status
+}
+
+// waits returns whose join grants a replica that has not joined is waiting for.
+func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
+	lost := s.needsWaiver(v)
+	for i := range s.fellows {
+		p, other := v.Peers[s.fellows[i].seat], v.Peers[s.fellows[1-i].seat]
+		if !p.Granted || lost && p.Lost || !lost && other.Granted {
+			waits = append(waits, frame.Wait{Shard: s.id, For: s.fellows[i].peer.id, Lost: lost})
+		}
+	}
+	return waits
 }

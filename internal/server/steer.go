@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/replica"
@@ -28,7 +27,7 @@ const (
 )
 
 type steering struct {
-	hailAt, hailWait time.Duration
+	rejoinAt, rejoinWait time.Duration
 
 	// While there is no leader.
 	leaderlessSince, campaignAt, campaignWait time.Duration
@@ -40,6 +39,8 @@ type steering struct {
 	owed                   uint64
 	tickAt                 time.Duration
 	transferAt, passLeadAt time.Duration
+	rationed               bool // writes are, for a follower that cannot catch up
+	ration                 int  // their weight that is left for this tick
 }
 
 // lagging is a leader's watch on a follower that lacks something.
@@ -59,45 +60,35 @@ func (s *shard) steer(now time.Duration) {
 	if !s.seated {
 		return
 	}
+	s.reopenIfDue(now)
 	v := s.replica.View()
-	if s.caughtUp = s.caughtUp || v.CaughtUp; v.Lead != replica.NoSeat {
+	if s.rationed = false; v.Outside {
+		return
+	}
+	if v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
 	for i := range s.fellows {
-		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.docket.State(f.peer.id) == dispute.Exposed {
+		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.disputes.State(f.peer.id) == dispute.Exposed {
 			s.prompt(replica.Condemn, f.seat)
 			s.planMove(now) // the shard is short from now on
 		}
 	}
-	if v.Waiting || v.Last == 0 && v.BelowFloor {
-		s.rehail(&v, now)
-	}
 	switch {
 	case v.Waiting:
+		s.rejoin(&v, now)
 	case v.Lead == s.seat:
+		s.opening.caughtUp, s.relays = s.opening.caughtUp || v.CaughtUp, nil
 		s.lead(&v, now)
 	case v.Lead != replica.NoSeat:
-		s.follow(&v, s.fellow(v.Lead), now)
+		if leader := s.fellow(v.Lead); !s.reconcileWith(leader, &v, now) {
+			s.opening.caughtUp = s.opening.caughtUp || v.CaughtUp
+			s.follow(&v, leader, now)
+		}
 	default:
 		s.campaign(&v, now)
 	}
 	s.fetchSnapshot(now)
-}
-
-// rehail asks again, less and less often, for the vouchers that the replica lacks.
-func (s *shard) rehail(v *replica.View, now time.Duration) {
-	if now < s.hailAt {
-		return
-	}
-	s.hailAt = now + s.backOff(&s.hailWait, 2*resendAfter)
-	for i := range s.fellows {
-		// The other seat's word is needed to do without a condemned one, and a leader
-		// must be told that a log is discarded.
-		f, third := &s.fellows[i], v.Peers[s.fellows[1-i].seat]
-		if p := v.Peers[f.seat]; (!p.Vouched || third.Condemned || !v.Waiting) && !p.Condemned && f.peer.upSince != 0 {
-			s.prompt(replica.Rehail, f.seat)
-		}
-	}
 }
 
 // followed reports whether a follower of this leader can be counted on.
@@ -120,6 +111,12 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	for i := range s.fellows {
 		f := &s.fellows[i]
 		l, p := &f.lagging, v.Peers[f.seat]
+		if p.Match > max(v.Base, f.offers.index) {
+			f.offers.level()
+		}
+		if now < f.offers.rationUntil && f.peer.usable() {
+			s.rationed, s.ration = true, rationedWeight
+		}
 		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
 			*l = lagging{match: p.Match, commit: p.Commit, resendAt: now + resendAfter}
 			if p.Match == v.Last && p.Commit > 0 && s.replica.Vacating() == nil {
@@ -142,7 +139,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 
 	switch first := s.fellow(0); {
 	case s.replica.Vacating() != nil && !s.vacates(s.seat):
-		s.certify(v, *s.replica.Vacating(), now)
+		s.certify(v, now)
 	case s.yields(s.seat):
 		s.passLead(v, now)
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
@@ -160,13 +157,18 @@ func (s *shard) third(f *fellow) *fellow { return s.fellow(s.seat.Third(f.seat))
 // replica is there to vote.
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
+	leader.nuisance.leads(now)
+	if s.watchRelays(v, leader, now); s.ignores(leader, now) {
+		s.prompt(replica.Forget, 0)
+		return
+	}
 	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {
-		s.certify(v, *move, now)
+		s.certify(v, now)
 	}
 	// A leader that enacts no amendment would keep a revoked client writing, and one
 	// that does not hand over would keep its seat.
 	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
-	lawful = lawful && !s.yields(leader.seat) && !s.n.witness.Outdated(leader.stream(s, s.replica.Current(leader.seat)))
+	lawful = lawful && !s.yields(leader.seat) && !s.outdated(leader)
 	switch {
 	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
 		s.prompt(replica.Forget, 0)
@@ -193,9 +195,6 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
 	for i := range s.fellows {
 		f := &s.fellows[i]
-		if v.Peers[f.seat].Barred && !s.bars(f, s.replica.Current(f.seat)) {
-			s.prompt(replica.Unbar, f.seat) // so the log of a shard that waits shows only bars that have a cause
-		}
 		if f.peer.usable() {
 			if usable++; f.seat < s.seat && f.peer.trusted() && !f.peer.leaving {
 				ahead++
@@ -215,35 +214,9 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	}
 }
 
-func (s *shard) founded(f *fellow, incarnation chain.Incarnation) bool {
-	return s.n.witness.Founded(f.stream(s, incarnation))
-}
-
-// lastResort reports whether to elect a candidate that is not founded. It can be
-// founded only by agreeing with this replica, which cannot catch up with no leader.
-// Clients accept none of its replies meanwhile.
-func (s *shard) lastResort(f *fellow, incarnation chain.Incarnation) bool {
-	stream, wait := f.stream(s, incarnation), 4*desperate
-	if s.n.witness.Liable(stream) {
-		wait /= 2
-	}
-	return s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > wait && s.n.witness.NeedsAgreement(stream)
-}
-
-func (s *shard) bars(f *fellow, incarnation chain.Incarnation) bool {
+// bars reports whether a candidate is to go without this replica's vote.
+func (s *shard) bars(f *fellow, now time.Duration) bool {
 	third := s.third(f).peer
-	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && s.n.Host.Now()-s.leaderlessSince > desperate
-	return f.peer.shunned() || (!f.peer.trusted() || s.yields(f.seat)) && !noChoice || !s.founded(f, incarnation) && !s.lastResort(f, incarnation)
-}
-
-// vet decides whether a candidate may have this replica's vote. The decision is a
-// logged prompt, since a challenge can force any message into the log.
-func (s *shard) vet(ballot *replica.Input) {
-	f := s.fellow(ballot.Seat)
-	switch bar, barred := s.bars(f, ballot.Incarnation), s.replica.View().Peers[f.seat].Barred; {
-	case bar && !barred:
-		s.prompt(replica.Bar, f.seat)
-	case !bar && barred:
-		s.prompt(replica.Unbar, f.seat)
-	}
+	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && now-s.leaderlessSince > desperate
+	return (!f.peer.trusted() || s.yields(f.seat)) && !noChoice
 }

@@ -1,20 +1,12 @@
 package server
 
 import (
-	"cmp"
-	"encoding/binary"
-	"fmt"
-	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // Only released history is dropped (R15). Values are no part of history, and go
@@ -24,9 +16,6 @@ const dropValuesEvery = 10 * time.Second
 
 // retained is what a shard needs to decide what it may drop.
 type retained struct {
-	// releases holds each firm's furthest, the furthest first. They are kept for
-	// ever, since they answer challenges for what was dropped.
-	releases map[chain.Incarnation][]evidence.Release
 	// closed holds when the last few retained segments ended; those before them
 	// ended in an earlier incarnation.
 	closed   []time.Duration
@@ -39,79 +28,6 @@ type retained struct {
 
 func (s *shard) checkpointed(now time.Duration) { s.closed = append(s.closed, now) }
 
-func (n *Node) loadReleases() error {
-	return storage.Each(n.Disk, storage.RowRelease, func(_, row []byte) error {
-		var release evidence.Release
-		r := wire.NewReader(row)
-		if release.Read(r); r.Done() != nil || n.byShard[release.Stream.Shard] == nil {
-			return fmt.Errorf("a stored release is damaged: %w", r.Err())
-		}
-		n.byShard[release.Stream.Shard].addRelease(release)
-		return nil
-	})
-}
-
-func (n *Node) released(releases []evidence.Release) {
-	for _, release := range releases {
-		if s := n.byShard[release.Stream.Shard]; s != nil && release.Stream.Server == n.signer.Member && s.addRelease(release) {
-			row := binary.BigEndian.AppendUint32(storage.Row(storage.RowRelease, s.id, release.Stream.Incarnation[:]...), uint32(release.Member))
-			n.Disk.Set(row, release.Append(nil))
-		}
-	}
-}
-
-// addRelease keeps a release if it goes further than any other of its firm.
-func (s *shard) addRelease(release evidence.Release) (added bool) {
-	incarnation := release.Stream.Incarnation
-	if _, _, known := s.log.Span(incarnation); !known {
-		return false
-	}
-	c := s.n.charter()
-	list := slices.Clone(s.releases[incarnation]) // answers in flight share the old one
-	if i := slices.IndexFunc(list, func(l evidence.Release) bool { return c.Member(l.Member).Firm == c.Member(release.Member).Firm }); i < 0 {
-		list = append(list, release)
-	} else if list[i].Position < release.Position {
-		list[i] = release
-	} else {
-		return false
-	}
-	slices.SortStableFunc(list, func(a, b evidence.Release) int { return cmp.Compare(b.Position, a.Position) })
-	if incarnation == s.n.incarnation && len(list) > 1 && list[1].Position > s.log.Head.Position {
-		return false // a witness that was shown those two would act on none of the messages to come
-	}
-	if s.releases == nil {
-		s.releases = map[chain.Incarnation][]evidence.Release{}
-	}
-	s.releases[incarnation] = list
-	return true
-}
-
-// bestReleases returns the furthest releases of a stream from two firms, or nil.
-func (s *shard) bestReleases(incarnation chain.Incarnation) []evidence.Release {
-	if list := s.releases[incarnation]; len(list) >= 2 {
-		return list[:2]
-	}
-	return nil
-}
-
-// releasedTo reports whether every retained stream is released as far as it had
-// come at a position.
-func (s *shard) releasedTo(position uint64) bool {
-	for i, o := range s.log.Openings {
-		if o.Position() <= position && s.held(i, position) {
-			return false
-		}
-	}
-	return true
-}
-
-// held reports whether the i-th incarnation has entries up to a position that are
-// retained and not released.
-func (s *shard) held(i int, position uint64) bool {
-	end, best := min(position, s.log.LastOf(i).Position), s.bestReleases(s.log.Openings[i].Incarnation)
-	return end > s.log.Checkpoints[0].Position && (best == nil || best[1].Position < end)
-}
-
 // truncate drops the segments that two firms have released, and asks for the releases
 // that are overdue.
 func (s *shard) truncate(now time.Duration) {
@@ -121,8 +37,8 @@ func (s *shard) truncate(now time.Duration) {
 	}
 	s.dropValues(now)
 
-	drop := 0
-	for drop+1 < len(s.log.Checkpoints) && s.releasedTo(s.log.Checkpoints[drop+1].Position) {
+	drop, releases := 0, s.certificates.releases(s.n.charter())
+	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= releases[1].Checkpoint.Position {
 		drop++
 	}
 	if drop > 0 {
@@ -157,14 +73,9 @@ func (s *shard) remind() {
 		asked = append(asked, s.roster.Seats[s.seat])
 	}
 	s.reminded++
-	for i, o := range s.log.Openings {
-		if !s.held(i, s.log.Head.Position) {
-			continue
-		}
-		tip := &frame.Tip{Why: frame.ToRelease, Authenticator: s.authenticate(o.Incarnation, s.log.LastOf(i))}
-		for _, id := range asked {
-			s.n.send(transport.Peer{Member: id}, tip)
-		}
+	tip := &frame.Tip{Why: frame.ToRelease, Authenticator: s.authenticate(s.log.Last)}
+	for _, id := range asked {
+		s.n.send(transport.Peer{Member: id}, tip)
 	}
 }
 

@@ -18,7 +18,7 @@ type watched struct {
 
 func (w *watched) watch(p posted, now time.Duration) {
 	switch p.item.Message.Type {
-	case replica.Round, replica.Append, replica.PreVote, replica.Vote, replica.Hail:
+	case replica.Round, replica.Append, replica.PreVote, replica.Vote, replica.JoinRequest:
 		if w.position == 0 && chain.Accountable {
 			*w = watched{posted: p, position: p.seal.Points[p.index].Position, at: now}
 		}
@@ -45,7 +45,7 @@ func (s *shard) watchSent(now time.Duration) {
 func (s *shard) challenge(to *peer, p posted) {
 	a := p.seal.Authenticator(p.index)
 	in := replica.Input{
-		Kind: replica.KindReceive, From: s.n.signer.Member, Seat: s.seat, Incarnation: a.Stream.Incarnation,
+		Kind: replica.KindReceive, From: s.n.signer.Member, Seat: s.seat, Stream: a.Stream.ID(),
 		Position: a.Position, Prev: a.Prev, Message: p.item.Message,
 	}
 	ch := &evidence.Challenge{Accused: to.id, Shard: s.id, Send: &evidence.SendDemand{
@@ -54,6 +54,6 @@ func (s *shard) challenge(to *peer, p posted) {
 	// With a value missing the challenge would be invalid, and no answer would come.
 	if ch.Sign(s.n.signer); ch.Check(s.n.Checker) == nil {
 		to.challenged = true
-		s.n.docket.Deliver(ch, func(*evidence.Answer, evidence.Outcome) { to.challenged = false })
+		s.n.disputes.Deliver(ch, func(*evidence.Answer, evidence.Outcome) { to.challenged = false })
 	}
 }

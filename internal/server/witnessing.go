@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A Node's witness and docket are given its clock, its outbox and its disk.
+// A Node's witness and its tracker of disputes are given its clock, its outbox and its disk.
 
 func (n *Node) openWitness() error {
 	var files [][]byte
@@ -21,22 +21,20 @@ func (n *Node) openWitness() error {
 	if err != nil {
 		return err
 	}
-	n.docket = dispute.NewTracker(dispute.Config{
+	n.disputes = dispute.NewTracker(dispute.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
 	}, files)
 	n.witness, err = witness.New(witness.Config{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Incarnation: n.incarnation,
-		Disk: n.Disk, Store: n.store, Docket: n.docket, Fail: n.fail, Acknowledge: n.acknowledge,
-		Reachable: n.reaches, Running: n.running,
-		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica },
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,
+		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica }, Reachable: n.reaches, Deliver: n.deliver, Fail: n.fail,
 	})
 	if err == nil {
-		n.docket.Compare, n.docket.BearsOut = n.witness.Compare, n.witness.BearsOut
+		n.disputes.Compare = n.witness.Compare
 	}
 	return err
 }
 
-// world is the Node as its witness and its docket see it.
+// world is the Node as those two see it.
 type world struct {
 	dispute.Host
 	n *Node

@@ -108,7 +108,7 @@ func (s *Session) pick(now time.Duration) []*call {
 		for len(h.backlog) > 0 && len(sending)-before < most && (h.backlog[0].done == nil || v.open(now)) {
 			c := h.backlog[0]
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
-				c.at, c.sentAt, c.actAt = v, now, now+firstWait<<min(c.timeouts, 3)
+				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+firstWait<<min(c.timeouts, 3)
 				if s.activate(c); c.detour {
 					c.at, c.detour = s.route(h, h.leader+1, now), false
 				}

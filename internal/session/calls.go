@@ -20,12 +20,14 @@ const (
 
 // shard is a client's knowledge of one shard.
 type shard struct {
-	id     charter.Shard
-	seats  [charter.Seats]charter.ID
-	leader int // a guess
-	down   bool
-	tryAt  time.Duration // while it is down
-	flow   flow
+	id       charter.Shard
+	seats    [charter.Seats]charter.ID
+	leader   int // a guess
+	down     bool
+	tryAt    time.Duration // while it is down
+	flow     flow
+	servedAt time.Duration // when a receipt last came
+	relayAt  time.Duration // when a call may next be relayed
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -35,7 +37,6 @@ type shard struct {
 	// A client with thousands of shards finds each cold, and what lies elsewhere in memory
 	// colder still. So short lists start here, beside what nearly every reply needs.
 	few     struct{ numbered, waiting, backlog [2]*call }
-	cleared clearance
 	sighted *sighted // that was used last, or nil
 }
 
@@ -47,13 +48,14 @@ type callKey struct {
 // A call is an operation under way. A retry sends the very same signed request, so
 // it is always safe.
 type call struct {
-	request  replica.Request
-	value    []byte
-	shard    *shard
-	done     func(*Result, error) // nil once it is called
-	deadline time.Duration
-	shedAt   time.Duration // half way there
-	queued   bool          // in its shard's backlog
+	request   replica.Request
+	value     []byte
+	shard     *shard
+	done      func(*Result, error) // nil once it is called
+	deadline  time.Duration
+	shedAt    time.Duration // half way there
+	startedAt time.Duration
+	queued    bool // in its shard's backlog
 
 	active, dormant bool // listed as such in the Session
 
@@ -66,7 +68,7 @@ type call struct {
 	refusals   int
 	timeouts   int
 	why        string // the last reason for not being done
-	doubt      bool   // some copy of this write may be in a log
+	sent       bool   // it has left this client, so a write may be in a log whatever any server says
 
 	partial *Result // a reply whose value is being fetched
 	digest  wire.Hash
@@ -107,7 +109,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
-		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, why: "no server answered",
+		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)
@@ -117,13 +119,20 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	if op.Kind == replica.Put {
 		c.request.Value, c.request.Size = wire.Sum(op.Value), uint32(len(op.Value))
 	}
-	if op.Kind == replica.Get {
+	switch {
+	case op.Kind == replica.Get:
 		c.request.Nonce = s.Host.Random()
 		s.launch(c)
-	} else {
-		c.shard.waiting = push(c.shard.waiting, c, &c.shard.few.waiting)
-		s.number(c.shard)
+	case s.charter().May(s.signer.Member, true, op.Key):
+		s.queueWrite(c)
+	default:
+		s.holdForbidden(c)
 	}
+}
+
+func (s *Session) queueWrite(c *call) {
+	c.shard.waiting = push(c.shard.waiting, c, &c.shard.few.waiting)
+	s.number(c.shard)
 }
 
 func (s *Session) activate(c *call) {
@@ -198,7 +207,7 @@ func (s *Session) finish(c *call, result *Result, err error) {
 
 func (s *Session) giveUp(c *call) {
 	kind := ErrRefused
-	if c.request.Op != replica.Get && (c.doubt || c.at != nil) {
+	if c.request.Op != replica.Get && c.sent {
 		kind = ErrUnknown
 	}
 	s.finish(c, nil, fmt.Errorf("%w (shard %d: %s)", kind, c.shard.id, c.why))

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // When a client stops waiting for a witness to compare a receipt.
@@ -25,7 +23,7 @@ type toll struct{ fresh, earlier int }
 // add counts a receipt once, however many witnesses fail it.
 func (t *toll) add(h *held) {
 	switch {
-	case h.missed:
+	case h.missed || !h.accepted: // nothing was done on the strength of a refusal
 	case h.parcel.earlier:
 		t.earlier++
 	default:
@@ -63,18 +61,7 @@ func (s *Session) mourn(q *queue, missed toll, why string, attrs ...any) {
 	}
 }
 
-// strikeReleased gives up the receipts that a witness can no longer compare.
-func (s *Session) strikeReleased(v *server, age *frame.Age) {
-	t := s.ledger.streams[age.Stream]
-	for i := 0; t != nil && i < len(t.queues); i++ {
-		if q := &t.queues[i]; q.witness == v {
-			missed := s.miss(q, func(h *held) bool { return h.position <= age.Released })
-			s.mourn(q, missed, "a witness says that receipts are for history which it has released", "witness", s.name(v))
-		}
-	}
-}
-
-// Missed counts the receipts of this run that were given up unconfirmed.
+// Missed counts the receipts that this run accepted, and then gave up unconfirmed.
 func (s *Session) Missed() int { return s.ledger.missed.fresh }
 
 // MissedEarlier counts those of earlier runs that this one gave up. They may have been confirmed then.
@@ -90,22 +77,20 @@ func (s *Session) forsake(q *queue) {
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
 	s.inquire(s.server(q.sighted.stream.Server))
-	if s.shunned(s.holderOf(q, 1-q.which)) {
+	if s.shunned(s.witnessOf(&q.sighted.queues[1-q.which]).id) {
 		s.inquireAnywhere()
 	}
 }
 
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
-	wait := s.charter().Limits().Grace // by when another has stood in for a witness that is away
+	wait := s.charter().Limits().Grace
 	if s.ledger.count > maxPatient {
 		wait = s.charter().Limits().Retention
 	}
-	misrouted := false
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
-		if len(q.held) > 0 && s.shunned(s.holderOf(q, q.which)) {
+		if len(q.held) > 0 && s.shunned(v.id) {
 			s.forsake(q)
-			misrouted = misrouted || s.witnessOf(q) != v
 		}
 		switch {
 		case len(q.held) == 0:
@@ -131,9 +116,6 @@ func (s *Session) prune(v *server, now time.Duration) {
 		}
 		return !q.listed
 	})
-	if misrouted {
-		s.reroute()
-	}
 	// A server's streams go together, which names it once.
 	slices.SortStableFunc(v.queues, func(a, b *queue) int { return cmp.Compare(a.sighted.stream.Server, b.sighted.stream.Server) })
 }

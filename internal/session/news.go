@@ -40,7 +40,7 @@ func (s *Session) amended() {
 	c := s.charter()
 	for _, h := range s.shards {
 		if h != nil {
-			h.seats, h.cleared = c.Seats(h.id), clearance{}
+			h.seats = c.Seats(h.id)
 		}
 	}
 	s.reroute()

@@ -48,7 +48,7 @@ func (op *Op) Check() error {
 	return nil
 }
 
-// A Result is a reply whose signature and value have been checked.
+// A Result is a reply whose two signatures and value have been checked.
 type Result struct {
 	// Conflict says that a write's condition did not hold, so it did nothing.
 	Conflict bool
@@ -69,9 +69,11 @@ type Result struct {
 	parcel  *chain.Parcel
 	point   int
 	entry   []byte
+	ack     *evidence.Ack
+	path    chain.Path
 }
 
-// Receipt returns the signed reply as an evidence file.
+// Receipt returns the reply with both of its signatures, as an evidence file.
 func (r *Result) Receipt() []byte {
-	return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry})
+	return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry, Ack: r.ack, Path: r.path})
 }

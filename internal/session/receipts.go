@@ -13,8 +13,9 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A client keeps every authenticator that it is shown until both resident
-// witnesses have found it on the chain that they audited, or can compare it no more (R9).
+// A client keeps every authenticator that it is shown until both resident witnesses have
+// found it on the stream that they verified, or can compare it no more (R9). For a result that it
+// accepted, they must also have committed the log that it rests on.
 // A witness that was away has released nothing, so that may be long after retention.
 
 // A Spool keeps parcels of receipts on disk.
@@ -51,13 +52,13 @@ type held struct {
 	at          time.Duration // when it came
 	point       int
 	position    uint64
-	print       frame.Print
+	hash        wire.Hash
 	entry       []byte
 	left        int        // witnesses
 	confirmedBy charter.ID // the first of them
 	accepted    bool       // the client acted on it
-	vouched     bool       // a witness that confirmed it knows where its records came from
 	missed      bool       // it has been counted as given up
+	compared    [2]bool    // by witness, while its verdicts are being taken in
 	unconfirmed [2]uint8   // verdicts, by witness
 }
 
@@ -118,7 +119,7 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 	all, now := make([]held, len(p.Items)), s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = held{parcel: parcel, at: now, point: i, position: point.Position, print: frame.PrintOf(point.Hash()), left: 2}
+		*h = held{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
 		if reply := p.Items[i].Reply; earlier && reply != nil {
 			h.accepted = reply.Status.Succeeded() // for all that this run knows
 		}
@@ -179,23 +180,18 @@ func (q *queue) remove(gone func(*held) bool) {
 
 // strike removes from a queue the receipts that its witness need not compare.
 func (s *Session) strike(q *queue, gone func(*held) bool) {
-	var unvouched toll
 	q.remove(func(h *held) bool {
 		if !gone(h) {
 			return false
 		}
 		if h.left--; h.left == 0 {
-			if s.ledger.count--; h.accepted && h.confirmedBy != 0 && !h.vouched {
-				unvouched.add(h)
-			}
+			s.ledger.count--
 			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
 				s.Spool.Done(h.parcel.ticket)
 			}
 		}
 		return true
 	})
-	s.ledger.missed = s.ledger.missed.plus(unvouched)
-	s.mourn(q, unvouched, "giving up receipts whose records no witness can vouch for; read those keys again")
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of
@@ -222,4 +218,9 @@ func (s *Session) Awaits(by time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// witnessOf returns who is to compare a queue's receipts now.
+func (s *Session) witnessOf(q *queue) *server {
+	return s.server(s.charter().Residents(q.sighted.stream.Shard, q.sighted.stream.Server)[q.which])
 }

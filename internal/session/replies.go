@@ -13,6 +13,30 @@ import (
 
 // What a client makes of each reply, and of none.
 
+// hear takes in a parcel of replies.
+func (s *Session) hear(p *frame.Parcel) {
+	if !chain.Accountable {
+		for i := range p.Items {
+			s.replied(p, &held{point: i})
+		}
+		return
+	}
+	if len(p.Items) == 0 || s.shunned(p.Seal.Server) {
+		return
+	}
+	receipts := s.hold(p)
+	for i := range receipts {
+		s.replied(p, &receipts[i])
+	}
+}
+
+// signedByTwo reports whether a reply has the signatures of two of its shard's present holders.
+// A former holder need not be of another firm than a present one.
+func (s *Session) signedByTwo(p *frame.Parcel, item *frame.Item, h *shard) bool {
+	holds := func(id charter.ID) bool { return slices.Contains(h.seats[:], id) && !s.shunned(id) }
+	return holds(p.Seal.Server) && (!chain.Accountable || item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server))
+}
+
 // replied acts on one item of a parcel.
 func (s *Session) replied(p *frame.Parcel, h *held) {
 	i := h.point
@@ -23,21 +47,28 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	q, id := &reply.Request, p.Seal.Points[i].Shard
 	c := s.calls[callKey{id, q.Nonce, q.Session, q.Seq}]
-	s.noteFlow(id, v, reply) // even if it comes too late, as under overload all may
+	if item.Ack != nil || !reply.Status.Succeeded() || !chain.Accountable {
+		s.noteFlow(id, v, reply) // even if it comes too late, as under overload all may
+	}
 	var mine, theirs [160]byte
 	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
 		return
 	}
-	if !reply.Status.Succeeded() {
+	switch signed := s.signedByTwo(p, item, c.shard); {
+	case signed && reply.Status.Succeeded():
+	case signed && reply.Status == replica.Expired:
+		s.expired(c, reply.Index)
+		return
+	case reply.Status.Succeeded():
+		s.unacceptable(c, p, i)
+		return
+	default:
 		if c.at == v {
 			s.refused(c, reply)
 		}
 		return
 	}
-	// A former holder's witnesses need not be of other firms than its own.
-	if c.doubt = true; !slices.Contains(c.shard.seats[:], v.id) || chain.Accountable && !s.vetted(p, h, c) {
-		return
-	}
+	c.shard.servedAt = s.Host.Now()
 	h.accepted = true
 	s.spot(p, i)
 	if c.shard.down {
@@ -48,7 +79,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
-		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry,
+		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path,
 	}
 	if !item.Whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.
@@ -70,6 +101,25 @@ func (s *Session) supplied(f *frame.Value) {
 			c.partial.Value = f.Value
 			s.finish(c, c.partial, nil)
 		}
+	}
+}
+
+// unacceptable handles a result that lacks a second signature which this client can accept. Either the
+// client has yet to hear of a move, or the server is lying, and then its witnesses can prove that.
+func (s *Session) unacceptable(c *call, p *frame.Parcel, i int) {
+	v, now := s.server(p.Seal.Server), s.Host.Now()
+	s.inquire(v)
+	if item := &p.Items[i]; len(item.Entry) <= evidence.MaxReply && now >= v.handOverAt {
+		v.handOverAt = now + probeEvery // the others go with the reports
+		reply := evidence.Receipt{Authenticator: p.Seal.Authenticator(i), Entry: item.Entry}
+		for _, id := range s.charter().Residents(c.shard.id, v.id) {
+			s.send(id, &frame.Receipts{Receipts: []evidence.Receipt{reply}})
+		}
+	}
+	if c.at == v {
+		s.land(c)
+		c.why = s.name(v) + " gave a result that no second firm has signed"
+		c.backOff(now)
 	}
 }
 
@@ -95,10 +145,8 @@ func (s *Session) refused(c *call, reply *replica.Reply) {
 		if c.refusals > 1 { // a new leader says it once
 			v.shrink(c.sentAt, s.Host.Now())
 		}
-	case replica.Unknown:
-		c.doubt = true
-	case replica.Expired:
-		s.expired(c, reply.Index)
+	case replica.Expired: // with one signature it is no more than a refusal
+		h.moveOnFrom(v)
 	}
 }
 
@@ -109,37 +157,29 @@ func (s *Session) denied(c *call, v *server) {
 	switch {
 	case s.charter().May(q.Client, q.Op != replica.Get, q.Key):
 		c.shard.moveOnFrom(v)
-	case c.doubt && q.Op != replica.Get:
-		s.giveUp(c) // an earlier copy may have applied
+	case q.Op != replica.Get:
+		s.giveUp(c) // it left before the amendment was known, and may have applied
 	default:
 		s.finish(c, nil, ErrDenied)
 	}
 }
 
-// expired handles a write whose session the shard has closed, to make room for
-// others under the same key.
+// expired ends a write whose session the shard has closed, to make room for others under the same
+// key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
 func (s *Session) expired(c *call, closed uint64) {
 	h := c.shard
-	if closed >= 1<<62-1<<41 || closed < c.request.Session {
-		return // no honest server says so
-	}
-	if h.session <= closed {
+	if h.session <= closed && closed < 1<<62-1<<41 {
 		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
 	}
-	if c.doubt {
-		s.giveUp(c) // an earlier copy may have applied, so it cannot be signed anew
-		return
-	}
-	delete(s.calls, c.key())
-	c.actAt, h.waiting = 0, append(h.waiting, c)
-	s.number(h)
+	c.why = "the shard has closed this client's session"
+	s.giveUp(c)
 }
 
 // unanswered ends an attempt with a challenge (R11).
 func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
 	s.land(c)
-	c.doubt, c.why = true, s.name(v)+" did not answer"
+	c.why = s.name(v) + " did not answer"
 	c.shard.moveOnFrom(v)
 	v.silent = v.silent || silent
 	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter
@@ -152,7 +192,6 @@ func (s *Session) challenge(v *server, c *call, silent bool) {
 	if v.challenged || !chain.Accountable {
 		return
 	}
-	c.doubt = true
 	q, value := c.request, c.value
 	if silent && q.Op != replica.Get {
 		// A challenge travels far with its value. For mere silence a read does as well.

@@ -1,13 +1,13 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A client tells each witness the positions that it was shown, with a digest of their
@@ -17,6 +17,8 @@ const (
 	reportEvery = 1500 * time.Millisecond
 	// reportAfter gives the witness time to see a seal beyond the receipt.
 	reportAfter = 900 * time.Millisecond
+	// freshFor is how long a witness is likely to have a receipt's hash in memory.
+	freshFor = 4 * time.Second
 	// A receipt is handed over after so many rounds with no verdict on it, and then
 	// again every so many; but only maxShown in a round.
 	showAfter, showEvery = 4, 16
@@ -34,8 +36,6 @@ type reports struct {
 	reportAt time.Duration
 	sent     []sentReport // those of the last round that have no verdicts yet
 	judgedAt time.Duration
-	// silentSince is when the first report was sent since the last verdict, or 0.
-	silentSince time.Duration
 }
 
 type sentReport struct {
@@ -74,22 +74,21 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var positions int
 	for _, q := range v.queues {
 		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.at < reportAfter })
-		for _, chunk := range q.sightings(due) {
+		for _, chunk := range q.sightings(due, now) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
 				}
 				report, positions = &frame.Report{Salt: s.Host.Random()}, 0
 				v.sent = append(v.sent, sentReport{salt: report.Salt})
-				v.silentSince = cmp.Or(v.silentSince, now)
 				s.send(v.id, report)
 			}
 			sighting := frame.Sighting{Stream: q.sighted.stream, Positions: make([]uint64, len(chunk))}
-			prints := make([]frame.Print, len(chunk))
+			hashes := make([]wire.Hash, len(chunk))
 			for i, h := range chunk {
-				sighting.Positions[i], prints[i] = h.position, h.print
+				sighting.Positions[i], hashes[i] = h.position, h.hash
 			}
-			sighting.Digest = frame.DigestOf(report.Salt, prints)
+			sighting.Digest = frame.DigestOf(report.Salt, hashes)
 			report.Streams, positions = append(report.Streams, sighting), positions+len(chunk)
 			sent := &v.sent[len(v.sent)-1]
 			sent.sightings = append(sent.sightings, sentSighting{q, chunk})
@@ -100,7 +99,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
 // at all, so one that has failed takes in no newer receipts: under steady load, a
 // witness that is always a little behind would otherwise never confirm any.
-func (q *queue) sightings(due []*held) [][]*held {
+func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
 	old := 0
 	for old < len(due) && due[old].position <= q.cohort {
 		old++
@@ -108,7 +107,17 @@ func (q *queue) sightings(due []*held) [][]*held {
 	if old == 0 && len(due) > 0 {
 		q.cohort = due[len(due)-1].position
 	}
-	return slices.AppendSeq(slices.Collect(slices.Chunk(due[:old], frame.MaxPositions)), slices.Chunk(due[old:], frame.MaxPositions))
+	var list [][]*held
+	for _, part := range [...][]*held{due[:old], due[old:]} {
+		for len(part) > 0 {
+			n := min(len(part), frame.MaxPositions)
+			if now-part[0].at > freshFor {
+				n = min(n, frame.MaxOldPositions)
+			}
+			list, part = append(list, part[:n]), part[n:]
+		}
+	}
+	return list
 }
 
 // judged acts on a witness's verdicts.
@@ -117,55 +126,89 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	if i < 0 || s.shunned(v.id) {
 		return
 	}
-	sightings := v.sent[i].sightings
-	v.sent, v.judgedAt, v.silentSince = slices.Delete(v.sent, i, i+1), s.Host.Now(), 0
+	sightings, gone := v.sent[i].sightings, f.Gone
+	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
 	var show []*held
-	var overdue int
+	settled := map[*queue]bool{}
 	for i, sent := range sightings {
+		var span frame.Span
+		if f.Verdicts[i] == frame.Gone {
+			span, gone = gone[0], gone[1:]
+		}
 		if sent.queue.witness != v {
 			continue
 		}
-		// A server can spoil a sighting with one position that is always too old or too
-		// new. So an accepted reply that stays unconfirmed is handed over whatever the verdict.
-		if verdict := f.Verdicts[i]; verdict == frame.Ahead || verdict == frame.TooLate {
+		switch f.Verdicts[i] {
+		case frame.Confirmed, frame.Found:
 			for _, h := range sent.held {
-				if !h.accepted {
-					continue // or junk could crowd out what matters
-				}
-				if count := &h.unconfirmed[sent.queue.which]; *count%showEvery != showAfter {
-					*count++
-				} else if overdue++; overdue <= maxShown {
-					*count++
-					show = append(show, h)
+				if f.Verdicts[i] == frame.Confirmed || !h.accepted {
+					h.compared[sent.queue.which], settled[sent.queue] = true, true
 				}
 			}
-		}
-		switch f.Verdicts[i] {
-		case frame.Confirmed:
-			rest := sent.held
-			s.strike(sent.queue, func(h *held) bool {
-				for len(rest) > 0 && rest[0].position < h.position {
-					rest = rest[1:]
-				}
-				confirmed := len(rest) > 0 && rest[0] == h
-				if confirmed {
-					rest, h.confirmedBy = rest[1:], v.id
-					h.vouched = h.vouched || i >= len(f.Unvouched) || h.position > f.Unvouched[i]
-				}
-				return confirmed
-			})
 		case frame.Ahead:
 			s.inquire(v) // it may have left the shard
-			show = append(show, sent.held[len(sent.held)-1])
+			show = sent.appendOverdue(append(show, sent.held[len(sent.held)-1]))
 		case frame.Differs:
 			show = append(show, sent.held...)
-		case frame.TooLate:
-			s.send(v.id, &frame.AgeAsk{Stream: sent.queue.sighted.stream})
+		case frame.Gone:
+			show = append(show, s.giveUpSpan(sent.queue, span)...)
 		case frame.Exposed:
 			claim := frame.Line{Server: sent.queue.sighted.stream.Server, Exposed: true}
 			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
 		}
 	}
+	for _, sent := range sightings {
+		if q := sent.queue; settled[q] {
+			settled[q] = false
+			s.strikeCompared(q)
+		}
+	}
+	s.handOver(v, show)
+}
+
+// appendOverdue appends the results that have long gone without a verdict. A server can spoil
+// a sighting with one position that is always too new, so those are handed over themselves.
+func (sent *sentSighting) appendOverdue(show []*held) []*held {
+	for _, h := range sent.held {
+		count := &h.unconfirmed[sent.queue.which]
+		if !h.accepted { // or junk could crowd out what matters
+			continue
+		}
+		if *count%showEvery != showAfter {
+			*count++
+		} else if len(show) < maxShown {
+			*count++
+			show = append(show, h)
+		}
+	}
+	return show
+}
+
+// strikeCompared takes out of a queue what its witness has confirmed.
+func (s *Session) strikeCompared(q *queue) {
+	s.strike(q, func(h *held) bool {
+		compared := h.compared[q.which]
+		if compared {
+			h.confirmedBy, h.compared[q.which] = q.witness.id, false
+		}
+		return compared
+	})
+}
+
+// giveUpSpan gives up the receipts that a witness says it will never confirm. It returns the last of
+// them, with which that witness can make the server show its log, or admit that it has lost it.
+func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*held) {
+	missed := s.miss(q, func(h *held) bool {
+		if span.Holds(h.position) {
+			last = append(last[:0], h)
+		}
+		return span.Holds(h.position)
+	})
+	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
+	return last
+}
+
+func (s *Session) handOver(v *server, show []*held) {
 	for chunk := range slices.Chunk(show, frame.MaxPositions) {
 		receipts := make([]evidence.Receipt, len(chunk))
 		for i, h := range chunk {

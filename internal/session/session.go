@@ -31,7 +31,7 @@ type Config struct {
 	Key     *keys.Private
 	Host    dispute.Host
 	Logger  *slog.Logger
-	// Started is the wall-clock time. A wrong one costs a round trip, nothing more.
+	// Started is the wall-clock time. One that is far behind can cost the first write to each shard an unknown outcome.
 	Started time.Time
 	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
@@ -53,14 +53,13 @@ type Session struct {
 	shards   []*shard // made on first use
 	first    uint64   // the session number that every shard starts with
 
-	calls    map[callKey]*call
-	active   []*call // new, in flight or pausing; Tick removes the others
-	underWay int
-	ledger   ledger
-	toSpot   int // bytes of data until the next tip
-	ages     map[chain.Stream]*age
-	asking   []*age // in order of asking
-	out      []frame.Outgoing
+	calls     map[callKey]*call
+	active    []*call // new, in flight or pausing; Tick removes the others
+	underWay  int
+	ledger    ledger
+	toSpot    int     // bytes of data until the next tip
+	forbidden []*call // writes that wait to hear whether the charter still forbids them
+	out       []frame.Outgoing
 
 	backlogs
 	watching
@@ -77,6 +76,7 @@ type server struct {
 	heardAt            time.Duration
 	silent             bool // it let a request time out, and has said nothing since
 	probeAt, inquireAt time.Duration
+	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
 
 	window
@@ -97,7 +97,7 @@ func New(cfg Config) (*Session, error) {
 	s := &Session{
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
-		byID: map[charter.ID]*server{}, ages: map[chain.Stream]*age{},
+		byID:  map[charter.ID]*server{},
 		heads: map[headAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
@@ -158,22 +158,13 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	}
 	switch f := f.(type) {
 	case *frame.Parcel:
-		if !chain.Accountable {
-			for i := range f.Items {
-				s.replied(f, &held{point: i})
-			}
-		} else if len(f.Items) > 0 && !s.shunned(v.id) {
-			receipts := s.hold(f)
-			for i := range receipts {
-				s.replied(f, &receipts[i])
-			}
-		}
+		s.hear(f)
+	case *frame.Relayed:
+		s.hear(f.Parcel())
 	case *frame.Busy:
 		v.heardBusy(f.Batch, v.heardAt)
 	case *frame.Value:
 		s.supplied(f)
-	case *frame.Age:
-		s.aged(v, f)
 	case *frame.Verdicts:
 		if f.Version > uint64(s.charter().Version()) {
 			s.disputes.Inquire(from)
@@ -193,7 +184,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 // Tick retries, gives up, reports receipts and polls.
 func (s *Session) Tick() {
 	now := s.Host.Now()
-	s.tickAges(now)
+	s.tickForbidden(now)
 	s.tickCalls(now)
 	s.report(now)
 	s.disputes.Tick()

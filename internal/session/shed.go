@@ -38,7 +38,7 @@ func (s *Session) noteFlow(id charter.Shard, v *server, reply *replica.Reply) {
 
 // shed reports whether to give up a call that waits for an overloaded server.
 func (s *Session) shed(c *call, now time.Duration) bool {
-	if c.at != nil || c.doubt || now < c.shedAt {
+	if c.at != nil || c.sent && c.request.Op != replica.Get || now < c.shedAt {
 		return false
 	}
 	v := s.server(c.shard.seats[c.shard.leader])
@@ -52,6 +52,7 @@ func (s *Session) shed(c *call, now time.Duration) bool {
 
 // retry has a call sent again, unless it is to be shed.
 func (s *Session) retry(c *call, now time.Duration) {
+	s.relay(c, now)
 	if s.shed(c, now) {
 		s.giveUp(c)
 	} else {

@@ -65,9 +65,7 @@ func (s *Session) land(c *call) {
 	}
 }
 
-// turnedAway ends a call's attempt if its server has said Busy of it. That leaves
-// no doubt: an honest server has logged nothing, and a rogue could as well apply a
-// write after signing its refusal.
+// turnedAway ends a call's attempt if its server has said Busy of it.
 func (s *Session) turnedAway(c *call, now time.Duration) bool {
 	v := c.at
 	if v == nil || len(v.busy) == 0 {

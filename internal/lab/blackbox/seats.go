@@ -46,11 +46,6 @@ func (u *union) judgeSeats() {
 				bad = append(bad, fmt.Sprintf("%s leads %d of %d", name, leads, shards))
 			}
 		}
-		for _, s := range v.Servers {
-			if s.Detains > 0 {
-				bad = append(bad, fmt.Sprintf("%s detains %d", s.Name, s.Detains))
-			}
-		}
 		return len(v.Servers) > 0 && bad == nil
 	})
 	u.verdict(ok, "P4 no server stays suspected by its fellows, and leaderships return", "after %v %v", took, few(bad))

@@ -27,7 +27,6 @@ type serverView struct {
 	Name, Firm, State                 string
 	Reachable                         bool
 	Leads, Seats, Waiting, Recovering int
-	Detains                           int
 	Log                               int     `json:"log_bytes"`
 	CPU                               float64 `json:"cpu_s"`
 }

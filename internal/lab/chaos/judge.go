@@ -93,8 +93,6 @@ func (t *Trial) trusting(ctx context.Context) error {
 	for _, s := range t.poll(ctx, t.observer).Servers {
 		if suspects := slices.DeleteFunc(s.Suspects, t.excused); len(suspects) > 0 {
 			return fmt.Errorf("%s suspects %v", s.Name, suspects)
-		} else if s.Detained > len(t.Excused) {
-			return fmt.Errorf("%s suspects %d servers of dragging out an audit", s.Name, s.Detained)
 		} else if s.State != "trusted" || !s.Reachable {
 			return fmt.Errorf("%s is %s, or does not answer", s.Name, s.State)
 		}

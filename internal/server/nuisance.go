@@ -1,0 +1,208 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A correct run can still be a nuisance: any replica may start an election at any time, and a leader
+// may be as slow as it likes. No proof comes of that. So a replica ignores a peer, for a time that
+// doubles, if it keeps ending terms without then serving, or if as leader it gives no receipt for a
+// request that this replica has passed on. It heeds the peer again if the shard then has no leader.
+
+// A peer is ignored once its faults add up to maxFaults. An election that this replica agreed to
+// beforehand counts for little, since an honest peer may have to try several times.
+const invitedFault, uninvitedFault, maxFaults = 1, 3, 9
+
+// nuisance is what a replica holds against a peer.
+type nuisance struct {
+	invited      uint64 // the last term for which the peer had this replica's pre-vote
+	faults       int
+	faultAt      time.Duration
+	leadsSince   time.Duration // 0 unless it leads
+	since, until time.Duration // it is ignored
+	lasts        time.Duration
+}
+
+// termEndedBy counts a message that has raised this replica's term, if its sender started that term.
+func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
+	n, theirs := &f.nuisance, s.n.witness.Replica(f.peer.id, s.id)
+	if theirs == nil || theirs.View().Vote != f.seat {
+		return
+	}
+	if now-n.faultAt > faultsForgotten+n.lasts {
+		n.faults, n.lasts = 0, 0
+	}
+	fault := uninvitedFault
+	if m.Term == n.invited {
+		fault = invitedFault
+	}
+	if n.faults, n.faultAt, n.leadsSince = n.faults+fault, now, 0; n.faults >= maxFaults {
+		s.ignore(f, now, "it keeps ending terms")
+	}
+}
+
+// leads notes that the peer is followed. One that goes on leading has not ended a term for nothing.
+func (n *nuisance) leads(now time.Duration) {
+	if n.leadsSince = cmp.Or(n.leadsSince, now); now-n.leadsSince > servesAfter {
+		n.faults = 0
+	}
+}
+
+func (s *shard) ignore(f *fellow, now time.Duration, why string) {
+	n := &f.nuisance
+	if now-n.until > faultsForgotten+n.lasts {
+		n.lasts = 0
+	}
+	n.lasts = min(max(minIgnored, 2*n.lasts), maxIgnored)
+	n.since, n.until, n.faults = now, now+n.lasts, maxFaults-uninvitedFault
+	s.n.Logger.Warn("ignoring a peer for a while", "server", s.n.charter().Member(f.peer.id).Name, "shard", s.id, "because", why, "for", n.lasts)
+}
+
+// ignores reports whether a peer is being ignored, and the shard can do without it.
+func (s *shard) ignores(f *fellow, now time.Duration) bool {
+	if now >= f.nuisance.until {
+		return false
+	}
+	leaderless := s.leaderlessSince != 0 && now-max(s.leaderlessSince, f.nuisance.since) > heedAfter
+	return s.third(f).peer.usable() && !leaderless
+}
+
+// A relay is a client's call that this follower has passed on to the leader.
+type relay struct {
+	client        transport.Peer
+	call          frame.Call
+	request       wire.Hash
+	term          uint64
+	since, sendAt time.Duration
+}
+
+// maxRelays bounds the calls that a follower relays for one firm's clients in one shard. A leader
+// takes in as many as a follower may have in all.
+const maxRelays = 4
+
+func digestOf(q *replica.Request) wire.Hash { return wire.Sum(q.AppendBody(nil)) }
+
+// relayed takes in a call that a client thinks is being ignored, from that client or from a follower.
+func (n *Node) relayed(from transport.Peer, call *frame.Call) {
+	s, c := n.byShard[call.Shard], n.charter()
+	if !s.seated || from.Member == n.signer.Member {
+		return
+	}
+	if seat, seated := c.SeatOf(s.id, from.Member); seated {
+		s.serveRelay(s.fellow(replica.Seat(seat)), call)
+		return
+	}
+	others, request := 0, digestOf(&call.Request)
+	for _, r := range s.relays {
+		if r.request == request {
+			return
+		} else if c.Member(r.client.Member).Firm == c.Member(from.Member).Firm {
+			others++
+		}
+	}
+	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
+		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, since: n.Host.Now()})
+		n.activeAt = n.Host.Now()
+	}
+}
+
+// serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
+func (s *shard) serveRelay(f *fellow, call *frame.Call) {
+	request := digestOf(&call.Request)
+	if f.peer.shunned() || slices.Contains(f.awaits, request) || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
+		return
+	}
+	s.n.queue(s)
+	f.awaits, s.relayedCalls = append(f.awaits, request), append(s.relayedCalls, *call)
+}
+
+// answerRelays sends a reply to the followers that wait for it.
+func (s *shard) answerRelays(item *frame.Item) {
+	for i := range s.fellows {
+		f := &s.fellows[i]
+		if len(f.awaits) == 0 {
+			continue
+		}
+		if at := slices.Index(f.awaits, digestOf(&item.Reply.Request)); at >= 0 {
+			f.awaits = slices.Delete(f.awaits, at, at+1)
+			s.n.outbox.add(f.peer.address(), &s.log.Last, *item)
+		}
+	}
+}
+
+// relayAnswered passes a receipt from the leader on to its client.
+func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
+	item := &p.Items[i]
+	if item.Reply == nil || !item.Whole || !slices.Contains(s.roster.Seats[:], from) || !slices.Contains(s.roster.Seats[:], item.Ack.Authenticator.Stream.Server) {
+		return
+	}
+	request := digestOf(&item.Reply.Request)
+	if at := slices.IndexFunc(s.relays, func(r relay) bool { return r.request == request }); at >= 0 {
+		s.n.send(s.relays[at].client, &frame.Relayed{Receipt: *p.Receipt(i), Values: item.Values[:min(len(item.Values), 1)]})
+		s.relays = slices.Delete(s.relays, at, at+1)
+	}
+}
+
+// watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
+func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) {
+	c := s.n.charter()
+	// It is no fault of the leader's if it needs this replica, or if this server was held up.
+	excused := !s.third(leader).peer.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
+		q := &r.call.Request
+		return r.term != v.Term || !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
+	})
+	for i := range s.relays {
+		r := &s.relays[i]
+		if now-r.since > c.Limits().Patience {
+			s.relays = nil
+			s.ignore(leader, now, "it gives no receipt for a request")
+			s.prompt(replica.Depose, 0)
+			return
+		}
+		if now >= r.sendAt {
+			r.sendAt = now + relayEvery
+			s.n.send(leader.peer.address(), &frame.Relay{Call: r.call})
+		}
+	}
+}
+
+// offers is a leader's count of the snapshots that it has offered a follower since that was last level.
+// On a hot shard the log may move on faster than the follower can fetch them.
+type offers struct {
+	index     uint64 // of the newest
+	overtaken int
+	// Writes are rationed until the first of these, and then not again before the second. A
+	// rogue follower could otherwise slow the shard for good.
+	rationUntil, restUntil time.Duration
+}
+
+// Writes are rationed, to so much weight in a tick, once so many offers have been overtaken.
+const maxOvertaken, rationedWeight = 8, 8 << 10
+
+func (o *offers) note(index uint64, now time.Duration) {
+	if index <= o.index {
+		return
+	}
+	if o.index, o.overtaken = index, o.overtaken+1; o.overtaken > maxOvertaken && now >= o.restUntil {
+		o.rationUntil, o.restUntil = now+rationFor, now+rationEvery
+	}
+}
+
+func (o *offers) level() { o.overtaken, o.rationUntil = 0, 0 }
+
+// room returns the weight of the writes that the replica is to take now.
+func (s *shard) room() int {
+	if s.rationed {
+		return min(s.replica.Room(), s.ration)
+	}
+	return s.replica.Room()
+}

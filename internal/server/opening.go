@@ -1,0 +1,174 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Every start opens a stream that continues the disk. A replica gives up its log, by opening a blank
+// stream, in four cases only:
+//
+//   - It has left the shard.
+//   - It has a seat that its log does not lead up to, as a successor has.
+//   - A peer has shown it a signature of its own that its disk knows nothing of. It has lost data.
+//   - It has committed what its leader lacks, and a proof against the third seat, or a waiver, says why.
+
+// opening is a replica's reasons to open blank, and its pace in doing so.
+type opening struct {
+	shown    uint64 // the highest number under which it was shown to have lost data, or 0
+	at, wait time.Duration
+	caughtUp bool // with a leader, in this stream and roster
+	warned   bool // that the shard needs an amendment
+}
+
+// open logs the opening of the next stream.
+func (s *shard) open(in *replica.Input) {
+	for i := range s.fellows { // all of the stream that ends must be signed under its own number
+		f := &s.fellows[i]
+		if s.replica.Stream().Incarnation == s.n.incarnation {
+			s.n.outbox.addFeed(f.peer.address(), s.takeFeed(f))
+			s.mark(f)
+		}
+		f.sent = watched{}
+	}
+	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
+	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}
+	s.opening.shown, s.opening.caughtUp, s.rejoinAt, s.rejoinWait = 0, false, 0, 0
+	s.step(in, arrival{})
+}
+
+func (s *shard) openIntact() { s.open(&replica.Input{Continues: s.replica.Stream()}) }
+
+func (s *shard) openBlank(lost bool) {
+	s.open(&replica.Input{Lost: lost, Edition: new(replica.EditionOf(s.n.charter(), s.id))})
+}
+
+// stayed reports whether this server certified the move that made the present roster. If its log
+// does not show that, it has lost data, even if no other replica is left that could say so.
+func (s *shard) stayed() bool {
+	return s.seated && slices.ContainsFunc(s.n.charter().Moves(s.id), func(m charter.Move) bool {
+		return m.Next() == s.roster && m.To != s.n.signer.Member
+	})
+}
+
+// reminded looks at a signature of this server's that a peer holds.
+func (n *Node) reminded(from charter.ID, f *frame.Reminder) {
+	signed := &f.Authenticator
+	s := n.byShard[signed.Stream.Shard]
+	if s == nil || !s.seated || signed.Stream.Server != n.signer.Member || f.Roster != s.roster.Number || !slices.Contains(s.roster.Seats[:], from) {
+		return
+	}
+	_, last, known := s.log.Span(signed.Stream.ID())
+	// A blank opening has superseded all lower numbers, whatever became of them.
+	if known && signed.Position <= last.Position || signed.Stream.Number < s.replica.Line().Start {
+		return
+	}
+	if s.opening.shown == 0 {
+		n.Logger.Error("a replica has lost data, or a second process runs with this server's key; it will be refilled from its peers",
+			"shard", s.id, "shown by", n.charter().Member(from).Name)
+	}
+	s.opening.shown = max(s.opening.shown, signed.Stream.Number)
+	s.reopenIfDue(n.Host.Now())
+}
+
+// reopenIfDue opens a blank stream if the log is of no more use.
+func (s *shard) reopenIfDue(now time.Duration) {
+	o, v := &s.opening, s.replica.View()
+	switch {
+	case !s.seated:
+		if v.Last > 0 {
+			s.openBlank(false)
+		}
+	case o.shown == 0 && !v.Outside, now < o.at:
+	case v.Last == 0 || s.canBeRefilled():
+		// Two processes with one key would otherwise take turns at this as fast as they can.
+		if now > o.at+maxReopenWait {
+			o.wait = 0
+		}
+		o.wait = min(max(resendAfter, 2*o.wait), maxReopenWait)
+		o.at = now + o.wait
+		s.openBlank(o.shown != 0 || v.Lost || s.stayed())
+	}
+}
+
+// canBeRefilled reports whether both peers are there to grant a join, and one is seen to have data.
+// Until then an old disk is kept as it is, since it may be the best copy left, and a waiver can name it.
+func (s *shard) canBeRefilled() bool {
+	hasData := false
+	for i := range s.fellows {
+		p := s.fellows[i].peer
+		if !p.usable() && !p.shunned() {
+			return false
+		}
+		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() {
+			v := r.View()
+			hasData = hasData || !v.Outside && !v.Lost && v.Last > 0 && r.Edition().Roster == s.roster
+		}
+	}
+	return hasData
+}
+
+// reconcileWith handles a leader that lacks what this replica has committed, and reports whether it does.
+func (s *shard) reconcileWith(leader *fellow, v *replica.View, now time.Duration) (diverged bool) {
+	theirs := s.n.witness.Replica(leader.peer.id, s.id)
+	if theirs == nil || !s.replica.Contradicts(theirs) {
+		return false
+	}
+	waived := s.roster.Waiver() != 0 && s.roster.Number == s.roster.Waiver()<<32 && !s.opening.caughtUp
+	switch {
+	case !waived && s.n.disputes.State(s.third(leader).peer.id) != dispute.Exposed:
+		s.warnOfWaiver("its replicas have committed different logs, and no proof says why yet")
+	// After a fork each of the two may take the other for its leader. Both must not give way.
+	case v.Vote == leader.seat && v.Term == theirs.Term():
+		s.n.Logger.Error("giving up a log that differs from the leader's; writes that were not confirmed may be undone", "shard", s.id)
+		s.openBlank(false)
+	case now >= s.deposeAt:
+		s.deposeAt = now + s.backOff(&s.campaignWait, 2*campaignStep)
+		s.prompt(replica.Depose, 0)
+	}
+	return true
+}
+
+// needsWaiver reports whether the replica cannot join until the firms accept that data may be lost.
+func (s *shard) needsWaiver(v *replica.View) bool {
+	if v.Outside || s.opening.shown != 0 {
+		return s.fellows[0].peer.usable() && s.fellows[1].peer.usable() && !s.canBeRefilled()
+	}
+	return v.Lost && (v.Peers[s.fellows[0].seat].Lost || v.Peers[s.fellows[1].seat].Lost)
+}
+
+func (s *shard) warnOfWaiver(why string) {
+	if !s.opening.warned {
+		s.opening.warned = true
+		s.n.Logger.Error("a shard cannot go on; if that lasts, reseat it with a waive-voucher amendment", "shard", s.id, "because", why)
+	}
+}
+
+// rejoin asks again, less and less often, for the join grants that the replica lacks. Two that do
+// not name each other's issuers are both asked for again.
+func (s *shard) rejoin(v *replica.View, now time.Duration) {
+	if now < s.rejoinAt {
+		return
+	}
+	first := s.rejoinAt == 0
+	if s.rejoinAt = now + s.backOff(&s.rejoinWait, TickEvery); first {
+		return // the opening has just asked
+	}
+	if v.Lost && s.needsWaiver(v) {
+		s.warnOfWaiver("two of its replicas have lost data")
+	}
+	for i := range s.fellows {
+		f, third := &s.fellows[i], v.Peers[s.fellows[1-i].seat]
+		if p := v.Peers[f.seat]; (!p.Granted || third.Granted || third.Condemned) && !p.Condemned && f.peer.upSince != 0 {
+			s.prompt(replica.Rejoin, f.seat)
+		}
+	}
+}
