@@ -39,10 +39,10 @@ func TestFormat(t *testing.T) {
 	if got := (chain.Head{Position: 257, Hash: prev}).Next(digest); got != (chain.Head{Position: 258, Hash: wire.Hash(link)}) {
 		t.Errorf("the next head is %v, not %x", got, link)
 	}
-	leaf := sum([]byte{0, byte(held[0]), 0x82, 0x02}, link)
+	leaf := sum([]byte{0, byte(held[0]), 7, 0x82, 0x02}, link)
 	root := sum([]byte{1}, sum([]byte{1}, left[:], leaf), right[:])
 	a := chain.Authenticator{
-		Stream: chain.Stream{Server: 1, Incarnation: incarnation, Shard: held[0]}, Position: 258, Prev: prev, Digest: digest,
+		Stream: chain.Stream{Server: 1, Incarnation: incarnation, Shard: held[0], Number: 7}, Position: 258, Prev: prev, Digest: digest,
 		Path:      chain.Path{Siblings: []wire.Hash{left, right}, Lefts: 0b01},
 		Signature: server.Sign(keys.ForSeal, wire.Hash(sum([]byte{1}, incarnation[:], root))),
 	}

@@ -24,7 +24,7 @@ func seal(sizes ...int) []*chain.Parcel {
 		p := new(chain.Parcel)
 		for range size {
 			n++
-			p.Points = append(p.Points, chain.Point{Shard: held[n%len(held)], Position: uint64(100 * n), Prev: hash(2 * n), Digest: hash(2*n + 1)})
+			p.Points = append(p.Points, chain.Point{Shard: held[n%len(held)], Number: uint64(n), Position: uint64(100 * n), Prev: hash(2 * n), Digest: hash(2*n + 1)})
 		}
 		parcels = append(parcels, p)
 	}
@@ -60,7 +60,7 @@ func TestWhatAReceiverAcceptsItCanShow(t *testing.T) {
 			}
 			for i, point := range p.Points {
 				a := p.Authenticator(i)
-				if a.Stream != (chain.Stream{Server: server.Member, Incarnation: incarnation, Shard: point.Shard}) || a.Position != point.Position || a.Hash() != point.Hash() {
+				if a.Stream != (chain.Stream{Server: server.Member, Incarnation: incarnation, Shard: point.Shard, Number: point.Number}) || a.Position != point.Position || a.Hash() != point.Hash() {
 					t.Fatalf("point %d is %v, but its authenticator is %v", i, point, a)
 				}
 				if err := accept(verifier, a.Append(nil)); err != nil {
@@ -141,6 +141,7 @@ func TestEveryPartOfAParcelCounts(t *testing.T) {
 	}
 	for i := range genuine.Points {
 		changes[fmt.Sprint("shard ", i)] = func(p *chain.Parcel) { p.Points[i].Shard = held[0] }
+		changes[fmt.Sprint("number ", i)] = func(p *chain.Parcel) { p.Points[i].Number++ }
 		changes[fmt.Sprint("position ", i)] = func(p *chain.Parcel) { p.Points[i].Position++ }
 		changes[fmt.Sprint("previous hash ", i)] = func(p *chain.Parcel) { p.Points[i].Prev[31]++ }
 		changes[fmt.Sprint("digest ", i)] = func(p *chain.Parcel) { p.Points[i].Digest[31]++ }

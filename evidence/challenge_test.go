@@ -23,8 +23,9 @@ func (h *history) audit(target, from uint64) *evidence.Challenge {
 	return h.challenge(h.Servers[1].Member, &evidence.AuditDemand{Target: h.log.Authenticator(target), From: from}, nil)
 }
 
-func (h *history) owed() *evidence.Challenge {
-	return h.challenge(h.Client(0), &evidence.AuditDemand{Target: h.log.Authenticator(h.reply), From: h.start, Owed: h.log.Receipt(h.reply)}, nil)
+// byClient is a client's challenge for the log on which its reply rests.
+func (h *history) byClient() *evidence.Challenge {
+	return h.challenge(h.Client(0), &evidence.AuditDemand{Target: h.log.Authenticator(h.reply), From: h.start}, nil)
 }
 
 func (h *history) sendWrite() *evidence.Challenge {
@@ -34,7 +35,13 @@ func (h *history) sendWrite() *evidence.Challenge {
 // sendMessage is the challenge to log the acknowledgement that released the read.
 func (h *history) sendMessage() *evidence.Challenge {
 	in := must(replica.ParseInput(h.entry(h.reply - 1)))
+	in.Verified = false
 	return h.challenge(h.Servers[in.Seat].Member, nil, &evidence.SendDemand{Entry: in.Append(nil), Sender: new(h.Sender(replicatest.Envelope{Input: in}))})
+}
+
+// loggedMessage answers sendMessage.
+func (h *history) loggedMessage() *chain.Authenticator {
+	return new(h.log.Branch(h.reply-2, h.sendMessage().Send.Entry).Authenticator(h.reply - 1))
 }
 
 func (h *history) tried(ch *evidence.Challenge, member charter.ID) evidence.Word {
@@ -47,9 +54,14 @@ func (h *history) loss(kept uint64) *evidence.Loss {
 	return evidence.NewLoss(h.Signer(h.log.Member), h.stream(), kept)
 }
 
-func (h *history) releases(position uint64, members ...charter.ID) (list []evidence.Release) {
+func (h *history) releases(position uint64, members ...charter.ID) []evidence.Certificate {
+	return h.certificates(h.stream(), position, true, members...)
+}
+
+func (h *history) certificates(stream chain.Stream, position uint64, release bool, members ...charter.ID) (list []evidence.Certificate) {
+	checkpoint := chain.Head{Position: position, Hash: h.log.Entries[position-1].Hash}
 	for _, member := range members {
-		list = append(list, evidence.NewRelease(h.Signer(member), h.stream(), position))
+		list = append(list, evidence.NewCertificate(h.Signer(member), stream, checkpoint, release))
 	}
 	return list
 }
@@ -64,7 +76,7 @@ func settle(ch *evidence.Challenge, a *evidence.Answer) (*evidence.Verdict, erro
 func TestValidChallengesStandOpen(t *testing.T) {
 	h := newHistory(t, union, 0)
 	read := h.challenge(h.Client(0), nil, &evidence.SendDemand{Entry: h.entry(h.read), Values: [][]byte{nil}})
-	for i, ch := range []*evidence.Challenge{h.audit(h.reply, 0), h.audit(1, 0), h.owed(), h.sendWrite(), h.sendMessage(), read} {
+	for i, ch := range []*evidence.Challenge{h.audit(h.reply, 0), h.audit(1, 0), h.byClient(), h.sendWrite(), h.sendMessage(), read} {
 		ch.Tried = []evidence.Word{h.tried(ch, 2), h.tried(ch, 3)}
 		if v, err := judge(ch); err != nil || !v.Open || v.Guilt != nil || v.Server != h.log.Member {
 			t.Errorf("challenge %d: %+v, %v", i, v, err)
@@ -92,10 +104,8 @@ func TestImpossibleChallenges(t *testing.T) {
 		"a client accused":         {h.sendWrite(), func(ch *challenge) { ch.Accused = h.Client(1) }, "does not hold"},
 		"no demand":                {h.audit(h.reply, 0), func(ch *challenge) { ch.Audit = nil }, "either an audit or a send"},
 		"two demands":              {h.audit(h.reply, 0), func(ch *challenge) { ch.Send = h.sendMessage().Send }, "either an audit or a send"},
-		"an invented reply owed":   {h.owed(), func(ch *challenge) { ch.Audit.Owed.Entry = h.wrongValue() }, "does not match"},
-		"a refusal owed":           {h.owed(), func(ch *challenge) { ch.Audit.Owed = h.log.Receipt(h.refusal) }, "need not be borne out"},
-		"a message owed":           {h.owed(), func(ch *challenge) { ch.Audit.Owed = h.log.Receipt(h.read + 1) }, "not a reply"},
 		"a badly signed message":   {h.sendMessage(), func(ch *challenge) { ch.Send.Sender.Signature[0]++ }, "signature is wrong"},
+		"a verified message":       {h.sendMessage(), func(ch *challenge) { ch.Send.Entry = h.entry(h.reply - 1) }, "logged as verified"},
 		"an unsigned message":      {h.sendMessage(), func(ch *challenge) { ch.Send.Sender = nil }, "of its origin"},
 		"a message to another":     {h.sendMessage(), func(ch *challenge) { ch.Accused = h.Servers[2].Member }, "may not be logged"},
 		"another's message":        {h.sendMessage(), func(ch *challenge) { ch.Origin = h.Servers[2].Member }, "of its origin"},
@@ -107,7 +117,7 @@ func TestImpossibleChallenges(t *testing.T) {
 		"an opening":               {h.sendWrite(), func(ch *challenge) { ch.Send = &evidence.SendDemand{Entry: h.entry(1)} }, "of its origin"},
 		"an output":                {h.sendWrite(), func(ch *challenge) { ch.Send.Entry = h.entry(h.reply) }, "may not be logged"},
 		"one word twice":           {h.sendWrite(), func(ch *challenge) { ch.Tried = []evidence.Word{h.tried(ch, 2), h.tried(ch, 2)} }, "repeated"},
-		"a word on another":        {h.sendWrite(), func(ch *challenge) { ch.Tried = []evidence.Word{h.tried(h.owed(), 2)} }, "not signed"},
+		"a word on another":        {h.sendWrite(), func(ch *challenge) { ch.Tried = []evidence.Word{h.tried(h.byClient(), 2)} }, "not signed"},
 	} {
 		if test.doctor != nil {
 			test.doctor(test.ch)
@@ -154,11 +164,10 @@ func TestAnswers(t *testing.T) {
 	h := newHistory(t, union, 0)
 	type answer = evidence.Answer
 	accused, second, third, outside := h.log.Member, h.Servers[1].Member, h.Servers[2].Member, union.Charter().Outside(0)[0]
-	audit, owed := h.audit(h.reply, h.start), h.owed()
-	rest := h.challenge(owed.Origin, &evidence.AuditDemand{Target: owed.Audit.Target, From: h.read, Owed: owed.Audit.Owed}, nil)
+	audit, byClient := h.audit(h.reply, h.start), h.byClient()
+	rest := h.challenge(byClient.Origin, &evidence.AuditDemand{Target: byClient.Audit.Target, From: h.read}, nil)
 	reopened := h.audit(h.opening+1, 0)
 	whole, short := h.log.Full(h.start, h.end), h.log.Full(h.start, h.read)
-	bear := func(member charter.ID) *evidence.Word { return evidence.BearOut(union.Signer(member), owed.Audit.Owed) }
 	resigned := func(s *evidence.Segment, change func(*evidence.Full)) *evidence.Segment {
 		change(s.Full)
 		s.SignFull(union.Signer(accused))
@@ -169,6 +178,10 @@ func TestAnswers(t *testing.T) {
 	}
 	later := h.log.Authenticator(h.opening).Stream
 	lie := h.log.Branch(h.reply-1, h.wrongValue())
+	twin, others := h.stream(), chain.StreamOf(second, h.ID, later.ID())
+	twin.Incarnation[15]++
+	relabelled := h.certificates(h.stream(), h.end, false, second, third)
+	relabelled[0].Release, relabelled[1].Release = true, true
 
 	for name, test := range map[string]struct {
 		ch     *evidence.Challenge
@@ -176,7 +189,7 @@ func TestAnswers(t *testing.T) {
 		want   string // how the verdict begins, or part of the error
 	}{
 		"a write logged":            {h.sendWrite(), answer{Logged: new(h.log.Authenticator(h.put))}, "CLEARED"},
-		"a message logged":          {h.sendMessage(), answer{Logged: new(h.log.Authenticator(h.reply - 1))}, "CLEARED"},
+		"a message logged":          {h.sendMessage(), answer{Logged: h.loggedMessage()}, "CLEARED"},
 		"something else logged":     {h.sendWrite(), answer{Logged: new(h.log.Authenticator(h.read))}, "not the input that was sent"},
 		"logged by another":         {h.sendWrite(), answer{Logged: new(h.Servers[1].Branch(3, h.entry(h.put)).Authenticator(4))}, "not the input that was sent"},
 		"logged without a seal":     {h.sendWrite(), answer{Logged: &chain.Authenticator{Stream: h.stream(), Position: 9, Digest: wire.Sum(h.entry(h.put))}}, "signature is wrong"},
@@ -184,10 +197,10 @@ func TestAnswers(t *testing.T) {
 		"logged, and more":          {h.sendWrite(), answer{Logged: new(h.log.Authenticator(h.put)), Loss: h.loss(0)}, "not of a form"},
 		"logged for an audit":       {audit, answer{Logged: new(h.log.Authenticator(h.reply))}, "not of a form"},
 		"nothing":                   {audit, answer{}, "not of a form"},
-		"to another challenge":      {audit, answer{Challenge: owed.ID(), Segment: whole}, "another challenge"},
+		"to another challenge":      {audit, answer{Challenge: byClient.ID(), Segment: whole}, "another challenge"},
 		"a segment":                 {audit, answer{Segment: whole}, "CLEARED"},
 		"a segment to the target":   {audit, answer{Segment: h.log.Full(h.start, h.reply)}, "CLEARED"},
-		"a segment for a reply":     {owed, answer{Segment: whole}, "CLEARED"},
+		"a segment for a reply":     {byClient, answer{Segment: whole}, "CLEARED"},
 		"not in full form":          {audit, answer{Segment: h.log.Segment(h.start, h.end)}, "not the full form"},
 		"another stream's segment":  {audit, answer{Segment: h.log.Full(h.end, h.opening+1)}, "not the full form"},
 		"an earlier segment":        {audit, answer{Segment: h.log.Full(2, h.start)}, "not the one"},
@@ -206,34 +219,33 @@ func TestAnswers(t *testing.T) {
 		"a segment that deviates":   {audit, answer{Segment: lie.Full(h.start, h.reply)}, "GUILTY"},
 		"a segment without the lie": {h.challenge(second, &evidence.AuditDemand{Target: lie.Authenticator(h.reply), From: h.start}, nil), answer{Segment: whole}, "GUILTY"},
 
-		"residents' releases":       {audit, answer{Releases: h.releases(h.end, second, third)}, "CLEARED"},
-		"an outside release":        {owed, answer{Releases: h.releases(h.end, second, outside)}, "CLEARED"},
-		"one release":               {audit, answer{Releases: h.releases(h.end, second)}, "not of a form"},
-		"one release twice":         {audit, answer{Releases: h.releases(h.end, second, second)}, "from one firm"},
-		"its own release":           {audit, answer{Releases: h.releases(h.end, second, accused)}, "not signed by a witness"},
-		"a client's release":        {audit, answer{Releases: h.releases(h.end, second, h.Client(4))}, "not signed by a witness"},
-		"releases that end early":   {audit, answer{Releases: h.releases(h.start, second, third)}, "does not cover"},
-		"another stream's releases": {reopened, answer{Releases: h.releases(1000, second, third)}, "does not cover"},
-		"releases and a loss":       {audit, answer{Releases: h.releases(h.end, second, third), Loss: h.loss(0)}, "not of a form"},
+		"residents' releases":        {audit, answer{Releases: h.releases(h.end, second, third)}, "CLEARED"},
+		"an outside release":         {byClient, answer{Releases: h.releases(h.end, second, outside)}, "CLEARED"},
+		"one release":                {audit, answer{Releases: h.releases(h.end, second)}, "not of a form"},
+		"one release twice":          {audit, answer{Releases: h.releases(h.end, second, second)}, "from one firm"},
+		"its own release":            {audit, answer{Releases: h.releases(h.end, second, accused)}, "not signed by a witness"},
+		"a client's release":         {audit, answer{Releases: h.releases(h.end, second, h.Client(4))}, "not signed by a witness"},
+		"releases that end early":    {audit, answer{Releases: h.releases(h.start, second, third)}, "does not cover"},
+		"another stream's releases":  {reopened, answer{Releases: h.releases(h.opening+1, second, third)}, "does not cover"},
+		"a later stream's releases":  {audit, answer{Releases: h.certificates(later, 2, true, second, third)}, "CLEARED"},
+		"a twin stream's releases":   {audit, answer{Releases: h.certificates(twin, h.end, true, second, third)}, "does not cover"},
+		"another server's releases":  {audit, answer{Releases: h.certificates(others, h.end, true, third, outside)}, "does not cover"},
+		"mere certificates":          {audit, answer{Releases: h.certificates(h.stream(), h.end, false, second, third)}, "does not cover"},
+		"certificates made releases": {audit, answer{Releases: relabelled}, "not signed by a witness"},
+		"releases and a loss":        {audit, answer{Releases: h.releases(h.end, second, third), Loss: h.loss(0)}, "not of a form"},
 
 		"a loss":                    {audit, answer{Loss: h.loss(0)}, "CLEARED"},
 		"a loss of less":            {audit, answer{Loss: h.loss(h.start + 1)}, "does not cover"},
 		"another stream's loss":     {audit, answer{Loss: evidence.NewLoss(union.Signer(accused), later, 0)}, "does not cover"},
 		"a loss in another's name":  {audit, answer{Loss: evidence.NewLoss(union.Signer(second), h.stream(), 0)}, "not signed"},
-		"a reply lost":              {owed, answer{Loss: h.loss(0)}, "OPEN"},
-		"a reply lost, with a part": {owed, answer{Segment: short, Loss: h.loss(h.read)}, "CLEARED"},
-		"and then the rest of it":   {rest, answer{Loss: h.loss(h.read)}, "OPEN"},
+		"a reply lost":              {byClient, answer{Loss: h.loss(0)}, "CLEARED"},
+		"a reply lost, with a part": {byClient, answer{Segment: short, Loss: h.loss(h.read)}, "CLEARED"},
+		"and then the rest of it":   {rest, answer{Loss: h.loss(h.read)}, "CLEARED"},
 		"and the part once more":    {rest, answer{Segment: short, Loss: h.loss(h.read)}, "not the one"},
-		"a reply borne out":         {owed, answer{Loss: h.loss(0), BorneOut: bear(third)}, "CLEARED"},
-		"borne out by itself":       {owed, answer{Loss: h.loss(0), BorneOut: bear(accused)}, "not a resident"},
-		"borne out from outside":    {owed, answer{Loss: h.loss(0), BorneOut: bear(outside)}, "not a resident"},
-		"another reply borne out":   {owed, answer{Loss: h.loss(0), BorneOut: evidence.BearOut(union.Signer(third), lie.Receipt(h.reply))}, "not a resident"},
-		"borne out, nothing owed":   {audit, answer{Loss: h.loss(0), BorneOut: bear(third)}, "not a resident"},
-		"borne out without a loss":  {owed, answer{BorneOut: bear(third)}, "not of a form"},
 	} {
 		v, err := settle(test.ch, &test.answer)
 		if err != nil && !strings.Contains(err.Error(), test.want) ||
-			err == nil && (!strings.HasPrefix(v.Text, test.want) || v.Open != (test.want == "OPEN") || (v.Guilt != nil) != (test.want == "GUILTY") || v.Server != accused) {
+			err == nil && (!strings.HasPrefix(v.Text, test.want) || v.Open || (v.Guilt != nil) != (test.want == "GUILTY") || v.Server != accused) {
 			t.Errorf("%s: %+v, %v; want %q", name, v, err, test.want)
 		}
 		if strays := test.answer.Strays(test.ch); strays && err == nil || !strays && test.want == "not the one" {
@@ -250,16 +262,34 @@ func TestAnswers(t *testing.T) {
 	invalid(t, "an answer alone", &answer{}, "give the challenge's file first")
 }
 
-// openedAgain returns a clean segment in which the first incarnation opens once
+// openedAgain returns a clean segment in which the first stream opens once
 // more, long after the positions that it would rather not show.
 func (h *history) openedAgain() *evidence.Segment {
-	start := h.opening + 1
-	r, due, _ := replica.Restore(h.State, h.Gate(0), start, h.entry(start))
-	open := h.open(h.stream().Incarnation, r.Incarnation())
-	last := start + uint64(len(due))
-	l := h.log.Branch(last, open, must(r.Step(h.State, must(replica.ParseInput(open))))[0].Entry)
-	l.Entries[last].Incarnation, l.Entries[last+1].Incarnation = h.stream().Incarnation, h.stream().Incarnation
-	return l.Full(start, last+2)
+	last, open := h.log.Head().Position, h.open(h.stream().ID(), chain.StreamID{})
+	l := h.log.Branch(last, open, must(replica.NewAt(h.Gate(0), last).Step(h.State, must(replica.ParseInput(open))))[0].Entry)
+	l.Entries[last].Stream, l.Entries[last+1].Stream = h.stream().ID(), h.stream().ID()
+	return l.Full(last+1, last+2)
+}
+
+// A blank opening can be shown from the checkpoint before it or by itself, and hands over nothing.
+func TestBlankOpeningAnswers(t *testing.T) {
+	h := newHistory(t, union, 0)
+	s, before := h.Servers[0], h.log.Starts()[len(h.log.Starts())-1]
+	opening := s.Head().Position + 1
+	s.OpenBlank(true)
+	h.log = s.Log
+	ch := h.audit(s.Head().Position, 0)
+	for _, first := range []uint64{before, opening} {
+		segment := h.log.Full(first, opening+1)
+		if v, err := settle(ch, &evidence.Answer{Segment: segment}); err != nil || v.Open || v.Guilt != nil {
+			t.Errorf("from position %d: %+v, %v", first, v, err)
+		}
+		segment.Full.Handover = new(h.log.Authenticator(opening - 1))
+		segment.SignFull(h.Signer(s.Member))
+		if v, err := settle(ch, &evidence.Answer{Segment: segment}); err == nil {
+			t.Errorf("from position %d, with a handover: %+v", first, v)
+		}
+	}
 }
 
 // Anyone may answer a challenge, and must not be able to keep the workers from the true answer.
@@ -267,8 +297,8 @@ func TestOnlyTheChallengedStreamIsReplayed(t *testing.T) {
 	h := newHistory(t, union, 0)
 	for ch, want := range map[*evidence.Challenge]bool{h.audit(h.reply, h.start): true, h.audit(h.opening+1, h.end): false, h.sendWrite(): false} {
 		c, segment := chain.NewChecker(union.Charter()), h.log.Full(h.start, h.end)
-		if outcome, err := (&evidence.Answer{Challenge: ch.ID(), Segment: segment}).Settle(c, ch); outcome.Settled != want {
-			t.Errorf("%+v: settled is %v: %v", ch.Audit, outcome.Settled, err)
+		if _, err := (&evidence.Answer{Challenge: ch.ID(), Segment: segment}).Settle(c, ch); (err == nil) != want {
+			t.Errorf("%+v: settled is %v: %v", ch.Audit, err == nil, err)
 		}
 		unchecked := c.NewBatch() // which gathers the signatures that c does not remember
 		_ = segment.End.Check(unchecked.Checker())

@@ -47,6 +47,8 @@ func newHoard(t testing.TB) *hoard {
 		h.Settle()
 		h.Servers[2].RestartFrom(replicatest.Log{})
 		h.Settle()
+		h.Servers[1].OpenBlank(false)
+		h.Settle()
 		for _, l := range append(h.Logs, h.Servers[0].Log, h.Servers[1].Log, h.Servers[2].Log) {
 			d.logs = append(d.logs, l)
 			bounds := append(l.Starts(), l.Head().Position)
@@ -192,7 +194,7 @@ func FuzzFraming(f *testing.F) {
 // none of the signatures at hand is on a lie.
 func FuzzJudge(f *testing.F) {
 	h := newHistory(f, union, 0)
-	audit, owed, send := h.audit(h.reply, h.start), h.owed(), h.sendMessage()
+	audit, send := h.audit(h.reply, h.start), h.sendMessage()
 	send.Tried = []evidence.Word{h.tried(send, 2)}
 	fork := &evidence.Fork{A: evidence.TrailOf(h.log.Authenticator(h.put)), B: must(h.log.Full(h.start, h.end).Replay(h.Checker)).Trail(h.put)}
 	for _, item := range []evidence.Item{h.log.Segment(h.start, h.reply), h.log.Full(h.end, h.opening+1), fork, h.log.Receipt(h.reply), h.loss(3), h.sendWrite()} {
@@ -204,8 +206,10 @@ func FuzzJudge(f *testing.F) {
 	}
 	add(audit, evidence.Answer{Segment: h.log.Full(h.start, h.read), Loss: h.loss(h.read)})
 	add(audit, evidence.Answer{Releases: h.releases(h.end, h.Servers[1].Member, h.Servers[2].Member)})
-	add(owed, evidence.Answer{Loss: h.loss(0), BorneOut: evidence.BearOut(h.Signer(h.Servers[1].Member), owed.Audit.Owed)})
-	add(send, evidence.Answer{Logged: new(h.log.Authenticator(h.reply - 1))})
+	add(h.byClient(), evidence.Answer{Loss: h.loss(0)})
+	s := h.Servers[0]
+	h.Deliver(replicatest.Envelope{Input: must(replica.ParseInput(send.Send.Entry))})
+	add(send, evidence.Answer{Logged: new(s.Authenticator(s.Head().Position - 1))})
 
 	f.Fuzz(func(t *testing.T, file, answer []byte) {
 		for _, b := range [][]byte{file, answer} {
@@ -240,7 +244,7 @@ func FuzzHostileSegment(f *testing.F) {
 			inputs = append(inputs, in)
 		}
 	}
-	for p := replica.Tick; p <= replica.Checkpoint; p++ {
+	for p := replica.Tick; p <= replica.Canvass; p++ {
 		inputs = append(inputs, &replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: 1})
 	}
 	root, exhibits := s.View().Root, h.log.Segment(h.start, h.end).Exhibits
@@ -272,7 +276,7 @@ func FuzzHostileSegment(f *testing.F) {
 				in := inputs[int(i)%len(inputs)]
 				segment.Entries = append(segment.Entries, in.Append(nil))
 				out, err = r.Step(state, in)
-				stream.Incarnation = r.Incarnation()
+				stream = chain.StreamOf(stream.Server, stream.Shard, r.Stream())
 			}
 		}
 		head := chain.Head{Position: position - 1}

@@ -57,7 +57,7 @@ type history struct {
 	start, end       uint64 // two checkpoints, with all of the following between them
 	put, read, reply uint64 // a write's arrival, and a read's arrival and reply
 	refusal          uint64 // a reply that says nothing about its key, before start
-	opening          uint64 // of the second incarnation, after end
+	opening          uint64 // of the second stream, after end
 }
 
 func newHistory(t testing.TB, u *replicatest.Union, shard charter.Shard) *history {
@@ -65,7 +65,7 @@ func newHistory(t testing.TB, u *replicatest.Union, shard charter.Shard) *histor
 	s := h.Servers[0]
 	s.Serve(h.Get(h.Key(0, 0)))
 	h.refusal = s.Head().Position
-	h.Settle()
+	h.Join()
 	s.Prompt(replica.Campaign, 0)
 	h.Settle()
 	var writes []replica.Request
@@ -114,8 +114,10 @@ func (h *history) wrongValue() []byte {
 	return h.wrongReply(func(p *replica.Reply) { p.Record.Value = wire.Sum([]byte("false")) })
 }
 
-func (h *history) open(incarnation, continues chain.Incarnation) []byte {
-	return (&replica.Input{Kind: replica.KindOpen, Incarnation: incarnation, Continues: continues}).Append(nil)
+// open returns an opening, which is blank if it continues nothing.
+func (h *history) open(stream, continues chain.StreamID) []byte {
+	edition := replica.EditionOf(h.Charter(), h.ID)
+	return (&replica.Input{Kind: replica.KindOpen, Stream: stream, Continues: continues, Edition: &edition}).Append(nil)
 }
 
 // proofs returns a proof against the leader of every shape there is, by a phrase of its verdict.
@@ -133,6 +135,10 @@ func (h *history) proofs() map[string]evidence.Proof {
 	twin.End.Stream.Incarnation[15]++
 	twin.End = h.Signer(h.log.Member).Authenticate(twin.End.Stream, twin.End.Position, twin.End.Prev, twin.End.Digest)
 
+	renumbered := h.log.Segment(h.start, h.reply)
+	renumbered.End.Stream.Number++
+	renumbered.End = h.Signer(h.log.Member).Authenticate(renumbered.End.Stream, h.reply, renumbered.End.Prev, renumbered.End.Digest)
+
 	branch := h.log.Branch(h.reply-1, h.wrongValue())
 	honest := must(h.log.Segment(h.start, h.end).Replay(h.Checker))
 	return map[string]evidence.Proof{
@@ -145,10 +151,13 @@ func (h *history) proofs() map[string]evidence.Proof {
 		"is not signed by its client":        h.lie(h.put, forged.Append(nil)),
 		"required: a checkpoint":             h.lie(h.end, checkpoint),
 		"0 bytes that are no valid entry":    h.lie(h.put, nil),
-		"continues the one before":           h.lie(h.put, h.open(chain.Incarnation{1}, chain.Incarnation{2})),
+		"continues the stream before":        h.lie(h.put, h.open(chain.StreamID{Number: 9}, chain.StreamID{Number: 1})),
+		"under a higher number":              h.lie(h.put, h.open(chain.StreamID{Number: 1}, h.stream().ID())),
+		"the blank opening of stream 1":      h.lie(h.put, h.open(h.stream().ID(), chain.StreamID{})),
+		"number 2 (incarnation":              renumbered,
 		"a stream must begin":                h.log.Branch(0, h.entry(h.read)).Segment(1, 1),
 		"an authenticator's signature":       unsigned,
-		"which opened this stream":           twin,
+		"which it belongs to":                twin,
 		"two histories":                      &evidence.Fork{A: evidence.TrailOf(h.log.Authenticator(h.reply)), B: evidence.TrailOf(branch.Authenticator(h.reply))},
 		"one history":                        honest.Contradicts(new(branch.Authenticator(h.reply))),
 	}
@@ -170,11 +179,11 @@ func TestVerdictsInPlainWords(t *testing.T) {
 	ch := h.audit(h.reply, h.start)
 	ch.Tried = []evidence.Word{h.tried(ch, h.Servers[2].Member)}
 	var got []string
-	for _, item := range []evidence.Item{proofs[": absent"], proofs["one history"], h.log.Receipt(h.reply), h.loss(h.start), ch} {
+	for _, item := range []evidence.Item{proofs[": absent"], proofs["one history"], h.log.Receipt(h.reply), h.log.Receipt(h.refusal), h.loss(h.start), ch} {
 		got = append(got, must(judge(item)).Text)
 	}
 	got = append(got, must(settle(ch, &evidence.Answer{Segment: h.log.Full(h.start, h.end)})).Text)
-	got = append(got, must(settle(h.owed(), &evidence.Answer{Segment: h.log.Full(h.start, h.read), Loss: h.loss(h.read)})).Text)
+	got = append(got, must(settle(ch, &evidence.Answer{Segment: h.log.Full(h.start, h.read), Loss: h.loss(h.read)})).Text)
 	// Chain hashes are for the golden traces to pin.
 	text := hashes.ReplaceAllString(strings.Join(got, "\n\n"), "hash H there$1 H")
 	if text != plainWords {
@@ -248,6 +257,7 @@ func TestDoctoredProofs(t *testing.T) {
 		"before position 1":     {func(s *evidence.Segment) { s.End.Position = 2 }, "more than its position"},
 		"another shard":         {func(s *evidence.Segment) { s.End.Stream.Shard = 1 }, "authenticator"},
 		"another incarnation":   {func(s *evidence.Segment) { s.End.Stream.Incarnation[0]++ }, "signature is wrong"},
+		"another number":        {func(s *evidence.Segment) { s.End.Stream.Number++ }, "signature is wrong"},
 		"no exhibits":           {func(s *evidence.Segment) { s.Exhibits = nil }, "no exhibit for node"},
 		"a false exhibit":       {func(s *evidence.Segment) { s.Exhibits[len(s.Exhibits)-1][40]++ }, "no exhibit for node"},
 		"a sender spoilt":       {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++ }, "full form's signature"},
@@ -278,6 +288,10 @@ func TestFalseForks(t *testing.T) {
 	s := h.Servers[0]
 	s.RestartFrom(h.log.Branch(h.put - 1))
 	moved, bare := at(h.log, h.put+1), at(h.log, h.put)
+	// One process signs a position twice if it opens blank on an empty disk, under a new number.
+	again := h.stream()
+	again.Number++
+	renumbered := evidence.TrailOf(h.Signer(h.log.Member).Authenticate(again, h.put, wire.Hash{}, wire.Hash{}))
 	moved.From.Position--
 	bare.From.Hash[0]++
 	for name, test := range map[string]struct {
@@ -288,6 +302,7 @@ func TestFalseForks(t *testing.T) {
 		"a later seal":        {honest.Trail(h.put), "agree"},
 		"another position":    {at(h.log, h.put+1), "not about one position"},
 		"another incarnation": {at(s.Log, h.put), "not about one position"},
+		"another number":      {renumbered, "not about one position"},
 		"another server":      {at(h.Servers[1].Log, 1), "not about one position"},
 		"a moved position":    {moved, "does not lead"},
 		"an unsigned hash":    {bare, "does not lead"},
@@ -318,41 +333,46 @@ func TestUnknownRulesConvictNobody(t *testing.T) {
 			t.Errorf("%s: %+v, %v", name, v, err)
 		}
 	}
-	// But a version is no shield within an incarnation that began under this one.
+	// But a version is no shield within a stream that began under this one.
 	convicts(t, union, h.lie(h.end, newer(h.end)), h.log.Member)
 }
 
 var hashes = regexp.MustCompile(`hash \w{16} there(.* with) \w{16}`)
 
 const plainWords = `GUILTY: server s1 of firm f1, by a deviation.
-At position 173 of s1's stream for shard 0, incarnation a00000000001,
-  after:              the arrival from s2, in term 2, an answer to the round at position 171
+At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+  after:              the arrival from s2, in term 2, an answer to the round at position 179, for the results with root 9c3ebf2b7f6e5446
   it signed:          a reply to c1's get of key "k0.2": absent, as of index 130
   the rules required: a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 
 GUILTY: server s1 of firm f1, by a fork.
-At position 173 of s1's stream for shard 0, incarnation a00000000001,
-  it signed:          two histories: one with the hash H there (under its seal on position 173), and one with H (under its seal on position 175)
+At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+  it signed:          two histories: one with the hash H there (under its seal on position 181), and one with H (under its seal on position 183)
   the rules required: one history, the same for everyone
 
 A genuine receipt, which proves no guilt.
-Server s1 of firm f1 signed, at position 173 of s1's stream for shard 0, incarnation a00000000001,
+Server s1 of firm f1 signed, at position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
   a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
+Server s2 of firm f2 signed for that result too, at position 32 of s2's stream for shard 0, number 1 (incarnation a00000000002).
+
+A genuine reply with one signature, which is no receipt and proves no guilt.
+Server s1 of firm f1 signed, at position 6 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+  a reply to c1's get of key "k0.2": refused, waiting for a join grant
 
 A genuine admission of loss, which is a fault but proves no guilt.
-Server s1 of firm f1 has nothing beyond position 159 of s1's stream for shard 0, incarnation a00000000001.
+Server s1 of firm f1 has nothing beyond position 167 of s1's stream for shard 0, number 1 (incarnation a00000000001).
 
 OPEN: a valid challenge with no answer. Silence proves no guilt.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 173
+  to show its log after position 167, on the way to its own seal on position 181
 These members signed that they delivered it and waited: s3 of firm f3.
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 159 to 175 of its log, which replay cleanly.
+CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 183 of its log, which replay cleanly.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 173
+  to show its log after position 167, on the way to its own seal on position 181
 These members signed that they delivered it and waited: s3 of firm f3.
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 159 to 170 of its log, which replay cleanly, and an admission that it lost the rest; a reply that rests on the rest needs a challenge from there.
-c1 of firm f1 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 159, on the way to its own seal on position 173,
-  on which rests a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130.`
+CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 178 of its log, which replay cleanly, and an admission that it lost the rest.
+s2 of firm f2 challenged server s1 of firm f1, on shard 0,
+  to show its log after position 167, on the way to its own seal on position 181
+These members signed that they delivered it and waited: s3 of firm f3.`

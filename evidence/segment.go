@@ -86,7 +86,7 @@ func (s *Segment) StartsBlank() bool {
 	if s.First() == 1 && s.Prev == (wire.Hash{}) {
 		return true
 	}
-	if replica.KindOf(s.Entries[0]) != replica.KindOpen {
+	if len(s.Entries) == 0 || replica.KindOf(s.Entries[0]) != replica.KindOpen {
 		return false
 	}
 	in, err := replica.ParseInput(s.Entries[0])

@@ -15,7 +15,9 @@ import (
 // to show one bad signature beside it. These tests let a rogue seat and a rogue
 // client make a leader's segment as large as they can.
 
-func TestLargestProof(t *testing.T) { largestProof(t, 20_000, siege{heavy: true, reads: 600}) }
+func TestLargestProof(t *testing.T) {
+	largestProof(t, 20_000, siege{heavy: true, pending: 140, reads: 600}, siege{heavy: true, pending: 460, resigns: true})
+}
 
 func TestLongLargestProof(t *testing.T) {
 	replicatest.Long(t)
@@ -23,7 +25,10 @@ func TestLongLargestProof(t *testing.T) {
 	for _, heavy := range []bool{false, true} {
 		for _, reads := range []int{0, 300, 600} {
 			for _, offers := range []int{0, 1, 2} {
-				sieges = append(sieges, siege{heavy: heavy, reads: reads, offers: offers}, siege{heavy: heavy, reads: reads, offers: offers, short: true})
+				for _, s := range []siege{{pending: 140}, {pending: 140, short: true}, {pending: 460, short: true}, {pending: 460, resigns: true}} {
+					s.heavy, s.reads, s.offers = heavy, reads, offers
+					sieges = append(sieges, s)
+				}
 			}
 		}
 	}
@@ -64,10 +69,12 @@ var one = replicatest.NewUnion("test", 1)
 
 // A siege is one way to spend a segment.
 type siege struct {
-	heavy  bool // the first checkpoint is as large as can be
-	short  bool // the uncommitted writes are many and short, so that the last step needs more exhibits
-	reads  int  // of fresh keys
-	offers int  // of snapshots with the largest table
+	heavy   bool // the first checkpoint is as large as can be
+	short   bool // the uncommitted writes are many and short, so that the last step needs more exhibits
+	pending int  // reads of the longest keys that a heavy checkpoint holds
+	resigns bool // the last step refuses all that is pending, and does not commit it
+	reads   int  // of fresh keys
+	offers  int  // of snapshots with the largest table
 }
 
 // largestTable returns a table of sessions with every client that it may name,
@@ -117,7 +124,13 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 			s.Serve(batch...)
 		}
 	}
-	commit := func() { say(replica.Message{Type: replica.AppendAck, Term: far + 1, Index: s.View().Last}) }
+	// commit acknowledges the whole log, and then every result that the leader has asked about.
+	commit := func() {
+		for _, e := range h.Take(func(e replicatest.Envelope) bool { return e.Message.Seat == 1 && e.Message.Results != wire.Hash{} }) {
+			say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: e.Message.Results})
+		}
+		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
+	}
 	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0}}
 	if g.heavy {
 		offer.Table = largestTable()
@@ -144,7 +157,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		ask(200, replica.MaxKey, replica.Put)
 	}
 	if g.heavy {
-		ask(140, replica.MaxKey, replica.Get)
+		ask(g.pending, replica.MaxKey, replica.Get)
 	}
 	s.Prompt(replica.Checkpoint, 0)
 
@@ -158,9 +171,13 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 	}
 	ask(g.reads, 0, replica.Get)
 	for ; !ended && fits < messages; fits++ {
-		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: far, LogTerm: far, Commit: far, Hint: far})
+		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: far, LogTerm: far, Commit: far, Hint: far, LogHash: wire.Hash{1}, Results: wire.Hash{1}})
 	}
-	commit()
+	if g.resigns {
+		say(replica.Message{Type: replica.RoundAck, Term: far + 2})
+	} else {
+		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
+	}
 	s.Prompt(replica.Checkpoint, 0)
 	return s.Log, first, fits - 1
 }

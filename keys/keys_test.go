@@ -28,7 +28,7 @@ var (
 
 	purposes = []keys.Purpose{
 		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForFullForm, keys.ForChallenge,
-		keys.ForTried, keys.ForLoss, keys.ForBorneOut, keys.ForTestimony, keys.ForRelease,
+		keys.ForTried, keys.ForLoss, keys.ForCertificate, keys.ForAmendment, keys.ForConsent, keys.ForMoved,
 	}
 )
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 )
@@ -91,13 +90,13 @@ func TestGate(t *testing.T) {
 		}
 	}
 	nobody := h.Forge(1, replica.Message{Type: replica.Round})
-	nobody.Incarnation = chain.Incarnation{}
+	nobody.Stream.Number = 0
 	for name, in := range map[string]*replica.Input{
-		"no requests":         {Kind: replica.KindRequests},
-		"from itself":         h.Forge(0, replica.Message{Type: replica.Round}).Input,
-		"to its own seat":     h.Forge(1, replica.Message{Type: replica.Round, Seat: 1}).Input,
-		"from no incarnation": nobody.Input,
-		"a read in the log":   h.Forge(1, replica.Message{Type: replica.Append, Entries: []replica.LogEntry{{Write: new(h.Get(key)).Append(nil)}}}).Input,
+		"no requests":       {Kind: replica.KindRequests},
+		"from itself":       h.Forge(0, replica.Message{Type: replica.Round}).Input,
+		"to its own seat":   h.Forge(1, replica.Message{Type: replica.Round, Seat: 1}).Input,
+		"from no stream":    nobody.Input,
+		"a read in the log": h.Forge(1, replica.Message{Type: replica.Append, Entries: []replica.LogEntry{{Write: new(h.Get(key)).Append(nil)}}}).Input,
 	} {
 		if _, err := h.Gate(0).Admit(in.Append(nil)); err == nil {
 			t.Errorf("the gate admits an input: %s", name)

@@ -1,5 +1,7 @@
 package replica
 
+import "quayside.example/ledgerwatch/wire"
+
 // Bounds that tests press against.
 const (
 	MaxTail        = maxTail
@@ -17,6 +19,17 @@ func (r *Replica) EntryAt(index uint64) LogEntry {
 
 // TermAt returns the term of an entry of the Raft log, or of its base.
 func (r *Replica) TermAt(index uint64) uint64 { return r.log.termAt(index) }
+
+// HashAt returns the running hash of the Raft log at an index, or zero if the log does not reach there.
+func (r *Replica) HashAt(index uint64) (hash wire.Hash) {
+	if r.log.reaches(index) {
+		hash = r.log.pointAt(index).Hash
+	}
+	return hash
+}
+
+// Reaches reports whether the replica's log is at or beyond another's floor.
+func (r *Replica) Reaches(other *Replica) bool { return !other.belowFloor(r.log.last()) }
 
 // Enact sets the amendment in force, as an invented checkpoint can.
 func (r *Replica) Enact(version uint64) { r.table.version = version }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -22,6 +23,7 @@ type assault struct {
 	*replicatest.Shard
 	choices []byte
 	writes  []replica.Request
+	results []wire.Hash // the roots that have been sent, after one that is invented
 }
 
 func (a *assault) choose(n int) int {
@@ -74,7 +76,10 @@ func (a *assault) some(add func(replica.Request)) {
 
 func (a *assault) forge(s *replicatest.Server) replicatest.Envelope {
 	v := s.View()
-	m := replica.Message{Type: replica.Round + replica.Type(a.choose(int(replica.Current))), Seat: s.Seat, Flag: a.choose(3) == 0}
+	m := replica.Message{Type: replica.Round + replica.Type(a.choose(int(replica.JoinGrant))), Seat: s.Seat}
+	for _, flag := range []*bool{&m.Heartbeat, &m.Rejected, &m.Forced, &m.Lost, &m.Waives} {
+		*flag = a.choose(4) == 0
+	}
 	m.Term, m.Index, m.Commit, m.Hint = a.near(v.Term, &v), a.near(v.Last, &v), a.near(v.Commit, &v), a.near(v.Commit, &v)
 	m.LogTerm = a.near(s.TermAt(min(max(m.Index, v.Base), v.Last)), &v)
 	from := s.Seat.Others()[a.choose(2)]
@@ -94,20 +99,31 @@ func (a *assault) forge(s *replicatest.Server) replicatest.Envelope {
 		m.Index -= m.Index % []uint64{replica.RootEvery, replica.RootEvery, 1}[a.choose(3)]
 		m.Index = min(m.Index+uint64(a.choose(2))*replica.RootEvery, replica.MaxNumber-1)
 		m.Table = table(a.Client(a.choose(2)), a.choose(3), a.choose(9), a.choose(256), []uint64{0, 250, replica.MaxNumber - 9}[a.choose(3)])
-	case replica.Hail, replica.Current:
-		m.Other = s.Current(from)
+	case replica.JoinGrant:
+		m.Third = s.Hears(s.Seat.Third(from))
+	}
+	if m.LogHash = s.HashAt(m.Index); a.choose(8) == 0 {
+		m.LogHash[0]++
+	}
+	if a.choose(2) == 0 {
+		m.Results = a.results[len(a.results)-1-a.choose(min(4, len(a.results)))]
 	}
 	e := a.Forge(from, m)
-	e.Incarnation, e.Depth = s.Current(from), a.choose(chain.MaxPath+1)
+	e.Stream, e.Depth = s.Hears(from), a.choose(chain.MaxPath+1)
 	switch c := a.choose(32); {
 	case c == 1:
-		e.Message.To = chain.Incarnation{}
+		e.Message.To = chain.StreamID{}
 	case c == 2:
 		e.Message.Answers = a.near(e.Message.Answers, &v)
 	case c == 3:
 		e.Position = chain.MaxPosition - 1
-	case c == 4 || m.Type == replica.Hail && c%2 == 0 || e.Incarnation == chain.Incarnation{}:
-		e.Incarnation = a.NewIncarnation()
+	case c == 4 || m.Type == replica.JoinRequest && c%2 == 0:
+		e.Stream = a.NewStream(e.From)
+	case c == 5:
+		e.Verified = false
+	}
+	if e.Stream.Number == 0 {
+		e.Stream = a.NewStream(e.From)
 	}
 	return e
 }
@@ -128,13 +144,23 @@ func table(first charter.ID, clients, sessions, results int, base uint64) []byte
 }
 
 func assail(t *testing.T, choices []byte) {
-	a := &assault{Shard: union.Elected(t, 0), choices: choices}
+	a := &assault{Shard: union.Elected(t, 0), choices: choices, results: []wire.Hash{{1}}}
+	a.Observe = func(_ *replicatest.Server, _ *replica.Input, logged []replicatest.Entry) {
+		for _, e := range logged {
+			if m, err := replica.ParseMessage(e.Bytes); err == nil && m.Results != (wire.Hash{}) {
+				a.results = append(a.results, m.Results)
+			}
+		}
+	}
 	for steps := 0; len(a.choices) > 0 && steps < 1000; steps++ {
 		switch s, c := a.Servers[a.choose(3)], a.choose(64); {
 		case c < 32:
 			a.Deliver(a.forge(s))
 		case c < 42:
-			s.Prompt(replica.Tick+replica.Prompt(a.choose(int(replica.Canvass))), replica.Seat(a.choose(3)))
+			// Condemn is for good, and would soon leave nothing else to test.
+			if p := replica.Tick + replica.Prompt(a.choose(int(replica.Canvass))); p != replica.Condemn || a.choose(8) == 0 {
+				s.Prompt(p, replica.Seat(a.choose(3)))
+			}
 		case c < 45:
 			s.Prompt([]replica.Prompt{replica.Install, replica.Campaign, replica.Depose}[c-42], 0)
 		case c < 53:
@@ -144,7 +170,9 @@ func assail(t *testing.T, choices []byte) {
 		case c < 58 && len(a.Flight) > 0:
 			a.Deliver(a.Flight[a.choose(len(a.Flight))])
 		case c < 63:
-			a.Settle(replica.Seat(a.choose(6)))
+			a.Join(replica.Seat(a.choose(6)))
+		case a.choose(4) == 0:
+			s.OpenBlank(a.choose(2) == 0)
 		default:
 			s.Restart()
 		}
@@ -182,9 +210,9 @@ func TestLongHostileInputs(t *testing.T) {
 // can bring about either as often as it likes while it lets nothing commit.
 func TestRogueCannotGrowTheLogForEver(t *testing.T) {
 	rogues := map[string]func(h *replicatest.Shard, s *replicatest.Server){
-		"by hailing": func(h *replicatest.Shard, s *replicatest.Server) {
-			e := h.Forge(1, replica.Message{Type: replica.Hail, Other: s.Current(1)})
-			e.Incarnation = h.NewIncarnation()
+		"by joining": func(h *replicatest.Shard, s *replicatest.Server) {
+			e := h.Forge(1, replica.Message{Type: replica.JoinRequest})
+			e.Stream = h.NewStream(e.From)
 			h.Deliver(e)
 		},
 		"by electing": func(h *replicatest.Shard, s *replicatest.Server) {
@@ -203,6 +231,9 @@ func TestRogueCannotGrowTheLogForEver(t *testing.T) {
 			}
 			if v := s.View(); v.Last-v.Commit > replica.MaxTail {
 				t.Fatalf("%d entries are uncommitted, more than a follower accepts", v.Last-v.Commit)
+			}
+			if s.View().Last < replica.MaxTail/4 {
+				t.Fatalf("the rogue has added only %d entries, so this shows nothing", s.View().Last)
 			}
 			s.Restart()
 		})
@@ -229,7 +260,9 @@ func TestRogueCannotOverfillTheSessions(t *testing.T) {
 			q := h.Sign(replica.Request{Op: replica.Delete, Client: h.Client(i % 5), Key: []byte("a"), Session: 1})
 			m.Entries = append(m.Entries, replica.LogEntry{Term: 2, Write: q.Append(nil)})
 		}
-		h.Deliver(h.Forge(0, m))
+		if h.Deliver(h.Forge(0, m)); s.View().Commit != m.Commit {
+			t.Fatalf("the writes are not applied: %+v", s.View())
+		}
 		s.Restart()
 	}
 	if admitted == 0 {
@@ -282,7 +315,10 @@ func TestDivergedReplicasFallSilent(t *testing.T) {
 	h := union.Elected(t, 0)
 	for seat := range replica.Seat(2) {
 		term := 3 + uint64(seat)
-		h.Deliver(h.Forge(0, replica.Message{Type: replica.Append, Seat: 1 + seat, Term: 4, LogTerm: 2, Index: 1, Commit: 1 + uint64(seat), Entries: []replica.LogEntry{{Term: term}}}))
+		h.Deliver(h.Forge(0, replica.Message{
+			Type: replica.Append, Seat: 1 + seat, Term: 4, LogTerm: 2, Index: 1, LogHash: h.Servers[0].HashAt(1), Commit: 1 + uint64(seat),
+			Entries: []replica.LogEntry{{Term: term}},
+		}))
 	}
 	h.Deliver(h.Forge(0, replica.Message{Type: replica.TakeOver, Seat: 1, Term: 4}))
 	h.Deliver(h.Forge(0, replica.Message{Type: replica.VoteAck, Seat: 1, Term: 5}))
@@ -298,14 +334,13 @@ func TestDivergedReplicasFallSilent(t *testing.T) {
 	}
 }
 
-// A witness looks ahead in a replica whose checkpoint may be a rogue's invention.
-func TestForesightSurvivesAnUnknownAmendment(t *testing.T) {
+// A witness may replay a replica whose checkpoint is a rogue's invention.
+func TestUnknownAmendmentGivesNoResult(t *testing.T) {
 	h := union.Elected(t, 0)
 	s := h.Servers[0]
-	s.Serve(h.Put(h.Key(0, 8), "one"))
 	s.Enact(99)
-	v := s.View()
-	if s.Foresee(nil, v.Term, replica.Reach{}, replica.Reach{Index: v.Last}, func(wire.Hash) {}) == nil {
-		t.Fatal("it foresees a reply under rules that nobody has")
+	out, err := s.Step(h.State, &replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{h.Put(h.Key(0, 8), "one")}})
+	if !errors.Is(err, replica.ErrUnknownCharter) {
+		t.Fatalf("under rules that nobody has, a write gives %v, %v", out, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/trie"
@@ -63,7 +64,7 @@ type tail struct {
 
 func newOracle(t *testing.T) *oracle {
 	o := &oracle{
-		Shard: union.New(t, 0), t: t, leaders: map[uint64]replica.Seat{}, roots: map[uint64]wire.Hash{},
+		Shard: replicatest.NewUnion("test", 1).New(t, 0), t: t, leaders: map[uint64]replica.Seat{}, roots: map[uint64]wire.Hash{},
 		versions: map[string][]version{}, decided: map[string]replica.Reply{}, asked: map[uint64]uint64{},
 	}
 	o.Observe = o.observe
@@ -168,10 +169,12 @@ type weather struct {
 	keySize  int
 	reckless bool // a disk may be lost before the last loss is made good
 	lostTwo  bool // and one was
-	away     replica.Seat
-	late     []replicatest.Envelope
-	writes   []replica.Request
-	backups  [3]replicatest.Log
+	// stale is set for a server that runs on an old disk, unknown to anyone, and has not joined since.
+	stale   [3]bool
+	away    replica.Seat
+	late    []replicatest.Envelope
+	writes  []replica.Request
+	backups [3]replicatest.Log
 }
 
 func newWeather(t *testing.T, seed uint64) *weather {
@@ -182,6 +185,9 @@ func newWeather(t *testing.T, seed uint64) *weather {
 }
 
 func (w *weather) next() {
+	for seat, s := range w.Servers {
+		w.stale[seat] = w.stale[seat] && s.View().Waiting
+	}
 	s := w.Servers[w.rand.IntN(3)]
 	switch n := w.rand.IntN(1000); {
 	case n < 700:
@@ -195,7 +201,10 @@ func (w *weather) next() {
 	case n < 960:
 		w.steer(s)
 	case n < 985:
-		s.Prompt(replica.Tick+replica.Prompt(w.rand.IntN(int(replica.Checkpoint))), replica.Seat(w.rand.IntN(3)))
+		// No honest server is ever proven guilty, so none is condemned.
+		if p := replica.Tick + replica.Prompt(w.rand.IntN(int(replica.Canvass))); p != replica.Condemn {
+			s.Prompt(p, replica.Seat(w.rand.IntN(3)))
+		}
 	case n < 990:
 		s.Prompt(replica.Checkpoint, 0)
 	case n < 994:
@@ -205,18 +214,27 @@ func (w *weather) next() {
 	case n < 998:
 		w.backups[s.Seat] = s.Log
 	default:
-		// Only a minority may be without its data at one time (P1). A floor keeps
-		// the shard safe beyond that, though perhaps stopped.
-		for _, seat := range s.Seat.Others() {
-			if v := w.Servers[seat].View(); v.Waiting || v.BelowFloor && !w.reckless {
-				return
-			}
-		}
-		for _, seat := range s.Seat.Others() {
-			w.lostTwo = w.lostTwo || w.Servers[seat].View().BelowFloor
-		}
-		s.RestartFrom([]replicatest.Log{w.backups[s.Seat], {}}[n%2])
+		w.loseDisk(s, []replicatest.Log{w.backups[s.Seat], {}}[n%2])
 	}
+}
+
+// loseDisk puts a server on a backup or an empty disk. Only a minority may be without its data at
+// one time (P1). Beyond that the shard stays safe, though perhaps stopped, unless one of the two
+// disks is old and nobody knows it.
+func (w *weather) loseDisk(s *replicatest.Server, backup replicatest.Log) {
+	second, stale := false, len(backup.Entries) > 0
+	for _, seat := range s.Seat.Others() {
+		v := w.Servers[seat].View()
+		if w.stale[seat] || stale && v.Lost {
+			return
+		}
+		second = second || v.Lost || v.BelowFloor
+	}
+	if second && !w.reckless {
+		return
+	}
+	w.lostTwo, w.stale[s.Seat] = w.lostTwo || second, stale
+	s.RestartFrom(backup)
 }
 
 func (w *weather) carry() {
@@ -267,43 +285,70 @@ func (w *weather) load(s *replicatest.Server) {
 // steer gives the prompts that a server would.
 func (w *weather) steer(s *replicatest.Server) {
 	switch v, other := s.View(), s.Seat.Others()[w.rand.IntN(2)]; {
-	case s.Shuns(other):
-		s.Prompt(replica.Heed, other)
 	case v.Waiting:
-		s.Prompt(replica.Rehail, other)
+		s.Prompt(replica.Rejoin, other)
 	case v.Offer != nil:
 		s.Prompt(replica.Install, 0)
 	case v.Lead == s.Seat:
 		s.Prompt(replica.Tick, 0)
 		s.Prompt(replica.Reoffer, other)
 	case v.Lead == replica.NoSeat:
-		s.Prompt(replica.Unbar, other)
 		s.Prompt(replica.Campaign, 0)
 	case v.Lead == w.away || w.Servers[v.Lead].View().Lead != v.Lead:
 		s.Prompt(replica.Forget, 0)
 	}
 }
 
-// clear ends every fault, and demands that all three replicas apply one more write.
+// clear ends every fault, and demands that all three replicas apply one more write. If two
+// disks were lost together, that may take a waiver.
 func (w *weather) clear() {
 	w.away = replica.NoSeat
+	if w.recovers() {
+		w.t.Logf("%d entries committed in %d terms", len(w.committed), len(w.leaders))
+		return
+	}
+	if w.lostTwo && w.mustWait() {
+		w.Observe = nil // a waiver may give up writes, so the one history ends here
+		w.Learn(chartertest.Amended(w.Charter(), w.Charter().Waiver(w.ID, w.Charter().Seats(w.ID))))
+		for _, s := range w.Servers {
+			s.Adopt()
+		}
+		if w.recovers() {
+			return
+		}
+	}
+	w.t.Fatalf("no progress after the faults ended:\n%+v\n%+v\n%+v", w.Servers[0].View(), w.Servers[1].View(), w.Servers[2].View())
+}
+
+// mustWait reports whether to go on could lose a write: two replicas have lost their data, or no
+// disk reaches some replica's floor.
+func (w *weather) mustWait() bool {
+	lost := 0
+	for _, s := range w.Servers {
+		if !slices.ContainsFunc(w.Servers[:], func(o *replicatest.Server) bool { return o.Reaches(s.Replica) }) {
+			return true
+		}
+		if s.View().Lost {
+			lost++
+		}
+	}
+	return lost > 1
+}
+
+// recovers runs the shard until all three replicas have applied a last write, and no result is pending.
+func (w *weather) recovers() bool {
 	last := w.Sign(replica.Request{Op: replica.Delete, Client: w.Client(2), Key: []byte("last"), Session: 1})
+	w.Replies, w.checked = nil, 0
 	for round := range 300 {
 		s := w.Servers[round%3]
 		w.steer(s)
 		w.Settle()
-		result, done := w.decided[string(last.AppendBody(nil))]
-		if !done {
+		i := slices.IndexFunc(w.Replies, func(p replicatest.Reply) bool { return p.Request.Client == last.Client && p.Status.Succeeded() })
+		if i < 0 {
 			s.Serve(last)
-		} else if !slices.ContainsFunc(w.Servers[:], func(s *replicatest.Server) bool { return s.View().Commit < result.Index }) {
-			w.t.Logf("%d entries committed in %d terms", len(w.committed), len(w.leaders))
-			return
+		} else if !slices.ContainsFunc(w.Servers[:], func(s *replicatest.Server) bool { return s.View().Commit < w.Replies[i].Index || s.View().Owed != 0 }) {
+			return true
 		}
 	}
-	for _, s := range w.Servers {
-		if w.lostTwo && !slices.ContainsFunc(w.Servers[:], func(o *replicatest.Server) bool { return o.Reaches(s.Replica) }) {
-			return // both disks that held a floor are gone, and to go on could lose a write
-		}
-	}
-	w.t.Fatalf("no progress after the faults ended:\n%+v\n%+v\n%+v", w.Servers[0].View(), w.Servers[1].View(), w.Servers[2].View())
+	return false
 }

@@ -103,9 +103,13 @@ func (p *pending) read(r *wire.Reader, lastIndex uint64) {
 func (r *Replica) hold(position uint64, replies []*Reply) *batch {
 	b := &batch{position: position, index: r.ahead.index, results: make([]Output, len(replies))}
 	for i, p := range replies {
-		p.Request.Signature, p.Record.Key = nil, wire.Hash{}
 		r.scratch.entry = p.Append(r.scratch.entry[:0])
-		b.results[i] = Output{Entry: slices.Clone(r.scratch.entry), Reply: p}
+		entry := slices.Clone(r.scratch.entry)
+		// The reply outlives this step, and its key points into memory that does not. So it is
+		// decoded from its own entry, as it will be from a checkpoint.
+		*p = Reply{}
+		p.read(wire.NewReader(entry))
+		b.results[i] = Output{Entry: entry, Reply: p}
 	}
 	r.pending.add(b)
 	return b

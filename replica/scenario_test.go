@@ -56,7 +56,7 @@ func TestScenarios(t *testing.T) {
 
 // The library's behaviour is part of the rules, and the scenarios cannot reach all of it.
 func TestRaftLibraryIsPinned(t *testing.T) {
-	pinned := map[int]string{2: "go.etcd.io/raft/v3 v3.7.0"}[replica.Rules]
+	pinned := map[int]string{3: "go.etcd.io/raft/v3 v3.7.0"}[replica.Rules]
 	mod, err := os.ReadFile("../go.mod")
 	if err != nil {
 		t.Fatal(err)
@@ -166,9 +166,18 @@ func (p *play) do(words []string) {
 	switch words[0] {
 	case "settle":
 		p.Settle(p.cut...)
+	case "join":
+		p.Join(p.cut...)
 	case "deliver":
 		for _, e := range p.Take(p.between(words[1], words[2])) {
 			p.Deliver(e)
+		}
+	case "force":
+		for _, e := range p.Take(p.between(words[1], words[2])) {
+			unverified := *e.Input
+			unverified.Verified = false
+			p.Deliver(replicatest.Envelope{Input: &unverified})
+			p.held = append(p.held, e)
 		}
 	case "drop":
 		p.Take(p.between(words[1], words[2]))
@@ -184,7 +193,7 @@ func (p *play) do(words []string) {
 		for _, s := range p.Servers {
 			v, role := s.View(), "has no leader"
 			if v.Waiting {
-				role = "waits for a voucher"
+				role = "waits to join"
 			} else if v.Lead == s.Seat {
 				role = "leads"
 			} else if v.Lead != replica.NoSeat {
@@ -200,8 +209,8 @@ func (p *play) do(words []string) {
 
 var prompts = map[string]replica.Prompt{
 	"tick": replica.Tick, "canvass": replica.Canvass, "campaign": replica.Campaign, "depose": replica.Depose, "forget": replica.Forget,
-	"transfer": replica.Transfer, "reoffer": replica.Reoffer, "install": replica.Install, "rehail": replica.Rehail,
-	"bar": replica.Bar, "unbar": replica.Unbar, "shun": replica.Shun, "heed": replica.Heed, "checkpoint": replica.Checkpoint,
+	"transfer": replica.Transfer, "reoffer": replica.Reoffer, "install": replica.Install, "rejoin": replica.Rejoin,
+	"condemn": replica.Condemn, "checkpoint": replica.Checkpoint,
 }
 
 func (p *play) act(s *replicatest.Server, verb string, args []string) {
@@ -225,12 +234,17 @@ func (p *play) act(s *replicatest.Server, verb string, args []string) {
 		s.Restart()
 	case "rollback":
 		s.RestartFrom(p.backups[s.Seat])
+	case "blank":
+		s.OpenBlank(false)
 	case "wipe":
 		s.RestartFrom(replicatest.Log{})
 	default:
 		seat := replica.Seat(0)
 		if len(args) > 0 {
 			seat = p.server(args[0]).Seat
+		}
+		if prompts[verb] == 0 {
+			p.t.Fatalf("%q is no command", verb)
 		}
 		s.Prompt(prompts[verb], seat)
 	}

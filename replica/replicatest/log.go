@@ -24,10 +24,13 @@ type Log struct {
 
 // An Entry is one position of a chain.
 type Entry struct {
-	Bytes       []byte
-	Incarnation chain.Incarnation // that wrote it
-	Hash        wire.Hash
-	depth       int
+	Bytes  []byte
+	Stream chain.StreamID // that it belongs to
+	Hash   wire.Hash
+	depth  int
+	// For a reply that a follower has acknowledged: that message, and the path to its root of results.
+	ack  *Envelope
+	path chain.Path
 }
 
 // Head returns the end of the chain.
@@ -51,10 +54,10 @@ func (l Log) describe(entry []byte) string {
 
 // Branch returns the chain of a rogue that logged other entries after a position.
 func (l Log) Branch(after uint64, entries ...[]byte) Log {
-	incarnation := l.Entries[min(after, l.Head().Position-1)].Incarnation
+	stream := l.Entries[min(after, l.Head().Position-1)].Stream
 	l.Entries = slices.Clip(l.Entries[:after])
 	for _, entry := range entries {
-		l.add(Entry{Bytes: entry, Incarnation: incarnation})
+		l.add(Entry{Bytes: entry, Stream: stream})
 	}
 	return l
 }
@@ -73,23 +76,37 @@ func (l Log) Starts() []uint64 {
 // Authenticator returns the server's signature on a position.
 func (l Log) Authenticator(position uint64) chain.Authenticator {
 	e := &l.Entries[position-1]
-	stream := chain.Stream{Server: l.Member, Incarnation: e.Incarnation, Shard: l.shard.ID}
+	stream := chain.StreamOf(l.Member, l.shard.ID, e.Stream)
 	return l.shard.Signer(l.Member).Authenticate(stream, position, l.headAt(position-1).Hash, wire.Sum(e.Bytes))
 }
 
-// Receipt returns the entry at a position with its authenticator.
+// Receipt returns the entry at a position with its authenticator, and with the follower's
+// acknowledgement if it is a reply that has one.
 func (l Log) Receipt(position uint64) *evidence.Receipt {
-	return &evidence.Receipt{Authenticator: l.Authenticator(position), Entry: l.Entries[position-1].Bytes}
+	e := &l.Entries[position-1]
+	p := &evidence.Receipt{Authenticator: l.Authenticator(position), Entry: e.Bytes}
+	if e.ack != nil {
+		p.Ack, p.Path = l.shard.Ack(*e.ack), e.path
+	}
+	return p
+}
+
+// Ack returns a message with its sender's authenticator, as the second half of a receipt.
+func (h *Shard) Ack(e Envelope) *evidence.Ack {
+	entry, sender := e.Message.Append(nil), h.Sender(e)
+	return &evidence.Ack{Entry: entry, Authenticator: chain.Authenticator{
+		Stream: chain.StreamOf(e.From, h.ID, e.Stream), Position: e.Position, Prev: e.Prev, Digest: wire.Sum(entry),
+		Path: sender.Path, Signature: sender.Signature,
+	}}
 }
 
 // Sender returns the signature that belongs beside a received message. It follows
 // package chain's description of a seal and not its code.
 func (h *Shard) Sender(e Envelope) evidence.Sender {
-	member := h.Charter().Seats(h.ID)[e.Seat]
 	path := chain.Path{Siblings: make([]wire.Hash, e.Depth), Lefts: 1<<e.Depth - 1}
-	root := path.Root(chain.PositionLeaf(h.ID, e.Position, chain.Link(e.Prev, e.Position, wire.Sum(e.Message.Append(nil)))))
-	signed := wire.Sum(slices.Concat(wire.AppendUint(nil, member), e.Incarnation[:], root[:]))
-	return evidence.Sender{Path: path, Signature: h.Signer(member).Sign(keys.ForSeal, signed)}
+	root := path.Root(chain.PositionLeaf(h.ID, e.Stream.Number, e.Position, chain.Link(e.Prev, e.Position, wire.Sum(e.Message.Append(nil)))))
+	signed := wire.Sum(slices.Concat(wire.AppendUint(nil, e.From), e.Stream.Incarnation[:], root[:]))
+	return evidence.Sender{Path: path, Signature: h.Signer(e.From).Sign(keys.ForSeal, signed)}
 }
 
 // Segment returns positions first to last, with the exhibits that they need.
@@ -114,6 +131,8 @@ func (l Log) Full(first, last uint64) *evidence.Segment {
 		case err != nil:
 		case in.Kind == replica.KindReceive:
 			s.Full.Senders = append(s.Full.Senders, l.shard.Sender(Envelope{Input: in, Depth: e.depth}))
+		case in.Blank():
+			s.Full.Handover = nil
 		case in.Kind == replica.KindOpen && position > 1:
 			s.Full.Handover = new(l.Authenticator(position - 1))
 		}
@@ -128,21 +147,37 @@ func (l Log) Audit() (largest int) {
 	h.t.Helper()
 	bounds := append(l.Starts(), l.Head().Position)
 	for i, first := range bounds[:len(bounds)-1] {
-		file := evidence.Encode(h.Charter().Union(), l.Full(first, bounds[i+1]))
-		item, err := evidence.Decode(h.Charter().Union(), file)
-		var replay *evidence.Replay
-		if err == nil {
-			replay, err = item.(*evidence.Segment).Replay(h.Checker)
+		// A witness may also start at a blank opening, knowing nothing of what came before.
+		if opening := bounds[i+1] - 1; opening > first && isBlankOpening(l.Entries[opening-1].Bytes) {
+			l.replay(opening, bounds[i+1])
 		}
-		switch {
-		case err != nil:
-			h.t.Fatalf("member %d's segment from position %d does not replay: %v", l.Member, first, err)
-		case replay.Guilt != nil:
-			h.t.Fatalf("honest member %d is convicted: %+v", l.Member, *replay.Guilt)
-		case len(file) >= MaxProof:
-			h.t.Errorf("member %d's segment from position %d takes %d bytes", l.Member, first, len(file))
-		}
-		largest = max(largest, len(file))
+		largest = max(largest, l.replay(first, bounds[i+1]))
 	}
 	return largest
+}
+
+func isBlankOpening(entry []byte) bool {
+	in, err := replica.ParseInput(entry)
+	return err == nil && in.Blank()
+}
+
+// replay checks that a segment's full form replays cleanly, and returns the size of its file.
+func (l Log) replay(first, last uint64) int {
+	h := l.shard
+	h.t.Helper()
+	file := evidence.Encode(h.Charter().Union(), l.Full(first, last))
+	item, err := evidence.Decode(h.Charter().Union(), file)
+	var replay *evidence.Replay
+	if err == nil {
+		replay, err = item.(*evidence.Segment).Replay(h.Checker)
+	}
+	switch {
+	case err != nil:
+		h.t.Fatalf("member %d's segment from position %d does not replay: %v", l.Member, first, err)
+	case replay.Guilt != nil:
+		h.t.Fatalf("honest member %d is convicted: %+v", l.Member, *replay.Guilt)
+	case len(file) >= MaxProof:
+		h.t.Errorf("member %d's segment from position %d takes %d bytes", l.Member, first, len(file))
+	}
+	return len(file)
 }

@@ -2,7 +2,8 @@
 // chains and signatures, over a network that the test controls.
 //
 // Every step is held to what an honest server needs in order to survive it: no
-// error, and only outputs that their receivers' parsers and gates accept.
+// error, and only outputs that their receivers' parsers and gates accept. Every result
+// must make a receipt with two signatures. Messages arrive as verified, unless a test says otherwise.
 package replicatest
 
 import (
@@ -70,8 +71,10 @@ type Shard struct {
 	// Observe, if set, is told of every step and of the entries that it logged.
 	Observe func(s *Server, in *replica.Input, logged []Entry)
 
-	t      testing.TB
-	serial uint64
+	t       testing.TB
+	serial  uint64
+	numbers map[charter.ID]uint64 // the highest that each server has given a stream
+	scratch replica.Scratch       // shared and reused, as in a live server
 }
 
 // An Envelope is a message on its way, as the input that would log it.
@@ -91,18 +94,38 @@ type Reply struct {
 // New returns a shard whose servers have just started on empty disks.
 func (u *Union) New(t testing.TB, id charter.Shard) *Shard {
 	state, _ := trie.Open(nil)
-	h := &Shard{Union: u, ID: id, State: state, t: t}
-	for seat, member := range u.Charter().Seats(id) {
-		h.Servers[seat] = &Server{Seat: replica.Seat(seat), Log: Log{shard: h, Member: member}}
-		h.Servers[seat].Restart()
+	h := &Shard{Union: u, ID: id, State: state, t: t, numbers: map[charter.ID]uint64{}}
+	for seat := range replica.NoSeat {
+		h.Start(seat)
 	}
 	return h
+}
+
+// Start gives a seat to its holder under the newest charter, on an empty disk.
+func (h *Shard) Start(seat replica.Seat) *Server {
+	h.Servers[seat] = &Server{Seat: seat, Log: Log{shard: h, Member: h.Charter().Seats(h.ID)[seat]}}
+	h.Servers[seat].Restart()
+	return h.Servers[seat]
+}
+
+// Join is Settle, after which replicas that still wait ask once more for their join grants. They
+// must whenever a grant was given before its issuer heard of the third seat's stream, as at first boot.
+func (h *Shard) Join(cut ...replica.Seat) {
+	h.Settle(cut...)
+	for _, s := range h.Servers {
+		for _, other := range s.Seat.Others() {
+			if s.View().Waiting {
+				s.Prompt(replica.Rejoin, other)
+			}
+		}
+	}
+	h.Settle(cut...)
 }
 
 // Elected returns a quiet shard that seat 0 leads.
 func (u *Union) Elected(t testing.TB, id charter.Shard) *Shard {
 	h := u.New(t, id)
-	h.Settle()
+	h.Join()
 	h.Servers[0].Prompt(replica.Campaign, 0)
 	h.Settle()
 	return h
@@ -137,14 +160,14 @@ func (h *Shard) Settle(cut ...replica.Seat) {
 	}
 }
 
-// Forge returns a message that a seat's key could sign, in its current incarnation
-// and addressed to the receiver's, though no reference produced it.
+// Forge returns a message that a seat's key could sign, in its current stream and addressed
+// to the receiver's, though no reference produced it. It is marked as verified all the same.
 func (h *Shard) Forge(from replica.Seat, m replica.Message) Envelope {
 	to := h.Servers[m.Seat]
-	m.To, m.Answers = to.Incarnation(), to.Head().Position
+	m.To, m.Answers = to.Stream(), to.Head().Position
 	h.serial++
 	return Envelope{Input: &replica.Input{
-		Kind: replica.KindReceive, From: h.Servers[from].Member, Seat: from, Incarnation: h.Servers[from].Incarnation(), Position: h.serial, Message: &m,
+		Kind: replica.KindReceive, Verified: true, From: h.Servers[from].Member, Seat: from, Stream: h.Servers[from].Stream(), Position: h.serial, Message: &m,
 	}}
 }
 
@@ -173,13 +196,16 @@ func (h *Shard) Put(key []byte, value string) replica.Request {
 	})
 }
 
-// NewIncarnation returns a name that the shard has not used.
-func (h *Shard) NewIncarnation() (i chain.Incarnation) {
+// NewStream returns a server's next number, with an incarnation that the shard has not used.
+func (h *Shard) NewStream(server charter.ID) chain.StreamID {
 	h.serial++
-	i[0] = 0xa0
-	binary.BigEndian.PutUint32(i[2:], uint32(h.serial))
-	return i
+	h.numbers[server]++
+	id := chain.StreamID{Number: h.numbers[server], Incarnation: chain.Incarnation{0xa0}}
+	binary.BigEndian.PutUint32(id.Incarnation[2:], uint32(h.serial))
+	return id
 }
+
+func (h *Shard) edition() *replica.Edition { return new(replica.EditionOf(h.Charter(), h.ID)) }
 
 // Audit replays every segment of every chain, lost ones too, from its own
 // checkpoint and in full form. It returns the size of the largest.
@@ -196,8 +222,10 @@ func (h *Shard) Audit() (largest int) {
 }
 
 // Gate returns a seat's gate.
-func (h *Shard) Gate(seat replica.Seat) replica.Gate {
-	gate, err := replica.NewGate(h.Checker, h.ID, h.Charter().Seats(h.ID)[seat])
+func (h *Shard) Gate(seat replica.Seat) replica.Gate { return h.gateOf(h.Charter().Seats(h.ID)[seat]) }
+
+func (h *Shard) gateOf(server charter.ID) replica.Gate {
+	gate, err := replica.NewGate(h.Checker, h.ID, server)
 	if err != nil {
 		h.t.Fatal(err)
 	}
