@@ -26,8 +26,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
-	next.named, next.withKey, next.closed = maps.Clone(c.named), maps.Clone(c.withKey), map[incarnation]bool{}
-	maps.Copy(next.closed, c.closed)
+	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
 	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}}
 	for _, f := range c.firms {
@@ -78,8 +77,6 @@ func (r *amending) make(ch Change) (err error) {
 		takes, err = Change{Kind: ch.Kind, Rules: ch.Rules}, r.setAccess(ch.Rules)
 	case WaiveVoucher:
 		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
-	case CloseChallenge:
-		takes.Incarnation, err = ch.Incarnation, r.close(ch)
 	default:
 		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer version of this program")
 	}
@@ -167,19 +164,6 @@ func (r *amending) waive(ch Change) error {
 		return fmt.Errorf("name a shard below %d, once, and three servers of different firms", r.shards)
 	}
 	r.waived[ch.Shard] = seats
-	return nil
-}
-
-func (r *amending) close(ch Change) error {
-	m, err := r.subject(ch, true)
-	if err != nil {
-		return err
-	}
-	closed := incarnation{server: m.ID}
-	if !unhex(closed.id[:], ch.Incarnation) {
-		return errors.New("write the incarnation as 32 lower-case hexadecimal digits")
-	}
-	r.closed[closed] = true
 	return nil
 }
 

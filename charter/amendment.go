@@ -24,7 +24,7 @@ var (
 // [keys.ForAmendment], the hash of
 //
 //	"ledgerwatch amendment 1" previous number
-//	list of changes (kind, name, firm, key, address, incarnation, list of rules, shard, list of seats)
+//	list of changes (kind, name, firm, key, address, list of rules, shard, list of seats)
 //
 // where previous is the [Charter.Hash] of the version before, and all but the
 // numbers is text as in the file. It needs a quorum, which must include the firm

@@ -26,7 +26,7 @@ func everyKind(c *charter.Charter) []change {
 		chartertest.AddServer("s7", "f2"), drain("s1"), evict("s2"),
 		chartertest.AddClient("c3", "f3"), {Kind: charter.RevokeClient, Name: "c1"}, chartertest.RotateKey(c, "s3"),
 		rules(charter.Rule{Prefix: "a/", Read: []string{"*"}, Write: []string{"f3", "c2"}}),
-		{Kind: charter.WaiveVoucher, Shard: 1, Seats: []string{"s3", "s4", "s7"}}, chartertest.Close(c, 4, [16]byte{1}),
+		{Kind: charter.WaiveVoucher, Shard: 1, Seats: []string{"s3", "s4", "s7"}},
 	}
 }
 
@@ -53,7 +53,7 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 				t.Errorf("version %d: member %d has another key", version, id)
 			}
 		}
-		if strings.Join(got, " ") != want || then.Version() != version || then.Closed(4, [16]byte{1}) != (version > 0) {
+		if strings.Join(got, " ") != want || then.Version() != version {
 			t.Errorf("version %d has %v", version, got)
 		}
 	}
@@ -63,11 +63,11 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 	if m := c.Named("s3"); m.ID != 11 || m.Address != c.Member(3).Address || m.Firm != c.Member(3).Firm {
 		t.Errorf("s3 became %+v", m)
 	}
-	if c.At(3) != nil || c.At(-1) != nil || c.At(0).Hash() != c.Union() || c.Closed(4, [16]byte{2}) || c.Closed(5, [16]byte{1}) || !bytes.Equal(founded.File(), file) {
+	if c.At(3) != nil || c.At(-1) != nil || c.At(0).Hash() != c.Union() || !bytes.Equal(founded.File(), file) {
 		t.Error("an answer for what does not exist")
 	}
 	// Every amendment's signatures depend on this.
-	if got := c.Hash().Short(); got != "c00b2160fb300b4b" {
+	if got := c.Hash().Short(); got != "31afaf6eecc19a17" {
 		t.Errorf("the encoding of amendments changed: %s", got)
 	}
 }
@@ -184,7 +184,7 @@ func TestInvalidChanges(t *testing.T) {
 		{"three servers", []change{waive(0, "c1 s2 s3")}},
 		{"three servers", []change{waive(0, "s1 s2 s3"), waive(0, "s1 s2 s4")}},
 		{"which is evicted", []change{waive(0, "s1 s2 s3"), evict("s3")}},
-		{"32 lower-case", []change{{Kind: charter.CloseChallenge, Name: "s1", Incarnation: "00"}}},
+		{"no such change", []change{{Kind: "close-challenge", Name: "s1"}}},
 	} {
 		_, err := c.Amend(chartertest.Amend(c, test.changes...))
 		refused(t, err, test.want)

@@ -21,26 +21,24 @@ const (
 	// WaiveVoucher (Shard, Seats) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
-	WaiveVoucher   Kind = "waive-voucher"
-	CloseChallenge Kind = "close-challenge" // Name, Incarnation, and Key as for DrainServer
+	WaiveVoucher Kind = "waive-voucher"
 )
 
-// A Change is a part of an amendment. Keys and incarnations are in lower-case
+// A Change is a part of an amendment. Keys are in lower-case
 // hexadecimal, and fields that its kind does not take are empty.
 type Change struct {
-	Kind        Kind     `json:"change"`
-	Name        string   `json:"name,omitempty"`
-	Firm        string   `json:"firm,omitempty"`
-	Key         string   `json:"key,omitempty"`
-	Address     string   `json:"address,omitempty"`
-	Incarnation string   `json:"incarnation,omitempty"`
-	Rules       []Rule   `json:"rules,omitempty"`
-	Shard       Shard    `json:"shard,omitzero"`
-	Seats       []string `json:"seats,omitempty"` // servers' names, or keys
+	Kind    Kind     `json:"change"`
+	Name    string   `json:"name,omitempty"`
+	Firm    string   `json:"firm,omitempty"`
+	Key     string   `json:"key,omitempty"`
+	Address string   `json:"address,omitempty"`
+	Rules   []Rule   `json:"rules,omitempty"`
+	Shard   Shard    `json:"shard,omitzero"`
+	Seats   []string `json:"seats,omitempty"` // servers' names, or keys
 }
 
 func (ch *Change) texts() []*string {
-	return []*string{(*string)(&ch.Kind), &ch.Name, &ch.Firm, &ch.Key, &ch.Address, &ch.Incarnation}
+	return []*string{(*string)(&ch.Kind), &ch.Name, &ch.Firm, &ch.Key, &ch.Address}
 }
 
 func (ch *Change) append(b []byte) []byte {
@@ -69,12 +67,3 @@ func (c *Charter) Waiver(s Shard, seats [Seats]ID) Change {
 	}
 	return ch
 }
-
-type incarnation struct {
-	server ID
-	id     [16]byte
-}
-
-// Closed reports whether an amendment has closed the challenges about an
-// incarnation of a server, so that its admission of loss alone settles them.
-func (c *Charter) Closed(server ID, id [16]byte) bool { return c.closed[incarnation{server, id}] }

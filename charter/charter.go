@@ -85,8 +85,7 @@ type Charter struct {
 	founding         []byte     // the signed terms as a file
 	past             []*Charter // by version, without this one
 	hash             wire.Hash
-	signed           []byte // the last amendment
-	closed           map[incarnation]bool
+	signed           []byte  // the last amendment
 	layout           *layout // shared by versions that do not differ in it
 	rosters
 }

@@ -57,7 +57,10 @@ func homes(c *charter.Charter) (l loads, hash wire.Hash) {
 	var all []byte
 	for s := range charter.Shard(c.Shards()) {
 		home := c.Home(s)
-		all = charter.Roster{Seats: home}.Append(all)
+		all = append(all, 0)
+		for _, id := range home {
+			all = wire.AppendUint(all, id)
+		}
 		leads[home[0]]++
 		for _, id := range home {
 			if seats[id]++; peers[id] == nil {

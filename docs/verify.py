@@ -3,7 +3,8 @@
 
 Verifies Ledgerwatch receipts and fork proofs by evidence-format.md, and shares no
 code with ledgerwatch-verify. It does not work out who holds a shard; the document
-says why guilt does not depend on that. It needs Python 3.8 and nothing else.
+says why guilt does not depend on that, and what it leaves unchecked in a receipt.
+It needs Python 3.8 and nothing else.
 
 It prints a line for each file. The exit status is for the last: 0 if guilt is
 proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt.
@@ -131,7 +132,7 @@ def check_signature(key, purpose, union, digest, signature):
 
 Member = collections.namedtuple("Member", "name firm key server")
 UNITS = {"h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
-CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access waive-voucher close-challenge"
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access waive-voucher"
 
 
 def unique(pairs):
@@ -161,7 +162,7 @@ def rule(thing):
 
 
 def change(thing):
-    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", incarnation="", rules=[], shard=0, seats=[])
+    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", rules=[], shard=0, seats=[])
     need(texts[0] in CHANGES.split(), "a change is of no known kind")
     return b"".join(map(text, texts)) + listed(rules, rule) + num(shard) + listed(seats, text)
 
@@ -231,30 +232,36 @@ class Charter:
 
 # Chains and seals
 
-Stream = collections.namedtuple("Stream", "server incarnation shard")
+Stream = collections.namedtuple("Stream", "server incarnation shard number")
 
 
 def link(prev, position, digest):
     return H(b"\2", prev, position.to_bytes(8, "big"), digest)
 
 
+def climb(r, reached):
+    """Reads a path, and returns the root that it leads to from a leaf."""
+    siblings = r.hashes(32)
+    lefts = r.num(2 ** len(siblings))
+    for i, sibling in enumerate(siblings):
+        reached = H(b"\1", sibling, reached) if lefts >> i & 1 else H(b"\1", reached, sibling)
+    return reached
+
+
 def authenticator(charter, r):
     """Reads a genuine authenticator, and returns its stream, position, digest and hash."""
-    stream = Stream(r.id(), r.fixed(16), r.id())
+    stream = Stream(r.id(), r.fixed(16), r.id(), r.num(2**62))
     position, prev, digest = r.num(2**62), r.fixed(32), r.fixed(32)
     need(position > 0, "an authenticator is for position 0")
-    siblings = r.hashes(32)
-    lefts, signed = r.num(2 ** len(siblings)), link(prev, position, digest)
-    root = H(b"\0", num(stream.shard), num(position), signed)
-    for i, sibling in enumerate(siblings):
-        root = H(b"\1", sibling, root) if lefts >> i & 1 else H(b"\1", root, sibling)
+    signed = link(prev, position, digest)
+    root = climb(r, H(b"\0", num(stream.shard), num(stream.number), num(position), signed))
     check_signature(charter.server(stream.server).key, b"seal", charter.union, H(num(stream.server), stream.incarnation, root), r.fixed(64))
     return stream, position, digest, signed
 
 
 # Files
 
-STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "waiting for a voucher", "outcome unknown", "session expired", "denied"]
+STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "waiting for a join grant", "outcome unknown", "session expired", "denied"]
 
 
 def reply(r):
@@ -281,11 +288,43 @@ def reply(r):
     return said
 
 
+def acknowledgement(r):
+    """Returns the number and incarnation of the stream that it is addressed to, and its root of results."""
+    kind, message_type = r.fixed(2)
+    need(kind == 8 and message_type in (2, 4), "the second entry is not an acknowledgement")
+    r.num(3)
+    to = r.num(2**62), r.fixed(16)
+    for _ in range(7):
+        r.num(2**62)
+    flags = r.num(128)
+    hashes = [r.fixed(32) for bit in (0x20, 0x40) if flags & bit]
+    need(flags & 0x40 and bytes(32) not in hashes, "the acknowledgement has no root of results, or a hash of zeros")
+    need(r.ended(), "bytes follow the acknowledgement")
+    return to, hashes[-1]
+
+
+def second_signer(charter, r, leader, entry):
+    """Reads the last part of a receipt, and returns the server that has acknowledged the reply."""
+    stream, _, digest, _ = authenticator(charter, r)
+    message = r.str(256)
+    need(H(message) == digest, "the acknowledgement is not the one that was signed")
+    to, results = acknowledgement(Reader(message))
+    need(climb(r, H(b"\0", entry)) == results, "the acknowledgement is not of this reply")
+    need(stream.shard == leader.shard and to == (leader.number, leader.incarnation), "the acknowledgement is for another stream")
+    follower = charter.server(stream.server)
+    need(follower.firm != charter.server(leader.server).firm, "both signatures are one firm's")
+    return follower
+
+
 def receipt(charter, r):
     stream, position, digest, _ = authenticator(charter, r)
     entry = r.str(1280)
     need(H(entry) == digest, "the reply is not the one that was signed")
-    return "genuine", stream, f"signed at position {position} a reply to {reply(Reader(entry))}"
+    deed = f"signed at position {position} a reply to {reply(Reader(entry))}"
+    if not r.num(2):
+        return "genuine", stream, f"{deed}; no follower has signed it, so it is no receipt for a result"
+    follower = second_signer(charter, r, stream, entry)
+    return "genuine", stream, f"{deed}; {follower.name} of firm {follower.firm} has signed that result too"
 
 
 def trail(charter, r):
@@ -308,14 +347,14 @@ def skip_moves(r):
     count = r.num(2**12 + 1)
     need(count > 0, "an empty list of moves is not left out")
     for _ in range(count):
-        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.num(3), r.id(), r.fixed(128)
+        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.fixed(32), r.num(3), r.id(), r.fixed(32), r.fixed(128)
 
 
 def judge(charter, file):
     if re.fullmatch(rb"[A-Za-z0-9+/=\r\n]+", file.strip()):
         file = base64.b64decode(file)
     r = Reader(file)
-    need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 1\n", "this is no evidence file")
+    need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 2\n", "this is no evidence file")
     need(r.fixed(32) == charter.union, "the file is from another union")
     kind = r.fixed(1)[0]
     need(1 <= kind <= 6, "the file is of no known kind")
@@ -326,7 +365,7 @@ def judge(charter, file):
         skip_moves(r)
     need(r.ended(), "bytes follow the end")
     server = charter.server(stream.server)
-    return verdict, (f"{server.name} of firm {server.firm}, in incarnation {stream.incarnation.hex()} "
+    return verdict, (f"{server.name} of firm {server.firm}, in stream {stream.number} of incarnation {stream.incarnation.hex()} "
                      f"on shard {stream.shard} of union {charter.union.hex()}, {deed}")
 
 

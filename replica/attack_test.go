@@ -293,6 +293,54 @@ func TestReplicaSignsNothingAgainstWhatItCommitted(t *testing.T) {
 	a.reads("new", 0)
 }
 
+// Any prompt is a correct run, so a rogue may condemn an honest seat. If that ended its floor, it could
+// vote for the replica that lacks a write, and confirm that one's stale reads.
+func TestRogueCannotCondemnItsFloorAway(t *testing.T) {
+	a := newArena(t)
+	rogue, behind := a.Servers[0], a.Servers[2]
+	a.result(rogue, a.Put(a.key, "new"), 2)
+	rogue.OpenBlank(false)
+	a.Join()
+	rogue.Prompt(replica.Condemn, 1)
+	a.run(1)
+	if p := a.result(behind, a.Get(a.key), 1); p != nil {
+		t.Fatalf("a replica that lacks the write serves: %+v", p)
+	}
+	a.run()
+	a.reads("new")
+}
+
+// A rogue can give floors that no honest log reaches. They end once both others hold the proof, in
+// whichever order they come to, and even if their first messages about it are lost.
+func TestProofEndsAFloorFromTheRogue(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		for _, lose := range []bool{false, true} {
+			a := newArena(t)
+			for _, s := range a.Servers[1:] {
+				s.Restart()
+				a.Settle(0)
+				a.Deliver(a.Forge(0, replica.Message{
+					Type: replica.JoinGrant, Seat: s.Seat, Term: 9, LogTerm: 9, Index: 1000, Third: a.Servers[s.Seat.Third(0)].Stream(),
+				}))
+			}
+			if a.run(0); !a.Servers[1].View().BelowFloor || !a.Servers[2].View().BelowFloor {
+				t.Fatal("the rogue's floors do not hold")
+			}
+			for _, s := range a.Servers[1:] {
+				if s.Prompt(replica.Condemn, 0); lose {
+					a.Flight = nil
+				}
+				a.Settle(0)
+			}
+			if restart {
+				a.Servers[1].Restart()
+			}
+			a.run(0)
+			a.reads("old", 0)
+		}
+	}
+}
+
 // A rogue can keep a write's receipt back until the session is closed. The reply is then a true Expired for
 // a write that has applied, which is why a client never signs a write anew.
 func TestExpiredWriteAppliesOnce(t *testing.T) {

@@ -129,7 +129,11 @@ func (r *Replica) floorFor(seat Seat) logPoint {
 	if last := r.log.last(); last.behind(acked) {
 		acked = last // what was overwritten was never committed
 	}
-	return r.log.point(r.commit).orLater(acked).orLater(r.floor)
+	floor := r.log.point(r.commit).orLater(acked)
+	if r.peers[r.seat.Third(seat)].condemned && r.belowFloor(r.log.last()) {
+		return floor // this replica's own may be the rogue's work: see questionFloor
+	}
+	return floor.orLater(r.floor)
 }
 
 func (r *Replica) granted(in *Input) {
@@ -141,6 +145,8 @@ func (r *Replica) granted(in *Input) {
 	case r.membership == joining:
 		r.peers[in.Seat].grant = m
 		r.tryJoin()
+	case r.waives(in.Seat, m) && !m.Lost:
+		r.floor = logPoint{m.LogTerm, m.Index}
 	}
 }
 
@@ -152,12 +158,35 @@ func (r *Replica) counts(seat Seat) bool {
 	return grant != nil && !(r.lost && grant.Lost)
 }
 
-// condemn does without a seat whose holder is proven guilty. The floor goes too: a rogue that forks
-// can give one that no honest log reaches. From here on an election takes both other replicas, and
-// so is won by the longer log of the two.
+// condemn does without a seat whose holder is proven guilty.
 func (r *Replica) condemn(seat Seat) {
-	r.peers[seat].condemned, r.peers[seat].grant, r.floor = true, nil, logPoint{}
+	r.peers[seat].condemned, r.peers[seat].grant = true, nil
 	r.tryJoin()
+	r.questionFloor()
+}
+
+// waives reports whether a seat's grant is enough alone, as both its issuer and this replica hold a
+// proof against the third seat. A proof is too large to log, so it takes the word of both.
+func (r *Replica) waives(seat Seat, grant *Message) bool {
+	return grant.Waives && r.peers[r.seat.Third(seat)].condemned
+}
+
+// questionFloor asks for a new join grant if a floor that is in the way may have come from a seat
+// that is proven guilty. A rogue that forks can give one that no honest log reaches. A grant that
+// waives the rogue's replaces the floor: every election then takes both other replicas, and the
+// longer log of the two wins.
+//
+// To condemn a seat must not be enough. Any prompt is a correct run, so a rogue could condemn an
+// honest seat, shed its own floor, and vote for a log that lacks what the two committed.
+func (r *Replica) questionFloor() {
+	if r.membership != joined || !r.belowFloor(r.log.last()) {
+		return
+	}
+	for _, seat := range r.others() {
+		if !r.peers[seat].condemned && r.peers[r.seat.Third(seat)].condemned {
+			r.requestJoin(seat)
+		}
+	}
 }
 
 // tryJoin joins if the grants at hand are enough.
@@ -171,10 +200,11 @@ func (r *Replica) tryJoin() {
 	// Each grant must name the other's issuer, or one could be from a process that the other has stopped hearing.
 	case r.counts(first) && r.counts(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
 		r.join(a.grant, b.grant)
-	// A proof waives its server's grant. It is too large to log, so it takes the word of both other seats that they hold one.
-	case r.counts(first) && a.grant.Waives && b.condemned:
+	case r.counts(first) && r.waives(first, a.grant):
+		r.floor = logPoint{}
 		r.join(a.grant)
-	case r.counts(second) && b.grant.Waives && a.condemned:
+	case r.counts(second) && r.waives(second, b.grant):
+		r.floor = logPoint{}
 		r.join(b.grant)
 	}
 }

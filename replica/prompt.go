@@ -50,6 +50,8 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 		r.forget()
 	case p == Campaign && r.mayCampaign():
 		r.check(r.node.Campaign())
+	case p == Campaign:
+		r.questionFloor()
 	case p == Depose && r.lead != NoSeat && r.mayCampaign():
 		r.stepRaft(r.lead, &Message{Type: TakeOver, Term: r.term})
 	case p == Install && r.offer != nil:

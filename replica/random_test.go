@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
@@ -43,7 +42,7 @@ type oracle struct {
 
 	leaders   map[uint64]replica.Seat
 	roots     map[uint64]wire.Hash
-	tails     [charter.Seats]tail
+	tails     map[*replicatest.Server]tail
 	committed []replica.LogEntry // index 1 first
 	versions  map[string][]version
 	decided   map[string]replica.Reply // by a write's body
@@ -64,7 +63,7 @@ type tail struct {
 
 func newOracle(t *testing.T) *oracle {
 	o := &oracle{
-		Shard: replicatest.NewUnion("test", 1).New(t, 0), t: t, leaders: map[uint64]replica.Seat{}, roots: map[uint64]wire.Hash{},
+		Shard: replicatest.NewUnion("test", 1).New(t, 0), t: t, leaders: map[uint64]replica.Seat{}, roots: map[uint64]wire.Hash{}, tails: map[*replicatest.Server]tail{},
 		versions: map[string][]version{}, decided: map[string]replica.Reply{}, asked: map[uint64]uint64{},
 	}
 	o.Observe = o.observe
@@ -87,7 +86,7 @@ func (o *oracle) observe(s *replicatest.Server, in *replica.Input, _ []replicate
 	o.roots[v.RootIndex] = v.Root
 	// One step can commit an entry, take a root and drop the entry. A leader's log
 	// only grows during its term, so the entry is what it held before that step.
-	was := &o.tails[s.Seat]
+	was := o.tails[s]
 	for n := uint64(len(o.committed)); n < v.Base; n++ {
 		if v.Lead != s.Seat || v.Term != was.term || n-was.after >= uint64(len(was.entries)) {
 			o.t.Fatalf("%s dropped index %d, which it was never seen to hold as leader", s.Name(), n+1)
@@ -101,10 +100,11 @@ func (o *oracle) observe(s *replicatest.Server, in *replica.Input, _ []replicate
 			o.t.Fatalf("%s commits another entry at index %d", s.Name(), index)
 		}
 	}
-	*was = tail{term: v.Term, after: uint64(len(o.committed)), entries: was.entries[:0]}
+	was = tail{term: v.Term, after: uint64(len(o.committed)), entries: was.entries[:0]}
 	for index := was.after + 1; v.Lead == s.Seat && index <= v.Last; index++ {
 		was.entries = append(was.entries, s.EntryAt(index))
 	}
+	o.tails[s] = was
 	for ; o.checked < len(o.Replies); o.checked++ {
 		o.check(o.Replies[o.checked].Reply)
 	}
@@ -165,10 +165,11 @@ func (o *oracle) check(p *replica.Reply) {
 // weather is load on a shard under loss, repetition, delay, restarts and lost disks.
 type weather struct {
 	*oracle
-	rand     *rand.Rand
-	keySize  int
-	reckless bool // a disk may be lost before the last loss is made good
-	lostTwo  bool // and one was
+	rand      *rand.Rand
+	keySize   int
+	reckless  bool // a disk may be lost before the last loss is made good
+	lostTwo   bool // and one was
+	keepDisks bool // no disk is lost
 	// stale is set for a server that runs on an old disk, unknown to anyone, and has not joined since.
 	stale   [3]bool
 	away    replica.Seat
@@ -222,6 +223,9 @@ func (w *weather) next() {
 // one time (P1). Beyond that the shard stays safe, though perhaps stopped, unless one of the two
 // disks is old and nobody knows it.
 func (w *weather) loseDisk(s *replicatest.Server, backup replicatest.Log) {
+	if w.keepDisks {
+		return
+	}
 	second, stale := false, len(backup.Entries) > 0
 	for _, seat := range s.Seat.Others() {
 		v := w.Servers[seat].View()

@@ -246,6 +246,7 @@ func (r *Replica) ballot(from Seat, m *Message) {
 	}
 	if r.belowFloor(logPoint{m.LogTerm, m.Index}) {
 		r.refuse(BelowFloor)
+		r.questionFloor()
 		return
 	}
 	r.stepRaft(from, m)

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 )
@@ -32,17 +32,22 @@ func (a *arena) skipMark() {
 	}
 }
 
-// certify makes the committed move of seat 2 known, and starts its successor.
+// certify has both stayers certify the committed move of seat 2. All three adopt the new roster, and the
+// successor starts on an empty disk.
 func (a *arena) certify() (leaver *replicatest.Server) {
-	if !a.Servers[0].Marked() || !a.Servers[1].Marked() {
-		a.t.Fatal("a stayer has not committed the mark")
+	if !a.Servers[0].Marked() || !a.Servers[1].Marked() || a.Servers[0].Mark() != a.Servers[1].Mark() {
+		a.t.Fatal("the stayers have not committed one mark")
 	}
-	return a.reseat(a.Servers[1].Vacating().To)
-}
-
-// reseat gives seat 2 to a server with an empty disk, and has all adopt the new roster.
-func (a *arena) reseat(successor charter.ID) (leaver *replicatest.Server) {
-	a.Learn(chartertest.Moved(a.Charter(), a.ID, 2, successor))
+	move := *a.Servers[1].Vacating()
+	move.Mark = a.Servers[1].Mark()
+	for i, id := range move.Stayers() {
+		move.Signatures[i] = a.Signer(id).Sign(keys.ForMoved, move.Digest())
+	}
+	moved, err := a.Charter().Moved(move)
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	a.Learn(moved)
 	for _, s := range a.Servers {
 		s.Adopt()
 	}
@@ -50,6 +55,20 @@ func (a *arena) reseat(successor charter.ID) (leaver *replicatest.Server) {
 	a.Logs = append(a.Logs, leaver.Log)
 	a.Start(2)
 	return leaver
+}
+
+// A rogue stayer keeps a copy from before the move, and could start the successor on that side branch.
+func TestLogWithoutTheMarkTakesNoPartAfterTheMove(t *testing.T) {
+	a := newArena(t)
+	branch := a.Servers[0].Clone()
+	a.Servers[0].Vacate(2)
+	a.run()
+	a.certify()
+	branch.Adopt()
+	a.Flight = nil
+	if branch.Restart(); !branch.View().Outside || len(a.Flight) > 0 {
+		t.Fatalf("the side branch takes part: %+v", branch.View())
+	}
 }
 
 // Were the move certified without the mark, the rogue could pretend a loss, and the write would leave with the leaver.
@@ -145,7 +164,9 @@ func TestReturningHolderCarriesOnItsNumbers(t *testing.T) {
 	a.run()
 	holder := a.certify()
 	a.run()
-	a.reseat(holder.Member)
+	a.Servers[a.Servers[0].View().Lead].VacateFor(2, holder.Member)
+	a.run()
+	a.certify()
 	a.Servers[2], a.Flight = holder, nil
 	if holder.Adopt(); !holder.View().Outside {
 		t.Fatal("it takes part with the log that it had when it left")

@@ -1,8 +1,6 @@
 package chartertest
 
 import (
-	"encoding/hex"
-
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -35,12 +33,6 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 		next += "'"
 	}
 	return charter.Change{Kind: charter.RotateKey, Name: name, Key: Key(next).Public().String()}
-}
-
-// Close returns the change that closes the challenges about an incarnation.
-func Close(c *charter.Charter, server charter.ID, incarnation [16]byte) charter.Change {
-	m := c.Member(server)
-	return charter.Change{Kind: charter.CloseChallenge, Name: m.Name, Key: m.Key.String(), Incarnation: hex.EncodeToString(incarnation[:])}
 }
 
 // Amend returns c's next amendment, valid or not, signed by every firm.

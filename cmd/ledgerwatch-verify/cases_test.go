@@ -58,6 +58,7 @@ func makeVectors(t *testing.T) *suite {
 	s.lie = lie.Append(nil)
 
 	s.receipts()
+	s.acknowledgements()
 	s.encodings()
 	s.signatures()
 	s.forks()
@@ -65,6 +66,7 @@ func makeVectors(t *testing.T) *suite {
 	s.amendments()
 	s.deviations()
 	s.challenges()
+	s.openings()
 	return s
 }
 
@@ -109,7 +111,7 @@ func (s *suite) sealed(by chain.Signer, entry []byte) *evidence.Receipt {
 	at := s.leader.Authenticator(s.got)
 	parcel := new(chain.Parcel)
 	for i := range uint64(7) {
-		parcel.Points = append(parcel.Points, chain.Point{Shard: s.ID, Position: at.Position + i - 5, Prev: at.Prev, Digest: wire.Sum(entry)})
+		parcel.Points = append(parcel.Points, chain.Point{Shard: s.ID, Number: at.Stream.Number, Position: at.Position + i - 5, Prev: at.Prev, Digest: wire.Sum(entry)})
 	}
 	by.Seal(at.Stream.Incarnation, []*chain.Parcel{parcel})
 	return &evidence.Receipt{Authenticator: parcel.Authenticator(5), Entry: entry}
@@ -129,8 +131,8 @@ func (s *suite) receipts() {
 	type receipt = evidence.Receipt
 	genuine, read := s.is("genuine"), func() *receipt { return s.receipt(s.entry(s.got)) }
 	deletion := replica.Request{Op: replica.Delete, Client: s.Client(1), Key: []byte{0, 0xff}, Session: 1 << 60, Seq: 300, Done: 45}
-	s.add("receipt", s.file(read()), genuine, "a read that finds its key, under a path of three siblings")
-	s.add("receipt-put", s.file(s.leader.Receipt(s.wrote)), genuine, "a put with a condition, under an empty path")
+	s.add("receipt", s.file(read()), genuine, "a read that finds its key, with one signature, under a path of three siblings")
+	s.add("receipt-put", s.file(s.leader.Receipt(s.wrote)), genuine, "a put with a condition, with both signatures, under empty paths")
 	s.add("receipt-refusal", s.file(s.receipt((&replica.Reply{Request: deletion, Status: replica.Busy}).Append(nil))), genuine, "a refused delete")
 	s.add("receipt-absent", s.file(s.receipt((&replica.Reply{Request: s.Get(s.Key(1, 0)), Status: replica.OK, Index: 2}).Append(nil))), genuine, "a read that finds nothing")
 	s.add("receipt-lie", s.file(s.receipt(s.lie)), genuine, "a false reply, which alone proves no guilt")
@@ -139,6 +141,7 @@ func (s *suite) receipts() {
 	s.add("receipt-no-reply", s.file(s.leader.Receipt(s.put)), invalid("not a reply"), "a signed entry that is no reply")
 	s.add("receipt-wrong-side", s.file(changed(read(), func(p *receipt) { p.Authenticator.Path.Lefts ^= 1 })), invalid("signature is wrong"), "a sibling on the wrong side")
 	s.add("receipt-other-incarnation", s.file(changed(read(), func(p *receipt) { p.Authenticator.Stream.Incarnation[15]++ })), invalid("signature is wrong"), "another incarnation than was signed")
+	s.add("receipt-other-number", s.file(changed(read(), func(p *receipt) { p.Authenticator.Stream.Number++ })), invalid("signature is wrong"), "another stream number than was signed")
 	s.add("receipt-by-client", s.file(s.sealed(s.Signer(s.Client(0)), s.lie)), invalid("the shard"), "sealed by a client")
 
 	other := chartertest.Draft(5, 5, 5, 4)
@@ -151,13 +154,76 @@ func (s *suite) receipts() {
 	s.add("receipt-other-purpose", s.file(a), invalid("signature is wrong"), "the right digest, signed for another purpose")
 }
 
+// acknowledgements adds receipts with two signatures, for the second of three reads that arrive together.
+func (s *suite) acknowledgements() {
+	type receipt = evidence.Receipt
+	s.leader.Serve(s.Get(s.Key(1, 0)), s.Get(s.Key(0, 0)), s.Get(s.Key(2, 0)))
+	s.Settle()
+	whole := func() *receipt { return s.leader.Receipt(s.Replies[len(s.Replies)-2].Position) }
+	leader, follower := whole().Authenticator.Stream, whole().Ack.Authenticator.Stream
+	seal := func(stream chain.Stream, entry []byte) chain.Authenticator {
+		return s.Signer(stream.Server).Authenticate(stream, 1000, wire.Hash{}, wire.Sum(entry))
+	}
+	reply := func(stream chain.Stream, entry []byte) []byte {
+		return s.file(changed(whole(), func(p *receipt) { p.Authenticator, p.Entry = seal(stream, entry), entry }))
+	}
+	raw := func(stream chain.Stream, entry []byte) []byte {
+		return s.file(changed(whole(), func(p *receipt) { p.Ack = &evidence.Ack{Authenticator: seal(stream, entry), Entry: entry} }))
+	}
+	ack := func(stream chain.Stream, change func(*replica.Message)) []byte {
+		return raw(stream, changed(must(replica.ParseMessage(whole().Ack.Entry)), change).Append(nil))
+	}
+	stream := func(of chain.Stream, change func(*chain.Stream)) chain.Stream { return *changed(&of, change) }
+	genuine, apart, noAck, noSeats := s.is("genuine"), invalid("not of this reply"), invalid("not on an acknowledgement"), invalid("not between two seats")
+	genuine.says = "signed for that result too"
+	entry, ackEntry := whole().Entry, whole().Ack.Entry
+
+	s.add("receipt-acknowledged", s.file(whole()), genuine, "a read with both signatures, and a path of two siblings to the root of results")
+	s.add("receipt-ack-with-log-hash", ack(follower, func(m *replica.Message) { m.LogHash[0] = 1 }), genuine, "the acknowledgement has both of its optional hashes")
+	s.add("receipt-ack-of-another-reply", reply(leader, s.lie), apart, "the leader signs a lie, beside an acknowledgement of the truth")
+	s.add("receipt-ack-wrong-side", s.file(changed(whole(), func(p *receipt) { p.Path.Lefts ^= 1 })), apart, "a sibling is on the wrong side, on the way to the root of results")
+	s.add("receipt-ack-other-number", reply(stream(leader, func(t *chain.Stream) { t.Number++ }), entry), apart, "the reply is in a later stream than the follower acknowledged")
+	s.add("receipt-ack-other-incarnation", reply(stream(leader, func(t *chain.Stream) { t.Incarnation[15]++ }), entry), apart, "the reply is in another incarnation than the follower acknowledged")
+	s.add("receipt-ack-other-shard", raw(stream(follower, func(t *chain.Stream) { t.Shard = (t.Shard + 1) % 4 }), ackEntry), invalid("the acknowledgement is not"), "the acknowledgement is sealed for another shard")
+	s.add("receipt-ack-by-leader", raw(leader, ackEntry), noSeats, "the leader signs both halves")
+	s.add("receipt-ack-unsigned", s.file(changed(whole(), func(p *receipt) { p.Ack.Authenticator.Signature[40]++ })), invalid("signature is wrong"), "the follower's signature is changed")
+	s.add("receipt-ack-other-entry", s.file(changed(whole(), func(p *receipt) { p.Ack.Authenticator = seal(follower, s.lie) })), noAck, "the follower signed another entry")
+	s.add("receipt-ack-round", ack(follower, func(m *replica.Message) { m.Type = replica.Round }), noAck, "a round brings the root, and acknowledges nothing")
+	s.add("receipt-ack-no-root", ack(follower, func(m *replica.Message) { m.Results = wire.Hash{} }), noAck, "an acknowledgement without a root of results")
+	s.add("receipt-ack-long", raw(follower, append(slices.Clip(ackEntry), 0)), noAck, "a signed acknowledgement with a byte after it")
+	flags := len(ackEntry) - 33
+	zeros := slices.Concat(ackEntry[:flags], []byte{ackEntry[flags] | 0x20}, make([]byte, 32), ackEntry[flags+1:])
+	s.add("receipt-ack-zero-hash", raw(follower, zeros), noAck, "a signed acknowledgement that spells out a hash of zeros")
+	// These take the rosters to see through.
+	s.add("receipt-ack-by-outsider", raw(stream(follower, func(t *chain.Stream) { t.Server = s.c.Outside(s.ID)[0] }), ackEntry), noSeats, "the second signer holds no seat").Basic = "genuine"
+	s.add("receipt-ack-other-seat", ack(follower, func(m *replica.Message) { m.Seat = 2 }), apart, "the acknowledgement is addressed to the third seat").Basic = "genuine"
+	s.add("receipt-ack-unknown-roster", ack(follower, func(m *replica.Message) { m.Roster++ }), noSeats, "the acknowledgement names a roster that the charter lacks").Basic = "genuine"
+}
+
+// openings adds segments in which the leader gives up its log, and carries on its chain with a blank opening.
+func (s *suite) openings() {
+	blank, first, end := s.leader.Clone(), s.leader.Stream(), s.leader.Head().Position
+	blank.OpenBlank(true)
+	last, guilty := blank.Head().Position, s.is("guilty")
+	again := (&replica.Input{Kind: replica.KindOpen, Stream: first, Edition: new(blank.Edition())}).Append(nil)
+	s.add("deviation-after-blank", s.file(blank.Branch(last, s.lie).Segment(end+1, last+1)), guilty, "a false entry, in a segment that begins with a blank opening")
+	s.add("deviation-blank-honest", s.file(blank.Full(2, last)), invalid("just what the rules require"), "an honest full form that runs through a blank opening")
+	s.add("deviation-number-reused", s.file(s.leader.Branch(end, again).Segment(2, end+1)), guilty, "a blank opening under the number of the stream before")
+
+	ch := &evidence.Challenge{Accused: blank.Member, Shard: s.ID, Audit: &evidence.AuditDemand{Target: blank.Authenticator(last)}}
+	ch.Sign(s.Signer(s.Client(0)))
+	s.add("challenge-blank", s.file(ch), s.is("open"), "for a stream that opened blank")
+	s.files["segment-blank.answer"] = s.file(&evidence.Answer{Challenge: ch.ID(), Segment: blank.Full(end+1, last)})
+	s.again("challenge-blank", founding, s.is("cleared"), "the full form from that opening, with no handover").Answer = "segment-blank.answer"
+}
+
 func sealDigest(a *chain.Authenticator) wire.Hash {
-	root := a.Path.Root(chain.PositionLeaf(a.Stream.Shard, a.Position, a.Hash()))
+	root := a.Path.Root(chain.PositionLeaf(a.Stream.Shard, a.Stream.Number, a.Position, a.Hash()))
 	return wire.Sum(slices.Concat(wire.AppendUint(nil, a.Stream.Server), a.Stream.Incarnation[:], root[:]))
 }
 
 func (s *suite) encodings() {
-	const item = len("ledgerwatch evidence 1\n") + 32 + 1
+	const item = len("ledgerwatch evidence 2\n") + 32 + 1
 	read := s.entry(s.got)
 	file := s.file(s.receipt(read))
 	with := func(b []byte, at int, instead ...byte) []byte { return slices.Concat(b[:at], instead, b[at+1:]) }
@@ -171,7 +237,7 @@ func (s *suite) encodings() {
 	s.add("receipt-cut", file[:len(file)-1], invalid("damaged"), "without its last byte")
 	s.add("receipt-extended", append(slices.Clip(file), 0), invalid("damaged"), "with a zero after it, as if for an empty list of moves")
 	s.add("receipt-kind", with(file, item-1, 7), invalid("no known kind"), "an unknown kind")
-	s.add("receipt-format", with(file, item-35, '2'), invalid("not a Ledgerwatch"), "another format's first line")
+	s.add("receipt-format", with(file, item-35, '1'), invalid("not a Ledgerwatch"), "another format's first line")
 	at := s.leader.Authenticator(s.got)
 	s.add("receipt-position-0", s.file(&evidence.Receipt{Authenticator: s.Signer(s.leader.Member).Authenticate(at.Stream, 0, at.Prev, at.Digest), Entry: read}), invalid("position 0"), "signed at position 0")
 }
@@ -239,6 +305,7 @@ func (s *suite) forks() {
 	s.add("fork-agrees", s.file(changed(plain(), func(f *fork) { f.B = evidence.TrailOf(s.leader.Authenticator(s.got)) })), invalid("agree"), "two seals on one hash")
 	s.add("fork-two-positions", moved(func(a *chain.Authenticator) { a.Position++ }), apart, "different positions")
 	s.add("fork-two-incarnations", moved(func(a *chain.Authenticator) { a.Stream.Incarnation[15]++ }), apart, "different incarnations, as after a restart from a backup")
+	s.add("fork-two-numbers", moved(func(a *chain.Authenticator) { a.Stream.Number++ }), apart, "different stream numbers of one incarnation, as after a blank opening")
 	s.add("fork-two-servers", moved(func(a *chain.Authenticator) { a.Stream.Server = s.Servers[1].Member }), apart, "different servers")
 	s.add("fork-two-shards", moved(func(a *chain.Authenticator) {
 		a.Stream.Shard = slices.DeleteFunc(slices.Clone(s.c.ShardsOf(by.Member)), func(id charter.Shard) bool { return id == s.ID })[0]
@@ -306,7 +373,7 @@ func (s *suite) challenges() {
 		return ch
 	}
 	asked := map[string]*evidence.Challenge{
-		"challenge-audit": challenge(&evidence.AuditDemand{Target: target, From: 2, Owed: s.leader.Receipt(s.got)}, nil),
+		"challenge-audit": challenge(&evidence.AuditDemand{Target: target, From: 2}, nil),
 		"challenge-send":  challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{[]byte("f2 pays f3 EUR 100")}}),
 	}
 	open, cleared, loss := s.is("open"), s.is("cleared"), evidence.NewLoss(accused, target.Stream, 0)
@@ -315,6 +382,15 @@ func (s *suite) challenges() {
 	s.add("challenge-audit", s.file(asked["challenge-audit"]), open, "for the log on which a reply rests")
 	s.add("challenge-send", s.file(asked["challenge-send"]), open, "to log a write")
 	s.add("challenge-no-value", s.file(challenge(nil, &evidence.SendDemand{Entry: s.entry(s.put), Values: [][]byte{nil}})), invalid("do not match"), "to log a write without its value")
+	message := must(replica.ParseInput(s.entry(s.got - 1)))
+	force := func(verified bool) []byte {
+		message.Verified = verified
+		ch := &evidence.Challenge{Accused: accused.Member, Shard: s.ID, Send: &evidence.SendDemand{Entry: message.Append(nil), Sender: new(s.Sender(replicatest.Envelope{Input: message}))}}
+		ch.Sign(s.Signer(message.From))
+		return s.file(ch)
+	}
+	s.add("challenge-message", force(false), open, "to log a replica's message, as unverified")
+	s.add("challenge-message-verified", force(true), invalid("as verified"), "to log the same as verified")
 	s.add("challenge-backwards", s.file(challenge(&evidence.AuditDemand{Target: target, From: s.got}, nil)), invalid("ends before"), "for the log beyond its target")
 
 	answers := func(to, name string, a *answer, want outcome, about string) {
@@ -322,9 +398,17 @@ func (s *suite) challenges() {
 		s.files[name+".answer"] = s.file(a)
 		s.again(to, founding, want, about).Answer = name + ".answer"
 	}
-	releases := func(a, b chain.Signer) []evidence.Release {
-		return []evidence.Release{evidence.NewRelease(a, target.Stream, s.got), evidence.NewRelease(b, target.Stream, s.got)}
+	certificates := func(stream chain.Stream, position uint64, release bool, a, b chain.Signer) []evidence.Certificate {
+		checkpoint := chain.Head{Position: position, Hash: s.leader.Entries[position-1].Hash}
+		return []evidence.Certificate{evidence.NewCertificate(a, stream, checkpoint, release), evidence.NewCertificate(b, stream, checkpoint, release)}
 	}
+	releases := func(a, b chain.Signer) []evidence.Certificate { return certificates(target.Stream, s.got, true, a, b) }
+	later, twin := target.Stream, target.Stream
+	later.Number++
+	twin.Incarnation[15]++
+	mere := func() []evidence.Certificate { return certificates(target.Stream, s.got, false, resident, outside) }
+	relabelled := mere()
+	relabelled[0].Release, relabelled[1].Release = true, true
 	answers("challenge-send", "logged", &answer{Logged: new(s.leader.Authenticator(s.put))}, cleared, "the entry that logs it")
 	answers("challenge-send", "logged-another", &answer{Logged: &target}, invalid("not the input"), "another entry")
 	answers("challenge-audit", "segment", &answer{Segment: s.leader.Full(2, s.got)}, cleared, "the full form")
@@ -332,8 +416,14 @@ func (s *suite) challenges() {
 	answers("challenge-audit", "segment-false", &answer{Segment: s.leader.Branch(s.got-1, s.lie).Full(2, s.got)}, s.is("guilty"), "a full form that deviates")
 	answers("challenge-audit", "releases", &answer{Releases: releases(resident, outside)}, cleared, "two releases")
 	answers("challenge-audit", "releases-one-firm", &answer{Releases: releases(resident, resident)}, invalid("one firm"), "one release twice")
-	answers("challenge-audit", "loss", &answer{Loss: loss}, open, "a loss that nobody bears out")
-	answers("challenge-audit", "loss-borne-out", &answer{Loss: loss, BorneOut: evidence.BearOut(resident, s.leader.Receipt(s.got))}, cleared, "a loss that a resident bears out")
+	answers("challenge-audit", "releases-own", &answer{Releases: releases(resident, accused)}, invalid("not signed by a witness"), "the server's own release")
+	answers("challenge-audit", "releases-early", &answer{Releases: certificates(target.Stream, 2, true, resident, outside)}, invalid("does not cover"), "releases of the checkpoint that is asked for")
+	answers("challenge-audit", "releases-later-stream", &answer{Releases: certificates(later, 2, true, resident, outside)}, cleared, "releases in a stream with a higher number")
+	answers("challenge-audit", "releases-other-incarnation", &answer{Releases: certificates(twin, s.got, true, resident, outside)}, invalid("does not cover"), "releases in another stream with the same number")
+	answers("challenge-audit", "certificates", &answer{Releases: mere()}, invalid("does not cover"), "certificates that are not releases")
+	answers("challenge-audit", "certificates-relabelled", &answer{Releases: relabelled}, invalid("not signed by a witness"), "the same, with the flag changed")
+	answers("challenge-audit", "loss", &answer{Loss: loss}, cleared, "an admission of loss")
+	answers("challenge-audit", "loss-of-less", &answer{Loss: evidence.NewLoss(accused, target.Stream, 3)}, invalid("does not cover"), "an admission that keeps some of what is asked for")
 }
 
 func (s *suite) amendments() {
@@ -341,7 +431,7 @@ func (s *suite) amendments() {
 	name := s.leader.Name()
 	c := chartertest.Amended(s.c, chartertest.AddClient("c6", "f1"), chartertest.AddServer("s6", s.c.FirmName(s.c.Member(s.leader.Member).Firm)),
 		charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "trade/", Read: []string{"f2"}, Write: []string{"c6"}}}})
-	c = chartertest.Amended(c, chartertest.RotateKey(c, name), chartertest.Close(c, s.leader.Member, s.leader.Incarnation()))
+	c = chartertest.Amended(c, chartertest.RotateKey(c, name))
 	s.under("amended", c.File(), s.is("guilty"), "old evidence, after two amendments that add members and rotate this server's key")
 	edit := func(change func(*draft)) []byte { return changed(c.Draft(), change).Encode() }
 	s.under("amendment-changed", edit(func(d *draft) { d.Amendments[0].Changes[1].Key = chartertest.Key("thief").Public().String() }), none("not on these terms"), "a key in an amendment was changed")
@@ -359,11 +449,15 @@ func (s *suite) amendments() {
 	}
 	s.under("key-identity", enrolling(edwards25519.NewIdentityPoint().Bytes()), none("weak"), "a key is the identity")
 	s.under("key-mixed-order", enrolling(new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), eighth).Bytes()), none("weak"), "a key has a part of order 8")
-	s.again("challenge-audit", "charter-amended.json", outcome{"cleared", name, "by an amendment"}, "a loss that an amendment accepts").Answer = "loss.answer"
 
 	// The newest key of the leader's name takes its seat, and then the added server.
 	heir, added := c.Named(name).ID, c.Named("s6").ID
-	moved := chartertest.Moved(chartertest.Moved(c, s.ID, 0, heir), s.ID, 0, added)
+	marked := chartertest.Move(c, s.ID, 0, heir)
+	marked.Mark = wire.Sum([]byte("the log at the mark"))
+	for i, id := range marked.Stayers() {
+		marked.Signatures[i] = signer(c, id).Sign(keys.ForMoved, marked.Digest())
+	}
+	moved := chartertest.Moved(must(c.Moved(marked)), s.ID, 0, added)
 	s.files["charter-moved.json"] = moved.File()
 	const amended = "charter-amended.json"
 	forkBy := func(id charter.ID) *evidence.Fork { return s.forkBy(signer(moved, id)) }
@@ -383,6 +477,9 @@ func (s *suite) amendments() {
 	basic(s.again("fork-moves-absent", amended, invalid("never held"), "the same, when nothing shows that it held the shard"), amended, "guilty")
 	basic(s.add("fork-move-skipped", withMoves(moved.Moves(s.ID)[1:]), invalid("unknown roster"), "the first move is left out"), amended, "guilty")
 	moves := moved.Moves(s.ID)
+	moves[1].Mark[0]++
+	basic(s.add("fork-move-other-mark", withMoves(moves), invalid("lacks the consent"), "a move's mark is not the one that was signed"), amended, "guilty")
+	moves = moved.Moves(s.ID)
 	moves[1].Signatures[1] = moves[1].Signatures[0]
 	basic(s.add("fork-move-one-consent", withMoves(moves), invalid("lacks the consent"), "one stayer has not consented"), amended, "guilty")
 	basic(s.again("fork-move-one-consent", "charter-moved.json", invalid("lacks the consent"), "the same, when the charter has the true move"), "charter-moved.json", "guilty")

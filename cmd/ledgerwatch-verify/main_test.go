@@ -35,7 +35,7 @@ func files(t *testing.T) string {
 
 	signer := func(id charter.ID) chain.Signer { return chain.Signer{Member: id, Union: c.Union(), Key: private[id]} }
 	server, client := signer(c.Seats(0)[0]), signer(c.Clients()[0])
-	stream := chain.Stream{Server: server.Member, Incarnation: chain.Incarnation{1}}
+	stream := chain.Stream{Server: server.Member, Incarnation: chain.Incarnation{1}, Number: 1}
 	first := func(entry []byte) chain.Authenticator {
 		return server.Authenticate(stream, 1, wire.Hash{}, wire.Sum(entry))
 	}
@@ -48,7 +48,7 @@ func files(t *testing.T) string {
 	write("receipt", receipt)
 	write("receipt.txt", []byte(base64.StdEncoding.EncodeToString(receipt)+"\r\n"))
 	write("deviation", segment(reply))
-	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Incarnation: stream.Incarnation}).Append(nil)))
+	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Stream: stream.ID(), Edition: new(replica.EditionOf(c, 0))}).Append(nil)))
 	write("future", segment([]byte{byte(replica.KindOpen), replica.Rules + 1}))
 	write("loss", file(evidence.NewLoss(server, stream, 0)))
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 )
 
 const aboutAmend = `Add a change to the charter's pending amendment. It takes effect once more than two
@@ -31,8 +29,6 @@ from the newest charter: "charter fetch".
   waive-voucher SHARD,... SERVER --accept-possible-loss
                                   restart shards that wait for a server that is gone
                                   for good, with the next in line in its seat
-  close-challenge CHALLENGE       let the server's admission that it lost the log settle
-                                  this evidence file, though no witness bears it out
   withdraw                        drop the pending amendment`
 
 const withdraw charter.Kind = "withdraw"
@@ -44,7 +40,7 @@ var forms = map[charter.Kind]struct {
 }{
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
-	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.CloseChallenge: {1, ""}, withdraw: {0, ""},
+	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, withdraw: {0, ""},
 }
 
 func amendCommand() *cobra.Command {
@@ -120,8 +116,6 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 		ch.Name, ch.Key = args[0], args[1]
 	case charter.SetAccess:
 		ch.Rules, err = readRules(args[0])
-	case charter.CloseChallenge:
-		ch, err = closing(c, args[0])
 	case charter.WaiveVoucher:
 		var changes []charter.Change
 		for shard := range strings.SplitSeq(args[0], ",") {
@@ -159,22 +153,4 @@ func waiving(c *charter.Charter, shard, server string, chosen []string) (charter
 		ch.Seats = chosen
 	}
 	return ch, nil
-}
-
-func closing(c *charter.Charter, path string) (ch charter.Change, err error) {
-	file, err := readEvidence("the challenge", path)
-	if err != nil {
-		return ch, err
-	}
-	if _, err := judge(c, path, file, evidence.KindChallenge); err != nil {
-		return ch, err
-	}
-	item, _, _ := evidence.Open(c, file) // it has been judged
-	audit := item.(*evidence.Challenge).Audit
-	if audit == nil {
-		return ch, fmt.Errorf("%s demands no log, only that the server takes a message, which it can whenever it runs: start the server, or evict it", path)
-	}
-	stream := audit.Target.Stream
-	m := c.Member(stream.Server)
-	return charter.Change{Kind: charter.CloseChallenge, Name: m.Name, Key: m.Key.String(), Incarnation: hex.EncodeToString(stream.Incarnation[:])}, nil
 }

@@ -104,8 +104,6 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
 		case charter.WaiveVoucher:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for its vouchers. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
-		case charter.CloseChallenge:
-			fmt.Fprintf(&b, "  Take the word of %s for having lost the log of its incarnation %s. A LIE IN THAT LOG MAY GO UNPROVEN.\n", withKey, ch.Incarnation)
 		}
 	}
 	return b.String()

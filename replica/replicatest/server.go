@@ -32,10 +32,14 @@ func (s *Server) Serve(requests ...replica.Request) {
 	s.step(&replica.Input{Kind: replica.KindRequests, Requests: requests}, 0)
 }
 
-// Vacate logs a move of a seat, with both other seats' consent.
+// Vacate logs a move of a seat to an outside witness, with both other seats' consent.
 func (s *Server) Vacate(seat replica.Seat) {
-	c := s.shard.Charter()
-	m := charter.Move{Shard: s.shard.ID, From: c.Roster(s.shard.ID), Seat: int(seat), To: c.Outside(s.shard.ID)[0]}
+	s.VacateFor(seat, s.shard.Charter().Outside(s.shard.ID)[0])
+}
+
+// VacateFor is Vacate for a given successor.
+func (s *Server) VacateFor(seat replica.Seat, successor charter.ID) {
+	m := charter.Move{Shard: s.shard.ID, From: s.shard.Charter().Roster(s.shard.ID), Seat: int(seat), To: successor}
 	for i, id := range m.Stayers() {
 		m.Signatures[i] = s.shard.Signer(id).Sign(keys.ForConsent, m.Digest())
 	}
