@@ -271,6 +271,44 @@ func TestWriteOfTwoHonestReplicasSurvivesAFork(t *testing.T) {
 	a.reads("paid", 0)
 }
 
+func TestFollowerSignsNoResultOfAnotherBranch(t *testing.T) {
+	a := newArena(t)
+	rogue, twin := a.Servers[0], a.Servers[0].Clone()
+	a.result(twin, a.Put(a.key, "new"), 0)
+	a.Servers[0] = twin
+	twin.Prompt(replica.Tick, 0)
+	a.Settle(1)
+	a.Servers[0] = rogue
+	a.result(rogue, a.Put([]byte("other"), "x"), 2)
+	if rogue.View().Last != a.Servers[2].View().Last {
+		t.Fatal("the two branches do not end at one index")
+	}
+	rogue.Prompt(replica.Canvass, 0)
+	rogue.Serve(a.Get(a.key))
+	a.pass(0, 2)
+	if ack := a.Take(between(2, 0))[0].Message; ack.Results != (wire.Hash{}) {
+		t.Fatalf("the follower signs for a log that it does not hold: %+v", ack)
+	}
+}
+
+// A request that arrives twice has the same root of results twice.
+func TestAcknowledgementCountsOnlyForWhatArrivedBeforeIt(t *testing.T) {
+	a := newArena(t)
+	leader, read := a.Servers[0], a.Get(a.key)
+	leader.Serve(read)
+	a.pass(0, 1)
+	ack := a.Take(between(1, 0))[0]
+	a.Deliver(ack)
+	a.Replies = nil
+	leader.Serve(read)
+	if a.Deliver(ack); len(a.Replies) > 0 {
+		t.Fatal("an old acknowledgement lets a reply go")
+	}
+	if a.Settle(); len(a.Replies) != 1 {
+		t.Fatal("the second read is not answered")
+	}
+}
+
 func TestReplicaSignsNothingAgainstWhatItCommitted(t *testing.T) {
 	a := newArena(t)
 	a.forkLeader(true)
