@@ -105,7 +105,7 @@ func (r *Replica) hold(position uint64, replies []*Reply) *batch {
 	for i, p := range replies {
 		r.scratch.entry = p.Append(r.scratch.entry[:0])
 		entry := slices.Clone(r.scratch.entry)
-		// The reply outlives this step, and its key points into memory that does not. So it is
+		// The reply outlives this step, and its key may point into memory that does not. So it is
 		// decoded from its own entry, as it will be from a checkpoint.
 		*p = Reply{}
 		p.read(wire.NewReader(entry))
