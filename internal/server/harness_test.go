@@ -61,8 +61,6 @@ type union struct {
 	// returning true. everyMoment, if set, is called as time passes.
 	intercept   func(from, to charter.ID, f frame.Frame) bool
 	everyMoment func()
-	// stubborn keeps seat 0 from rebuilding the records that it has invented.
-	stubborn bool
 }
 
 type host struct {
@@ -146,7 +144,7 @@ func (u *union) backup(seat replica.Seat) *storage.Memory {
 // head returns a seat's authenticator for the end of its stream.
 func (u *union) head(seat replica.Seat) chain.Authenticator {
 	s := u.shard(seat)
-	return s.authenticate(s.n.incarnation, s.log.Last)
+	return s.authenticate(s.log.Last)
 }
 
 // deliver hands a member a frame, past any interception.
@@ -189,9 +187,6 @@ func (u *union) step() {
 		n := u.nodes[id]
 		if n == nil {
 			continue
-		}
-		if id == u.seats[0] && u.stubborn {
-			u.shard(0).outvoted = 0
 		}
 		if u.now%TickEvery == 0 {
 			n.Tick()
@@ -238,7 +233,7 @@ func (u *union) String() (s string) {
 		if u.node(seat) == nil {
 			continue
 		}
-		v, docket := u.view(seat), u.node(seat).docket
+		v, docket := u.view(seat), u.node(seat).disputes
 		s += fmt.Sprintf("seat %d: term %d, leader %d, commit %d, waiting %v; it holds the seats %v, %v and %v\n",
 			seat, v.Term, v.Lead, v.Commit, v.Waiting, docket.State(u.seats[0]), docket.State(u.seats[1]), docket.State(u.seats[2]))
 	}
@@ -312,10 +307,10 @@ func (u *union) writeMuch() {
 	u.shard(0).prompt(replica.Checkpoint, 0)
 }
 
-// forge returns a parcel that a seat has signed at any position of any incarnation.
-func (u *union) forge(seat replica.Seat, incarnation chain.Incarnation, position uint64, item frame.Item) *frame.Parcel {
-	seal := &chain.Parcel{Points: []chain.Point{{Position: position, Digest: wire.Sum(item.Entry)}}}
-	u.node(seat).signer.Seal(incarnation, []*chain.Parcel{seal})
+// forge returns a parcel that a seat has signed at any position of any stream.
+func (u *union) forge(seat replica.Seat, stream chain.StreamID, position uint64, item frame.Item) *frame.Parcel {
+	seal := &chain.Parcel{Points: []chain.Point{{Number: stream.Number, Position: position, Digest: wire.Sum(item.Entry)}}}
+	u.node(seat).signer.Seal(stream.Incarnation, []*chain.Parcel{seal})
 	return &frame.Parcel{Seal: seal, Items: []frame.Item{item}}
 }
 
@@ -323,11 +318,11 @@ func (u *union) forge(seat replica.Seat, incarnation chain.Incarnation, position
 // choice. It returns the value with which the client's read ends.
 func (u *union) lieAt(position uint64) string {
 	u.t.Helper()
-	return u.lieAs(u.node(0).incarnation, position)
+	return u.lieAs(u.shard(0).replica.Stream(), position)
 }
 
-// lieAs is lieAt in any incarnation's stream.
-func (u *union) lieAs(incarnation chain.Incarnation, position uint64) string {
+// lieAs is lieAt in any stream.
+func (u *union) lieAs(stream chain.StreamID, position uint64) string {
 	u.t.Helper()
 	before, told := u.intercept, false
 	defer func() { u.intercept = before }()
@@ -337,7 +332,7 @@ func (u *union) lieAs(incarnation chain.Incarnation, position uint64) string {
 			return before != nil && before(from, to, f)
 		}
 		reply := replica.Reply{Request: requests.Calls[0].Request, Status: replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(falsehood))}}
-		u.deliver(u.seats[0], u.client, u.forge(0, incarnation, position, frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}))
+		u.deliver(u.seats[0], u.client, u.forge(0, stream, position, frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}))
 		told = true
 		return true
 	}
@@ -353,7 +348,7 @@ func (u *union) challenge(origin replica.Seat, to charter.ID, ch *evidence.Chall
 // heldAs reports whether both of a seat's resident witnesses hold it in a state.
 func (u *union) heldAs(seat replica.Seat, state dispute.State) bool {
 	others := seat.Others()
-	return u.node(others[0]).docket.State(u.seats[seat]) == state && u.node(others[1]).docket.State(u.seats[seat]) == state
+	return u.node(others[0]).disputes.State(u.seats[seat]) == state && u.node(others[1]).disputes.State(u.seats[seat]) == state
 }
 
 // distrusted reports whether any member, the client too, suspects a seat or holds a proof against it.
@@ -373,7 +368,7 @@ func (u *union) allTrusted() bool { return !u.distrusted(0) && !u.distrusted(1) 
 func (u *union) expectProof() {
 	u.t.Helper()
 	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, dispute.Exposed) })
-	item, c, err := evidence.Open(u.charter, evidence.File(u.node(1).charter(), u.node(1).docket.Proof(u.seats[0])))
+	item, c, err := evidence.Open(u.charter, evidence.File(u.node(1).charter(), u.node(1).disputes.Proof(u.seats[0])))
 	u.must(err)
 	guilt, err := item.(evidence.Proof).Convict(chain.NewChecker(c))
 	if u.must(err); guilt.Stream.Server != u.seats[0] {

@@ -25,7 +25,7 @@ func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
 		"two firms":         {behind: []charter.ID{2, 3}, least: period, most: period},
 		"two that are dead": {behind: []charter.ID{2, 3}, dead: true},
 	} {
-		n := &Node{NodeConfig: NodeConfig{Checker: checker}, docket: dispute.NewTracker(dispute.Config{Checker: checker}, nil)}
+		n := &Node{NodeConfig: NodeConfig{Checker: checker}, disputes: dispute.NewTracker(dispute.Config{Checker: checker}, nil)}
 		for _, id := range test.behind {
 			p := &peer{n: n, id: id, complaints: complaints{behind: true}}
 			if n.peers = append(n.peers, p); !test.dead {

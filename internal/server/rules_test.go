@@ -47,7 +47,7 @@ func TestALogUnderOtherRulesIsLeftAsItIs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shards[len(shards)-1].AppendOpening(wire.AppendCount([]byte{byte(replica.KindOpen)}, replica.Rules+1), chain.Incarnation{1})
+	shards[len(shards)-1].AppendOpening(wire.AppendCount([]byte{byte(replica.KindOpen)}, replica.Rules+1), chain.StreamID{Number: 99}, true, 0)
 	log.EndBatch()
 	rows := func() (all []string) {
 		if err := disk.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {

@@ -208,7 +208,9 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
-	if now >= s.campaignAt && usable > 0 && !v.BelowFloor && !s.n.leaving() {
+	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the prompt asks for that.
+	condemned := v.Peers[s.fellows[0].seat].Condemned || v.Peers[s.fellows[1].seat].Condemned
+	if now >= s.campaignAt && usable > 0 && (!v.BelowFloor || condemned) && !s.n.leaving() {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.prompt(replica.Campaign, 0)
 	}
