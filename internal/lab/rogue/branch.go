@@ -29,7 +29,7 @@ type branch struct {
 }
 
 func (s *seat) sprout() *branch {
-	twig := replica.Input{Kind: replica.KindPrompt, Prompt: replica.Rehail, Seat: s.number}
+	twig := replica.Input{Kind: replica.KindPrompt, Prompt: replica.Rejoin, Seat: s.number}
 	return &branch{
 		seat: s, trunk: s.idle().Append(nil), twig: twig.Append(nil),
 		stream: chain.Stream{Server: s.r.signer.Member, Incarnation: s.r.node.Incarnation(), Shard: s.shard},

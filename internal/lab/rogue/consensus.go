@@ -37,14 +37,14 @@ func doubleVote(r *Rogue) conduct {
 				return false
 			}
 			m := *out.Message
-			if !m.Flag {
+			if !m.Rejected {
 				cast[s] = vote{m.Term, m.Seat}
 				return false
 			}
 			if first := cast[s]; first.term != in.Message.Term || first.term != m.Term || first.seat == m.Seat {
 				return false
 			}
-			m.Flag = false
+			m.Rejected = false
 			*out = messageOutput(m)
 			return true
 		}),
@@ -91,7 +91,7 @@ func badSnapshot(*Rogue) conduct {
 // log that lacks what it had acknowledged.
 func falseVoucher(*Rogue) conduct {
 	return conduct{step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
-		if out.Message == nil || out.Message.Type != replica.Voucher || out.Message.Index == 0 {
+		if out.Message == nil || out.Message.Type != replica.JoinGrant || out.Message.Index == 0 {
 			return false
 		}
 		m := *out.Message

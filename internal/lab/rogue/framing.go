@@ -146,8 +146,8 @@ func (r *Rogue) impossible(s *evidence.Segment) (items []evidence.Item) {
 
 	to, _ := r.charter().SeatOf(stream.Shard, stream.Server)
 	in := replica.Input{
-		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Incarnation: r.node.Incarnation(), Position: 1,
-		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.Incarnation, Term: 1},
+		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Stream: r.byShard[stream.Shard].replica.Stream(), Position: 1,
+		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.ID(), Term: 1},
 	}
 	unsigned := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil), Sender: new(evidence.Sender)}}
 	in = replica.Input{Kind: replica.KindPrompt, Prompt: replica.Forget}

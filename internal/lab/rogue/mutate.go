@@ -71,12 +71,12 @@ func (s *seat) mutateMessage(m replica.Message) replica.Message {
 	case choice < len(numbers):
 		r.nudge(numbers[choice])
 	case choice == len(numbers):
-		m.Flag = !m.Flag
+		m.Rejected = !m.Rejected
 	case choice == len(numbers)+1:
 		m.Seat = s.number.Third(m.Seat)
-		m.To = s.replica.Current(m.Seat)
+		m.To = s.replica.Hears(m.Seat)
 	case choice == len(numbers)+2 || len(m.Entries) == 0:
-		m.Type, m.Entries = replica.Round+replica.Type(r.below(int(replica.Current))), nil
+		m.Type, m.Entries = replica.Round+replica.Type(r.below(int(replica.JoinGrant))), nil
 	default:
 		m.Entries = slices.Clone(m.Entries)
 		if i := r.below(len(m.Entries)); r.below(2) == 0 {

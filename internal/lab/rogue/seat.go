@@ -66,7 +66,7 @@ func (s *seat) run(in *replica.Input) []replica.Output {
 
 // idle returns an input that changes nothing.
 func (s *seat) idle() *replica.Input {
-	return &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Unbar, Seat: s.number}
+	return &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Condemn, Seat: s.number}
 }
 
 // insert appends an output that the reference did not make. The reference counts

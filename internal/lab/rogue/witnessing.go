@@ -69,8 +69,8 @@ func lazyWitness(r *Rogue) conduct {
 	var releaseAt time.Duration
 	release := func(stream chain.Stream) {
 		r.struck = true
-		all := evidence.NewRelease(r.signer, stream, chain.MaxPosition-1)
-		r.send(transport.Peer{Member: stream.Server}, &frame.Releases{Releases: []evidence.Release{all}})
+		all := evidence.NewCertificate(r.signer, stream, chain.Head{Position: chain.MaxPosition - 1}, true)
+		r.send(transport.Peer{Member: stream.Server}, &frame.Certificates{Certificates: []evidence.Certificate{all}})
 	}
 	return conduct{
 		tick: func() {
@@ -87,7 +87,7 @@ func lazyWitness(r *Rogue) conduct {
 				r.send(from, &frame.Verdicts{Salt: f.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Confirmed}, len(f.Streams))})
 			case *frame.Tip:
 				release(f.Authenticator.Stream)
-			case *frame.Receipts, *frame.Want, *frame.Plea:
+			case *frame.Receipts, *frame.Want:
 			default:
 				if ch := carried[evidence.Challenge](f); ch == nil || ch.Accused == r.signer.Member {
 					return heard.hear(from, f)
@@ -110,7 +110,7 @@ func lazyWitness(r *Rogue) conduct {
 
 func withholdRelease(r *Rogue) conduct {
 	return conduct{say: dropping(func(out frame.Outgoing) bool {
-		_, release := out.Frame.(*frame.Releases)
+		_, release := out.Frame.(*frame.Certificates)
 		r.struck = r.struck || release
 		return release
 	})}
