@@ -24,13 +24,15 @@ func (f *FeedAsk) read(r *wire.Reader, _ *coder) {
 
 // A SegmentAsk asks a server for the self-contained segment that takes a witness furthest towards
 // a position: the one from the newest certified checkpoint at or before it, unless the witness
-// has verified beyond that checkpoint.
+// is near enough to go on from where it stopped.
 type SegmentAsk struct {
 	Stream chain.Stream
 	Need   uint64
 	// The last entry that the witness has verified of the server's log, if any.
 	HaveStream chain.StreamID
 	Have       uint64
+	// Reach is the Raft index up to which the witness could replay the feed on its own records, or 0.
+	Reach uint64
 	// AnyCertificate says that a former or an outside witness's will do.
 	AnyCertificate bool
 }
@@ -39,14 +41,14 @@ func (*SegmentAsk) kind() kind { return kindSegmentAsk }
 
 func (f *SegmentAsk) append(b []byte, _ *coder) []byte {
 	b = f.HaveStream.Append(wire.AppendUint(f.Stream.Append(b), f.Need))
-	return wire.AppendBool(wire.AppendUint(b, f.Have), f.AnyCertificate)
+	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Have), f.Reach), f.AnyCertificate)
 }
 
 func (f *SegmentAsk) read(r *wire.Reader, _ *coder) {
 	f.Stream.Read(r)
 	f.Need = chain.ReadPosition(r)
 	f.HaveStream.Read(r)
-	f.Have, f.AnyCertificate = r.UintBelow(chain.MaxPosition), r.Bool()
+	f.Have, f.Reach, f.AnyCertificate = r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition), r.Bool()
 }
 
 // A Segment answers a SegmentAsk. Decoding checks only the certificate.
@@ -140,3 +142,6 @@ func (f *Certificates) read(r *wire.Reader, c *coder) {
 		must(r, func() error { return t.Check(c.checker) })
 	})
 }
+
+// FarBehind is the distance in entries beyond which a skip is cheaper than the feed.
+const FarBehind = 1 << 15

@@ -62,7 +62,11 @@ func (s *shard) chooseSegment(ask *frame.SegmentAsk) (f *frame.Segment, start st
 	if onLine = onLine && have >= blank && have <= wanted && ask.Have >= openings[have].Position() && ask.Have <= s.log.LastOf(have).Position; onLine {
 		from = ask.Have
 	}
-	f = &frame.Segment{Certificate: s.certificateBeyond(from, last.Position, ask)}
+	f = new(frame.Segment)
+	near := onLine && from >= s.log.Checkpoints[0].Position && ask.Need < from+frame.FarBehind && s.replica.View().Commit < ask.Reach
+	if !near {
+		f.Certificate = s.certificateBeyond(from, last.Position, ask)
+	}
 	if f.Certificate != nil {
 		from = f.Certificate.Checkpoint.Position
 		for i := have + 1; onLine && i <= wanted && openings[i].Position() <= from && len(f.Openings) < frame.MaxOpenings; i++ {

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // A replay gets stuck when part of the feed is lost, when the feed points to a message that this
@@ -15,8 +16,8 @@ import (
 // not far behind, asks for the feed again with every input inlined. Any other asks for a
 // self-contained segment. The server owes no answer to either, so the last resort is a challenge.
 
-// farBehind is the distance in entries beyond which a skip is cheaper than the feed.
-const farBehind = 3 << 12
+// rootsAhead is how many state roots a replay may count on making beyond those that this server keeps.
+const rootsAhead = 12
 
 // A requestState says how far a request for a segment has come.
 type requestState byte
@@ -63,7 +64,7 @@ func (a *audit) catchUp(now time.Duration) {
 		return
 	}
 	waited := now - max(first.at, c.progressAt)
-	canFollow := a.replay.state == following && a.level() && a.inbox.needed() < a.replay.head.Position+farBehind
+	canFollow := a.replay.state == following && a.level() && a.inbox.needed() < a.replay.head.Position+frame.FarBehind
 	switch {
 	case a.ready && canFollow:
 	case canFollow && (c.stalledAt == 0 || now-c.stalledAt < segmentAfter):
@@ -78,11 +79,20 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	if a.inbox.messages > 0 {
 		wait = feedAskSoon
 	}
-	if c := &a.catching; waited >= wait && now >= c.feedAskAt {
+	if c := &a.catching; (waited >= wait || a.waitsInVain()) && now >= c.feedAskAt {
 		c.asking(now)
 		c.feedAskAt = now + max(wait, feedAskEvery)
 		a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: a.replay.head.Position + 1})
 	}
+}
+
+// waitsInVain reports whether a message waits for something that will not come by itself: a part of
+// the feed, which would have been ahead of it, or the feed of a third replica that is gone.
+func (a *audit) waitsInVain() bool {
+	if a.inbox.messages == 0 || !a.replay.mayStep() || !a.present() {
+		return false
+	}
+	return !a.replay.feed.reaches(a.replay.head.Position+1) || !a.w.Reachable(a.third().server)
 }
 
 // canWait reports whether to put off another segment for a replay that lacks only its root. That
@@ -113,6 +123,9 @@ func (a *audit) askForSegment(now time.Duration) {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {
 			a.remind(&tip.last, now)
+		}
+		if a.resident() && a.replay.state != rootless {
+			ask.Reach = a.own().View().RootIndex + rootsAhead*replica.RootEvery
 		}
 	}
 	a.w.send(a.server, ask)

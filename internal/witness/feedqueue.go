@@ -31,6 +31,11 @@ const (
 
 func (q *feedQueue) empty() bool { return len(q.runs) == 0 }
 
+// reaches reports whether the first run begins at or before a position.
+func (q *feedQueue) reaches(position uint64) bool {
+	return !q.empty() && q.runs[0].items[0].position <= position
+}
+
 // add parses a run and queues it, as far as there is room.
 func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32) []fed {
 	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > maxShareBytes) {

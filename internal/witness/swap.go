@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -77,7 +78,8 @@ func (w *Witness) swap(now time.Duration) {
 	}
 	w.swaps.nextAt = now + swapEvery
 	round := map[charter.ID]*sentSwap{}
-	for _, a := range w.audits {
+	// A server's streams go together, which names it once.
+	for _, a := range slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) }) {
 		for _, r := range a.record.runs {
 			if now-r.movedAt < w.charter().Limits().Grace && !a.over() {
 				a.reportRun(r, round, now)

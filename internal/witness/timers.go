@@ -39,7 +39,7 @@ const (
 	replayFor = time.Minute
 	// swapEvery is how often two witnesses compare the streams that have moved, and maxSwapWait
 	// how seldom if one does not answer.
-	swapEvery, maxSwapWait = 500 * time.Millisecond, 8 * time.Second
+	swapEvery, maxSwapWait = time.Second, 8 * time.Second
 	// maxTickGap is the most that one tick adds to the time that this server has been in touch.
 	maxTickGap = time.Second
 	// spotEvery is the least time between two spot checks that one member asks for.

@@ -216,7 +216,7 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 		}
 	}
 	for _, a := range s.peers {
-		if waits(a) && a.replay.state == absent {
+		if waits(a) {
 			a.catchUp(w.World.Now())
 		}
 	}
