@@ -12,11 +12,12 @@ import (
 
 // A desk is what a client has beyond its processes: its spool and its shelf.
 type desk struct {
-	spool      map[uint64][]byte
-	tickets    uint64
-	files      shelf
-	readsUntil time.Duration    // before which its workers write nothing
-	session    *session.Session // of the running process
+	spool       map[uint64][]byte
+	tickets     uint64
+	files       shelf
+	readsUntil  time.Duration    // before which its workers write nothing
+	session     *session.Session // of the running process
+	unconfirmed []*operation     // answered in that process, oldest first
 }
 
 func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: shelf{}} }
@@ -59,7 +60,7 @@ func startClient(p *process) {
 		s.Recover(p.spool[ticket], ticket)
 	}
 	flushing := false
-	p.session, p.handle, p.closed, p.docket = s, s.Handle, s.Closed, s.Docket
+	p.session, p.unconfirmed = s, nil
 	p.pump = func() {
 		if flushing || s.Idle() {
 			return
@@ -73,8 +74,9 @@ func startClient(p *process) {
 		})
 	}
 	p.every(session.TickEvery, s.Tick)
-	if p.work(); p.rogue {
-		p.every(pick(w, 50*ms, 400*ms), p.meddle)
+	p.every(100*ms, p.noteConfirmed)
+	if p.work(); p.rogue && w.chance(0.5) {
+		p.every(pick(w, 100*ms, 500*ms), p.meddle)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-func (w *world) logFrame(from, to *member, f frame.Frame) {
+func (w *world) logFrame(from, to *process, f frame.Frame) {
 	var text strings.Builder
 	switch f := f.(type) {
 	case *frame.Ping, *frame.Status, *frame.StatusAsk:
@@ -38,12 +38,6 @@ func (w *world) logFrame(from, to *member, f frame.Frame) {
 		}
 	case *frame.Tip:
 		fmt.Fprint(&text, f.Why, f.Authenticator.Stream, f.Authenticator.Position)
-	case *frame.TestimonyPart:
-		if t := f.Testimony; t != nil {
-			fmt.Fprintf(&text, "of %s on %v after %d: %d replies, at %v", w.member(t.Witness), t.Stream, t.After, len(t.Prints), t.Positions)
-		}
-	case *frame.Plea:
-		text.WriteString(w.describe(f.Challenge))
 	case *frame.Verdicts:
 		fmt.Fprint(&text, f.Verdicts)
 	}
@@ -59,19 +53,26 @@ func (w *world) describe(item evidence.Item) string {
 		}
 		a := item.Audit
 		text += fmt.Sprintf(" to show %v from %d to %d", a.Target.Stream, a.From, a.Target.Position)
-		if a.Owed != nil {
-			text += fmt.Sprintf(", owing %v @%d %s", a.Owed.Authenticator.Stream, a.Owed.Authenticator.Position, replica.Describe(w.charter, item.Shard, a.Owed.Entry))
-		}
 		return text
 	case *evidence.Answer:
-		text := fmt.Sprintf("answer to %s: %s", item.Challenge.Short(), answerKind(item))
+		text := fmt.Sprint("answer to ", item.Challenge.Short())
 		if s := item.Segment; s != nil {
 			text += fmt.Sprintf(", %d to %d", s.First(), s.End.Position)
 		}
 		if item.Loss != nil {
-			text += fmt.Sprint(", kept ", item.Loss.Kept)
+			text += fmt.Sprint(", a loss beyond ", item.Loss.Kept)
 		}
 		return text
 	}
 	return item.Kind().String()
+}
+
+// describeFiles lists what a process holds against a server.
+func (w *world) describeFiles(p *process, accused *member) (text string) {
+	for _, f := range p.docket().Files() {
+		if f.Server == accused.ID {
+			text += "; " + w.describe(f.Item)
+		}
+	}
+	return text
 }

@@ -24,24 +24,24 @@ var faults = []fault{
 	{"slow disk", func(w *world) { pick(w, w.servers...).slowUntil = w.now + w.spell() }},
 	{"crash", func(w *world) { w.crash(pick(w, w.servers...), w.spell()) }},
 	{"blackout", (*world).blackout},
-	{"old disk", func(w *world) { w.loseDisk(pick(w, w.servers...), true, w.spell()) }},
-	{"empty disk", func(w *world) { w.loseDisk(pick(w, w.servers...), false, w.spell()) }},
-	{"ambush", (*world).ambush},
 	{"marooned leader", (*world).maroon},
 	{"client crash", func(w *world) { w.crash(pick(w, w.clients...), w.spell()) }},
 }
 
-// spell is how long a fault lasts: from a blink to longer than a short retention.
-func (w *world) spell() time.Duration {
-	d := w.between(0, pick(w, 100*ms, 2*sec, 2*sec, 6*sec, 20*sec))
-	w.troubledTo = max(w.troubledTo, w.now+d)
-	return d
+// diskFaults strike only in a scenario with losses.
+var diskFaults = []fault{
+	{"old disk", func(w *world) { w.loseDisk(w.anyHolder(), true, w.spell()) }},
+	{"empty disk", func(w *world) { w.loseDisk(w.anyHolder(), false, w.spell()) }},
+	{"ambush", (*world).ambush},
 }
 
-// troubledAfter reports whether any fault was in force at a time, or came later.
-func (w *world) troubledAfter(at time.Duration) bool {
-	return at < w.healedAt+afterglow && (w.datagrams || at < w.troubledTo+w.limits.Retention)
+// spell is how long a fault lasts: from a blink to longer than a short retention.
+func (w *world) spell() time.Duration {
+	return w.between(0, pick(w, 100*ms, 2*sec, 2*sec, 6*sec, 20*sec))
 }
+
+func (w *world) anyShard() charter.Shard { return charter.Shard(w.rand.IntN(w.shards)) }
+func (w *world) anyHolder() *member      { return pick(w, w.seats(w.anyShard())...) }
 
 func (w *world) scheduleFaults() {
 	for at := sec; len(w.faults) > 0; {
@@ -51,10 +51,11 @@ func (w *world) scheduleFaults() {
 		f := pick(w, w.faults...)
 		w.after(at, func() { f.strike(w) })
 	}
-	for at := sec; at < w.storm; at += w.between(0, 2*sec) {
+	for at := sec; at < w.storm; at += w.between(0, sec) {
 		w.after(at, func() {
-			m := pick(w, w.servers...)
-			m.backups = append(m.backups, backup{m.disk.Clone(), w.now})
+			if m := w.anyHolder(); m.process != nil {
+				m.backups = append(m.backups, m.process.disk.Clone())
+			}
 		})
 	}
 }
@@ -74,7 +75,6 @@ func (w *world) sunder(c *cut, d time.Duration) {
 	if w.healedAt != 0 {
 		return
 	}
-	w.troubledTo = max(w.troubledTo, w.now+d)
 	w.logf("%v are cut off: out %t, in %t, only from %v", c.inside, c.out, c.in, c.only)
 	w.count("partitions")
 	w.net.cuts = append(w.net.cuts, c)
@@ -123,14 +123,13 @@ func (w *world) crash(m *member, down time.Duration) {
 	}
 	w.logf("%s crashes", m)
 	w.count("crashes")
-	w.ending(m)
-	m.process = nil
-	m.crashes++
+	w.checkEvidence(p)
+	m.process, p.ended = nil, true
 	// What was written and not synced survives a kill, but not a loss of power.
-	if w.chance(0.7) {
-		m.disk = m.disk.Crash()
-	} else {
-		m.disk = m.disk.Clone()
+	if m.Server && w.chance(0.7) {
+		m.nextDisk = p.disk.Crash()
+	} else if m.Server {
+		m.nextDisk = p.disk.Clone()
 	}
 	for _, c := range slices.Clone(w.net.all) {
 		if (c.dialler == p || c.listener == p) && w.chance(0.5) {
@@ -148,44 +147,33 @@ func (w *world) blackout() {
 	}
 }
 
-// secondLoss reports whether another of a shard's disks is lost already. A former
-// holder's counts too: two that forgot a move could revive the roster before it.
-func (w *world) secondLoss(m *member, shard charter.Shard) bool {
-	return slices.ContainsFunc(w.servers, func(o *member) bool {
-		_, held := w.charter.Held(shard, o.ID)
-		return o != m && held && o.behind && (!o.rogue && !o.retired || slices.Contains(w.seats(shard), o))
-	})
-}
-
-// loseDisk takes a server's disk, unless that could be more than the minority
-// which P1 allows for.
+// loseDisk gives an honest server an old copy of its disk, or an empty one. Seldom is
+// that a second loss for one of its shards, and never a third.
 func (w *world) loseDisk(m *member, old bool, down time.Duration) {
-	if m.retired || slices.ContainsFunc(w.charter.EverHeld(m.ID), func(shard charter.Shard) bool { return w.secondLoss(m, shard) }) {
+	tolerated := pick(w, 0, 0, 0, 1)
+	tooMany := func(shard charter.Shard) bool { return w.damage[shard].lossesBut(m) > tolerated }
+	if !w.losses || m.rogue || m.retired || slices.ContainsFunc(w.charter.EverHeld(m.ID), tooMany) {
 		return
 	}
 	w.crash(m, down)
-	m.disk, m.behind, m.lostDisk, m.lostAt = storage.NewMemory(), true, true, w.now
-	m.amnesia = append(m.amnesia, span{0, w.now})
-	if !m.stillRegaining() {
-		m.regaining = append(m.regaining, span{w.now, forever})
-	}
+	cause := emptyDisk
+	m.nextDisk = storage.NewMemory()
 	if old && len(m.backups) > 0 {
-		i := w.rand.IntN(len(m.backups))
-		m.disk, m.amnesia[len(m.amnesia)-1].from = m.backups[i].disk.Clone(), m.backups[i].at
-		w.logf("%s goes back to backup %d of %d", m, i+1, len(m.backups))
-		w.count("old disks")
-	} else {
-		w.logf("%s gets an empty disk", m)
-		w.count("empty disks")
+		cause, m.nextDisk = oldDisk, pick(w, m.backups...).Clone()
+	}
+	w.logf("%s gets %s", m, cause)
+	w.count("lost disks: " + string(cause))
+	m.behind, m.lostDisk = true, true
+	for _, shard := range w.charter.EverHeld(m.ID) {
+		w.lose(shard, m, cause)
 	}
 }
 
-// ambush aims at the moment that R14 is for, which chance seldom hits. Two replicas
+// ambush aims at a moment that chance seldom hits. Two replicas
 // commit without the third, and one of them loses its disk. As soon as it has its
 // vouchers, the only replica that still holds those writes is cut off.
 func (w *world) ambush() {
-	shard := charter.Shard(w.rand.IntN(w.shards))
-	seats := w.seats(shard)
+	seats := w.seats(w.anyShard())
 	w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	victim, holder, laggard := seats[0], seats[1], seats[2]
 	apart := w.between(sec, 3*sec)
@@ -194,7 +182,18 @@ func (w *world) ambush() {
 	w.after(apart, func() {
 		if w.healedAt == 0 {
 			w.loseDisk(victim, w.chance(0.5), 0)
-			victim.onVouched[shard] = func() { w.sunder(&cut{inside: []*member{holder}, out: true, in: true}, w.between(2*sec, 6*sec)) }
+			w.onceJoined(victim, func() { w.sunder(&cut{inside: []*member{holder}, out: true, in: true}, w.between(2*sec, 6*sec)) })
+		}
+	})
+}
+
+// onceJoined acts as soon as a server has its vouchers, if that is before the healing.
+func (w *world) onceJoined(m *member, act func()) {
+	w.after(2*ms, func() {
+		if m.process != nil && m.process.status().Waiting == 0 {
+			act()
+		} else if w.healedAt == 0 && !m.rogue {
+			w.onceJoined(m, act)
 		}
 	})
 }
@@ -202,9 +201,8 @@ func (w *world) ambush() {
 // maroon cuts a leader off with one client, which only reads meanwhile. With no
 // write to fail, nothing but the quorum round tells it that it has been replaced.
 func (w *world) maroon() {
-	shard := charter.Shard(w.rand.IntN(w.shards))
-	for seat, m := range w.seats(shard) {
-		if r := m.replicas[shard]; r != nil && int(r.View().Lead) == seat {
+	for _, m := range w.seats(w.anyShard()) {
+		if m.process != nil && m.process.status().Leads > 0 {
 			reader, d := pick(w, w.clients...), w.between(3*sec, 7*sec)
 			reader.readsUntil = w.now + d
 			w.after(300*ms, func() { w.sunder(&cut{inside: []*member{m, reader}, out: true, in: true}, d) })
@@ -215,8 +213,8 @@ func (w *world) maroon() {
 
 // absent keeps a server that holds a seat away for long enough to lose it.
 func (w *world) absent() {
-	m, d := pick(w, w.seats(charter.Shard(w.rand.IntN(w.shards)))...), w.between(3*sec, 12*sec)
-	if w.troubledTo = max(w.troubledTo, w.now+d); w.chance(0.5) {
+	m, d := w.anyHolder(), w.between(3*sec, 12*sec)
+	if w.chance(0.5) && !m.rogue {
 		w.crash(m, d)
 	} else {
 		w.sunder(&cut{inside: []*member{m, pick(w, w.clients...)}, out: true, in: true}, d)
@@ -234,7 +232,7 @@ func (w *world) stop() {
 	down := w.spell()
 	p.leaving = true
 	p.every(server.TickEvery, func() {
-		if p.leave() {
+		if p.core.Leave() {
 			w.crash(p.member, down)
 		}
 	})
@@ -278,7 +276,9 @@ func (w *world) heal() {
 		if m.start(); m.process != nil {
 			m.process.resume()
 		}
+		if m.twins != nil {
+			m.twins.chooseEnding()
+		}
 	}
-	w.standDown()
-	w.demand()
+	w.demandRecovery()
 }

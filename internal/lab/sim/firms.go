@@ -6,14 +6,9 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/evidence"
 )
 
-// ChangingFrom is the first seed in which the firms amend the charter, and absent
-// servers lose their seats. Below it only an exposure moves a seat.
-const ChangingFrom = 1_000_000
-
-// upheavals strike among the faults, in the seeds from ChangingFrom on.
+// upheavals strike among the faults, in about a third of the seeds.
 var upheavals = []fault{
 	{"long absence", (*world).absent},
 	{"graceful stop", (*world).stop},
@@ -34,12 +29,10 @@ const maxMembers = 18
 func (w *world) amend(changes ...charter.Change) (signed bool) {
 	amendment := chartertest.Amend(w.charter, changes...)
 	next, err := w.charter.Amend(amendment)
-	if err != nil || len(next.Servers())+len(next.Clients()) > maxMembers {
+	if err != nil || w.healedAt == 0 && len(next.Servers())+len(next.Clients()) > maxMembers {
 		return false
 	}
-	all, _ := w.checker.Charter().Amend(amendment) // it has the same amendments
-	w.adopt(next)
-	w.checker.Learn(all)
+	w.charter = next
 	for _, ch := range changes {
 		w.logf("amendment %d: %s %s %v %v", next.Version(), ch.Kind, ch.Name, ch.Seats, ch.Rules)
 		w.count("amendments: " + string(ch.Kind))
@@ -59,6 +52,9 @@ func (w *world) enrol() []*member {
 		m.rogue = slices.ContainsFunc(w.members, func(o *member) bool { return o.rogue && o.Firm == m.Firm })
 		if w.members = append(w.members, m); m.Server {
 			w.servers = append(w.servers, m)
+			if m.rogue {
+				m.twins = newTwins(m)
+			}
 		} else {
 			w.clients = append(w.clients, m)
 		}
@@ -143,10 +139,12 @@ func (w *world) setAccess() {
 	w.amend(charter.Change{Kind: charter.SetAccess, Rules: rules})
 }
 
-// reseatOne gives one seat to another server by a waiver, which loses nothing
-// unless another of the shard's disks is lost or a seat moves meanwhile.
+// reseatOne gives one seat to another server by a waiver.
 func (w *world) reseatOne() {
-	shard := charter.Shard(w.rand.IntN(w.shards))
+	if !w.losses {
+		return
+	}
+	shard := w.anyShard()
 	seats := w.charter.Seats(shard)
 	seats[w.rand.IntN(len(seats))] = pick(w, w.servers...).ID
 	if w.chance(0.3) {
@@ -155,59 +153,50 @@ func (w *world) reseatOne() {
 	w.waive(shard, seats)
 }
 
+// waive reseats a shard by an amendment, which does without the vouchers of those who leave.
 func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
-	// A move that only its certifier knows of may overtake it too.
-	_, moving := w.seen.certified[shardIndex{shard, w.charter.Roster(shard).Number}]
-	kept := slices.DeleteFunc(w.seats(shard), func(m *member) bool { return !slices.Contains(seats[:], m.ID) || m.behind || m.rogue && w.exposed(m) })
+	before, number := w.seats(shard), w.charter.Roster(shard).Number
 	if !w.amend(w.charter.Waiver(shard, seats)) {
 		return
 	}
-	waiver := rupture{mishap{overtaken, w.now}, uint64(w.charter.Version())}
-	w.seen.waivers[shard] = append(w.seen.waivers[shard], waiver)
-	if moving {
-		w.mayLose(shard, overtaken, w.now, waiver.waiver)
-	} else if len(kept) < 2 {
-		w.mayLose(shard, "a waiver kept fewer than two sound replicas", w.now, waiver.waiver)
-	}
-	// Until it has caught up, a seat may need the one disk that shares a write with the old holder.
-	for _, m := range w.seats(shard) {
+	w.damage[shard].waived = true
+	for _, m := range slices.Concat(before, w.seats(shard)) {
 		m.behind = true
 	}
-}
-
-// intervene does what the operators' guide says when something has not healed: it
-// reseats a shard that waits, and closes a challenge that stands over a lost log.
-func (r *reckoning) intervene(owed []int) {
-	for shard := range charter.Shard(r.shards) {
-		if owed[shard] > 0 && r.mustWait(shard) != "" && !r.seen.intervened[shard] {
-			if seats, ok := r.soundSeats(shard); ok {
-				r.seen.intervened[shard], r.seen.intervenedAt = true, r.now
-				r.waive(shard, seats)
-			}
+	for i, m := range before {
+		// A seat may be moving just now, and its next holder is not in the amendment.
+		moving := w.firstToKnow[moveName{shard, number, i}] != nil
+		if moving || !slices.Contains(seats[:], m.ID) {
+			w.lose(shard, m, unseated)
 		}
 	}
-	for _, m := range r.honest(r.members) {
-		for _, f := range m.process.docket().Files() {
-			if ch, ok := f.Item.(*evidence.Challenge); ok && !r.member(ch.Accused).rogue && r.mustStand(ch) != "" {
-				r.seen.intervenedAt = r.now
-				r.amend(chartertest.Close(r.charter, ch.Accused, ch.Audit.Target.Stream.Incarnation))
-			}
-		}
-	}
+	w.assess(shard)
 }
 
-// soundSeats returns a shard's seats with honest servers in place of the others.
-func (w *world) soundSeats(shard charter.Shard) (seats [charter.Seats]charter.ID, ok bool) {
-	honest, firms := w.honest(w.servers), map[charter.Firm]bool{}
+// rescue does what the operators' guide says when a shard waits: it gives every seat to an honest server.
+func (w *world) rescue(shard charter.Shard) {
+	var seats [charter.Seats]charter.ID
+	taken := map[charter.Firm]bool{}
 	for i, m := range w.seats(shard) {
-		if slices.Contains(honest, m) {
-			seats[i], firms[m.Firm] = m.ID, true
+		if !m.rogue && m.standing() != charter.Evicted {
+			seats[i], taken[m.Firm] = m.ID, true
 		}
 	}
-	for _, m := range honest {
-		if i := slices.Index(seats[:], 0); i >= 0 && !firms[m.Firm] && m.standing() == charter.Active {
-			seats[i], firms[m.Firm] = m.ID, true
+	for i := range seats {
+		if seats[i] == 0 {
+			m := w.spareServer(taken)
+			seats[i], taken[m.Firm] = m.ID, true
 		}
 	}
-	return seats, len(firms) == charter.Seats
+	w.waive(shard, seats)
+}
+
+// spareServer returns an honest server of a firm that is not taken, and adds one if need be.
+func (w *world) spareServer(taken map[charter.Firm]bool) *member {
+	eligible := slices.DeleteFunc(slices.Clone(w.servers), func(m *member) bool { return m.rogue || taken[m.Firm] })
+	if i := slices.IndexFunc(eligible, func(m *member) bool { return m.standing() == charter.Active }); i >= 0 {
+		return eligible[i]
+	}
+	w.amend(chartertest.AddServer(fmt.Sprint("s", len(w.members)+1), w.charter.FirmName(eligible[0].Firm)))
+	return w.servers[len(w.servers)-1]
 }

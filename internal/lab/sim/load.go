@@ -1,17 +1,13 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -21,28 +17,33 @@ type load struct {
 	hot        [][]string // by shard
 	operations []*operation
 	revisions  map[string]uint64 // as last seen by any client
-	audits     []*audit
 }
 
+// An operation is what a client sent, and all that it learnt of it.
 type operation struct {
 	history.Operation
-	shard charter.Shard
-	// repeated says that the network repeated the request or a refusal of it.
-	repeated bool
-	unlawful bool // it was answered, though it was forbidden
-	result   *session.Result
+	shard  charter.Shard
+	writer charter.ID // of the value that a get found
+	// confirmedAt is when a Confirm that was called at its return passed, or 0.
+	confirmedAt time.Duration
+
+	// What Confirm goes by: the client's own time at the return, and how many receipts
+	// it had given up before the call.
+	answeredAt time.Duration
+	missed     int
 }
 
-// An audit is one that a client runs from a receipt, as `ledgerwatch audit` does.
-type audit struct {
-	*witness.Audit
-	by *process
+func (o *operation) confirmed() bool { return o.confirmedAt != 0 }
+
+// wrote reports whether the client was told that the operation changed its key.
+func (o *operation) wrote() bool {
+	return o.Outcome == history.Answered && o.Kind != replica.Get && !o.Conflict
 }
 
 const (
 	workers = 2 // in each client
 	// afterglow is how long the load outlasts the faults.
-	afterglow = 2 * sec
+	afterglow = sec
 )
 
 func (w *world) shardOf(key string) charter.Shard { return w.charter.ShardOf(wire.Sum([]byte(key))) }
@@ -85,7 +86,9 @@ func (m *member) drawOp() session.Op {
 	if w.now < m.readsUntil {
 		op.Kind = replica.Get
 	}
-	if op.Kind != replica.Get && w.chance(0.3) {
+	if op.Kind == replica.Put && w.chance(0.4) { // nothing will overwrite it, and so hide its loss
+		op.Key = fmt.Append(nil, "cold-once", len(w.load.operations))
+	} else if op.Kind != replica.Get && w.chance(0.3) {
 		op.If, op.Expect = true, w.load.revisions[key]
 	}
 	return op
@@ -99,7 +102,7 @@ func (w *world) burst() {
 	}
 	p.do(func() {
 		first := w.rand.IntN(1000)
-		for i := range pick(w, 60, 150, 150, 400) {
+		for i := range pick(w, 60, 60, 150, 300) {
 			p.perform(session.Op{Kind: replica.Put, Key: fmt.Append(nil, "cold", first+i)}, 10*sec, func(*session.Result) {})
 		}
 	})
@@ -115,59 +118,38 @@ func (p *process) perform(op session.Op, timeout time.Duration, done func(*sessi
 	o := &operation{shard: w.shardOf(string(op.Key)), Operation: history.Operation{
 		Client: int(p.ID), Call: w.now, Kind: op.Kind, Key: string(op.Key), Value: string(op.Value), If: op.If, Expect: op.Expect, Outcome: history.Unknown,
 	}}
+	o.missed = p.session.Missed()
 	w.load.operations = append(w.load.operations, o)
 	p.session.Start(op, timeout, func(r *session.Result, err error) {
-		if o.Return = w.now; err == nil {
-			o.result = r
-			o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
-			if o.unlawful = w.forbidden(o); op.Kind == replica.Get {
-				o.Value, w.load.revisions[o.Key] = string(r.Value), r.Revision
-			}
-			if w.healedAt == 0 && w.chance(0.005) {
-				p.after(w.between(0, 15*sec), func() { p.audit(r.Receipt()) })
-			}
+		o.Return = w.now
+		if err == nil {
+			p.answered(o, r)
 		} else if o.Error = err.Error(); errors.Is(err, session.ErrRefused) {
-			if o.Outcome = history.Refused; errors.Is(err, session.ErrDenied) {
-				w.count("operations denied")
-			}
+			o.Outcome = history.Refused
 		}
 		w.count("operations " + string(o.Outcome))
 		done(r)
 	})
 }
 
-func (p *process) audit(file []byte) {
-	w := p.w
-	item, _, err := evidence.Open(p.checker.Charter(), file)
-	if err != nil {
-		w.breach(noError, "%s cannot read its own receipt: %v", p.member, err)
-		return
+func (p *process) answered(o *operation, r *session.Result) {
+	o.Outcome, o.Conflict, o.Found, o.Revision, o.Index = history.Answered, r.Conflict, r.Found, r.Revision, r.Index
+	if o.Kind == replica.Get {
+		o.Value, o.writer = string(r.Value), r.Writer
+		p.w.load.revisions[o.Key] = r.Revision
 	}
-	receipt := item.(*evidence.Receipt)
-	w.count("audits on demand")
-	w.load.audits = append(w.load.audits, &audit{witness.StartAudit(p.docket(), receipt.Authenticator, receipt, func() {}), p})
+	o.answeredAt = p.Now()
+	p.unconfirmed = append(p.unconfirmed, o)
 }
 
-// repeated notes the writes in a frame that will arrive twice. One copy may then
-// take effect although the client heard only that another was refused.
-func (w *world) repeated(f frame.Frame) {
-	mark := func(q *replica.Request) {
-		for _, o := range w.load.operations {
-			if o.Return == 0 && o.Kind == q.Op && o.Client == int(q.Client) && bytes.Equal([]byte(o.Key), q.Key) {
-				o.repeated = true
-			}
-		}
-	}
-	switch f := f.(type) {
-	case *frame.Requests:
-		for i := range f.Calls {
-			mark(&f.Calls[i].Request)
-		}
-	case *frame.Parcel:
-		for _, item := range f.Items {
-			if item.Reply != nil {
-				mark(&item.Reply.Request)
-			}
+// noteConfirmed does what the client's Confirm would, if it were called after every answer.
+func (p *process) noteConfirmed() {
+	for len(p.unconfirmed) > 0 && !p.session.Awaits(p.unconfirmed[0].answeredAt) {
+		o := p.unconfirmed[0]
+		p.unconfirmed = p.unconfirmed[1:]
+		if p.session.Missed() == o.missed {
+			o.confirmedAt = p.w.now
+			p.w.count("operations confirmed")
 		}
 	}
 }

@@ -1,223 +1,194 @@
 package sim
 
 import (
-	"bytes"
+	"errors"
+	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/lab/history"
-	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/trie"
-	"quayside.example/ledgerwatch/wire"
 )
 
-// The oracle knows a lie when an honest member accepts one. It reads the rogues'
-// own disks, which no witness can, runs the unmodified reference over the inputs
-// there, and compares. It shares no code with witnesses or with the verifier.
-type oracle struct {
-	latest map[seat]*replica.Replica // as at the end of each rogue's log
-	// state holds every root that any honest replica, or the oracle, has reached.
-	state trie.State
-	// logged holds every link found on a rogue's disk, and says whether the reference
-	// gives the chain up to there.
-	logged map[link]bool
-	// outputs holds the digests of the messages and replies that the reference gives.
-	outputs  map[wire.Hash]bool
-	accepted []*acceptance
-	// unread holds the messages that came to a server before it knew of any seat in their shard.
-	unread map[arrival][]*acceptance
+// The promises, as a [Breach] names them.
+const (
+	linearizable = "the history is linearizable, or a rogue is proven guilty"
+	notInvented  = "no invented value is accepted"
+	notLost      = "no write that passed Confirm is lost"
+	serves       = "two honest replicas serve again within 60 s"
+	noFraming    = "there is no proof against an honest server"
+	cleared      = "every honest server is trusted again"
+
+	spread     = "a proof reaches everyone"
+	confirms   = "Confirm returns if nobody cheats"
+	oneCharter = "every honest server ends with the same charter"
+	refilled   = "every seat that should move does"
+	truncated  = "no single firm can fill an honest server's disk"
+	noError    = "no honest member meets an error"
+	noSpinning = "nobody goes round in circles"
+)
+
+// An anomaly is something wrong in what a shard's clients were told, which only a
+// proof against one of its rogues makes good.
+type anomaly struct {
+	shard  charter.Shard
+	detail string
 }
 
-type arrival struct {
-	place
-	at *process
-}
-
-func newOracle() oracle {
-	state, _ := trie.Open(nil) // there are no exhibits to be malformed
-	return oracle{
-		state: state, logged: map[link]bool{}, outputs: map[wire.Hash]bool{}, latest: map[seat]*replica.Replica{},
-		unread: map[arrival][]*acceptance{},
-	}
-}
-
-type link struct {
-	seat
-	hash wire.Hash
-}
-
-// An acceptance is a client's or an honest server's taking a signed entry from a rogue.
-type acceptance struct {
-	place
-	hash      wire.Hash
-	entry     []byte
-	succeeded bool // it is a reply that says something about its key
-	by        *process
-	at        time.Duration // when it was sent
-}
-
-func (a *acceptance) link() link { return link{seat{a.stream.Server, a.stream.Shard}, a.hash} }
-
-func (w *world) accept(by *member, p *frame.Parcel, sentAt time.Duration) {
-	for i, item := range p.Items {
-		if point := &p.Seal.Points[i]; item.Entry != nil {
-			a := &acceptance{
-				place: place{p.Seal.Stream(i), point.Position}, hash: point.Hash(), entry: item.Entry,
-				succeeded: item.Reply != nil && item.Reply.Status.Succeeded(), by: by.process, at: sentAt,
+// judgeHistories judges what clients were told, and returns what needs a proof.
+func (w *world) judgeHistories() (anomalies []anomaly) {
+	for shard := range charter.Shard(w.shards) {
+		d := &w.damage[shard]
+		operations := slices.DeleteFunc(slices.Clone(w.load.operations), func(o *operation) bool { return o.shard != shard })
+		w.count("histories: " + d.describe())
+		// Two rogue firms are a quorum, and can sign any result. The check below covers the confirmed ones.
+		if !d.twoRogues {
+			if err := findInvented(operations); err != nil {
+				w.breach(notInvented, "shard %d: %v", shard, err)
 			}
-			if at := (arrival{a.place, a.by}); by.strangerTo(point.Shard) {
-				w.count("rogues' messages to a server that knew of no seat in their shard")
-				w.oracle.unread[at] = append(w.oracle.unread[at], a)
-			} else {
-				w.oracle.accepted = append(w.oracle.accepted, a)
+			if err := findLost(operations, d); err != nil {
+				w.breach(notLost, "shard %d: %v", shard, err)
 			}
 		}
-	}
-}
-
-// strangerTo reports whether a server has nothing with which to act on a shard's messages:
-// it runs no replica of it, and by its own charter has never held a seat there.
-func (m *member) strangerTo(shard charter.Shard) bool {
-	_, held := m.process.checker.Charter().Held(shard, m.ID)
-	return m.Server && !held && m.replicas[shard] == nil
-}
-
-// actingOn counts an unread message as accepted after all, if a replica is ever given it.
-func (o *oracle) actingOn(p *process, shard charter.Shard, in *replica.Input) {
-	if in.Message != nil {
-		at := arrival{place{chain.Stream{Server: in.From, Incarnation: in.Incarnation, Shard: shard}, in.Position}, p}
-		o.accepted = append(o.accepted, o.unread[at]...)
-		delete(o.unread, at)
-	}
-}
-
-// lies returns what members have accepted and the reference did not give:
-// a deviation, all that is signed on top of one, and entries of a second history.
-func (w *world) lies() (lies []*acceptance) {
-	o := &w.oracle
-	for _, m := range w.servers {
-		if m.rogue {
-			w.readLog(m, m.disk.Clone())
+		if err := w.linearize(operations, d); err != nil {
+			anomalies = append(anomalies, anomaly{shard, err.Error()})
 		}
 	}
-	shown := map[chain.Stream]uint64{}
-	for _, a := range o.accepted {
-		if _, ok := o.logged[a.link()]; ok && !a.by.rogue {
-			shown[a.stream] = max(shown[a.stream], a.position)
-		}
-	}
-	for _, a := range o.accepted {
-		// A second history is a lie once the first has been shown as far.
-		if truthful, ok := o.logged[a.link()]; !truthful && (ok || a.position <= shown[a.stream] || o.misinforms(a)) {
-			lies = append(lies, a)
-		}
-	}
-	return lies
+	return anomalies
 }
 
-// misinforms reports whether a client was told something about a key that the
-// reference never said.
-func (o *oracle) misinforms(a *acceptance) bool { return a.succeeded && !o.outputs[wire.Sum(a.entry)] }
-
-// readLog judges whatever is new on a copy of a rogue's disk.
-func (w *world) readLog(m *member, disk *storage.Memory) {
-	if m.process != nil {
-		w.learn(m.process)
+func (d *damage) describe() string {
+	switch {
+	case d.allUntil != 0:
+		return "three seats failed"
+	case d.twoRogues:
+		return "two rogue firms shared the shard"
+	case d.unconfirmedUntil != 0:
+		return "two seats failed"
 	}
-	shards := w.checker.Charter().EverHeld(m.ID)
-	_, logs, err := storage.OpenLog(disk, shards)
-	for s := 0; s < len(logs) && err == nil; s++ {
-		for _, start := range logs[s].Checkpoints {
-			at := seat{m.ID, shards[s]}
-			_, end, _ := logs[s].SegmentAt(start.Position)
-			if _, known := w.oracle.logged[link{at, end.Hash()}]; known {
-				continue
+	return "judged in full"
+}
+
+func (o *operation) describe() string {
+	return fmt.Sprintf("member %d, key %q, from %v to %v: %s", o.Client, o.Key, o.Call, o.Return, &o.Operation)
+}
+
+// findInvented looks for a read of a value that its supposed writer had not put under that key.
+func findInvented(operations []*operation) error {
+	puts := map[string]*operation{} // no two have the same value
+	for _, o := range operations {
+		if o.Kind == replica.Put {
+			puts[o.Value] = o
+		}
+	}
+	for _, o := range operations {
+		if o.Kind != replica.Get || !o.Found {
+			continue
+		}
+		if put := puts[o.Value]; put == nil || put.Key != o.Key || put.Client != int(o.writer) || put.Call > o.Return {
+			return fmt.Errorf("%s, as written by member %d", o.describe(), o.writer)
+		}
+	}
+	return nil
+}
+
+// findLost looks for a confirmed write that the last read of its key shows neither
+// to be there nor to be overwritten.
+func findLost(operations []*operation, d *damage) error {
+	lastRead, deletes := map[string]*operation{}, map[string][]*operation{}
+	for _, o := range operations {
+		if o.Kind == replica.Get && o.Outcome == history.Answered {
+			lastRead[o.Key] = o
+		} else if o.Kind == replica.Delete && o.Outcome != history.Refused {
+			deletes[o.Key] = append(deletes[o.Key], o)
+		}
+	}
+	for _, o := range operations {
+		read := lastRead[o.Key]
+		if !o.wrote() || !o.confirmed() || d.concedes(o) || read == nil || read.Call < o.confirmedAt {
+			continue
+		}
+		// A delete's own answer places it only if that is confirmed too.
+		mayFollow := func(del *operation) bool { return !del.confirmed() || del.wrote() && del.Index >= o.Index }
+		there := read.Found && read.Revision == o.Index && read.Value == o.Value
+		overwritten := read.Revision > o.Index && read.Value != o.Value
+		deleted := !read.Found && slices.ContainsFunc(deletes[o.Key], mayFollow)
+		if !there && !overwritten && !deleted {
+			return fmt.Errorf("an erased write: %s, confirmed at %v; then %s", o.describe(), o.confirmedAt, read.describe())
+		}
+	}
+	return nil
+}
+
+// linearize checks the joint history of all of a shard's clients. An operation whose
+// answer is conceded counts as one of unknown outcome.
+func (w *world) linearize(operations []*operation, d *damage) error {
+	var h history.History
+	writes := map[uint64]*operation{} // by revision
+	for _, o := range operations {
+		op := o.Operation
+		if d.concedes(o) && op.Outcome != history.Refused {
+			op = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, Outcome: history.Unknown}
+		} else if o.wrote() {
+			if other := writes[o.Index]; other != nil {
+				return fmt.Errorf("a split brain, with two writes at revision %d: %s; and %s", o.Index, other.describe(), o.describe())
 			}
-			var entries [][]byte
-			if entries, _, err = storage.ReadSegment(disk, at.shard, start, end.Position); err != nil {
-				break
-			}
-			w.replay(at, start.Point, entries)
+			writes[o.Index] = o
+		}
+		h.Operations = append(h.Operations, op)
+	}
+	err := h.Check(os.DevNull, time.Minute) // the seed repeats the history, so no copy is kept
+	if err == nil {
+		return nil
+	}
+	summary, _, _ := strings.Cut(err.Error(), ": see")
+	for _, o := range operations {
+		if strings.HasSuffix(summary, fmt.Sprintf("%q", o.Key)) {
+			w.logf("%s (confirmed %t, conceded %t)", o.describe(), o.confirmed(), d.concedes(o))
 		}
 	}
-	if err != nil {
-		w.breach(noError, "the oracle cannot read the log of %s: %v", m, err)
-	}
+	return errors.New(summary)
 }
 
-// replay goes on past a deviation, to learn what the later replies ought to be.
-func (w *world) replay(at seat, start chain.Point, entries [][]byte) {
-	o := &w.oracle
-	gate, _ := replica.NewGate(w.checker, at.shard, at.server) // the server holds the shard
-	r, head, truthful := replica.New(gate), chain.Head{}, true
-	var due []replica.Output
-	var err error
-	if start.Position > 1 {
-		head, truthful = chain.Head{Position: start.Position, Hash: start.Hash()}, o.logged[link{at, start.Hash()}]
-		r, due, err = replica.Restore(o.state, gate, start.Position, entries[0])
-		entries = entries[1:]
-	}
-	for _, entry := range entries {
-		in, malformed := replica.ParseInput(entry)
-		switch {
-		case err != nil:
-			truthful = false
-		case malformed == nil:
-			truthful = truthful && len(due) == 0 && gate.Input(in) == nil
-			due, err = r.Step(o.state, in)
-			w.replying(r, due)
-			for _, out := range due {
-				o.outputs[wire.Sum(out.Entry)] = true
-			}
-		default:
-			truthful = truthful && len(due) > 0 && bytes.Equal(entry, due[0].Entry)
-			due = due[min(1, len(due)):]
-		}
-		head = head.Next(wire.Sum(entry))
-		o.logged[link{at, head.Hash}] = truthful
-	}
-	if o.latest[at] = r; truthful {
-		w.vacating(r)
-	}
-}
-
-// A tappedDisk lets the oracle read a rogue's log before any of it is deleted.
-type tappedDisk struct {
-	*storage.Memory
-	m *member
-}
-
-func (d *tappedDisk) DeleteRange(lo, hi []byte) {
-	d.m.w.readLog(d.m, d.Clone())
-	d.Memory.DeleteRange(lo, hi)
-}
-
-// A teeState tells the oracle of an honest replica's roots, which a rogue may
-// come by in a snapshot.
-type teeState struct {
-	replica.Keeper
-	oracle *oracle
-}
-
-func (t teeState) Advance(root wire.Hash, changes []trie.Record) (wire.Hash, error) {
-	// This fails only on a state that a rogue made up, which the oracle need not know.
-	_, _ = t.oracle.state.Advance(root, slices.Clone(changes))
-	return t.Keeper.Advance(root, changes)
-}
-
-// liedOn reports whether an honest member accepted a lie on a shard.
-func (w *world) liedOn(lies []*acceptance, shard charter.Shard) bool {
-	return slices.ContainsFunc(lies, func(a *acceptance) bool { return a.stream.Shard == shard && !a.by.rogue })
-}
-
-// liedTo reports whether a lie may be what answered an operation.
-func liedTo(lies []*acceptance, op *history.Operation) bool {
-	return slices.ContainsFunc(lies, func(a *acceptance) bool {
-		reply, err := replica.ParseReply(a.entry)
-		return err == nil && int(a.by.ID) == op.Client && string(reply.Request.Key) == op.Key && op.Call <= a.at && a.at <= op.Return
+// convicted reports whether a server is proven guilty whose firm has held the shard.
+func (w *world) convicted(shard charter.Shard) bool {
+	return slices.ContainsFunc(w.servers, func(m *member) bool {
+		return m.proven && slices.ContainsFunc(w.charter.Holders(shard), func(id charter.ID) bool { return w.member(id).Firm == m.Firm })
 	})
+}
+
+// checkEvidence judges the proofs and the admissions of loss that a process holds.
+func (w *world) checkEvidence(p *process) {
+	for _, f := range p.docket().Files() {
+		if accused := w.member(f.Server); f.Item.Kind() == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
+			w.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", p, accused)
+		}
+	}
+	for _, accused := range w.servers {
+		switch proof := p.docket().Proof(accused.ID); {
+		case proof == nil:
+		case !accused.rogue:
+			w.breach(noFraming, "%s holds a %s against %s", p, proof.Kind(), accused)
+		case !accused.proven && !p.rogue:
+			w.verify(accused, evidence.File(p.checker.Charter(), proof))
+			w.count("rogues proven by a " + proof.Kind().String())
+		}
+	}
+}
+
+// verify has the standalone verifier judge a proof, given the amendments but no move.
+func (w *world) verify(accused *member, file []byte) {
+	c := w.founding
+	for _, amendment := range w.charter.Amendments(0) {
+		c, _ = c.Amend(amendment) // each was valid when it was signed
+	}
+	verdict, err := evidence.Judge(c, file, nil)
+	if err != nil || verdict.Guilt == nil || verdict.Server != accused.ID {
+		w.breach(linearizable, "the verifier does not convict %s on the proof that members hold: %v", accused, err)
+	}
+	accused.proven = true
 }

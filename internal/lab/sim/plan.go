@@ -19,6 +19,7 @@ const (
 // of trouble out altogether: with all of them always on, the union would seldom
 // get far enough to do anything delicate.
 type plan struct {
+	scenario
 	firms, serverCount, shards int
 	limits                     charter.Limits
 
@@ -41,53 +42,80 @@ type plan struct {
 
 	// waylaying is the chance that a fault is aimed at each step of a move.
 	waylaying float64
-	// attended says that the firms mend by amendments what does not heal by itself.
-	attended bool
+}
+
+// A scenario says who fails in a run, beyond crashes and the network.
+type scenario struct {
+	rogueFirms int
+	// losses lets honest servers lose their disks, and the firms reseat shards for no reason.
+	losses bool
+	// scripted lets the rogues also use the behaviours of package rogue.
+	scripted bool
+}
+
+// scenarios is indexed by a seed's last digit.
+var scenarios = [10]scenario{
+	0: {losses: true},
+	1: {rogueFirms: 1},
+	2: {rogueFirms: 1},
+	3: {rogueFirms: 1},
+	4: {rogueFirms: 1},
+	5: {losses: true},
+	6: {rogueFirms: 1},
+	7: {rogueFirms: 1, scripted: true},
+	8: {rogueFirms: 1, losses: true},
+	9: {rogueFirms: 2, scripted: true},
 }
 
 func (w *world) drawPlan() {
 	p := &w.plan
-	p.firms = 4 + pick(w, 0, 0, 0, 1, 1, 2, 3, 4)
-	p.serverCount = p.firms + pick(w, 0, 0, 1, 2)
-	p.shards = pick(w, 1, 1, 2, 2, 3, 4)
-	// A long retention leaves no excuse for a late receipt; a short one truncates.
-	p.limits = charter.Limits{Retention: pick(w, 6*sec, 8*sec, 12*sec, time.Hour, time.Hour), Patience: pick(w, 2*sec, 3*sec, 5*sec)}
-	p.limits.Grace = p.limits.Retention * time.Duration(pick(w, 2, 3))
+	p.scenario = scenarios[w.result.Seed%10]
+	p.firms = max(3+p.rogueFirms, pick(w, 4, 4, 4, 4, 4, 5, 5, 7)) // three honest firms can always take a shard
+	p.serverCount = p.firms + pick(w, 0, 0, 0, 1)
+	p.shards = pick(w, 1, 1, 1, 1, 1, 2, 2, 3)
+	p.storm, p.faultGap = w.between(6*sec, pick(w, 12*sec, 16*sec, 30*sec)), pick(w, 700*ms, 2*sec, 4*sec, 8*sec)
+	w.drawLimits()
 
-	p.storm, p.faultGap = w.between(10*sec, 35*sec), pick(w, 700*ms, 2*sec, 4*sec, 8*sec)
-	for _, f := range faults {
-		if w.chance(0.5) {
-			p.faults = append(p.faults, f)
-		}
+	// A rogue has the most freedom in a union that works, so it often has one to itself.
+	if p.rogueFirms == 0 || w.chance(0.6) {
+		p.faults = some(w, 0.4, faults)
 	}
-	if p.datagrams = w.chance(0.4); p.datagrams {
+	if p.losses {
+		p.faults = append(p.faults, some(w, 0.6, diskFaults)...)
+	}
+	if w.chance(0.35) {
+		p.limits.Absence, p.waylaying = pick(w, 2*sec, 2*sec, 4*sec, time.Hour), pick(w, 0, 0.2, 0.6)
+		p.faults = append(p.faults, some(w, 0.4, upheavals)...)
+	}
+	if p.datagrams = w.chance(0.3); p.datagrams {
 		p.loss, p.repeat, p.stray = pick(w, 0, 0.005, 0.03, 0.1), pick(w, 0, 0.01, 0.1), pick(w, 0, 0.005, 0.05)
 	}
 	p.latency, p.sync, p.job = pick(w, ms, 5*ms, 40*ms), pick(w, ms, 5*ms, 30*ms), pick(w, ms, 20*ms, 150*ms)
 	p.skewed = w.chance(0.5)
-	p.think, p.bursts = pick(w, 300*ms, 800*ms, 2*sec), pick(w, 0, 0, 2, 6)
-
-	p.linger = p.limits.Retention < time.Hour && w.result.Seed%3 == 0
-
-	if w.result.Seed >= ChangingFrom {
-		p.limits.Absence = pick(w, 2*sec, 2*sec, 4*sec, time.Hour)
-		p.waylaying, p.attended = pick(w, 0, 0.2, 0.6), w.chance(0.5)
-		for _, f := range upheavals {
-			if w.chance(0.4) {
-				p.faults = append(p.faults, f)
-			}
-		}
-	}
+	p.think, p.bursts = pick(w, 400*ms, sec, sec, 2*sec), pick(w, 0, 0, 0, 0, 1, 1, 1, 4)
+	p.linger = p.limits.Retention < time.Hour && p.rogueFirms < 2 && w.chance(0.1)
 
 	var names []string
 	for _, f := range p.faults {
 		names = append(names, f.name)
 	}
-	w.result.Plan = fmt.Sprintf("%d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
-		p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
-	if w.result.Seed >= ChangingFrom {
-		w.result.Plan += fmt.Sprintf("; moves waylaid %g, attended %t", p.waylaying, p.attended)
+	w.result.Plan = fmt.Sprintf("%+v, %d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
+		p.scenario, p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
+}
+
+func (w *world) drawLimits() {
+	l := &w.limits
+	l.Retention, l.Patience = pick(w, 6*sec, 8*sec, 12*sec, time.Hour, time.Hour), pick(w, 2*sec, 2*sec, 3*sec, 5*sec)
+	l.Grace = l.Retention * time.Duration(pick(w, 2, 3))
+	if w.rogueFirms > 0 {
+		// The promises about a rogue assume that honest replicas meet within grace, by the fastest clock.
+		l.Grace = max(l.Grace, (w.storm+10*sec).Round(sec)*5/4)
 	}
+}
+
+// some returns each item of a list with the given chance.
+func some[T any](w *world, chance float64, list []T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(T) bool { return !w.chance(chance) })
 }
 
 // clientCount gives a client to each of the first firms.
@@ -103,17 +131,13 @@ func (w *world) found() {
 	})
 	w.founding, w.checker = w.charter, chain.NewChecker(w.charter)
 	w.enrol()
-	w.net, w.seen, w.oracle = newNetwork(), newObserver(), newOracle()
-	if rogueFirms(w.result.Seed) > 0 {
-		w.recruit()
-		w.result.Plan += fmt.Sprint("; rogues ", slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return !m.rogue }))
-	}
+	w.net, w.firstToKnow, w.damage = newNetwork(), map[moveName]*member{}, make([]damage, w.shards)
+	w.recruit()
 	w.logf("%s", w.result.Plan)
-	if w.result.Seed >= ChangingFrom {
-		w.steward = pick(w, w.honest(w.clients)...)
-	}
+	w.steward = pick(w, w.honest(w.clients)...)
 	for shard := range charter.Shard(w.shards) {
-		w.logf("shard %d is on %v", shard, w.charter.Seats(shard))
+		w.logf("shard %d is on %v", shard, w.seats(shard))
+		w.assess(shard)
 	}
 	w.planLoad()
 	for _, m := range w.members {
@@ -128,4 +152,9 @@ func (w *world) seats(shard charter.Shard) (seats []*member) {
 		seats = append(seats, w.member(id))
 	}
 	return seats
+}
+
+// honest returns the members that keep the rules and are still listened to.
+func (w *world) honest(members []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.rogue || m.standing() == charter.Evicted })
 }

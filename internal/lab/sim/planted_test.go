@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -22,17 +21,9 @@ var plants = []plant{
 	{"no-floor", linearizable, "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
 	{"voucher-waived-without-proof", linearizable, "replica/vouch.go", "m.Flag && third.condemned {", "true {"},
 	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
-	{"witness-skips-comparison", caught, "internal/witness/compare.go", "case hash == c.hash:", "case hash == c.hash || true:"},
-	{"replica-overrules-its-witness", heeded, "internal/server/messages.go", "n.witness.Hear(p)\n\tfor i := range p.Items {\n\t\tin := p.Items[i].Input", "sent := append([]frame.Item(nil), p.Items...)\nn.witness.Hear(p)\nfor i := range p.Items {\nin := sent[i].Input"},
-	{"witness-confirms-any-report", caught, "internal/witness/report.go", "if frame.DigestOf(salt, prints) != s.Digest {", "if false {"},
-	{"witness-bears-out-anything", caught, "internal/witness/answers.go", "!d.BearsOut(ch.Audit.Owed)", "false"},
-	{"client-drops-receipts", compared, "internal/session/session.go", "s.hold(f)", "make([]held, len(f.Items))\nfor i := range receipts {\nreceipts[i] = held{point: i, position: f.Seal.Points[i].Position}\n}"},
 	{"verifier-accepts-unsigned-tail", noFraming, "evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"},
 	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
 	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
-	{"loss-settles-without-a-word", caught, "evidence/answer.go", "Settled: demand.Owed == nil", "Settled: true"},
-	{"one-firm-releases", released, "internal/server/truncate.go", "best[1].Position < end", "best[0].Position < end"},
-	{"one-firm-answers-with-two-releases", caught, "evidence/answer.go", "if sameFirm(c, releases[0]", "if false && sameFirm(c, releases[0]"},
 	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
 	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"},
 
@@ -40,23 +31,17 @@ var plants = []plant{
 	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
 	{"pledges-only-in-memory", cleared, "internal/witness/pledge.go", "w.Disk.Set(pledgeRow(j.next), j.row)", ""},
 	{"no-testimony", cleared, "internal/witness/bearout.go", " || w.hasTestified(a)", ""},
-	{"floor-on-one-disk", progress, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
+	{"floor-on-one-disk", serves, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
 	{"old-segment-fetched-for-ever", noSpinning, "internal/witness/fetch.go", "end.shown = true", ""},
 	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},
 	{"loss-is-never-regained", "", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
 	{"owed-reply-blocks-release", truncated, "internal/witness/release.go", "position = min(position, t.kept)", "position = 0"},
-	{"founded-by-first-position", compared, "internal/witness/report.go", "t.confirmable(position)", "t.confirmable(s.Positions[0])"},
-	{"hand-over-never-ends", progress, "internal/server/steer.go", " && !v.Transferring", ""},
+	{"hand-over-never-ends", serves, "internal/server/steer.go", " && !v.Transferring", ""},
 	{"unfounded-stream-never-released", truncated, "internal/witness/release.go", " && !t.beyondComparison()", ""},
-}
 
-// These need the seeds from ChangingFrom on.
-var changingPlants = []plant{
 	{"waiver-needs-no-vouchers", "", "replica/edition.go", "\t\t\tp.vouched = false\n", "p.vouched = true\n"},
-	{"rules-are-not-applied", lawful, "replica/serve.go", "case !r.gate.terms.May(", "case false && !r.gate.terms.May("},
-	{"rules-are-never-enacted", sameCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
+	{"rules-are-never-enacted", oneCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
 	{"draining-keeps-its-seats", refilled, "internal/server/moving.go", "\t\treturn draining\n", "return settled\n"},
-	{"moves-learnt-together-go-astray", oneRoster, "charter/move.go", "next.record(m.Shard, m.Next(), &m)", "if spare := next.Outside(m.Shard); len(moves) > 1 && len(spare) > 0 {\nm.To = spare[0]\n}\nnext.record(m.Shard, m.Next(), &m)"},
 
 	// These were real.
 	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "; !held ||", "; !held || w.shards[a.Stream.Shard] == nil ||"},
@@ -77,7 +62,7 @@ func (p plant) source(t *testing.T) string {
 }
 
 func TestPlantsFitTheSource(t *testing.T) {
-	for _, p := range slices.Concat(plants, changingPlants) {
+	for _, p := range plants {
 		p.source(t)
 	}
 }
@@ -88,14 +73,10 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
 		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
 	}
-	for i, p := range slices.Concat(plants, changingPlants) {
+	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
-			first := 1
-			if i >= len(plants) {
-				first = ChangingFrom
-			}
 			ctx, stop := context.WithCancel(t.Context())
-			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seed", fmt.Sprint(first), "--seeds", "10000")
+			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seeds", "10000")
 			out, err := lab.StdoutPipe()
 			if err == nil {
 				err = lab.Start()

@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"strings"
+	"math/rand/v2"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -24,9 +22,10 @@ type member struct {
 	key     *keys.Private
 	file    *charter.Charter // that it starts from
 	retired bool             // it will never start again
-	process *process         // nil while it is down
+	process *process         // nil while it is down, and in a rogue server
+	twins   *twins           // nil but in a rogue server
+	proven  bool             // an honest member has held a proof against it
 	machine
-	plot
 	desk
 }
 
@@ -51,66 +50,98 @@ func (m *member) signer() chain.Signer {
 // A process is one run of a member, and is that run's [witness.Host].
 type process struct {
 	*member
-	born, offset time.Duration
-	rate         float64
+	number int // among a rogue server's processes, from 1
+	seed   uint64
+	random *rand.PCG
 
-	paused  bool
-	leaving bool
-	backlog []func()
+	// Its clock showed offset when it was born, and shows clock during the present event.
+	born, offset, clock time.Duration
+	rate                float64
 
-	handle  func(transport.Peer, frame.Frame)
-	closed  func(charter.ID) // nil in a server
-	pump    func()           // sends whatever the last event left to send
-	docket  func() *witness.Docket
-	leave   func() (left bool) // nil in a client
-	checker *chain.Checker
-	noted   *charter.Charter // the last of its charters that the observer has read
-	saved   *charter.Charter // and the last that it has synced
+	ended, paused, leaving bool
+	backlog                []func()
+	jobs                   map[int]func() func() // that are yet to run
+	jobCount               int
+
+	pump     func() // sends whatever the last event left to send
+	checker  *chain.Checker
+	dataSent uint64
+	serverProcess
 }
 
-func (m *member) start() {
-	if m.process != nil || m.retired {
-		return
-	}
+func (m *member) newProcess(seed uint64) *process {
 	w := m.w
-	p := &process{member: m, born: w.now, offset: sec, rate: 1, checker: w.checker.Beside(m.file)}
+	p := &process{
+		member: m, seed: seed, random: rand.NewPCG(seed, 0), born: w.now, offset: sec, rate: 1,
+		checker: w.checker.Beside(m.file), jobs: map[int]func() func(){},
+	}
 	if w.skewed {
 		p.offset, p.rate = pick(w, sec, 1000*time.Hour), 0.75+0.5*w.rand.Float64()
 	}
-	w.logf("%s starts", m)
-	if m.process = p; m.Server {
-		startServer(p)
-	} else {
-		startClient(p)
+	p.clock = p.offset
+	return p
+}
+
+func (m *member) start() {
+	switch {
+	case m.process != nil || m.retired:
+	case m.twins != nil:
+		m.twins.begin()
+	default:
+		m.w.logf("%s starts", m)
+		if m.process = m.newProcess(m.w.rand.Uint64()); m.Server {
+			startServer(m.process)
+		} else {
+			startClient(m.process)
+		}
 	}
 }
 
-// Now implements [witness.Host].
-func (p *process) Now() time.Duration {
-	return p.offset + time.Duration(float64(p.w.now-p.born)*p.rate)
+// String tells a rogue's processes apart.
+func (p *process) String() string {
+	if p.number == 0 {
+		return p.member.String()
+	}
+	return fmt.Sprint(p.member, "#", p.number)
 }
 
+// Now implements [witness.Host].
+func (p *process) Now() time.Duration { return p.clock }
+
 // Random implements [witness.Host].
-func (p *process) Random() uint64 { return p.w.rand.Uint64() }
+func (p *process) Random() uint64 { return p.random.Uint64() }
 
 // Go implements [witness.Host]. Other events come between a job's start, its
 // running and its result.
 func (p *process) Go(job func() func()) {
+	p.jobCount++
+	p.jobs[p.jobCount] = job
+	if !p.replaying {
+		p.scheduleJob(p.jobCount)
+	}
+}
+
+func (p *process) scheduleJob(id int) {
 	p.after(p.w.between(0, p.w.job), func() {
-		if then := job(); then != nil {
-			p.after(p.w.between(0, p.w.job), then)
-		}
+		p.apply(func(q *process) {
+			job := q.jobs[id]
+			delete(q.jobs, id)
+			if then := job(); then != nil {
+				q.Go(func() func() { then(); return nil })
+			}
+		})
 	})
 }
 
 // do has the process act: now, or once it wakes, or never if it has ended.
 func (p *process) do(act func()) {
 	switch {
-	case p.process != p:
+	case p.ended:
 	case p.paused:
 		p.backlog = append(p.backlog, act)
 	default:
-		if act(); p.process == p {
+		p.clock = p.offset + time.Duration(float64(p.w.now-p.born)*p.rate)
+		if act(); !p.ended {
 			p.pump()
 		}
 	}
@@ -119,10 +150,13 @@ func (p *process) do(act func()) {
 func (p *process) after(d time.Duration, act func()) { p.w.after(d, func() { p.do(act) }) }
 
 func (p *process) every(d time.Duration, act func()) {
-	p.after(time.Duration(float64(d)/p.rate), func() {
+	var again func()
+	tick := func() {
 		act()
-		p.every(d, act)
-	})
+		p.w.after(time.Duration(float64(d)/p.rate), again)
+	}
+	again = func() { p.do(tick) }
+	p.w.after(time.Duration(float64(d)/p.rate), again)
 }
 
 func (p *process) resume() {
@@ -133,32 +167,34 @@ func (p *process) resume() {
 	}
 }
 
-func (p *process) logger() *slog.Logger { return slog.New(listener{p.member}) }
+// docket returns what the process holds against servers.
+func (p *process) docket() *witness.Docket {
+	if p.Server {
+		return p.node.Docket()
+	}
+	return p.session.Docket()
+}
 
-// A listener hears a member's log. An honest member has no cause to report any
-// error but an exposure. Whether it had cause to rebuild is judged with the history.
-type listener struct{ m *member }
+func (p *process) logger() *slog.Logger { return slog.New(listener{p}) }
+
+// A listener copies a process's log into the run's, and counts what honest members log.
+type listener struct{ p *process }
 
 func (listener) Enabled(context.Context, slog.Level) bool { return true }
 func (l listener) WithAttrs([]slog.Attr) slog.Handler     { return l }
 func (l listener) WithGroup(string) slog.Handler          { return l }
 
 func (l listener) Handle(_ context.Context, r slog.Record) error {
-	w, text, proof, rebuilds := l.m.w, r.Message, false, false
-	r.Attrs(func(a slog.Attr) bool {
-		text, proof = fmt.Sprint(text, " ", a), proof || a.Key == "proof"
-		if shard, ok := a.Value.Any().(charter.Shard); ok && strings.HasPrefix(r.Message, "rebuilding") && !l.m.rogue {
-			keepFirst(w.seen.discord, shard, mishap{fmt.Sprint(l.m, " has rebuilt its replica"), w.now})
-			rebuilds = true
-		}
-		return true
-	})
-	w.logf("%s: %s", l.m, text)
-	if !l.m.rogue {
-		w.count("logged: " + r.Message)
-		if r.Level >= slog.LevelError && !proof && !rebuilds {
-			w.breach(noError, "%s logged: %s", l.m, text)
-		}
+	w, text := l.p.w, r.Message
+	if !l.p.rogue {
+		w.count("logged: " + text)
+	}
+	if w.Log != nil && !l.p.replaying {
+		r.Attrs(func(a slog.Attr) bool {
+			text = fmt.Sprint(text, " ", a)
+			return true
+		})
+		w.logf("%s: %s", l.p, text)
 	}
 	return nil
 }

@@ -1,8 +1,7 @@
 package sim
 
 import (
-	"math"
-	"slices"
+	"fmt"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -10,210 +9,152 @@ import (
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 )
 
 // A machine is what a server has beyond its processes.
 type machine struct {
-	disk    *storage.Memory
-	backups []backup
-	// behind is set from the loss of a disk until the server has again, on disk,
-	// all that it may have acknowledged.
-	behind   bool
-	lostDisk bool
-	lostAt   time.Duration // the last time
-	amnesia  []span        // what each loss undid
-	// regaining holds the time from each loss until the server said that it had recovered.
-	regaining []span
-	crashes   int
+	nextDisk *storage.Memory   // that its next process starts on
+	backups  []*storage.Memory // copies of its disks as they once were
+	// behind is set from the loss of a disk, or a waiver, until the server has again,
+	// on disk, all that it may have acknowledged.
+	behind    bool
+	lostDisk  bool // at any time
 	slowUntil time.Duration
-	node      *server.Node                       // of the running process, if it is honest
-	replicas  map[charter.Shard]*replica.Replica // of the running process, if it is honest
-	onVouched map[charter.Shard]func()
 }
 
-type backup struct {
-	disk *storage.Memory
-	at   time.Duration
-}
+func newMachine() machine { return machine{nextDisk: storage.NewMemory()} }
 
-type span struct{ from, to time.Duration }
-
-const forever = time.Duration(math.MaxInt64)
-
-func (m *machine) stillRegaining() bool {
-	return len(m.regaining) > 0 && m.regaining[len(m.regaining)-1].to == forever
-}
-
-func newMachine() machine {
-	return machine{disk: storage.NewMemory(), onVouched: map[charter.Shard]func(){}}
-}
-
-// A driver does for a simulated server what server.Run does for a real one.
-type driver struct {
-	*process
+// A serverProcess is the part of a process that does what server.Run does for a real server.
+type serverProcess struct {
+	disk              *storage.Memory
+	cacheBytes        int
 	core              server.Core
-	node              *server.Node
+	node              *server.Node // nil in a scripted rogue
+	replicas          map[charter.Shard]*replica.Replica
+	stored            *charter.Charter // the newest on its disk
 	sealing, auditing bool
-	heard             *frame.Parcel // that is being handled
+	recording
 }
 
 // spotScale inflates the bytes that a server believes it has sent, so that spot
 // checks happen in a run of a few megabytes.
 const spotScale = 8 << 10
 
+func (p *process) nodeConfig() server.NodeConfig {
+	return server.NodeConfig{
+		Checker: p.checker, Key: p.key, Disk: p.disk, CacheBytes: p.cacheBytes, Host: p, Logger: p.logger(),
+		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{Data: spotScale * p.dataSent} },
+	}
+}
+
 func startServer(p *process) {
-	w, d := p.w, &driver{process: p}
-	p.replicas = map[charter.Shard]*replica.Replica{}
-	sentBefore := w.net.dataSent[p.ID]
-	cfg := server.NodeConfig{
-		Checker: p.checker, Key: p.key, Disk: p.disk, CacheBytes: pick(w, 1<<10, 1<<20), Host: p, Logger: p.logger(),
-		Usage: func() (time.Duration, transport.Tally) {
-			return 0, transport.Tally{Data: spotScale * (w.net.dataSent[p.ID] - sentBefore)}
-		},
-	}
-	var err error
-	if p.rogue {
-		err = d.startRogue(cfg)
-	} else {
-		cfg.Step = d.step
-		d.node, err = server.NewNode(cfg)
-		d.core = d.node
-	}
+	p.disk, p.cacheBytes, p.replicas = p.nextDisk, pick(p.w, 1<<10, 1<<20), map[charter.Shard]*replica.Replica{}
+	cfg := p.nodeConfig()
+	cfg.Step = p.step
+	node, err := server.NewNode(cfg)
 	if err != nil {
-		w.breach(noError, "%s cannot start: %v", p.member, err)
+		p.failed(err)
 		return
 	}
-	p.docket = func() *witness.Docket { return d.node.Docket() }
-	p.machine.node = d.node
-	p.handle, p.pump, p.leave = d.receive, d.drive, d.core.Leave
-	p.every(server.TickEvery, d.core.Tick)
-	d.drive()
+	p.node, p.core = node, node
+	p.run()
 }
 
-func (d *driver) receive(from transport.Peer, f frame.Frame) {
-	d.heard, _ = f.(*frame.Parcel)
-	d.core.Handle(from, f)
-	d.heard = nil
-}
-
-// checkHeeded demands that a replica is not given a message that its witness has struck out
-// of the parcel. Nearly all of those are honest and merely late, so no other check would tell.
-func (d *driver) checkHeeded(shard charter.Shard, in *replica.Input) {
-	if d.heard != nil && in.Message != nil && !slices.ContainsFunc(d.heard.Items, func(item frame.Item) bool { return item.Input == in }) {
-		d.w.breach(heeded, "%s was given position %d of %s on shard %d", d.member, in.Position, d.w.member(in.From), shard)
-	}
-}
-
-// step runs the reference unchanged, and lets the observer look.
-func (d *driver) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
-	d.replicas[shard] = r
-	d.checkHeeded(shard, in)
-	d.w.oracle.actingOn(d.process, shard, in)
-	foreseen := d.w.foresee(r, state, in)
-	lacked := d.behind && in.Message != nil && in.Message.Type == replica.Voucher && !r.View().Peers[third(in)].Vouched
-	outputs, err := r.Step(teeState{state.(replica.Keeper), &d.w.oracle}, in)
-	if err == nil {
-		// A voucher that is skipped for any other reason than a proof excuses nothing.
-		if lacked && r.View().Peers[third(in)].Vouched && d.w.exposed(d.w.member(r.Edition().Roster.Seats[third(in)])) {
-			d.w.mayLose(shard, "a replica lost its disk, and a proof waived the voucher of the only other that held them", d.w.now, 0)
-		}
-		d.w.replying(r, outputs)
-		d.w.stepped(d.member, shard, r, in, outputs)
-		d.w.lettingGo(d.member, shard, in, outputs, foreseen)
+// step runs the reference unchanged, and notices when it commits a move.
+func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
+	p.replicas[shard] = r
+	moving := r.Vacating() != nil
+	outputs, err := r.Step(state, in)
+	if move := r.Vacating(); err == nil && move != nil && !moving {
+		p.w.logf("%s commits the move of seat %d of shard %d to %s", p, move.Seat, shard, p.w.member(move.To))
+		p.w.waylay(move)
 	}
 	return outputs, err
 }
 
-// third returns the seat that neither sends nor receives a message.
-func third(in *replica.Input) replica.Seat { return in.Seat.Third(in.Message.Seat) }
+func (p *process) status() *frame.Status { return p.node.Status(0) }
 
-func (d *driver) failed(err error) {
-	if d.rogue {
-		d.w.logf("%s has tripped itself up: %v", d.member, err)
-		d.w.crash(d.member, 0)
+func (p *process) failed(err any) {
+	if p.rogue {
+		p.w.logf("%s has tripped itself up: %v", p, err)
+		p.twins.end(p)
 	} else {
-		d.w.breach(noError, "%s stopped: %v", d.member, err)
+		p.ended = true
+		p.w.breach(noError, "%s stopped: %s", p, fmt.Sprint(err))
 	}
 }
 
-func (d *driver) drive() {
-	d.w.learn(d.process)
-	if !d.sealing && !d.core.Idle() {
-		d.sealing = true
-		d.after(d.w.between(0, 2*ms), d.seal)
+func (p *process) run() {
+	p.pump = p.drive
+	p.every(server.TickEvery, func() { p.apply(func(q *process) { q.core.Tick() }) })
+	p.drive()
+}
+
+func (p *process) drive() {
+	if !p.sealing && !p.core.Idle() {
+		p.sealing = true
+		p.after(p.w.between(0, 2*ms), p.seal)
 	}
-	if !d.auditing {
-		d.auditing = true
-		d.after(d.w.between(0, d.w.job/4), d.audit)
+	if !p.auditing {
+		p.auditing = true
+		p.after(p.w.between(0, p.w.job/4), p.audit)
 	}
 }
 
-func (d *driver) audit() {
-	more := d.core.Audit()
+func (p *process) audit() {
+	var more bool
+	p.apply(func(q *process) { more = q.core.Audit() })
 	// The pump runs next, and must not take this audit for news.
-	d.w.after(0, func() {
-		if d.auditing = false; more {
-			d.do(func() {})
+	again := more
+	p.w.after(0, func() {
+		if p.auditing = false; again {
+			p.do(func() {})
 		}
 	})
-}
-
-// caughtUp reports whether the server knows where its shards are, and is at its floors.
-func (m *member) caughtUp() bool {
-	return !slices.ContainsFunc(m.w.charter.EverHeld(m.ID), func(shard charter.Shard) bool {
-		r, v := m.replicas[shard], m.view(shard)
-		return r == nil || r.Edition().Roster != m.w.charter.Roster(shard) || slices.Contains(m.w.seats(shard), m) && (v.Waiting || v.BelowFloor)
-	})
-}
-
-// replicaOf returns a server's replica, which it lacks until it hears of its seat. A
-// rogue's is what the reference made of its log when the oracle last read that.
-func (m *member) replicaOf(shard charter.Shard) *replica.Replica {
-	if m.rogue {
-		return m.w.oracle.latest[seat{m.ID, shard}]
-	}
-	return m.replicas[shard]
-}
-
-func (m *member) view(shard charter.Shard) replica.View {
-	if r := m.replicaOf(shard); r != nil {
-		return r.View()
-	}
-	return replica.View{Lead: replica.NoSeat, Waiting: true}
 }
 
 // seal ends a moment. Its frames leave only once its batch is on disk.
-func (d *driver) seal() {
-	w := d.w
-	batch, err := d.core.Seal()
-	if err != nil {
-		d.failed(err)
+func (p *process) seal() {
+	w := p.w
+	if p.rogue {
+		p.sealAtOnce()
 		return
 	}
-	if w.learn(d.process); d.rogue {
-		d.watchRogue()
+	batch, err := p.core.Seal()
+	if err != nil {
+		p.failed(err)
+		return
 	}
-	caughtUp, knew := d.behind && !d.rogue && d.caughtUp(), w.charter
-	regained := d.stillRegaining() && !d.rogue && d.checker.Charter().Digest() == w.charter.Digest() && d.node.Status(0).Recovering == 0
-	sealed, delay := d.checker.Charter(), w.between(0, w.sync)
-	if w.now < d.slowUntil {
+	sealed, version, caughtUp := p.checker.Charter(), w.charter.Version(), p.behind && p.caughtUp()
+	delay := w.between(0, w.sync)
+	if w.now < p.slowUntil {
 		delay = w.between(0, 1500*ms)
 	}
-	d.after(delay, func() {
+	p.after(delay, func() {
 		if err := batch.Synced(); err != nil {
-			d.failed(err)
+			p.failed(err)
 			return
 		}
-		w.synced(d.process, sealed)
-		d.sealing, d.behind = false, d.behind && (!caughtUp || w.charter.Version() != knew.Version())
-		if regained {
-			d.regaining[len(d.regaining)-1].to = w.now
+		p.sealing = false
+		w.noteMoves(p, sealed)
+		if caughtUp && version == w.charter.Version() {
+			w.recovered(p.member)
 		}
 		for _, out := range batch.Frames {
-			d.send(out)
+			p.send(out)
 		}
 	})
+}
+
+// caughtUp reports whether a server knows where its shards are, and has their records.
+func (p *process) caughtUp() bool {
+	for _, shard := range p.w.charter.EverHeld(p.ID) {
+		if p.checker.Charter().Roster(shard) != p.w.charter.Roster(shard) {
+			return false
+		}
+	}
+	status := p.status()
+	return status.Waiting == 0 && status.Recovering == 0
 }

@@ -2,16 +2,15 @@
 //
 // The servers and clients are the unmodified code, and speak in real frames. Only
 // their surroundings are simulated: clocks, chance, disks, spare processors and
-// the network. The seed picks a union and its weather (plan.go). Clients work
-// (load.go) while things go wrong (faults.go). Then everything is healed and the
-// promises are demanded (promises.go): every shard moves (progress.go), nobody
-// honest is suspected (trust.go), every receipt is compared (receipts.go) and no
-// write is lost (histories.go). The judge is an observer that sees every frame and
-// every disk and believes no witness (observer.go). In most seeds a firm or two
-// cheat (rogues.go, mischief.go), and an oracle that knows their every lie
-// (oracle.go) demands that each is caught (exposure.go). From the seed
-// [ChangingFrom] on, the firms amend the charter too (firms.go), and seats move
-// for every reason (moves.go).
+// the network. The seed picks a union and its conditions (plan.go). Clients work
+// (load.go) while things go wrong (faults.go) and the firms amend the charter
+// (firms.go). In most seeds a firm or two cheat: they run several processes under
+// one key (twins.go), and sign whatever they like (forge.go).
+//
+// Then every fault ends, and an oracle judges the run by its outcome alone: what
+// clients were told (oracle.go), and whether the union recovers (recovery.go). It
+// does not know what a rogue did. Where a shard has had more failures than the
+// promises allow for, damage.go says exactly what is still demanded.
 //
 // The same seed always gives the same run, on any machine.
 package sim
@@ -46,9 +45,8 @@ type Result struct {
 	Trace uint64
 	// Broken is nil if every promise was kept.
 	Broken *Breach
-	// Counts says what happened. Exceptions lists the cases, each named by the
-	// threat model, in which a promise stopped short.
-	Counts, Exceptions map[string]int
+	// Counts says what happened.
+	Counts map[string]int
 	// Recovery is how long after the healing every promise had come true.
 	Recovery time.Duration
 }
@@ -78,30 +76,29 @@ type world struct {
 
 	founding *charter.Charter
 	charter  *charter.Charter // with every amendment, and every move that an honest server has learnt
-	// checker knows the rogues' moves too. Its memory is shared, so that each signature is verified once.
+	// checker lends its memory to every member's, so that each signature is verified once.
 	checker *chain.Checker
 	members []*member // by ID, from 1
 	servers []*member
 	clients []*member
 	steward *member // an honest client that the firms leave alone, and let read every key
 
-	net      network
-	seen     observer
-	load     load
-	oracle   oracle
-	loot     loot
-	healedAt time.Duration // 0 until then
-	// troubledTo is when the last fault so far ends.
-	troubledTo time.Duration
+	net    network
+	load   load
+	loot   loot
+	damage []damage // by shard
+	// firstToKnow holds the first honest server to store each move.
+	firstToKnow map[moveName]*member
+	healedAt    time.Duration // 0 until then
 }
 
 // maxEvents is far beyond any run, so reaching it means that something spins.
-const maxEvents = 5_000_000
+const maxEvents = 1_000_000
 
 // Run simulates one seed.
 func Run(seed uint64, opts Options) (result Result) {
 	w := &world{Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), trace: crc64.New(crc64.MakeTable(crc64.ECMA))}
-	w.result = Result{Seed: seed, Counts: map[string]int{}, Exceptions: map[string]int{}}
+	w.result = Result{Seed: seed, Counts: map[string]int{}}
 	defer func() {
 		if p := recover(); p != nil {
 			w.breach(noError, "a panic: %v\n%s", p, debug.Stack())

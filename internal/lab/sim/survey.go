@@ -15,16 +15,15 @@ import (
 type Survey struct {
 	Runs   int
 	Broken []Result // by ascending seed
-	// Counts adds up the runs' counts. Exceptions says in how many each arose.
-	Counts, Exceptions map[string]int
-	Recovery           time.Duration // the worst
-	example            map[string]uint64
+	// Counts adds up the runs' counts.
+	Counts   map[string]int
+	Recovery time.Duration // the worst
 }
 
 // RunMany runs count seeds from first, so many at once, until ctx ends. It calls
 // each, one call at a time, as they finish.
 func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options, each func(Result)) *Survey {
-	s := &Survey{Counts: map[string]int{}, Exceptions: map[string]int{}, example: map[string]uint64{}}
+	s := &Survey{Counts: map[string]int{}}
 	var taken atomic.Int64
 	var mu sync.Mutex
 	var running sync.WaitGroup
@@ -47,15 +46,11 @@ func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options,
 func (s *Survey) add(r Result) {
 	if s.Runs++; r.Broken != nil {
 		s.Broken = append(s.Broken, r)
+		s.Counts["broken: "+r.Broken.Promise]++
 	}
 	s.Recovery = max(s.Recovery, r.Recovery)
 	for what, n := range r.Counts {
 		s.Counts[what] += n
-	}
-	for what := range r.Exceptions {
-		if s.Exceptions[what]++; s.Exceptions[what] == 1 || r.Seed < s.example[what] {
-			s.example[what] = r.Seed
-		}
 	}
 }
 
@@ -66,12 +61,6 @@ func (s *Survey) Print(out io.Writer) error {
 		text = fmt.Appendf(text, "%10d  %s\n", s.Counts[what], what)
 	}
 	text = fmt.Appendf(text, "The slowest recovery took %.0f s from the healing.\n", s.Recovery.Seconds())
-	if len(s.Exceptions) > 0 {
-		text = append(text, "Runs in which a promise stopped short, within a limit that docs/threat-model.md states:\n"...)
-	}
-	for _, what := range slices.Sorted(maps.Keys(s.Exceptions)) {
-		text = fmt.Appendf(text, "%10d  %s (as in seed %d)\n", s.Exceptions[what], what, s.example[what])
-	}
 	_, err := out.Write(fmt.Appendf(text, "%d runs, of which %d broke a promise.\n", s.Runs, len(s.Broken)))
 	return err
 }

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// The promises hold while at most one of a shard's three seats has failed, by being a
+// rogue's or by losing its records. This file has all that the oracle concedes beyond
+// that, and each concession is a limit that the threat model states:
+//
+//   - Two failed seats can lose or contradict what has not passed Confirm. Two empty
+//     disks cannot: the shard waits instead.
+//   - Three failed seats can lose anything.
+//   - A shard may wait for an amendment in the cases of [world.whyWait]. The firms then
+//     sign it, and the shard must serve.
+//
+// What is conceded depends only on the faults that the simulator has dealt, and never
+// on what a rogue made of them.
+
+// A loss is a way for an honest seat to be without its records.
+type loss string
+
+const (
+	emptyDisk loss = "an empty disk"
+	oldDisk   loss = "an old disk"
+	unseated  loss = "its seat taken without its voucher"
+)
+
+const forever = time.Duration(math.MaxInt64)
+
+// damage is what has befallen one shard.
+type damage struct {
+	// These two last until every honest server that has held the shard has caught up.
+	losses map[*member]loss
+	waived bool
+
+	twoRogues bool // two rogue firms have held seats at once
+	contested bool // honest servers have stored rival moves
+
+	// Nothing is demanded of the unconfirmed operations that were called before
+	// unconfirmedUntil, or of any that were called before allUntil.
+	unconfirmedUntil, allUntil time.Duration
+}
+
+func (d *damage) lossesBut(m *member) int {
+	if _, lost := d.losses[m]; lost {
+		return len(d.losses) - 1
+	}
+	return len(d.losses)
+}
+
+// concedes reports whether an operation's answer may have been undone.
+func (d *damage) concedes(o *operation) bool {
+	return o.Call < d.allUntil || o.Call < d.unconfirmedUntil && !o.confirmed()
+}
+
+// lose notes that a holder of a shard is without its records.
+func (w *world) lose(shard charter.Shard, m *member, how loss) {
+	d := &w.damage[shard]
+	if d.losses == nil {
+		d.losses = map[*member]loss{}
+	}
+	d.losses[m] = how
+	w.assess(shard)
+}
+
+// failedSeats counts a shard's rogues and losses, and those of them that are empty disks.
+func (w *world) failedSeats(shard charter.Shard) (failed, empty int) {
+	d := &w.damage[shard]
+	for _, how := range d.losses {
+		if how == emptyDisk {
+			empty++
+		}
+	}
+	for _, m := range w.seats(shard) {
+		if _, lost := d.losses[m]; m.rogue && !lost {
+			failed++
+		}
+	}
+	return failed + len(d.losses), empty
+}
+
+// assess is called whenever a shard's seats or losses change.
+func (w *world) assess(shard charter.Shard) {
+	d := &w.damage[shard]
+	rogues := slices.DeleteFunc(w.seats(shard), func(m *member) bool { return !m.rogue })
+	d.twoRogues = d.twoRogues || len(rogues) >= 2
+	failed, empty := w.failedSeats(shard)
+	if failed >= 2 && (empty < failed || d.waived) {
+		d.unconfirmedUntil = forever
+	}
+	if failed >= 3 {
+		d.allUntil = forever
+	}
+}
+
+// recovered notes that a server has caught up, which may make its shards whole again.
+func (w *world) recovered(m *member) {
+	w.logf("%s has caught up", m)
+	m.behind = false
+	for _, shard := range w.charter.EverHeld(m.ID) {
+		d := &w.damage[shard]
+		behind := func(o *member) bool { return o.behind && slices.Contains(w.charter.Holders(shard), o.ID) }
+		if slices.ContainsFunc(w.honest(w.servers), behind) {
+			continue
+		}
+		d.losses, d.waived = nil, false
+		if !d.twoRogues { // those two can go on answering a client that knows no better
+			d.unconfirmedUntil, d.allUntil = min(d.unconfirmedUntil, w.now), min(d.allUntil, w.now)
+		}
+	}
+}
+
+// whyWait says why a shard may wait for an amendment once every fault has ended, or
+// returns "" if it must serve.
+func (w *world) whyWait(shard charter.Shard) string {
+	d, seats := &w.damage[shard], w.seats(shard)
+	honest := w.honest(seats)
+	// A rogue may say nothing, and an evicted server may be switched off.
+	silent := func(id charter.ID) bool { return !slices.Contains(w.honest(w.servers), w.member(id)) }
+	switch failed, _ := w.failedSeats(shard); {
+	case len(honest) < 2:
+		return "it has no two honest replicas"
+	case d.contested:
+		return "two failed seats have certified rival moves"
+	case failed >= 2 || len(d.losses) > 0 && len(honest) < len(seats):
+		return "one replica has lost its records, and another has failed too"
+	}
+	for _, m := range honest {
+		withheld := func(wait frame.Wait) bool {
+			return wait.Shard == shard && silent(wait.For) && !w.member(wait.For).proven // a proof waives the voucher
+		}
+		if slices.ContainsFunc(m.process.status().Waits, withheld) {
+			return "a replica has restarted, and another withholds its voucher"
+		}
+		if r := m.process.replicas[shard]; r != nil && r.Vacating() != nil {
+			if stayers := r.Vacating().Stayers(); slices.ContainsFunc(stayers[:], silent) {
+				return "a stayer does not certify a committed move"
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,331 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+)
+
+const (
+	// recoveryLimit is how long the union may take to recover, or to prove a rogue guilty.
+	recoveryLimit = 60 * sec
+	// rescueAfter is how long the firms watch a shard that may wait, before they amend the charter.
+	rescueAfter = 10 * sec
+	lookEvery   = 500 * ms
+)
+
+type phase byte
+
+const (
+	settling    phase = iota // every shard must take a write, and the union must come to rest
+	readingBack              // every key that was ever written must be read
+	proving                  // every anomaly must have its proof
+	truncating               // in a run that lingers, old history must be dropped
+)
+
+// A recovery is the oracle's watch on a union whose faults have ended. Its rogues may go on.
+type recovery struct {
+	*world
+	phase     phase
+	deadline  time.Duration
+	heldSince time.Duration // all that the phase demands has held since then, or 0
+	unmet     *Breach       // at the present look
+
+	probes    []probe // by shard
+	anomalies []anomaly
+	closed    map[seat]uint64 // where each honest log's last segment began when truncating did
+}
+
+// A probe is the steward's dealings with one shard.
+type probe struct {
+	owed     int // operations
+	servedAt time.Duration
+	rescued  bool
+}
+
+type seat struct {
+	server *member
+	shard  charter.Shard
+}
+
+func (w *world) demandRecovery() {
+	r := &recovery{world: w, deadline: w.now + recoveryLimit, probes: make([]probe, w.shards), closed: map[seat]uint64{}}
+	w.after(afterglow, func() {
+		for shard := range charter.Shard(w.shards) {
+			r.ask(session.Op{Kind: replica.Put, Key: w.freshKey(shard)})
+		}
+		r.look()
+	})
+}
+
+func (w *world) freshKey(shard charter.Shard) []byte {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint("probe", i); w.shardOf(key) == shard {
+			return []byte(key)
+		}
+	}
+}
+
+// ask has the steward try an operation until it is answered.
+func (r *recovery) ask(op session.Op) {
+	p, probe := r.steward.process, &r.probes[r.shardOf(string(op.Key))]
+	if probe.owed++; probe.owed == 1 {
+		probe.servedAt = r.now
+	}
+	var try func()
+	try = func() {
+		p.perform(op, 10*sec, func(result *session.Result) {
+			if result == nil {
+				p.after(100*ms, try)
+			} else {
+				probe.owed, probe.servedAt = probe.owed-1, r.now
+			}
+		})
+	}
+	p.do(try)
+}
+
+func (r *recovery) lacks(promise, format string, args ...any) {
+	if r.unmet == nil {
+		r.unmet = &Breach{Promise: promise, Detail: fmt.Sprintf(format, args...)}
+	}
+}
+
+// running returns the processes of the honest ones among some members. All run but
+// those that an amendment has only just added.
+func (r *recovery) running(members []*member) (processes []*process) {
+	for _, m := range r.honest(members) {
+		if m.process != nil {
+			processes = append(processes, m.process)
+		} else {
+			r.lacks(serves, "%s has not started", m)
+		}
+	}
+	return processes
+}
+
+func (r *recovery) look() {
+	r.unmet = nil
+	for _, p := range r.running(r.members) {
+		r.checkEvidence(p)
+	}
+	if r.unmet == nil {
+		r.checkAll()
+	}
+	switch {
+	case r.unmet != nil && r.now > r.deadline:
+		r.fail()
+	case r.unmet != nil || r.now < r.net.strayUntil:
+		r.heldSince = 0
+	case r.heldSince == 0 && r.phase == settling:
+		r.heldSince = r.now
+	// By then any challenge that was on its way has been answered, or has become a suspicion.
+	case r.phase != settling || r.now-r.heldSince > 2*r.limits.Patience:
+		r.advance()
+	}
+	r.after(lookEvery, r.look)
+}
+
+func (r *recovery) checkAll() {
+	r.checkProofs()
+	r.checkServing()
+	r.checkTrust()
+	if r.phase == settling {
+		r.checkCharters()
+		r.checkRefills()
+		r.checkConfirm()
+	}
+	if r.phase == truncating {
+		r.checkTruncation()
+	}
+}
+
+func (r *recovery) advance() {
+	r.deadline = r.now + recoveryLimit
+	switch r.phase++; r.phase {
+	case readingBack:
+		r.result.Recovery = r.heldSince - r.healedAt
+		r.readBack()
+	case proving:
+		r.anomalies = r.judgeHistories()
+		for range r.anomalies {
+			r.count("histories with an anomaly")
+		}
+	case truncating:
+		r.deadline += 3*r.limits.Retention + 2*r.limits.Grace
+		r.ended = r.ended || !r.linger
+	default:
+		r.ended = true
+	}
+}
+
+// fail reports what is unmet, unless the history has graver news, which is often the cause.
+func (r *recovery) fail() {
+	unmet := r.unmet
+	if r.phase < proving {
+		r.unmet, r.anomalies = nil, r.judgeHistories()
+		if r.checkAnomalies(); r.unmet != nil {
+			unmet = r.unmet
+		}
+	}
+	r.breach(unmet.Promise, "%s", unmet.Detail)
+}
+
+func (r *recovery) readBack() {
+	written := map[string]bool{}
+	for _, o := range r.load.operations {
+		if o.Kind != replica.Get {
+			written[o.Key] = true
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(written)) {
+		r.ask(session.Op{Kind: replica.Get, Key: []byte(key)})
+	}
+}
+
+// checkServing demands that the steward is answered. Where a shard may wait, the firms step in, once.
+func (r *recovery) checkServing() {
+	for shard := range charter.Shard(r.shards) {
+		probe := &r.probes[shard]
+		if probe.owed == 0 {
+			continue
+		}
+		r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), probe.owed)
+		if probe.rescued || r.now-probe.servedAt < rescueAfter {
+			continue
+		}
+		if why := r.whyWait(shard); why != "" {
+			r.logf("shard %d waits: %s", shard, why)
+			r.count("shards rescued by an amendment: " + why)
+			r.rescue(shard)
+			probe.rescued, r.deadline = true, r.now+recoveryLimit
+			return // a new server may be yet to start
+		}
+	}
+}
+
+func (r *recovery) checkAnomalies() {
+	for _, a := range r.anomalies {
+		if !r.convicted(a.shard) {
+			r.lacks(linearizable, "shard %d: %s", a.shard, a.detail)
+		}
+	}
+}
+
+// checkProofs demands a proof for each anomaly, and that a proof which one honest
+// server holds reaches all who ask for evidence.
+func (r *recovery) checkProofs() {
+	r.checkAnomalies()
+	for _, accused := range r.servers {
+		holds := func(p *process) bool { return p.docket().Proof(accused.ID) != nil }
+		if !slices.ContainsFunc(r.running(r.servers), holds) {
+			continue
+		}
+		for _, p := range r.running(r.members) {
+			if !holds(p) && (p.Server || p.watches()) {
+				r.lacks(spread, "%s lacks the proof against %s", p, accused)
+			}
+		}
+	}
+}
+
+// checkTrust demands that no honest member suspects an honest server.
+func (r *recovery) checkTrust() {
+	servers := r.honest(r.servers)
+	for _, p := range r.running(r.members) {
+		if p.standing() == charter.Revoked { // so its challenges go unanswered
+			continue
+		}
+		for _, accused := range servers {
+			if p.docket().State(accused.ID) != witness.Trusted {
+				r.lacks(cleared, "%s still suspects %s%s", p, accused, r.describeFiles(p, accused))
+			}
+		}
+	}
+}
+
+// checkConfirm demands that, where nobody cheats, the receipts of the storm are all confirmed or given up.
+func (r *recovery) checkConfirm() {
+	for _, p := range r.running(r.clients) {
+		if r.rogueFirms == 0 && len(p.unconfirmed) > 0 && p.standing() == charter.Active {
+			r.lacks(confirms, "%s still waits for %s", p, p.unconfirmed[0].describe())
+		}
+	}
+}
+
+// checkCharters demands that amendments and moves have reached every honest server.
+func (r *recovery) checkCharters() {
+	for _, p := range r.running(r.servers) {
+		c := p.checker.Charter()
+		if c.Version() != r.charter.Version() {
+			r.lacks(oneCharter, "%s has version %d of %d", p, c.Version(), r.charter.Version())
+		}
+		for shard := range charter.Shard(r.shards) {
+			if c.Roster(shard) != r.charter.Roster(shard) && !r.damage[shard].contested {
+				r.lacks(oneCharter, "%s has shard %d on %v, not %v", p, shard, c.Roster(shard), r.charter.Roster(shard))
+			}
+		}
+	}
+}
+
+// checkRefills demands that a seat moves if it should, if the two that stay are
+// honest, and if an honest server could take it.
+func (r *recovery) checkRefills() {
+	for shard := range charter.Shard(r.shards) {
+		seats := r.seats(shard)
+		for i, holder := range seats {
+			stayers := r.running(slices.Delete(slices.Clone(seats), i, i+1))
+			if len(stayers) < 2 || r.damage[shard].contested {
+				continue
+			}
+			due := holder.standing() != charter.Active || stayers[0].docket().Proof(holder.ID) != nil
+			for _, m := range r.honest(r.servers) {
+				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
+				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue
+				if fits && (due || home) {
+					r.lacks(refilled, "%s, which is %s, keeps seat %d of shard %d, on %v, though %s could take it", holder, holder.standing(), i, shard, seats, m)
+				}
+			}
+		}
+	}
+}
+
+// checkTruncation demands that honest servers drop the segments which they had closed
+// at its first call, if they have honest witnesses of two other firms.
+func (r *recovery) checkTruncation() {
+	for _, p := range r.running(r.servers) {
+		shards := r.charter.EverHeld(p.ID)
+		_, logs, err := storage.OpenLog(p.disk.Clone(), shards)
+		if err != nil {
+			r.breach(noError, "the log of %s cannot be read: %v", p, err)
+			return
+		}
+		for i, log := range logs {
+			at, checkpoints := seat{p.member, shards[i]}, log.Checkpoints
+			if len(checkpoints) == 0 || r.honestWitnesses(at) < 2 {
+				continue
+			}
+			if r.closed[at] == 0 {
+				r.closed[at] = checkpoints[len(checkpoints)-1].Position
+			}
+			if checkpoints[0].Position < r.closed[at] {
+				r.lacks(truncated, "%s still keeps shard %d from position %d, not %d", p, at.shard, checkpoints[0].Position, r.closed[at])
+			}
+		}
+	}
+}
+
+func (w *world) honestWitnesses(of seat) int {
+	witnesses := w.seats(of.shard)
+	for _, id := range w.charter.Outside(of.shard) {
+		witnesses = append(witnesses, w.member(id))
+	}
+	return len(slices.DeleteFunc(w.honest(witnesses), func(m *member) bool { return m.Firm == of.server.Firm }))
+}
