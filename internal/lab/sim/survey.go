@@ -30,7 +30,7 @@ func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options,
 	for range max(1, atOnce) {
 		running.Go(func() {
 			for i := taken.Add(1); i <= int64(count) && ctx.Err() == nil; i = taken.Add(1) {
-				r := Run(first+uint64(i-1), opts)
+				r := runWatched(first+uint64(i-1), opts)
 				mu.Lock()
 				s.add(r)
 				each(r)
@@ -41,6 +41,22 @@ func RunMany(ctx context.Context, first uint64, count, atOnce int, opts Options,
 	running.Wait()
 	slices.SortFunc(s.Broken, func(a, b Result) int { return int(a.Seed - b.Seed) })
 	return s
+}
+
+// maxRunTime is hundreds of times what a run takes.
+const maxRunTime = 3 * time.Minute
+
+// runWatched is Run, but gives up on a member that never returns from a call. Its
+// goroutine cannot be stopped, and keeps a processor busy until the program ends.
+func runWatched(seed uint64, opts Options) Result {
+	done := make(chan Result, 1)
+	go func() { done <- Run(seed, opts) }()
+	select {
+	case r := <-done:
+		return r
+	case <-time.After(maxRunTime):
+		return Result{Seed: seed, Broken: &Breach{Promise: noSpinning, Detail: fmt.Sprint("the run has not ended after ", maxRunTime, " of real time")}}
+	}
 }
 
 func (s *Survey) add(r Result) {
