@@ -1,0 +1,76 @@
+# An oracle without excuses, and a rogue without a script
+
+## The problem
+
+Tens of thousands of seeds had passed, and yet one firm could erase a shard and stay trusted. The simulator could not see that, for two reasons.
+
+- **Its oracle judged conduct, not outcomes.** It read the rogue's disk, and called a lie whatever the reference would not have logged. Several
+  correct runs, shown to different members, were no lie to it. It skipped the history of every shard that was lied on, and about half of its
+  runs ended in one of some twenty excuses, each added when a seed had failed.
+- **Its rogues did only what we had thought of.** Each was a script, written by those who wrote the defence.
+
+## The options
+
+| For the oracle | |
+|---|---|
+| Teach the old one each new attack | It would again know only the attacks that we know |
+| Judge what clients were told, whatever the rogue did | Chosen. It needs nothing of the protocol, so it also outlasts a redesign |
+
+| For the rogue | |
+|---|---|
+| More scripts | They stay, in two seeds of ten, but they find nothing new |
+| Random bytes | They end at the first signature check |
+| Several unmodified processes under one key (Bano et al., *Twins: BFT Systems Made Robust*, 2021) | Chosen. All that it says is well formed and signed, and most of it is a correct run |
+
+## What is demanded
+
+Once every fault has ended, a client writes to each shard and then reads every key that was ever written. The rogue may go on meanwhile. Given one rogue
+firm, no lost honest disk and no waiver:
+
+1. The joint history of all clients is linearizable, or within 60 s an honest member holds a proof against that firm which the verifier accepts.
+2. No client accepts a value that nobody wrote.
+3. No write that passed `Confirm` is lost.
+4. Two honest replicas that hold their vouchers serve again within 60 s, unless a committed move has parted one.
+
+In every run, no proof exists against an honest server, and in the end every honest member trusts every honest server. The simulator also demands that proofs
+and the charter reach everyone, that seats move when they should, that `Confirm` returns where nobody cheats and, in a few runs, that old history is dropped.
+
+`internal/lab/sim/damage.go` has all that is conceded beyond that, and it goes by the faults that were dealt. A seat has failed if it is a rogue's, has
+lost its disk, or was taken by a waiver. With two failed seats, other than two empty disks, an operation that has not passed `Confirm` counts as one of
+unknown outcome, until the shard is whole again. With three, every operation does. Where a shard may wait, the firms sign the amendment, and then it must serve.
+Where there is a rogue, `grace` outlasts the faults, so that honest replicas do meet within it.
+
+The old oracle also looked inside: at what a witness had heeded, at the releases under a truncation, at when access rules were enacted, and at each receipt's
+verdicts. Those checks went with it, and are left to the packages' own tests.
+
+## The rogue
+
+It plays a random trick every second or so, from a list that each seed draws anew.
+
+- It starts processes from a present, a past or an empty disk, and pauses or stops them. It copies a running one with its memory, by replaying all that it was given, which forks its streams.
+- It shows each member any of them or none. It divides the union in two for a few rounds, with a twin on each side.
+- It withholds, ignores or delays any set of types of frame, and may keep frames until their process is shown.
+- It alters any field of any frame, found by reflection, and signs the result. It does the same inside its own log.
+- As a witness and a client, it challenges, releases, and repeats or alters what it was sent.
+
+The first version changed its routing only once a trick. In 4,000 seeds it found no split brain and no erased write without a lost disk or a second rogue.
+Dividing the union in quick rounds, and keeping frames, made the difference.
+
+## What it found in the first design
+
+At 77ae562, whose protocol is that of f721e62, on 8 cores of a 32-core AMD EPYC virtual machine:
+
+    go run ./cmd/ledgerwatch-lab sim --seeds 1200
+
+This took 45 s, or 0.29 s of processor time a seed, and 48 seeds broke a promise. The 600 seeds with one unscripted rogue and no lost disk gave 2 split
+brains, 4 other histories that are not linearizable, 3 erased writes, and 18 shards that did not serve again. In these seeds no proof came of it:
+
+| Seed | Harm | The rogue's means |
+|---:|---|---|
+| 2322 | A split brain: two writes acknowledged at one revision | Unmodified processes, and withholding. It signed nothing false |
+| 202, 804 | The same | Twins, and a tampered process; 202 also forged frames |
+| 986, 1166 | A write that had passed `Confirm` is gone | Twins, and a few forged frames |
+| 1236 | An honest server never returns from handling one frame | |
+| 1450 | A split brain | No rogue: two disks were wiped, and the shard went on |
+
+A seed repeats on one commit only: `go run ./cmd/ledgerwatch-lab sim --seed 2322` tells that run's story.
