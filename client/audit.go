@@ -9,13 +9,15 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 // An Audit is the result, or the progress so far, of replaying a server's
 // retained log for one shard.
 type Audit struct {
-	Verdict string // "clean", "proof" or "open"; empty until it ends
+	// Verdict is "clean", "proof" or "open", and empty until the audit ends. It is "none" if
+	// nothing could be replayed, or not the receipt's own entry, because that history is gone.
+	Verdict string
 	File    []byte // the proof, or the open challenge
 	Server  string
 	Shard   charter.Shard
@@ -117,12 +119,12 @@ func (c *Client) heads(ctx context.Context, server charter.ID, shard charter.Sha
 	return head, shown, nil
 }
 
-// audit runs an audit up to target, until it ends in a clean bill, a proof or an overdue
-// challenge.
+// audit runs an audit up to target, until it ends in a clean bill, a proof, an overdue
+// challenge or no verdict.
 func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt *evidence.Receipt, inspect func(*evidence.Replay) evidence.Proof, progress func(Audit)) (*Audit, error) {
 	server := target.Stream.Server
 	report := Audit{Server: c.Charter().Member(server).Name, Shard: target.Stream.Shard}
-	var run *witness.Audit
+	var run *dispute.Audit
 	var began time.Duration
 	var missed int
 	begin := func() {
@@ -130,7 +132,7 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 			c.session.Hold(receipt)
 		}
 		began = c.loop.Now() // after the receipt's arrival, or the verdict would not wait for it
-		run = witness.StartAudit(c.session.Docket(), target, receipt, func() {
+		run = dispute.StartAudit(c.session.Disputes(), target, func() {
 			if run != nil {
 				report.Segments, report.Entries, report.Released, report.Lost = run.Segments, run.Entries, run.Released, run.Lost
 			}
@@ -141,13 +143,15 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 		run.Inspect = inspect
 	}
 	err := c.await(ctx, begin, func() bool {
-		docket := c.session.Docket()
-		switch proof, open := docket.Proof(server), docket.Overdue(run.Waiting); {
+		disputes := c.session.Disputes()
+		switch proof, open := disputes.Proof(server), disputes.Overdue(run.Waiting); {
 		case proof != nil:
 			report.Verdict, report.File = "proof", c.encode(proof)
 		case open != nil:
 			report.Verdict, report.File = "open", c.encode(open)
 		case !run.Done:
+		case run.Entries == 0, receipt != nil && !run.TargetReplayed:
+			report.Verdict = "none"
 		case receipt == nil || !c.session.Awaits(began):
 			report.Verdict, report.Compared = "clean", receipt != nil && c.session.Missed() == missed
 		case c.loop.Now()-began > 4*c.Charter().Limits().Patience: // a witness may be away

@@ -60,9 +60,6 @@ func TestAudits(t *testing.T) {
 	stop[server.Name]()
 	sh.want(exitOpen, "audit receipt -o challenge"+as, "OPEN")
 	sh.want(exitOpen, "evidence retry challenge --timeout 200ms --json"+as, `"verdict":"open"`)
-	sh.write("closing.json", sh.read("union.json"))
-	sh.want(0, "charter amend closing.json close-challenge challenge", "having lost the log of its incarnation")
-	sh.want(exitError, "charter amend closing.json close-challenge receipt", "not a challenge")
 	sh.want(exitOpen, "evidence show challenge --charter union.json", "OPEN")
 	sh.want(0, "trace trade/17"+as, "c1 of f1")
 	sh.until("status", func(out string) bool { return strings.Contains(out, "short of the replica on "+server.Name+"  0") })
@@ -112,6 +109,28 @@ func TestAudits(t *testing.T) {
 			t.Errorf("the saved proof: %v, %v", v, err)
 		}
 	}
+}
+
+func TestAnAuditOfLostHistoryGivesNoVerdict(t *testing.T) {
+	sh := newShell(t)
+	c := sh.found()
+	stop := sh.serve()
+	const as = " --charter union.json --key c2.key"
+	sh.ok("put trade/17 settled --receipt receipt")
+	item, err := evidence.Decode(c.Union(), sh.read("receipt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := c.Member(item.(*evidence.Receipt).Authenticator.Stream.Server).Name
+	sh.want(0, "audit receipt"+as, "CLEAN")
+
+	stop[server]()
+	sh.background("serve --charter union.json --key %s.key --data empty", server)
+	sh.until("evidence --json", func(out string) bool { return strings.Contains(out, `"loss"`) })
+	if out := sh.want(exitNoVerdict, "audit receipt"+as, "NO VERDICT"); strings.Contains(out, "CLEAN") || !strings.Contains(out, "lost it") {
+		t.Errorf("the audit says:\n%s", out)
+	}
+	sh.want(exitNoVerdict, "audit receipt --json"+as, `"verdict":"none"`)
 }
 
 func TestATraceNeedsNoNewCharter(t *testing.T) {

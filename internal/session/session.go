@@ -16,9 +16,9 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -29,38 +29,37 @@ const TickEvery = 20 * time.Millisecond
 type Config struct {
 	Checker *chain.Checker
 	Key     *keys.Private
-	Host    witness.Host
+	Host    dispute.Host
 	Logger  *slog.Logger
-	// Started is the wall-clock time. A wrong one costs a round trip, nothing more.
+	// Started is the wall-clock time. One that is far behind can cost the first write to each shard an unknown outcome.
 	Started time.Time
 	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
 
-	// Spool and Shelf keep receipts and evidence across restarts, and may be nil.
-	// Files is what the shelf had kept.
+	// Spool and Store keep receipts and evidence across restarts, and may be nil.
+	// Files is what the store had kept.
 	Spool Spool
-	Shelf witness.Shelf
+	Store dispute.Store
 	Files [][]byte
 }
 
 // A Session is one run of a client.
 type Session struct {
 	Config
-	signer  chain.Signer
-	docket  *witness.Docket
-	servers []*server // in order of first use
-	byID    map[charter.ID]*server
-	shards  []*shard // made on first use
-	first   uint64   // the session number that every shard starts with
+	signer   chain.Signer
+	disputes *dispute.Tracker
+	servers  []*server // in order of first use
+	byID     map[charter.ID]*server
+	shards   []*shard // made on first use
+	first    uint64   // the session number that every shard starts with
 
-	calls    map[callKey]*call
-	active   []*call // new, in flight or pausing; Tick removes the others
-	underWay int
-	ledger   ledger
-	toSpot   int // bytes of data until the next tip
-	ages     map[chain.Stream]*age
-	asking   []*age // in order of asking
-	out      []frame.Outgoing
+	calls     map[callKey]*call
+	active    []*call // new, in flight or pausing; Tick removes the others
+	underWay  int
+	ledger    ledger
+	toSpot    int     // bytes of data until the next tip
+	forbidden []*call // writes that wait to hear whether the charter still forbids them
+	out       []frame.Outgoing
 
 	backlogs
 	watching
@@ -77,6 +76,7 @@ type server struct {
 	heardAt            time.Duration
 	silent             bool // it let a request time out, and has said nothing since
 	probeAt, inquireAt time.Duration
+	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
 
 	window
@@ -97,28 +97,28 @@ func New(cfg Config) (*Session, error) {
 	s := &Session{
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
-		byID: map[charter.ID]*server{}, ages: map[chain.Stream]*age{},
+		byID:  map[charter.ID]*server{},
 		heads: map[headAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
 	s.drawSpot()
-	if cfg.Shelf == nil {
-		cfg.Shelf = noShelf{}
+	if cfg.Store == nil {
+		cfg.Store = noStore{}
 	}
-	s.docket = witness.NewDocket(witness.DocketConfig{
-		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Shelf: cfg.Shelf, Logger: cfg.Logger, Amended: s.amended,
+	s.disputes = dispute.NewTracker(dispute.Config{
+		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Store: cfg.Store, Logger: cfg.Logger, Amended: s.amended,
 	}, cfg.Files)
 	return s, nil
 }
 
-type noShelf struct{}
+type noStore struct{}
 
-func (noShelf) Keep(string, []byte) {}
-func (noShelf) Drop(string)         {}
+func (noStore) Keep(string, []byte) {}
+func (noStore) Drop(string)         {}
 
 type world struct {
-	witness.Host
+	dispute.Host
 	s *Session
 }
 
@@ -141,48 +141,39 @@ func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 
 func (s *Session) name(v *server) string { return s.charter().Member(v.id).Name }
 
-func (s *Session) shunned(id charter.ID) bool { return s.docket.Shunned(id) }
+func (s *Session) shunned(id charter.ID) bool { return s.disputes.Shunned(id) }
 
-// Docket returns the client's challenges and evidence.
-func (s *Session) Docket() *witness.Docket { return s.docket }
+// Disputes returns the client's challenges and evidence.
+func (s *Session) Disputes() *dispute.Tracker { return s.disputes }
 
 // Handle acts on a decoded frame from a server.
 func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	v := s.server(from.Member)
 	if v.silent {
-		s.docket.Retry(v.id)
+		s.disputes.Retry(v.id)
 	}
 	v.heardAt, v.silent = s.Host.Now(), false
-	if s.docket.Handle(from, f) {
+	if s.disputes.Handle(from, f) {
 		return
 	}
 	switch f := f.(type) {
 	case *frame.Parcel:
-		if !chain.Accountable {
-			for i := range f.Items {
-				s.replied(f, &held{point: i})
-			}
-		} else if len(f.Items) > 0 && !s.shunned(v.id) {
-			receipts := s.hold(f)
-			for i := range receipts {
-				s.replied(f, &receipts[i])
-			}
-		}
+		s.hear(f)
+	case *frame.Relayed:
+		s.hear(f.Parcel())
 	case *frame.Busy:
 		v.heardBusy(f.Batch, v.heardAt)
 	case *frame.Value:
 		s.supplied(f)
-	case *frame.Age:
-		s.aged(v, f)
 	case *frame.Verdicts:
 		if f.Version > uint64(s.charter().Version()) {
-			s.docket.Inquire(from)
+			s.disputes.Inquire(from)
 		}
 		s.judged(v, f)
 	case *frame.Status:
 		v.answered(f, v.heardAt)
-		s.docket.Notice(from, f.Summary.Charter)
-		if s.docket.Consider(from, &f.Summary); s.OnStatus != nil {
+		s.disputes.Notice(from, f.Summary.Charter)
+		if s.disputes.Consider(from, &f.Summary); s.OnStatus != nil {
 			s.OnStatus()
 		}
 	case *frame.Tip:
@@ -193,10 +184,10 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 // Tick retries, gives up, reports receipts and polls.
 func (s *Session) Tick() {
 	now := s.Host.Now()
-	s.tickAges(now)
+	s.tickForbidden(now)
 	s.tickCalls(now)
 	s.report(now)
-	s.docket.Tick()
+	s.disputes.Tick()
 	s.watch(now)
 }
 

@@ -56,7 +56,7 @@ func frameOthers(r *Rogue) conduct {
 			}
 			if !asking && r.now() >= askAt && len(heard) > 0 {
 				asking, askAt = true, r.now()+frameEvery
-				r.node.Docket().Ask(r.audit(heard[r.below(len(heard))].authenticator()), func(_ *evidence.Answer, outcome evidence.Outcome) {
+				r.node.Disputes().Ask(r.audit(heard[r.below(len(heard))].authenticator()), func(_ *evidence.Answer, outcome evidence.Outcome) {
 					asking, fetched = false, outcome.Replay
 				})
 			}
@@ -146,8 +146,8 @@ func (r *Rogue) impossible(s *evidence.Segment) (items []evidence.Item) {
 
 	to, _ := r.charter().SeatOf(stream.Shard, stream.Server)
 	in := replica.Input{
-		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Incarnation: r.node.Incarnation(), Position: 1,
-		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.Incarnation, Term: 1},
+		Kind: replica.KindReceive, From: r.signer.Member, Seat: r.byShard[stream.Shard].number, Stream: r.byShard[stream.Shard].replica.Stream(), Position: 1,
+		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.ID(), Term: 1},
 	}
 	unsigned := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil), Sender: new(evidence.Sender)}}
 	in = replica.Input{Kind: replica.KindPrompt, Prompt: replica.Forget}

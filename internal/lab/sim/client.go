@@ -43,7 +43,7 @@ func startClient(p *process) {
 	w := p.w
 	cfg := session.Config{
 		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
-		Watch: p.watches(), Spool: &p.desk, Shelf: p.files,
+		Watch: p.watches(), Spool: &p.desk, Store: p.files,
 	}
 	if w.skewed {
 		cfg.Started = cfg.Started.Add(w.between(-time.Hour, time.Hour))

@@ -17,7 +17,7 @@ func (w *world) logFrame(from, to *process, f frame.Frame) {
 	case *frame.Parcel:
 		fmt.Fprintf(&text, "%s, %d feeds", f.Seal.Incarnation, len(f.Feeds))
 		for i, p := range f.Seal.Points {
-			fmt.Fprintf(&text, " | shard %d @%d", p.Shard, p.Position)
+			fmt.Fprintf(&text, " | shard %d #%d @%d", p.Shard, p.Number, p.Position)
 			if entry := f.Items[i].Entry; entry != nil {
 				text.WriteString(" " + replica.Describe(w.charter, p.Shard, entry))
 			}
@@ -32,10 +32,18 @@ func (w *world) logFrame(from, to *process, f frame.Frame) {
 		for _, r := range f.Receipts {
 			fmt.Fprint(&text, r.Authenticator.Stream, r.Authenticator.Position)
 		}
-	case *frame.Releases:
-		for _, l := range f.Releases {
-			fmt.Fprint(&text, l.Stream, l.Position)
+	case *frame.Certificates:
+		for _, c := range f.Certificates {
+			fmt.Fprint(&text, c.Stream, c.Checkpoint.Position, c.Release)
 		}
+	case *frame.FeedAsk, *frame.SegmentAsk, *frame.Invite, *frame.Progress:
+		fmt.Fprintf(&text, "%+v", f)
+	case *frame.Segment:
+		if s := f.Segment; s != nil {
+			fmt.Fprintf(&text, "%v, %d to %d, certified %t", s.End.Stream, s.First(), s.End.Position, f.Certificate != nil)
+		}
+	case *frame.Reminder:
+		fmt.Fprint(&text, f.Authenticator.Stream, f.Authenticator.Position)
 	case *frame.Tip:
 		fmt.Fprint(&text, f.Why, f.Authenticator.Stream, f.Authenticator.Position)
 	case *frame.Verdicts:
@@ -69,7 +77,7 @@ func (w *world) describe(item evidence.Item) string {
 
 // describeFiles lists what a process holds against a server.
 func (w *world) describeFiles(p *process, accused *member) (text string) {
-	for _, f := range p.docket().Files() {
+	for _, f := range p.disputes().Files() {
 		if f.Server == accused.ID {
 			text += "; " + w.describe(f.Item)
 		}

@@ -115,9 +115,28 @@ func (p *process) forgeParcel(f *frame.Parcel) {
 	if item.Entry != nil {
 		point.Digest = wire.Sum(item.Entry)
 	}
+	if item.Reply != nil && item.Ack != nil && w.chance(0.5) {
+		p.forgeAck(item)
+	}
 	// At a position that its log never reaches, a forgery contradicts nothing that the rogue has signed.
 	point.Position += pick[uint64](w, 0, 0, 1, 1000)
 	p.signer().Seal(f.Seal.Incarnation, []*chain.Parcel{f.Seal})
+}
+
+// forgeAck has any rogue server give the second signature that a reply needs.
+func (p *process) forgeAck(item *frame.Item) {
+	ack, err := replica.ParseMessage(item.Ack.Entry)
+	if err != nil {
+		return
+	}
+	ack.Results = item.Path.Root(replica.ResultLeaf(item.Entry))
+	entry, genuine := ack.Append(nil), &item.Ack.Authenticator
+	parcel := &chain.Parcel{Points: []chain.Point{{
+		Shard: genuine.Stream.Shard, Number: genuine.Stream.Number, Position: genuine.Position, Prev: genuine.Prev, Digest: wire.Sum(entry),
+	}}}
+	accomplice := pick(p.w, slices.DeleteFunc(slices.Clone(p.w.servers), func(m *member) bool { return !m.rogue })...)
+	accomplice.signer().Seal(genuine.Stream.Incarnation, []*chain.Parcel{parcel})
+	item.Ack = &evidence.Ack{Authenticator: parcel.Authenticator(0), Entry: entry}
 }
 
 // tamper has a process alter its next few steps, so that its own log holds the result.
@@ -135,7 +154,7 @@ func (p *process) tamperedStep(_ charter.Shard, r *replica.Replica, state trie.S
 	random := rand.New(p.random)
 	if in.Kind == replica.KindPrompt {
 		p.tampering--
-		in.Prompt, in.Seat = replica.Prompt(1+random.IntN(20)), replica.Seat(random.IntN(charter.Seats))
+		in.Prompt, in.Seat = replica.Prompt(1+random.IntN(int(replica.Canvass))), replica.Seat(random.IntN(charter.Seats))
 		return r.Step(state, in)
 	}
 	outputs, err := r.Step(state, in)
@@ -217,14 +236,17 @@ func (p *process) meddle() {
 	a := receipt.Authenticator
 	to := pick(w, pick(w, w.servers...), w.member(a.Stream.Server), pick(w, w.seats(a.Stream.Shard)...))
 	out := frame.Outgoing{To: transport.Peer{Member: to.ID}}
-	switch w.rand.IntN(7) {
+	switch w.rand.IntN(8) {
 	case 0:
 		receipt.Entry = pick(w, receipt.Entry, receipt.Entry, pick(w, l.receipts...).Entry)
 		out.Frame = &frame.Receipts{Receipts: []evidence.Receipt{receipt}}
 	case 1:
 		out.Frame = &frame.Tip{Why: pick(w, frame.ToCompare, frame.ToSpot, frame.ToRelease), Authenticator: a}
 	case 2:
-		out.Frame = &frame.Releases{Releases: []evidence.Release{evidence.NewRelease(p.signer(), a.Stream, a.Position+pick[uint64](w, 0, 1<<20))}}
+		head := chain.Head{Position: a.Position + pick[uint64](w, 0, 1<<20), Hash: a.Hash()}
+		out.Frame = &frame.Certificates{Certificates: []evidence.Certificate{evidence.NewCertificate(p.signer(), a.Stream, head, w.chance(0.5))}}
+	case 4:
+		out.Frame = &frame.Reminder{Roster: p.checker.Charter().Roster(a.Stream.Shard).Number, Authenticator: a}
 	case 3:
 		from := pick(w, 0, a.Position-1, w.rand.Uint64N(a.Position), a.Position)
 		ch := &evidence.Challenge{Accused: a.Stream.Server, Shard: a.Stream.Shard, Audit: &evidence.AuditDemand{Target: a, From: from}}

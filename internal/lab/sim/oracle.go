@@ -163,13 +163,13 @@ func (w *world) convicted(shard charter.Shard) bool {
 
 // checkEvidence judges the proofs and the admissions of loss that a process holds.
 func (w *world) checkEvidence(p *process) {
-	for _, f := range p.docket().Files() {
+	for _, f := range p.disputes().Files() {
 		if accused := w.member(f.Server); f.Item.Kind() == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
 			w.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", p, accused)
 		}
 	}
 	for _, accused := range w.servers {
-		switch proof := p.docket().Proof(accused.ID); {
+		switch proof := p.disputes().Proof(accused.ID); {
 		case proof == nil:
 		case !accused.rogue:
 			w.breach(noFraming, "%s holds a %s against %s", p, proof.Kind(), accused)

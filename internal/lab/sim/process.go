@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -47,7 +47,7 @@ func (m *member) signer() chain.Signer {
 	return chain.Signer{Member: m.ID, Union: m.w.charter.Union(), Key: m.key}
 }
 
-// A process is one run of a member, and is that run's [witness.Host].
+// A process is one run of a member, and is that run's [dispute.Host].
 type process struct {
 	*member
 	number int // among a rogue server's processes, from 1
@@ -105,13 +105,13 @@ func (p *process) String() string {
 	return fmt.Sprint(p.member, "#", p.number)
 }
 
-// Now implements [witness.Host].
+// Now implements [dispute.Host].
 func (p *process) Now() time.Duration { return p.clock }
 
-// Random implements [witness.Host].
+// Random implements [dispute.Host].
 func (p *process) Random() uint64 { return p.random.Uint64() }
 
-// Go implements [witness.Host]. Other events come between a job's start, its
+// Go implements [dispute.Host]. Other events come between a job's start, its
 // running and its result.
 func (p *process) Go(job func() func()) {
 	p.jobCount++
@@ -167,12 +167,12 @@ func (p *process) resume() {
 	}
 }
 
-// docket returns what the process holds against servers.
-func (p *process) docket() *witness.Docket {
+// disputes returns what the process holds against servers.
+func (p *process) disputes() *dispute.Tracker {
 	if p.Server {
-		return p.node.Docket()
+		return p.node.Disputes()
 	}
-	return p.session.Docket()
+	return p.session.Disputes()
 }
 
 func (p *process) logger() *slog.Logger { return slog.New(listener{p}) }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -224,7 +224,7 @@ func (r *recovery) checkAnomalies() {
 func (r *recovery) checkProofs() {
 	r.checkAnomalies()
 	for _, accused := range r.servers {
-		holds := func(p *process) bool { return p.docket().Proof(accused.ID) != nil }
+		holds := func(p *process) bool { return p.disputes().Proof(accused.ID) != nil }
 		if !slices.ContainsFunc(r.running(r.servers), holds) {
 			continue
 		}
@@ -244,7 +244,7 @@ func (r *recovery) checkTrust() {
 			continue
 		}
 		for _, accused := range servers {
-			if p.docket().State(accused.ID) != witness.Trusted {
+			if p.disputes().State(accused.ID) != dispute.Trusted {
 				r.lacks(cleared, "%s still suspects %s%s", p, accused, r.describeFiles(p, accused))
 			}
 		}
@@ -285,7 +285,7 @@ func (r *recovery) checkRefills() {
 			if len(stayers) < 2 || r.damage[shard].contested {
 				continue
 			}
-			due := holder.standing() != charter.Active || stayers[0].docket().Proof(holder.ID) != nil
+			due := holder.standing() != charter.Active || stayers[0].disputes().Proof(holder.ID) != nil
 			for _, m := range r.honest(r.servers) {
 				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
 				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue

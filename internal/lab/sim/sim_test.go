@@ -1,22 +1,39 @@
 package sim
 
 import (
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 )
 
-// The protocol does not yet keep the promises. In each of these runs one firm that
-// follows no script does harm, no honest disk is lost, and no proof comes of it.
-func TestTheRogueFindsHoles(t *testing.T) {
-	for seed, harm := range map[uint64]string{202: "split brain", 804: "split brain", 2322: "split brain", 986: "erased write", 1166: "erased write"} {
-		r := Run(seed, Options{})
-		if r.Broken == nil || !strings.Contains(r.Broken.Detail, harm) {
-			t.Errorf("seed %d has no %s: %v", seed, harm, r.Broken)
+func survey(t *testing.T, first uint64, count int) *Survey {
+	s := RunMany(t.Context(), first, count, min(runtime.GOMAXPROCS(0), 8), Options{}, func(r Result) {
+		if r.Broken != nil {
+			t.Errorf("%v\n%s\nrepeat it with: go run ./cmd/ledgerwatch-lab sim --seed %d", r.Broken, r.Plan, r.Seed)
 		}
-		for what := range r.Counts {
-			if strings.HasPrefix(what, "rogues proven") || strings.HasPrefix(what, "lost disks") || what == "amendments: waive-voucher" {
-				t.Errorf("seed %d has %s", seed, what)
-			}
+	})
+	var text strings.Builder
+	_ = s.Print(&text)
+	t.Log(text.String())
+	return s
+}
+
+func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
+
+func TestLongPromisesHold(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run it")
+	}
+	s := survey(t, 1, 600)
+	// A simulation that never gets anywhere keeps every promise.
+	for _, what := range []string{
+		"operations confirmed", "lost disks: an old disk", "lost disks: an empty disk", "moves", "moves waylaid", "amendments: waive-voucher",
+		"graceful stops", "frames forged", "tricks: copies a running process", "rogues proven by a fork", "rogues proven by a deviation",
+		"histories: judged in full", "histories: two seats failed", "histories: two rogue firms shared the shard",
+	} {
+		if s.Counts[what] == 0 {
+			t.Errorf("no run had any of: %s", what)
 		}
 	}
 }

@@ -1,0 +1,205 @@
+package dispute
+
+import (
+	"log/slog"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A State is what one member makes of a server.
+type State byte
+
+// The states.
+const (
+	Trusted   State = iota
+	Suspected       // this member delivered a valid challenge, and is still waiting
+	Exposed         // this member holds a proof
+)
+
+// String returns the state's name.
+func (s State) String() string { return [...]string{"trusted", "suspected", "exposed"}[s] }
+
+// A Store keeps evidence, amendments and moves across restarts, as named files.
+type Store interface {
+	Keep(id string, file []byte)
+	Drop(id string)
+}
+
+// Config is what a Tracker shares with the rest of its member.
+type Config struct {
+	World   World
+	Checker *chain.Checker
+	Signer  chain.Signer
+	Store   Store
+	Logger  *slog.Logger
+	// Compare, if set, is given the authenticators found in challenges and answers.
+	Compare func(*chain.Authenticator)
+	// Amended, if set, is called when the Checker has a newer charter.
+	Amended func()
+}
+
+// A Tracker holds a member's open challenges, its evidence, and the amendments and
+// moves that it has learnt.
+type Tracker struct {
+	Config
+	timeouts timeouts
+	lastTick time.Duration
+
+	servers    serverRecords
+	challenges map[wire.Hash]*pending // all that are not closed, by ID
+	cleared    clearedChallenges
+	replays    replayQueue
+	waste      wasteAccounts
+
+	gossipTimer gossipTimer
+	partners    gossipPartners
+	saved       savedCharter
+	exchange    charterExchange
+	conflicts   conflicts
+
+	amendedAt time.Duration // when the charter last was
+}
+
+// NewTracker returns a tracker that holds the files which its store had kept.
+func NewTracker(cfg Config, files [][]byte) *Tracker {
+	d := &Tracker{
+		Config:     cfg,
+		timeouts:   newTimeouts(cfg.Checker.Charter().Limits().Patience),
+		servers:    serverRecords{byID: map[charter.ID]*serverRecord{}},
+		challenges: map[wire.Hash]*pending{},
+		waste:      wasteAccounts{},
+		saved:      savedCharter{moves: map[charter.Shard]int{}},
+		exchange:   charterExchange{askedAt: map[charter.ID]time.Duration{}},
+		conflicts:  conflicts{},
+	}
+	evidenceFiles := d.loadCharterChanges(files)
+	for _, file := range evidenceFiles {
+		if err := d.loadEvidence(file); err != nil {
+			d.Logger.Warn("ignoring a damaged evidence file", "error", err)
+		}
+	}
+	return d
+}
+
+func (d *Tracker) loadEvidence(file []byte) error {
+	item, err := evidence.Decode(d.Signer.Union, file)
+	if err != nil {
+		return err
+	}
+	switch item := item.(type) {
+	case evidence.Proof:
+		d.Accuse(item)
+	case *evidence.Loss:
+		if err := item.Check(d.Checker); err != nil {
+			return err
+		}
+		d.recordLoss(item)
+	case *evidence.Challenge:
+		if err := item.Check(d.Checker); err != nil {
+			return err
+		}
+		d.Store.Drop(fileID(item.ID())) // it is kept again if it is overdue again
+		d.relay(fromStore, item)
+	}
+	return nil
+}
+
+// State returns what this member makes of a server.
+func (d *Tracker) State(server charter.ID) State {
+	switch s := d.servers.find(server); {
+	case s == nil:
+		return Trusted
+	case s.proof != nil:
+		return Exposed
+	case s.overdue > 0:
+		return Suspected
+	}
+	return Trusted
+}
+
+// Shunned reports whether a server is exposed or evicted, so that nobody acts on what it says.
+func (d *Tracker) Shunned(server charter.ID) bool {
+	return d.State(server) == Exposed || d.evicted(server)
+}
+
+// Ended reports whether there is nothing more to ask of a server: it is exposed,
+// or evicted and out of its last seat.
+func (d *Tracker) Ended(server charter.ID) bool {
+	return d.State(server) == Exposed || d.evicted(server) && len(d.charter().ShardsOf(server)) == 0
+}
+
+// Handle acts on a frame that is for the tracker, and reports whether it was. A
+// challenge to the member itself is not.
+func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
+	switch f := f.(type) {
+	case *frame.Summary:
+		d.Notice(from, f.Charter)
+		d.Consider(from, f)
+		d.tellRetired(from, f)
+	case *frame.CharterAsk:
+		d.sendCharterChanges(from, f)
+	case *frame.News:
+		d.receiveCharterChanges(from, f)
+	case *frame.Want:
+		d.sendWanted(from, f)
+	case *frame.Evidence:
+		return d.receiveEvidence(from, f)
+	default:
+		return false
+	}
+	return true
+}
+
+// receiveEvidence relies on package frame, which has checked all but an answer.
+func (d *Tracker) receiveEvidence(from transport.Peer, f *frame.Evidence) bool {
+	switch item := f.Item.(type) {
+	case evidence.Proof:
+		d.expose(item, f.Guilt)
+	case *evidence.Loss:
+		d.recordLoss(item)
+	case *evidence.Answer:
+		d.receiveAnswer(from, item)
+	case *evidence.Challenge:
+		if item.Accused == d.Signer.Member {
+			return false
+		}
+		if d.challenges[item.ID()] != nil || d.relaysFor(d.servers.findOrAdd(item.Accused)) {
+			d.relay(from, item)
+		}
+	}
+	return true
+}
+
+// Tick retries challenges, forms suspicion and gossips. Call it every few tens of
+// milliseconds.
+func (d *Tracker) Tick() {
+	now := d.World.Now()
+	elapsed := now - d.lastTick
+	paused := d.lastTick != 0 && elapsed > d.timeouts.pause
+	d.lastTick = now
+	d.tickChallenges(now, elapsed, paused)
+	if d.gossipTimer.due(now) {
+		d.gossipTimer.restart(now)
+		d.gossip(now)
+	}
+}
+
+func (d *Tracker) charter() *charter.Charter       { return d.Checker.Charter() }
+func (d *Tracker) name(id charter.ID) string       { return d.charter().Member(id).Name }
+func (d *Tracker) firm(id charter.ID) charter.Firm { return d.charter().Member(id).Firm }
+func (d *Tracker) sameFirm(a, b charter.ID) bool   { return d.firm(a) == d.firm(b) }
+func (d *Tracker) isServer(id charter.ID) bool     { return d.charter().Member(id).Server }
+
+func (d *Tracker) evicted(id charter.ID) bool {
+	return d.charter().Member(id).Standing == charter.Evicted
+}
+
+func (d *Tracker) send(to transport.Peer, item evidence.Item) {
+	d.World.Send(to, &frame.Evidence{Item: item})
+}
