@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -83,4 +84,15 @@ func (w *world) describeFiles(p *process, accused *member) (text string) {
 		}
 	}
 	return text
+}
+
+// logReplicas tells how the honest replicas stand, when a run has not recovered.
+func (w *world) logReplicas() {
+	for shard := range charter.Shard(w.shards) {
+		for _, m := range w.honest(w.seats(shard)) {
+			if p := m.process; p != nil && p.replicas[shard] != nil {
+				w.logf("%s, shard %d: %+v, waits %v", m, shard, p.replicas[shard].View(), p.status().Waits)
+			}
+		}
+	}
 }

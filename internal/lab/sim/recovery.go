@@ -175,6 +175,7 @@ func (r *recovery) fail() {
 			unmet = r.unmet
 		}
 	}
+	r.logReplicas()
 	r.breach(unmet.Promise, "%s", unmet.Detail)
 }
 
