@@ -21,6 +21,9 @@ type Parcel struct {
 	Items []Item // one for each of the seal's points
 }
 
+// MaxFeeds bounds the feeds in a parcel.
+const MaxFeeds = 1 << 14
+
 // A Feed is a run of one stream's inputs, in compact form.
 type Feed struct {
 	Shard  charter.Shard
@@ -149,7 +152,7 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 }
 
 func (f *Parcel) read(r *wire.Reader, c *coder) {
-	f.Feeds = wire.ReadList(r, 4*c.checker.Charter().Shards(), func(feed *Feed, r *wire.Reader) {
+	f.Feeds = wire.ReadList(r, MaxFeeds, func(feed *Feed, r *wire.Reader) {
 		// Feeds and entries outlive the frame, and must not keep its values alive.
 		feed.Shard, feed.Number, feed.Run = readShard(r, c), chain.ReadNumber(r), slices.Clone(r.Bytes(transport.MaxFrame))
 	})

@@ -93,8 +93,8 @@ func (o *outbox) addFeed(to transport.Peer, feed frame.Feed) {
 	}
 	first := o.firstFor(to)
 	p := first // so that a feed is ahead of all that it explains
-	if len(feed.Run) > largeFeed {
-		if first.last.bytes >= parcelBytes {
+	if len(feed.Run) > largeFeed || len(first.frame.Feeds) == frame.MaxFeeds {
+		if first.last.bytes >= parcelBytes || len(first.last.frame.Feeds) == frame.MaxFeeds {
 			first.last = o.open(to)
 		}
 		p = first.last
