@@ -297,6 +297,12 @@ func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticat
 	return nil
 }
 
+// HoldsGrant reports whether a server's join grant is verified, and waits for the third replica's stream.
+func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && a.grant != nil
+}
+
 // Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed.
 func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica {
 	if a := w.find(server, id); a != nil && a.replay.state != contradicted {
