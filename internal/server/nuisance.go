@@ -68,11 +68,15 @@ func (s *shard) ignore(f *fellow, now time.Duration, why string) {
 
 // ignores reports whether a peer is being ignored, and the shard can do without it.
 func (s *shard) ignores(f *fellow, now time.Duration) bool {
-	if now >= f.nuisance.until {
-		return false
+	return now < f.nuisance.until && s.third(f).peer.usable()
+}
+
+// heedAgain ends the ignoring of a peer if the shard has gone without a leader meanwhile. It must
+// end, and not merely pause: the peer would be elected, be ignored at once, and be blamed for the next term.
+func (s *shard) heedAgain(f *fellow, now time.Duration) {
+	if n := &f.nuisance; now < n.until && now-max(s.leaderlessSince, n.since) > heedAfter {
+		n.until, n.faults = now, 0
 	}
-	leaderless := s.leaderlessSince != 0 && now-max(s.leaderlessSince, f.nuisance.since) > heedAfter
-	return s.third(f).peer.usable() && !leaderless
 }
 
 // A relay is a client's call that this follower has passed on to the leader.

@@ -205,6 +205,9 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if s.leaderlessSince == 0 {
 		s.leaderlessSince, s.campaignAt, s.campaignWait = now, turn, 0
 	}
+	for i := range s.fellows {
+		s.heedAgain(&s.fellows[i], now)
+	}
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
