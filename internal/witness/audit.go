@@ -26,6 +26,8 @@ type audit struct {
 	target signature
 	// ended is a stream that the server has admitted losing.
 	ended chain.Stream
+	// losses are its latest admissions, of any stream. What they cover will never be verified.
+	losses []evidence.Loss
 	// waiver is that of the roster under which the server last joined. A newer one lets it
 	// start again from any disk.
 	waiver uint64

@@ -65,6 +65,9 @@ func (a *audit) challenge(target chain.Authenticator, from uint64, answered func
 			return
 		}
 		answered(answer, outcome.Replay)
+		if answer.Loss != nil {
+			a.noteLoss(*answer.Loss)
+		}
 		if answer.Loss != nil && a.follows(answer.Loss.Stream) {
 			a.ended = answer.Loss.Stream
 			a.inbox.clear()
@@ -72,6 +75,19 @@ func (a *audit) challenge(target chain.Authenticator, from uint64, answered func
 		}
 		w.challengeAll(w.World.Now())
 	})
+}
+
+// maxLosses bounds the admissions that an audit keeps. One that is crowded out is asked for again.
+const maxLosses = 16
+
+func (a *audit) noteLoss(loss evidence.Loss) {
+	a.losses = slices.DeleteFunc(a.losses, func(l evidence.Loss) bool { return l.Stream == loss.Stream })
+	a.losses = append(a.losses[max(0, len(a.losses)+1-maxLosses):], loss)
+}
+
+// admittedLost reports whether the server has admitted losing a position.
+func (a *audit) admittedLost(stream chain.Stream, position uint64) bool {
+	return slices.ContainsFunc(a.losses, func(l evidence.Loss) bool { return l.Stream == stream && position > l.Kept })
 }
 
 func (a *audit) challengeStall(now time.Duration) bool {

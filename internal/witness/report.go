@@ -88,6 +88,9 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 	if a.record.covering(stream, position) != nil {
 		return covered, lost
 	}
+	if a.admittedLost(stream, position) {
+		return offLine, lost
+	}
 	for i, r := range a.record.runs {
 		switch {
 		case !r.follows(stream, position):
