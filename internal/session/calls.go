@@ -20,14 +20,15 @@ const (
 
 // shard is a client's knowledge of one shard.
 type shard struct {
-	id       charter.Shard
-	seats    [charter.Seats]charter.ID
-	leader   int // a guess
-	down     bool
-	tryAt    time.Duration // while it is down
-	flow     flow
-	servedAt time.Duration // when a receipt last came
-	relayAt  time.Duration // when a call may next be relayed
+	id          charter.Shard
+	seats       [charter.Seats]charter.ID
+	leader      int // a guess
+	down        bool
+	tryAt       time.Duration // while it is down
+	flow        flow
+	servedAt    time.Duration // when a receipt last came
+	relayAt     time.Duration // when a call may next be relayed
+	relayCredit int           // calls that may be relayed before then
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided

@@ -160,7 +160,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Parcel:
 		s.hear(f)
 	case *frame.Relayed:
-		s.hear(f.Parcel())
+		s.relayed(f.Parcel())
 	case *frame.Busy:
 		v.heardBusy(f.Batch, v.heardAt)
 	case *frame.Value:
