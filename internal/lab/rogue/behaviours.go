@@ -7,13 +7,14 @@ const Honest = "honest"
 const (
 	Proven    = "proven"    // honest members hold a proof against the rogue
 	Suspected = "suspected" // a challenge to it stands, unless it is proven
-	Harmless  = "harmless"  // nobody else is exposed, kept suspected or kept from truncating
+	Admitted  = "admitted"  // nobody acts on its lie, and its record shows an admission of loss
+	Harmless  = "harmless"  // its shards go on serving, and nobody else is exposed, kept suspected or kept from truncating
 )
 
 // A Behaviour is one way to cheat.
 type Behaviour struct {
 	Name, Summary string
-	Ends          string // Proven, Suspected or Harmless
+	Ends          string // Proven, Suspected, Admitted or Harmless
 }
 
 type script struct {
@@ -32,27 +33,36 @@ var scripts = []script{
 	{Behaviour{"fork", "shows a shard's two other replicas a history each, and signs one position in both", Proven}, fork},
 	{Behaviour{"fork-offset", "like fork, but never signs one position in both, and shows neither in full", Proven}, forkOffset},
 	{Behaviour{"fork-client", "answers one read, of a quiet client if there is one, from a history that replays cleanly and that nobody else sees", Proven}, forkClient},
-	{Behaviour{"twin", "runs a second incarnation on a copy of its disk, which answers one read without vouchers", Proven}, twin},
+	{Behaviour{"twin", "runs a second incarnation on a copy of its disk, which answers one read without having joined", Proven}, twin},
 	{Behaviour{"bad-checkpoint", "logs one checkpoint with a false state root", Proven}, badCheckpoint},
 	{Behaviour{"bad-snapshot", "offers one follower an old state as a newer one, whether it lags or not", Proven}, badSnapshot},
-	{Behaviour{"false-voucher", "gives one voucher that hides its term and its log; needs a fellow replica to restart", Proven}, falseVoucher},
+	{Behaviour{"false-voucher", "gives one join grant that hides its term and its log; needs a peer replica to restart", Proven}, falseVoucher},
 	{Behaviour{"lie-then-silent", "answers one read with a wrong value, and sends nothing after that batch", Proven}, lieThenSilent},
 	{Behaviour{"no-quorum-round", "answers every read at once where it led last, even when it is cut off", Proven}, noQuorumRound},
+	{Behaviour{"huge-term", "tells both peers on every shard of the highest term there is, after which no election could be held", Proven}, hugeTerm},
+	{Behaviour{"erase-shard", "as a follower, sets two honest replicas at odds, and sends both an empty log and an empty state as newer than theirs", Proven}, eraseShard},
+	{Behaviour{"false-expired", "applies one write, tells its client that its session had closed, and later logs the write again", Proven}, falseExpired},
 	{Behaviour{"mutate", "alters, drops, inserts or reorders one output of the reference, at random", Proven}, mutate},
 
 	{Behaviour{"silent", "hears and sends nothing", Suspected}, silent},
 	{Behaviour{"ignore-firm", "ignores the firm after its own in the charter, by whatever route it speaks", Suspected}, ignoreFirm},
-	{Behaviour{"slow-feed", "serves promptly, but holds back feeds and answers for many times the patience", Suspected}, slowFeed},
-	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, withholds that feed, and starts again on an empty disk", Suspected}, lieThenWipe},
+	{Behaviour{"slow-feed", "sends messages promptly, but holds back feeds, segments and answers for many times the patience", Suspected}, slowFeed},
+
+	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, withholds that feed, and starts again on an empty disk", Admitted}, lieThenWipe},
+	{Behaviour{"invented-snapshot", "follows a certified checkpoint with an invented one, and from there offers records that nobody wrote", Admitted}, inventedSnapshot},
 
 	{Behaviour{"frame", "spreads doctored proofs and impossible challenges, and swallows the answers that it should relay", Harmless}, frameOthers},
 	{Behaviour{"challenge-flood", "sends hundreds of valid challenges a second, directly and through relays", Harmless}, challengeFlood},
-	{Behaviour{"lazy-witness", "confirms and releases anything at once, and passes nothing on", Harmless}, lazyWitness},
+	{Behaviour{"lazy-witness", "confirms every receipt, certifies and releases every checkpoint unverified, and passes nothing on", Harmless}, lazyWitness},
 	{Behaviour{"withhold-release", "releases nothing", Harmless}, withholdRelease},
+	{Behaviour{"withhold-certificates", "certifies no checkpoint until it releases it", Harmless}, withholdCertificates},
+	{Behaviour{"zombie", "restarts again and again towards one follower, and then shows it and half of the clients a displaced process", Harmless}, zombie},
+	{Behaviour{"end-terms", "keeps ending its shards' terms, by a correct run", Harmless}, endTerms},
+	{Behaviour{"censor", "leads where it can and logs every request, but gives nobody a receipt", Harmless}, censor},
 }
 
-// Behaviours lists every behaviour. Those that are proven strike once, except
-// no-quorum-round; the others go on until the next order.
+// Behaviours lists every behaviour. Those that end in a proof or an admission strike once,
+// except no-quorum-round; the others go on until the next order.
 func Behaviours() []Behaviour {
 	list := make([]Behaviour, len(scripts))
 	for i, s := range scripts {

@@ -24,16 +24,12 @@ type branch struct {
 
 	digests []wire.Hash  // of the entries that heads does not cover yet
 	heads   []chain.Head // from the last position that the two share
-	fed     bool
-	shown   []wire.Hash // the latest challenges that are about the branch
+	shown   []wire.Hash  // the latest challenges that are about the branch
 }
 
 func (s *seat) sprout() *branch {
 	twig := replica.Input{Kind: replica.KindPrompt, Prompt: replica.Rejoin, Seat: s.number}
-	return &branch{
-		seat: s, trunk: s.idle().Append(nil), twig: twig.Append(nil),
-		stream: chain.Stream{Server: s.r.signer.Member, Incarnation: s.r.node.Incarnation(), Shard: s.shard},
-	}
+	return &branch{seat: s, stream: s.stream(), trunk: s.idle().Append(nil), twig: twig.Append(nil)}
 }
 
 // step is the step hook that follows the trunk. b may be nil.
@@ -96,26 +92,11 @@ func (b *branch) graft(p *frame.Parcel) (*frame.Parcel, bool) {
 		}
 	}
 	for i, feed := range p.Feeds {
-		if trunk := wire.AppendBytes(nil, b.trunk); !b.fed && feed.Shard == b.shard && bytes.Contains(feed.Run, trunk) {
-			grafted.Feeds[i].Run, b.fed = bytes.Replace(feed.Run, trunk, wire.AppendBytes(nil, b.twig), 1), true
+		if trunk := wire.AppendBytes(nil, b.trunk); feed.Shard == b.shard {
+			grafted.Feeds[i].Run = bytes.Replace(feed.Run, trunk, wire.AppendBytes(nil, b.twig), 1)
 		}
 	}
 	return b.r.sealed(grafted), signed
-}
-
-// reseal returns a copy of a parcel, to be changed and then sealed.
-func reseal(p *frame.Parcel) *frame.Parcel {
-	return &frame.Parcel{
-		Feeds: slices.Clone(p.Feeds), Items: slices.Clone(p.Items),
-		Seal: &chain.Parcel{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Points: slices.Clone(p.Seal.Points)},
-	}
-}
-
-func (r *Rogue) sealed(p *frame.Parcel) *frame.Parcel {
-	if len(p.Items) > 0 {
-		r.signer.Seal(p.Seal.Incarnation, []*chain.Parcel{p.Seal})
-	}
-	return p
 }
 
 // challenged notes a challenge that carries one of the branch's authenticators.
@@ -127,16 +108,23 @@ func (b *branch) challenged(f frame.Frame) {
 	}
 }
 
-// answer shows the branch, in full form, to whoever asked about the branch.
+// answer shows the branch to whoever asked about the branch.
 func (b *branch) answer(out *frame.Outgoing) {
 	a := carried[evidence.Answer](out.Frame)
 	if a == nil || a.Segment == nil || !slices.Contains(b.shown, a.Challenge) {
 		return
 	}
-	s, answer := *a.Segment, *a
+	answer := *a
+	answer.Segment = b.segment(a.Segment)
+	out.Frame = &frame.Evidence{Item: &answer}
+}
+
+// segment returns a segment of the trunk as the branch has it, and any other as it is.
+func (b *branch) segment(trunk *evidence.Segment) *evidence.Segment {
+	s := *trunk
 	prev, ok := b.before(s.End.Position)
-	if !ok {
-		return
+	if !ok || s.End.Stream != b.stream {
+		return trunk
 	}
 	if start, ok := b.before(s.First()); ok {
 		s.Prev = start
@@ -146,6 +134,5 @@ func (b *branch) answer(out *frame.Outgoing) {
 	}
 	s.End, s.Full = b.r.signer.Authenticate(b.stream, s.End.Position, prev, s.End.Digest), new(*s.Full)
 	s.SignFull(b.r.signer)
-	answer.Segment = &s
-	out.Frame = &frame.Evidence{Item: &answer}
+	return &s
 }

@@ -9,7 +9,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Lies to fellow replicas, and to witnesses.
+// Lies to peer replicas, and to witnesses.
 
 // doubleVote hands leadership to both followers at once, so that they campaign in
 // the same term.
@@ -71,6 +71,11 @@ func badCheckpoint(r *Rogue) conduct {
 	}
 }
 
+// offer returns the offer of a state that has no sessions.
+func offer(to replica.Seat, term, index uint64, root wire.Hash) replica.Message {
+	return replica.Message{Type: replica.Offer, Seat: to, Term: term, LogTerm: term, Index: index, Root: root, Table: wire.AppendCount(nil, 0)}
+}
+
 // badSnapshot passes its last root off as the next one. The follower can fetch
 // that state whole, and would lose the writes in between by installing it.
 func badSnapshot(*Rogue) conduct {
@@ -79,16 +84,15 @@ func badSnapshot(*Rogue) conduct {
 		if m == nil || m.Type != replica.Append && m.Type != replica.Offer {
 			return false
 		}
-		*out = messageOutput(replica.Message{
-			Type: replica.Offer, Seat: m.Seat, To: m.To, Term: m.Term, LogTerm: m.Term,
-			Index: v.RootIndex + replica.RootEvery, Root: v.Root, Table: wire.AppendCount(nil, 0),
-		})
+		lie := offer(m.Seat, m.Term, v.RootIndex+replica.RootEvery, v.Root)
+		lie.Roster, lie.To = m.Roster, m.To
+		*out = messageOutput(lie)
 		return true
 	})}
 }
 
-// falseVoucher would let a restarted replica vote again in an old term, and for a
-// log that lacks what it had acknowledged.
+// falseVoucher gives a join grant that would let a restarted replica vote again in an old term, and
+// for a log that lacks what it had acknowledged.
 func falseVoucher(*Rogue) conduct {
 	return conduct{step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
 		if out.Message == nil || out.Message.Type != replica.JoinGrant || out.Message.Index == 0 {

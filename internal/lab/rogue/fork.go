@@ -16,9 +16,9 @@ import (
 func fork(r *Rogue) conduct       { return forkReplicas(r, false) }
 func forkOffset(r *Rogue) conduct { return forkReplicas(r, true) }
 
-// forkReplicas shows one fellow replica the branch, and everyone else the trunk.
+// forkReplicas shows one peer replica the branch, and everyone else the trunk.
 // A message goes to one receiver, so the two are signed at different positions
-// unless something else is signed too: a mark, a tip or a full form.
+// unless something else is signed too: a mark, a tip or a segment.
 func forkReplicas(r *Rogue, offset bool) conduct {
 	var b *branch
 	var dupe, other transport.Peer
@@ -34,7 +34,7 @@ func forkReplicas(r *Rogue, offset bool) conduct {
 			}
 			b, dupe, other = s.sprout(), s.holder(others[i]), s.holder(others[1-i])
 			s.dictate(s.idle())
-			// A hail is a message that any replica may send at any time.
+			// A join request is a message that any replica may send at any time.
 			s.prompt(replica.Rejoin, others[0])
 			s.prompt(replica.Rejoin, others[1])
 		},
@@ -49,6 +49,9 @@ func forkReplicas(r *Rogue, offset bool) conduct {
 			}
 			for i := range frames {
 				b.answer(&frames[i])
+				if f, ok := frames[i].Frame.(*frame.Segment); ok && frames[i].To == dupe {
+					frames[i].Frame = &frame.Segment{Segment: b.segment(f.Segment), Certificate: f.Certificate, Openings: f.Openings}
+				}
 				p, ok := frames[i].Frame.(*frame.Parcel)
 				if !ok || frames[i].To != dupe {
 					continue
@@ -74,25 +77,19 @@ func (b *branch) marks(p *frame.Parcel) *frame.Parcel {
 // signMessagesOnly withholds every signature on the stream that does not come with
 // a message or a reply. A send challenge would sign the dupe's message on the trunk.
 func (b *branch) signMessagesOnly(frames []frame.Outgoing) []frame.Outgoing {
-	for i := range frames {
-		if p, ok := frames[i].Frame.(*frame.Parcel); ok {
-			bare := reseal(p)
-			bare.Items, bare.Seal.Points = nil, nil
-			for k, point := range p.Seal.Points {
-				if point.Shard != b.shard || p.Items[k].Entry != nil {
-					bare.Items, bare.Seal.Points = append(bare.Items, p.Items[k]), append(bare.Seal.Points, point)
-				}
-			}
-			if len(bare.Items) < len(p.Items) {
-				frames[i].Frame = b.r.sealed(bare)
-			}
-		}
-	}
+	frames = b.r.withhold(frames, func(point *chain.Point, item *frame.Item) bool { return point.Shard == b.shard && item.Entry == nil })
 	return slices.DeleteFunc(frames, func(out frame.Outgoing) bool {
-		tip, _ := out.Frame.(*frame.Tip)
-		a, ch := carried[evidence.Answer](out.Frame), carried[evidence.Challenge](out.Frame)
-		return tip != nil && tip.Authenticator.Stream == b.stream || a != nil && a.Segment != nil && a.Segment.End.Stream == b.stream ||
-			ch != nil && ch.Send != nil && ch.Origin == b.stream.Server && ch.Shard == b.shard
+		switch f := out.Frame.(type) {
+		case *frame.Tip:
+			return f.Authenticator.Stream == b.stream
+		case *frame.Segment:
+			return f.Segment.End.Stream == b.stream
+		}
+		if a := carried[evidence.Answer](out.Frame); a != nil {
+			return a.Segment != nil && a.Segment.End.Stream == b.stream
+		}
+		ch := carried[evidence.Challenge](out.Frame)
+		return ch != nil && ch.Send != nil && ch.Origin == b.stream.Server && ch.Shard == b.shard
 	})
 }
 

@@ -19,7 +19,7 @@ const (
 	audience    = 4 // servers that get each piece of slander, beside the clients that watch
 )
 
-// frameOthers obtains honest servers' full forms by valid challenges, and makes
+// frameOthers obtains honest servers' self-contained segments by valid challenges, and makes
 // what it can of them.
 func frameOthers(r *Rogue) conduct {
 	var (
@@ -83,7 +83,7 @@ func answerer(a *evidence.Answer) chain.Stream {
 	return chain.Stream{}
 }
 
-// doctor returns would-be proofs made from a clean full form and from an earlier
+// doctor returns would-be proofs made from a clean segment and from an earlier
 // one, which may be nil.
 func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence.Item {
 	genuine, n := p.Segment, len(p.Segment.Entries)

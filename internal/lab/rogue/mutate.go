@@ -56,7 +56,7 @@ func (s *seat) mutant(outputs []replica.Output) []replica.Output {
 		case out.Message != nil:
 			*out = messageOutput(s.mutateMessage(*out.Message))
 		case out.Reply != nil:
-			*out = replyOutput(r.mutateReply(*out.Reply))
+			rewrite(out, r.mutateReply(*out.Reply))
 		default:
 			out.Entry = r.flip(out.Entry)
 		}
@@ -67,7 +67,7 @@ func (s *seat) mutant(outputs []replica.Output) []replica.Output {
 func (s *seat) mutateMessage(m replica.Message) replica.Message {
 	r := s.r
 	numbers := [...]*uint64{&m.Answers, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint}
-	switch choice := r.below(len(numbers) + 5); {
+	switch choice := r.below(len(numbers) + 7); {
 	case choice < len(numbers):
 		r.nudge(numbers[choice])
 	case choice == len(numbers):
@@ -75,7 +75,11 @@ func (s *seat) mutateMessage(m replica.Message) replica.Message {
 	case choice == len(numbers)+1:
 		m.Seat = s.number.Third(m.Seat)
 		m.To = s.replica.Hears(m.Seat)
-	case choice == len(numbers)+2 || len(m.Entries) == 0:
+	case choice == len(numbers)+2:
+		m.LogHash[0] ^= 1
+	case choice == len(numbers)+3:
+		m.Results[0] ^= 1
+	case choice == len(numbers)+4 || len(m.Entries) == 0:
 		m.Type, m.Entries = replica.Round+replica.Type(r.below(int(replica.JoinGrant))), nil
 	default:
 		m.Entries = slices.Clone(m.Entries)

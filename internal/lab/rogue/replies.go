@@ -13,7 +13,7 @@ import (
 
 // Lies to clients.
 
-// WrongValue is what wrong-value, lie-then-silent and lie-then-wipe say that a key holds.
+// WrongValue is what wrong-value, lie-then-silent, lie-then-wipe and invented-snapshot say that a key holds.
 const WrongValue = "nothing is owed"
 
 func wrongValue(*Rogue) conduct {
@@ -27,7 +27,7 @@ func wrongValue(*Rogue) conduct {
 			}
 			p := *out.Reply
 			p.Record.Value = wrong
-			*out = replyOutput(p)
+			rewrite(out, p)
 			lie = out.Reply
 			return true
 		}),
@@ -55,7 +55,7 @@ func falseAbsent(*Rogue) conduct {
 		}
 		p := *out.Reply
 		p.Record = trie.Record{}
-		*out = replyOutput(p)
+		rewrite(out, p)
 		return true
 	})}
 }

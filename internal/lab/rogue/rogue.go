@@ -31,6 +31,8 @@ type conduct struct {
 	// say returns the frames that leave in place of those that the Node sealed.
 	say  func(frames []frame.Outgoing) []frame.Outgoing
 	tick func()
+	// busy reports whether say has frames of its own to add.
+	busy func() bool
 	// leads says that the strike needs leadership, which the rogue takes and keeps.
 	leads bool
 }
@@ -144,7 +146,7 @@ func (r *Rogue) Handle(from transport.Peer, f frame.Frame) {
 	}
 }
 
-// hush keeps proofs against the rogue out of its docket, which would spread them.
+// hush keeps proofs against the rogue out of its dispute tracker, which would spread them.
 func (r *Rogue) hush(f frame.Frame) frame.Frame {
 	switch f := f.(type) {
 	case *frame.Evidence:
@@ -195,7 +197,12 @@ func (r *Rogue) Seal() (server.Batch, error) {
 func (r *Rogue) Audit() (more bool) { return r.node.Audit() }
 
 // Idle implements server.Core.
-func (r *Rogue) Idle() bool { return r.node.Idle() && len(r.out) == 0 && r.err == nil }
+func (r *Rogue) Idle() bool {
+	if r.conduct.busy != nil && r.conduct.busy() {
+		return false
+	}
+	return r.node.Idle() && len(r.out) == 0 && r.err == nil
+}
 
 // Leave implements server.Core. A rogue just stops.
 func (r *Rogue) Leave() bool { return true }

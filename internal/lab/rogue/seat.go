@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -24,7 +25,9 @@ type seat struct {
 	led       bool // the last leader that the replica knew of was itself
 	transfers int  // the rogue's own, not yet logged
 	unclosed  bool // the last segment holds a deviation
-	err       error
+	// forged are the messages that are to follow the next input, whatever that calls for.
+	forged []replica.Message
+	err    error
 }
 
 // step is the Node's way to the reference.
@@ -49,6 +52,10 @@ func (r *Rogue) step(shard charter.Shard, rep *replica.Replica, state trie.State
 	} else {
 		outputs = r.conduct.step(s, in)
 	}
+	for _, m := range s.forged {
+		outputs = s.insert(outputs, messageOutput(m))
+	}
+	s.forged = nil
 	if lead := rep.View().Lead; lead != replica.NoSeat {
 		s.led = lead == s.number
 	}
@@ -96,6 +103,27 @@ func (s *seat) prompt(p replica.Prompt, about replica.Seat) {
 	s.dictate(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: about})
 }
 
+// forge logs and sends messages that the reference did not make. Each needs only its receiver's seat
+// to be addressed as a real one would be.
+func (s *seat) forge(messages ...replica.Message) {
+	for i := range messages {
+		m := &messages[i]
+		m.Roster, m.To = s.replica.Edition().Roster.Number, s.replica.Hears(m.Seat)
+	}
+	s.forged = messages
+	s.dictate(s.idle())
+	s.deviate()
+}
+
+func (s *seat) stream() chain.Stream {
+	return chain.StreamOf(s.r.signer.Member, s.shard, s.replica.Stream())
+}
+
+func (s *seat) follows() bool {
+	lead := s.replica.View().Lead
+	return lead != replica.NoSeat && lead != s.number
+}
+
 func (s *seat) leads() bool { return s.replica.View().Lead == s.number }
 
 func (s *seat) holder(number replica.Seat) transport.Peer {
@@ -117,6 +145,13 @@ func (s *seat) read(q replica.Request) replica.Reply {
 func replyOutput(p replica.Reply) replica.Output {
 	p.Request.Signature = nil
 	return replica.Output{Entry: p.Append(nil), Reply: &p}
+}
+
+// rewrite puts a false reply in place of a true one. A result keeps the follower's acknowledgement
+// that it came with, since the rogue has no better second signature to show.
+func rewrite(out *replica.Output, p replica.Reply) {
+	lie := replyOutput(p)
+	out.Entry, out.Reply = lie.Entry, lie.Reply
 }
 
 func messageOutput(m replica.Message) replica.Output {

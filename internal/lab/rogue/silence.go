@@ -114,8 +114,12 @@ func slowFeed(r *Rogue) conduct {
 					}
 					continue
 				}
+				if _, ok := out.Frame.(*frame.Segment); ok {
+					delay(out.To, out.Frame)
+					continue
+				}
 				if p, ok := out.Frame.(*frame.Parcel); ok && len(p.Feeds) > 0 {
-					delay(out.To, &frame.Parcel{Feeds: p.Feeds, Seal: &chain.Parcel{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation}})
+					delay(out.To, &frame.Parcel{Feeds: p.Feeds, Salt: p.Salt, Seal: &chain.Parcel{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation}})
 					out.Frame = &frame.Parcel{Seal: p.Seal, Items: p.Items}
 				}
 				prompt = append(prompt, out)

@@ -2,7 +2,6 @@ package rogue
 
 import (
 	"slices"
-	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
@@ -12,7 +11,7 @@ import (
 
 // Abuses of a witness's powers.
 
-// sightings holds the newest authenticator heard from each fellow replica.
+// sightings holds the newest authenticator heard from each peer replica.
 type sightings []sighting
 
 type sighting struct {
@@ -42,7 +41,7 @@ func (all *sightings) hear(_ transport.Peer, f frame.Frame) frame.Frame {
 // floodSize is the number of challenges in each tick.
 const floodSize = 8
 
-// challengeFlood asks for full forms, the dearest answers, and never for the same
+// challengeFlood asks for segments, the dearest answers, and never for the same
 // one twice running. Each challenge also goes to another server to relay.
 func challengeFlood(r *Rogue) conduct {
 	var heard sightings
@@ -64,54 +63,67 @@ func (r *Rogue) audit(target chain.Authenticator) *evidence.Challenge {
 	return &evidence.Challenge{Accused: target.Stream.Server, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target, From: target.Position - 1}}
 }
 
+// lazyWitness signs whatever it is shown. A server follows each checkpoint with a mark, so the
+// rogue needs no replay to certify and release the real ones.
 func lazyWitness(r *Rogue) conduct {
-	var heard sightings
-	var releaseAt time.Duration
-	release := func(stream chain.Stream) {
+	sign := func(stream chain.Stream, head chain.Head) {
 		r.struck = true
-		all := evidence.NewCertificate(r.signer, stream, chain.Head{Position: chain.MaxPosition - 1}, true)
-		r.send(transport.Peer{Member: stream.Server}, &frame.Certificates{Certificates: []evidence.Certificate{all}})
+		r.send(transport.Peer{Member: stream.Server}, &frame.Certificates{Certificates: []evidence.Certificate{
+			evidence.NewCertificate(r.signer, stream, head, false), evidence.NewCertificate(r.signer, stream, head, true),
+		}})
 	}
 	return conduct{
-		tick: func() {
-			if r.now() >= releaseAt {
-				for _, s := range heard {
-					release(s.seal.Stream(s.index))
-				}
-				heard, releaseAt = nil, r.now()+time.Second
-			}
-		},
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
 			switch f := f.(type) {
+			case *frame.Parcel:
+				for i, point := range f.Seal.Points {
+					if f.Items[i].Entry == nil {
+						sign(f.Seal.Stream(i), chain.Head{Position: point.Position, Hash: point.Hash()})
+					}
+				}
+				return f
 			case *frame.Report:
-				r.send(from, &frame.Verdicts{Salt: f.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Confirmed}, len(f.Streams))})
+				confirmed := slices.Repeat([]frame.Verdict{frame.Confirmed}, len(f.Streams))
+				r.send(from, &frame.Verdicts{Salt: f.Salt, Verdicts: confirmed, Version: uint64(r.charter().Version())})
 			case *frame.Tip:
-				release(f.Authenticator.Stream)
+				if f.Why == frame.ToRelease {
+					sign(f.Authenticator.Stream, f.Authenticator.Head())
+				}
 			case *frame.Receipts, *frame.Want:
 			default:
 				if ch := carried[evidence.Challenge](f); ch == nil || ch.Accused == r.signer.Member {
-					return heard.hear(from, f)
+					return f
 				}
 			}
 			return nil
 		},
-		say: func(frames []frame.Outgoing) []frame.Outgoing {
-			return slices.DeleteFunc(frames, func(out frame.Outgoing) bool {
-				if status, ok := out.Frame.(*frame.Status); ok {
-					status.Summary = frame.Summary{}
-				}
-				_, gossip := out.Frame.(*frame.Summary)
-				tip, _ := out.Frame.(*frame.Tip)
-				return gossip || tip != nil && r.isServer(out.To) && tip.Why != frame.ToRelease
-			})
-		},
+		say: dropping(func(out frame.Outgoing) bool {
+			switch f := out.Frame.(type) {
+			case *frame.Status:
+				f.Summary = frame.Summary{}
+			case *frame.Summary, *frame.Report:
+				return true
+			case *frame.Tip:
+				return r.isServer(out.To) && f.Why != frame.ToRelease
+			}
+			return false
+		}),
 	}
 }
 
-func withholdRelease(r *Rogue) conduct {
+func withholdRelease(r *Rogue) conduct      { return withholdSignatures(r, true) }
+func withholdCertificates(r *Rogue) conduct { return withholdSignatures(r, false) }
+
+// withholdSignatures keeps back a witness's releases, or else its other certificates.
+func withholdSignatures(r *Rogue, releases bool) conduct {
 	return conduct{say: dropping(func(out frame.Outgoing) bool {
-		_, release := out.Frame.(*frame.Certificates)
-		r.struck = r.struck || release
-		return release
+		f, ok := out.Frame.(*frame.Certificates)
+		if !ok {
+			return false
+		}
+		signed := len(f.Certificates)
+		f.Certificates = slices.DeleteFunc(f.Certificates, func(c evidence.Certificate) bool { return c.Release == releases })
+		r.struck = r.struck || len(f.Certificates) < signed
+		return len(f.Certificates) == 0
 	})}
 }

@@ -36,15 +36,15 @@ func forgedWrite(r *Rogue) conduct {
 	}
 }
 
-// replayedWrite logs and replicates a write that has already applied, which is
-// allowed. But its own reference is shown it under another session, and applies it.
+// replayedWrite logs and replicates a write that has already applied, which is allowed. But its own
+// reference is shown it under another session and applies it, and the followers are asked to sign that result.
 func replayedWrite(r *Rogue) conduct {
 	var (
 		write     *frame.Call
 		applied   bool
 		disguised *replica.Request // set once the copy is logged
 	)
-	unmask := func(s *seat, out *replica.Output) {
+	unmask := func(out *replica.Output) {
 		switch m, p := out.Message, out.Reply; {
 		case m != nil && m.Type == replica.Append:
 			shown, mask := *m, disguised.Append(nil)
@@ -58,13 +58,9 @@ func replayedWrite(r *Rogue) conduct {
 		case p != nil && sameRequest(&p.Request, disguised):
 			shown := *p
 			shown.Request = write.Request
-			if *out = replyOutput(shown); p.Status.Succeeded() {
-				s.deviate()
-			} else if p.Status == replica.Busy || p.Status == replica.NotLeader {
+			if rewrite(out, shown); !r.struck {
 				applied, disguised = true, nil // it never entered the log
 			}
-		case bytes.Contains(out.Entry, disguised.Append(nil)): // a checkpoint
-			s.deviate()
 		}
 	}
 	return conduct{
@@ -88,20 +84,68 @@ func replayedWrite(r *Rogue) conduct {
 			if write == nil || s.shard != write.Shard {
 				return s.run(in)
 			}
-			if applied && len(in.Requests) == 1 && sameRequest(&in.Requests[0], &write.Request) {
+			replays, last := applied && len(in.Requests) == 1 && sameRequest(&in.Requests[0], &write.Request), s.replica.View().Last
+			if replays {
 				applied, disguised = false, new(write.Request)
 				disguised.Session++
 				in = &replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{*disguised}}
 			}
 			outputs := s.run(in)
+			if replays && s.replica.View().Last > last {
+				s.deviate()
+			}
 			for i := range outputs {
 				if p := outputs[i].Reply; disguised != nil {
-					unmask(s, &outputs[i])
+					unmask(&outputs[i])
 				} else if p != nil && (p.Status == replica.OK || p.Status == replica.Expired) && sameRequest(&p.Request, &write.Request) {
 					applied = true
 				}
 			}
 			return outputs
+		},
+	}
+}
+
+// falseExpired lets a write apply, and tells its client that it did not because its session has closed.
+// A client that believed this and signed the write anew would have it applied twice. The rogue also
+// keeps the first copy, and logs it again once the key has been overwritten.
+func falseExpired(r *Rogue) conduct {
+	var (
+		heard     []frame.Call // the latest puts
+		write     frame.Call
+		appliedAt uint64
+	)
+	return conduct{
+		leads: true,
+		hear: func(_ transport.Peer, f frame.Frame) frame.Frame {
+			for _, call := range calls(f) {
+				if !r.struck && call.Request.Op == replica.Put {
+					heard = append(heard[max(0, len(heard)+1-replica.Window):], call)
+				}
+			}
+			return f
+		},
+		step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
+			p := out.Reply
+			if p == nil || p.Status != replica.OK || p.Request.Op != replica.Put {
+				return false
+			}
+			i := slices.IndexFunc(heard, func(call frame.Call) bool { return sameRequest(&call.Request, &p.Request) })
+			if i < 0 {
+				return false
+			}
+			write, appliedAt = heard[i], p.Index
+			rewrite(out, replica.Reply{Request: p.Request, Status: replica.Expired, Index: p.Request.Session})
+			return true
+		}),
+		tick: func() {
+			if appliedAt == 0 {
+				return
+			}
+			if s := r.byShard[write.Shard]; s.record(write.Request.Key).Revision != appliedAt {
+				appliedAt = 0
+				s.dictate(&replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{write.Request}}, write.Value)
+			}
 		},
 	}
 }

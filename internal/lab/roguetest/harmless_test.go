@@ -2,11 +2,14 @@ package roguetest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
+	"quayside.example/ledgerwatch/wire"
 )
 
 func TestFramingAchievesNothing(t *testing.T) {
@@ -19,11 +22,45 @@ func TestFramingAchievesNothing(t *testing.T) {
 func TestLongMischiefAchievesNothing(t *testing.T) {
 	each(t, rogue.Harmless, func(t *testing.T, behaviour string) {
 		tr := begin(t, lab.Terms{Retention: 4 * time.Second, Grace: 8 * time.Second})
+		tr.load.Note("the order")
 		tr.strike(behaviour)
 		tr.throughout(3*tr.Charter.Limits().Patience, tr.honestTrusted)
-		tr.awaitService()
-		tr.linearizable()
+		for range 2 { // a shard might have served just before the rogue got to it
+			tr.load.Mark()
+			tr.by(time.Now().Add(servesWithin), "every shard to serve", func() error { return tr.load.Served(20) })
+			tr.throughout(tr.Charter.Limits().Patience, tr.honestTrusted)
+		}
+		h := tr.load.Stop()
+		answered, longest := tr.service(h, h.Notes[0].At)
+		t.Logf("figures: %s: %.1f%% of operations answered, and no shard silent for longer than %.1f s", behaviour, 100*answered, longest.Seconds())
+		tr.unharmed()
 	})
+}
+
+// service returns what share of the operations that began after a time were answered, and the
+// longest that any shard went without giving an answer.
+func (tr *trial) service(h history.History, since time.Duration) (answered float64, longest time.Duration) {
+	answers := make([][]time.Duration, tr.Charter.Shards())
+	var calls int
+	var end time.Duration
+	for _, o := range h.Operations {
+		if o.Call < since {
+			continue
+		}
+		if calls, end = calls+1, o.Call; o.Outcome == history.Answered {
+			shard := tr.Charter.ShardOf(wire.Sum([]byte(o.Key)))
+			answers[shard] = append(answers[shard], o.Return)
+			answered++
+		}
+	}
+	for _, times := range answers {
+		times = append(times, since, end)
+		slices.Sort(times)
+		for i := range times[1:] {
+			longest = max(longest, times[i+1]-times[i])
+		}
+	}
+	return answered / float64(calls), longest
 }
 
 func TestLongFirmIsTrustedAgainAfterACut(t *testing.T) {
@@ -57,7 +94,7 @@ func TestLongFirmIsTrustedAgainAfterACut(t *testing.T) {
 			t.Logf("figures: a firm cut off, rogue %s: everyone trusted after %.1f s", behaviour, time.Since(healed).Seconds())
 			tr.throughout(tr.Charter.Limits().Patience+time.Second, everyoneTrusted)
 			tr.awaitService()
-			tr.linearizable()
+			tr.unharmed()
 		})
 	}
 }

@@ -2,6 +2,7 @@ package roguetest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,15 @@ func (p *probe) leads(servers []*charter.Member) (n int, err error) {
 		n += int(status.Leads)
 	}
 	return n, err
+}
+
+// countLoss returns nil if each of some servers has an admission of loss on another's record.
+func (p *probe) countLoss(servers []*charter.Member, of charter.ID) error {
+	statuses, err := p.ask(servers)
+	for i, status := range statuses {
+		if !slices.ContainsFunc(status.Summary.Servers, func(line frame.Line) bool { return line.Server == of && line.Losses > 0 }) {
+			return fmt.Errorf("%s knows of no loss", servers[i].Name)
+		}
+	}
+	return err
 }

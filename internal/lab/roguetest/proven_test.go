@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -41,9 +42,9 @@ func proven(t *testing.T, behaviour string, patience time.Duration) {
 	tr.must(tr.Rogue(villain, behaviour))
 	if behaviour == "false-voucher" {
 		_, shard := tr.villainsKey()
-		fellow := tr.Charter.Member(tr.Charter.Seats(shard)[1]).Name
-		tr.must(tr.Kill(fellow))
-		tr.must(tr.Start(fellow))
+		peer := tr.Charter.Member(tr.Charter.Seats(shard)[1]).Name
+		tr.must(tr.Kill(peer))
+		tr.must(tr.Start(peer))
 	}
 	v := tr.awaitProof(behaviour, tr.awaitStrike(behaviour))
 	// Each branch of a fork replays cleanly, and no other behaviour forks.
@@ -51,29 +52,69 @@ func proven(t *testing.T, behaviour string, patience time.Duration) {
 		t.Errorf("%s is proven by a %s, so the rogue does not do what it says", behaviour, v.Kind)
 	}
 	tr.carryOn()
+	tr.unharmed()
 }
 
-func TestLongConfirmFailsForALie(t *testing.T) {
+// With the load stopped, the lie can only be told to the one who is reading.
+func TestLongALieIsRefused(t *testing.T) {
+	long(t)
+	for _, reader := range []string{"client", "gateway"} {
+		t.Run(reader, func(t *testing.T) {
+			t.Parallel()
+			tr := begin(t, lab.Terms{})
+			key, c := tr.quietKey()
+			get := func() ([]byte, error) {
+				return tr.gateways()[0].Call(tr.Context(), http.MethodGet, "/v1/kv/"+string(key), nil)
+			}
+			if reader == "client" {
+				get = func() ([]byte, error) {
+					got, err := c.Get(tr.Context(), key)
+					if err != nil {
+						return nil, err
+					}
+					return got.Value, nil
+				}
+			}
+			tr.must(tr.Rogue(villain, "wrong-value"))
+			tr.eventually("the lie", func() error {
+				if value, err := get(); err != nil || string(value) != filling {
+					t.Fatalf("the %s reads %q (%v)", reader, value, err)
+				}
+				_, err := tr.struck("wrong-value")
+				return err
+			})
+			tr.awaitProof("wrong-value, to one "+reader, tr.awaitStrike("wrong-value"))
+		})
+	}
+}
+
+// A reply from a private branch has a true result and two signatures, so the client accepts it.
+func TestLongConfirmFailsForAForkedReceipt(t *testing.T) {
 	long(t)
 	tr := begin(t, lab.Terms{})
-	tr.load.Stop() // or the lie might be told to another client
-	key, _ := tr.villainsKey()
-	c := labtest.Client(t, tr.Union, bystander)
-	_, err := c.Put(tr.Context(), key, []byte("100"))
-	tr.must(err)
-	tr.must(c.Confirm(tr.Context()))
-
-	tr.must(tr.Rogue(villain, "wrong-value"))
-	tr.eventually("the lie", func() error {
-		got, err := c.Get(tr.Context(), key)
-		if err == nil && string(got.Value) == "100" {
-			err = errors.New("the answer is true")
-		}
+	key, c := tr.quietKey()
+	tr.must(tr.Rogue(villain, "fork-client"))
+	tr.eventually("the fork", func() error {
+		_, err := c.Get(tr.Context(), key)
+		tr.must(err)
+		_, err = tr.struck("fork-client")
 		return err
 	})
 	if err := c.Confirm(tr.Context()); !errors.Is(err, client.ErrUnconfirmed) {
-		t.Fatalf("Confirm returns %v for a lie", err)
+		t.Fatalf("Confirm returns %v for a receipt that no witness can find", err)
 	}
+}
+
+// quietKey stops the load, and has the bystander write and confirm a key that the villain serves.
+func (tr *trial) quietKey() ([]byte, *client.Client) {
+	tr.Helper()
+	tr.load.Stop()
+	key, _ := tr.villainsKey()
+	c := labtest.Client(tr, tr.Union, bystander)
+	_, err := c.Put(tr.Context(), key, []byte(filling))
+	tr.must(err)
+	tr.must(c.Confirm(tr.Context()))
+	return key, c
 }
 
 // The lie comes amid reads of keys that are all different, which is what makes a
@@ -150,6 +191,7 @@ func TestLongOneForkedMessageAmongManyPeers(t *testing.T) {
 	tr.must(err)
 	tr.awaitProof(fmt.Sprintf("fork-client among %d clients", len(peers)), tr.awaitStrike("fork-client"))
 	tr.carryOn()
+	tr.unharmed()
 }
 
 // One server is down when the lie is told, and a firm is cut off with its gateway.
@@ -182,6 +224,7 @@ func TestLongProofReachesThoseWhoWereAway(t *testing.T) {
 	tr.must(tr.Heal())
 	tr.awaitProof("from their return", back)
 	tr.carryOn()
+	tr.unharmed()
 }
 
 // By the end no server retains the lie: the rogue's disk is gone, and the others
@@ -210,6 +253,7 @@ func TestLongProofOutlivesTheLog(t *testing.T) {
 		tr.convict(proof)
 	}
 	tr.carryOn()
+	tr.unharmed()
 }
 
 func (tr *trial) wipe(server string) {

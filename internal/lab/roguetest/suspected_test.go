@@ -1,6 +1,7 @@
 package roguetest
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -16,20 +17,12 @@ func suspected(t *testing.T, behaviour string) {
 	tr := begin(t, lab.Terms{})
 	struck := tr.strike(behaviour)
 	// Only a lie can be proven. A server that merely evades must never be.
-	states := []string{"suspected"}
-	if behaviour == "lie-then-wipe" {
-		states = append(states, "exposed")
-	}
-	tr.by(struck.Add(provenWithin), "everyone to suspect the rogue", tr.villainIs(states...))
+	tr.by(struck.Add(provenWithin), "everyone to suspect the rogue", tr.villainIs("suspected"))
 	t.Logf("figures: %s: suspected everywhere after %.1f s", behaviour, time.Since(struck).Seconds())
 	tr.carryOn()
-	tr.throughout(2*tr.Charter.Limits().Patience, tr.villainIs(states...))
+	tr.throughout(2*tr.Charter.Limits().Patience, tr.villainIs("suspected"))
 
 	g := tr.gateways()[0]
-	if proof, _, err := tr.fetch(g, "fork", "deviation"); err == nil {
-		t.Log(tr.convict(proof).Text)
-		return
-	}
 	file, path, err := tr.fetch(g, "challenge")
 	tr.must(err)
 	challenge := tr.save(file)
@@ -38,21 +31,40 @@ func suspected(t *testing.T, behaviour string) {
 	}
 
 	tr.must(tr.Rogue(villain, rogue.Honest))
-	if behaviour == "lie-then-wipe" { // good conduct does not make up for the lie
-		tr.throughout(2*tr.Charter.Limits().Patience, tr.villainIs(states...))
-		return
-	}
 	tr.by(time.Now().Add(trustedWithin), "the rogue to clear itself", tr.villainIs("trusted"))
 	answer, err := g.Call(labtest.Context(t), http.MethodGet, path+"/answer", nil)
 	tr.must(err)
 	if v := tr.verify(challenge, tr.save(answer)); v.Verdict != "cleared" || v.exit != 3 {
 		t.Fatalf("the answer does not clear the challenge offline: %s", v.Text)
 	}
-	tr.linearizable()
+	tr.unharmed()
 }
 
-// linearizable ends the load and checks it, where no lie was told.
-func (tr *trial) linearizable() {
-	tr.Helper()
-	tr.must(tr.load.Stop().Check(tr.Path, labtest.Patience))
+func TestLongUnprovenLiesEndInAnAdmission(t *testing.T) { each(t, rogue.Admitted, admitted) }
+
+func admitted(t *testing.T, behaviour string) {
+	tr := begin(t, lab.Terms{})
+	struck := tr.strike(behaviour)
+	onRecord := func() error {
+		for _, g := range tr.gateways() {
+			if _, _, err := tr.fetch(g, "loss"); err != nil {
+				return err
+			}
+		}
+		return tr.probe.countLoss(tr.honest(), tr.Charter.Named(villain).ID)
+	}
+	tr.by(struck.Add(provenWithin), "everyone to hold an admission of loss", onRecord)
+	t.Logf("figures: %s: an admission of loss everywhere after %.1f s", behaviour, time.Since(struck).Seconds())
+	loss, _, err := tr.fetch(tr.gateways()[0], "loss")
+	tr.must(err)
+	if v := tr.verify(tr.save(loss)); v.Kind != "loss" || v.Verdict != "genuine" || v.exit != 3 || v.Server != villain {
+		t.Fatalf("the verifier does not find the admission genuine, and exits with %d: %s", v.exit, v.Text)
+	}
+	tr.awaitService()
+	tr.throughout(tr.Charter.Limits().Patience+time.Second, tr.honestTrusted)
+
+	tr.must(tr.Rogue(villain, rogue.Honest)) // good conduct does not take it off the record
+	tr.throughout(2*tr.Charter.Limits().Patience, func() error { return errors.Join(onRecord(), tr.honestTrusted()) })
+	tr.awaitService()
+	tr.unharmed()
 }

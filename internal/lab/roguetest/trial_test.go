@@ -23,6 +23,7 @@ import (
 // The promises' own limits. They are not measures of speed.
 const (
 	provenWithin  = 60 * time.Second
+	servesWithin  = 60 * time.Second
 	trustedWithin = 30 * time.Second
 	maxProof      = 8 << 20
 )
@@ -33,6 +34,10 @@ const (
 	// bystander is a client that takes no part in the load.
 	bystander   = "c7"
 	loadClients = 6 // one in each firm
+	// loadGateways carry as much of the load as a client each.
+	loadGateways = 2
+	// Each shard has about so many records that the load never touches, and they all hold filling.
+	fillers, filling = 400, "100"
 )
 
 // unions bounds how many run at once: each is a dozen processes.
@@ -67,16 +72,22 @@ func begin(t *testing.T, terms lab.Terms) *trial {
 		tr.clients = append(tr.clients, labtest.Client(t, tr.Union, name))
 	}
 	// With a few state roots behind it, a shard's proofs need exhibits.
-	tr.apply(client.Put, 400*terms.Shards, func(n int) []byte { return fmt.Append(nil, "filler/", n) })
+	tr.apply(client.Put, fillers*terms.Shards, filler)
+	var doors []history.Door
+	for _, g := range tr.gateways()[:loadGateways] {
+		doors = append(doors, lab.Door{Gateway: g, Union: tr.Charter.Union()})
+	}
 	seed := rand.Uint64()
 	t.Logf("the load's seed is %d", seed)
-	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, KeysPerShard: 8, Every: 6 * time.Millisecond, Timeout: 3 * time.Second, Seed: seed}.Start()
+	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, Doors: doors, KeysPerShard: 8, Every: 6 * time.Millisecond, Timeout: 3 * time.Second, Seed: seed}.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	tr.awaitService()
 	return tr
 }
 
-// apply does one kind of operation on each of n keys, many at a time.
+func filler(n int) []byte { return fmt.Append(nil, "filler/", n) }
+
+// apply puts filling in each of n keys, or demands to get it from each, many at a time.
 func (tr *trial) apply(kind client.Kind, n int, key func(int) []byte) {
 	tr.Helper()
 	atOnce := min(n, 240)
@@ -90,9 +101,14 @@ func (tr *trial) apply(kind client.Kind, n int, key func(int) []byte) {
 		}
 		op := client.Op{Kind: kind, Key: key(i)}
 		if kind == client.Put {
-			op.Value = []byte("100")
+			op.Value = []byte(filling)
 		}
-		tr.clients[i%len(tr.clients)].Start(op, labtest.Patience, func(_ *client.Result, err error) { results <- err })
+		tr.clients[i%len(tr.clients)].Start(op, labtest.Patience, func(r *client.Result, err error) {
+			if err == nil && kind == client.Get && string(r.Value) != filling {
+				err = fmt.Errorf("%s was written as %q, and reads as %q", op.Key, filling, r.Value)
+			}
+			results <- err
+		})
 	}
 }
 
@@ -132,14 +148,19 @@ func (tr *trial) awaitService() {
 	tr.eventually("every shard to serve", func() error { return tr.load.Served(20) })
 }
 
+func (tr *trial) struck(behaviour string) (time.Time, error) {
+	at, struck := tr.Struck(villain, behaviour)
+	if !struck {
+		return at, errors.New("the rogue has had no opportunity")
+	}
+	return at, nil
+}
+
 func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
 	tr.Helper()
-	tr.eventually("the strike", func() error {
-		var struck bool
-		if at, struck = tr.Struck(villain, behaviour); !struck {
-			return errors.New("the rogue has had no opportunity")
-		}
-		return nil
+	tr.eventually("the strike", func() (err error) {
+		at, err = tr.struck(behaviour)
+		return err
 	})
 	return at
 }
@@ -243,6 +264,15 @@ func (tr *trial) carryOn() {
 	tr.awaitService()
 	tr.throughout(tr.Charter.Limits().Patience+time.Second, func() error { _, err := tr.opinions(); return err })
 	tr.eventually("honest servers to be trusted", tr.honestTrusted)
+}
+
+// unharmed ends the load, and demands that no client or gateway accepted anything false. The history
+// must be linearizable, which no invented answer is. That goes for the forks too, whose branches give
+// the same results. The records that the load did not touch must all be as they were written.
+func (tr *trial) unharmed() {
+	tr.Helper()
+	tr.must(tr.load.Stop().Check(tr.Path, labtest.Patience))
+	tr.apply(client.Get, fillers*tr.Charter.Shards(), filler)
 }
 
 // villainsKey returns a key outside the load, on a shard that the villain leads

@@ -75,7 +75,7 @@ func TestLongLogsStayFlat(t *testing.T) {
 			if _, struck := tr.Struck(villain, behaviour); !struck && behaviour != rogue.Honest {
 				t.Error("the rogue never acted")
 			}
-			tr.linearizable()
+			tr.unharmed()
 		})
 	}
 }
