@@ -12,58 +12,105 @@ import (
 	"testing"
 )
 
-// A plant is a bug, put into one file for one build. The tree is never touched.
+// A plant is a bug, put into the source for one build. The tree is never touched.
 // It must break the promise that it names, or any if it names none.
-type plant struct{ name, breaks, file, sound, buggy string }
+type plant struct {
+	name, breaks string
+	edits        []edit
+}
 
+type edit struct{ file, sound, buggy string }
+
+// Most plants take out one rule of the protocol. A rule that is enforced in two places goes from both.
 var plants = []plant{
-	{"no-quorum-round", linearizable, "replica/serve.go", "r.reads = append(r.reads, pendingRead{reply: p, after: asked})\n\t\t\tr.readBytes += readSize(q)", "_ = asked\nr.reply(p)"},
-	{"no-floor", linearizable, "replica/receive.go", "if r.belowFloor(logPoint{m.LogTerm, m.Index}) {", "if false {"},
-	{"voucher-waived-without-proof", linearizable, "replica/vouch.go", "m.Flag && third.condemned {", "true {"},
-	{"writes-apply-twice", linearizable, "replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"},
-	{"verifier-accepts-unsigned-tail", noFraming, "evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"},
-	{"challenge-may-reverse-range", noFraming, "evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"},
-	{"challenge-may-be-badly-signed", noFraming, "evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"},
-	{"nobody-stands-in", truncated, "internal/witness/release.go", "&& !w.isOutside(a.Stream.Shard)", ""},
-	{"proofs-do-not-spread", spread, "internal/witness/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"},
+	// Verify, then act.
+	{"any-hash-is-verified", "", []edit{{"internal/witness/audit.go", "case !a.replay.agrees(c.Head):", "case false:"}}},
+	{"unverified-message-is-acted-on", "", []edit{{"replica/receive.go", "case !in.Verified:", "case false:"}}},
+
+	// Two firms sign every result.
+	{"one-signature-is-enough", "", []edit{{"internal/session/replies.go", "item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server)", "true"}}},
+	{"leader-signs-twice", "", []edit{{"evidence/receipt.go", " || roster.Seats[m.Seat] == follower.Server", ""}}},
+	{"follower-signs-without-the-log", "", []edit{{"replica/receive.go", "if holds && m.Term == r.term && m.Results", "if m.Term == r.term && m.Results"}}},
+	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "r.lookAhead().read(q)", "(&ahead{r: r.lookAhead().r, index: r.commit}).read(q)"}}},
+	{"logs-compared-by-term-and-index", "", []edit{
+		{"replica/log.go", " && l.pointAt(p.Index) == p", ""},
+		{"replica/log.go", "l.pointAt(p.Index) != p", "false"},
+	}},
+	{"confirms-what-it-has-not-committed", "", []edit{{"internal/witness/report.go", "if position > r.committed && ", "if false && "}}},
+	{"sent-write-is-refused", linearizable, []edit{{"internal/session/calls.go", "!= replica.Get && c.sent {", "!= replica.Get && false {"}}},
+	{"writes-apply-twice", linearizable, []edit{{"replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"}}},
+
+	// A server's history is one line.
+	{"streams-are-unordered", "", []edit{
+		{"replica/join.go", "if stream.Number <= p.stream.Number {", "if stream == p.stream {"},
+		{"internal/witness/audit.go", "case c.stream.Number > a.target.stream.Number || rejoins:", "case c.message != nil || rejoins:"},
+		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case false:"},
+	}},
+	{"stream-continues-from-anywhere", "", []edit{
+		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
+	}},
+	{"grants-need-not-pair", "", []edit{
+		{"replica/join.go", " && a.grant.Third == b.stream && b.grant.Third == a.stream", ""},
+		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
+	}},
+	{"one-grant-is-enough", "", []edit{
+		{"replica/join.go", "return grant.Waives && r.peers[r.seat.Third(seat)].condemned", "return true"},
+		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
+	}},
+	{"no-floor", "", []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
+	{"two-losses-do-not-wait", "", []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
+	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
+	{"stayer-needs-no-mark", "", []edit{{"replica/edition.go", " && next.Mark == r.table.markHash", ""}}},
+	{"witnesses-do-not-compare", "", []edit{{"internal/witness/witness.go", "\tw.swap(now)\n", ""}}},
+
+	// Audits start at certified checkpoints.
+	{"any-checkpoint-will-do", "", []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
+	{"nothing-is-certified", "", []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
+	{"nobody-stands-in", truncated, []edit{{"internal/witness/certify.go", "(w.isOutside(id) || ", "(false || "}}},
+
+	// Loss, and nuisance.
+	{"loss-settles-nothing", cleared, []edit{{"evidence/answer.go", "a.Segment == nil && a.Loss != nil:", "a.Segment == nil && false:"}}},
+	{"calls-are-not-relayed", serves, []edit{{"internal/session/relay.go", "if !due ||", "if true || !due ||"}}},
+	{"nuisance-is-not-ignored", serves, []edit{{"internal/server/nuisance.go", "return now < f.nuisance.until && ", "return false && "}}},
+
+	// Evidence, and moves.
+	{"verifier-accepts-unsigned-tail", noFraming, []edit{{"evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"}}},
+	{"challenge-may-reverse-range", "", []edit{{"evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"}}},
+	{"challenge-may-be-badly-signed", noFraming, []edit{{"evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"}}},
+	{"proofs-do-not-spread", spread, []edit{{"internal/dispute/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"}}},
+	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
 	// These were real, and the simulator found them.
-	{"acknowledges-at-once", cleared, "internal/witness/pledge.go", "if t == nil { // the server", "if true { // the server"},
-	{"pledges-only-in-memory", cleared, "internal/witness/pledge.go", "w.Disk.Set(pledgeRow(j.next), j.row)", ""},
-	{"no-testimony", cleared, "internal/witness/bearout.go", " || w.hasTestified(a)", ""},
-	{"floor-on-one-disk", serves, "replica/vouch.go", "shown := r.floorFor(in.Seat)", "shown := r.log.last().orLater(r.floor)"},
-	{"old-segment-fetched-for-ever", noSpinning, "internal/witness/fetch.go", "end.shown = true", ""},
-	{"senders-compared-again", noSpinning, "internal/witness/fetch.go", "uint64(i) > audited {", "uint64(i) > audited || true {"},
-	{"loss-is-never-regained", "", "internal/witness/loss.go", "t.kept = max(t.kept, position)", ""},
-	{"owed-reply-blocks-release", truncated, "internal/witness/release.go", "position = min(position, t.kept)", "position = 0"},
-	{"hand-over-never-ends", serves, "internal/server/steer.go", " && !v.Transferring", ""},
-	{"unfounded-stream-never-released", truncated, "internal/witness/release.go", " && !t.beyondComparison()", ""},
-
-	{"waiver-needs-no-vouchers", "", "replica/edition.go", "\t\t\tp.vouched = false\n", "p.vouched = true\n"},
-	{"rules-are-never-enacted", oneCharter, "replica/orders.go", "case r.leads() && r.table.version <", "case false && r.table.version <"},
-	{"draining-keeps-its-seats", refilled, "internal/server/moving.go", "\t\treturn draining\n", "return settled\n"},
-
-	// These were real.
-	{"former-holder-forgets", cleared, "internal/witness/bearout.go", "; !held ||", "; !held || w.shards[a.Stream.Shard] == nil ||"},
-	{"retired-server-hears-no-proof", spread, "internal/witness/docket.go", "d.tellRetired(from, f)", ""},
+	{"hand-over-never-ends", serves, []edit{{"internal/server/steer.go", " && !v.Transferring", ""}}},
+	{"status-blames-the-honest-peer", serves, []edit{{"internal/witness/witness.go", "return a != nil && a.grant != nil", "return a != nil && false"}}},
+	{"admitted-loss-is-awaited", confirms, []edit{{"internal/witness/report.go", "if a.admittedLost(stream, position) {", "if false {"}}},
+	{"one-relay-a-second", serves, []edit{{"internal/session/relay.go", " || h.relayCredit > 0", ""}}},
 }
 
 const moduleRoot = "../../.."
 
-func (p plant) source(t *testing.T) string {
-	source, err := os.ReadFile(filepath.Join(moduleRoot, p.file))
-	if err != nil {
-		t.Fatal(err)
+// sources returns the files that the plant changes, by name.
+func (p plant) sources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, e := range p.edits {
+		if sources[e.file] == "" {
+			source, err := os.ReadFile(filepath.Join(moduleRoot, e.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources[e.file] = string(source)
+		}
+		if n := strings.Count(sources[e.file], e.sound); n != 1 {
+			t.Errorf("%s has %q %d times, not once: bring the plant %s up to date", e.file, e.sound, n, p.name)
+		}
+		sources[e.file] = strings.Replace(sources[e.file], e.sound, e.buggy, 1)
 	}
-	if n := strings.Count(string(source), p.sound); n != 1 {
-		t.Errorf("%s has %q %d times, not once: bring the plant %s up to date", p.file, p.sound, n, p.name)
-	}
-	return strings.Replace(string(source), p.sound, p.buggy, 1)
+	return sources
 }
 
 func TestPlantsFitTheSource(t *testing.T) {
 	for _, p := range plants {
-		p.source(t)
+		p.sources(t)
 	}
 }
 
@@ -103,10 +150,16 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 
 func (p plant) build(t *testing.T) (program string) {
 	dir := t.TempDir()
-	source, overlay, program := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lab")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{p.file: source}}) // strings always encode
-	for name, content := range map[string][]byte{source: []byte(p.source(t)), overlay: replace} {
-		if err := os.WriteFile(name, content, 0o600); err != nil {
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lab")
+	replace, files := map[string]string{}, map[string]string{}
+	for name, source := range p.sources(t) {
+		replace[name] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		files[replace[name]] = source
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
+	files[overlay] = string(encoded)
+	for name, content := range files {
+		if err := os.WriteFile(name, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
