@@ -39,7 +39,7 @@ type ServerStatus struct {
 	State      string // "trusted", "suspected" or "exposed"
 	Reachable  bool
 	Leads      int // shards that it leads and can serve
-	Waiting    int // shards on which it lacks a voucher
+	Waiting    int // shards on which it lacks a join grant
 	// Recovering counts the shards on which it has not caught up, with a leader and with its
 	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
@@ -52,7 +52,7 @@ type ServerStatus struct {
 	// Served counts the operations that it has answered since it started.
 	Served             uint64
 	DiskFree, DiskSize uint64 // in bytes; zero if unknown
-	// Waits says whose vouchers it lacks, and Moves whom it has invited to take a
+	// Waits says whose join grants it lacks, and Moves whom it has invited to take a
 	// seat. Long lists are cut short.
 	Waits, Moves []Wait
 	// Charter and Digest are the [charter.Charter.Hash] and [charter.Charter.Digest] of its charter.
@@ -62,7 +62,8 @@ type ServerStatus struct {
 	Age time.Duration
 }
 
-// A Wait names a Shard, and the server that it waits For.
+// A Wait names a Shard, and the server that it waits For. If Lost is set then waiting
+// will not help: the shard has lost so much data that it needs an amendment.
 type Wait = frame.Wait
 
 // Status returns the union as last polled. See [Config.Watch].

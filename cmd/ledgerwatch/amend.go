@@ -26,6 +26,9 @@ from the newest charter: "charter fetch".
   rotate-key NAME PUBLIC_KEY [--address HOST:PORT]
                                   a server starts afresh, and its old self is drained
   set-access RULES                replace all rules; see "charter set-access --help"
+  waive-voucher SHARD,... --accept-possible-loss
+                                  restart shards of which two replicas have lost data,
+                                  on the same servers, from the best copy that is left
   waive-voucher SHARD,... SERVER --accept-possible-loss
                                   restart shards that wait for a server that is gone
                                   for good, with the next in line in its seat
@@ -62,12 +65,13 @@ func amendCommand() *cobra.Command {
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
 	flags.StringSliceVar(&ch.Seats, "seats", nil, "the three `SERVERS` that a waiver seats, if not as described above")
-	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver loses any acknowledged write that only its server kept")
+	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver loses any acknowledged write that only the missing server or disks had")
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ch.Kind = charter.Kind(args[1])
 		form, known := forms[ch.Kind]
-		if !known || len(args) != 2+form.args {
+		keepsSeats := ch.Kind == charter.WaiveVoucher && len(args) == 3 // it names no server
+		if !known || len(args) != 2+form.args && !keepsSeats {
 			return usageError(fmt.Sprintf("%q is not a change with its arguments", strings.Join(args[1:], " ")))
 		}
 		for _, flag := range []string{"firm", "address", "old-key", "seats", "accept-possible-loss"} {
@@ -76,7 +80,7 @@ func amendCommand() *cobra.Command {
 			}
 		}
 		if ch.Kind == charter.WaiveVoucher && !*accepted {
-			return usageError("a waiver loses any acknowledged write that only that server still has: bring the server back if you can, or give --accept-possible-loss")
+			return usageError("a waiver loses any acknowledged write that only the missing server or disks had: bring them back if you can, or give --accept-possible-loss")
 		}
 		d, c, err := readInForce(args[0])
 		if err != nil {
@@ -119,7 +123,7 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 	case charter.WaiveVoucher:
 		var changes []charter.Change
 		for shard := range strings.SplitSeq(args[0], ",") {
-			waiver, err := waiving(c, shard, args[1], ch.Seats)
+			waiver, err := waiving(c, shard, args[1:], ch.Seats)
 			if err != nil {
 				return nil, err
 			}
@@ -132,7 +136,8 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 	return []charter.Change{ch}, err
 }
 
-func waiving(c *charter.Charter, shard, server string, chosen []string) (charter.Change, error) {
+// waiving returns the waiver for one shard. The next in line takes the seat of a server that is leaving.
+func waiving(c *charter.Charter, shard string, leaving, chosen []string) (charter.Change, error) {
 	number, err := strconv.ParseUint(shard, 10, 32)
 	if err != nil || number >= uint64(c.Shards()) {
 		return charter.Change{}, fmt.Errorf("there is no shard %q: choose from 0 to %d", shard, c.Shards()-1)
@@ -142,13 +147,15 @@ func waiving(c *charter.Charter, shard, server string, chosen []string) (charter
 	for _, id := range seats {
 		ch.Seats = append(ch.Seats, c.Member(id).Name)
 	}
-	seat := slices.Index(ch.Seats, server)
-	if seat < 0 {
-		return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
+	for _, server := range leaving {
+		seat := slices.Index(ch.Seats, server)
+		if seat < 0 {
+			return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
+		}
+		// A shard that has used up its moves has no successors. It has an outside witness
+		// all the same, since four firms have active servers.
+		seats[seat] = slices.Concat(c.Successors(ch.Shard, seat), c.Outside(ch.Shard))[0]
 	}
-	// A shard that has used up its moves has no successors. It has an outside witness
-	// all the same, since four firms have active servers.
-	seats[seat] = slices.Concat(c.Successors(ch.Shard, seat), c.Outside(ch.Shard))[0]
 	if ch.Seats = c.Waiver(ch.Shard, seats).Seats; chosen != nil {
 		ch.Seats = chosen
 	}

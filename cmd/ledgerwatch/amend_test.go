@@ -39,7 +39,7 @@ func TestEveryChange(t *testing.T) {
 	} {
 		sh.want(exitError, "charter amend union.json "+line, says)
 	}
-	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-voucher 0 s1"} {
+	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-voucher 0 s1", "waive-voucher 0", "waive-voucher --accept-possible-loss"} {
 		sh.want(exitUsage, "charter amend union.json "+line, "--help")
 	}
 	if string(sh.read("union.json")) != file {

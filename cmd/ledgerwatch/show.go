@@ -103,7 +103,7 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		case charter.SetAccess:
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
 		case charter.WaiveVoucher:
-			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for its vouchers. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
+			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		}
 	}
 	return b.String()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +23,7 @@ func statusCommand() *cobra.Command {
 			if !s.Reachable {
 				figures = "-\t-\t-\tunreachable"
 			} else if s.Waiting > 0 {
-				figures += fmt.Sprintf("%d shards wait for a voucher from another replica", s.Waiting)
+				figures += fmt.Sprintf("%d shards wait for a join grant from another replica", s.Waiting)
 			} else if s.Recovering > 0 {
 				figures += fmt.Sprintf("%d shards are recovering", s.Recovering)
 			}
@@ -35,7 +34,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Firm, state, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)))
+			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+remedy(status.Amendment)))
 	}
 	return cmd
 }
@@ -46,12 +45,28 @@ func troubles(list []gateway.Trouble) string {
 		return ""
 	}
 	because := map[gateway.Condition]string{
-		gateway.Down: "down, without", gateway.Waiting: "waiting for a voucher from", gateway.Short: "short of the replica on", gateway.Moving: "moving to",
+		gateway.Lost:    "data lost on",
+		gateway.Down:    "down, without",
+		gateway.Waiting: "waiting for a join grant from",
+		gateway.Short:   "short of the replica on",
+		gateway.Moving:  "moving to",
 	}
 	rows := []string{"CONDITION\tSHARDS"}
 	for _, t := range list {
-		shards := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Shards), "[]"), " ", ",")
-		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+shards)
+		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+gateway.ListShards(t.Shards))
 	}
 	return "\n" + table(rows)
+}
+
+// remedy tells how to propose the amendment that shards need, if they need one.
+func remedy(amendment string) string {
+	if amendment == "" {
+		return ""
+	}
+	return `
+Where two replicas have lost data, nobody can tell whether the third has every
+acknowledged write. If this lasts, the firms must accept that by an amendment.
+The shards then go on from the most complete copy that is left. Propose it with:
+
+    ledgerwatch charter amend union.json ` + amendment + "\n"
 }

@@ -31,6 +31,23 @@ groups:
           summary: "{{ $labels.server }} of {{ $labels.firm }} does not answer."
           action: Ask its firm to start it, and stop no other server of its shards meanwhile.
 
+      - alert: LedgerwatchServerAdmitsLoss
+        # An admission stays on the record for ever, so this tells only of those of the last hour.
+        expr: >-
+          max by (server, firm) (ledgerwatch_server_admitted_losses)
+          > max by (server, firm) (min_over_time(ledgerwatch_server_admitted_losses[1h]))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} of {{ $labels.firm }} admits that it has lost part of its log."
+          action: This proves no guilt. Ask its firm whether it lost or restored a disk, and if not, consider evicting the server.
+
+      - alert: LedgerwatchReceiptsGivenUp
+        expr: increase(ledgerwatch_receipts_given_up_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} has given up receipts that were never confirmed."
+          action: Its log names their shards and the cause. Read again what was last written there.
+
       - alert: LedgerwatchAuditBehind
         expr: max(ledgerwatch_audit_lag_seconds) > 60
         for: 1m
@@ -39,13 +56,21 @@ groups:
           summary: "The audit is {{ $value | humanizeDuration }} behind, so a lie would be caught late."
           action: Find the witness in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
 
+      - alert: LedgerwatchShardsNeedAmendment
+        expr: max(ledgerwatch_shards_ailing{condition="lost"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have lost so much data that they wait for an amendment."
+          action: Run `ledgerwatch status`, which prints the command that proposes it. Keep every disk of those shards as it is.
+
       - alert: LedgerwatchShardsWaiting
         expr: max by (server) (ledgerwatch_server_ailing_shards{condition="waiting"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards wait for a voucher from {{ $labels.server }}."
-          action: Have that server started. If it is gone for good, the firms must waive its voucher by an amendment.
+          summary: "{{ $value }} shards wait for a join grant from {{ $labels.server }}."
+          action: Have that server started. If it is gone for good, the firms must go on without it, by a waive-voucher amendment.
 
       - alert: LedgerwatchShardsNotServing
         expr: min(ledgerwatch_shards - ledgerwatch_shards_serving) > 0

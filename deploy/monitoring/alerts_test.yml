@@ -67,6 +67,33 @@ tests:
           - {labels: '{alertname="LedgerwatchShardsNotServing"}', value: 1}
       - {expr: *firing, eval_time: 4m}
 
+  - name: lost data alerts if it lasts, until the amendment
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x10}
+      - {series: 'ledgerwatch_shards_ailing{condition="lost"}', values: 1 0 2 2 2 0x5}
+      - {series: 'ledgerwatch_shards_ailing{condition="short"}', values: 9x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m}
+      - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="LedgerwatchShardsNeedAmendment"}', value: 1}]}
+      - {expr: *firing, eval_time: 5m}
+
+  - name: a new admission of loss alerts for an hour, and so do receipts that were given up
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x80}
+      - {series: 'ledgerwatch_server_admitted_losses{server="s1"}', values: 0x4 2x75}
+      - {series: 'ledgerwatch_server_admitted_losses{server="s2"}', values: 3x80}
+      - {series: ledgerwatch_receipts_given_up_total, values: 0x4 7x75}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m}
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="LedgerwatchServerAdmitsLoss", server="s1"}', value: 1}
+          - {labels: '{alertname="LedgerwatchReceiptsGivenUp"}', value: 1}
+      - {expr: *firing, eval_time: 70m}
+
   - name: a disk that is low, one that is filling, and one that has room to fill
     interval: 1m
     input_series:

@@ -78,7 +78,7 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	gauge("shards", "Shards in the charter.", float64(status.Shards))
 	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
 	for condition, n := range status.Ailing {
-		gauge("shards_ailing", "Shards that are down, waiting for a voucher, short of a replica, or moving.", float64(n), "condition", string(condition))
+		gauge("shards_ailing", "Shards that have lost data, or are down, waiting for a join grant, short of a replica, or moving.", float64(n), "condition", string(condition))
 	}
 	for _, t := range status.Troubles {
 		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))
@@ -90,6 +90,14 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	for class, n := range status.Sent.byClass() {
 		counter("sent_bytes_total", "Bytes that this gateway sent to servers.", float64(n), "class", class)
 	}
+	held := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}
+	losses := map[string]float64{}
+	for _, e := range v.client.Evidence() {
+		held[e.Kind]++
+		if e.Kind == "loss" {
+			losses[e.Server]++
+		}
+	}
 	for _, s := range status.Servers {
 		of := func(more ...string) []string { return append(more, "server", s.Name, "firm", s.Firm) }
 		for _, state := range []string{"trusted", "suspected", "exposed"} {
@@ -98,11 +106,12 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 		gauge("server_reachable", "1 if the server answers this gateway.", flag[s.Reachable], of()...)
 		gauge("server_evicted", "1 if the firms have evicted the server.", flag[s.Standing == charter.Evicted.String()], of()...)
 		gauge("server_seats", "Shards in which the server has a seat.", float64(s.Seats), of()...)
+		gauge("server_admitted_losses", "Admissions of loss by the server that this gateway holds.", losses[s.Name], of()...)
 		if !s.Reachable || s.State == "exposed" {
 			continue // the rest is its word, which would be old or worthless
 		}
 		gauge("server_leads", "Shards that the server leads.", float64(s.Leads), of()...)
-		gauge("server_waiting", "Shards in which the server lacks a voucher.", float64(s.Waiting), of()...)
+		gauge("server_waiting", "Shards in which the server lacks a join grant.", float64(s.Waiting), of()...)
 		gauge("server_audit_lag_seconds", "The audit lag of the streams that the server witnesses.", s.AuditLag, of()...)
 		gauge("server_log_bytes", "The size of the server's log.", float64(s.LogBytes), of()...)
 		if s.DiskSize > 0 {
@@ -114,10 +123,6 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 		for class, n := range s.Sent.byClass() {
 			counter("server_sent_bytes_total", "Bytes that the server sent.", float64(n), of("class", class)...)
 		}
-	}
-	held := map[string]float64{"fork": 0, "deviation": 0, "challenge": 0, "loss": 0}
-	for _, e := range v.client.Evidence() {
-		held[e.Kind]++
 	}
 	for kind, n := range held {
 		gauge("evidence", "Proofs, open challenges and admissions of loss.", n, "kind", kind)

@@ -281,7 +281,7 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
+      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
@@ -293,13 +293,20 @@ components:
         ailing:
           type: object
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [down, waiting, short, moving]
+          required: [lost, down, waiting, short, moving]
           properties:
+            lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment."}
             down: {type: integer, description: Two or three seats are missing.}
-            waiting: {type: integer, description: "A replica has restarted, and lacks a voucher."}
+            waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
+        needed_amendment:
+          type: string
+          description: >-
+            Empty, unless shards are in the condition `lost`. Then it is what to give
+            `ledgerwatch charter amend FILE` so that they go on from the data that is left.
+          example: waive-voucher 1,4,6 --accept-possible-loss
         servers:
           type: array
           description: Those that have retired and hold no seat are left out, unless they are exposed.
@@ -314,8 +321,8 @@ components:
       description: The shards that are in one condition because of one server.
       required: [condition, server, shards]
       properties:
-        condition: {type: string, enum: [down, waiting, short, moving]}
-        server: {type: string, description: "The one that is missing, whose voucher is awaited, or that is to take a seat."}
+        condition: {type: string, enum: [lost, down, waiting, short, moving]}
+        server: {type: string, description: "The one that says it has lost data, that is missing, whose join grant is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:
       type: object
@@ -329,7 +336,7 @@ components:
         reachable: {type: boolean, description: It answers this gateway.}
         seats: {type: integer}
         leads: {type: integer}
-        waiting: {type: integer, description: Shards in which it lacks a voucher.}
+        waiting: {type: integer, description: Shards in which it lacks a join grant.}
         recovering: {type: integer, description: "Shards in which it has not caught up since it started. If it lost its disk, no other disk of those may go yet."}
         audit_lag_s: {type: number, description: Of the streams that it witnesses.}
         served: {type: integer, description: Operations since it started.}

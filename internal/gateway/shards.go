@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
@@ -15,16 +17,17 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
+	Lost    Condition = "lost"    // so many replicas have lost data that it takes an amendment to go on
 	Down    Condition = "down"    // two or three seats are missing
-	Waiting Condition = "waiting" // a replica has restarted, and lacks a voucher
+	Waiting Condition = "waiting" // a replica has restarted, and lacks a join grant
 	Short   Condition = "short"   // one seat is missing
 	Moving  Condition = "moving"  // a server has been invited to take a seat
 )
 
-var conditions = []Condition{Down, Waiting, Short, Moving} // worst first
+var conditions = []Condition{Lost, Down, Waiting, Short, Moving} // worst first
 
-// A Trouble lists the shards that are in one condition because of one server: the
-// one that is missing, whose voucher is awaited, or that is to take a seat.
+// A Trouble lists the shards that are in one condition because of one server: the one that
+// says it has lost data, that is missing, whose join grant is awaited, or that is to take a seat.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
@@ -55,7 +58,12 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 				}
 				// A server is believed only about its own shards, and a move is over once it is known.
 				_, holds := c.SeatOf(wait.Shard, s.ID)
-				if _, seated := c.SeatOf(wait.Shard, wait.For); holds && seated == (condition == Waiting) {
+				if _, seated := c.SeatOf(wait.Shard, wait.For); !holds || seated != (condition == Waiting) {
+					continue
+				}
+				if condition == Waiting && wait.Lost {
+					note(Lost, s.ID, wait.Shard) // a server can say this of nobody but itself
+				} else {
 					note(condition, wait.For, wait.Shard)
 				}
 			}
@@ -84,6 +92,27 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 		counts[condition] = len(distinct(all))
 	}
 	return counts, troubles
+}
+
+// neededAmendment returns the arguments of `ledgerwatch charter amend FILE` that let the shards which
+// have lost data go on, or "" if there are none. It unseats nobody, so that a server's false word
+// on who has lost what cannot cost a shard its last good copy.
+func neededAmendment(troubles []Trouble) string {
+	var lost []charter.Shard
+	for _, t := range troubles {
+		if t.Condition == Lost {
+			lost = append(lost, t.Shards...)
+		}
+	}
+	if lost == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveVoucher, ListShards(distinct(lost)))
+}
+
+// ListShards lists shards in the form that `ledgerwatch charter amend` takes.
+func ListShards(shards []charter.Shard) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
 }
 
 func distinct(shards []charter.Shard) []charter.Shard {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
 )
@@ -15,5 +16,23 @@ func TestAnExposedServersShardsAreShortThoughItAnswers(t *testing.T) {
 	counts, troubles := diagnose(c, []client.ServerStatus{{ID: s1, State: "exposed", Reachable: true}})
 	if len(troubles) != 1 || troubles[0].Server != "s1" || !slices.Equal(troubles[0].Shards, c.ShardsOf(s1)) || counts[Short] != len(c.ShardsOf(s1)) {
 		t.Errorf("counts %v, troubles %v", counts, troubles)
+	}
+}
+
+func TestAServerCanSayOnlyOfItselfThatItHasLostData(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 8)
+	seats := c.Seats(3)
+	says := func(id charter.ID, shard charter.Shard) client.ServerStatus {
+		return client.ServerStatus{ID: id, Reachable: true, Waits: []client.Wait{{Shard: shard, For: seats[2], Lost: true}}}
+	}
+	counts, troubles := diagnose(c, []client.ServerStatus{says(seats[0], 3), says(seats[1], 3)})
+	if len(troubles) != 2 || counts[Lost] != 1 || counts[Waiting] != 0 || neededAmendment(troubles) != "waive-voucher 3 --accept-possible-loss" {
+		t.Errorf("counts %v, troubles %v, amendment %q", counts, troubles, neededAmendment(troubles))
+	}
+	if slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Server == c.Member(seats[2]).Name }) {
+		t.Errorf("a server is blamed on the word of others: %v", troubles)
+	}
+	if _, troubles = diagnose(c, []client.ServerStatus{says(c.Outside(3)[0], 3)}); neededAmendment(troubles) != "" {
+		t.Errorf("a server is believed about a shard that it does not hold: %v", troubles)
 	}
 }

@@ -22,8 +22,10 @@ type Status struct {
 	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
 	Ailing   map[Condition]int `json:"ailing"`
 	Troubles []Trouble         `json:"troubles"`
-	Servers  []ServerStatus    `json:"servers"`
-	AuditLag float64           `json:"audit_lag_s"` // the worst
+	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], and otherwise empty.
+	Amendment string         `json:"needed_amendment"`
+	Servers   []ServerStatus `json:"servers"`
+	AuditLag  float64        `json:"audit_lag_s"` // the worst
 	// Receipts is how many of the gateway's receipts still await a witness.
 	Receipts int `json:"unconfirmed_receipts"`
 	// These are as in [client.Status].
@@ -41,7 +43,7 @@ type ServerStatus struct {
 	Reachable  bool    `json:"reachable"`
 	Seats      int     `json:"seats"`
 	Leads      int     `json:"leads"`
-	Waiting    int     `json:"waiting"`    // shards that lack a voucher
+	Waiting    int     `json:"waiting"`    // shards that lack a join grant
 	Recovering int     `json:"recovering"` // shards on which it has not caught up since it started
 	AuditLag   float64 `json:"audit_lag_s"`
 	Served     uint64  `json:"served"` // operations, since it started
@@ -83,6 +85,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	}
 	status.Serving = serving(polled, c.Shards())
 	status.Ailing, status.Troubles = diagnose(c, polled.Servers)
+	status.Amendment = neededAmendment(status.Troubles)
 	return status
 }
 

@@ -52,7 +52,7 @@ func (u *Union) AwaitServing(ctx context.Context) error {
 }
 
 // Serving returns nil if every shard has a leader that serves, and every server
-// that is not exposed answers and has all its vouchers.
+// that is not exposed answers and has all its join grants.
 func (d *Directory) Serving(status client.Status) error {
 	leads := 0
 	for _, s := range status.Servers {
@@ -61,7 +61,7 @@ func (d *Directory) Serving(status client.Status) error {
 		case !s.Reachable:
 			return fmt.Errorf("%s does not answer", s.Name)
 		case s.Waiting > 0:
-			return fmt.Errorf("%s lacks vouchers for %d shards", s.Name, s.Waiting)
+			return fmt.Errorf("%s lacks join grants for %d shards", s.Name, s.Waiting)
 		default:
 			leads += s.Leads
 		}

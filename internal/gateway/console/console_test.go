@@ -166,7 +166,7 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	check(t, u.Kill("s4"))
 	b.await("#shards", "No quorum without s3", "Of the replica on s4")
 	check(t, u.Start("s4"))
-	b.await("#shards", "For a voucher from s3")
+	b.await("#shards", "For a join grant from s3")
 	b.await("#evidence", "s3 of f3 · Unanswered challenge")
 	b.inspect(origin, "waiting")
 	eval[any](b, `$$("#evidence li").find(row => row.innerText.includes("s3 of f3 · Unanswered")).querySelector("a").click()`)

@@ -15,8 +15,9 @@ const kinds = {
   cleared: ["trusted", "Challenge, since answered"],
 };
 const conditions = {
+  lost: ["exposed", "Data lost", "By its own word, on"],
   down: ["exposed", "Down", "No quorum without"],
-  waiting: ["suspected", "Waiting", "For a voucher from"],
+  waiting: ["suspected", "Waiting", "For a join grant from"],
   short: ["suspected", "Short", "Of the replica on"],
   moving: ["moving", "Moving", "To"],
 };
@@ -41,13 +42,13 @@ const fullDisk = s => s.reachable && s.disk_free_bytes < diskLimit * s.disk_size
 function headline(by) {
   const servers = (list, what) => list?.length && (list.length === 1 ? `${list[0].name} is ${what}` : `${number(list.length)} servers are ${what}`);
   const shards = (n, what) => n && `${count(n, "shard is", "shards are")} ${what}`;
-  const grave = [servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
+  const grave = [shards(status.ailing.lost, "waiting for an amendment after losing data"), servers(by.exposed, "exposed"), shards(status.ailing.down, "down")].filter(Boolean);
   const news = [
     ...grave,
     servers(by.suspected, "suspected"),
     servers(by.unreachable, "unreachable"),
-    shards(status.ailing.waiting, "waiting for a voucher"),
-    !status.ailing.down && !status.ailing.waiting && shards(status.shards - status.serving, "without a leader"),
+    shards(status.ailing.waiting, "waiting for a join grant"),
+    !status.ailing.lost && !status.ailing.down && !status.ailing.waiting && shards(status.shards - status.serving, "without a leader"),
     status.audit_lag_s >= lagLimit && "the audit is over a minute behind",
     servers(status.servers.filter(fullDisk), "short of disk space"),
   ].filter(Boolean);
@@ -105,7 +106,9 @@ function shardList() {
       h("ul", {class: "rows"}, rows.map(t => h("li", {},
         h("span", {}, `${because} `, serverButton(t.server)),
         h("span", {class: "aside", title: `Shards ${t.shards.join(", ")}`}, numbers(t.shards))))),
-      more);
+      more,
+      condition === "lost" && h("p", {}, "If this lasts, the firms must accept that writes may be lost: ",
+        h("code", {}, `ledgerwatch charter amend union.json ${status.needed_amendment}`)));
   });
 }
 
@@ -126,7 +129,7 @@ function serverTable() {
     const notes = [
       item && storyLink(item, kinds[item.kind][1]), s.state !== "trusted" && !s.reachable && "Unreachable",
       {draining: "Draining", evicted: "Evicted"}[s.standing],
-      s.waiting > 0 && `${count(s.waiting, "replica lacks", "replicas lack")} a voucher`, fullDisk(s) && "Disk nearly full",
+      s.waiting > 0 && `${count(s.waiting, "replica lacks", "replicas lack")} a join grant`, fullDisk(s) && "Disk nearly full",
     ].filter(Boolean);
     return h("tr", {}, h("th", {scope: "row"}, s.name), h("td", {}, s.firm), h("td", {}, sign(moodOf(s)), moodOf(s)),
       figure(number(s.seats)),

@@ -90,14 +90,14 @@ func (f *fault) run(ctx context.Context, start time.Time) error {
 	if f.RestartAfter > 0 && sleepUntil(ctx, struck.Add(f.RestartAfter)) {
 		started := time.Now()
 		if err = f.inflict(ctx, undo[f.Fault]); err == nil {
-			unready, f.restart = !f.awaitVouchers(ctx), time.Since(started)
+			unready, f.restart = !f.awaitJoinGrants(ctx), time.Since(started)
 		}
 	}
 	if probing.Wait(); unanswered {
 		f.notes = append(f.notes, "some shard of "+f.Victim+" did not answer within the time-out, so failover_s is only a lower bound")
 	}
 	if unready {
-		f.notes = append(f.notes, f.Victim+" never had all its vouchers, so restart_s is only a lower bound")
+		f.notes = append(f.notes, f.Victim+" never had all its join grants, so restart_s is only a lower bound")
 	}
 	return err
 }
@@ -134,7 +134,7 @@ func (f *fault) probe() (answered bool) {
 	return !failed.Load()
 }
 
-func (f *fault) awaitVouchers(ctx context.Context) bool {
+func (f *fault) awaitJoinGrants(ctx context.Context) bool {
 	for deadline := time.Now().Add(restartPatience); time.Now().Before(deadline) && sleepUntil(ctx, time.Now().Add(restartPoll)); {
 		poll, cancel := context.WithTimeout(ctx, 5*restartPoll)
 		servers := f.observer.Poll(poll).Servers

@@ -59,7 +59,7 @@ type Report struct {
 	// the next three seconds.
 	OthersP99 float64 `json:"other_shards_p99_ms,omitempty"`
 	// Failover is from a fault until every client has read from every shard that its
-	// victims led. Restart is from their start until they have all their vouchers.
+	// victims led. Restart is from their start until they have all their join grants.
 	Failover float64 `json:"failover_s,omitempty"`
 	Restart  float64 `json:"restart_s,omitempty"`
 

@@ -45,7 +45,7 @@ type Report struct {
 	// pairs of servers there were of which one suspected the other.
 	Suspected  int `json:"suspected"`
 	Suspicions int `json:"suspicions"`
-	// Clear is from the return until every honest server had all its vouchers, and
+	// Clear is from the return until every honest server had all its join grants, and
 	// no server or gateway suspected any.
 	Clear   float64 `json:"all_clear_s"`
 	ClearAt int64   `json:"all_clear_unix"`

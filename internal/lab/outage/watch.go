@@ -147,7 +147,7 @@ func (w *watch) lookAtServers(ctx context.Context, status client.Status) (unclea
 		case !s.Reachable:
 			unclear = s.Name + " does not answer"
 		case s.Waiting > 0:
-			unclear = fmt.Sprintf("%s lacks vouchers for %d shards", s.Name, s.Waiting)
+			unclear = fmt.Sprintf("%s lacks join grants for %d shards", s.Name, s.Waiting)
 		case len(suspects) > 0:
 			unclear = fmt.Sprintf("%s suspects %d servers", s.Name, len(suspects))
 		case s.Proofs != 1:
