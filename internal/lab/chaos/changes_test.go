@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -292,8 +294,9 @@ func TestLongAWaiverEndsTheWait(t *testing.T) {
 	s.judge()
 }
 
-// With every disk lost, nobody can bear out a reply, and only the firms can close the challenge for it.
-func TestLongTheFirmsCloseAChallenge(t *testing.T) {
+// With every disk lost, nobody has the log behind a reply. Its server admits that, which settles
+// the challenge for it with no help from the firms, and stays on its record.
+func TestLongAnAdmissionOfLossSettlesAChallenge(t *testing.T) {
 	long(t)
 	t.Parallel()
 	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Patience: 2 * time.Second}})
@@ -312,9 +315,20 @@ func TestLongTheFirmsCloseAChallenge(t *testing.T) {
 	}
 	s.load()
 	// The client may have had its receipt confirmed before the loss, so it is shown again.
-	go c.AuditReceipt(labtest.Context(t), r.Receipt(), nil)
-	challenge := s.held(c, accused, "challenge")[0]
-	s.amend(charter.Change{Kind: charter.CloseChallenge, Name: accused, Incarnation: fmt.Sprintf("%x", stream.Incarnation[:])})
+	audit, err := c.AuditReceipt(labtest.Context(t), r.Receipt(), nil)
+	if err != nil || !audit.Lost || audit.Verdict != "none" {
+		t.Fatalf("the audit should end with an admission of loss, but gave %+v (%v)", audit, err)
+	}
+	admission := s.held(c, accused, "loss")[0]
+	for _, g := range s.Manifest().Gateways {
+		s.await(func() error {
+			metrics, err := g.Call(t.Context(), http.MethodGet, "/metrics", nil)
+			if !regexp.MustCompile(`ledgerwatch_server_admitted_losses.*server="` + accused + `"\} 1\n`).Match(metrics) {
+				return errors.Join(err, fmt.Errorf("the gateway of %s does not count the admission", g.Firm))
+			}
+			return nil
+		})
+	}
 	s.judge()
-	s.verifies(challenge, 3)
+	s.verifies(admission, 3)
 }
