@@ -36,14 +36,14 @@ func (s *siege) receipt() (key, value []byte, revision uint64, receipt *evidence
 func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 	c := a.union.Charter
 	shard, server := charter.Shard(a.IntN(c.Shards())), c.Servers()[a.IntN(len(c.Servers()))]
-	stream := chain.Stream{Server: server, Incarnation: a.incarnation(), Shard: shard}
+	stream := chain.StreamOf(server, shard, a.stream())
 	if a.IntN(2) == 0 {
 		stream = genuine.Authenticator.Stream
 	}
 	position := 1 + a.Uint64N(1<<a.IntN(40))
-	own := a.Authenticate(chain.Stream{Server: a.Member, Incarnation: a.incarnation(), Shard: shard}, position, wire.Hash{}, wire.Hash{})
+	own := a.Authenticate(chain.StreamOf(a.Member, shard, a.stream()), position, wire.Hash{}, wire.Hash{})
 	audit := &evidence.Challenge{Accused: a.victim.ID, Shard: genuine.Authenticator.Stream.Shard,
-		Audit: &evidence.AuditDemand{Target: genuine.Authenticator, From: a.Uint64N(genuine.Authenticator.Position), Owed: genuine}}
+		Audit: &evidence.AuditDemand{Target: genuine.Authenticator, From: a.Uint64N(genuine.Authenticator.Position)}}
 	read := replica.Request{Op: replica.Get, Client: c.Named("c1").ID, Key: a.key(shard), Nonce: a.Uint64()}
 	send := &evidence.Challenge{Accused: server, Shard: shard, Send: &evidence.SendDemand{
 		Entry: (&replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{read}}).Append(nil), Values: [][]byte{nil}}}
@@ -52,13 +52,17 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 	write := replica.Request{Op: replica.Delete, Client: a.Member, Key: read.Key, Session: a.Uint64N(1 << 62), Seq: position, Done: position}
 	replica.SignWrites(a.Signer, []*replica.Request{&write})
 	loss := evidence.NewLoss(a.Signer, own.Stream, position)
+	certificates := []evidence.Certificate{
+		evidence.NewCertificate(a.Signer, stream, chain.Head{Position: position}, true),
+		evidence.NewCertificate(a.Signer, genuine.Authenticator.Stream, chain.Head{Position: position}, false),
+	}
 	summary := frame.Summary{Servers: []frame.Line{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
 	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server}
 	move.Signatures = [2]keys.Signature{a.Sign(keys.ForConsent, move.Digest()), a.Sign(keys.ForMoved, move.Digest())}
 	return []frame.Frame{
 		&frame.Requests{Calls: []frame.Call{{Request: read}}},
 		&frame.Requests{Calls: []frame.Call{{Request: write}}},
-		&frame.Parcel{Seal: own.Parcel(), Items: []frame.Item{{}}, Feeds: []frame.Feed{{Shard: shard, Run: a.noise(a.IntN(200))}}},
+		&frame.Parcel{Seal: own.Parcel(), Items: []frame.Item{{}}, Feeds: []frame.Feed{{Shard: shard, Number: own.Stream.Number, Run: a.noise(a.IntN(200))}}},
 		&frame.Ping{Incarnation: a.incarnation(), Hears: true},
 		&frame.StatusAsk{},
 		&frame.Status{Summary: summary},
@@ -72,10 +76,10 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		&frame.Evidence{Item: genuine},
 		&frame.Evidence{Item: &evidence.Answer{Challenge: send.ID(), Loss: loss}},
 		&frame.Evidence{Item: &evidence.Fork{A: evidence.TrailOf(genuine.Authenticator), B: evidence.TrailOf(own)}},
-		&frame.Plea{Challenge: audit, Answer: &evidence.Answer{Challenge: audit.ID(), Loss: loss}},
+		&frame.Evidence{Item: &evidence.Answer{Challenge: audit.ID(), Loss: loss}},
 		&summary,
 		&frame.Want{Summary: summary},
-		&frame.Releases{Releases: []evidence.Release{evidence.NewRelease(a.Signer, stream, position)}},
+		&frame.Certificates{Certificates: certificates},
 		&frame.Tip{Why: frame.Why(a.IntN(3)), Authenticator: own},
 		&frame.Tip{Why: frame.Why(a.IntN(3)), Authenticator: genuine.Authenticator},
 		&frame.HeadAsk{Server: server, Shard: shard},
@@ -83,24 +87,23 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		&frame.SnapshotPart{Shard: shard, Part: a.noise(a.IntN(80))},
 		&frame.ValueAsk{Shard: shard, Key: read.Key, Revision: position},
 		&frame.Value{Value: a.noise(100)},
-		&frame.AgeAsk{Stream: stream},
-		&frame.Age{Stream: stream, Old: position},
 		&frame.Busy{Batch: position},
-		&frame.SpellAsk{Shard: shard, From: position},
-		&frame.TestimonyAsk{Shard: shard, Spans: []frame.Span{{Incarnation: stream.Incarnation, Through: position}}, Known: []uint64{position}},
-		&frame.TestimonyPart{Shard: shard, Round: position},
-		&frame.SpellAsk{Shard: genuine.Authenticator.Stream.Shard, Incarnation: genuine.Authenticator.Stream.Incarnation, From: position},
-		&frame.Stamps{Stamps: []frame.Stamp{{Stream: genuine.Authenticator.Stream, End: position}, {Stream: stream, End: position}}},
-		&frame.RetraceAsk{Stream: genuine.Authenticator.Stream, From: position, To: chain.MaxPosition},
-		&frame.Retrace{Stream: stream, Segments: []frame.Stamped{{Stamps: []evidence.Word{{Member: server}}, Segment: &evidence.Segment{End: own}}}},
-		&frame.OpinionAsk{Stream: stream},
-		&frame.Opinion{Stream: genuine.Authenticator.Stream, Founded: &genuine.Authenticator, AgreedAt: position},
-		&frame.Opinion{Stream: genuine.Authenticator.Stream, Founded: &genuine.Authenticator},
+		&frame.Relay{Call: frame.Call{Request: read}},
+		&frame.Relay{Call: frame.Call{Request: write}},
+		&frame.Relayed{Receipt: *genuine},
+		&frame.Relayed{Receipt: evidence.Receipt{Authenticator: own}},
+		&frame.FeedAsk{Stream: stream, From: position},
+		&frame.FeedAsk{Stream: genuine.Authenticator.Stream, From: position},
+		&frame.SegmentAsk{Stream: stream, Need: position},
+		&frame.SegmentAsk{Stream: genuine.Authenticator.Stream, Need: position, HaveStream: a.stream(), Have: position / 2, AnyCertificate: true},
+		&frame.Segment{Segment: &evidence.Segment{End: own}, Certificate: &certificates[0], Openings: []frame.Opening{{Handover: position, Stream: a.stream()}}},
+		&frame.Reminder{Authenticator: own},
+		&frame.Reminder{Authenticator: genuine.Authenticator},
 		&frame.CharterAsk{Version: a.Uint64N(2), Moves: []frame.MoveCount{{Shard: shard, Count: a.Uint32()}}, Mutual: true},
 		&frame.News{Amendments: [][]byte{a.noise(a.IntN(80))}},
 		&frame.News{Moves: []charter.Move{move}},
 		&frame.Consent{Move: move},
-		&frame.Invite{Head: own, Seat: move.Seat, Leads: true, Index: position * replica.RootEvery, Root: wire.Hash(a.noise(32))},
+		&frame.Invite{Shard: shard, Roster: move.From.Number, Seat: move.Seat, Leads: true, Index: position * replica.RootEvery, Root: wire.Hash(a.noise(32))},
 		&frame.Progress{Shard: shard, Ready: true},
 	}
 }

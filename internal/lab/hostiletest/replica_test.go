@@ -18,15 +18,21 @@ import (
 
 func (s *siege) incarnation() chain.Incarnation { return chain.Incarnation(s.noise(16)) }
 
+// stream invents one that is numbered above the real s1's. Its number is a new one, or as often the last again.
+func (s *siege) stream() chain.StreamID {
+	s.number += s.Uint64N(2)
+	return chain.StreamID{Number: 2 + s.number, Incarnation: s.incarnation()}
+}
+
 // parcel signs an entry, or a mark if it is nil, at one position of each of some shards.
 // No position is ever signed twice, so that there is no proof to end the attack.
-func (a *attacker) parcel(incarnation chain.Incarnation, position uint64, entry []byte, shards ...charter.Shard) *frame.Parcel {
+func (a *attacker) parcel(stream chain.StreamID, position uint64, entry []byte, shards ...charter.Shard) *frame.Parcel {
 	p := &frame.Parcel{Seal: new(chain.Parcel)}
 	digest := wire.Sum(entry)
 	for _, shard := range shards {
-		p.Seal.Points, p.Items = append(p.Seal.Points, chain.Point{Shard: shard, Position: position, Digest: digest}), append(p.Items, frame.Item{Entry: entry})
+		p.Seal.Points, p.Items = append(p.Seal.Points, chain.Point{Shard: shard, Number: stream.Number, Position: position, Digest: digest}), append(p.Items, frame.Item{Entry: entry})
 	}
-	a.Seal(incarnation, []*chain.Parcel{p.Seal})
+	a.Seal(stream.Incarnation, []*chain.Parcel{p.Seal})
 	return p
 }
 
@@ -34,53 +40,61 @@ func (a *attacker) parcel(incarnation chain.Incarnation, position uint64, entry 
 // be nearly right: pure noise would fail the first check and test no other.
 type counterpart struct {
 	replica.Message
-	incarnation, current chain.Incarnation
-	position             uint64
-	vouched              bool
+	stream   chain.StreamID
+	position uint64
 }
 
+// hostileRaft sends messages that are signed, well formed and rightly addressed, but that no correct
+// run gives. The victim must act on none, since it cannot verify any.
 func hostileRaft(t *testing.T, messages int) {
 	s := newSiege(t)
 	var mu sync.Mutex
-	heard, types := map[charter.Shard]counterpart{}, map[replica.Type]int{}
+	heard, answers := map[charter.Shard]counterpart{}, map[replica.Type]int{}
+	self, position, askedForLog := s.stream(), uint64(100), false
 	a := s.as("s1", func(_ *attacker, f frame.Frame) {
 		mu.Lock()
 		defer mu.Unlock()
-		p, _ := f.(*frame.Parcel)
-		for i := 0; p != nil && i < len(p.Items); i++ {
-			if m, point := p.Items[i].Message, p.Seal.Points[i]; m != nil {
-				c := heard[point.Shard]
-				if types[m.Type]++; m.Type == replica.Current {
-					c.current = m.Other
-				} else if m.Term != 0 {
-					c.Message = *m
+		switch f := f.(type) {
+		case *frame.Tip:
+			if head := f.Authenticator; head.Stream.Server == s.victim.ID {
+				heard[head.Stream.Shard] = counterpart{heard[head.Stream.Shard].Message, head.Stream.ID(), head.Position}
+			}
+		case *frame.SegmentAsk:
+			askedForLog = askedForLog || f.Stream.ID() == self
+		case *frame.FeedAsk:
+			askedForLog = askedForLog || f.Stream.ID() == self
+		case *frame.Parcel:
+			for i, item := range f.Items {
+				if m, point := item.Message, f.Seal.Points[i]; m != nil && m.To == self {
+					answers[m.Type]++
+				} else if m != nil && m.Term != 0 {
+					heard[point.Shard] = counterpart{*m, f.Seal.Stream(i).ID(), point.Position}
 				}
-				c.incarnation, c.position, c.vouched = p.Seal.Incarnation, point.Position, c.vouched || m.Type == replica.Voucher
-				heard[point.Shard] = c
 			}
 		}
 	})
-	self, position := s.incarnation(), uint64(100)
 	tell := func(shard charter.Shard, compose func(counterpart) replica.Message) {
 		mu.Lock()
 		c := heard[shard]
 		mu.Unlock()
 		m := compose(c)
 		seat, _ := s.union.Charter.SeatOf(shard, s.victim.ID)
-		m.Seat, m.To, position = replica.Seat(seat), c.incarnation, position+1
+		m.Seat, m.To, position = replica.Seat(seat), c.stream, position+1
 		a.send(a.parcel(self, position, m.Append(nil), shard))
 	}
 	shards := s.shards(true)
-	s.must(s.union.Await(labtest.Context(t), func() (err error) {
+	s.must(s.union.Await(labtest.Context(t), func() error {
 		for _, shard := range shards {
-			tell(shard, func(c counterpart) replica.Message {
-				if !c.vouched {
-					err = errors.New("the attacker lacks a voucher")
-				}
-				return replica.Message{Type: replica.Hail, Other: c.current}
-			})
+			a.send(&frame.HeadAsk{Server: s.victim.ID, Shard: shard})
+			tell(shard, func(counterpart) replica.Message { return replica.Message{Type: replica.JoinRequest} })
 		}
-		return err
+		a.send(&frame.Ping{Incarnation: self.Incarnation, Hears: true})
+		mu.Lock()
+		defer mu.Unlock()
+		if len(heard) < len(shards) || !askedForLog {
+			return errors.New("the victim has not named its streams, or has not asked for the attacker's log")
+		}
+		return nil
 	}))
 	for i := range messages {
 		// Absurd numbers come last, since a shard's term never comes down again.
@@ -93,8 +107,9 @@ func hostileRaft(t *testing.T, messages int) {
 		shard := shards[s.IntN(len(shards))]
 		tell(shard, func(c counterpart) replica.Message {
 			m := replica.Message{
-				Type: replica.Round + replica.Type(s.IntN(int(replica.Current))), Answers: near(c.position), Flag: s.IntN(3) == 0,
-				Term: near(c.Term), Index: near(c.Index), Commit: near(c.Commit), Hint: near(c.Index), Other: c.current,
+				Type: replica.Round + replica.Type(s.IntN(int(replica.JoinGrant))), Answers: near(c.position),
+				Heartbeat: s.IntN(3) == 0, Rejected: s.IntN(3) == 0, Forced: s.IntN(3) == 0,
+				Term: near(c.Term), Index: near(c.Index), Commit: near(c.Commit), Hint: near(c.Index),
 				Root: wire.Hash(s.noise(32)), Table: make([]byte, s.IntN(4)),
 			}
 			m.LogTerm = near([]uint64{c.LogTerm, m.Term}[s.IntN(2)])
@@ -104,7 +119,7 @@ func hostileRaft(t *testing.T, messages int) {
 			return m
 		})
 		if i%100 == 0 {
-			a.send(&frame.Ping{Incarnation: self, Hears: true})
+			a.send(&frame.Ping{Incarnation: self.Incarnation, Hears: true})
 			a.send(&frame.SnapshotPart{Shard: shard, Part: s.noise(s.IntN(200))})
 			a.barrier()
 		}
@@ -113,8 +128,8 @@ func hostileRaft(t *testing.T, messages int) {
 	s.withstood("hostile Raft messages")
 	mu.Lock()
 	defer mu.Unlock()
-	if types[replica.Vote] == 0 { // with a healthy leader, only being told to take over makes it campaign
-		t.Errorf("the attack never reached Raft: the victim sent only %v", types)
+	if len(answers) > 0 {
+		t.Errorf("the victim acted on messages that it cannot have verified, and sent %v", answers)
 	}
 }
 
@@ -141,7 +156,7 @@ func TestLongInventedIncarnations(t *testing.T) {
 				}
 			})
 			for range 30_000 {
-				a.send(a.parcel(s.incarnation(), 100, nil, s.shards(true)...))
+				a.send(a.parcel(s.stream(), 100, nil, s.shards(true)...))
 			}
 			a.barrier()
 			s.withstood("30,000 invented incarnations")
@@ -153,13 +168,13 @@ func TestLongInventedIncarnations(t *testing.T) {
 func TestLongFeedsThatLeadNowhere(t *testing.T) {
 	long(t)
 	s := newSiege(t)
-	a, self, shards := s.as("s1", nil), s.incarnation(), s.shards(true)
+	a, self, shards := s.as("s1", nil), s.stream(), s.shards(true)
 	// Each item is 128 pointers to writes, which take 3 bytes here and far more in memory.
 	item := append([]byte{2<<6 | 1, 128, 1}, bytes.Repeat([]byte{0, 1, 1}, replica.MaxRequests)...)
 	run := append(wire.AppendUint(nil, uint64(5000)), bytes.Repeat(item, 16_000)...)
 	for _, shard := range shards {
 		p := a.parcel(self, 50, nil, shard)
-		p.Feeds = []frame.Feed{{Shard: shard, Run: run}}
+		p.Feeds = []frame.Feed{{Shard: shard, Number: self.Number, Run: run}}
 		a.send(p)
 	}
 	a.barrier()
@@ -169,7 +184,7 @@ func TestLongFeedsThatLeadNowhere(t *testing.T) {
 func TestLongEntriesThatCanNeverBeCompared(t *testing.T) {
 	long(t)
 	s := newSiege(t)
-	a, self, shards := s.as("s1", nil), s.incarnation(), s.shards(true)
+	a, self, shards := s.as("s1", nil), s.stream(), s.shards(true)
 	entry := s.noise(replica.MaxEntry / 2)
 	for position := range uint64(200) {
 		a.send(a.parcel(self, 100+position, entry, shards[0]))

@@ -41,6 +41,7 @@ type siege struct {
 	checker *chain.Checker
 	victim  *charter.Member
 	bytes   *rand.ChaCha8
+	number  uint64 // counts the numbers of invented streams
 }
 
 func newSiege(t *testing.T) *siege {
@@ -93,8 +94,8 @@ func (s *siege) key(shard charter.Shard) []byte {
 	}
 }
 
-// withstood checks the victim's memory, and that it answers and its shards serve.
-// A rogue replica can stop its own shards, so those are left out.
+// withstood checks the victim's memory, and that it answers and all its shards serve,
+// even those in which the attacker has a seat.
 func (s *siege) withstood(attack string) {
 	s.Helper()
 	response, err := http.Get("http://" + s.union.Manifest().Servers[1].Pprof + "/debug/pprof/heap?gc=1&debug=1")
@@ -118,7 +119,7 @@ func (s *siege) withstood(attack string) {
 	c, err := s.union.OpenClient("c2")
 	s.must(err)
 	defer c.Close()
-	for _, shard := range s.shards(false) {
+	for _, shard := range s.union.Charter.ShardsOf(s.victim.ID) {
 		_, err := c.Put(labtest.Context(s), s.key(shard), []byte(attack))
 		s.must(err)
 	}
