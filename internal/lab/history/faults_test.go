@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,42 +32,73 @@ func TestLinearizableUnderFaults(t *testing.T) {
 	tr.demandInnocence()
 }
 
-// The same trial must be able to fail: here, the leader that is cut off answers
-// reads without asking whether it still leads.
-func TestSeenToFailWithoutQuorumRound(t *testing.T) {
+// The leader that is cut off answers reads without asking whether it still leads. No follower
+// has signed those answers, so its client must accept none.
+func TestALoneRogueGivesNoStaleRead(t *testing.T) {
 	cfg := small
 	cfg.Rogues = []string{"s1", "s2", "s3", "s4"}
 	tr := newTrial(t, cfg, 5*time.Millisecond)
+	var rogue string
 	tr.onceIsolated = func(leader string) error {
 		isolated := len(tr.load.History().Operations)
 		// Not sooner, or its witnesses would expose it before it had anything stale to give.
 		if err := tr.union.Rogue(leader, "no-quorum-round"); err != nil {
 			return err
 		}
-		// Healing exposes it too, so that waits until there is something for the check to find.
-		return tr.union.Await(labtest.Context(tr), func() error { return readAfterUnseenPut(tr.load.History().Operations[isolated:]) })
+		rogue = leader
+		// Healing exposes it too, so that waits until it has had the chance.
+		return tr.union.Await(labtest.Context(tr), func() error { return readAfterUnseenPuts(tr.load.History().Operations[isolated:], 4*cfg.Shards) })
 	}
-	if err := tr.run(1); !errors.Is(err, history.ErrNotLinearizable) {
-		t.Fatalf("reads skipped the quorum round, yet the check said: %v", err)
+	if err := tr.run(1); err != nil {
+		t.Fatal(err)
+	}
+	tr.must("the proof", tr.union.Await(labtest.Context(tr), func() error {
+		if !slices.ContainsFunc(tr.clients[0].Evidence(), func(e client.Evidence) bool { return e.Server == rogue && e.Kind == "deviation" }) {
+			return fmt.Errorf("c1 has no proof that %s answered it without a round", rogue)
+		}
+		return nil
+	}))
+}
+
+// The same trial must be able to fail. Rolling every disk back at once is outside P2, and gives stale reads.
+func TestSeenToFailWhenEveryDiskIsOld(t *testing.T) {
+	tr := newTrial(t, small, 5*time.Millisecond)
+	whileAllAreDown := func(what string, do func(disk, backup string) error) {
+		tr.awaitService("the time before " + what)
+		servers := tr.union.Manifest().Servers
+		for _, s := range servers {
+			tr.must(what, tr.union.Kill(s.Name))
+		}
+		for _, s := range servers {
+			tr.must(what, errors.Join(do(s.Data, s.Data+".old"), tr.union.Start(s.Name)))
+		}
+	}
+	whileAllAreDown("the backup", func(disk, backup string) error { return os.CopyFS(backup, os.DirFS(disk)) })
+	whileAllAreDown("the rollback", func(disk, backup string) error { return errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)) })
+	tr.awaitService("the rollback")
+	if err := tr.check(); !errors.Is(err, history.ErrNotLinearizable) {
+		t.Fatalf("every disk was rolled back, yet the check said: %v", err)
 	}
 }
 
-// readAfterUnseenPut is given the operations that were called while c1 was cut off. It
-// returns nil if c1 had an answer to a read which began after another client's put to that
-// key was acknowledged. What the answer said is left to the check.
-func readAfterUnseenPut(operations []history.Operation) error {
+// readAfterUnseenPuts is given the operations that were called while c1 was cut off. It returns
+// nil if, on so many keys, a read of c1's has ended which began after another client's put to that
+// key was acknowledged. How the read ended is left to the check.
+func readAfterUnseenPuts(operations []history.Operation, keys int) error {
 	const c1 = 0
-	putAt := map[string]time.Duration{}
+	putAt, read := map[string]time.Duration{}, map[string]bool{}
 	for _, o := range operations {
 		switch at, put := putAt[o.Key]; {
-		case o.Outcome != history.Answered || o.Conflict:
-		case o.Client != c1 && o.Kind == client.Put && !put:
+		case o.Client != c1 && o.Kind == client.Put && o.Outcome == history.Answered && !o.Conflict && !put:
 			putAt[o.Key] = o.Return
-		case o.Client == c1 && o.Kind == client.Get && put && o.Call > at:
-			return nil
+		case o.Client == c1 && o.Kind == client.Get && put && o.Call > at && o.Return > o.Call:
+			read[o.Key] = true
 		}
 	}
-	return fmt.Errorf("c1 has not read any of the %d keys that were put since it was cut off", len(putAt))
+	if len(read) < keys {
+		return fmt.Errorf("c1 has tried to read %d of the %d keys that were put since it was cut off", len(read), len(putAt))
+	}
+	return nil
 }
 
 func TestLongLinearizableUnderFaults(t *testing.T) {
