@@ -40,8 +40,9 @@ func chaosCommand() *cobra.Command {
 Each seed gets a fresh union. Servers and gateways are killed, stopped, paused and
 cut off, firms go down, and disks are wiped and rolled back, all overlapping. At the
 end every acknowledged write must be there, the history must be linearizable, every
-receipt confirmed and every server trusted. A seed that fails leaves its directory,
-with the history, the schedule, the logs and the disks. The exit status is then 1.
+receipt confirmed, unless its server lost that log with a disk and admits it, and
+every server trusted. A seed that fails leaves its directory, with the history, the
+schedule, the logs and the disks. The exit status is then 1.
 
 With a short --absence, such as 5s, seats move to other servers during the faults.
 

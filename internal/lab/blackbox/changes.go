@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 )
@@ -102,7 +101,7 @@ func (u *union) waiver(*rand.Rand) {
 			}
 		}
 	}
-	u.verdict(len(shards) > 0 && v.Serving <= v.Shards-len(shards), "R14 shards wait for a voucher, and say so", "%v; %d of %d serve", shards, v.Serving, v.Shards)
+	u.verdict(len(shards) > 0 && v.Serving <= v.Shards-len(shards), "R14 shards wait for a join grant, and say so", "%v; %d of %d serve", shards, v.Serving, v.Shards)
 	u.amend("waive-voucher "+strings.Join(shards, ",")+" s1 --accept-possible-loss", "evict-server s1")
 	u.expect("a waiver ends the wait", u.whole)
 	sleep(4)
@@ -150,16 +149,4 @@ func (u *union) access(*rand.Rand) {
 	extra := door{url: "http://" + address, web: u.doors[0].web}
 	u.verdict(!works("put", "extra", "2") && !works("get", "extra") && extra.get("/healthz") != nil && string(u.doors[0].get("/v1/kv/extra")) == "1", "a revoked client can neither read nor write", "")
 	u.slay("extra")
-}
-
-// pardon has the firms close the challenges that s1 can never answer.
-func (u *union) pardon() {
-	files := u.evidence()
-	i := slices.IndexFunc(files, func(f file) bool {
-		return f.Server == "s1" && f.Kind == "challenge" && strings.Contains(f.said, "on which rests")
-	})
-	if u.verdict(i >= 0 && u.holdThat("s1", "suspected") > 0, "P3 a lost log does not settle a challenge for an invented reply", ""); i >= 0 {
-		u.amend("close-challenge " + files[i].path)
-		u.expect("an amendment closes it", func() bool { return u.holdThat("s1", "trusted") == len(u.doors) })
-	}
 }

@@ -18,14 +18,18 @@ import (
 
 var (
 	givingUp     = regexp.MustCompile(`msg="giving up [^"]*receipts|level=WARN.*(receipts.*witness=|witness=.*receipts)`)
-	streamServer = regexp.MustCompile(`stream="(\S+)'s stream`)
+	streamServer = regexp.MustCompile(`stream="(\S+)'s stream.*incarnation (\w+)`)
+	admission    = regexp.MustCompile(`msg="a server admits losing part of its log" server=(\S+) incarnation=(\w+)`)
 	receiptCount = regexp.MustCompile(` receipts=(\d+)`)
 )
 
-// An allowance is the two causes for which giving a receipt up breaks no promise.
+// An allowance is the three causes for which giving a receipt up breaks no promise.
 type allowance struct {
 	// ended are the servers that were to be exposed or evicted. Nobody audits them any more.
 	ended []string
+	// lost holds a server's name and an incarnation of its, if its disk was taken and it has admitted
+	// losing that log. The last replies in it may have been on their way to a witness.
+	lost map[[2]string]bool
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
 	released bool
@@ -43,10 +47,12 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 		}
 		server, count := streamServer.FindStringSubmatch(line), receiptCount.FindStringSubmatch(line)
 		ended := strings.Contains(line, "exposed or evicted") && server != nil && slices.Contains(a.ended, server[1])
+		gone := strings.Contains(line, "released or lost")
+		lost := gone && server != nil && a.lost[[2]string{server[1], server[2]}]
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
-		case count != nil && earlier && (ended || a.released && strings.Contains(line, "which it has released")):
+		case count != nil && earlier && (ended || lost || a.released && gone):
 			allowed.earlier += must(strconv.Atoi(count[1]))
-		case count != nil && ended:
+		case count != nil && (ended || lost):
 			allowed.fresh += must(strconv.Atoi(count[1]))
 		default:
 			bad = append(bad, strings.TrimSpace(line))
@@ -59,9 +65,14 @@ func (u *union) allowance() allowance {
 	var terms struct{ Limits struct{ Retention string } }
 	check(json.Unmarshal(must(os.ReadFile(u.charter)), &terms))
 	retention := cmp.Or(must(time.ParseDuration(cmp.Or(terms.Limits.Retention, "0"))), time.Hour)
-	a := allowance{ended: slices.Clone(u.rogues), released: u.now() > retention}
+	a := allowance{ended: slices.Clone(u.rogues), released: u.now() > retention, lost: map[[2]string]bool{}}
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
+	}
+	for _, path := range must(filepath.Glob(u.dir + "/logs/*.log")) {
+		for _, admits := range admission.FindAllStringSubmatch(string(must(os.ReadFile(path))), -1) {
+			a.lost[[2]string{admits[1], admits[2]}] = u.diskLost[admits[1]]
+		}
 	}
 	return a
 }
@@ -85,6 +96,6 @@ func (u *union) judgeExpiries() {
 		}
 		expired, sum = append(expired, bad...), expiries{sum.fresh + allowed.fresh, sum.earlier + allowed.earlier}
 	}
-	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended, and %d of earlier runs",
+	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or logs that were lost, and %d of earlier runs",
 		len(expired), few(expired), sum.fresh, sum.earlier)
 }

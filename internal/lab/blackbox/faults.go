@@ -119,7 +119,7 @@ func (u *union) interlude(*rand.Rand) {
 	u.fault("kill", "s1")
 	u.rollBack("s1")
 	u.fault("start", "s1")
-	sleep(0.05) // enough for s3 to vouch for it, and too little to audit it
+	sleep(0.05) // enough for s3 to grant its join, and too little to audit it
 	u.fault("pause", "s3")
 	sleep(10)
 	u.fault("partition", "s1")
@@ -136,6 +136,7 @@ func (u *union) clone(*rand.Rand) {
 	u.whileDown("s2", u.backUp, "copying a disk")
 	check(os.Rename(u.backups()+"/s2", u.disk("clone")))
 	check(os.Link(u.key("s2"), u.key("clone")))
+	u.diskLost["s2"] = true // each process lacks what the other signs
 	u.spawn("clone", "serve", "--listen", freeAddress())
 	sleep(10)
 	u.hold("pause", "resume", "s2", 3)

@@ -6,7 +6,7 @@ import (
 )
 
 // belowFloor leaves writes on s1 and s2 only, and takes them from s2. That then gets s1's
-// voucher, and s3's only once s1 is gone. So s2 and s3 are a quorum with all its vouchers,
+// join grant, and s3's only once s1 is gone. So s2 and s3 are a quorum with all its grants,
 // and nothing but the floor keeps them from serving what they lack.
 func belowFloor(forget func(*union, string)) scene {
 	return func(u *union, _ *rand.Rand) {
@@ -17,10 +17,10 @@ func belowFloor(forget func(*union, string)) scene {
 		forget(u, "s2")
 		u.fault("start", "s2")
 		sleep(3) // a status may be so old
-		u.expect("R14 one voucher is not enough", func() bool { return slices.Equal(u.view(1).awaited(), []string{"s3"}) })
+		u.expect("R14 one join grant is not enough", func() bool { return slices.Equal(u.view(1).awaited(), []string{"s3"}) })
 		u.fault("pause", "s1")
 		u.fault("heal")
-		u.expect("the other voucher comes", func() bool {
+		u.expect("the other join grant comes", func() bool {
 			s := u.view(1).server("s2")
 			return s.Reachable && s.Waiting == 0
 		})

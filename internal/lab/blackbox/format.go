@@ -18,7 +18,7 @@ import (
 
 // These few things are as docs/evidence-format.md gives them.
 
-const evidenceMagic = "ledgerwatch evidence 1\n"
+const evidenceMagic = "ledgerwatch evidence 2\n"
 
 func shardOf(key string, shards int) int {
 	hash := sha256.Sum256([]byte(key))
@@ -40,7 +40,7 @@ func streamOf(receipt string) (server, shard int) {
 // signer names the server of a call's receipt, if it is one of those that the lab founded the union with.
 func (c *call) signer() string { return fmt.Sprint("s", c.Signer) }
 
-// forge returns a deviation that is signed with s1's own key: an incarnation opens under
+// forge returns a deviation that is signed with s1's own key: a stream opens blank under
 // some version of the rules, and then logs a refusal that nothing calls for.
 func (u *union) forge(rules uint64) []byte {
 	hash := func(parts ...[]byte) []byte {
@@ -53,15 +53,17 @@ func (u *union) forge(rules uint64) []byte {
 	block, _ := pem.Decode(must(os.ReadFile(u.key("s1"))))
 	key := must(x509.ParsePKCS8PrivateKey(block.Bytes)).(ed25519.PrivateKey)
 	union, zero := must(hex.DecodeString(u.view(0).Union)), make([]byte, 32)
-	const server, shard, last = 1, 0, 2
+	const server, shard, number, last = 1, 0, 1, 2
 	incarnation := bytes.Repeat([]byte{7}, 16)
-	opening, refusal := slices.Concat(binary.AppendUvarint([]byte{1}, rules), incarnation, zero[:16]), []byte{0x0a, 1}
+	edition := slices.Concat([]byte{0}, union, []byte{0, 1, 2, 3}, zero) // the founding charter, and its roster of s1 to s3
+	opening := slices.Concat(binary.AppendUvarint([]byte{1}, rules), []byte{number}, incarnation, zero[:17], []byte{0}, edition)
+	refusal := []byte{0x0a, 1}
 	prev := link(zero, 1, opening)
-	root := hash([]byte{0, shard, last}, link(prev, last, refusal))
+	root := hash([]byte{0, shard, number, last}, link(prev, last, refusal))
 	seal := ed25519.Sign(key, slices.Concat([]byte("ledgerwatch/1 seal\x00"), union, hash([]byte{server}, incarnation, root)))
 	return slices.Concat([]byte(evidenceMagic), union, []byte{2},
-		zero, []byte{2, byte(len(opening))}, opening, []byte{byte(len(refusal))}, refusal,
-		[]byte{server}, incarnation, []byte{shard, last}, prev, hash(refusal), []byte{0, 0}, seal,
+		zero, binary.AppendUvarint([]byte{2}, uint64(len(opening))), opening, []byte{byte(len(refusal))}, refusal,
+		[]byte{server}, incarnation, []byte{shard, number, last}, prev, hash(refusal), []byte{0, 0}, seal,
 		[]byte{0, 0})
 }
 

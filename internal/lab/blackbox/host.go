@@ -65,6 +65,7 @@ func playHost(t timetable, name string) {
 		if a.Liar != "" {
 			p.gone[a.Liar] = true
 		}
+		p.noteLostDisks(a)
 	}
 	p.judgeExpiries()
 }
@@ -127,6 +128,20 @@ func (p part) play(s step) {
 		}
 	default:
 		p.faultAll(s.Do)
+	}
+}
+
+// noteLostDisks notes the disks that an act takes, on whichever host.
+func (u *union) noteLostDisks(a act) {
+	for _, s := range a.Steps {
+		if s.Do != "wipe" && s.Do != "roll-back" {
+			continue
+		}
+		for _, host := range s.Hosts {
+			for n := range serversPerHost {
+				u.diskLost[serverOn(host, n)] = true
+			}
+		}
 	}
 }
 

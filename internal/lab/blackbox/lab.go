@@ -119,6 +119,7 @@ func (u *union) backUp(server string) {
 
 func (u *union) wipe(server string) {
 	check(os.RemoveAll(u.disk(server)))
+	u.diskLost[server] = true
 	u.note("wiped %s's disk", server)
 }
 
@@ -131,6 +132,7 @@ func (u *union) rollBack(server string) {
 		check(restored.Sync())
 		restored.Close()
 	}
+	u.diskLost[server] = true
 	u.note("rolled %s's disk back", server)
 }
 

@@ -23,16 +23,14 @@ func twoLiars(name string) {
 	u.rogues = []string{"s1", "s2"}
 	u.startLoad(150)
 	sleep(4)
-	ordered := u.now()
 	u.fault("rogue", "s1", "wrong-value")
 	u.fault("rogue", "s2", "bad-checkpoint")
 	took, ok := await(time.Minute, func() bool { return u.holdThat("s1", "exposed")+u.holdThat("s2", "exposed") == 2*len(u.doors) })
 	u.verdict(ok, "P3 two liars of one shard are both exposed", "in %v", took)
-	u.sprees = []*spree{{liar: "s1", lie: "wrong-value", from: ordered, to: u.now()}}
 	u.load.halt()
 	await(30*time.Second, u.allTrusted)
 	u.judgeEvidence(u.rogues...)
 	u.saveRecord()
-	lies, blamed := u.anomalies(u.load.calls())
-	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d lies, %d wrong %v", len(lies), len(blamed), few(blamed))
+	blamed := anomalies(u.load.calls())
+	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d wrong %v", len(blamed), few(blamed))
 }

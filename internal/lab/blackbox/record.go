@@ -29,12 +29,10 @@ func (u *union) completeRecord() {
 }
 
 // judgeRecord holds the calls against P1, P2 and the promises to callers, and demands
-// that more than so many puts succeeded. It returns the record without the answers that
-// were lies, and how many those were.
-func (u *union) judgeRecord(leastPuts int) ([]*call, int) {
+// that more than so many puts succeeded. It returns the record.
+func (u *union) judgeRecord(leastPuts int) []*call {
 	record := u.load.calls()
-	lies, blamed := u.anomalies(record)
-	record = discount(record, lies, u.sprees)
+	blamed := anomalies(record)
 	counts, puts, last := map[string]int{}, map[string]*call{}, map[string]*call{}
 	var odd, lost, ghosts []*call
 	for _, c := range record {
@@ -69,8 +67,18 @@ func (u *union) judgeRecord(leastPuts int) ([]*call, int) {
 	u.verdict(len(lost) == 0 && once > 0, "P1 nothing acknowledged is lost", "%d records written once, %d lost or unread %v", once, len(lost), few(lost))
 	u.verdict(len(ghosts) == 0, "R3 a write applies at most once, and a refused one never", "%d puts refused and %d in doubt; %d values seen that were refused, invented, at two revisions or under the wrong writer %v",
 		counts["put:refused"], counts["put:unknown"], len(ghosts), few(ghosts))
-	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d keys, %d lies, %d wrong %v", len(last), len(lies), len(blamed), few(blamed))
-	return record, len(lies)
+	u.verdict(len(blamed) == 0, "P2 linearizable, and revisions only rise", "%d keys, %d wrong %v", len(last), len(blamed), few(blamed))
+	return record
+}
+
+// anomalies returns the calls to blame in each key that is not linearizable.
+func anomalies(record []*call) (blamed [][]*call) {
+	for _, history := range byKey(record) {
+		if blame := linearize(history); blame != nil {
+			blamed = append(blamed, blame)
+		}
+	}
+	return blamed
 }
 
 // plantStaleRead falsifies one read of the real record, to show that the search can fail.
@@ -93,9 +101,8 @@ func (u *union) plantStaleRead(record []*call) {
 	u.verdict(false, "the checker notices a planted stale read", "the record has no place for one")
 }
 
-// settle ends the load once the faults are over, and judges all that it left. It returns
-// the number of answers that were lies.
-func (u *union) settle() int {
+// settle ends the load once the faults are over, and judges all that it left.
+func (u *union) settle() {
 	u.load.halt()
 	u.loaded = len(u.load.calls())
 	took, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() })
@@ -104,9 +111,7 @@ func (u *union) settle() int {
 	}
 	u.completeRecord()
 	u.fetchCharter()
-	record, lies := u.judgeRecord(1000)
-	u.plantStaleRead(record)
+	u.plantStaleRead(u.judgeRecord(1000))
 	u.judgeReceipts(u.load.calls())
 	u.judgeConfirmations()
-	return lies
 }

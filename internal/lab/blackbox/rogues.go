@@ -48,7 +48,7 @@ func (r rogueRun) play(leave func()) {
 		return
 	}
 	defer u.stopLab()
-	u.rogues = []string{"s1"}
+	u.rogues, u.diskLost["s1"] = []string{"s1"}, r.behaviour == "lie-then-wipe"
 	u.startLoad(150)
 	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
 	if r.accomplice != "" {
@@ -57,22 +57,20 @@ func (r rogueRun) play(leave func()) {
 		u.expect("an accomplice is at work", func() bool { return u.struck("s2", r.accomplice) })
 	}
 	sleep(2)
-	ordered := r.turn(u)
+	r.turn(u)
 
 	var took time.Duration
 	var ok bool
 	switch r.end {
 	case "proven":
 		took, ok = await(time.Minute, func() bool { return u.exposed("s1") })
-		u.sprees, u.gone["s1"] = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}, true
+		u.gone["s1"] = true
 		u.expect("an exposed server's seats are refilled", func() bool { return u.unseated("s1") })
 	case "suspected":
 		doubted := func() bool { return u.holdThat("s1", "suspected", "exposed") > 0 }
 		took, ok = await(time.Minute, doubted)
 		sleep(12)
-		if ok = ok && doubted(); strings.HasPrefix(r.behaviour, "lie-") { // the others only withhold
-			u.sprees = []*spree{{liar: "s1", lie: r.behaviour, from: ordered, to: u.now()}}
-		}
+		ok = ok && doubted()
 	default: // give it an honest suspect to harm
 		sleep(8)
 		u.hold("partition", "heal", "f3", 7)
@@ -95,19 +93,14 @@ func (r rogueRun) play(leave func()) {
 	r.judge(u)
 }
 
-// judge holds a rogue's union to all that an honest one is held to, but for the lie.
+// judge holds a rogue's union to all that an honest one is held to. A lie needs a second
+// firm's signature before any caller gets it, so no answer is excused.
 func (r rogueRun) judge(u *union) {
 	if r.end == "suspected" { // or it may keep its shards from serving
 		u.fault("rogue", "s1", "honest")
 	}
 	u.completeRecord()
-	if _, lies := u.judgeRecord(0); r.behaviour+r.twist == "wrong-value" {
-		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
-	}
-	if r.behaviour == "lie-then-wipe" {
-		u.pardon()
-		return // no witness can ever confirm that receipt
-	}
+	u.judgeRecord(0)
 	if u.judgeConfirmations(); !r.hasty() {
 		u.judgeExpiries()
 	}
@@ -119,8 +112,8 @@ func (r rogueRun) hasty() bool {
 	return r.behaviour == "withhold-release" || r.behaviour == "lazy-witness"
 }
 
-// turn gives the order, amid whatever else the run needs, and returns when it did.
-func (r rogueRun) turn(u *union) time.Duration {
+// turn gives the order, amid whatever else the run needs.
+func (r rogueRun) turn(u *union) {
 	switch r.twist {
 	case "+cut":
 		u.fault("partition", "s2")
@@ -129,7 +122,6 @@ func (r rogueRun) turn(u *union) time.Duration {
 		u.amend("drain-server s2")
 		u.expectUnseated("s2", "drained")
 	}
-	ordered := u.now()
 	u.fault("rogue", "s1", r.behaviour)
 	if r.behaviour == "false-voucher" {
 		u.hold("kill", "start", "s2", 0)
@@ -147,5 +139,4 @@ func (r rogueRun) turn(u *union) time.Duration {
 	case "+leaves":
 		u.amend("drain-server s1")
 	}
-	return ordered
 }

@@ -28,9 +28,9 @@ type union struct {
 	load      *load
 	loaded    int             // how many calls the record had when the load ended
 	gone      map[string]bool // servers that are not expected back
+	diskLost  map[string]bool // servers whose disks were wiped or rolled back
 	rogues    []string        // servers that were told to misbehave
-	sprees    []*spree
-	lastViews map[int]view // by door
+	lastViews map[int]view    // by door
 
 	lab     *exec.Cmd
 	Servers []struct { // from lab.json
@@ -46,7 +46,7 @@ func newUnion(name, dir string) *union {
 		name: name, dir: dir, charter: filepath.Join(dir, "charter.json"), began: time.Now(),
 		events:    must(os.OpenFile(filepath.Join(*out, name+".events"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)),
 		patiences: []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second},
-		gone:      map[string]bool{}, own: map[string]*exec.Cmd{}, lastViews: map[int]view{},
+		gone:      map[string]bool{}, diskLost: map[string]bool{}, own: map[string]*exec.Cmd{}, lastViews: map[int]view{},
 	}
 }
 

@@ -11,7 +11,7 @@ type view struct {
 	Union           string
 	Shards, Serving int
 	Version         int `json:"charter_version"`
-	Ailing          struct{ Down, Waiting, Short, Moving int }
+	Ailing          struct{ Lost, Down, Waiting, Short, Moving int }
 	Troubles        []struct {
 		Condition, Server string
 		Shards            []int
@@ -89,7 +89,7 @@ func (u *union) holdThat(server string, states ...string) (n int) {
 // exposed reports whether every gateway holds a proof against a server.
 func (u *union) exposed(server string) bool { return u.holdThat(server, "exposed") == len(u.doors) }
 
-// awaited names the servers for whose vouchers some shard waits.
+// awaited names the servers for whose join grants some shard waits.
 func (v view) awaited() (servers []string) {
 	for _, t := range v.Troubles {
 		if t.Condition == "waiting" {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
@@ -30,14 +29,11 @@ func watch(t timetable) {
 		sleep(a.From - u.now().Seconds())
 		u.watchAct(a)
 	}
-	lies := u.settle()
+	u.settle()
 	files := u.judgeEvidence(u.rogues...)
 	for _, liar := range u.rogues {
 		u.verdict(u.exposed(liar) && slices.ContainsFunc(files, func(f file) bool { return f.proof() && f.Server == liar }),
 			"P3 a proof is kept by every gateway, and verifies", "%s", liar)
-	}
-	if slices.ContainsFunc(t.Acts, func(a act) bool { return a.Lie == "wrong-value" }) {
-		u.verdict(lies > 0, "the checker notices a real lie", "%d answers", lies)
 	}
 	u.auditReceipts(false)
 	u.auditEarlierReceipts(true)
@@ -98,8 +94,5 @@ func (u *union) watchAct(a act) {
 			}
 		}
 		u.verdict(exposed > 0, "P3 a liar is exposed at every gateway", "%s, %.1f s after its order or its return", a.Liar, exposed.Seconds()-a.Reunited)
-		// The liar's host may have been started up to a second before this machine.
-		order := a.Steps[slices.IndexFunc(a.Steps, func(s step) bool { return s.As == a.Lie })]
-		u.sprees = append(u.sprees, &spree{liar: a.Liar, lie: a.Lie, from: seconds(min(a.From, order.At-1)), to: cmp.Or(exposed, u.now())})
 	}
 }

@@ -28,6 +28,7 @@ type scene struct {
 	*testing.T
 	*lab.Union
 	trial *chaos.Trial
+	wiped []string
 }
 
 func stage(t *testing.T, cfg lab.Config) *scene {
@@ -84,9 +85,13 @@ func (s *scene) vacated(server charter.ID) {
 	})
 }
 
-func (s *scene) wipe(server string) { s.must(s.Kill(server), os.RemoveAll(s.DataDir(server))) }
+func (s *scene) wipe(server string) {
+	s.must(s.Kill(server), os.RemoveAll(s.DataDir(server)))
+	s.wiped = append(s.wiped, server)
+}
 
 func (s *scene) judge() *chaos.Report {
+	s.trial.DisksLost = s.wiped
 	report := s.trial.Judge(s.T.Context())
 	if s.Log(report); report.Err() != nil {
 		s.FailNow()

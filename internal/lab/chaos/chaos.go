@@ -33,7 +33,7 @@ func Run(ctx context.Context, union lab.Config, load Load, duration time.Duratio
 	defer trial.Close()
 	schedule := Schedule(u.Charter, load.Seed, duration)
 	began := time.Now()
-	made, err := inflict(ctx, u, schedule, trial.Note)
+	made, err := inflict(ctx, u, schedule, trial)
 	_ = lab.Sleep(ctx, duration-time.Since(began))
 	report := trial.Judge(ctx)
 	report.Faults = made
@@ -59,6 +59,9 @@ func Watch(ctx context.Context, dir *lab.Directory, load Load, duration time.Dur
 		return nil, err
 	}
 	defer trial.Close()
+	for _, id := range dir.Charter.Servers() { // for all that it can know
+		trial.DisksLost = append(trial.DisksLost, dir.Charter.Member(id).Name)
+	}
 	_ = lab.Sleep(ctx, duration)
 	return trial.Judge(ctx), ctx.Err()
 }

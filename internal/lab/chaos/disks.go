@@ -19,6 +19,7 @@ type disks struct {
 	union *lab.Union
 	mu    sync.Mutex
 	lost  []string // and not yet seen to have recovered
+	ever  []string // lost at any time
 }
 
 // claim records that a server, which is down, loses its disk, or says why it may not.
@@ -46,7 +47,7 @@ func (d *disks) claim(ctx context.Context, server string) error {
 	if i := slices.IndexFunc(d.lost, shares); i >= 0 {
 		return fmt.Errorf("%s is not seen to have recovered", d.lost[i])
 	}
-	d.lost = append(d.lost, server)
+	d.lost, d.ever = append(d.lost, server), append(d.ever, server)
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -40,7 +39,7 @@ func (t *Trial) Judge(ctx context.Context) *Report {
 	last, cancel := context.WithTimeout(ctx, t.cfg.Recovery)
 	defer cancel()
 	r.fail("P1", t.ReadBack(last))
-	r.fail("P3", t.confirmed(last))
+	r.fail("P3", t.confirmed(last, r))
 	if len(r.Failures) == 0 { // reading and confirming may have brought more to light
 		r.fail("P4", t.await(last, func() error { return t.trusting(ctx) }))
 	}
@@ -114,33 +113,8 @@ func (t *Trial) trusting(ctx context.Context) error {
 	})
 }
 
-// confirmed returns nil once witnesses have compared every receipt. One that escaped
-// them could as well have been a lie that nobody would ever prove.
-func (t *Trial) confirmed(ctx context.Context) error {
-	errs := make(chan error, len(t.clients))
-	var waiting sync.WaitGroup
-	for name, c := range t.clients {
-		waiting.Go(func() {
-			// The receipts of a server that is exposed or gone for good are given up.
-			if err := c.Confirm(ctx); err != nil && (len(t.Excused) == 0 || !errors.Is(err, client.ErrUnconfirmed)) {
-				errs <- fmt.Errorf("the receipts of %s, of which %d wait: %w", name, c.Status().Receipts, err)
-			}
-		})
-	}
-	err := t.await(ctx, func() error {
-		return lab.CheckViews(context.WithoutCancel(ctx), t.gateways, func(v lab.View) error {
-			if v.Receipts > 0 {
-				return fmt.Errorf("%d receipts are unconfirmed", v.Receipts)
-			}
-			return nil
-		})
-	})
-	waiting.Wait()
-	close(errs)
-	return cmp.Or(<-errs, err)
-}
-
-// innocent returns nil if nobody holds a proof. It saves proofs and open challenges.
+// innocent returns nil if nobody holds a proof, nor an admission of loss by a server that has
+// kept its disk. It saves proofs and open challenges.
 func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
 	seen := map[string]bool{}
 	weigh := func(e client.Evidence, file func() []byte) {
@@ -148,7 +122,9 @@ func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
 			return
 		}
 		if seen[e.ID] = true; e.Kind == "loss" {
-			r.Losses++
+			if r.Losses++; !slices.Contains(t.DisksLost, e.Server) {
+				verdict = errors.Join(verdict, fmt.Errorf("%s admits a loss, but has kept its disk", e.Server))
+			}
 			return
 		}
 		path := filepath.Join(t.dir.Path, fmt.Sprintf("%s-%s.%s", e.Server, e.ID, e.Kind))

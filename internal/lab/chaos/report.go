@@ -25,6 +25,7 @@ type Report struct {
 	Acknowledged int // writes, each of which was looked for at the end
 	Moves        int // of seats
 	Losses       int // admissions of loss
+	GivenUp      int // receipts that can never be confirmed
 	// From the end of the faults.
 	ServingAfter, TrustedAfter time.Duration
 	Failures                   []error
@@ -61,7 +62,7 @@ func (r *Report) String() string {
 	}
 	ms := func(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
 	if fmt.Fprintf(&b, "seed %d ", r.Seed); len(r.Failures) == 0 {
-		b.WriteString("passed: nothing lost, nothing stale, no proof, every receipt confirmed, everyone trusted")
+		b.WriteString("passed: nothing lost, nothing stale, no proof, every receipt accounted for, everyone trusted")
 	} else {
 		b.WriteString("FAILED")
 	}
@@ -72,6 +73,7 @@ func (r *Report) String() string {
 	line("faults", "%s; %d admissions of loss, %d seats moved", cmp.Or(strings.Join(faults, ", "), "none by the lab"), r.Losses, r.Moves)
 	line("operations", "%d answered, %d refused, %d unknown; %d writes acknowledged",
 		r.Outcomes[history.Answered], r.Outcomes[history.Refused], r.Outcomes[history.Unknown], r.Acknowledged)
+	line("receipts", "%d given up unconfirmed", r.GivenUp)
 	line("waits", "median %v, 99%% within %v", ms(r.Median), ms(r.P99))
 	for _, o := range r.Slowest {
 		line("slowest", "%v, from %v, on key %s", ms(wait(o)), ms(o.Call), o.Key)

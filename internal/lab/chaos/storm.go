@@ -35,7 +35,8 @@ type victim struct {
 
 // inflict returns once every fault has been made and undone, with how many of each
 // kind there were. If ctx ends, it undoes them early.
-func inflict(ctx context.Context, u *lab.Union, schedule []Fault, note func(string)) (map[Kind]int, error) {
+func inflict(ctx context.Context, u *lab.Union, schedule []Fault, trial *Trial) (map[Kind]int, error) {
+	note := trial.Note
 	s := &storm{union: u, note: note, victims: map[string]*victim{}, disks: disks{union: u}, cuts: map[*Fault]lab.Cut{}, made: map[Kind]int{}}
 	for _, f := range schedule {
 		for _, name := range f.Names {
@@ -56,6 +57,7 @@ func inflict(ctx context.Context, u *lab.Union, schedule []Fault, note func(stri
 		})
 	}
 	running.Wait()
+	trial.DisksLost = s.disks.ever
 	return s.made, errors.Join(s.errs...)
 }
 

@@ -3,6 +3,7 @@ package chaos
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -45,9 +46,12 @@ type Trial struct {
 	gateways []lab.Gateway
 	disks    string
 	log      *os.File
+	logStart int64 // what comes before is from earlier trials
 	// Excused are servers that need not answer or be trusted at the end, and against
 	// which there may be a proof.
 	Excused []string
+	// DisksLost are the servers whose disks have been wiped or rolled back.
+	DisksLost []string
 }
 
 // Begin starts a trial. The caller closes it.
@@ -63,6 +67,9 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 		return nil, err
 	}
 	if t.log, err = os.OpenFile(filepath.Join(dir.Path, "clients.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
+		return nil, err
+	}
+	if t.logStart, err = t.log.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
 	if t.observer, err = dir.OpenClient(lab.Observer); err != nil {
