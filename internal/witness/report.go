@@ -134,8 +134,13 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
 			f.Verdicts[i] = frame.Exposed
 		case a != nil:
-			if f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); f.Verdicts[i] == frame.Ahead {
+			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); {
+			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
+			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
+				// The client has not heard that this witness's seat has moved. What never reached this
+				// one is not gone: the client will ask for the charter, and turn to the successor.
+				f.Verdicts[i] = frame.Ahead
 			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
