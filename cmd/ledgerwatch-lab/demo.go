@@ -13,7 +13,7 @@ func demoCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Watch a lying server be proven guilty, and an honest one be suspected and cleared",
+		Short: "Watch a lie be refused and its teller proven guilty, and an honest server be suspected and cleared",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if dir == "" {

@@ -1,5 +1,5 @@
-// Package demo shows, on real processes, a lie being proven and an honest
-// server being suspected and cleared.
+// Package demo shows, on real processes, a lie being refused and its teller convicted, and an
+// honest server being suspected and cleared.
 package demo
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/lab/rogue"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -44,12 +45,13 @@ type demo struct {
 	verifier string
 	gateway  lab.Gateway // of a firm that owns neither the liar nor the honest server
 	keys     []string    // one on each shard
+	values   map[string][]byte
 	files    []string
 }
 
 // Run tells the story in a new directory, and returns nil only if all of it happened.
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
-	d := &demo{out: out}
+	d := &demo{out: out, values: map[string][]byte{}}
 	d.say("1. Starting a union of %d firms, each with a server and a gateway, and %d shards. The first run also compiles them.", terms.Firms, terms.Shards)
 	if d.Union, err = lab.Up(ctx, lab.Config{Dir: dir, Terms: terms, Rogues: []string{liar}}); err != nil {
 		return err
@@ -67,7 +69,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 			return fmt.Errorf("%w\nthe logs are in %s", err, filepath.Dir(d.LogFile(liar)))
 		}
 	}
-	d.say("\nThe liar was proven guilty, and the honest server cleared. Anyone can check that again from these files alone:")
+	d.say("\nThe lie was refused, its teller proven guilty, and the honest server cleared. Anyone can check that again from these files alone:")
 	for _, file := range append([]string{d.verifier, d.CharterFile()}, d.files...) {
 		d.say("   %s", file)
 	}
@@ -86,21 +88,42 @@ func (d *demo) store(ctx context.Context) error {
 		}
 		d.keys = append(d.keys, key)
 		value := fmt.Appendf(nil, "f2 pays f3 EUR %d.00", 37*n)
+		d.values[key] = value
 		if _, err := d.gateway.Call(ctx, http.MethodPut, "/v1/kv/"+key, value); err != nil {
 			return err
 		}
-		got, err := other.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil)
-		if err != nil {
+		if err := d.readBack(ctx, other, key); err != nil {
 			return err
-		} else if !bytes.Equal(got, value) {
-			return fmt.Errorf("%s was stored as %q and read as %q", key, value, got)
 		}
 		if len(d.keys) <= 2 {
-			d.say("   %s = %q", key, got)
+			d.say("   %s = %q", key, value)
 		}
 	}
 	d.say("   … and %d more, all read back as stored.", len(d.keys)-2)
 	return nil
+}
+
+// readBack returns nil if a gateway gives a key's record as it was stored.
+func (d *demo) readBack(ctx context.Context, g lab.Gateway, key string) error {
+	got, err := g.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil)
+	if err == nil && !bytes.Equal(got, d.values[key]) {
+		return fmt.Errorf("%s was stored as %q and read as %q", key, d.values[key], got)
+	}
+	return err
+}
+
+// readUntilLiedTo reads one record at a time, and returns the key whose read got the lie and how long
+// that read took. The rogue notes its strike before the lie leaves, and nobody else is reading.
+func (d *demo) readUntilLiedTo(ctx context.Context) (key string, took time.Duration, err error) {
+	for n := 0; ; n++ {
+		key, began := d.keys[n%len(d.keys)], time.Now()
+		if err := d.readBack(ctx, d.gateway, key); err != nil {
+			return "", 0, err
+		}
+		if _, struck := d.Struck(liar, "wrong-value"); struck {
+			return key, time.Since(began), nil
+		}
+	}
 }
 
 func (d *demo) convict(ctx context.Context) error {
@@ -108,7 +131,13 @@ func (d *demo) convict(ctx context.Context) error {
 	if err := d.Rogue(liar, "wrong-value"); err != nil {
 		return err
 	}
-	defer d.trickle(ctx)()
+	key, took, err := d.readUntilLiedTo(ctx)
+	if err != nil {
+		return err
+	}
+	d.say("   It signs that %s = %q.", key, rogue.WrongValue)
+	d.say("   No second firm has signed that, so the gateway of %s refuses it and asks again.", d.gateway.Firm)
+	d.say("   The caller gets the true record after %d ms: %s = %q", took.Milliseconds(), key, d.values[key])
 	id, err := d.awaitEvidence(ctx, liar, "exposed", "deviation", "fork")
 	if err != nil {
 		return err
