@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"strings"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 )
 
-func (w *world) logFrame(from, to *member, f frame.Frame) {
+func (w *world) logFrame(from, to *process, f frame.Frame) {
 	var text strings.Builder
 	switch f := f.(type) {
 	case *frame.Ping, *frame.Status, *frame.StatusAsk:
@@ -17,7 +18,7 @@ func (w *world) logFrame(from, to *member, f frame.Frame) {
 	case *frame.Parcel:
 		fmt.Fprintf(&text, "%s, %d feeds", f.Seal.Incarnation, len(f.Feeds))
 		for i, p := range f.Seal.Points {
-			fmt.Fprintf(&text, " | shard %d @%d", p.Shard, p.Position)
+			fmt.Fprintf(&text, " | shard %d #%d @%d", p.Shard, p.Number, p.Position)
 			if entry := f.Items[i].Entry; entry != nil {
 				text.WriteString(" " + replica.Describe(w.charter, p.Shard, entry))
 			}
@@ -32,18 +33,20 @@ func (w *world) logFrame(from, to *member, f frame.Frame) {
 		for _, r := range f.Receipts {
 			fmt.Fprint(&text, r.Authenticator.Stream, r.Authenticator.Position)
 		}
-	case *frame.Releases:
-		for _, l := range f.Releases {
-			fmt.Fprint(&text, l.Stream, l.Position)
+	case *frame.Certificates:
+		for _, c := range f.Certificates {
+			fmt.Fprint(&text, c.Stream, c.Checkpoint.Position, c.Release)
 		}
+	case *frame.FeedAsk, *frame.SegmentAsk, *frame.Invite, *frame.Progress:
+		fmt.Fprintf(&text, "%+v", f)
+	case *frame.Segment:
+		if s := f.Segment; s != nil {
+			fmt.Fprintf(&text, "%v, %d to %d, certified %t", s.End.Stream, s.First(), s.End.Position, f.Certificate != nil)
+		}
+	case *frame.Reminder:
+		fmt.Fprint(&text, f.Authenticator.Stream, f.Authenticator.Position)
 	case *frame.Tip:
 		fmt.Fprint(&text, f.Why, f.Authenticator.Stream, f.Authenticator.Position)
-	case *frame.TestimonyPart:
-		if t := f.Testimony; t != nil {
-			fmt.Fprintf(&text, "of %s on %v after %d: %d replies, at %v", w.member(t.Witness), t.Stream, t.After, len(t.Prints), t.Positions)
-		}
-	case *frame.Plea:
-		text.WriteString(w.describe(f.Challenge))
 	case *frame.Verdicts:
 		fmt.Fprint(&text, f.Verdicts)
 	}
@@ -59,19 +62,37 @@ func (w *world) describe(item evidence.Item) string {
 		}
 		a := item.Audit
 		text += fmt.Sprintf(" to show %v from %d to %d", a.Target.Stream, a.From, a.Target.Position)
-		if a.Owed != nil {
-			text += fmt.Sprintf(", owing %v @%d %s", a.Owed.Authenticator.Stream, a.Owed.Authenticator.Position, replica.Describe(w.charter, item.Shard, a.Owed.Entry))
-		}
 		return text
 	case *evidence.Answer:
-		text := fmt.Sprintf("answer to %s: %s", item.Challenge.Short(), answerKind(item))
+		text := fmt.Sprint("answer to ", item.Challenge.Short())
 		if s := item.Segment; s != nil {
 			text += fmt.Sprintf(", %d to %d", s.First(), s.End.Position)
 		}
 		if item.Loss != nil {
-			text += fmt.Sprint(", kept ", item.Loss.Kept)
+			text += fmt.Sprint(", a loss beyond ", item.Loss.Kept)
 		}
 		return text
 	}
 	return item.Kind().String()
+}
+
+// describeFiles lists what a process holds against a server.
+func (w *world) describeFiles(p *process, accused *member) (text string) {
+	for _, f := range p.disputes().Files() {
+		if f.Server == accused.ID {
+			text += "; " + w.describe(f.Item)
+		}
+	}
+	return text
+}
+
+// logReplicas tells how the honest replicas stand, when a run has not recovered.
+func (w *world) logReplicas() {
+	for shard := range charter.Shard(w.shards) {
+		for _, m := range w.honest(w.seats(shard)) {
+			if p := m.process; p != nil && p.replicas[shard] != nil {
+				w.logf("%s, shard %d: %+v, waits %v", m, shard, p.replicas[shard].View(), p.status().Waits)
+			}
+		}
+	}
 }
