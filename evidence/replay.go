@@ -33,6 +33,8 @@ type Replay struct {
 	Handover *chain.Authenticator
 	// Advances are how the exhibits' roots led to the replica's.
 	Advances []trie.Advance
+
+	verified uint64 // see ReplayAfter
 }
 
 // Hash returns the chain's hash at a position, if the segment shows it.
@@ -80,7 +82,11 @@ func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
 // ReplayOn is Replay with records read from state, for whoever must find out
 // which exhibits the segment needs.
 func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) {
-	p := &Replay{Segment: s}
+	return s.replay(c, state, 0)
+}
+
+func (s *Segment) replay(c *chain.Checker, state trie.State, verified uint64) (*Replay, error) {
+	p := &Replay{Segment: s, verified: verified}
 	if err := p.link(c); err != nil {
 		return nil, err
 	}
@@ -92,7 +98,7 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 	// one by one, so that guilt never rests on a batch that failed.
 	batch := c.NewBatch()
 	if err = p.run(gate, batch.Checker(), state); !batch.Verify() {
-		p = &Replay{Segment: s, Links: p.Links}
+		p = &Replay{Segment: s, Links: p.Links, verified: verified}
 		err = p.run(gate, c, state)
 	}
 	if err != nil {
@@ -107,6 +113,14 @@ func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) 
 		}
 	}
 	return p, nil
+}
+
+// ReplayAfter is ReplayOn for a witness that has itself verified the entries up to a position, and will
+// check the hash there. It looks at no signature in those, and the segment has Senders only for the rest.
+// Its Full is not signed, or the verifier would take those for the first messages' senders. So guilt that
+// this finds is no proof.
+func (s *Segment) ReplayAfter(c *chain.Checker, state trie.State, verified uint64) (*Replay, error) {
+	return s.replay(c, state, verified)
 }
 
 // link checks that the server signed every entry.
@@ -128,7 +142,7 @@ func (p *Replay) link(c *chain.Checker) error {
 	if err := s.End.Check(c); err != nil {
 		return err
 	}
-	if s.Full != nil && !c.Signed(s.End.Stream.Server, keys.ForFullForm, s.fullDigest(), s.Full.Signature) {
+	if s.Full != nil && p.verified == 0 && !c.Signed(s.End.Stream.Server, keys.ForFullForm, s.fullDigest(), s.Full.Signature) {
 		return errors.New("the full form's signature is wrong")
 	}
 	return nil
@@ -178,8 +192,12 @@ func (p *Replay) run(gate replica.Gate, c *chain.Checker, state trie.State) (err
 		}
 		current := p.Replica.Gate()
 		current.Checker = c
-		in, refusal := current.Admit(entry)
-		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil {
+		admit, known := current.Admit, s.First()+uint64(i) <= p.verified
+		if known {
+			admit = replica.ParseInput
+		}
+		in, refusal := admit(entry)
+		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil && !known {
 			if len(p.Senders) == len(s.Full.Senders) {
 				return errors.New("the full form lacks a sender's signature")
 			}

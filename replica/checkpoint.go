@@ -80,7 +80,7 @@ func (p *logPoint) read(r *wire.Reader) {
 func (k *kept) append(b []byte) []byte {
 	b = wire.AppendCount(append(b, byte(KindCheckpoint)), Rules)
 	b = wire.AppendUint(k.line.Append(k.stream.Append(b)), k.opened)
-	b = k.edition.append(wire.AppendBool(append(b, byte(k.membership)), k.lost))
+	b = k.edition.append(wire.AppendBool(append(b, byte(k.membership), byte(k.farewell)), k.lost))
 	for _, p := range k.peers {
 		if b = wire.AppendBool(p.stream.Append(b), p.grant != nil); p.grant != nil {
 			b = p.grant.Append(b)
@@ -111,7 +111,8 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	k.stream.Read(r)
 	k.line.Read(r)
-	k.opened, k.membership, k.lost = chain.ReadPosition(r), membership(r.UintBelow(uint64(joined)+1)), r.Bool()
+	k.opened, k.membership = chain.ReadPosition(r), membership(r.UintBelow(uint64(retired)+1))
+	k.farewell, k.lost = Seat(r.UintBelow(uint64(NoSeat)+1)), r.Bool()
 	k.edition.read(r)
 	for seat := range k.peers {
 		p := &k.peers[seat]

@@ -45,7 +45,7 @@ var (
 	prompts = [...]string{
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rejoin: "ask again to join", Checkpoint: "take a checkpoint",
-		Condemn: "do without a replica that is proven guilty", Canvass: "ask both followers",
+		Condemn: "do without a replica that is proven guilty", Farewell: "say farewell", Canvass: "ask both followers",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",

@@ -85,7 +85,7 @@ func (r *Replica) adopt(e Edition) {
 	if r.goBy(e); r.err != nil {
 		return
 	}
-	r.membership = next
+	r.membership, r.farewell = next, NoSeat
 	waived := e.Roster.Waiver() != was.Roster.Waiver()
 	if waived {
 		r.acceptLoss()

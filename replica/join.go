@@ -16,6 +16,11 @@ import (
 // From the two grants a stream also learns every term that its server may have voted in, and a
 // floor: a place in the Raft log at or beyond every entry that was committed with its help. It
 // never votes for a log that is behind its floor.
+//
+// A planned stop needs only one grant, so that one firm can restart while another is down. A replica
+// that has joined may end its stream with a farewell that names a peer. The stream that continues it
+// knows that its disk lacks nothing, unless an earlier one continued from there too. That peer would have
+// had to let the earlier one join, and then will not hear this one. So its grant is enough, if it has joined itself.
 
 // membership is a replica's standing in its shard.
 type membership byte
@@ -24,6 +29,7 @@ const (
 	outside membership = iota // it has no seat, or its log does not lead up to the roster that gives it one
 	joining                   // it lacks a join grant
 	joined
+	retired // it has said farewell, and its stream does nothing more
 )
 
 // A Line identifies the list of a server's streams from a blank opening on, each with the
@@ -58,6 +64,9 @@ func (r *Replica) open(in *Input) {
 		return
 	}
 	r.stream, r.line, r.opened = in.Stream, r.line.Next(r.position-1, in.Stream), r.position
+	if r.membership != retired {
+		r.farewell = NoSeat
+	}
 	r.membership = min(r.membership, joining)
 	r.lead, r.quick, r.offer, r.pending = NoSeat, NoSeat, nil, pending{}
 	for seat := range r.peers {
@@ -75,7 +84,7 @@ func (r *Replica) empty(opening *Input) {
 			r.fail(err)
 		}
 	}
-	r.kept = kept{line: Line{Start: opening.Stream.Number}, lost: opening.Lost, term: 1, vote: NoSeat, lead: NoSeat, rootTable: new(table).encode()}
+	r.kept = kept{line: Line{Start: opening.Stream.Number}, lost: opening.Lost, term: 1, farewell: NoSeat, vote: NoSeat, lead: NoSeat, rootTable: new(table).encode()}
 	if r.goBy(*opening.Edition); slices.Contains(r.edition.Roster.Seats[:], r.gate.Server) {
 		r.membership = joining
 	}
@@ -113,7 +122,7 @@ func (r *Replica) grantJoin(in *Input) {
 	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
 	r.tell(in.Seat, &Message{
 		Type: JoinGrant, Answers: in.Position, Term: r.term, Index: floor.index, LogTerm: floor.term,
-		Third: third.stream, Waives: third.condemned, Lost: r.lost,
+		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined,
 	})
 }
 
@@ -200,6 +209,8 @@ func (r *Replica) tryJoin() {
 	// Each grant must name the other's issuer, or one could be from a process that the other has stopped hearing.
 	case r.counts(first) && r.counts(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
 		r.join(a.grant, b.grant)
+	case r.farewell != NoSeat && r.counts(r.farewell) && r.peers[r.farewell].grant.Joined:
+		r.join(r.peers[r.farewell].grant)
 	case r.counts(first) && r.waives(first, a.grant):
 		r.floor = logPoint{}
 		r.join(a.grant)
@@ -213,10 +224,17 @@ func (r *Replica) join(grants ...*Message) {
 	for _, grant := range grants {
 		r.term, r.floor = max(r.term, grant.Term), r.floor.orLater(logPoint{grant.LogTerm, grant.Index})
 	}
-	r.membership, r.lost = joined, false
+	r.membership, r.lost, r.farewell = joined, false, NoSeat
 	r.vote = r.seat // no vote is left in this term
 	for seat := range r.peers {
 		r.peers[seat].grant = nil
 	}
+	r.rebuild()
+}
+
+// sayFarewell ends the stream's part in Raft.
+func (r *Replica) sayFarewell(to Seat) {
+	r.standDown()
+	r.membership, r.farewell = retired, to
 	r.rebuild()
 }

@@ -116,6 +116,7 @@ type Message struct {
 	Root    wire.Hash      // Offer
 	Table   []byte         // Offer: the sessions and orders at Index
 	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
+	Joined bool // JoinGrant: the issuer has joined
 }
 
 // flags lists the message's booleans in the order of their bits, lowest first. The next
@@ -156,7 +157,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Offer:
 		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
 	case JoinGrant:
-		b = m.Third.Append(b)
+		b = wire.AppendBool(m.Third.Append(b), m.Joined)
 	}
 	return b
 }
@@ -199,6 +200,7 @@ func (m *Message) read(r *wire.Reader) {
 		}
 	case JoinGrant:
 		m.Third.Read(r)
+		m.Joined = r.Bool()
 	}
 }
 

@@ -18,6 +18,7 @@ const (
 	Rejoin                       // ask a seat for its join grant again
 	Checkpoint                   // close the segment early
 	Condemn                      // a seat's holder is proven guilty: hear it no more, and need no join grant from it
+	Farewell // end this stream, so that the next needs only that seat's join grant
 	Canvass                      // a leader asks both followers for its rounds, until one has answered
 )
 
@@ -46,6 +47,8 @@ func (r *Replica) prompt(p Prompt, seat Seat) {
 	case p == Reoffer && leads && seat != r.seat:
 		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
 		r.ask(seat, nil, true)
+	case p == Farewell && seat != r.seat:
+		r.sayFarewell(seat)
 	case p == Forget && !leads:
 		r.forget()
 	case p == Campaign && r.mayCampaign():

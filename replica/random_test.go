@@ -204,7 +204,9 @@ func (w *weather) next() {
 	case n < 985:
 		// No honest server is ever proven guilty, so none is condemned.
 		if p := replica.Tick + replica.Prompt(w.rand.IntN(int(replica.Canvass))); p != replica.Condemn {
-			s.Prompt(p, replica.Seat(w.rand.IntN(3)))
+			if s.Prompt(p, replica.Seat(w.rand.IntN(3))); p == replica.Farewell {
+				s.Restart()
+			}
 		}
 	case n < 990:
 		s.Prompt(replica.Checkpoint, 0)

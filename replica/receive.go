@@ -19,11 +19,14 @@ func (r *Replica) receive(in *Input) {
 		r.grantJoin(in)
 	case m.To != r.stream:
 		r.refuse(Misaddressed)
+		if r.membership == joined && in.Stream == r.peers[in.Seat].stream { // it joined without that peer
+			r.requestJoin(in.Seat)
+		}
 	case m.Type.answers() && !r.asked(m):
 		r.refuse(Unasked)
 	case m.Type == JoinGrant:
 		r.granted(in)
-	case in.Stream != r.peers[in.Seat].stream:
+	case !r.hear(in.Seat, in.Stream):
 		r.refuse(NotCurrent)
 	case r.parted(in.Seat):
 		r.refuse(Barred)

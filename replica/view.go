@@ -17,6 +17,7 @@ type View struct {
 	Enacted                       uint64 // the amendment whose access rules the shard applies
 	Outside                       bool   // it can take no part until it opens blank with a seat, or a waiver names it
 	Waiting                       bool   // it has not joined
+	Farewell Seat // the peer whose join grant is enough alone, or NoSeat
 	Lost                          bool   // it has lost data, and has not joined since
 	BelowFloor                    bool   // so it may not campaign
 	CaughtUp                      bool   // it is at its floor, and has committed an entry of its leader's own term
@@ -39,7 +40,7 @@ func (r *Replica) View() View {
 	v := View{
 		Term: r.term, Lead: r.lead, Vote: r.vote, Quick: r.quick,
 		Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(), Root: r.root, Enacted: r.table.version,
-		Outside: r.membership == outside, Waiting: r.membership != joined, Lost: r.lost, BelowFloor: r.belowFloor(r.log.last()),
+		Outside: r.membership == outside, Waiting: r.membership != joined, Farewell: r.farewell, Lost: r.lost, BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term
 	v.Transferring = r.node != nil && r.leads() && r.node.BasicStatus().LeadTransferee != 0

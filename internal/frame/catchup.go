@@ -6,20 +6,21 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A FeedAsk asks a server to feed a stream again from a position to the end of that segment, with
-// every input inlined, since the witness lacks a part or cannot find what the pointers name.
+// A FeedAsk asks a server to feed a stream again from a position to the end of that segment.
 type FeedAsk struct {
 	Stream chain.Stream
 	From   uint64
+	// Inline asks for the third replica's messages themselves, as the witness cannot find what the pointers name.
+	Inline bool
 }
 
 func (*FeedAsk) kind() kind { return kindFeedAsk }
 func (f *FeedAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(f.Stream.Append(b), f.From)
+	return wire.AppendBool(wire.AppendUint(f.Stream.Append(b), f.From), f.Inline)
 }
 func (f *FeedAsk) read(r *wire.Reader, _ *coder) {
 	f.Stream.Read(r)
-	f.From = chain.ReadPosition(r)
+	f.From, f.Inline = chain.ReadPosition(r), r.Bool()
 }
 
 // A SegmentAsk asks a server for the self-contained segment that takes a witness furthest towards
@@ -31,7 +32,8 @@ type SegmentAsk struct {
 	// The last entry that the witness has verified of the server's log, if any.
 	HaveStream chain.StreamID
 	Have       uint64
-	// Reach is the Raft index up to which the witness could replay the feed on its own records, or 0.
+	// Reach is the Raft index up to which the witness could replay on its own records. With 0 it
+	// asks for a segment that needs none.
 	Reach uint64
 	// AnyCertificate says that a former or an outside witness's will do.
 	AnyCertificate bool
@@ -54,6 +56,10 @@ func (f *SegmentAsk) read(r *wire.Reader, _ *coder) {
 // A Segment answers a SegmentAsk. Decoding checks only the certificate.
 type Segment struct {
 	Segment *evidence.Segment
+	// After is 0, or the position that the witness has verified. The segment then has no trie nodes,
+	// and no senders' signatures up to there: see [evidence.Segment.ReplayAfter]. If it ends
+	// there, its End has only the stream and the position.
+	After uint64
 	// If the segment starts beyond what the witness has verified: the certificate of its
 	// checkpoint, and the streams that have opened in between.
 	Certificate *evidence.Certificate
@@ -73,7 +79,7 @@ func (*Segment) kind() kind  { return kindSegment }
 func (f *Segment) size() int { return segmentSize(f.Segment) + 32*len(f.Openings) }
 
 func (f *Segment) append(b []byte, _ *coder) []byte {
-	if b = wire.AppendBool(f.Segment.Append(b), f.Certificate != nil); f.Certificate != nil {
+	if b = wire.AppendBool(wire.AppendUint(f.Segment.Append(b), f.After), f.Certificate != nil); f.Certificate != nil {
 		b = f.Certificate.Append(b)
 	}
 	return wire.AppendList(b, f.Openings, func(o *Opening, b []byte) []byte { return o.Stream.Append(wire.AppendUint(b, o.Handover)) })
@@ -81,7 +87,8 @@ func (f *Segment) append(b []byte, _ *coder) []byte {
 
 func (f *Segment) read(r *wire.Reader, c *coder) {
 	f.Segment = new(evidence.Segment)
-	if f.Segment.Read(r); r.Bool() {
+	f.Segment.Read(r)
+	if f.After = r.UintBelow(chain.MaxPosition); r.Bool() {
 		f.Certificate = new(evidence.Certificate)
 		f.Certificate.Read(r)
 		must(r, func() error { return f.Certificate.Check(c.checker) })

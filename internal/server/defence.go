@@ -158,7 +158,7 @@ func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challen
 	if end.Position == last.Position && end.Position < ch.Audit.Target.Position {
 		answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
 	}
-	s.buildSegment(start, end, func(segment *evidence.Segment) {
+	s.buildSegment(start, end, 0, func(segment *evidence.Segment) {
 		if answer.Segment = segment; segment == nil {
 			answer = nil
 		}

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A feed goes out with every reply, and with every message to that witness, so it is always ahead
@@ -17,7 +18,7 @@ import (
 // waits, and shares its framing.
 //
 // A feed points into the third replica's, and may lose a part with its connection. A witness that is
-// stuck for either reason asks for it again, and has the third's messages inlined for a while. So a
+// stuck asks for it again, and if need be has the third's messages inlined for a while. So a
 // third replica that is cut off, dead or a rogue costs bytes and not a stall.
 
 // feeding is the state of one stream's feed to one witness.
@@ -100,21 +101,21 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 		if f.peer.id != from || f.peer.exposed() || now < f.refeedAt && (f.refedTo == 0 || ask.From <= f.refedTo) {
 			continue
 		}
-		if now > f.inlineUntil+maxInline {
-			f.inlineFor = 0
-		}
-		if now >= f.inlineUntil {
+		if ask.Inline && now >= f.inlineUntil {
+			if now > f.inlineUntil+maxInline {
+				f.inlineFor = 0
+			}
 			f.inlineFor = min(max(minInline, 2*f.inlineFor), maxInline)
 			f.inlineUntil = now + f.inlineFor
 		}
 		f.refeedAt, f.refedTo = now+refeedEvery, 0
-		s.feedFromDisk(f, ask.From)
+		s.feedFromDisk(f, ask)
 	}
 }
 
 // feedFromDisk feeds a witness from a position to the end of that segment, and signs the end.
-func (s *shard) feedFromDisk(f *fellow, from uint64) {
-	n, stream := s.n, s.stream()
+func (s *shard) feedFromDisk(f *fellow, ask *frame.FeedAsk) {
+	n, stream, from := s.n, s.stream(), ask.From
 	first, _, _ := s.log.Span(stream.ID())
 	start, end, retained := s.log.SegmentAt(from)
 	if !retained || from <= first || from > end.Position {
@@ -124,12 +125,12 @@ func (s *shard) feedFromDisk(f *fellow, from uint64) {
 		f.refedTo = end.Position
 	}
 	s.log.Flush()
-	to, seat := f.peer.address(), f.seat
+	to, again := f.peer.address(), refeeding{ask: ask, witness: f.seat, feed: witness.Feed{Salt: f.pending.Salt}}
 	n.afterCommit = append(n.afterCommit, func() {
 		view := n.Disk.View()
 		n.Host.Go(func() func() {
 			defer view.Close()
-			run, err := inlinedFeed(view, s.id, seat, start, from, end.Position)
+			run, err := again.read(view, start, end.Position)
 			if err != nil {
 				return nil // the witness will ask for a segment
 			}
@@ -141,29 +142,66 @@ func (s *shard) feedFromDisk(f *fellow, from uint64) {
 	})
 }
 
-func inlinedFeed(view storage.Reader, shard charter.Shard, to replica.Seat, start storage.Checkpoint, from, end uint64) ([]byte, error) {
-	entries, beside, err := storage.ReadSegment(view, shard, start, end)
+// refeeding makes a feed from the entries on disk.
+type refeeding struct {
+	ask     *frame.FeedAsk
+	witness replica.Seat
+	feed    witness.Feed
+	keys    witness.RecentKeys
+	last    [charter.Seats]chain.StreamID
+}
+
+func (r *refeeding) read(view storage.Reader, start storage.Checkpoint, end uint64) ([]byte, error) {
+	entries, beside, err := storage.ReadSegment(view, start.Shard, start, end)
 	if err != nil {
 		return nil, err
 	}
-	senders, err := storage.ReadSenders(view, beside[from-start.Position:])
+	inputs := make([]*replica.Input, len(entries))
+	for i, entry := range entries {
+		if replica.KindOf(entry).IsInput() {
+			if inputs[i], err = replica.ParseInput(entry); err != nil {
+				return nil, err
+			}
+		}
+		if start.Position+uint64(i) < r.ask.From || !r.inlines(inputs[i]) {
+			beside[i] = nil
+		}
+	}
+	senders, err := storage.ReadSenders(view, beside)
 	if err != nil {
 		return nil, err
 	}
-	var feed witness.Feed
-	for i, entry := range entries[from-start.Position:] {
-		if !replica.KindOf(entry).IsInput() {
+	for i, in := range inputs {
+		if in == nil {
 			continue
 		}
-		in, err := replica.ParseInput(entry)
-		if err != nil {
-			return nil, err
-		}
-		var source witness.Source
-		if in.Kind == replica.KindReceive && len(senders) > 0 {
+		source := witness.Source{Keys: r.keys}
+		if len(beside[i]) > 0 {
 			source.Sender, senders = &senders[0], senders[1:]
+		} else if in.Kind == replica.KindReceive {
+			source.Hash = chain.Link(in.Prev, in.Position, wire.Sum(in.Message.Append(nil)))
+			source.Current = r.heard(in, entries[i+1:])
 		}
-		feed.Add(to, from+uint64(i), in, source, nil)
+		if position := start.Position + uint64(i); position >= r.ask.From {
+			r.feed.Add(r.witness, position, in, source, nil)
+		}
+		r.keys.Note(in)
 	}
-	return feed.Take(), nil
+	return r.feed.Take(), nil
+}
+
+// inlines reports whether an input is a message that the witness is unlikely to find. It will have
+// forgotten its own, and finds the third replica's as it catches up with that one too.
+func (r *refeeding) inlines(in *replica.Input) bool {
+	return in != nil && in.Kind == replica.KindReceive && (r.ask.Inline || !in.Verified || in.Seat == r.witness || in.Message.Type.Joins())
+}
+
+// heard reports whether a message is sure to be from the stream that the replica was hearing: the last
+// one from that seat was from the same stream, and neither was refused.
+func (r *refeeding) heard(in *replica.Input, after [][]byte) bool {
+	before := r.last[in.Seat]
+	if r.last[in.Seat] = in.Stream; len(after) > 0 && replica.KindOf(after[0]) == replica.KindRefusal {
+		r.last[in.Seat] = chain.StreamID{}
+	}
+	return before == in.Stream && r.last[in.Seat] == in.Stream
 }

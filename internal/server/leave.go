@@ -14,11 +14,11 @@ const (
 )
 
 // departure is the progress of a graceful stop.
-type departure struct{ leavingSince, ledAt time.Duration }
+type departure struct{ leavingSince, ledAt, farewellAt time.Duration }
 
 func (d *departure) leaving() bool { return d.leavingSince != 0 }
 
-// Leave has the server hand over its leaderships and take no more. Call it every
+// Leave has the server hand over its leaderships, take no more, and say farewell. Call it every
 // tick from then on, until it reports that the server may stop.
 func (n *Node) Leave() (left bool) {
 	now := n.Host.Now()
@@ -28,12 +28,38 @@ func (n *Node) Leave() (left bool) {
 			p.pingAt = 0
 		}
 	}
+	if n.farewellAt != 0 {
+		return !n.wrote || now-n.farewellAt >= maxLeave // once that is in a batch
+	}
 	for _, s := range n.shards {
 		if v := s.replica.View(); s.seated && v.Lead == s.seat && s.passLead(&v, now) {
 			n.ledAt = now
 		}
 	}
-	return now-n.ledAt >= lingerFor || now-n.leavingSince >= maxLeave
+	if now-n.ledAt >= lingerFor || now-n.leavingSince >= maxLeave {
+		n.farewellAt, n.overdue = now, true
+		for _, s := range n.shards {
+			s.sayFarewell()
+		}
+	}
+	return false
+}
+
+// sayFarewell names the peer that is likeliest to be there when this server returns.
+func (s *shard) sayFarewell() {
+	var best *fellow
+	for i := range s.fellows {
+		f := &s.fellows[i]
+		theirs := s.n.witness.Replica(f.peer.id, s.id)
+		if f.peer.usable() && (best == nil || !f.peer.leaving && theirs != nil && !theirs.View().Waiting && (best.peer.leaving || f.peer.upSince < best.peer.upSince)) {
+			best = f
+		}
+	}
+	if best != nil && !s.replica.View().Waiting {
+		s.prompt(replica.Farewell, best.seat)
+		s.mark(&s.fellows[0])
+		s.mark(&s.fellows[1])
+	}
 }
 
 // passLead gives up leadership, and reports whether there is anyone to take it.

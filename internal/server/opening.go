@@ -155,7 +155,7 @@ func (s *shard) warnOfWaiver(why string) {
 // rejoin asks again, less and less often, for the join grants that the replica lacks. Two that do
 // not name each other's issuers are both asked for again.
 func (s *shard) rejoin(v *replica.View, now time.Duration) {
-	if now < s.rejoinAt {
+	if now < s.rejoinAt || s.n.leaving() {
 		return
 	}
 	first := s.rejoinAt == 0
@@ -167,7 +167,7 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 	}
 	for i := range s.fellows {
 		f, third := &s.fellows[i], v.Peers[s.fellows[1-i].seat]
-		if p := v.Peers[f.seat]; (!p.Granted || third.Granted || third.Condemned) && !p.Condemned && f.peer.upSince != 0 {
+		if p := v.Peers[f.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == f.seat) && !p.Condemned && f.peer.upSince != 0 {
 			s.prompt(replica.Rejoin, f.seat)
 		}
 	}

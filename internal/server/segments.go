@@ -37,7 +37,7 @@ func (n *Node) askedForSegment(from transport.Peer, ask *frame.SegmentAsk) {
 			done()
 			return
 		}
-		s.buildSegment(start, end, func(segment *evidence.Segment) {
+		s.buildSegment(start, end, f.After, func(segment *evidence.Segment) {
 			if f.Segment = segment; segment != nil {
 				n.send(from, f)
 			}
@@ -64,7 +64,9 @@ func (s *shard) chooseSegment(ask *frame.SegmentAsk) (f *frame.Segment, start st
 	}
 	f = new(frame.Segment)
 	near := onLine && from >= s.log.Checkpoints[0].Position && ask.Need < from+frame.FarBehind && s.replica.View().Commit < ask.Reach
-	if !near {
+	if near {
+		f.After = from
+	} else {
 		f.Certificate = s.certificateBeyond(from, last.Position, ask)
 	}
 	if f.Certificate != nil {
@@ -76,6 +78,9 @@ func (s *shard) chooseSegment(ask *frame.SegmentAsk) (f *frame.Segment, start st
 	start, end, retained := s.segmentAt(from, last)
 	if !retained {
 		return nil, start, end
+	}
+	if near && have == wanted { // it needs only its replay back, and then the compact feed
+		end = chain.Point{Shard: s.id, Position: from}
 	}
 	return f, start, end
 }
@@ -106,20 +111,21 @@ type builtSegments struct {
 }
 
 type builtSegment struct {
-	shard      charter.Shard
-	start, end uint64
-	waiting    []func(*evidence.Segment)
-	segment    *evidence.Segment // nil until it is built
-	bytes      int
-	at         time.Duration
+	shard             charter.Shard
+	start, end, after uint64
+	waiting           []func(*evidence.Segment)
+	segment           *evidence.Segment // nil until it is built
+	bytes             int
+	at                time.Duration
 }
 
 // buildSegment makes a segment self-contained, on another goroutine once all of it is committed, and
-// then calls done, with nil if it could not.
-func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, done func(*evidence.Segment)) {
+// then calls done, with nil if it could not. With after, it leaves out what a witness that has verified
+// that far can do without, and so need not replay it.
+func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after uint64, done func(*evidence.Segment)) {
 	n, cache := s.n, &s.n.defence.built
 	for _, b := range cache.list {
-		if b.shard != s.id || b.start != start.Position || b.end != end.Position {
+		if b.shard != s.id || b.start != start.Position || b.end != end.Position || b.after != after {
 			continue
 		}
 		if b.segment == nil {
@@ -129,7 +135,7 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, done fun
 		}
 		return
 	}
-	b := &builtSegment{shard: s.id, start: start.Position, end: end.Position, waiting: []func(*evidence.Segment){done}}
+	b := &builtSegment{shard: s.id, start: start.Position, end: end.Position, after: after, waiting: []func(*evidence.Segment){done}}
 	cache.list = append(cache.list, b)
 	s.log.Flush()
 	n.afterCommit = append(n.afterCommit, func() {
@@ -137,10 +143,10 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, done fun
 			cache.finish(b, nil, n.Host.Now()) // dropped meanwhile: the releases will answer the retry
 			return
 		}
-		segment, view := s.signSegment(start, end), n.Disk.View()
+		segment, view := s.signSegment(start, end, after), n.Disk.View()
 		n.Host.Go(func() func() {
 			defer view.Close()
-			if err := n.fill(segment, view, start); err != nil {
+			if err := n.fill(segment, view, start, after); err != nil {
 				n.Logger.Error("cannot show a segment of the log", "shard", s.id, "position", start.Position, "error", err)
 				segment = nil
 			}
@@ -151,7 +157,10 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, done fun
 
 // signSegment signs a segment's end, and that of any stream that ends within it. What is signed comes
 // from the log's index, never from the entries read back.
-func (s *shard) signSegment(start storage.Checkpoint, end chain.Point) *evidence.Segment {
+func (s *shard) signSegment(start storage.Checkpoint, end chain.Point, after uint64) *evidence.Segment {
+	if end.Position == after && end.Digest == (wire.Hash{}) { // the witness has its own authenticator for that
+		return &evidence.Segment{Prev: start.Prev, End: chain.Authenticator{Stream: s.streamAt(after), Position: after}, Full: new(evidence.Full)}
+	}
 	segment := &evidence.Segment{Prev: start.Prev, End: s.authenticate(end), Full: new(evidence.Full)}
 	if o := s.log.OpeningAt(end.Position); o.Position() > start.Position {
 		segment.Full.Handover = new(s.authenticate(o.Before))
@@ -187,14 +196,17 @@ func (c *builtSegments) forget(now time.Duration) {
 
 // fill reads a segment's entries and senders, and judges it as the verifier will,
 // which also shows what exhibits it needs. It touches nothing that changes.
-func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storage.Checkpoint) error {
+func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storage.Checkpoint, after uint64) error {
 	shard := segment.End.Stream.Shard
 	entries, beside, err := storage.ReadSegment(view, shard, start, segment.End.Position)
 	if err != nil {
 		return err
 	}
 	segment.Entries = entries
-	if segment.Full.Senders, err = storage.ReadSenders(view, beside); err != nil {
+	if after != 0 {
+		beside = beside[after+1-start.Position:]
+	}
+	if segment.Full.Senders, err = storage.ReadSenders(view, beside); err != nil || after != 0 {
 		return err
 	}
 	recorder := storage.Recorder(view, shard)

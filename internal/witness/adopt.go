@@ -64,9 +64,9 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 	if a.forks(stretches) || p.Blank && p.Opened != s.First() || s.End.Stream.Number > a.target.stream.Number {
 		return false
 	}
-	first := &stretches[0]
+	first, news := &stretches[0], tip == nil || tip.last.Head != s.End.Head()
 	if tip != nil && first.covers(tip.last.stream, tip.last.Position) {
-		if s.End.Position == tip.last.Position && a.replay.state == rootless {
+		if !news && a.replay.state == rootless {
 			return false // it has nothing new
 		}
 		a.leaveTip()
@@ -89,7 +89,9 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 	a.restart(p)
 	a.noteCommit()
 	a.save()
-	a.catching.progressed(a.w.World.Now())
+	if a.catching.restartedAt = a.w.World.Now(); news {
+		a.catching.progressed(a.w.World.Now())
+	}
 	a.advance(hearBudget)
 	if a.resident() && a.third() != nil {
 		a.third().tryGrant()
@@ -141,10 +143,14 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
 // have a side branch certified by those, which nobody would ever compare with this record. So they serve
-// only where the join grants will tie the replay down, or where the server has dropped all else.
+// only where a pair of join grants will tie the replay down, or where the server has dropped all else.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
 	stalled := a.catching.stalledAt != 0 && a.w.World.Now()-a.catching.stalledAt > a.w.charter().Limits().Grace
-	return !a.present() || stalled || (newLine || a.waived()) && a.own().View().Waiting
+	if !a.present() || stalled {
+		return true
+	}
+	v := a.own().View()
+	return (newLine || a.waived()) && v.Waiting && v.Farewell == replica.NoSeat
 }
 
 // setTipAside is called before a run begins that the tip does not lead up to.

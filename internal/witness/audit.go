@@ -273,7 +273,7 @@ func (a *audit) tryGrant() {
 		return
 	}
 	m, third, v := a.grant.Input.Message, a.third(), a.own().View()
-	unpaired := !v.Waiting || m.Third == (chain.StreamID{}) || v.Peers[third.seat].Condemned
+	unpaired := !v.Waiting || m.Third == (chain.StreamID{}) || v.Peers[third.seat].Condemned || v.Farewell == a.seat && m.Joined
 	if signed := a.grant.third; unpaired || signed != nil && signed.Stream.ID() == m.Third && third.passesThrough(signed) {
 		grant := a.grant
 		a.grant = nil

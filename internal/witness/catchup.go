@@ -5,15 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 )
 
 // A replay gets stuck when part of the feed is lost, when the feed points to a message that this
 // witness never saw, or when either server restarts. A witness that still has its replay, and is
-// not far behind, asks for the feed again with every input inlined. Any other asks for a
+// not far behind, asks for the feed again: in the compact form if it lacks a part, and with the third
+// replica's messages inlined if it cannot find those. Any other asks for a
 // self-contained segment. The server owes no answer to either, so the last resort is a challenge.
 
 // rootsAhead is how many state roots a replay may count on making beyond those that this server keeps.
@@ -31,10 +36,13 @@ const (
 // catching is an audit's attempts to reach the claims in its inbox.
 type catching struct {
 	request      requestState
+	lacksRoot    bool          // the last segment or input could not be replayed on this server's records
 	progressAt   time.Duration // when the record last grew
 	stalledAt    time.Duration // when the server was first asked for something since, or 0
 	feedAskAt    time.Duration // the earliest time for the next request of each kind
 	segmentAt    time.Duration
+	restartedAt time.Duration // when the replay last came from a segment
+	refedAt      time.Duration // when the feed was last asked for
 	askedAt      time.Duration // for a segment, last
 	challengedAt time.Duration // when a challenge was last answered to no effect
 	streamAt     time.Duration // when the server last opened a stream
@@ -67,32 +75,46 @@ func (a *audit) catchUp(now time.Duration) {
 	canFollow := a.replay.state == following && a.level() && a.inbox.needed() < a.replay.head.Position+frame.FarBehind
 	switch {
 	case a.ready && canFollow:
-	case canFollow && (c.stalledAt == 0 || now-c.stalledAt < segmentAfter):
+	case canFollow && (c.stalledAt == 0 || now-max(c.stalledAt, c.restartedAt) < segmentAfter):
 		a.askForFeed(now, waited)
 	case c.request == idle && now >= c.segmentAt && !a.canWait(now, waited):
 		a.askForSegment(now)
 	}
 }
 
+// askForFeed asks for the part of the feed that the replay is stuck at, unless that may yet come by itself.
 func (a *audit) askForFeed(now, waited time.Duration) {
+	c, p, urgent := &a.catching, &a.replay, a.shard.waits()
 	wait := feedAskLater
-	if a.inbox.messages > 0 {
+	if urgent {
 		wait = feedAskSoon
 	}
-	if c := &a.catching; (waited >= wait || a.waitsInVain()) && now >= c.feedAskAt {
-		c.asking(now)
-		c.feedAskAt = now + max(wait, feedAskEvery)
-		a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: a.replay.head.Position + 1})
+	// The feed comes ahead of an authenticator, so no waiting mends a gap in it.
+	gap := p.mayStep() && !p.feed.reaches(p.head.Position+1)
+	thirdHelps := a.resident() && a.third() != nil && a.w.Reachable(a.third().server) && a.third().keepsUp(now)
+	switch {
+	case now < c.feedAskAt:
+		return
+	case gap || urgent && !thirdHelps:
+	case waited < wait || thirdHelps && a.third().refeeding(now) && waited < feedAskLater:
+		return
 	}
+	c.asking(now)
+	c.feedAskAt, c.refedAt = now+max(wait, feedAskEvery), now
+	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: !thirdHelps || !gap && p.mayStep()})
 }
 
-// waitsInVain reports whether a message waits for something that will not come by itself: a part of
-// the feed, which would have been ahead of it, or the feed of a third replica that is gone.
-func (a *audit) waitsInVain() bool {
-	if a.inbox.messages == 0 || !a.replay.mayStep() || !a.present() {
-		return false
+// keepsUp reports whether the replay is following its feed, or may soon be.
+func (a *audit) keepsUp(now time.Duration) bool {
+	if a.catching.request != idle {
+		return a.replay.state != rootless && now-a.catching.askedAt < feedAskLater
 	}
-	return !a.replay.feed.reaches(a.replay.head.Position+1) || !a.w.Reachable(a.third().server)
+	return a.replay.state == following && a.level()
+}
+
+// refeeding reports whether the audit is catching up, and so about to have more for the other's feed to point to.
+func (a *audit) refeeding(now time.Duration) bool {
+	return a.catching.request != idle || a.inbox.first() != nil && now-a.catching.refedAt < feedAskLater
 }
 
 // canWait reports whether to put off another segment for a replay that lacks only its root. That
@@ -124,7 +146,7 @@ func (a *audit) askForSegment(now time.Duration) {
 		if !a.level() {
 			a.remind(&tip.last, now)
 		}
-		if a.resident() && a.replay.state != rootless {
+		if a.resident() && (a.replay.state == absent || a.replay.state == following && !a.level()) && !c.lacksRoot {
 			ask.Reach = a.own().View().RootIndex + rootsAhead*replica.RootEvery
 		}
 	}
@@ -146,23 +168,61 @@ func (w *Witness) Segment(from charter.ID, f *frame.Segment) {
 		return
 	}
 	a.catching.request = checking
+	if tip := a.record.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
+		f.Segment.End = tip.last.authenticator()
+	}
+	view := w.Disk.View()
 	w.World.Go(func() func() {
-		replay, err := f.Segment.Replay(w.Checker)
+		defer view.Close()
+		replay, err := replaySegment(w.Checker, f, view)
 		return func() {
-			now := w.World.Now()
 			a.endRequest()
-			switch {
-			case a.over():
-			case err == nil && replay.Guilt != nil:
-				w.Disputes.Accuse(f.Segment)
-				a.catching.segmentAt = now + idleSegmentEvery
-			case err != nil || !a.adopt(replay, f.Certificate, f.Openings):
-				a.catching.segmentAt = now + idleSegmentEvery/4
-				w.Disputes.Inquire(transport.Peer{Member: from}) // it may rest on amendments or moves that this server lacks
+			if !a.over() {
+				a.checked(f, replay, err)
 			}
-			w.catchUpNext(a, now)
+			w.catchUpNext(a, w.World.Now())
 		}
 	})
+}
+
+// replaySegment replays a segment on its own trie nodes, or else on this server's records. What it
+// adds to those stays in memory.
+func replaySegment(checker *chain.Checker, f *frame.Segment, view storage.Reader) (*evidence.Replay, error) {
+	if f.After == 0 {
+		return f.Segment.Replay(checker)
+	}
+	state := &trie.Journal{State: storage.Recorder(view, f.Segment.End.Stream.Shard)}
+	replay, err := f.Segment.ReplayAfter(checker, state, f.After)
+	if err == nil {
+		replay.Advances = state.Advances
+	}
+	return replay, err
+}
+
+// checked acts on the replay of a segment.
+func (a *audit) checked(f *frame.Segment, replay *evidence.Replay, err error) {
+	c, clean := &a.catching, err == nil && replay.Guilt == nil
+	partial, asked := f.After != 0, !c.lacksRoot
+	switch c.lacksRoot = false; {
+	case partial && clean && a.passesTip(replay, f.After) && a.adopt(replay, nil, nil):
+	case partial && asked:
+		c.lacksRoot = true
+	case partial:
+		c.lacksRoot, c.segmentAt = true, a.w.World.Now()+idleSegmentEvery
+	case err == nil && !clean:
+		a.w.Disputes.Accuse(f.Segment)
+		c.segmentAt = a.w.World.Now() + idleSegmentEvery
+	case !clean || !a.adopt(replay, f.Certificate, f.Openings):
+		c.segmentAt = a.w.World.Now() + idleSegmentEvery/4
+		a.w.Disputes.Inquire(transport.Peer{Member: a.server}) // it may rest on amendments or moves that this server lacks
+	}
+}
+
+// passesTip reports whether a segment has the last verified entry, at or beyond a position. If its
+// hash there agrees, which adopt checks, then all before that position is verified too.
+func (a *audit) passesTip(p *evidence.Replay, position uint64) bool {
+	tip := a.record.tip()
+	return tip != nil && tip.last.Position >= position && stretchesOf(p)[0].covers(tip.last.stream, tip.last.Position)
 }
 
 // catchUpNext gives the place that an audit has freed to the others of its firm, each in turn.

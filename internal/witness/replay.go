@@ -147,6 +147,7 @@ func (a *audit) stepFeed() (cost int, ok bool) {
 	if err != nil || in.Kind == replica.KindOpen { // as when it reads a root that this server never had
 		a.leaveTip()
 		p.becomeAbsent()
+		a.catching.lacksRoot = true
 		return 1, false
 	}
 	now := w.World.Now()

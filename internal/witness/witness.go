@@ -76,6 +76,11 @@ type shard struct {
 	peers  [charter.Seats]*audit // of the other two holders
 }
 
+// waits reports whether a message from either peer waits to be verified.
+func (s *shard) waits() bool {
+	return slices.ContainsFunc(s.peers[:], func(a *audit) bool { return a != nil && a.inbox.messages > 0 })
+}
+
 // A share is what one firm's servers take up at this witness. Replay is on the way of every
 // commit, so each firm has as much time and memory for it as any other, and no more.
 type share struct {
@@ -206,8 +211,7 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 	if s == nil {
 		return 0
 	}
-	waits := func(a *audit) bool { return a != nil && a.inbox.messages > 0 }
-	for more := true; more && slices.ContainsFunc(s.peers[:], waits); {
+	for more := true; more && s.waits(); {
 		more = false
 		for _, a := range s.peers {
 			if a != nil && a.ready && spent < budget {
@@ -216,7 +220,7 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 		}
 	}
 	for _, a := range s.peers {
-		if waits(a) {
+		if a != nil && s.waits() && !a.over() {
 			a.catchUp(w.World.Now())
 		}
 	}
