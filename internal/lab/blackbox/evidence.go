@@ -49,6 +49,15 @@ func (u *union) evidence() (all []file) {
 	return all
 }
 
+// admitsLoss reports whether every gateway holds an admission of loss by a server.
+func (u *union) admitsLoss(server string) bool {
+	return !slices.ContainsFunc(u.doors, func(d *door) bool {
+		var listed []file
+		_ = json.Unmarshal(d.get("/v1/evidence"), &listed) // empty if it does not answer
+		return !slices.ContainsFunc(listed, func(f file) bool { return f.Server == server && f.Kind == "loss" })
+	})
+}
+
 // judgeEvidence demands that proofs are against liars alone and are sound, and that
 // every other file is genuine. It returns the files.
 func (u *union) judgeEvidence(liars ...string) []file {

@@ -4,7 +4,7 @@ import "time"
 
 // In a plot two of a shard's three firms are rogues, and one honest witness is left.
 var plots = []rogueRun{
-	{behaviour: "lie-then-wipe", end: "suspected", accomplice: "lazy-witness"},
+	{behaviour: "lie-then-wipe", end: "admitted", accomplice: "lazy-witness"},
 	{behaviour: "fork-client", end: "proven", accomplice: "lazy-witness"},
 	{behaviour: "twin", end: "proven", accomplice: "lazy-witness"},
 	{behaviour: "unreplicated-ack", end: "proven", accomplice: "lazy-witness"},

@@ -9,7 +9,7 @@ import (
 // A rogueRun turns s1 of a fresh union. With a twist, something else happens as it lies.
 type rogueRun struct {
 	behaviour, twist string
-	end              string // proven, suspected or harmless
+	end              string // proven, suspected, admitted or harmless
 	accomplice       string // what s2 does meanwhile, in a union whose one shard they share
 }
 
@@ -48,7 +48,7 @@ func (r rogueRun) play(leave func()) {
 		return
 	}
 	defer u.stopLab()
-	u.rogues, u.diskLost["s1"] = []string{"s1"}, r.behaviour == "lie-then-wipe"
+	u.rogues, u.diskLost["s1"] = []string{"s1"}, r.end == "admitted"
 	u.startLoad(150)
 	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
 	if r.accomplice != "" {
@@ -71,6 +71,8 @@ func (r rogueRun) play(leave func()) {
 		took, ok = await(time.Minute, doubted)
 		sleep(12)
 		ok = ok && doubted()
+	case "admitted":
+		took, ok = await(time.Minute, func() bool { return u.admitsLoss("s1") })
 	default: // give it an honest suspect to harm
 		sleep(8)
 		u.hold("partition", "heal", "f3", 7)
@@ -79,7 +81,8 @@ func (r rogueRun) play(leave func()) {
 	u.load.stopped.Store(true)
 	await(30*time.Second, u.allTrusted)
 	files := slices.DeleteFunc(u.judgeEvidence("s1"), func(f file) bool {
-		return f.Server != "s1" || !f.proof() && (r.end == "proven" || f.Kind != "challenge")
+		shows := f.proof() || r.end == "suspected" && f.Kind == "challenge" || r.end == "admitted" && f.Kind == "loss"
+		return f.Server != "s1" || !shows
 	})
 	u.verdict(ok && u.struck("s1", r.behaviour) && (len(files) > 0 || r.end == "harmless"), "P3 it ends "+r.end, "in %v, with %d files", took, len(files))
 	if r.twist != "" && len(files) > 0 {
