@@ -1,8 +1,8 @@
 // Package client is the Go client of a Ledgerwatch union.
 //
 // A [Client] routes each operation to its shard's leader, batches and pipelines
-// whatever is under way, signs writes, retries safely, and checks the signature
-// and the value of every reply. It needs the union's charter and a client key that
+// whatever is under way, signs writes, retries safely, and accepts a result only
+// if the servers of two firms have signed it. It needs the union's charter and a client key that
 // the charter names: see [ReadConfig] and [Open]. Open one, and share it between
 // goroutines. It follows amendments and moves by itself.
 //
@@ -21,7 +21,7 @@
 //
 //   - [ErrInvalid]: no server would take the operation. The message says why.
 //   - [ErrRefused]: it had no effect, and may be tried again, unless the error is
-//     also [ErrDenied].
+//     also [ErrDenied]. A write is refused only if it never left the client.
 //   - [ErrUnknown]: the write may have taken effect, or may yet. The client's own
 //     retries never apply a write twice, but a new call is a new write, so repeat
 //     it only with a condition.
@@ -33,8 +33,10 @@
 // [Client.Evidence] lists what it holds. Give it a Dir, so that replies which are not
 // compared yet survive a restart.
 //
-// Replication tolerates crashes only: a reply from a rogue server is caught after
-// the fact, not prevented. A program that must not act on an unaudited answer can
-// call [Client.Confirm] first. One that may have to show what it was told keeps the
-// Result's Receipt, which ledgerwatch-verify checks offline.
+// One rogue firm cannot make the client accept an invented result. But by forking its
+// log it can cause a stale read, or undo a write, before it is proven guilty. A program
+// that must not act on such an answer can call [Client.Confirm] first.
+//
+// A program that may have to show what it was told keeps the Result's Receipt, which
+// ledgerwatch-verify checks offline.
 package client

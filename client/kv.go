@@ -26,7 +26,7 @@ type (
 	// write happens only if the key's revision is Expect, where 0 means absent.
 	Op = session.Op
 	// A Result is a checked reply. A write whose condition did not hold is not an
-	// error: its Conflict is set. Its Receipt method returns the signed reply.
+	// error: its Conflict is set. Its Receipt method returns the reply, signed by two firms.
 	Result = session.Result
 )
 

@@ -60,7 +60,7 @@ type operation struct {
 
 func operationFlags(cmd *cobra.Command, method string) *operation {
 	op := &operation{remote: remoteFlags(reporting(cmd)), method: method}
-	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the server's signed reply in this `FILE`, for an audit later")
+	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which two firms have signed, in this `FILE`, for an audit later")
 	if method != http.MethodGet {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
 	}

@@ -227,7 +227,7 @@ components:
       required: true
       schema: {type: string, pattern: '^"[0-9]+"$'}
     Receipt:
-      description: The server's signed reply, as an evidence file in base64.
+      description: The leader's signed reply, with the signed acknowledgement of a follower of another firm, as an evidence file in base64.
       required: true
       schema: {type: string, format: byte}
 
@@ -252,7 +252,7 @@ components:
       description: The charter's access rules do not let this gateway's client do that, or the `Host` is not served.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Refused:
-      description: It had no effect, and may be sent again.
+      description: It had no effect, and may be sent again. A write is refused only if it never left the gateway.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
