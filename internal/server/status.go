@@ -39,9 +39,11 @@ func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 	lost := s.needsWaiver(v)
 	for i := range s.fellows {
 		p, other := v.Peers[s.fellows[i].seat], v.Peers[s.fellows[1-i].seat]
-		// The other's grant counts only together with this peer's stream, so it too may be waiting for this peer.
-		unpaired := other.Granted || s.n.witness.HoldsGrant(s.fellows[1-i].peer.id, s.id)
-		if !p.Granted || lost && p.Lost || !lost && unpaired {
+		// A grant that the witness holds back waits for the third replica's stream, and not for its issuer.
+		// To name the issuer would have the firms waive a server that may have the only good copy.
+		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.fellows[i].peer.id, s.id)
+		unpaired := p.Granted && other.Granted || s.n.witness.HoldsGrant(s.fellows[1-i].peer.id, s.id)
+		if ungranted || lost && p.Lost || !lost && unpaired {
 			waits = append(waits, frame.Wait{Shard: s.id, For: s.fellows[i].peer.id, Lost: lost})
 		}
 	}
