@@ -53,6 +53,9 @@ func (r *Replica) stepMessage(in *Input) {
 		r.offered(in)
 	case m.Type == Append:
 		r.appended(in.Seat, m)
+	case m.Type == TakeOver:
+		r.handedOver = m.Term + 1
+		fallthrough
 	default:
 		r.stepRaft(in.Seat, m)
 		r.drain(nil)

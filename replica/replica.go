@@ -54,6 +54,9 @@ type Replica struct {
 	ahead   *ahead // nil unless this replica leads, and has served since the checkpoint
 	segment segmentSize
 
+	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
+	handedOver uint64
+
 	// For the length of one step.
 	state     trie.State
 	keeper    Keeper

@@ -89,5 +89,8 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 	return r.commit > shared && r.log.termAt(r.commit) < leader.term
 }
 
+// HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
+func (r *Replica) HandedOver() uint64 { return r.handedOver }
+
 // Term returns the replica's term.
 func (r *Replica) Term() uint64 { return r.term }

@@ -31,10 +31,11 @@ type nuisance struct {
 	lasts        time.Duration
 }
 
-// termEndedBy counts a message that has raised this replica's term, if its sender started that term.
+// termEndedBy counts a message that has raised this replica's term, if its sender started that term of
+// its own accord. Otherwise a rogue leader could hand over to one honest replica until the other ignored it.
 func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 	n, theirs := &f.nuisance, s.n.witness.Replica(f.peer.id, s.id)
-	if theirs == nil || theirs.View().Vote != f.seat {
+	if theirs == nil || theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term {
 		return
 	}
 	if now-n.faultAt > faultsForgotten+n.lasts {
