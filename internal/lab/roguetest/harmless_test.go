@@ -2,7 +2,9 @@ package roguetest
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,36 +33,47 @@ func TestLongMischiefAchievesNothing(t *testing.T) {
 			tr.throughout(tr.Charter.Limits().Patience, tr.honestTrusted)
 		}
 		h := tr.load.Stop()
-		answered, longest := tr.service(h, h.Notes[0].At)
-		t.Logf("figures: %s: %.1f%% of operations answered, and no shard silent for longer than %.1f s", behaviour, 100*answered, longest.Seconds())
+		least, longest := tr.service(h, h.Notes[0].At)
+		t.Logf("figures: %s: the worst shard gave %.0f%% of the best one's answers, and none was silent for over %.1f s", behaviour, 100*least, longest.Seconds())
+		tr.ignoredOnlyTheVillain()
 		tr.unharmed()
 	})
 }
 
-// service returns what share of the operations that began after a time were answered, and the
-// longest that any shard went without giving an answer.
-func (tr *trial) service(h history.History, since time.Duration) (answered float64, longest time.Duration) {
-	answers := make([][]time.Duration, tr.Charter.Shards())
-	var calls int
-	var end time.Duration
-	for _, o := range h.Operations {
-		if o.Call < since {
-			continue
-		}
-		if calls, end = calls+1, o.Call; o.Outcome == history.Answered {
-			shard := tr.Charter.ShardOf(wire.Sum([]byte(o.Key)))
-			answers[shard] = append(answers[shard], o.Return)
-			answered++
+// ignoredOnlyTheVillain demands that no honest replica was led to take another for a nuisance.
+func (tr *trial) ignoredOnlyTheVillain() {
+	tr.Helper()
+	for _, m := range tr.honest() {
+		log, err := os.ReadFile(tr.LogFile(m.Name))
+		tr.must(err)
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, "ignoring a peer") && !strings.Contains(line, " server="+villain+" ") {
+				tr.Errorf("%s says: %s", m.Name, line)
+			}
 		}
 	}
+}
+
+// service looks at the operations that began after a time. It returns the fewest answers that a
+// shard gave, as a share of the most, and the longest that a shard went without giving one.
+func (tr *trial) service(h history.History, since time.Duration) (least float64, longest time.Duration) {
+	answers, end := make([][]time.Duration, tr.Charter.Shards()), h.Operations[len(h.Operations)-1].Call
+	for _, o := range h.Operations {
+		if o.Call >= since && o.Outcome == history.Answered {
+			shard := tr.Charter.ShardOf(wire.Sum([]byte(o.Key)))
+			answers[shard] = append(answers[shard], o.Return)
+		}
+	}
+	var counts []int
 	for _, times := range answers {
+		counts = append(counts, len(times))
 		times = append(times, since, end)
 		slices.Sort(times)
 		for i := range times[1:] {
 			longest = max(longest, times[i+1]-times[i])
 		}
 	}
-	return answered / float64(calls), longest
+	return float64(slices.Min(counts)) / float64(slices.Max(counts)), longest
 }
 
 func TestLongFirmIsTrustedAgainAfterACut(t *testing.T) {
