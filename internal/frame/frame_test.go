@@ -12,7 +12,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/wire"
@@ -53,17 +52,17 @@ func (s *scene) item(position uint64, values ...[]byte) Item {
 func (s *scene) parcel(feeds []Feed, items ...Item) *Parcel {
 	seal := &chain.Parcel{Server: s.leader}
 	for i, item := range items {
-		seal.Points = append(seal.Points, chain.Point{Position: uint64(100 + i), Prev: wire.Hash{1}, Digest: wire.Sum(item.Entry)})
+		seal.Points = append(seal.Points, chain.Point{Number: 1, Position: uint64(100 + i), Prev: wire.Hash{1}, Digest: wire.Sum(item.Entry)})
 	}
 	if len(items) > 0 {
-		s.Signer(s.leader).Seal(s.Servers[0].Incarnation(), []*chain.Parcel{seal, {Points: []chain.Point{{Position: 1}}}})
+		s.Signer(s.leader).Seal(s.Servers[0].Stream().Incarnation, []*chain.Parcel{seal, {Points: []chain.Point{{Position: 1}}}})
 	}
 	return &Parcel{Feeds: feeds, Seal: seal, Items: items}
 }
 
 func (s *scene) challenge() *evidence.Challenge {
 	l := s.Servers[0]
-	ch := &evidence.Challenge{Accused: s.leader, Audit: &evidence.AuditDemand{Target: l.Authenticator(s.reply), Owed: l.Receipt(s.reply)}}
+	ch := &evidence.Challenge{Accused: s.leader, Audit: &evidence.AuditDemand{Target: l.Authenticator(s.reply)}}
 	ch.Sign(s.Signer(s.client))
 	return ch
 }
@@ -72,15 +71,27 @@ func (s *scene) loss() *evidence.Loss {
 	return evidence.NewLoss(s.Signer(s.leader), s.Servers[0].Authenticator(1).Stream, 0)
 }
 
-func (s *scene) testimony() *Testimony {
-	t := &Testimony{Stream: s.loss().Stream, Witness: s.follower, After: 2, Positions: []uint64{3, 300}, Prints: []Print{{1}, {2}}}
-	t.Signature = s.Signer(s.follower).Sign(keys.ForTestimony, t.Digest())
-	return t
+// result returns the leader's reply, with the acknowledgement that completes its receipt.
+func (s *scene) result() Item {
+	item, receipt := s.item(s.reply, value), s.Servers[0].Receipt(s.reply)
+	item.Ack, item.Path = receipt.Ack, receipt.Path
+	return item
+}
+
+// grant returns a join grant that comes with an authenticator of the third replica's.
+func (s *scene) grant(third chain.Authenticator) Item {
+	m := &replica.Message{Type: replica.JoinGrant, Seat: 1, Third: third.Stream.ID()}
+	return Item{Entry: m.Append(nil), Message: m, Third: &third}
+}
+
+func (s *scene) certificate(by charter.ID, release bool) evidence.Certificate {
+	a := s.Servers[0].Authenticator(2)
+	return evidence.NewCertificate(s.Signer(by), a.Stream, a.Head(), release)
 }
 
 // frames returns a frame of every kind for the follower. All but Requests are from the leader.
 func (s *scene) frames() []Frame {
-	l, feeds := s.Servers[0], []Feed{{Shard: 0, Run: []byte("run")}, {Shard: 3, Run: []byte("another")}}
+	l, feeds := s.Servers[0], []Feed{{Shard: 0, Number: 1, Run: []byte("run")}, {Shard: 3, Number: 300, Run: []byte("another")}}
 	a, ch := l.Authenticator(s.reply), s.challenge()
 	summary := Summary{Servers: []Line{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
 	nextShard, nextServer := a.Stream, a.Stream
@@ -89,47 +100,43 @@ func (s *scene) frames() []Frame {
 		&Requests{Calls: []Call{{Request: s.put, Value: value}, {Request: s.get, Value: []byte{}}}},
 		s.parcel(feeds, s.item(s.append, value), Item{}, s.item(s.reply, value)),
 		s.parcel(feeds),
+		s.parcel(nil, s.result(), s.item(s.reply, value), s.grant(s.Servers[2].Authenticator(2))),
+		s.parcelOfAcks(),
 		s.parcel(nil, Item{}),
-		&Ping{Incarnation: l.Incarnation(), Hears: true},
+		&Ping{Incarnation: l.Stream().Incarnation, Hears: true},
 		&Ping{Behind: true},
 		&Busy{Batch: 300},
 		&StatusAsk{Round: 300},
 		&Status{Round: 1, Leads: 2, Waiting: 3, LogBytes: 4, AuditLag: time.Second, CPU: time.Hour, Sent: transport.Tally{Data: 5, Commitment: 6, Audit: 7, Ping: 8}, Summary: summary},
-		&Status{Served: 9, Charter: wire.Hash{12}, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5}}, Moves: []Wait{{Shard: 1, For: 4}}, Summary: summary},
+		&Status{Served: 9, Charter: wire.Hash{12}, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5, Lost: true}}, Moves: []Wait{{Shard: 1, For: 4}}, Summary: summary},
 		&Report{Salt: 1 << 63, Streams: []Sighting{
 			{Stream: a.Stream, Positions: []uint64{1, 2, 1000}, Digest: [8]byte{1}},
 			{Stream: nextShard, Positions: []uint64{chain.MaxPosition - 1}},
 			{Stream: nextServer, Positions: []uint64{7}},
 		}},
-		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Ahead, Differs, Exposed, TooLate}, Unvouched: []uint64{7}, Version: 2},
+		&Verdicts{Salt: 9, Verdicts: []Verdict{Confirmed, Found, Gone, Ahead, Differs, Gone, Exposed}, Gone: []Span{{1, 7}, {9, chain.MaxPosition}}, Version: 2},
 		&Receipts{Receipts: []evidence.Receipt{*l.Receipt(s.reply)}},
 		&Evidence{Item: l.Branch(s.reply, []byte("a lie")).Segment(2, s.reply+1)},
 		&Evidence{Item: ch},
 		&Evidence{Item: s.loss()},
-		&Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID(), Loss: s.loss()}},
 		&summary,
 		&Want{summary},
-		&Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.follower), a.Stream, 5)}},
 		&Tip{Why: ToRelease, Authenticator: a},
 		&HeadAsk{Server: 5, Shard: 3},
-		&SpellAsk{Shard: 3, From: 7},
-		&TestimonyAsk{Shard: 3, Round: 1 << 63, Spans: []Span{{l.Incarnation(), chain.MaxPosition}}, Known: []uint64{1, 1 << 63}},
-		&TestimonyPart{Shard: 3, Round: 1},
-		&TestimonyPart{Testimony: s.testimony()},
-		&Stamps{Stamps: []Stamp{{Stream: a.Stream, End: 7, Signature: a.Signature}}},
-		&RetraceAsk{Stream: a.Stream, From: 7, To: 9},
-		&Retrace{Stream: a.Stream},
-		&Retrace{More: true, Segments: []Stamped{{Stamps: []evidence.Word{{Member: 5, Signature: a.Signature}}, Segment: l.Segment(2, s.reply), Handover: &a}}},
-		&OpinionAsk{Stream: a.Stream},
-		&Opinion{Stream: a.Stream, Abstains: true},
-		&Opinion{Stream: a.Stream, Founded: &a, AgreedAt: 7},
-		&AgeAsk{Stream: a.Stream},
-		&Age{Stream: a.Stream, Old: 300, Released: 200},
+		&FeedAsk{Stream: a.Stream, From: 7},
+		&SegmentAsk{Stream: a.Stream, Need: 300},
+		&SegmentAsk{Stream: a.Stream, Need: 300, HaveStream: a.Stream.ID(), Have: 7, AnyCertificate: true},
+		&Segment{Segment: l.Full(2, s.reply)},
+		&Segment{Segment: l.Full(2, s.reply), Certificate: new(s.certificate(s.follower, false)), Openings: []Opening{{Handover: 7, Stream: a.Stream.ID()}}},
+		&Reminder{Roster: 1 << 32, Authenticator: a},
+		&Certificates{Certificates: []evidence.Certificate{s.certificate(s.follower, false), s.certificate(s.follower, true)}},
+		&Relay{Call: Call{Request: s.put, Value: value}},
+		&Relayed{Receipt: *l.Receipt(s.reply), Values: [][]byte{value}},
 		&SnapshotAsk{Shard: 3, Want: []byte("want")},
 		&SnapshotPart{Shard: 3, Part: []byte("part")},
 		&CharterAsk{Version: 2, Mutual: true, Moves: []MoveCount{{Shard: 3, Count: 1}}},
 		&News{Amendments: [][]byte{{1}}, Moves: []charter.Move{{Shard: 3, To: 4}}},
-		&Invite{Head: a, Roster: 1, Seat: 2, Leads: true, Index: 128},
+		&Invite{Shard: 3, Roster: 1, Seat: 2, Leads: true, Index: 128},
 		&Progress{Shard: 3, Ready: true},
 		&Progress{Shard: 3, Unseconded: true},
 		&Consent{Move: charter.Move{Shard: 3, To: 4}},
@@ -163,7 +170,7 @@ func TestRoundTrips(t *testing.T) {
 			t.Errorf("%T changes on its way", f)
 		}
 		switch f.(type) {
-		case *Parcel, *Evidence: // decoding adds to these
+		case *Parcel, *Evidence, *Segment, *Receipts, *Relayed: // decoding adds to these, or makes an empty path nil
 		default:
 			if !reflect.DeepEqual(got, f) {
 				t.Errorf("%+v arrives as %+v", f, got)
@@ -199,16 +206,16 @@ func TestClasses(t *testing.T) {
 	plain := count(s.parcel(nil, item))
 	want := transport.Tally{
 		Data:       uint64(1+len(wire.AppendBytes(nil, item.Entry))+2+len(value)) - signature,
-		Commitment: 17 + 34 + 34 + 64 + signature, // incarnation and count, point, path, the seal's signature, the client's
+		Commitment: 17 + 35 + 34 + 64 + signature, // incarnation and count, point, path, the seal's signature, the client's
 		Audit:      1,                             // an empty list of feeds
 	}
 	if plain != want {
 		t.Errorf("a message counts as %+v, want %+v", plain, want)
 	}
-	if want.Audit += 102; count(s.parcel([]Feed{{Run: make([]byte, 100)}}, item)) != want {
+	if want.Audit += 107; count(s.parcel([]Feed{{Number: 1, Run: make([]byte, 100)}}, item)) != want {
 		t.Error("a feed is not all audit")
 	}
-	if want.Audit = 1 + 67; count(s.parcel(nil, item, Item{})) != want {
+	if want.Audit = 1 + 68; count(s.parcel(nil, item, Item{})) != want {
 		t.Error("a mark is not all audit")
 	}
 	for _, f := range s.frames() {
@@ -228,7 +235,7 @@ func TestClasses(t *testing.T) {
 // Whoever handles a frame believes it, so decoding must refuse all of these.
 func TestRefusals(t *testing.T) {
 	s := newScene(t)
-	l, ch := s.Servers[0], s.challenge()
+	l := s.Servers[0]
 	unsigned := l.Authenticator(3)
 	unsigned.Signature[0]++
 	forged, others, elsewhere := s.put, s.get, s.get
@@ -241,41 +248,46 @@ func TestRefusals(t *testing.T) {
 	}
 	tampered, stolen := s.parcel(nil, s.item(s.reply, value)), s.parcel(nil, s.item(s.reply, value))
 	tampered.Items[0].Entry = s.item(s.append).Entry
-	s.Signer(s.Servers[2].Member).Seal(l.Incarnation(), []*chain.Parcel{stolen.Seal})
-	reversed, settled, disowned := s.challenge(), s.challenge(), s.loss()
-	reversed.Audit.From, settled.Audit.Owed = 1000, nil
+	s.Signer(s.Servers[2].Member).Seal(l.Stream().Incarnation, []*chain.Parcel{stolen.Seal})
+	reversed, disowned := s.challenge(), s.loss()
+	reversed.Audit.From = 1000
 	reversed.Sign(s.Signer(s.client))
-	settled.Sign(s.Signer(s.client))
+	promoted, alone, astray := s.certificate(s.follower, false), *l.Receipt(s.reply), *l.Receipt(s.reply)
+	promoted.Release, alone.Ack, astray.Path = true, nil, chain.Path{Siblings: []wire.Hash{{1}}}
 	disowned.Kept++
 	sighting := func(stream chain.Stream, positions ...uint64) Frame {
 		return &Report{Streams: []Sighting{{Stream: stream, Positions: positions}}}
 	}
 
 	for name, f := range map[string]Frame{
-		"a wrong value":                 &Requests{Calls: []Call{{Request: s.put, Value: bytes.ToUpper(value)}}},
-		"a forged write":                &Requests{Calls: []Call{{Request: forged, Value: value}}},
-		"a read in another's name":      &Requests{Calls: []Call{{Request: others}}},
-		"a shard held elsewhere":        &Requests{Calls: []Call{{Request: elsewhere}}},
-		"an entry that was not sealed":  tampered,
-		"another server's seal":         stolen,
-		"a feed for no shard":           s.parcel([]Feed{{Shard: 4}}),
-		"an honest segment as a proof":  &Evidence{Item: l.Full(2, s.reply)},
-		"an invalid challenge":          &Evidence{Item: reversed},
-		"an unsigned loss":              &Evidence{Item: disowned},
-		"a plea with nothing owed":      &Plea{Challenge: settled, Answer: &evidence.Answer{Challenge: settled.ID(), Loss: s.loss()}},
-		"a plea with a segment":         &Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID(), Segment: l.Full(1, 2)}},
-		"a plea without a loss":         &Plea{Challenge: ch, Answer: &evidence.Answer{Challenge: ch.ID()}},
-		"a server's own release":        &Releases{Releases: []evidence.Release{evidence.NewRelease(s.Signer(s.leader), unsigned.Stream, 5)}},
-		"an unsigned tip":               &Tip{Authenticator: unsigned},
-		"an unsigned receipt":           &Receipts{Receipts: []evidence.Receipt{{Authenticator: unsigned}}},
-		"a summary out of order":        &Summary{Servers: []Line{{Server: 2}, {Server: 2}}},
-		"a summary of a client":         &Summary{Servers: []Line{{Server: s.client}}},
-		"an unknown verdict":            &Verdicts{Verdicts: []Verdict{max(Exposed, TooLate) + 1}},
-		"a sighting of nothing":         sighting(unsigned.Stream),
-		"a sighting that goes back":     sighting(unsigned.Stream, 5, 4),
-		"a sighting beyond any log":     sighting(unsigned.Stream, 5, chain.MaxPosition),
-		"a report of too much":          &Report{Streams: slices.Repeat([]Sighting{{Stream: unsigned.Stream, Positions: make([]uint64, MaxPositions)}}, MaxReported/MaxPositions+1)},
-		"a value larger than any value": &Value{Value: make([]byte, replica.MaxValue+1)},
+		"a wrong value":                      &Requests{Calls: []Call{{Request: s.put, Value: bytes.ToUpper(value)}}},
+		"a forged write":                     &Requests{Calls: []Call{{Request: forged, Value: value}}},
+		"a read in another's name":           &Requests{Calls: []Call{{Request: others}}},
+		"a shard held elsewhere":             &Requests{Calls: []Call{{Request: elsewhere}}},
+		"an entry that was not sealed":       tampered,
+		"another server's seal":              stolen,
+		"a feed for no shard":                s.parcel([]Feed{{Shard: 4, Number: 1}}),
+		"an honest segment as a proof":       &Evidence{Item: l.Full(2, s.reply)},
+		"an invalid challenge":               &Evidence{Item: reversed},
+		"an unsigned loss":                   &Evidence{Item: disowned},
+		"a server's own certificate":         &Certificates{Certificates: []evidence.Certificate{s.certificate(s.leader, false)}},
+		"a certificate made a release":       &Certificates{Certificates: []evidence.Certificate{promoted}},
+		"a segment with a false certificate": &Segment{Segment: l.Full(2, s.reply), Certificate: &promoted},
+		"an unsigned reminder":               &Reminder{Authenticator: unsigned},
+		"a grant with an unsigned entry":     s.parcel(nil, s.grant(unsigned)),
+		"a relay of a forged write":          &Relay{Call: Call{Request: forged, Value: value}},
+		"a relayed reply with one signature": &Relayed{Receipt: alone},
+		"a relayed reply with a wrong path":  &Relayed{Receipt: astray},
+		"an unsigned tip":                    &Tip{Authenticator: unsigned},
+		"an unsigned receipt":                &Receipts{Receipts: []evidence.Receipt{{Authenticator: unsigned}}},
+		"a summary out of order":             &Summary{Servers: []Line{{Server: 2}, {Server: 2}}},
+		"a summary of a client":              &Summary{Servers: []Line{{Server: s.client}}},
+		"an unknown verdict":                 &Verdicts{Verdicts: []Verdict{Exposed + 1}},
+		"a sighting of nothing":              sighting(unsigned.Stream),
+		"a sighting that goes back":          sighting(unsigned.Stream, 5, 4),
+		"a sighting beyond any log":          sighting(unsigned.Stream, 5, chain.MaxPosition),
+		"a report of too much":               &Report{Streams: slices.Repeat([]Sighting{{Stream: unsigned.Stream, Positions: make([]uint64, MaxPositions)}}, MaxReported/MaxPositions+1)},
+		"a value larger than any value":      &Value{Value: make([]byte, replica.MaxValue+1)},
 	} {
 		if _, err := s.carry(f); err == nil {
 			t.Errorf("%s is accepted", name)

@@ -13,7 +13,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -48,12 +47,18 @@ func TestAClientWithNoWitnessLeftAsksForTheirSuccessors(t *testing.T) {
 
 // confirmAll lets time go by, in which every server confirms whatever is reported to it.
 func (w *watcher) confirmAll(d time.Duration) (by []charter.ID) {
+	return w.answerAll(d, frame.Confirmed)
+}
+
+// answerAll is confirmAll with any verdict.
+func (w *watcher) answerAll(d time.Duration, verdict frame.Verdict) (by []charter.ID) {
 	for end := w.now + d; w.now < end; w.now += TickEvery {
 		w.Tick()
 		for _, out := range w.Flush() {
 			if report, ok := out.Frame.(*frame.Report); ok && out.To.Member != w.mute {
 				by = append(by, out.To.Member)
-				w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, len(report.Streams))})
+				n, everything := len(report.Streams), frame.Span{Through: chain.MaxPosition}
+				w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{verdict}, n), Gone: slices.Repeat([]frame.Span{everything}, n)})
 			}
 		}
 	}
@@ -91,10 +96,8 @@ func TestReceiptsWaitForTheSuccessorsOfShunnedWitnesses(t *testing.T) {
 func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 	stream := func(w *watcher) chain.Stream { return chain.Stream{Server: w.charter().Seats(0)[0]} }
 	causes := map[string]func(*testing.T, *watcher){
-		"which it has released": func(_ *testing.T, w *watcher) {
-			for _, id := range w.charter().Residents(0, stream(w).Server) {
-				w.Handle(transport.Peer{Member: id}, &frame.Age{Stream: stream(w), Released: 9})
-			}
+		"released or lost": func(_ *testing.T, w *watcher) {
+			w.answerAll(3*reportEvery, frame.Gone)
 		},
 		"exposed or evicted": func(t *testing.T, w *watcher) {
 			c := w.charter()
@@ -115,7 +118,7 @@ func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 			w.Logger = slog.New(slog.NewTextHandler(log, nil))
 			hold := func(position uint64, earlier bool) {
 				a := chain.Authenticator{Stream: stream(w), Position: position}
-				w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, 0, earlier)
+				w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, 0, earlier)[0].accepted = true
 			}
 			hold(1, true)
 			hold(2, false)
@@ -138,21 +141,16 @@ func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 	}
 }
 
-// A server that is catching up from an old disk refuses clients before its stream is founded.
-func TestOnlyASuccessOfAnEarlierRunNeedsVouchingFor(t *testing.T) {
-	for status, want := range map[replica.Status]int{replica.OK: 1, replica.NotLeader: 0} {
+// Nothing was done on the strength of a refusal, so it need only be on its stream.
+func TestOnlyASuccessWaitsToBeCommitted(t *testing.T) {
+	for status, waits := range map[replica.Status]bool{replica.OK: true, replica.Conflict: true, replica.NotLeader: false} {
 		w := newWatcher(t, 8)
 		a := chain.Authenticator{Stream: chain.Stream{Server: w.charter().Seats(0)[0]}, Position: 1}
 		w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, 0, true)
-		for end := w.now + 3*reportEvery; w.now < end; w.now += TickEvery {
-			w.Tick()
-			for _, out := range w.Flush() {
-				if report, ok := out.Frame.(*frame.Report); ok {
-					w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: []frame.Verdict{frame.Confirmed}, Unvouched: []uint64{chain.MaxPosition}})
-				}
-			}
+		if w.answerAll(3*reportEvery, frame.Found); w.Awaits(w.now) != waits {
+			t.Errorf("a reply with status %v was only found, and waits: %t", status, !waits)
 		}
-		if w.Awaits(w.now) || w.MissedEarlier() != want {
+		if w.answerAll(3*reportEvery, frame.Gone); w.Awaits(w.now) || (w.MissedEarlier() == 1) != waits {
 			t.Errorf("for a reply with status %v it gave up %d", status, w.MissedEarlier())
 		}
 	}

@@ -65,7 +65,7 @@ func (m *logMachine) random(size int) []byte {
 
 func (m *logMachine) note(i int, entry, sender []byte) {
 	c := &m.model[i]
-	point := chain.Point{Shard: logShards[i], Position: uint64(len(c.entries) + 1), Digest: wire.Sum(entry)}
+	point := chain.Point{Shard: logShards[i], Number: uint64(len(c.openings)), Position: uint64(len(c.entries) + 1), Digest: wire.Sum(entry)}
 	if len(c.entries) > 0 {
 		point.Prev = c.entries[len(c.entries)-1].Hash()
 	}
@@ -90,7 +90,7 @@ func (m *logMachine) start(t *rapid.T) {
 	incarnation := chain.Incarnation(m.random(16))
 	for i := range m.model {
 		c, entry := &m.model[i], m.random(34)
-		opening := Opening{Incarnation: incarnation}
+		opening := Opening{Stream: chain.StreamID{Number: uint64(len(c.openings) + 1), Incarnation: incarnation}, Blank: len(c.entries) == 0}
 		if len(c.entries) == 0 {
 			c.starts = []uint64{1}
 		} else {
@@ -98,7 +98,7 @@ func (m *logMachine) start(t *rapid.T) {
 		}
 		c.openings = append(c.openings, opening)
 		m.note(i, entry, nil)
-		m.shards[i].AppendOpening(entry, incarnation)
+		m.shards[i].AppendOpening(entry, opening.Stream, opening.Blank, 0)
 		m.checkpoint(i)
 	}
 }
@@ -224,7 +224,7 @@ func (m *logMachine) Check(t *rapid.T) {
 			t.Fatalf("shard %d offers a segment that it dropped", i)
 		}
 		for _, o := range slices.Backward(c.openings) {
-			if first, end, ok := s.Span(o.Incarnation); !ok || first != o.Position() || end != last {
+			if first, end, ok := s.Span(o.Stream); !ok || first != o.Position() || end != last {
 				t.Fatalf("shard %d's incarnation from %d to %d spans %d to %+v", i, o.Position(), last.Position, first, end)
 			}
 			last = o.Before
@@ -268,7 +268,7 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	disk := NewMemory()
 	log, shards, _ := OpenLog(disk, logShards[:1])
 	s := shards[0]
-	s.AppendOpening([]byte("opening"), chain.Incarnation{1})
+	s.AppendOpening([]byte("opening"), chain.StreamID{Number: 1}, true, 0)
 	for range 6 {
 		s.Append([]byte("entry"), nil)
 		log.EndBatch()
