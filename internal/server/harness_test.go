@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,8 +19,6 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/trie"
-	"quayside.example/ledgerwatch/wire"
 )
 
 const (
@@ -57,6 +56,9 @@ type union struct {
 	jobs []func() func()
 	sent map[charter.ID]transport.Tally // what each server is told that it has sent
 
+	twins  []*twin
+	rogues map[charter.ID]bool // a proof against any other server fails the test
+
 	// intercept, if set, sees each frame that a member sends, and swallows it by
 	// returning true. everyMoment, if set, is called as time passes.
 	intercept   func(from, to charter.ID, f frame.Frame) bool
@@ -75,9 +77,11 @@ func (h host) Go(job func() func()) { h.u.jobs = append(h.u.jobs, job) }
 // firstBoot is the seed with which the servers of a union start.
 const firstBoot = 1
 
+var firstSeeds = [...]uint64{firstBoot, firstBoot, firstBoot}
+
 // newUnion returns a union in which theKey holds the truth, and all is audited.
 func newUnion(t *testing.T, retention time.Duration) *union {
-	u := bootUnion(t, retention, [...]uint64{firstBoot, firstBoot, firstBoot})
+	u := bootUnion(t, retention, firstSeeds)
 	u.put(theKey, truth)
 	u.readOften(40)
 	return u
@@ -85,7 +89,8 @@ func newUnion(t *testing.T, retention time.Duration) *union {
 
 // bootUnion starts each seat from a seed. All unions have the same charter and keys.
 func bootUnion(t *testing.T, retention time.Duration, seeds [charter.Seats]uint64, edits ...func(*charter.Draft)) *union {
-	u := &union{t: t, now: time.Second, nodes: map[charter.ID]*Node{}}
+	u := &union{t: t, now: time.Second, nodes: map[charter.ID]*Node{}, rogues: map[charter.ID]bool{}}
+	t.Cleanup(u.expectNobodyFramed)
 	u.charter, u.keys = chartertest.New(4, 4, 4, 1, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{Retention: charter.Duration(retention), Grace: charter.Duration(3 * retention), Patience: charter.Duration(patience)}
 		for _, edit := range edits {
@@ -109,12 +114,16 @@ func (u *union) host(id charter.ID, seed uint64) host {
 // start runs a server, in place of any that was running. The seed decides its incarnation.
 func (u *union) start(id charter.ID, disk storage.Disk, seed uint64) {
 	u.checkers[id] = chain.NewChecker(u.charter)
+	u.nodes[id] = u.newNode(id, disk, seed)
+}
+
+func (u *union) newNode(id charter.ID, disk storage.Disk, seed uint64) *Node {
 	n, err := NewNode(NodeConfig{
 		Checker: u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
 		Usage: func() (time.Duration, transport.Tally) { return 0, u.sent[id] },
 	})
 	u.must(err)
-	u.nodes[id] = n
+	return n
 }
 
 func (u *union) startClient(seed uint64) {
@@ -135,6 +144,22 @@ func (u *union) must(err error) {
 func (u *union) node(seat replica.Seat) *Node        { return u.nodes[u.seats[seat]] }
 func (u *union) shard(seat replica.Seat) *shard      { return u.node(seat).byShard[0] }
 func (u *union) view(seat replica.Seat) replica.View { return u.shard(seat).replica.View() }
+
+func (u *union) stream(seat replica.Seat) chain.StreamID { return u.shard(seat).replica.Stream() }
+func (u *union) outside() charter.ID                     { return u.charter.Outside(0)[0] }
+
+// losePower restarts a seat from what it has synced.
+func (u *union) losePower(seat replica.Seat, seed uint64) {
+	u.start(u.seats[seat], u.node(seat).Disk.(*storage.Memory).Crash(), seed)
+}
+
+// loseDisk starts a seat on a disk, and returns as soon as it says that it has recovered.
+func (u *union) loseDisk(seat replica.Seat, disk storage.Disk, seed uint64) {
+	u.t.Helper()
+	u.start(u.seats[seat], disk, seed)
+	u.await(promised, "it has recovered", func() bool { return u.node(seat).Status(0).Recovering == 0 })
+	u.step() // a status leaves with the next batch
+}
 
 // backup returns a copy of a seat's disk as it is now.
 func (u *union) backup(seat replica.Seat) *storage.Memory {
@@ -166,8 +191,14 @@ func (u *union) deliver(from, to charter.ID, f frame.Frame) {
 	}
 	if to == u.client {
 		u.session.Handle(peer, decoded)
-	} else if n := u.nodes[to]; n != nil {
+	} else if n := u.nodes[to]; n != nil && u.twinFacing(to, from) == nil {
 		n.Handle(peer, decoded)
+	}
+	for _, twin := range u.twins {
+		if twin.signer.Member == to && (twin.mirrors || twin.faces[from]) {
+			decoded, _ = frame.Decode(u.checkers[to], from, to, encoded)
+			twin.Handle(peer, decoded)
+		}
 	}
 }
 
@@ -179,25 +210,34 @@ func (u *union) send(from charter.ID, frames []frame.Outgoing) {
 	}
 }
 
+// drive gives a process its turn, and returns what it sends.
+func (u *union) drive(n *Node) []frame.Outgoing {
+	if u.now%TickEvery == 0 {
+		n.Tick()
+	}
+	for n.Audit() {
+	}
+	if n.Idle() {
+		return nil
+	}
+	batch, err := n.Seal()
+	u.must(err)
+	u.must(batch.Synced())
+	return batch.Frames
+}
+
 func (u *union) step() {
 	if u.now += moment; u.everyMoment != nil {
 		u.everyMoment()
 	}
 	for _, id := range u.charter.Servers() {
-		n := u.nodes[id]
-		if n == nil {
-			continue
+		if n := u.nodes[id]; n != nil {
+			u.send(id, slices.DeleteFunc(u.drive(n), func(out frame.Outgoing) bool { return u.twinFacing(id, out.To.Member) != nil }))
 		}
-		if u.now%TickEvery == 0 {
-			n.Tick()
-		}
-		for n.Audit() {
-		}
-		if !n.Idle() {
-			batch, err := n.Seal()
-			u.must(err)
-			u.must(batch.Synced())
-			u.send(id, batch.Frames)
+		for _, twin := range u.twins {
+			if twin.signer.Member == id {
+				u.send(id, slices.DeleteFunc(u.drive(twin.Node), func(out frame.Outgoing) bool { return !twin.faces[out.To.Member] }))
+			}
 		}
 	}
 	u.session.Tick()
@@ -227,31 +267,56 @@ func (u *union) await(limit time.Duration, what string, holds func() bool) {
 	}
 }
 
+// keep runs for a time, and fails as soon as a condition does not hold.
+func (u *union) keep(d time.Duration, what string, holds func() bool) {
+	u.t.Helper()
+	for end := u.now + d; u.now < end; u.step() {
+		if !holds() {
+			u.t.Fatalf("it is no longer true that %s\n%s", what, u)
+		}
+	}
+}
+
 // String describes the replicas, and what each makes of the others.
 func (u *union) String() (s string) {
 	for seat := range replica.NoSeat {
-		if u.node(seat) == nil {
+		if u.node(seat) == nil || u.shard(seat) == nil {
 			continue
 		}
-		v, docket := u.view(seat), u.node(seat).disputes
-		s += fmt.Sprintf("seat %d: term %d, leader %d, commit %d, waiting %v; it holds the seats %v, %v and %v\n",
-			seat, v.Term, v.Lead, v.Commit, v.Waiting, docket.State(u.seats[0]), docket.State(u.seats[1]), docket.State(u.seats[2]))
+		v, disputes := u.view(seat), u.node(seat).disputes
+		s += fmt.Sprintf("seat %d: stream %d, term %d, leader %d, commit %d, waiting %v; it holds the seats %v, %v and %v\n",
+			seat, u.stream(seat).Number, v.Term, v.Lead, v.Commit, v.Waiting, disputes.State(u.seats[0]), disputes.State(u.seats[1]), disputes.State(u.seats[2]))
 	}
 	unconfirmed, _ := u.session.Unconfirmed()
 	return s + fmt.Sprintf("client: %d receipts unconfirmed, %d missed", unconfirmed, u.session.Missed())
 }
 
-func (u *union) do(op session.Op) (result *session.Result) {
-	u.t.Helper()
-	var err error
+func (u *union) try(op session.Op) (result *session.Result, err error) {
 	u.session.Start(op, 30*time.Second, func(r *session.Result, e error) { result, err = r, e })
 	for result == nil && err == nil {
 		u.step()
 	}
+	return result, err
+}
+
+func (u *union) do(op session.Op) *session.Result {
+	u.t.Helper()
+	result, err := u.try(op)
 	if err != nil {
 		u.t.Fatalf("%v\n%s", err, u)
 	}
 	return result
+}
+
+var readOfTheKey = session.Op{Kind: replica.Get, Key: []byte(theKey)}
+
+// confirm waits for every receipt so far to be confirmed, as the client's Confirm does.
+func (u *union) confirm() {
+	u.t.Helper()
+	began, missed := u.now, u.session.Missed()
+	if u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(began) }); u.session.Missed() > missed {
+		u.t.Fatalf("receipts were given up\n%s", u)
+	}
 }
 
 func (u *union) put(key, value string) {
@@ -261,7 +326,7 @@ func (u *union) put(key, value string) {
 
 func (u *union) get() *session.Result {
 	u.t.Helper()
-	return u.do(session.Op{Kind: replica.Get, Key: []byte(theKey)})
+	return u.do(readOfTheKey)
 }
 
 // receipt reads, and returns the reply's receipt.
@@ -307,36 +372,23 @@ func (u *union) writeMuch() {
 	u.shard(0).prompt(replica.Checkpoint, 0)
 }
 
-// forge returns a parcel that a seat has signed at any position of any stream.
-func (u *union) forge(seat replica.Seat, stream chain.StreamID, position uint64, item frame.Item) *frame.Parcel {
-	seal := &chain.Parcel{Points: []chain.Point{{Number: stream.Number, Position: position, Digest: wire.Sum(item.Entry)}}}
-	u.node(seat).signer.Seal(stream.Incarnation, []*chain.Parcel{seal})
-	return &frame.Parcel{Seal: seal, Items: []frame.Item{item}}
-}
-
-// lieAt has seat 0 answer one read with the falsehood, signed at a position of its
-// choice. It returns the value with which the client's read ends.
-func (u *union) lieAt(position uint64) string {
-	u.t.Helper()
-	return u.lieAs(u.shard(0).replica.Stream(), position)
-}
-
-// lieAs is lieAt in any stream.
-func (u *union) lieAs(stream chain.StreamID, position uint64) string {
-	u.t.Helper()
-	before, told := u.intercept, false
-	defer func() { u.intercept = before }()
-	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
-		requests, ok := f.(*frame.Requests)
-		if !ok || told {
-			return before != nil && before(from, to, f)
-		}
-		reply := replica.Reply{Request: requests.Calls[0].Request, Status: replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(falsehood))}}
-		u.deliver(u.seats[0], u.client, u.forge(0, stream, position, frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}))
-		told = true
-		return true
+// closeSegments ends some of seat 0's segments, and returns where the open one begins.
+func (u *union) closeSegments(n int) uint64 {
+	for range n {
+		u.readOften(5)
+		u.shard(0).prompt(replica.Checkpoint, 0)
 	}
-	return string(u.get().Value)
+	u.readOften(5)
+	checkpoints := u.shard(0).log.Checkpoints
+	return checkpoints[len(checkpoints)-1].Position
+}
+
+// awaitDropped waits until a seat has dropped all of its log so far.
+func (u *union) awaitDropped(seat replica.Seat) {
+	u.t.Helper()
+	end := u.head(seat).Position
+	u.shard(seat).prompt(replica.Checkpoint, 0)
+	u.await(20*shortRetention, "its log is dropped", func() bool { return u.shard(seat).log.Checkpoints[0].Position > end })
 }
 
 // challenge has a seat sign a challenge and hand it to a member.
@@ -363,36 +415,65 @@ func (u *union) distrusted(seat replica.Seat) bool {
 
 func (u *union) allTrusted() bool { return !u.distrusted(0) && !u.distrusted(1) && !u.distrusted(2) }
 
-// expectProof waits for both residents to hold a proof against seat 0, which
-// convicts it from the charter alone.
+// expectProof waits for both residents to hold a proof against seat 0.
 func (u *union) expectProof() {
 	u.t.Helper()
-	u.await(promised, "the rogue is exposed", func() bool { return u.heldAs(0, dispute.Exposed) })
-	item, c, err := evidence.Open(u.charter, evidence.File(u.node(1).charter(), u.node(1).disputes.Proof(u.seats[0])))
+	u.awaitProof(0, 1)
+	u.awaitProof(0, 2)
+}
+
+// awaitProof waits for a seat to hold a proof against another, which convicts it from the charter alone.
+func (u *union) awaitProof(rogue, at replica.Seat) {
+	u.t.Helper()
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(rogue, at) })
+	item, c, err := evidence.Open(u.charter, evidence.File(u.node(at).charter(), u.node(at).disputes.Proof(u.seats[rogue])))
 	u.must(err)
 	guilt, err := item.(evidence.Proof).Convict(chain.NewChecker(c))
-	if u.must(err); guilt.Stream.Server != u.seats[0] {
+	if u.must(err); guilt.Stream.Server != u.seats[rogue] {
 		u.t.Fatalf("the proof convicts member %d, not the rogue", guilt.Stream.Server)
 	}
 }
 
-// expectSuspicion waits for both residents to suspect seat 0 and depose it, and
-// checks that this lasts, and that the client's receipt is never confirmed.
-func (u *union) expectSuspicion() {
-	u.t.Helper()
-	lied := u.now
-	u.await(promised, "the rogue is suspected and deposed", func() bool { return u.heldAs(0, dispute.Suspected) && u.view(1).Lead != 0 })
-	for end := u.now + promised; u.now < end; u.step() {
-		if !u.heldAs(0, dispute.Suspected) || !u.session.Awaits(lied) {
-			u.t.Fatalf("the rogue has cleared itself, or its lie is confirmed\n%s", u)
+func (u *union) exposed(rogue, at replica.Seat) bool {
+	return u.node(at).disputes.State(u.seats[rogue]) == dispute.Exposed
+}
+
+// admitsLoss reports whether a seat holds another's admission of loss.
+func (u *union) admitsLoss(loser, at replica.Seat) bool {
+	return slices.ContainsFunc(u.node(at).disputes.Files(), func(f dispute.File) bool {
+		return f.Server == u.seats[loser] && f.Item.Kind() == evidence.KindLoss
+	})
+}
+
+// expectNobodyFramed ends every test.
+func (u *union) expectNobodyFramed() {
+	for holder, n := range u.nodes {
+		for _, id := range u.charter.Servers() {
+			if n.disputes.State(id) == dispute.Exposed && !u.rogues[id] {
+				u.t.Errorf("server %d holds a proof against the honest server %d", holder, id)
+			}
 		}
 	}
 }
 
 // expectTruth checks that a read gives the true value.
 func (u *union) expectTruth() {
-	if u.t.Helper(); string(u.get().Value) != truth {
-		u.t.Fatalf("the client does not read the true value\n%s", u)
+	u.t.Helper()
+	u.expectValue(truth)
+}
+
+func (u *union) expectValue(want string) {
+	u.t.Helper()
+	if got := string(u.get().Value); got != want {
+		u.t.Fatalf("the client reads %q, not %q\n%s", got, want, u)
+	}
+}
+
+// expectNoRead checks that the shard gives no result at all.
+func (u *union) expectNoRead() {
+	u.t.Helper()
+	if result, err := u.try(readOfTheKey); err == nil {
+		u.t.Fatalf("the client reads %q (found: %t)\n%s", result.Value, result.Found, u)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// The attacks of journal/abusing-moves.md, on amendments and on the moving of seats.
+// Attacks on amendments and on the moving of seats.
 
 func (u *union) retire(kind charter.Kind, seat replica.Seat) {
 	u.t.Helper()
@@ -48,6 +48,26 @@ func TestConsentAloneMovesNoSeat(t *testing.T) {
 	}
 }
 
+// The leader has the move committed, and lets the follower see no commit beyond it.
+func TestStayerCertifiesNoMoveWithoutItsMark(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.switchOff(2)
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		r := u.shard(1).replica
+		if consent, ok := f.(*frame.Consent); ok && !r.Marked() && consent.Move.Mark != (wire.Hash{}) {
+			t.Fatal("the follower has certified the move")
+		}
+		return r.Vacating() != nil && is[*frame.Parcel](f)
+	})
+	u.await(absence+promised, "the follower has committed the move", func() bool { return u.shard(1).replica.Vacating() != nil })
+	u.keep(promised/2, "the mark is not committed, and no seat has moved", func() bool {
+		return !u.shard(1).replica.Marked() && u.node(0).charter().Roster(0).Number == 0
+	})
+	u.intercept = nil
+	u.expectSeat(2, spare)
+	u.expectSpare(0)
+}
+
 // Two stayers may each take the other for the leader, and must not pass a consent back and forth.
 func TestFollowerAnswersNoConsent(t *testing.T) {
 	u, _ := movingUnion(t)
@@ -73,14 +93,14 @@ func TestFollowerAnswersNoConsent(t *testing.T) {
 func TestColludersCannotMoveASeatForEver(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	c, honest := u.charter, [...]charter.ID{u.charter.Outside(0)[0], u.seats[2]}
+	c, honest := u.charter, [...]charter.ID{u.outside(), u.seats[2]}
 	news := new(frame.News)
 	for i := range charter.MaxMoves + 1 {
 		move := chartertest.Move(c, 0, 2, honest[i%2])
 		news.Moves = append(news.Moves, move)
 		c, _ = c.Moved(move)
 	}
-	if u.node(2).docket.Learn(news) == nil || u.node(2).charter().Roster(0).Number != charter.MaxMoves {
+	if u.node(2).disputes.Learn(news) == nil || u.node(2).charter().Roster(0).Number != charter.MaxMoves {
 		t.Fatal("an honest server keeps every move")
 	}
 	u.amend(u.newest().Waiver(0, u.seats))
@@ -107,7 +127,7 @@ func TestRivalMovesFrameNobody(t *testing.T) {
 		return false
 	}
 	u.expectSeat(2, spare)
-	dispute.StartAudit(u.session.Disputes(), u.head(2), nil, func() {})
+	dispute.StartAudit(u.session.Disputes(), u.head(2), func() {})
 	u.await(promised, "the successor has shown its log", func() bool { return answers > 0 })
 }
 
@@ -120,7 +140,7 @@ func TestServerOnARivalLineIsNotSuspectedForGood(t *testing.T) {
 	u.must(u.session.Learn(chartertest.Moved(c, 0, 2, spare)))
 	read := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}
 	u.session.Disputes().Ask(&evidence.Challenge{Accused: spare, Send: &evidence.SendDemand{Entry: read.Append(nil), Values: [][]byte{nil}}}, func(*evidence.Answer, evidence.Outcome) {})
-	if u.run(4 * patience); u.session.Disputes().State(spare) != dispute.Trusted || u.node(1).docket.State(spare) != dispute.Trusted {
+	if u.run(4 * patience); u.session.Disputes().State(spare) != dispute.Trusted || u.node(1).disputes.State(spare) != dispute.Trusted {
 		t.Fatal("it is suspected over a shard that it has never held")
 	}
 }
@@ -147,8 +167,8 @@ func TestRivalLinesDoNotHideTheMovesAfterAWaiver(t *testing.T) {
 	u.await(promised, "the client knows of the move", func() bool { return u.newest().Seats(0)[2] == spare })
 }
 
-func (u *union) invitation(from replica.Seat, seat int) *frame.Invite {
-	return &frame.Invite{Head: u.head(from), Seat: seat, Leads: true, Index: 1 << 40, Root: wire.Sum([]byte(falsehood))}
+func (u *union) invitation(seat int) *frame.Invite {
+	return &frame.Invite{Seat: seat, Leads: true, Index: 1 << 40, Root: wire.Sum([]byte(falsehood))}
 }
 
 // Such a fetch would fill the disk, or never end and leave no room for real ones.
@@ -160,20 +180,20 @@ func TestOneReplicaCannotHaveAServerFetchRecords(t *testing.T) {
 		}
 		return false
 	}
-	u.everyMoment = func() { u.deliver(u.seats[0], spare, u.invitation(0, 2)) }
+	u.everyMoment = func() { u.deliver(u.seats[0], spare, u.invitation(2)) }
 	u.run(patience)
 }
 
 func TestLeaverCannotDivertItsSuccessor(t *testing.T) {
 	u, spare := movingUnion(t)
-	rogue := u.invitation(2, 2)
+	rogue := u.invitation(2)
 	delete(u.nodes, u.seats[2])
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		_, invites := f.(*frame.Invite)
 		if invites { // the rogue always has the last word
 			rogue.Seat = int(u.now/time.Second) % charter.Seats
 			u.deliver(from, to, f)
-			u.deliver(rogue.Head.Stream.Server, to, rogue)
+			u.deliver(u.seats[2], to, rogue)
 		}
 		return invites
 	}
@@ -278,7 +298,7 @@ func TestBusyClientHearsOfAnAmendmentFromItsWitnesses(t *testing.T) {
 	u.expectTruth()
 	amended := chartertest.Amended(u.newest(), chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
 	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, status := f.(*frame.Status); return status }
-	u.must(u.node(0).docket.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	u.must(u.node(0).disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
 	for i := 0; i < 3*int(patience/time.Second); i++ {
 		u.expectTruth()
 		u.run(time.Second)
@@ -295,23 +315,6 @@ func TestWaiverThatReordersSeatsLosesNothing(t *testing.T) {
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectHealth()
 	u.expectSpare(0)
-}
-
-func TestEvictedServerCannotForceItsWayIntoRaft(t *testing.T) {
-	u, spare := movingUnion(t)
-	delete(u.nodes, spare) // so that the seat stays where it is
-	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
-	u.retire(charter.EvictServer, 2)
-	term := u.view(0).Term
-	m := &replica.Message{Type: replica.Round, Seat: 0, To: u.node(0).incarnation, Term: term + 7}
-	a := u.forge(2, u.node(2).incarnation, u.head(2).Position+100, frame.Item{Entry: m.Append(nil)}).Seal.Authenticator(0)
-	in := replica.Input{Kind: replica.KindReceive, From: u.seats[2], Seat: 2, Incarnation: a.Stream.Incarnation, Position: a.Position, Message: m}
-	u.challenge(2, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{
-		Entry: in.Append(nil), Sender: evidence.SenderOf(a),
-	}})
-	if v := u.view(0); v.Term != term || v.Lead != 0 {
-		t.Fatalf("it has unseated the leader\n%s", u)
-	}
 }
 
 // Under load a follower never has all of its log committed, and looks as if it were catching up.
@@ -348,21 +351,14 @@ func TestFormerHoldersReplyIsNotAccepted(t *testing.T) {
 	delete(u.nodes, rogue)
 	u.expectSeat(0, spare)
 	u.expectTruth()
-	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
-		if age, ok := f.(*frame.Age); ok && from == u.seats[1] {
-			age.Old, age.Released = 0, 0
-		}
-		return false
-	}
 	u.run(shortRetention)
 	u.seats[0], u.nodes[rogue] = rogue, former
 	u.everyMoment = func() { former.lastTick, former.outbox = u.now, outbox{} }
-	if got := u.lieAt(30); got != truth {
+	if got := u.lieAt(30, accomplice); got != truth {
 		t.Fatalf("the client read %q", got)
 	}
 }
 
-// A witness replays only a few incarnations at once, and acknowledges only what it has replayed.
 func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
 	u, spare := movingUnion(t)
 	rogue := u.seats[0]
@@ -372,7 +368,7 @@ func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
 		u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
 		u.writeMuch()
 		u.readOften(100)
-		streams = append(streams, &frame.Parcel{Feeds: []frame.Feed{{}}, Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}})
+		streams = append(streams, &frame.Parcel{Feeds: []frame.Feed{{Number: u.stream(0).Number}}, Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}})
 	}
 	u.everyMoment = func() {
 		for _, p := range streams {
@@ -385,7 +381,7 @@ func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
 	delete(u.nodes, rogue)
 	u.run(patience)
 	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
-		if _, challenge := f.(*frame.Evidence); challenge && from == u.seats[1] {
+		if (is[*frame.Evidence](f) || is[*frame.SegmentAsk](f)) && from == u.seats[1] {
 			t.Fatal("the witness cannot follow the successor's feed")
 		}
 		return false

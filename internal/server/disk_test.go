@@ -63,9 +63,10 @@ func (u *union) runToFailure(key string) (err error) {
 }
 
 func TestFullDiskOrFailedSyncStopsSigning(t *testing.T) {
+	t.Parallel()
 	for kind, cause := range map[errorfs.OpKind]error{errorfs.OpFileWriteAt: syscall.ENOSPC, errorfs.OpFileSyncData: syscall.EIO} {
 		t.Run(cause.Error(), func(t *testing.T) {
-			u, fs := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}), vfs.NewCrashableMem()
+			u, fs := bootUnion(t, longRetention, firstSeeds), vfs.NewCrashableMem()
 			var failing atomic.Bool
 			stop := u.onFiles("data", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == kind && failing.Swap(false) {
@@ -87,8 +88,9 @@ func TestFullDiskOrFailedSyncStopsSigning(t *testing.T) {
 }
 
 func TestDamagedValueIsNotServed(t *testing.T) {
+	t.Parallel()
 	const key, value = "rotting", "a value that will rot on the disk"
-	u, dir := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}), t.TempDir()
+	u, dir := bootUnion(t, longRetention, firstSeeds), t.TempDir()
 	defer u.onFiles(dir, nil, 2)()
 	u.put(theKey, truth)
 	u.put(key, value)

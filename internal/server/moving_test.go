@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
@@ -16,7 +15,6 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 const absence = 30 * time.Second
@@ -24,10 +22,10 @@ const absence = 30 * time.Second
 // movingUnion is a union with records to fetch, whose seats move after a short absence.
 func movingUnion(t *testing.T) (u *union, spare charter.ID) {
 	t.Parallel()
-	u = bootUnion(t, shortRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	u = bootUnion(t, shortRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
 	u.put(theKey, truth)
 	u.writeMuch()
-	return u, u.charter.Outside(0)[0]
+	return u, u.outside()
 }
 
 func (u *union) newest() *charter.Charter { return u.checkers[u.client].Charter() }
@@ -116,7 +114,7 @@ func TestExposedServersSeatIsRefilled(t *testing.T) {
 	u.lieAt(u.head(0).Position + 1)
 	u.expectProof()
 	delete(u.nodes, u.seats[0])
-	// The proof waives its voucher.
+	// The proof waives its grant.
 	u.start(u.seats[1], u.backup(1), 2)
 	u.expectTruth()
 	u.expectSeat(0, spare)
@@ -125,12 +123,12 @@ func TestExposedServersSeatIsRefilled(t *testing.T) {
 }
 
 // The absent server may hold the only copy of a write, so only the firms can do without it.
-func TestShardThatWaitsForAVoucherMovesOnlyByAmendment(t *testing.T) {
+func TestShardThatWaitsForAGrantMovesOnlyByAmendment(t *testing.T) {
 	u, spare := movingUnion(t)
 	delete(u.nodes, u.seats[2])
 	u.start(u.seats[1], u.backup(1), 2)
 	if u.run(3 * absence); !u.view(1).Waiting || u.node(0).charter().Roster(0).Number != 0 {
-		t.Fatalf("the shard has gone on without a voucher\n%s", u)
+		t.Fatalf("the shard has gone on without a grant\n%s", u)
 	}
 	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], u.seats[1], spare}))
 	u.expectSeat(2, spare)
@@ -153,7 +151,7 @@ func TestOldRosterCannotBeRevived(t *testing.T) {
 	u.start(u.seats[1], oldDisk, 2)
 	for end := u.now + promised; u.now < end; u.step() {
 		if !u.view(1).Waiting || !u.nodes[left].byShard[0].replica.View().Waiting {
-			t.Fatalf("member %d has vouched for a replica of the old roster\n%s", third, u)
+			t.Fatalf("member %d has let in a replica of the old roster\n%s", third, u)
 		}
 	}
 	if u.intercept = nil; string(u.get().Value) != "newer" {
@@ -202,77 +200,6 @@ func TestLeaderThatIgnoresAnAmendmentIsDeposed(t *testing.T) {
 	}
 }
 
-func TestAmendmentClosesAChallenge(t *testing.T) {
-	u := newUnion(t, longRetention)
-	lost := u.node(0).incarnation
-	u.lieAt(u.head(0).Position + 40)
-	u.start(u.seats[0], storage.NewMemory(), 2)
-	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
-	docket := u.node(1).docket
-	u.await(promised, "a witness holds the admission that leaves its challenge open", func() bool {
-		return slices.ContainsFunc(docket.Files(), func(f dispute.File) bool {
-			ch, ok := f.Item.(*evidence.Challenge)
-			return ok && docket.Admission(ch) != nil
-		})
-	})
-	u.amend(chartertest.Close(u.newest(), u.seats[0], lost))
-	u.expectHealth()
-}
-
-// A rogue leader has each follower commit another write at one index.
-func TestReplicaThatDiffersIsRebuilt(t *testing.T) {
-	u, spare := movingUnion(t)
-	u.run(time.Second)
-	v, position := u.view(0), u.head(0).Position+1
-	for _, seat := range []replica.Seat{1, 2} {
-		value := []byte{byte(seat)}
-		q := &replica.Request{Op: replica.Put, Client: u.charter.Clients()[1], Key: []byte("split"), Session: 1, Seq: uint64(seat), Value: wire.Sum(value), Size: 1}
-		replica.SignWrites(chain.Signer{Member: q.Client, Union: u.charter.Union(), Key: u.keys[q.Client]}, []*replica.Request{q})
-		m := &replica.Message{
-			Type: replica.Append, Seat: seat, To: u.node(seat).incarnation, Term: v.Term, LogTerm: v.Term, Index: v.Last, Commit: v.Last + 1,
-			Entries: []replica.LogEntry{{Term: v.Term, Write: q.Append(nil)}},
-		}
-		u.deliver(u.seats[0], u.seats[seat], u.forge(0, u.node(0).incarnation, position, frame.Item{Entry: m.Append(nil), Values: [][]byte{value}}))
-	}
-	agree := func(a, b replica.Seat) bool {
-		agrees, known := u.shard(a).replica.Agrees(u.shard(b).replica)
-		return agrees && known && u.view(a).Commit == u.view(b).Commit
-	}
-	if agree(1, 2) {
-		t.Fatal("the followers were not misled")
-	}
-	u.expectProof()
-	delete(u.nodes, u.seats[0])
-	u.expectSeat(0, spare)
-	u.await(promised, "the replicas agree", func() bool { return agree(1, 2) && agree(0, 1) })
-	u.writeMuch()
-	u.await(promised, "they still do, at a later root", func() bool { return agree(1, 2) && agree(0, 1) })
-	u.expectHealth()
-}
-
-// A follower comes back on a disk from another history. The leader has cause to hail it, but
-// the other follower has none.
-func TestReplicaThatDiffersIsRebuiltThoughTheOtherFollowerNeverHailsIt(t *testing.T) {
-	u, other := newUnion(t, longRetention), bootUnion(t, longRetention, [...]uint64{2, 2, 2})
-	other.put(theKey, falsehood)
-	other.run(time.Second)
-	u.start(u.seats[2], other.backup(2), 7)
-	agrees := func() (agrees, known bool) { return u.shard(2).replica.Agrees(u.shard(0).replica) }
-	u.await(promised, "it has committed another write than the leader", func() bool {
-		same, known := agrees()
-		return known && !same
-	})
-	u.await(promised, "it finds itself outvoted", func() bool { return u.shard(2).outvoted != 0 })
-	if u.shard(2).replica.Current(1) == u.node(1).incarnation {
-		t.Fatal("the other follower has hailed it")
-	}
-	u.await(promised, "it is rebuilt", func() bool {
-		same, known := agrees()
-		return same && known && u.view(2).Commit == u.view(0).Commit
-	})
-	u.expectTruth()
-}
-
 func TestLeavingServerHandsOver(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
@@ -289,43 +216,35 @@ func TestLeavingServerHandsOver(t *testing.T) {
 }
 
 func TestAnOldCharterIsNoGroundForSuspicion(t *testing.T) {
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.amend(chartertest.AddClient("newcomer", "f1"))
 	u.readOften(1)
 	u.startClient(99) // with the founding charter
-	audit := dispute.StartAudit(u.session.Disputes(), u.head(0), nil, func() {})
+	audit := dispute.StartAudit(u.session.Disputes(), u.head(0), func() {})
 	u.await(patience, "the audit ends", func() bool { return audit.Done })
 	if !u.allTrusted() {
 		t.Fatalf("somebody is distrusted\n%s", u)
 	}
 }
 
-// A server may have audited a stream from outside, or in an earlier spell on the shard,
-// before it takes a seat and is sent the receipts that the last holder left unconfirmed.
-func TestNewResidentKnowsTheRepliesThatItAuditedFromOutside(t *testing.T) {
+// A server may have audited a stream from outside before it takes a seat, and is sent the receipts
+// that the last holder left unconfirmed.
+func TestSuccessorConfirmsTheReceiptsFromBeforeItCame(t *testing.T) {
 	t.Parallel()
-	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
-	u.put(theKey, truth)
-	spare, receipt := u.charter.Outside(0)[0], u.receipt()
-	u.writeMuch()
-	u.deliver(u.seats[0], spare, &frame.Tip{Why: frame.ToRelease, Authenticator: receipt.Authenticator})
-	u.run(forgotten)
-	delete(u.nodes, u.seats[2])
-	u.expectSeat(2, spare)
-	if !u.nodes[spare].witness.BearsOut(receipt) {
-		t.Fatal("it can never confirm a receipt that it has audited")
-	}
-}
-
-func TestFormerHolderBearsOutALostReply(t *testing.T) {
-	u, spare := movingUnion(t)
-	former := u.nodes[u.seats[1]]
-	receipt := u.receipt()
-	u.run(time.Second)
-	u.amend(u.newest().Waiver(0, [...]charter.ID{u.seats[0], spare, u.seats[2]}))
-	u.expectSeat(1, spare)
-	if !former.witness.BearsOut(receipt) {
-		t.Fatal("it has forgotten a reply that it audited")
+	for name, audited := range map[string]bool{"having audited them from outside": true, "having never seen them": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+			spare := u.outside()
+			u.switchOff(2)
+			u.put(theKey, truth)
+			if u.writeMuch(); audited {
+				u.deliver(u.seats[0], spare, &frame.Tip{Why: frame.ToRelease, Authenticator: u.head(0)})
+			}
+			u.expectSeat(2, spare)
+			u.confirm()
+		})
 	}
 }
 
@@ -352,15 +271,15 @@ func TestShunnedWitnessSuspectsNobodyAndSoonStopsFetching(t *testing.T) {
 	work := func(d time.Duration) {
 		for end := u.now + d; u.now < end; u.run(100 * time.Millisecond) {
 			u.put(theKey, truth)
-			if docket := u.node(2).docket; docket.State(u.seats[0]) != dispute.Trusted || docket.State(u.seats[1]) != dispute.Trusted {
+			if disputes := u.node(2).disputes; disputes.State(u.seats[0]) != dispute.Trusted || disputes.State(u.seats[1]) != dispute.Trusted {
 				t.Fatalf("it suspects an honest server\n%s", u)
 			}
 		}
 	}
 	work(8 * patience)
 	leader, follower := u.watchSegments(u.seats[0], u.seats[2]), u.watchSegments(u.seats[1], u.seats[2])
-	if work(4 * patience); len(leader.full)+len(follower.full) > 0 {
-		t.Errorf("it is still shown full forms, from %v and %v", leader.full, follower.full)
+	if work(4 * patience); len(*leader)+len(*follower) > 0 {
+		t.Errorf("it is still shown segments, from %v and %v", *leader, *follower)
 	}
 }
 
@@ -368,25 +287,25 @@ func TestSuccessorIsInvitedAsSoonAsAFellowIsExposed(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.await(patience, "the chores are done", func() bool { return u.node(1).choresAt > u.now+900*time.Millisecond })
-	u.node(1).witness.Compare(new(u.node(0).signer.Authenticate(u.head(0).Stream, u.head(0).Position, wire.Hash{}, wire.Hash{})))
-	u.awaitProofAt(1)
+	u.node(1).witness.Compare(new(u.invent(0, u.head(0).Position)))
+	u.awaitProof(0, 1)
 	u.await(2*TickEvery, "it invites a successor", func() bool { return slices.Contains(u.shard(1).successors, u.outside()) })
 }
 
 // The successor has audited more of a stayer's stream than that one's backup holds. The
-// other stayer fails once the seat has moved, so nobody can back the first one's snapshot.
+// other stayer fails once the seat has moved.
 func TestSuccessorThatAuditedBeyondABackupTakesItsSnapshot(t *testing.T) {
 	t.Parallel()
-	u := bootUnion(t, longRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
-	spare := u.charter.Outside(0)[0]
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	spare := u.outside()
 	u.put(theKey, truth)
 	u.writeMuch()
 	u.put("before the backup", "v")
 	backup := u.backup(0)
 	u.put("after the backup", "v")
 	head := u.head(0)
-	u.nodes[spare].witness.Study(&head)
-	u.await(promised, "the successor has audited the leader", func() bool { return u.nodes[spare].witness.Studied(&head) })
+	u.deliver(u.seats[0], spare, &frame.Tip{Why: frame.ToRelease, Authenticator: head})
+	u.await(promised, "the successor has audited the leader", func() bool { return u.nodes[spare].witness.Latest(u.seats[0], 0) != nil })
 	u.run(forgotten)
 
 	u.start(u.seats[0], backup, 2)
@@ -396,7 +315,7 @@ func TestSuccessorThatAuditedBeyondABackupTakesItsSnapshot(t *testing.T) {
 		p, ok := f.(*frame.Parcel)
 		return ok && to == spare && slices.ContainsFunc(p.Items, func(i frame.Item) bool { return i.Message != nil && i.Message.Type == replica.Offer })
 	}
-	u.await(absence+promised, "the successor is vouched for", func() bool {
+	u.await(absence+promised, "the successor has joined", func() bool {
 		s := u.nodes[spare].byShard[0]
 		return s != nil && s.seated && !s.replica.View().Waiting
 	})
@@ -407,7 +326,7 @@ func TestSuccessorThatAuditedBeyondABackupTakesItsSnapshot(t *testing.T) {
 }
 
 // An evicted server is sent no feed, and may be switched off at any moment.
-func TestEvictedServerPassesOnWhatItActsOn(t *testing.T) {
+func TestEvictedServerActsOnNoForgedMessage(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	audited := u.head(0).Position
@@ -415,9 +334,10 @@ func TestEvictedServerPassesOnWhatItActsOn(t *testing.T) {
 	evicted := u.charter.Member(u.seats[2])
 	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
 	u.readOften(10)
-	hail := &replica.Message{Type: replica.Hail, Seat: 2, Other: u.node(2).incarnation}
-	u.deliver(u.seats[0], u.seats[2], u.forge(0, u.node(0).incarnation, audited+20, frame.Item{Entry: hail.Append(nil)}))
-	u.step()
-	delete(u.nodes, u.seats[2])
-	u.await(promised, "the fork is proven", func() bool { return u.node(1).docket.State(u.seats[0]) == dispute.Exposed })
+	request := &replica.Message{Type: replica.JoinRequest, Seat: 2, To: u.stream(2)}
+	before := u.head(2).Position
+	u.deliver(u.seats[0], u.seats[2], u.forge(0, u.stream(0), audited+20, frame.Item{Entry: request.Append(nil)}))
+	if u.step(); u.head(2).Position != before {
+		t.Fatal("it has logged a message that it has not replayed")
+	}
 }

@@ -1,0 +1,158 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Correct runs that would keep a shard from serving.
+
+func TestFollowerCannotKeepEndingTerms(t *testing.T) {
+	t.Parallel()
+	for name, withheld := range map[string][]replica.Type{
+		"through the term in its acknowledgements": {replica.Vote, replica.PreVote},
+		"by winning elections and not serving":     {replica.Append, replica.Round},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const rogue, tries = replica.Seat(2), 200
+			u := newUnion(t, longRetention)
+			u.lose(func(from, to charter.ID, f frame.Frame) bool {
+				return from == u.seats[rogue] && slices.ContainsFunc(withheld, func(kind replica.Type) bool { return carries(f, kind) })
+			})
+			u.every(time.Second, func() { u.shard(rogue).prompt(replica.Depose, 0) })
+			terms, served := map[uint64]bool{}, 0
+			for range tries {
+				u.session.Start(readOfTheKey, time.Second, func(_ *session.Result, err error) {
+					if err == nil {
+						served++
+					}
+				})
+				u.run(time.Second)
+				terms[u.view(0).Term] = true
+			}
+			if len(terms) < 2 || len(terms) > tries/10 || served < tries*3/4 {
+				t.Fatalf("in %d tries it ended %d terms, and %d reads were served in time", tries, len(terms)-1, served)
+			}
+		})
+	}
+}
+
+func TestLeaderThatCensorsAClientIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, censors := range map[string]func(u *union, from, to charter.ID, f frame.Frame) bool{
+		"by not logging its requests": func(u *union, _, to charter.ID, f frame.Frame) bool {
+			return to == u.seats[0] && (is[*frame.Requests](f) || is[*frame.Relay](f))
+		},
+		"by keeping its receipts": func(u *union, from, _ charter.ID, f frame.Frame) bool {
+			p, ok := f.(*frame.Parcel)
+			for i := 0; ok && from == u.seats[0] && i < len(p.Items); i++ {
+				if p.Items[i].Reply != nil {
+					p.Items[i] = frame.Item{}
+				}
+			}
+			return false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.lose(func(from, to charter.ID, f frame.Frame) bool { return censors(u, from, to, f) })
+			u.campaignEagerly()
+			began, slow := u.now, time.Duration(0)
+			if u.put(theKey, "paid"); u.now-began > 3*patience || u.view(1).Lead == 0 {
+				t.Fatalf("the write took %v\n%s", u.now-began, u)
+			}
+			for u.now < began+10*time.Minute {
+				asked := u.now
+				u.expectValue("paid")
+				slow += u.now - asked
+				u.run(2 * time.Second)
+			}
+			if slow > 2*time.Minute {
+				t.Fatalf("it kept the client waiting for %v of ten minutes", slow)
+			}
+		})
+	}
+}
+
+func TestHonestLeaderThatAClientCannotReachKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.client && to == u.seats[0] || from == u.seats[0] && to == u.client
+	})
+	term := u.view(0).Term
+	for i := range 5 {
+		u.put(theKey, fmt.Sprint(i))
+		u.expectValue(fmt.Sprint(i))
+	}
+	if u.view(0).Term != term {
+		t.Fatalf("the leader was replaced\n%s", u)
+	}
+}
+
+// A rogue client relays calls that an honest leader cannot give a result for.
+func TestClientCannotDeposeAnHonestLeaderByRelays(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(q *replica.Request, i uint64){
+		"one write, over and over":          func(*replica.Request, uint64) {},
+		"writes that it has said are done":  func(q *replica.Request, i uint64) { q.Seq, q.Done = 1000-i%1000, 1000-i%1000 },
+		"writes beyond its window":          func(q *replica.Request, i uint64) { q.Seq = 1 + i%replica.Window },
+		"a new session each time":           func(q *replica.Request, i uint64) { q.Session = 1<<30 - i },
+		"different writes under one number": func(q *replica.Request, i uint64) { q.Key = fmt.Append(nil, i) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			rogue, term := u.charter.Clients()[1], u.view(0).Term
+			u.every(2*TickEvery, func() {
+				q := replica.Request{Op: replica.Put, Client: rogue, Key: []byte("junk"), Session: 1, Seq: 1, Value: wire.Sum(nil)}
+				spoil(&q, uint64(u.now/(2*TickEvery)))
+				replica.SignWrites(chain.Signer{Member: rogue, Union: u.charter.Union(), Key: u.keys[rogue]}, []*replica.Request{&q})
+				for _, id := range u.seats {
+					u.deliver(rogue, id, &frame.Relay{Call: frame.Call{Request: q}})
+				}
+			})
+			u.keep(4*patience, "the leader leads", func() bool { return u.view(1).Term == term && u.view(1).Lead == 0 })
+		})
+	}
+}
+
+// On a hot shard, a result is still pending when the second checkpoint after it is logged.
+func TestPendingResultsOutlastCheckpoints(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(2*moment, func(from, to charter.ID, _ frame.Frame) bool { return from != u.client && to != u.client }) // a round trip of 40 to 50 ms
+	refused, started, done := 0, 0, 0
+	u.observe(func(_, to charter.ID, f frame.Frame) {
+		for i := 0; to == u.client && is[*frame.Parcel](f) && i < len(f.(*frame.Parcel).Items); i++ {
+			if !f.(*frame.Parcel).Items[i].Reply.Status.Succeeded() {
+				refused++
+			}
+		}
+	})
+	for range 100 {
+		for i := range 60 {
+			op := readOfTheKey
+			if started++; i%2 == 0 {
+				op = session.Op{Kind: replica.Put, Key: fmt.Append(nil, "hot ", i), Value: []byte("v")}
+			}
+			u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err); done++ })
+		}
+		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.step()
+	}
+	if u.await(time.Second, "all are answered", func() bool { return done == started }); refused > 0 {
+		t.Fatalf("%d of %d requests were refused", refused, started)
+	}
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+func TestIdleServersSendOnlyPings(t *testing.T) {
+	t.Parallel()
+	for _, retention := range []time.Duration{shortRetention, longRetention} {
+		u := newUnion(t, retention)
+		u.losePower(1, 7)
+		u.expectHealth()
+		u.run(5 * shortRetention)
+		u.observe(func(from, to charter.ID, f frame.Frame) {
+			if from != u.client && to != u.client && !is[*frame.Ping](f) && !is[*frame.Summary](f) {
+				t.Fatalf("with a retention of %v, an idle server sends a %T", retention, f)
+			}
+		})
+		u.run(promised)
+	}
+}
+
+func TestOneFirmCanNeitherKeepALogNorHaveItDropped(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	s := u.shard(0)
+	u.closeSegments(1)
+	last := s.log.Checkpoints[len(s.log.Checkpoints)-1]
+	release := evidence.NewCertificate(u.node(2).signer, s.stream(), chain.Head{Position: last.Position, Hash: last.Hash()}, true)
+	u.deliver(u.seats[2], u.seats[0], &frame.Certificates{Certificates: []evidence.Certificate{release, release}})
+	u.keep(shortRetention/4, "the log is whole", func() bool { return s.log.Checkpoints[0].Position == 1 })
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && is[*frame.Certificates](f) })
+	u.readOften(5)
+	u.awaitDropped(0)
+	u.expectHealth()
+}
+
+// Were the leader to keep and show these, a witness that catches up could go nowhere.
+func TestReleasesOfTheFutureDoNotDeafenAWitness(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var releases []evidence.Certificate
+	for _, id := range []charter.ID{u.seats[2], u.outside()} {
+		releases = append(releases, evidence.NewCertificate(u.nodes[id].signer, u.head(0).Stream, chain.Head{Position: chain.MaxPosition - 1}, true))
+	}
+	u.deliver(u.seats[2], u.seats[0], &frame.Certificates{Certificates: releases})
+	u.writeMuch()
+	if u.run(2 * time.Second); u.shard(0).log.Checkpoints[0].Position != 1 {
+		t.Fatal("it has dropped history for them")
+	}
+
+	// The rogues also answer the witness's first challenge with them.
+	answered := false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ch := challengeIn(f); ch != nil && ch.Audit != nil && to == u.seats[0] && !answered {
+			answered = true
+			u.answer(u.seats[2], from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Releases: releases}})
+			return true
+		}
+		return !answered && to == u.seats[0] && is[*frame.SegmentAsk](f)
+	})
+	u.start(u.seats[1], storage.NewMemory(), 3)
+	u.await(promised, "the rogues have answered", func() bool { return answered })
+	u.expectHealth()
+}
+
+func TestCertificatesAndRecordsStayBounded(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	size := func() (bytes int) {
+		for _, kind := range []byte{storage.RowCertificates, storage.RowAudit, storage.RowDigests, storage.RowVerified} {
+			u.must(storage.Each(u.node(1).Disk, kind, func(_, row []byte) error { bytes += len(row); return nil }))
+		}
+		return bytes
+	}
+	work := func(seed uint64) int {
+		for range 10 {
+			u.shard(1).prompt(replica.Checkpoint, 0)
+			u.closeSegments(1)
+		}
+		u.loseDisk(0, u.backup(0), seed)
+		u.run(5 * shortRetention)
+		return size()
+	}
+	if first, _, third := work(7), work(8), work(9); third > first*5/4 {
+		t.Errorf("a witness's rows have grown from %d to %d bytes", first, third)
+	}
+}
