@@ -216,7 +216,7 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 		}
 	}
 	for _, a := range s.peers {
-		if waits(a) && a.replay.state == absent {
+		if waits(a) {
 			a.catchUp(w.World.Now())
 		}
 	}
@@ -295,6 +295,12 @@ func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticat
 		return new(a.record.tip().last.authenticator())
 	}
 	return nil
+}
+
+// HoldsGrant reports whether a server's join grant is verified, and waits for the third replica's stream.
+func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && a.grant != nil
 }
 
 // Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed.
