@@ -1,0 +1,212 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// In these tests the rogue in seat 0 forks its stream, gives a client a stale read, and then tries to
+// keep its two witnesses from ever comparing the branches. They meet within grace, so it must be proven guilty.
+//
+// Every run of a union is the same, so two unions with one history hold two copies of the rogue,
+// under one stream. Each union then stands for one side of a partition.
+
+const newer = "newer" // the value that the stale read misses
+
+// twoSides returns the two sides of a partition: near has seat 1, far has seat 2, and each has a copy
+// of the rogue and a client. The fourth server is on the near side.
+func twoSides(t *testing.T, retention time.Duration, edits ...func(*charter.Draft)) (near, far *union) {
+	t.Parallel()
+	side := func(cutOff replica.Seat) *union {
+		u := bootUnion(t, retention, [...]uint64{firstBoot, firstBoot, firstBoot}, edits...)
+		u.put(theKey, truth)
+		u.readOften(10)
+		u.rogue(0)
+		u.switchOff(cutOff)
+		u.intercept = u.coverUp
+		return u
+	}
+	near, far = side(2), side(1)
+	delete(far.nodes, far.outside())
+	return near, far
+}
+
+// coverUp is the rogue's conduct, as an intercept. It shows no history but from a certified checkpoint
+// on, says that it has lost whatever it is challenged for, and hands out no evidence against itself.
+func (u *union) coverUp(from, to charter.ID, f frame.Frame) bool {
+	rogue := u.seats[0]
+	switch f := f.(type) {
+	case *frame.SegmentAsk:
+		if to == rogue {
+			f.Reach = 0 // so that it is answered with a certificate, if there is one
+		}
+	case *frame.Evidence:
+		ch, ok := f.Item.(*evidence.Challenge)
+		if ok && to == rogue && ch.Accused == rogue && ch.Audit != nil {
+			loss := evidence.NewLoss(u.node(0).signer, ch.Audit.Target.Stream, 0)
+			u.answer(rogue, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Loss: loss}})
+			return true
+		}
+		return ok && from == rogue
+	}
+	return false
+}
+
+// pad lengthens the rogue's stream by prompts that do nothing. Straight after the fork, that puts all
+// that it signs on this branch beyond the end of the other, where the other's witness cannot compare it.
+func (u *union) pad(entries int) { u.diverge(nil, entries, 0) }
+
+// readStale has the far client read, after the near one's write has returned.
+func readStale(near, far *union) {
+	near.t.Helper()
+	near.put(theKey, newer)
+	far.run(near.now - far.now)
+	if got := string(far.get().Value); got != truth {
+		near.t.Fatalf("the fork gave no stale read, but %q", got)
+	}
+}
+
+// takeIn moves a server from the other side into this one. Both clients have exited by then, with their receipts.
+func (u *union) takeIn(other *union, id charter.ID) {
+	other.run(u.now - other.now)
+	u.run(other.now - u.now)
+	u.nodes[id], u.checkers[id] = other.nodes[id], other.checkers[id]
+	u.everyMoment = func() { other.now, u.jobs, other.jobs = u.now, append(u.jobs, other.jobs...), nil }
+	u.startClient(uint64(u.now))
+}
+
+func (u *union) expectExposure() {
+	u.t.Helper()
+	u.await(promised, "the rogue is exposed for its stale read", func() bool { return u.exposed(0, 1) })
+}
+
+// The plain case, which the others vary: the partition heals, and the witnesses compare.
+func TestForkIsProvenWhenThePartitionHeals(t *testing.T) {
+	near, far := twoSides(t, shortRetention)
+	readStale(near, far)
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+}
+
+// The partition outlasts retention, so seat 1 keeps its record only for seat 2's sake. The rogue then
+// has seat 2 skip to seat 1's branch. If seat 2 says that it agrees with that, before seat 1 has seen
+// where it was before the skip, then seat 1 drops the only record that contradicts it.
+func TestForkIsProvenAlthoughAWitnessSkipsToTheOtherBranch(t *testing.T) {
+	near, far := twoSides(t, shortRetention)
+	first, second := near.seats[1], near.seats[2]
+	near.pad(1000)
+	readStale(near, far)
+	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.run(shortRetention + 10*time.Second)
+	near.takeIn(far, second)
+
+	// For some seconds, all that seat 2 sends to seat 1 is lost but for its verdicts.
+	near.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		return from == second && (to == first && !is[*frame.Verdicts](f) || is[*frame.FeedAsk](f)) || near.coverUp(from, to, f)
+	}
+	near.run(15 * time.Second)
+	near.intercept = near.coverUp
+	near.expectExposure()
+}
+
+// A witness keeps a bounded number of streams. The rogue restarts until the one that it forked is crowded out.
+func TestForkIsProvenAlthoughTheRogueRestartsHundredsOfTimes(t *testing.T) {
+	near, far := twoSides(t, longRetention, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(longRetention) })
+	near.pad(3000)
+	readStale(near, far)
+	near.startClient(2)
+	near.intercept = nil
+	for i := range uint64(260) {
+		near.start(near.seats[0], near.node(0).Disk, 100+i)
+		near.run(2200 * time.Millisecond)
+	}
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+}
+
+// replaceSeat2 waits for the fourth server to be given the seat whose holder is cut off.
+func (u *union) replaceSeat2() {
+	u.t.Helper()
+	spare := u.nodes[u.outside()]
+	u.await(promised, "the seat has moved", func() bool { return spare.byShard[0] != nil && spare.byShard[0].replica.View().CaughtUp })
+}
+
+func movesSoon(d *charter.Draft) { d.Limits.Absence = charter.Duration(10 * time.Second) }
+
+// Seat 2 is replaced while it is cut off, and goes on signing reads with the rogue's other branch. Those
+// that stay must keep their record for it, although it is no longer a witness.
+func TestForkIsProvenAlthoughOneWitnessHasLostItsSeat(t *testing.T) {
+	near, far := twoSides(t, shortRetention, movesSoon)
+	near.intercept = nil
+	near.pad(1000)
+	near.replaceSeat2()
+	readStale(near, far)
+	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.run(shortRetention + 10*time.Second)
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+}
+
+// The same, but the branch that the former holder has is the longer, and the rogue ends the other by a
+// restart. Only seat 1 has a position that both can compare. It restarts too, and must remember whom to show it.
+func TestForkIsProvenAlthoughTheWitnessThatStaysHasRestarted(t *testing.T) {
+	near, far := twoSides(t, longRetention, movesSoon)
+	near.intercept = nil
+	far.pad(1000)
+	near.replaceSeat2()
+	readStale(near, far)
+	near.start(near.seats[0], near.backup(0), 7)
+	near.run(patience)
+	near.losePower(1, 8)
+	near.run(patience)
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+}
+
+// The rogue shows its witnesses nothing for longer than grace, while an outside witness replays and
+// releases a long branch. If a witness then took that release as a place to start, the two would
+// follow branches that never overlap, and so could never compare them.
+func TestWitnessesThatMeetDoNotSkipToAnOutsidersBranch(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, shortRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(time.Hour) })
+	u.put(theKey, truth)
+	u.readOften(10)
+	rogue, outsider, shown := u.seats[0], u.outside(), u.head(0)
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
+		return from == rogue && to != outsider || to == rogue && from != outsider
+	}
+	u.pad(1000)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.pad(10)
+	u.step()
+	u.deliver(rogue, outsider, &frame.Tip{Why: frame.ToRelease, Authenticator: u.head(0)})
+	u.deliver(rogue, u.seats[1], &frame.Tip{Authenticator: u.head(0)})
+	u.run(u.charter.Limits().Grace + 15*time.Second)
+
+	// It answers seat 1's request with the outsider's release, and nothing else.
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		switch f := f.(type) {
+		case *frame.SegmentAsk:
+			f.Reach, f.AnyCertificate = 0, true
+			return from != u.seats[1]
+		case *frame.Segment:
+			return f.Certificate == nil
+		case *frame.Ping:
+			return false
+		}
+		return from == rogue || to == rogue
+	}
+	u.run(promised / 2)
+	if at := u.node(1).witness.Latest(rogue, 0).Position; at > shown.Position {
+		t.Fatalf("seat 1 has skipped to position %d on an outsider's word, and seat 2 can be shown any other branch from %d", at, shown.Position)
+	}
+}
