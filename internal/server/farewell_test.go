@@ -1,0 +1,89 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// stop stops a seat's server gracefully, and returns its disk as a power cut just then would leave it.
+func (u *union) stop(seat replica.Seat) *storage.Memory {
+	u.t.Helper()
+	n := u.node(seat)
+	for !n.Leave() {
+		u.run(TickEvery)
+	}
+	delete(u.nodes, u.seats[seat])
+	return n.Disk.(*storage.Memory).Crash()
+}
+
+func TestReplicasRestartGracefullyWhileTheThirdIsDown(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	away := u.backup(2)
+	delete(u.nodes, u.seats[2])
+	u.run(3 * time.Second)
+	for i, seat := range [...]replica.Seat{0, 1, 1, 0} {
+		u.start(u.seats[seat], u.stop(seat), uint64(10+i))
+		u.await(3*time.Second, "it has joined on one grant", func() bool { return !u.view(seat).Waiting })
+		u.expectTruth()
+		u.put(fmt.Sprint("after restart ", i), truth)
+	}
+	u.start(u.seats[2], away, 20)
+	u.expectHealth()
+}
+
+// The peer that was cut off still addresses the stream that has ended, and must come to hear the new one.
+func TestPeerThatMissedAGracefulRestartHearsTheNewStream(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.cutOff(0)
+	u.run(3 * time.Second)
+	u.start(u.seats[1], u.stop(1), 10)
+	u.expectTruth()
+	u.intercept = nil
+	u.expectHealth()
+}
+
+// A backup that ends in a farewell is old once the next stream has run. The peer that let that stream
+// join must not let a second one in from the same place.
+func TestAFarewellIsGoodForOneRestart(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[2])
+	u.run(3 * time.Second)
+	disk := u.stop(1)
+	old := disk.Clone()
+	u.start(u.seats[1], disk, 10)
+	u.put(theKey, "newer")
+	u.start(u.seats[1], old, 11)
+	u.keep(promised, "the old disk waits", func() bool { return u.view(1).Waiting })
+	u.expectNobodyFramed()
+}
+
+// A replica that has lost its disk knows no floor until it has joined. If it could say farewell, it would then need only one grant.
+func TestOnlyAReplicaThatHasJoinedSaysFarewell(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[0])
+	u.start(u.seats[1], storage.NewMemory(), 10)
+	u.run(5 * time.Second)
+	u.shard(1).prompt(replica.Farewell, 2)
+	u.start(u.seats[1], u.stop(1), 11)
+	u.keep(promised, "it waits for both grants", func() bool { return u.view(1).Waiting })
+}
+
+// Nor is the grant of a peer that has not joined enough: that peer may have forgotten an earlier restart.
+func TestAFarewellNeedsAPeerThatHasJoined(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[2])
+	u.run(3 * time.Second)
+	disk := u.stop(1)
+	u.losePower(0, 10)
+	u.start(u.seats[1], disk, 11)
+	u.keep(promised, "both wait", func() bool { return u.view(0).Waiting && u.view(1).Waiting })
+}
