@@ -67,6 +67,11 @@ func (r *run) follows(stream chain.Stream, position uint64) bool {
 	return stream.Number < r.last.stream.Number || stream == r.last.stream && position < r.first
 }
 
+// precedes reports whether the run ends earlier in its server's log than a position of a stream.
+func (r *run) precedes(stream chain.Stream, position uint64) bool {
+	return r.last.stream.Number < stream.Number || r.last.stream == stream && r.last.Position < position
+}
+
 // incomplete reports whether there is history before the run that is due to be replayed.
 func (r *run) incomplete() bool {
 	return r.origin == skipped || r.origin == unseen && r.wanted != 0 && r.wanted < r.first

@@ -137,6 +137,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); {
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
+			case f.Verdicts[i] != frame.Differs && a.withholds(from, s):
+				f.Verdicts[i] = frame.Ahead
 			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
 				// The client has not heard that this witness's seat has moved. What never reached this
 				// one is not gone: the client will ask for the charter, and turn to the successor.

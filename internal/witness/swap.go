@@ -72,6 +72,27 @@ func (a *audit) swapped(r *run, position uint64) bool {
 	})
 }
 
+// awaits reports whether another witness is still to be shown the end of a run.
+func (a *audit) awaits(r *run, witness charter.ID) bool {
+	if a.w.World.Now()-r.movedAt >= a.w.charter().Limits().Grace || a.w.Disputes.Shunned(witness) {
+		return false
+	}
+	if i := slices.IndexFunc(r.swaps, func(p swapProgress) bool { return p.witness == witness }); i >= 0 {
+		return r.swaps[i].matched < r.last.Position
+	}
+	return slices.Contains(a.otherWitnesses(), witness)
+}
+
+// withholds reports whether to leave another witness's report unsettled, because that witness has yet to
+// match an earlier end in this record. Once its report is settled it may drop its own record, and with
+// it the only proof that this one was shown another branch there. The earliest end is never held up.
+func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
+	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+}
+
 func (w *Witness) swap(now time.Duration) {
 	if now < w.swaps.nextAt {
 		return
