@@ -66,14 +66,14 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 	}
 	first, news := &stretches[0], tip == nil || tip.last.Head != s.End.Head()
 	if tip != nil && first.covers(tip.last.stream, tip.last.Position) {
-		if !news && a.replay.state == rootless {
-			return false // it has nothing new
+		if !news && a.replay.state == rootless || !a.hasRoom(len(stretches)-1) {
+			return false
 		}
 		a.leaveTip()
 		if links := first.links[tip.last.Position+1-first.first:]; len(links) > 0 {
 			a.record.extend(links, signatureOf(new(*first.end)), a.w.World.Now())
 		}
-	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok {
+	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok && a.hasRoom(len(stretches)) {
 		a.setTipAside(from)
 		a.record.insert(len(a.record.runs), first.from(first.first), from)
 	} else {
@@ -175,6 +175,9 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 	stretches := stretchesOf(p)
 	last := &stretches[len(stretches)-1]
 	if a.forks(stretches) || !last.covers(r.last.stream, r.first) || last.first == r.first || p.Blank && p.Opened != p.Segment.First() {
+		return false
+	}
+	if !a.hasRoom(len(stretches) - 1) {
 		return false
 	}
 	origin := r.origin

@@ -99,7 +99,8 @@ func (c *record) covering(stream chain.Stream, position uint64) *run {
 	return nil
 }
 
-// maxRuns bounds a record. A server that opens streams faster than they are released loses its oldest.
+// maxRuns bounds a record. A server that opens streams faster than they are released loses its
+// oldest, but only once those are compared: see [audit.hasRoom].
 const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.

@@ -83,6 +83,15 @@ func (a *audit) awaits(r *run, witness charter.ID) bool {
 	return slices.Contains(a.otherWitnesses(), witness)
 }
 
+// hasRoom reports whether the record can take more runs, and drop none that is still to be compared.
+// Otherwise a rogue could fork while its witnesses are apart, and restart until the fork is crowded out.
+func (a *audit) hasRoom(more int) bool {
+	crowdedOut := a.record.runs[:max(0, len(a.record.runs)+more-maxRuns)]
+	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
+		return slices.ContainsFunc(a.otherWitnesses(), func(id charter.ID) bool { return a.awaits(r, id) })
+	})
+}
+
 // withholds reports whether to leave another witness's report unsettled, because that witness has yet to
 // match an earlier end in this record. Once its report is settled it may drop its own record, and with
 // it the only proof that this one was shown another branch there. The earliest end is never held up.
