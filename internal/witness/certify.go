@@ -125,10 +125,14 @@ func (a *audit) dropReleased() {
 	}
 	needed := !a.swapped(r, c.released.Position) ||
 		slices.ContainsFunc(a.record.runs[:slices.Index(a.record.runs, r)], func(old *run) bool { return !a.swapped(old, old.last.Position) })
-	if c.keptSince = cmp.Or(c.keptSince, now); !needed || now-c.keptSince > a.w.charter().Limits().Grace {
-		c.keptSince = 0
-		a.record.dropBefore(r, c.released.Position)
+	if c.keptSince = cmp.Or(c.keptSince, now); needed && now-c.keptSince <= a.w.charter().Limits().Grace {
+		return
 	}
+	if needed {
+		a.forgetFormerWitnesses()
+	}
+	c.keptSince = 0
+	a.record.dropBefore(r, c.released.Position)
 }
 
 // askedToRelease answers a server whose releases are overdue. A resident has perhaps missed the end

@@ -65,9 +65,29 @@ func (a *audit) otherWitnesses() []charter.ID {
 	return slices.DeleteFunc(residents[:], func(id charter.ID) bool { return id == a.w.Signer.Member || a.w.Disputes.Shunned(id) })
 }
 
+// witnessesOf returns those with whom a run is compared: the present witnesses, and any that has
+// left since the run began. One that was replaced while cut off may have gone on with another branch.
+func (a *audit) witnessesOf(r *run) []charter.ID {
+	ids := a.otherWitnesses()
+	for _, p := range r.swaps {
+		if !slices.Contains(ids, p.witness) && !a.w.Disputes.Shunned(p.witness) {
+			ids = append(ids, p.witness)
+		}
+	}
+	return ids
+}
+
+// forgetFormerWitnesses stops waiting for those that have left.
+func (a *audit) forgetFormerWitnesses() {
+	present := a.otherWitnesses()
+	for _, r := range a.record.runs {
+		r.swaps = slices.DeleteFunc(r.swaps, func(p swapProgress) bool { return !slices.Contains(present, p.witness) })
+	}
+}
+
 // swapped reports whether the other witnesses have matched a run up to a position.
 func (a *audit) swapped(r *run, position uint64) bool {
-	return !slices.ContainsFunc(a.otherWitnesses(), func(id charter.ID) bool {
+	return !slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool {
 		return !slices.ContainsFunc(r.swaps, func(p swapProgress) bool { return p.witness == id && p.matched >= position })
 	})
 }
@@ -88,7 +108,7 @@ func (a *audit) awaits(r *run, witness charter.ID) bool {
 func (a *audit) hasRoom(more int) bool {
 	crowdedOut := a.record.runs[:max(0, len(a.record.runs)+more-maxRuns)]
 	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
-		return slices.ContainsFunc(a.otherWitnesses(), func(id charter.ID) bool { return a.awaits(r, id) })
+		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) })
 	})
 }
 
