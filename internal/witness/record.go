@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -39,13 +40,14 @@ type run struct {
 	// committed is the position up to which this server's replica has committed all that the
 	// stream had. A reply up to there can no longer be undone.
 	committed uint64
+	// swaps has the other witnesses. Only who they are is stored, so a restart compares the run again.
+	swaps []swapProgress
 
 	// The rest is not stored.
 	wanted  uint64        // the lowest position before first that anyone has asked about, or 0
 	movedAt time.Duration // when last changed
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
-	swaps    []swapProgress
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -278,6 +280,7 @@ func (c *record) append(b []byte) []byte {
 	return wire.AppendList(c.line.Append(b), c.runs, func(each **run, b []byte) []byte {
 		r := *each
 		b = wire.AppendUint(wire.AppendUint(append(wire.AppendUint(b, r.id), byte(r.origin)), r.first), min(r.committed, r.last.Position))
+		b = wire.AppendList(b, r.swaps, func(p *swapProgress, b []byte) []byte { return wire.AppendUint(b, p.witness) })
 		return new(r.last.authenticator()).Append(b)
 	})
 }
@@ -286,6 +289,7 @@ func (c *record) read(in *wire.Reader) {
 	c.line.Read(in)
 	c.runs = wire.ReadList(in, maxRuns, func(each **run, in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}
+		r.swaps = wire.ReadList(in, len(in.Rest()), func(p *swapProgress, in *wire.Reader) { p.witness = charter.ID(in.Uint32()) })
 		last := new(chain.Authenticator)
 		last.Read(in)
 		r.last, *each, c.w.nextRun = signatureOf(last), r, max(c.w.nextRun, r.id+1)

@@ -86,6 +86,7 @@ func (w *Witness) loadJournal(key, row []byte) error {
 
 // save writes the audit's rows, so that a restart goes on from there.
 func (a *audit) save() {
+	a.noteWitnesses()
 	if a.record.flush(); !a.record.changed {
 		return
 	}

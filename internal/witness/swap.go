@@ -77,6 +77,17 @@ func (a *audit) witnessesOf(r *run) []charter.ID {
 	return ids
 }
 
+// noteWitnesses lists the present witnesses in every run, so that they are known after they have left.
+func (a *audit) noteWitnesses() {
+	for _, id := range a.otherWitnesses() {
+		for _, r := range a.record.runs {
+			known := len(r.swaps)
+			r.swapWith(id)
+			a.record.changed = a.record.changed || len(r.swaps) > known
+		}
+	}
+}
+
 // forgetFormerWitnesses stops waiting for those that have left.
 func (a *audit) forgetFormerWitnesses() {
 	present := a.otherWitnesses()
@@ -146,9 +157,6 @@ func (w *Witness) swap(now time.Duration) {
 }
 
 func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Duration) {
-	for _, id := range a.otherWitnesses() {
-		r.swapWith(id)
-	}
 	for i := range r.swaps {
 		p := &r.swaps[i]
 		if p.matched >= r.last.Position || now < p.nextAt && !a.w.Reachable(p.witness) || now < p.nextAt && r != a.record.tip() || a.w.Disputes.Shunned(p.witness) {
