@@ -181,7 +181,10 @@ func TestWitnessesThatMeetDoNotSkipToAnOutsidersBranch(t *testing.T) {
 	u.put(theKey, truth)
 	u.readOften(10)
 	rogue, outsider, shown := u.seats[0], u.outside(), u.head(0)
-	u.intercept = func(from, to charter.ID, _ frame.Frame) bool {
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if ch := challengeIn(f); ch != nil && to == rogue {
+			return ch.Origin != outsider // the outsider passes on the witnesses' challenges too
+		}
 		return from == rogue && to != outsider || to == rogue && from != outsider
 	}
 	u.pad(1000)

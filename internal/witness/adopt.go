@@ -143,10 +143,11 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
 // have a side branch certified by those, which nobody would ever compare with this record. So they serve
-// only where a pair of join grants will tie the replay down, or where the server has dropped all else.
+// only where a pair of join grants will tie the replay down, or where this witness has been stuck, and
+// apart from the other, for longer than grace. Being stuck is not enough, as the server can cause that.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
-	stalled := a.catching.stalledAt != 0 && a.w.World.Now()-a.catching.stalledAt > a.w.charter().Limits().Grace
-	if !a.present() || stalled {
+	stuckAlone := a.catching.stalledAt != 0 && a.w.World.Now()-max(a.catching.stalledAt, a.metAt) > a.w.charter().Limits().Grace
+	if !a.present() || stuckAlone {
 		return true
 	}
 	v := a.own().View()

@@ -44,6 +44,7 @@ type audit struct {
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
+	metAt         time.Duration // when the other witness was last within reach
 	choresAt      time.Duration
 	accuseAt      time.Duration
 	remindAt      time.Duration
@@ -326,6 +327,9 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		return
 	}
 	a.choresAt = now + choresEvery
+	if a.present() && a.w.Reachable(a.third().server) {
+		a.metAt = now
+	}
 	a.inbox.expire(now - messageLife)
 	a.strays = slices.DeleteFunc(a.strays, func(c claim) bool { return a.settle(&c) })
 	a.release(certificates)
