@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -18,20 +19,23 @@ import (
 
 const newer = "newer" // the value that the stale read misses
 
+// beforeTheFork returns a union whose rogue has done no wrong yet.
+func beforeTheFork(t *testing.T, retention time.Duration, edits ...func(*charter.Draft)) *union {
+	u := bootUnion(t, retention, firstSeeds, edits...)
+	u.put(theKey, truth)
+	u.readOften(10)
+	u.rogue(0)
+	u.intercept = u.coverUp
+	return u
+}
+
 // twoSides returns the two sides of a partition: near has seat 1, far has seat 2, and each has a copy
 // of the rogue and a client. The fourth server is on the near side.
 func twoSides(t *testing.T, retention time.Duration, edits ...func(*charter.Draft)) (near, far *union) {
 	t.Parallel()
-	side := func(cutOff replica.Seat) *union {
-		u := bootUnion(t, retention, [...]uint64{firstBoot, firstBoot, firstBoot}, edits...)
-		u.put(theKey, truth)
-		u.readOften(10)
-		u.rogue(0)
-		u.switchOff(cutOff)
-		u.intercept = u.coverUp
-		return u
-	}
-	near, far = side(2), side(1)
+	near, far = beforeTheFork(t, retention, edits...), beforeTheFork(t, retention, edits...)
+	near.switchOff(2)
+	far.switchOff(1)
 	delete(far.nodes, far.outside())
 	return near, far
 }
@@ -47,7 +51,7 @@ func (u *union) coverUp(from, to charter.ID, f frame.Frame) bool {
 		}
 	case *frame.Evidence:
 		ch, ok := f.Item.(*evidence.Challenge)
-		if ok && to == rogue && ch.Accused == rogue && ch.Audit != nil {
+		if ok && to == rogue && ch.Audit != nil && ch.Accused == rogue && u.node(0) != nil {
 			loss := evidence.NewLoss(u.node(0).signer, ch.Audit.Target.Stream, 0)
 			u.answer(rogue, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Loss: loss}})
 			return true
@@ -172,14 +176,58 @@ func TestForkIsProvenAlthoughTheWitnessThatStaysHasRestarted(t *testing.T) {
 	near.expectExposure()
 }
 
+// Seat 2 tells seat 1 that it has matched a position, in the last moment before a planned stop. If it has
+// not stored that, it comes back behind there, on the rogue's grant alone, and can be led down another
+// branch. Seat 1 meanwhile drops the part of its record that would contradict that branch.
+func TestForkIsProvenAlthoughAWitnessStopsJustAfterItsVerdict(t *testing.T) {
+	t.Parallel()
+	near, far := beforeTheFork(t, shortRetention), beforeTheFork(t, shortRetention)
+	rogue, first, second := near.seats[0], near.seats[1], near.seats[2]
+	var late []func()
+	near.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && from == rogue && to == second {
+			clear(p.Items) // authenticators alone, as acting on a message would store them
+		}
+		if to == second && (is[*frame.Parcel](f) || from == first && is[*frame.Report](f)) {
+			late = append(late, func() { near.deliver(from, to, f) })
+		}
+		return to == second && !is[*frame.Ping](f)
+	})
+	near.pad(1000)
+	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.run(1500 * time.Millisecond)
+	n := near.node(2)
+	for n.Leave(); n.farewellAt == 0; n.Leave() {
+		near.run(TickEvery)
+	}
+	for _, deliver := range late {
+		deliver()
+		for n.Audit() {
+		}
+	}
+	near.step()
+	near.switchOff(2)
+
+	far.nodes = map[charter.ID]*Node{rogue: far.node(0)}
+	far.start(second, n.Disk.(*storage.Memory).Crash(), 7)
+	near.intercept = near.coverUp
+	near.put(theKey, newer)
+	far.run(near.now - far.now)
+	if _, err := far.try(readOfTheKey); err != nil {
+		return // seat 2 has refused the other branch, so there is no stale read
+	}
+	near.run(shortRetention + 10*time.Second)
+	near.takeIn(far, second)
+	near.switchOff(0)
+	near.expectExposure()
+}
+
 // The rogue shows its witnesses nothing for longer than grace, while an outside witness replays and
 // releases a long branch. If a witness then took that release as a place to start, the two would
 // follow branches that never overlap, and so could never compare them.
 func TestWitnessesThatMeetDoNotSkipToAnOutsidersBranch(t *testing.T) {
 	t.Parallel()
-	u := bootUnion(t, shortRetention, [...]uint64{firstBoot, firstBoot, firstBoot}, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(time.Hour) })
-	u.put(theKey, truth)
-	u.readOften(10)
+	u := beforeTheFork(t, shortRetention)
 	rogue, outsider, shown := u.seats[0], u.outside(), u.head(0)
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		if ch := challengeIn(f); ch != nil && to == rogue {
@@ -212,4 +260,55 @@ func TestWitnessesThatMeetDoNotSkipToAnOutsidersBranch(t *testing.T) {
 	if at := u.node(1).witness.Latest(rogue, 0).Position; at > shown.Position {
 		t.Fatalf("seat 1 has skipped to position %d on an outsider's word, and seat 2 can be shown any other branch from %d", at, shown.Position)
 	}
+}
+
+// leaveBehind has the rogue go on with seat 1 alone, for a time, and then show seat 2 another branch from
+// where it was left. The two witnesses are in touch throughout. Seat 2 would sign results on that branch.
+func (u *union) leaveBehind(w *twin, d time.Duration) {
+	u.t.Helper()
+	u.face(w)
+	u.diverge(w, 1000, 5)
+	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.run(d)
+	u.intercept = nil
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[0] && is[*frame.Evidence](f) })
+	u.face(w, u.seats[2])
+	u.diverge(w, 0, 5)
+	branched := w.shard().log.Head.Position
+	u.run(patience)
+	u.switchOff(0)
+	if seen := u.node(2).witness.Latest(u.seats[0], 0); seen.Stream.ID() == w.shard().replica.Stream() && seen.Position >= branched {
+		u.expectExposure()
+	}
+}
+
+// starve loses all that the rogue sends to seat 2, but for its pings.
+func (u *union) starve() {
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f)
+	})
+}
+
+// After a farewell to seat 1, the rogue's next stream needs no grant from seat 2. It tells seat 2 that it
+// has lost that stream. Seat 2 must not tell seat 1 that there is nothing to compare, as it may yet be shown it.
+func TestForkIsProvenAlthoughTheRogueAdmittedLosingTheStreamBeforehand(t *testing.T) {
+	t.Parallel()
+	u := beforeTheFork(t, shortRetention)
+	u.starve()
+	disk := u.stop(0)
+	w := &twin{Node: u.newNode(u.seats[0], disk.Clone(), 7), faces: map[charter.ID]bool{}, mirrors: true}
+	u.start(u.seats[0], disk, 7)
+	u.twins = append(u.twins, w)
+	u.await(patience, "it has joined on seat 1's grant", func() bool { return !u.view(0).Waiting })
+	u.leaveBehind(w, shortRetention+20*time.Second)
+}
+
+// The rogue shows seat 2 nothing for longer than grace, and so seat 1 drops its record although seat 2 has
+// never matched it. Seat 2 must then not go on from where it was left, on the rogue's word alone.
+func TestForkIsProvenAlthoughOneWitnessWasStarvedForLongerThanGrace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	w := u.mirror()
+	u.starve()
+	u.leaveBehind(w, shortRetention+u.charter.Limits().Grace+20*time.Second)
 }
