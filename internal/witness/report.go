@@ -143,6 +143,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 				// The client has not heard that this witness's seat has moved. What never reached this
 				// one is not gone: the client will ask for the charter, and turn to the successor.
 				f.Verdicts[i] = frame.Ahead
+			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.record.tip() != nil:
+				w.journal.note(a) // the other witness may drop its record on this word, so no restart may take it back
 			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
