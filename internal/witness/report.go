@@ -137,7 +137,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); {
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
-			case f.Verdicts[i] != frame.Differs && a.withholds(from, s):
+			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
 				f.Verdicts[i] = frame.Ahead
 			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
 				// The client has not heard that this witness's seat has moved. What never reached this

@@ -133,6 +133,16 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
 }
 
+// mayYetVerify reports whether another witness's report is of something beyond this record's end. The
+// server may have admitted losing that, but an admission does not keep a rogue from showing it later.
+func (a *audit) mayYetVerify(witness charter.ID, s *frame.Sighting) bool {
+	if !a.w.charter().Member(witness).Server || !a.present() || len(s.Positions) == 0 {
+		return false
+	}
+	tip := a.record.tip()
+	return tip == nil || tip.precedes(s.Stream, s.Positions[0])
+}
+
 func (w *Witness) swap(now time.Duration) {
 	if now < w.swaps.nextAt {
 		return
