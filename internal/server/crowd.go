@@ -104,6 +104,9 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 		s.crowd.level, l.had = l.had, l.had+weight
 		take(firm)
 	}
+	if s.rationed { // the reference has room for them, so it would not refuse them
+		return calls
+	}
 	for firm := range lines {
 		for l := &lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxCrowdWait; {
 			take(firm)
