@@ -68,11 +68,11 @@ func (s *Session) Missed() int { return s.ledger.missed.fresh }
 func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 
 // forsake does without a shunned witness, but only for the receipts that the other has
-// confirmed and is not shunned itself. The rest wait for that, or for a successor.
+// given up, or has confirmed and is not shunned itself. The rest wait for that, or for a successor.
 func (s *Session) forsake(q *queue) {
 	c := s.charter()
 	s.strike(q, func(h *held) bool { // a former holder's witness may be of its own firm
-		return h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
+		return h.missed || h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
 	})
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.

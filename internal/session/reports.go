@@ -151,7 +151,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		case frame.Differs:
 			show = append(show, sent.held...)
 		case frame.Gone:
-			show = append(show, s.giveUpSpan(sent.queue, span)...)
+			show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
 		case frame.Exposed:
 			claim := frame.Line{Server: sent.queue.sighted.stream.Server, Exposed: true}
 			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
@@ -167,7 +167,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 }
 
 // appendOverdue appends the results that have long gone without a verdict. A server can spoil
-// a sighting with one position that is always too new, so those are handed over themselves.
+// a sighting with one position that is always too new or too old, so those are handed over themselves.
 func (sent *sentSighting) appendOverdue(show []*held) []*held {
 	for _, h := range sent.held {
 		count := &h.unconfirmed[sent.queue.which]
