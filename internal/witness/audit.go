@@ -48,6 +48,7 @@ type audit struct {
 	accuseAt      time.Duration
 	remindAt      time.Duration
 	showAt        time.Duration
+	overdueAt     time.Duration
 }
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
@@ -326,6 +327,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		return
 	}
 	a.choresAt = now + choresEvery
+	a.noteOverdue(now)
 	a.inbox.expire(now - messageLife)
 	a.strays = slices.DeleteFunc(a.strays, func(c claim) bool { return a.settle(&c) })
 	a.release(certificates)

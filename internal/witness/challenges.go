@@ -37,6 +37,21 @@ func (a *audit) addStray(c claim) {
 	a.strays = append(a.strays, c)
 }
 
+// noteOverdue makes a stray of the furthest claim that has waited too long. A server that signs far
+// ahead, and keeps its log growing, never stalls the replay. It must still show that entry or admit a loss.
+func (a *audit) noteOverdue(now time.Duration) {
+	if now < a.overdueAt {
+		return
+	}
+	for _, c := range slices.Backward(a.inbox.claims) {
+		if now-c.at > messageLife {
+			a.overdueAt = now + overdueEvery
+			a.addStray(c)
+			return
+		}
+	}
+}
+
 // challengeAll makes the challenges that are due, for the audits in turn.
 func (w *Witness) challengeAll(now time.Duration) {
 	for _, try := range [...]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped} {
