@@ -142,8 +142,10 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
 // have a side branch certified by those, which nobody would ever compare with this record. So they serve
 // only where the join grants will tie the replay down, or where the server has dropped all else.
+// A rogue can stall a witness for as long as it likes, so that counts only while the other witness is away too.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
-	stalled := a.catching.stalledAt != 0 && a.w.World.Now()-a.catching.stalledAt > a.w.charter().Limits().Grace
+	c := &a.catching
+	stalled := c.stalledAt != 0 && a.w.World.Now()-max(c.stalledAt, c.thirdSeenAt) > a.w.charter().Limits().Grace
 	return !a.present() || stalled || (newLine || a.waived()) && a.own().View().Waiting
 }
 

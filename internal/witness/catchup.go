@@ -39,6 +39,7 @@ type catching struct {
 	challengedAt time.Duration // when a challenge was last answered to no effect
 	streamAt     time.Duration // when the server last opened a stream
 	streamWait   time.Duration
+	thirdSeenAt  time.Duration // when the other present witness was last reachable
 }
 
 func (c *catching) progressed(now time.Duration) { c.progressAt, c.stalledAt, c.feedAskAt = now, 0, 0 }
@@ -56,6 +57,9 @@ func (c *catching) newStream(now time.Duration) {
 // catchUp asks the server for whatever keeps the replay from its claims.
 func (a *audit) catchUp(now time.Duration) {
 	c, first := &a.catching, a.inbox.first()
+	if a.present() && a.w.Reachable(a.third().server) {
+		c.thirdSeenAt = now
+	}
 	if c.request == asked && now-c.askedAt > a.w.charter().Limits().Patience/2 {
 		a.endRequest()
 	}
