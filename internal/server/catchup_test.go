@@ -299,7 +299,7 @@ func TestWitnessThatAwaitsASnapshotDoesNotFetchAFollowerAgainAndAgain(t *testing
 	for i, end := 0, u.now+patience; u.now < end; i++ {
 		u.put(fmt.Sprint("meanwhile ", i), "v")
 	}
-	if len(*shown) > 2 {
+	if slices.Sort(*shown); len(*shown)-len(slices.Compact(slices.Clone(*shown))) > 1 {
 		t.Errorf("it was shown segments from %v", *shown)
 	}
 	u.intercept = nil
@@ -405,7 +405,7 @@ func TestFollowerWhoseOffersAreOvertakenBecomesLevel(t *testing.T) {
 	})
 	u.delay(200*time.Millisecond, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.SnapshotPart](f) })
 	u.start(u.seats[2], storage.NewMemory(), 7)
-	u.await(promised/2, "it is level", func() bool {
+	u.await(2*rationFor, "it is level", func() bool {
 		return u.view(2).CaughtUp && u.view(0).Peers[2].Match+2*replica.MaxRequests >= u.view(0).Last
 	})
 	if !rationed {

@@ -99,7 +99,7 @@ func TestForkIsProvenWithNoHelpFromTheRogue(t *testing.T) {
 	}{
 		"of equal branches":                       {5, 5, func(*union) {}},
 		"of a short and a long one":               {1, 3000, func(*union) {}},
-		"once it has left memory":                 {3000, 1, func(u *union) { u.run(forgotten) }},
+		"once it has left memory":                 {3000, 1, func(u *union) { u.run(3 * patience) }},
 		"after both witnesses restart":            {5, 9, func(u *union) { u.run(2 * time.Second); u.losePower(1, 8); u.losePower(2, 9) }},
 		"after they were parted beyond retention": {5, 9, func(u *union) { u.run(2 * shortRetention) }},
 	} {
@@ -158,6 +158,11 @@ func TestBranchFromBeforeASkipIsCompared(t *testing.T) {
 	loseAll[*frame.Report](u)
 	loseAll[*frame.FeedAsk](u)
 	loseAll[*frame.Evidence](u)
+	u.observe(func(_, _ charter.ID, f frame.Frame) {
+		if ask, ok := f.(*frame.SegmentAsk); ok {
+			ask.Reach = 0 // the rogue always offers a skip
+		}
+	})
 	u.face(w, u.seats[2])
 	u.diverge(w, 5, 50)
 	w.shard().prompt(replica.Checkpoint, 0)
@@ -193,14 +198,14 @@ func TestNewcomerDoesNotJoinOnASideBranch(t *testing.T) {
 				})
 				u.await(absence+promised, "the seat has moved", func() bool { return u.nodes[spare].byShard[0] != nil })
 				u.run(time.Second)
-				u.seats[2], u.intercept = spare, nil
+				u.seats[2] = spare
 			}
 			u.face(w, u.seats[2])
 			u.diverge(w, 200, c.side)
 			u.await(patience, "seat 1 has verified its branch", func() bool {
 				return u.node(1).witness.Latest(u.seats[0], 0).Position > w.shard().log.Head.Position-uint64(c.side)+100
 			})
-			if !c.successor {
+			if u.intercept = nil; !c.successor {
 				u.start(u.seats[2], storage.NewMemory(), 8)
 			}
 			loseAll[*frame.Report](u)
@@ -258,6 +263,7 @@ func TestAfterAForkOnlyOneReplicaGivesUpItsLog(t *testing.T) {
 				}
 				return from == u.client && (to != reached || !is[*frame.Requests](f))
 			})
+			u.run(2 * pingEvery)
 			u.face(w, u.seats[2])
 			u.shard(0).prompt(replica.Transfer, 1)
 			w.shard().prompt(replica.Transfer, 2)
@@ -286,7 +292,7 @@ func TestAfterAForkOnlyOneReplicaGivesUpItsLog(t *testing.T) {
 			if !u.do(session.Op{Kind: replica.Get, Key: []byte("split")}).Found {
 				t.Fatal("both writes are lost")
 			}
-			if u.await(2*promised, "the receipts are settled", func() bool { return !u.session.Awaits(u.now) }); u.session.Missed() == 0 {
+			if u.awaitVerdicts(); u.session.Missed() == 0 {
 				t.Fatal("the write that was undone is confirmed")
 			}
 		})

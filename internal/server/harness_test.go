@@ -310,11 +310,18 @@ func (u *union) do(op session.Op) *session.Result {
 
 var readOfTheKey = session.Op{Kind: replica.Get, Key: []byte(theKey)}
 
-// confirm waits for every receipt so far to be confirmed, as the client's Confirm does.
+// awaitVerdicts waits until every receipt so far is confirmed, or given up.
+func (u *union) awaitVerdicts() {
+	u.t.Helper()
+	began := u.now
+	u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(began) })
+}
+
+// confirm is the client's Confirm.
 func (u *union) confirm() {
 	u.t.Helper()
-	began, missed := u.now, u.session.Missed()
-	if u.await(promised, "every receipt is settled", func() bool { return !u.session.Awaits(began) }); u.session.Missed() > missed {
+	missed := u.session.Missed()
+	if u.awaitVerdicts(); u.session.Missed() > missed {
 		u.t.Fatalf("receipts were given up\n%s", u)
 	}
 }

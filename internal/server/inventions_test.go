@@ -122,8 +122,13 @@ func (u *union) inventedDisk() *storage.Memory {
 	return u.backup(0)
 }
 
-// segmentAt returns a self-contained segment of a process's log, which must have sealed all of it.
+// segmentAt returns a self-contained segment of a process's log.
 func (u *union) segmentAt(s *shard, position uint64) *evidence.Segment {
+	s.log.Flush()
+	s.n.log.EndBatch()
+	synced, err := s.n.Disk.Commit()
+	u.must(err)
+	u.must(synced())
 	start, end, _ := s.segmentAt(position, s.log.Last)
 	segment, view := s.signSegment(start, end), s.n.Disk.View()
 	defer view.Close()
@@ -255,7 +260,9 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 					return false
 				})
 				u.switchOff(0)
-				u.deliver(u.seats[0], u.seats[1], &frame.Parcel{Seal: segment.End.Parcel(), Items: []frame.Item{{Entry: checkpoint}}})
+				u.every(pingEvery, func() {
+					u.deliver(u.seats[0], u.seats[1], &frame.Parcel{Seal: segment.End.Parcel(), Items: make([]frame.Item, 1)})
+				})
 				u.run(2 * u.charter.Limits().Grace)
 				if accepted := u.node(1).witness.Latest(u.seats[0], 0).Head() == head; !shown || accepted != c.accepted {
 					t.Fatalf("the checkpoint was shown: %t, and accepted: %t", shown, accepted)

@@ -32,7 +32,7 @@ func TestFollowerCannotKeepEndingTerms(t *testing.T) {
 			u.every(time.Second, func() { u.shard(rogue).prompt(replica.Depose, 0) })
 			terms, served := map[uint64]bool{}, 0
 			for range tries {
-				u.session.Start(readOfTheKey, time.Second, func(_ *session.Result, err error) {
+				u.session.Start(session.Op{Kind: replica.Put, Key: []byte(theKey)}, time.Second, func(_ *session.Result, err error) {
 					if err == nil {
 						served++
 					}
@@ -41,7 +41,7 @@ func TestFollowerCannotKeepEndingTerms(t *testing.T) {
 				terms[u.view(0).Term] = true
 			}
 			if len(terms) < 2 || len(terms) > tries/10 || served < tries*3/4 {
-				t.Fatalf("in %d tries it ended %d terms, and %d reads were served in time", tries, len(terms)-1, served)
+				t.Fatalf("in %d tries it ended %d terms, and %d writes were served in time", tries, len(terms)-1, served)
 			}
 		})
 	}
@@ -107,7 +107,7 @@ func TestClientCannotDeposeAnHonestLeaderByRelays(t *testing.T) {
 	for name, spoil := range map[string]func(q *replica.Request, i uint64){
 		"one write, over and over":          func(*replica.Request, uint64) {},
 		"writes that it has said are done":  func(q *replica.Request, i uint64) { q.Seq, q.Done = 1000-i%1000, 1000-i%1000 },
-		"writes beyond its window":          func(q *replica.Request, i uint64) { q.Seq = 1 + i%replica.Window },
+		"ever more writes in one session":   func(q *replica.Request, i uint64) { q.Seq = i % (replica.Window - 1) },
 		"a new session each time":           func(q *replica.Request, i uint64) { q.Session = 1<<30 - i },
 		"different writes under one number": func(q *replica.Request, i uint64) { q.Key = fmt.Append(nil, i) },
 	} {

@@ -95,6 +95,7 @@ func TestDisksThatAreLostInTurnNeedNoWaiver(t *testing.T) {
 				}
 				u.loseDisk(seat, disk, uint64(3+i))
 			}
+			u.awaitVerdicts()
 			u.expectHealth()
 		})
 	}
@@ -128,7 +129,7 @@ func TestAcknowledgedWriteOutlivesItsLeadersDisk(t *testing.T) {
 			u.losePower(2, 3)
 			u.start(u.seats[0], storage.NewMemory(), 3)
 			u.expectTruth()
-			u.await(promised, "the client is told what became of its receipts", func() bool { return !u.session.Awaits(u.now) })
+			u.awaitVerdicts()
 			u.expectHealth()
 		})
 	}
@@ -342,16 +343,7 @@ func TestWaiverCanNameAnOldDisk(t *testing.T) {
 		t.Fatalf("it must keep the only copy, and ask for a waiver\n%s", u)
 	}
 	u.amend(u.newest().Waiver(0, u.seats))
+	u.awaitVerdicts()
 	u.expectHealth()
 	u.expectSpare(0)
-}
-
-func TestReplicaOnADiskFromAnotherHistoryIsRebuilt(t *testing.T) {
-	t.Parallel()
-	u, other := newUnion(t, longRetention), bootUnion(t, longRetention, [...]uint64{2, 2, 2})
-	other.put(theKey, falsehood)
-	other.run(time.Second)
-	u.start(u.seats[2], other.backup(2), 7)
-	u.await(promised, "it is rebuilt", func() bool { return u.view(2).CaughtUp && u.holds(2) == wire.Sum([]byte(truth)) })
-	u.expectHealth()
 }

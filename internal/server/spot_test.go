@@ -80,7 +80,7 @@ func TestASpotCheckCatchesThreeWhoCollude(t *testing.T) {
 	// Whatever the followers find, they keep to themselves.
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		switch f.(type) {
-		case *frame.Evidence, *frame.Summary, *frame.Verdicts, *frame.Tip:
+		case *frame.Evidence, *frame.Summary, *frame.Verdicts, *frame.Tip, *frame.Invite:
 			return from == u.seats[1] || from == u.seats[2]
 		}
 		return false

@@ -207,7 +207,6 @@ func TestServerThatSignedBeyondItsDiskMustAdmitIt(t *testing.T) {
 	u.switchOff(0)
 	u.node(1).witness.Compare(&ahead)
 	u.run(3 * time.Second)
-	u.losePower(1, 9)
 	u.start(u.seats[0], disk, 8)
 	u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) })
 	u.expectHealth()

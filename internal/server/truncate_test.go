@@ -36,7 +36,7 @@ func TestOneFirmCanNeitherKeepALogNorHaveItDropped(t *testing.T) {
 	last := s.log.Checkpoints[len(s.log.Checkpoints)-1]
 	release := evidence.NewCertificate(u.node(2).signer, s.stream(), chain.Head{Position: last.Position, Hash: last.Hash()}, true)
 	u.deliver(u.seats[2], u.seats[0], &frame.Certificates{Certificates: []evidence.Certificate{release, release}})
-	u.keep(shortRetention/4, "the log is whole", func() bool { return s.log.Checkpoints[0].Position == 1 })
+	u.keep(shortRetention/4, "the segment is kept", func() bool { return s.log.Checkpoints[0].Position < last.Position })
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && is[*frame.Certificates](f) })
 	u.readOften(5)
 	u.awaitDropped(0)

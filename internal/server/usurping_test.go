@@ -380,8 +380,8 @@ func TestFormerHolderCannotCrowdOutItsSuccessor(t *testing.T) {
 	u.expectSeat(0, spare)
 	delete(u.nodes, rogue)
 	u.run(patience)
-	u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
-		if (is[*frame.Evidence](f) || is[*frame.SegmentAsk](f)) && from == u.seats[1] {
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if ch := challengeIn(f); (ch != nil && ch.Accused == spare || is[*frame.SegmentAsk](f)) && from == u.seats[1] && to == spare {
 			t.Fatal("the witness cannot follow the successor's feed")
 		}
 		return false
