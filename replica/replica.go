@@ -54,6 +54,9 @@ type Replica struct {
 	ahead   *ahead // nil unless this replica leads, and has served since the checkpoint
 	segment segmentSize
 
+	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
+	handedOver uint64
+
 	// For the length of one step.
 	state     trie.State
 	keeper    Keeper
@@ -70,6 +73,7 @@ type kept struct {
 	line       Line
 	opened     uint64 // position of the stream's first entry
 	membership membership
+	farewell Seat // the peer whose grant is enough alone, or NoSeat
 	lost       bool // the server has lost data, and has not joined since
 	edition    Edition
 	peers      [charter.Seats]peer

@@ -130,9 +130,9 @@ func (u *union) segmentAt(s *shard, position uint64) *evidence.Segment {
 	u.must(err)
 	u.must(synced())
 	start, end, _ := s.segmentAt(position, s.log.Last)
-	segment, view := s.signSegment(start, end), s.n.Disk.View()
+	segment, view := s.signSegment(start, end, 0), s.n.Disk.View()
 	defer view.Close()
-	u.must(s.n.fill(segment, view, start))
+	u.must(s.n.fill(segment, view, start, 0))
 	return segment
 }
 
