@@ -5,23 +5,18 @@ A figure is measured unless it is marked as arithmetic.
 
 **Accountability**
 
+- [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
+- [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
-- [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [catching-up.md](catching-up.md): what that costs on a busy machine, and the cheaper remedies that now come first.
-- [stamps.md](stamps.md): a wiped or new witness does not replay what others have.
-- [waiting.md](waiting.md): authenticators that wait to be compared while their witness restarts.
-- [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
-- [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
-- [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
-- [agreement.md](agreement.md): attacks on founding a stream by agreement, and on skipping released history.
-- [second-opinion.md](second-opinion.md): how a witness with no records keeps from being given invented ones.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 
 **The store**
 
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
+- [farewell.md](farewell.md): a planned stop needs one grant.
 - [at-most-once.md](at-most-once.md): sessions for signed writes.
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
@@ -55,3 +50,14 @@ A figure is measured unless it is marked as arithmetic.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
 - [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
+
+**Superseded: mechanisms of the first design**
+
+- [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
+- [stamps.md](stamps.md): a wiped or new witness does not replay what others have.
+- [waiting.md](waiting.md): authenticators that wait to be compared while their witness restarts.
+- [lost-logs.md](lost-logs.md): admissions of loss, and restarts from invented disks.
+- [testimony.md](testimony.md): keeping what bears out a lost log when a second disk follows the first.
+- [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
+- [agreement.md](agreement.md): attacks on founding a stream by agreement, and on skipping released history.
+- [second-opinion.md](second-opinion.md): how a witness with no records keeps from being given invented ones.

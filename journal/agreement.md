@@ -1,5 +1,7 @@
 # Attacks on founding by agreement
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 A stream whose past cannot be audited is founded once its replica agrees with the witness's own. fe61dd6 mended one hole in that, found

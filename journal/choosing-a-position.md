@@ -1,5 +1,7 @@
 # The liar chooses where to sign
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 We had assumed, without noticing, that a lie sits at the live end of its stream. An independent review of fdd72f1, by

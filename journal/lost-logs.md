@@ -1,5 +1,7 @@
 # Lost logs, and restarts from invented ones
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 An honest server may lose its disk, and must be able to clear itself. A rogue may say that it has, or may restart from

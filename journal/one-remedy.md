@@ -1,5 +1,7 @@
 # One remedy for a stuck audit
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 The compact feed works only while the witness has everything that it points to. Much can be missing: a piece of feed

@@ -1,5 +1,7 @@
 # A second opinion for a witness with no records
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 A witness that has lost its disk, or has just taken a seat, begins its audit where released history ends. A release names no hash, so the

@@ -1,5 +1,7 @@
 # Stamps: not replaying what others have replayed
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 A witness with an empty disk, or one that is about to take a seat, audits both its fellows' streams from the last release. Until it has, it acknowledges

@@ -1,5 +1,7 @@
 # Two lost disks in turn
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 `ledgerwatch-lab chaos --seed 36` failed most times. One follower was away, so only the other had audited the leader. The

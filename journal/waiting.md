@@ -1,5 +1,7 @@
 # Authenticators that wait while their witness restarts
 
+*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+
 ## The problem
 
 Every authenticator is compared (R9), but one that is ahead of the audit waits for it, and it waited in memory alone. The simulator showed that twice.
