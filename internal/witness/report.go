@@ -21,6 +21,7 @@ type commit struct {
 	run      *run
 	position uint64
 	point    replica.Point
+	term     uint64 // that the stream was in
 }
 
 // commits are those of an audit that this server's replica has yet to reach, oldest first.
@@ -48,7 +49,7 @@ func (c *commits) capAt(r *run) {
 // run from there only adds to what was committed.
 func (a *audit) noteCommit() {
 	if p := &a.replay; p.replica != nil && a.resident() {
-		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed()})
+		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed(), p.replica.Term()})
 		a.noteOwnProgress()
 	}
 }
@@ -59,17 +60,21 @@ func (a *audit) noteOwnProgress() {
 	if len(a.commits.waiting) == 0 {
 		return
 	}
-	own, reached := a.own(), 0
+	own, kept := a.own(), a.commits.waiting[:0]
+	committed := own.Committed().Index
 	for _, c := range a.commits.waiting {
-		if c.point.Index > own.Committed().Index {
-			break
-		}
-		if reached++; own.HasCommitted(c.point) {
+		switch {
+		case c.point.Index > committed:
+			// A later term's log has all that was committed before, unless a waiver or a fork has undone that.
+			if undone := own.Term() > c.term && own.View().CaughtUp; !undone {
+				kept = append(kept, c)
+			}
+		case own.HasCommitted(c.point):
 			a.record.commitThrough(c.run, c.position)
 			a.record.changed = a.record.changed || c.run != a.record.tip()
 		}
 	}
-	a.commits.waiting = slices.Delete(a.commits.waiting, 0, reached)
+	a.commits.waiting = kept
 }
 
 // A place says where a position of a stream is, as far as an audit knows.
