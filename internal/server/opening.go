@@ -24,6 +24,7 @@ import (
 // opening is a replica's reasons to open blank, and its pace in doing so.
 type opening struct {
 	shown    uint64 // the highest number under which it was shown to have lost data, or 0
+	shownBy  [charter.Seats]bool
 	at, wait time.Duration
 	caughtUp bool // with a leader, in this stream and roster
 	warned   bool // that the shard needs an amendment
@@ -41,7 +42,8 @@ func (s *shard) open(in *replica.Input) {
 	}
 	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
 	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}
-	s.opening.shown, s.opening.caughtUp, s.rejoinAt, s.rejoinWait = 0, false, 0, 0
+	s.opening.shown, s.opening.shownBy = 0, [charter.Seats]bool{}
+	s.opening.caughtUp, s.rejoinAt, s.rejoinWait = false, 0, 0
 	s.step(in, arrival{})
 }
 
@@ -76,6 +78,7 @@ func (n *Node) reminded(from charter.ID, f *frame.Reminder) {
 			"shard", s.id, "shown by", n.charter().Member(from).Name)
 	}
 	s.opening.shown = max(s.opening.shown, signed.Stream.Number)
+	s.opening.shownBy[slices.Index(s.roster.Seats[:], from)] = true
 	s.reopenIfDue(n.Host.Now())
 }
 
@@ -110,7 +113,9 @@ func (s *shard) canBeRefilled() bool {
 		}
 		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() {
 			v := r.View()
-			hasData = hasData || !v.Outside && !v.Lost && v.Last > 0 && r.Edition().Roster == s.roster
+			// One that has not joined may have an old disk too, and be about to give that up for this one's.
+			newer := !v.Waiting || s.opening.shown == 0 || s.opening.shownBy[s.fellows[i].seat]
+			hasData = hasData || newer && !v.Outside && !v.Lost && v.Last > 0 && r.Edition().Roster == s.roster
 		}
 	}
 	return hasData
