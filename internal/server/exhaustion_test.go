@@ -89,6 +89,7 @@ func TestOldPositionsCostAWitnessBoundedReading(t *testing.T) {
 // Every position that is signed twice is a proof, and checking a proof is a job. One is enough.
 func TestParcelOfForksCostsOneProof(t *testing.T) {
 	u := newUnion(t, longRetention)
+	u.rogue(0)
 	last := u.shard(0).log.Last
 	for _, position := range []uint64{last.Position, last.Position + 100} { // in the record, and in the inbox
 		u.deliver(u.seats[0], u.seats[1], u.marks(0, 4096, func(i int) chain.Point {

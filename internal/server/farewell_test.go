@@ -87,3 +87,18 @@ func TestAFarewellNeedsAPeerThatHasJoined(t *testing.T) {
 	u.start(u.seats[1], disk, 11)
 	u.keep(promised, "both wait", func() bool { return u.view(0).Waiting && u.view(1).Waiting })
 }
+
+// Seat 0 keeps its disk from a planned stop, and starts a process on it for each of its peers.
+func TestFarewellCannotBeUsedByTwoProcesses(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.ignoreReminders(0)
+	stopped := u.node(0)
+	u.stop(0)
+	for i, seat := range replica.Seat(0).Others() {
+		w := u.clone(stopped, uint64(8+i))
+		u.face(w, u.seats[seat])
+	}
+	u.run(2 * patience)
+	u.expectNoSplit(u.twins...)
+}

@@ -238,6 +238,7 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 					fake.loseDisk(0, storage.NewMemory(), 7)
 				}
 				fake.inventedDisk()
+				u.await(patience, "seat 1 has verified all", func() bool { return u.node(1).witness.Latest(u.seats[0], 0).Head() == u.shard(0).log.Head })
 				last, s := u.node(1).witness.Latest(u.seats[0], 0), fake.shard(0)
 				checkpoint := fake.segmentAt(s, s.log.Head.Position).Entries[0]
 				head := last.Head().Next(wire.Sum(checkpoint))
@@ -264,8 +265,8 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 					u.deliver(u.seats[0], u.seats[1], &frame.Parcel{Seal: segment.End.Parcel(), Items: make([]frame.Item, 1)})
 				})
 				u.run(2 * u.charter.Limits().Grace)
-				if accepted := u.node(1).witness.Latest(u.seats[0], 0).Head() == head; !shown || accepted != c.accepted {
-					t.Fatalf("the checkpoint was shown: %t, and accepted: %t", shown, accepted)
+				if accepted := u.node(1).witness.Latest(u.seats[0], 0).Head() == head; !shown || accepted != c.accepted || !accepted && u.exposed(0, 1) {
+					t.Fatalf("the checkpoint was shown: %t, and accepted: %t\n%s", shown, accepted, u)
 				}
 			})
 		}

@@ -347,3 +347,36 @@ func TestWaiverCanNameAnOldDisk(t *testing.T) {
 	u.expectHealth()
 	u.expectSpare(0)
 }
+
+// Each of the two sees that the other has records. If both relied on that, no copy would be left.
+func TestTwoOldDisksAreNotBothGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	u.run(2 * time.Second)
+	old := [...]*storage.Memory{u.backup(0), u.backup(1)}
+	u.put("after the backups", "v")
+	loseAll[*frame.SnapshotPart](u)
+	u.start(u.seats[2], storage.NewMemory(), 7)
+	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
+	u.start(u.seats[0], old[0], 8)
+	u.start(u.seats[1], old[1], 9)
+	u.intercept = nil
+	u.keep(promised, "a copy is left", func() bool { return u.view(0).Last+u.view(1).Last+u.view(2).Last > 0 })
+	if !u.needsWaiver(0) && !u.needsWaiver(1) {
+		t.Fatalf("neither asks for a waiver\n%s", u)
+	}
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectTruth()
+}
+
+func TestOldDiskIsRefilledAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	old := u.backup(0)
+	u.put(theKey, "paid")
+	u.start(u.seats[0], old, 7)
+	u.losePower(1, 8)
+	u.losePower(2, 9)
+	u.expectValue("paid")
+}
