@@ -18,6 +18,9 @@ const (
 	// save up that share for timeSaved.
 	timeShare = 8
 	timeSaved = 2 * time.Second
+	// No frame takes longer than maxCharged to handle. If one seems to, the whole process was
+	// stopped meanwhile, and to charge for that would shut a firm out for many times the pause.
+	maxCharged = time.Second
 )
 
 // A source is a firm's servers, or its clients.
@@ -82,7 +85,7 @@ func (s *source) enterNow() bool {
 // leave gives up a place, and charges for the time since its event began to run.
 func (s *source) leave(began time.Duration, large bool) {
 	if s.metered {
-		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*(s.loop.Now()-began)))
+		s.paidAt.Store(max(s.paidAt.Load(), int64(began)) + int64(timeShare*min(s.loop.Now()-began, maxCharged)))
 	}
 	s.giveUp(large)
 }
