@@ -41,7 +41,7 @@ type catching struct {
 	stalledAt    time.Duration // when the server was first asked for something since, or 0
 	feedAskAt    time.Duration // the earliest time for the next request of each kind
 	segmentAt    time.Duration
-	restartedAt time.Duration // when the replay last came from a segment
+	restartedAt  time.Duration // when the replay last came from a segment
 	refedAt      time.Duration // when the feed was last asked for
 	askedAt      time.Duration // for a segment, last
 	challengedAt time.Duration // when a challenge was last answered to no effect

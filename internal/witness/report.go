@@ -91,6 +91,9 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 	if a.admittedLost(stream, position) {
 		return offLine, lost
 	}
+	if a.resident() && a.record.cutShort(stream, position) != nil {
+		return coming, lost
+	}
 	for i, r := range a.record.runs {
 		switch {
 		case !r.follows(stream, position):
