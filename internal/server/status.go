@@ -39,6 +39,13 @@ func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 	lost := s.needsWaiver(v)
 	for i := range s.fellows {
 		p, other := v.Peers[s.fellows[i].seat], v.Peers[s.fellows[1-i].seat]
+		// An old disk gets no grants. It is kept until both peers are there, so it waits for the one that is not.
+		if peer := s.fellows[i].peer; s.opening.shown != 0 && !lost {
+			if !peer.usable() {
+				waits = append(waits, frame.Wait{Shard: s.id, For: peer.id})
+			}
+			continue
+		}
 		// A grant that the witness holds back waits for the third replica's stream, and not for its issuer.
 		// To name the issuer would have the firms waive a server that may have the only good copy.
 		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.fellows[i].peer.id, s.id)
