@@ -110,9 +110,9 @@ func (r rogueRun) judge(u *union) {
 	u.judgeSeats()
 }
 
-// hasty reports whether the run needs releases to fall due. Its cut then outlasts grace.
+// hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.
 func (r rogueRun) hasty() bool {
-	return r.behaviour == "withhold-release" || r.behaviour == "lazy-witness"
+	return strings.HasPrefix(r.behaviour, "withhold-") || r.behaviour == "lazy-witness"
 }
 
 // turn gives the order, amid whatever else the run needs.
