@@ -152,11 +152,23 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 
 func (s *shard) third(f *fellow) *fellow { return s.fellow(s.seat.Third(f.seat)) }
 
+// replacedUnseen reports whether the leader's replay shows it following the third replica in a later
+// term. A rogue can win one without telling this replica, which would then blame the wrong peer.
+func (s *shard) replacedUnseen(leader *fellow, v *replica.View) bool {
+	theirs := s.n.witness.Replica(leader.peer.id, s.id)
+	return theirs != nil && theirs.Term() > v.Term && theirs.View().Lead == s.third(leader).seat
+}
+
 // follow watches the leader. One that is dead or shunned is forgotten, which leads to an
 // election. One that is suspected or ignores the charter is deposed, if the third
 // replica is there to vote.
 func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	third := s.third(leader).peer
+	if s.replacedUnseen(leader, v) {
+		s.relays = nil
+		s.prompt(replica.Forget, 0)
+		return
+	}
 	leader.nuisance.leads(now)
 	if s.watchRelays(v, leader, now); s.ignores(leader, now) {
 		s.prompt(replica.Forget, 0)
