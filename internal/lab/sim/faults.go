@@ -33,6 +33,7 @@ var diskFaults = []fault{
 	{"old disk", func(w *world) { w.loseDisk(w.anyHolder(), true, w.spell()) }},
 	{"empty disk", func(w *world) { w.loseDisk(w.anyHolder(), false, w.spell()) }},
 	{"ambush", (*world).ambush},
+	{"two empty disks", (*world).wipeTwo},
 }
 
 // spell is how long a fault lasts: from a blink to longer than a short retention.
@@ -150,7 +151,11 @@ func (w *world) blackout() {
 // loseDisk gives an honest server an old copy of its disk, or an empty one. Seldom is
 // that a second loss for one of its shards, and never a third.
 func (w *world) loseDisk(m *member, old bool, down time.Duration) {
-	tolerated := pick(w, 0, 0, 0, 1)
+	w.loseDiskBeside(pick(w, 0, 0, 0, 1), m, old, down)
+}
+
+// loseDiskBeside is loseDisk if no shard of the server's has more than so many other losses.
+func (w *world) loseDiskBeside(tolerated int, m *member, old bool, down time.Duration) {
 	tooMany := func(shard charter.Shard) bool { return w.damage[shard].lossesBut(m) > tolerated }
 	if !w.losses || m.rogue || m.retired || slices.ContainsFunc(w.charter.EverHeld(m.ID), tooMany) {
 		return
@@ -183,6 +188,23 @@ func (w *world) ambush() {
 		if w.healedAt == 0 {
 			w.loseDisk(victim, w.chance(0.5), 0)
 			w.onceJoined(victim, func() { w.sunder(&cut{inside: []*member{holder}, out: true, in: true}, w.between(2*sec, 6*sec)) })
+		}
+	})
+}
+
+// wipeTwo lets two replicas commit without the third, and then empties both their disks.
+func (w *world) wipeTwo() {
+	seats, apart := w.seats(w.anyShard()), w.between(sec, 3*sec)
+	if !w.chance(0.3) { // the shard then waits for the rest of the storm
+		return
+	}
+	w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	w.sunder(&cut{inside: seats[:1], out: true, in: true}, apart)
+	w.after(apart, func() {
+		for _, m := range seats[1:] {
+			if w.healedAt == 0 {
+				w.loseDiskBeside(1, m, false, w.between(0, sec))
+			}
 		}
 	})
 }

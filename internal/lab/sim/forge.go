@@ -65,6 +65,11 @@ func fieldsOf(random *rand.Rand, v reflect.Value, fields []reflect.Value) []refl
 	return fields
 }
 
+func (t *twins) startForging() {
+	w := t.w
+	t.conduct.forging, t.conduct.victims = pick(w, 0, 0.01, 0.05, 0.3, 1), some(w, 0.6, pick(w, w.members, w.clients))
+}
+
 // forge alters a frame that went from one member to another, and signs what it can anew.
 // It returns the frame unchanged if the result has no encoding.
 func (p *process) forge(from, to charter.ID, b []byte) (forged []byte) {

@@ -8,64 +8,69 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
 
 // A plant is a bug, put into the source for one build. The tree is never touched.
-// It must break the promise that it names, or any if it names none.
+// It must break a promise that matches breaks.
 type plant struct {
 	name, breaks string
 	edits        []edit
 }
+
+// harm is any of the promises about what clients are told.
+const harm = linearizable + "|" + notInvented + "|" + notLost
 
 type edit struct{ file, sound, buggy string }
 
 // Most plants take out one rule of the protocol. A rule that is enforced in two places goes from both.
 var plants = []plant{
 	// Verify, then act.
-	{"any-hash-is-verified", "", []edit{{"internal/witness/audit.go", "case !a.replay.agrees(c.Head):", "case false:"}}},
-	{"unverified-message-is-acted-on", "", []edit{{"replica/receive.go", "case !in.Verified:", "case false:"}}},
+	{"any-hash-is-verified", harm, []edit{{"internal/witness/audit.go", "case !a.replay.agrees(c.Head):", "case false:"}}},
+	{"unverified-message-is-acted-on", harm + "|" + serves, []edit{{"replica/receive.go", "case !in.Verified:", "case false:"}}},
 
 	// Two firms sign every result.
-	{"one-signature-is-enough", "", []edit{{"internal/session/replies.go", "item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server)", "true"}}},
-	{"leader-signs-twice", "", []edit{{"evidence/receipt.go", " || roster.Seats[m.Seat] == follower.Server", ""}}},
-	{"follower-signs-without-the-log", "", []edit{{"replica/receive.go", "if holds && m.Term == r.term && m.Results", "if m.Term == r.term && m.Results"}}},
+	{"one-signature-is-enough", harm, []edit{{"internal/session/replies.go", "item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server)", "true"}}},
+	{"leader-signs-twice", harm, []edit{{"evidence/receipt.go", " || roster.Seats[m.Seat] == follower.Server", ""}}},
+	{"follower-signs-without-the-log", harm + "|" + noError, []edit{{"replica/receive.go", "if holds && m.Term == r.term && m.Results", "if m.Term == r.term && m.Results"}}},
 	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "r.lookAhead().read(q)", "(&ahead{r: r.lookAhead().r, index: r.commit}).read(q)"}}},
-	{"logs-compared-by-term-and-index", "", []edit{
+	{"logs-compared-by-term-and-index", harm, []edit{
 		{"replica/log.go", " && l.pointAt(p.Index) == p", ""},
 		{"replica/log.go", "l.pointAt(p.Index) != p", "false"},
 	}},
-	{"confirms-what-it-has-not-committed", "", []edit{{"internal/witness/report.go", "if position > r.committed && ", "if false && "}}},
+	{"confirms-what-it-has-not-committed", harm, []edit{{"internal/witness/report.go", "if position > r.committed && ", "if false && "}}},
 	{"sent-write-is-refused", linearizable, []edit{{"internal/session/calls.go", "!= replica.Get && c.sent {", "!= replica.Get && false {"}}},
 	{"writes-apply-twice", linearizable, []edit{{"replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"}}},
 
 	// A server's history is one line.
-	{"streams-are-unordered", "", []edit{
+	{"streams-are-unordered", harm, []edit{
 		{"replica/join.go", "if stream.Number <= p.stream.Number {", "if stream == p.stream {"},
-		{"internal/witness/audit.go", "case c.stream.Number > a.target.stream.Number || rejoins:", "case c.message != nil || rejoins:"},
-		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case false:"},
+		{"internal/witness/audit.go", "case c.stream.Number > a.target.stream.Number || rejoins:", "case c.stream.Number > a.target.stream.Number || c.message != nil && c.message.Input.Message.Type.Joins() || rejoins:"},
+		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
+		{"internal/witness/adopt.go", " || s.End.Stream.Number > a.target.stream.Number", ""},
 	}},
-	{"stream-continues-from-anywhere", "", []edit{
+	{"stream-continues-from-anywhere", harm, []edit{
 		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
 	}},
-	{"grants-need-not-pair", "", []edit{
+	{"grants-need-not-pair", harm, []edit{
 		{"replica/join.go", " && a.grant.Third == b.stream && b.grant.Third == a.stream", ""},
 		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
 	}},
-	{"one-grant-is-enough", "", []edit{
+	{"one-grant-is-enough", harm, []edit{
 		{"replica/join.go", "return grant.Waives && r.peers[r.seat.Third(seat)].condemned", "return true"},
 		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
 	}},
-	{"no-floor", "", []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
-	{"two-losses-do-not-wait", "", []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
+	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
+	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
-	{"stayer-needs-no-mark", "", []edit{{"replica/edition.go", " && next.Mark == r.table.markHash", ""}}},
-	{"witnesses-do-not-compare", "", []edit{{"internal/witness/witness.go", "\tw.swap(now)\n", ""}}},
+	{"stayer-needs-no-mark", harm, []edit{{"replica/edition.go", " && next.Mark == r.table.markHash", ""}}},
+	{"witnesses-do-not-compare", harm, []edit{{"internal/witness/witness.go", "\tw.swap(now)\n", ""}}},
 
 	// Audits start at certified checkpoints.
-	{"any-checkpoint-will-do", "", []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
-	{"nothing-is-certified", "", []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
+	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
+	{"nothing-is-certified", serves, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
 	{"nobody-stands-in", truncated, []edit{{"internal/witness/certify.go", "(w.isOutside(id) || ", "(false || "}}},
 
 	// Loss, and nuisance.
@@ -75,7 +80,7 @@ var plants = []plant{
 
 	// Evidence, and moves.
 	{"verifier-accepts-unsigned-tail", noFraming, []edit{{"evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"}}},
-	{"challenge-may-reverse-range", "", []edit{{"evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"}}},
+	{"challenge-may-reverse-range", noFraming, []edit{{"evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"}}},
 	{"challenge-may-be-badly-signed", noFraming, []edit{{"evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"}}},
 	{"proofs-do-not-spread", spread, []edit{{"internal/dispute/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"}}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
@@ -138,7 +143,7 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 			for lines := bufio.NewScanner(out); lines.Scan(); {
 				// The seed must keep its promises without the plant, or it shows nothing.
 				var seed uint64
-				if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && strings.Contains(lines.Text(), p.breaks) && Run(seed, Options{}).Broken == nil {
+				if _, err := fmt.Sscanf(lines.Text(), "seed %d BROKE", &seed); err == nil && regexp.MustCompile(p.breaks).MatchString(lines.Text()) && Run(seed, Options{}).Broken == nil {
 					t.Logf("%.240s", lines.Text())
 					return
 				}

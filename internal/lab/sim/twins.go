@@ -53,7 +53,8 @@ type conduct struct {
 	ignored  kindSet // these do not arrive
 	delayed  kindSet // these leave up to delay late
 	delay    time.Duration
-	forging  float64 // the chance that a frame is altered, and signed anew
+	forging  float64 // the chance that a frame to a victim is altered, and signed anew
+	victims  []*member
 }
 
 // A kindSet has a bit for each type of frame, which is the first byte of its encoding.
@@ -75,7 +76,7 @@ type trick struct {
 // maxTwins bounds the processes that a rogue runs at once.
 const maxTwins = 4
 
-// Every rogue knows the first tricks, and each of the second with some chance. One that
+// Most rogues know the first tricks, and each of the others with some chance. One that
 // is soon proven guilty has little time for harm, so those that leave evidence are rare.
 var (
 	basicTricks = []trick{
@@ -99,7 +100,7 @@ var (
 	}
 	boldTricks = []trick{
 		{"copies a running process", (*twins).fork},
-		{"forges", func(t *twins) { t.conduct.forging = pick(t.w, 0, 0.01, 0.05, 0.3) }},
+		{"forges", (*twins).startForging},
 		{"tampers with a process", (*twins).tamper},
 	}
 )
@@ -133,8 +134,12 @@ func newTwins(m *member) *twins {
 	w := m.w
 	t := &twins{member: m, shown: map[*member]*process{}, gap: pick(w, 500*ms, sec, 2*sec, 4*sec), patient: w.chance(0.5)}
 	t.tricks = slices.Concat(basicTricks, some(w, 0.35, quietTricks), some(w, 0.25, boldTricks))
-	if w.scripted {
-		t.tricks = append(some(w, 0.3, t.tricks), trick{"follows a script", (*twins).followScript})
+	switch {
+	case w.scripted:
+		t.tricks = append(some(w, pick(w, 0, 0.3), t.tricks), trick{"follows a script", (*twins).followScript})
+		t.gap *= 2 // a script needs time to strike
+	case w.chance(0.2): // without twins it stays in good standing, and is often the leader
+		t.tricks = append(some(w, 0.1, quietTricks), pick(w, boldTricks...))
 	}
 	return t
 }
@@ -404,7 +409,7 @@ func (t *twins) speak(p *process, out frame.Outgoing, b []byte) {
 		return
 	}
 	t.pass(p, w.member(out.To.Member), c.shared.has(b), func() {
-		if w.chance(c.forging) {
+		if w.chance(c.forging) && slices.Contains(c.victims, w.member(out.To.Member)) {
 			b = p.forge(p.ID, out.To.Member, b)
 		}
 		if c.delayed.has(b) {
