@@ -125,9 +125,9 @@ func (u *union) inventedDisk() *storage.Memory {
 // segmentAt returns a self-contained segment of a process's log, which must have sealed all of it.
 func (u *union) segmentAt(s *shard, position uint64) *evidence.Segment {
 	start, end, _ := s.segmentAt(position, s.log.Last)
-	segment, view := s.signSegment(start, end), s.n.Disk.View()
+	segment, view := s.signSegment(start, end, 0), s.n.Disk.View()
 	defer view.Close()
-	u.must(s.n.fill(segment, view, start))
+	u.must(s.n.fill(segment, view, start, 0))
 	return segment
 }
 
