@@ -35,7 +35,8 @@ type nuisance struct {
 // its own accord. Otherwise a rogue leader could hand over to one honest replica until the other ignored it.
 func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 	n, theirs := &f.nuisance, s.n.witness.Replica(f.peer.id, s.id)
-	if theirs == nil || theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term {
+	// Only its replay can clear the peer, and a rogue can spoil that at will.
+	if theirs != nil && (theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term) {
 		return
 	}
 	if now-n.faultAt > faultsForgotten+n.lasts {

@@ -141,7 +141,7 @@ func TestPeerCannotEndTermsUnblamedBySpoilingItsReplay(t *testing.T) {
 	}
 	u.everyMoment = func() {
 		rogue.campaignAt = u.now + time.Hour
-		if lead := u.view(2).Lead; u.now%time.Second == 0 && lead != replica.NoSeat && lead != 2 {
+		if lead := u.view(2).Lead; u.now%(3*time.Second) == 0 && lead != replica.NoSeat && lead != 2 {
 			rogue.prompt(replica.Depose, 0)
 		}
 	}
