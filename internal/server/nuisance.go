@@ -29,6 +29,8 @@ type nuisance struct {
 	leadsSince   time.Duration // 0 unless it leads
 	since, until time.Duration // it is ignored
 	lasts        time.Duration
+	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
+	unserved, unservedAt time.Duration
 }
 
 // termEndedBy counts a message that has raised this replica's term, if its sender started that term of
@@ -87,6 +89,7 @@ type relay struct {
 	call          frame.Call
 	request       wire.Hash
 	term          uint64
+	leader        *fellow
 	since, sendAt time.Duration
 }
 
@@ -115,7 +118,7 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		}
 	}
 	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
-		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, since: n.Host.Now()})
+		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.fellow(v.Lead), since: n.Host.Now()})
 		n.activeAt = n.Host.Now()
 	}
 }
@@ -157,6 +160,25 @@ func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
 	}
 }
 
+// endRelays drops the calls that were relayed in an earlier term. How long they waited still counts
+// against that term's leader, which could otherwise have itself elected anew whenever its time was nearly up.
+func (s *shard) endRelays(term uint64, now time.Duration) {
+	if len(s.relays) == 0 || s.relays[0].term == term {
+		return
+	}
+	oldest := &s.relays[0]
+	n := &oldest.leader.nuisance
+	n.unserved, n.unservedAt = n.unservedLately(now)+now-oldest.since, now
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool { return r.term != term })
+}
+
+func (n *nuisance) unservedLately(now time.Duration) time.Duration {
+	if now-n.unservedAt > faultsForgotten {
+		return 0
+	}
+	return n.unserved
+}
+
 // watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
 func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) {
 	c := s.n.charter()
@@ -164,17 +186,20 @@ func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) 
 	excused := !s.third(leader).peer.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
 	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
 		q := &r.call.Request
-		return r.term != v.Term || !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
+		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
 	})
+	waited := leader.nuisance.unservedLately(now)
+	if len(s.relays) > 0 {
+		waited += now - s.relays[0].since
+	}
+	if waited > c.Limits().Patience && !excused {
+		s.relays, leader.nuisance.unserved = nil, 0
+		s.ignore(leader, now, "it gives no receipt for a request")
+		s.prompt(replica.Depose, 0)
+		return
+	}
 	for i := range s.relays {
-		r := &s.relays[i]
-		if now-r.since > c.Limits().Patience {
-			s.relays = nil
-			s.ignore(leader, now, "it gives no receipt for a request")
-			s.prompt(replica.Depose, 0)
-			return
-		}
-		if now >= r.sendAt {
+		if r := &s.relays[i]; now >= r.sendAt {
 			r.sendAt = now + relayEvery
 			s.n.send(leader.peer.address(), &frame.Relay{Call: r.call})
 		}

@@ -68,6 +68,7 @@ func (s *shard) steer(now time.Duration) {
 	if v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
+	s.endRelays(v.Term, now)
 	for i := range s.fellows {
 		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.disputes.State(f.peer.id) == dispute.Exposed {
 			s.prompt(replica.Condemn, f.seat)
@@ -78,7 +79,7 @@ func (s *shard) steer(now time.Duration) {
 	case v.Waiting:
 		s.rejoin(&v, now)
 	case v.Lead == s.seat:
-		s.opening.caughtUp, s.relays = s.opening.caughtUp || v.CaughtUp, nil
+		s.opening.caughtUp = s.opening.caughtUp || v.CaughtUp
 		s.lead(&v, now)
 	case v.Lead != replica.NoSeat:
 		if leader := s.fellow(v.Lead); !s.reconcileWith(leader, &v, now) {
