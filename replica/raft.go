@@ -184,7 +184,7 @@ func (r *Replica) sendAppend(to Seat, m *Message) {
 // export its volatile state, so this is the only way for a replay that starts
 // here to agree with the live server; it is also how a follower's Match can fall.
 func (r *Replica) rebuild() {
-	if r.leads() && r.tail() >= maxTail/4 {
+	if r.leads() && r.tail() >= LongTail {
 		r.lead = NoSeat // each rebuild would add an entry, and none is being committed
 		r.resign()
 	}

@@ -31,6 +31,31 @@ type nuisance struct {
 	lasts        time.Duration
 	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
 	unserved, unservedAt time.Duration
+	elections            elections
+}
+
+// elections counts a peer's requests for votes on a long tail of uncommitted entries. Each election
+// adds to that tail, and a replica whose tail is too long may not stand. So a rogue that was elected
+// again and again, and committed nothing, could leave a shard that no honest replica can ever lead.
+type elections struct {
+	count int
+	last  uint64 // the end of the peer's log at the latest
+}
+
+// maxElections is far more than an honest peer needs to commit something, and adds little to a long tail.
+const maxElections = 64
+
+// spent reports whether the peer has had its elections, and none has led to a commit.
+func (e *elections) spent(commit uint64) bool { return e.count >= maxElections && commit <= e.last }
+
+// note counts a request for votes that is heeded.
+func (e *elections) note(last, commit uint64) {
+	if commit > e.last {
+		e.count = 0
+	}
+	if last >= commit+replica.LongTail {
+		e.count, e.last = e.count+1, last
+	}
 }
 
 // termEndedBy counts a message that has raised this replica's term, if its sender started that term of
