@@ -46,13 +46,13 @@ func (n *Node) queue(s *shard) {
 func (n *Node) serve() {
 	n.askForCrowds()
 	for _, s := range n.asked {
-		s.serve(s.relayedCalls)
+		s.serve(s.admitRelays())
 		s.calls = s.admit(s.calls)
 		s.serve(s.calls)
 		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
 			s.calls = nil
 		}
-		s.calls, s.relayedCalls, s.queued = s.calls[:0], nil, false
+		s.calls, s.queued = s.calls[:0], false
 	}
 	n.asked = n.asked[:0]
 }

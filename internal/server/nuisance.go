@@ -148,14 +148,56 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 	}
 }
 
+// awaited is a call that a follower has relayed to this leader.
+type awaited struct {
+	request wire.Hash
+	weight  int
+	call    *frame.Call // nil once it is logged
+}
+
+// relayedWeight is about how much of the log's room one follower's calls may hold. They go ahead of
+// the firms' lines, so a rogue follower would otherwise take it all.
+const relayedWeight = 32 << 10
+
+func (f *fellow) awaiting(request wire.Hash) int {
+	return slices.IndexFunc(f.awaits, func(a awaited) bool { return a.request == request })
+}
+
+// hasRelays reports whether any of the follower's calls has yet to be logged.
+func (f *fellow) hasRelays() bool { return len(f.awaits) > 0 && f.awaits[len(f.awaits)-1].call != nil }
+
 // serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
 func (s *shard) serveRelay(f *fellow, call *frame.Call) {
 	request := digestOf(&call.Request)
-	if f.peer.shunned() || slices.Contains(f.awaits, request) || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
+	if f.peer.shunned() || f.awaiting(request) >= 0 || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
 		return
 	}
 	s.n.queue(s)
-	f.awaits, s.relayedCalls = append(f.awaits, request), append(s.relayedCalls, *call)
+	f.awaits = append(f.awaits, awaited{request, s.replica.Weigh(&call.Request), call})
+}
+
+// admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room
+// for those that lack nothing else.
+func (s *shard) admitRelays() (calls []frame.Call) {
+	if s.reserved = 0; !s.fellows[0].hasRelays() && !s.fellows[1].hasRelays() {
+		return nil
+	}
+	room := s.replica.Room()
+	for i := range s.fellows {
+		awaits, held := s.fellows[i].awaits, 0
+		for k := 0; k < len(awaits) && held < relayedWeight; k++ {
+			a := &awaits[k]
+			if held += a.weight; a.call == nil {
+				continue
+			}
+			if a.weight > room {
+				s.reserved += a.weight
+				break
+			}
+			calls, room, a.call = append(calls, *a.call), room-a.weight, nil
+		}
+	}
+	return calls
 }
 
 // answerRelays sends a reply to the followers that wait for it.
@@ -165,7 +207,7 @@ func (s *shard) answerRelays(item *frame.Item) {
 		if len(f.awaits) == 0 {
 			continue
 		}
-		if at := slices.Index(f.awaits, digestOf(&item.Reply.Request)); at >= 0 {
+		if at := f.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
 			f.awaits = slices.Delete(f.awaits, at, at+1)
 			s.n.outbox.add(f.peer.address(), &s.log.Last, *item)
 		}
@@ -257,8 +299,9 @@ func (o *offers) level() { o.overtaken, o.rationUntil = 0, 0 }
 
 // room returns the weight of the writes that the replica is to take now.
 func (s *shard) room() int {
+	room := s.replica.Room() - s.reserved
 	if s.rationed {
-		return min(s.replica.Room(), s.ration)
+		return min(room, s.ration)
 	}
-	return s.replica.Room()
+	return room
 }

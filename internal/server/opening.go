@@ -37,7 +37,7 @@ func (s *shard) open(in *replica.Input) {
 			s.n.outbox.addFeed(f.peer.address(), s.takeFeed(f))
 			s.mark(f)
 		}
-		f.sent = watched{}
+		f.sent, f.awaits = watched{}, nil
 	}
 	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
 	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}

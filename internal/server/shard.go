@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
 
 // A shard is this server's replica of one shard, with its chain and its records.
@@ -26,11 +25,11 @@ type shard struct {
 	fellows [2]fellow
 	keys    witness.RecentKeys
 
-	calls        []frame.Call // requests that wait for the next seal
-	relayedCalls []frame.Call // those that a follower has relayed
-	queued       bool         // the Node lists it as having some
-	crowd        *crowd       // writes that wait for room, or nil
-	relays       []relay      // as a follower
+	calls    []frame.Call // requests that wait for the next seal
+	reserved int          // room in the log for calls that a follower has relayed
+	queued   bool         // the Node lists it as having some
+	crowd    *crowd       // writes that wait for room, or nil
+	relays   []relay      // as a follower
 
 	steering
 	opening opening
@@ -49,7 +48,7 @@ type fellow struct {
 	lagging  lagging
 	offers   offers
 	nuisance nuisance
-	awaits   []wire.Hash // the requests that it has relayed to this leader
+	awaits   []awaited // the requests that it has relayed to this leader
 }
 
 func (s *shard) fellow(seat replica.Seat) *fellow {

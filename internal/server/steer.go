@@ -68,7 +68,9 @@ func (s *shard) steer(now time.Duration) {
 	if v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
-	s.endRelays(v.Term, now)
+	if s.endRelays(v.Term, now); s.fellows[0].hasRelays() || s.fellows[1].hasRelays() {
+		s.n.queue(s)
+	}
 	for i := range s.fellows {
 		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.disputes.State(f.peer.id) == dispute.Exposed {
 			s.prompt(replica.Condemn, f.seat)
