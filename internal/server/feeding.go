@@ -32,6 +32,7 @@ type feeding struct {
 	inlineUntil, inlineFor time.Duration
 	refeedAt               time.Duration // the earliest time at which the disk is read for it again
 	refedTo                uint64        // the checkpoint at which that last stopped, or 0
+	reading                bool          // the disk is being read for it
 }
 
 // feed adds an input that was just logged to a witness's feed.
@@ -98,7 +99,8 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 	}
 	for i := range s.fellows {
 		f := &s.fellows[i]
-		if f.peer.id != from || f.peer.exposed() || now < f.refeedAt && (f.refedTo == 0 || ask.From <= f.refedTo) {
+		goesOn := f.refedTo != 0 && ask.From > f.refedTo
+		if f.peer.id != from || f.peer.exposed() || f.reading || now < f.refeedAt && !goesOn {
 			continue
 		}
 		if ask.Inline && now >= f.inlineUntil {
@@ -124,6 +126,7 @@ func (s *shard) feedFromDisk(f *fellow, ask *frame.FeedAsk) {
 	if end.Position < s.log.Head.Position {
 		f.refedTo = end.Position
 	}
+	f.reading = true
 	s.log.Flush()
 	to, again := f.peer.address(), refeeding{ask: ask, witness: f.seat, feed: witness.Feed{Salt: f.pending.Salt}}
 	n.afterCommit = append(n.afterCommit, func() {
@@ -131,10 +134,10 @@ func (s *shard) feedFromDisk(f *fellow, ask *frame.FeedAsk) {
 		n.Host.Go(func() func() {
 			defer view.Close()
 			run, err := again.read(view, start, end.Position)
-			if err != nil {
-				return nil // the witness will ask for a segment
-			}
 			return func() {
+				if f.reading = false; err != nil {
+					return // the witness will ask for a segment
+				}
 				n.outbox.addFeed(to, frame.Feed{Shard: s.id, Number: stream.Number, Run: run})
 				n.outbox.add(to, &end, frame.Item{})
 			}
