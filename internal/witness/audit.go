@@ -46,6 +46,7 @@ type audit struct {
 	heardAt       time.Duration
 	choresAt      time.Duration
 	accuseAt      time.Duration
+	forkAt        time.Duration
 	remindAt      time.Duration
 	showAt        time.Duration
 }
@@ -133,8 +134,8 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 // compare sees to it that a claim meets the log, now or when the audit has come that far.
 func (a *audit) compare(c claim) {
 	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
-		if conflict := a.inbox.add(c); conflict != nil {
-			a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: conflict.trail()})
+		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
+			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
 		a.wake()
 	} else if !a.settle(&c) {
@@ -150,12 +151,23 @@ func (a *audit) settle(c *claim) bool {
 		return false
 	}
 	hash, _, ok := a.record.hashAt(r, c.Position)
-	if ok && hash == c.Hash {
+	switch {
+	case ok && hash == c.Hash:
 		a.deliver(c)
-	} else if trail, ok := a.record.trail(r, c.Position); ok {
-		a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: trail})
+	case !a.provingFork():
+		if trail, ok := a.record.trail(r, c.Position); ok {
+			a.proveFork(&evidence.Fork{A: c.trail(), B: trail})
+		}
 	}
 	return true
+}
+
+// provingFork reports whether a fork has just been handed in. One is enough, and a parcel can hold thousands.
+func (a *audit) provingFork() bool { return a.w.World.Now() < a.forkAt }
+
+func (a *audit) proveFork(fork *evidence.Fork) {
+	a.forkAt = a.w.World.Now() + accuseEvery
+	a.w.Disputes.Accuse(fork)
 }
 
 // extendEnded verifies the end of a stream that was replayed, but not signed before the next began.
