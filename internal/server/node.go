@@ -197,7 +197,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Verdicts:
 		n.witness.Verdicts(from.Member, f)
 	case *frame.Receipts:
-		n.witness.Receipts(f.Receipts)
+		n.witness.Receipts(from.Member, f.Receipts)
 	case *frame.Tip:
 		n.witness.Tip(from.Member, f)
 	case *frame.Evidence:

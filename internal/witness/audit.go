@@ -134,6 +134,7 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 // compare sees to it that a claim meets the log, now or when the audit has come that far.
 func (a *audit) compare(c claim) {
 	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
+		c.payer = nil // an inbox is compared in order, which reads each row once
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
@@ -143,15 +144,16 @@ func (a *audit) compare(c claim) {
 	}
 }
 
-// settle compares a claim with the record, and reports whether the record had its position.
+// settle compares a claim with the record, and reports whether it could: the record had its
+// position, and its payer had some allowance left if that was needed.
 func (a *audit) settle(c *claim) bool {
 	a.extendEnded(&c.signature)
-	r := a.record.covering(c.stream, c.Position)
-	if r == nil {
+	r, now := a.record.covering(c.stream, c.Position), a.w.World.Now()
+	if r == nil || !a.record.atHand(r, c.Position) && !c.payer.has(0, now) {
 		return false
 	}
-	hash, _, ok := a.record.hashAt(r, c.Position)
-	switch {
+	hash, cost, ok := a.record.hashAt(r, c.Position)
+	switch c.payer.spend(cost, now); {
 	case ok && hash == c.Hash:
 		a.deliver(c)
 	case !a.provingFork():

@@ -32,7 +32,7 @@ func (a *audit) addStray(c claim) {
 	if place, _ := a.locate(c.stream, c.Position); known || len(a.strays) >= maxStrays || place == released || !a.resident() {
 		return
 	}
-	c.message, c.entry = nil, nil
+	c.message, c.entry, c.payer = nil, nil, nil
 	c.detach()
 	a.strays = append(a.strays, c)
 }

@@ -48,8 +48,9 @@ func (s *signature) detach() {
 type claim struct {
 	signature
 	at      time.Duration
-	entry   []byte   // if it came with one
-	message *Message // that entry, if the server may act on it
+	entry   []byte     // if it came with one
+	message *Message   // that entry, if the server may act on it
+	payer   *allowance // of whoever brought it, until it is kept
 }
 
 // size is about the memory that the claim keeps alive.

@@ -187,13 +187,22 @@ type rowCache struct {
 	hashes []wire.Hash // from trail.From on
 }
 
+func (row *rowCache) holds(r *run, position uint64) bool {
+	return row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position
+}
+
+// atHand reports whether the hash at a position that a run covers is in memory.
+func (c *record) atHand(r *run, position uint64) bool {
+	return position == r.last.Position || r == c.tip() && position > c.base.Position || c.w.rows.holds(r, position)
+}
+
 // rowCost is what reading a row costs beyond its hashes, in hashes.
 const rowCost = 256
 
 // load reads the row that has a position of a run, and returns the work that took.
 func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
 	row = &c.w.rows
-	if row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position {
+	if row.holds(r, position) {
 		return row, 0
 	}
 	*row = rowCache{}

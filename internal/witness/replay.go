@@ -214,7 +214,7 @@ func (a *audit) checkSender(item *fed) bool {
 		return false
 	}
 	if sender := a.w.find(signed.Stream.Server, a.shard.id); sender != nil && sender != a {
-		sender.settle(&claim{signature: signatureOf(&signed)})
+		sender.settle(&claim{signature: signatureOf(&signed), payer: &a.share.allowance})
 	}
 	return true
 }

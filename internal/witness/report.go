@@ -124,7 +124,9 @@ const reportBudget = 1 << 18
 
 // Report compares what a member has seen of some streams with what this witness has verified.
 func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts {
-	n, budget := len(report.Streams), reportBudget
+	n, budget, payer := len(report.Streams), reportBudget, w.allowanceOf(from)
+	// A report must leave enough for the receipts that its verdicts may call for.
+	mayRead := payer.has(3*reportBudget, w.World.Now())
 	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
 	spans := make([]frame.Span, n)
 	for k := range n {
@@ -134,7 +136,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
 			f.Verdicts[i] = frame.Exposed
 		case a != nil:
-			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); {
+			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
 			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
@@ -148,6 +150,9 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			f.Verdicts[i] = frame.Ahead
 		}
 	}
+	if mayRead {
+		payer.spend(reportBudget-budget, w.World.Now())
+	}
 	for i, verdict := range f.Verdicts {
 		if verdict == frame.Gone {
 			f.Gone = append(f.Gone, spans[i])
@@ -157,7 +162,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 }
 
 // judge compares one sighting with the record.
-func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int) (frame.Verdict, frame.Span) {
+func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool) (frame.Verdict, frame.Span) {
 	hashes, verdict, gone := make([]wire.Hash, len(s.Positions)), frame.Confirmed, frame.Span{}
 	var r *run
 	for i, position := range s.Positions {
@@ -173,7 +178,7 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int) (frame.Verdic
 		}
 		var cost int
 		var ok bool
-		if *budget > 0 {
+		if *budget > 0 && (mayRead || a.record.atHand(r, position)) {
 			hashes[i], cost, ok = a.record.hashAt(r, position)
 		}
 		if *budget -= cost; !ok {

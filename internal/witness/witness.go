@@ -87,6 +87,8 @@ type share struct {
 	bytes    int      // of feeds and messages that wait
 	ready    []*audit // that may be able to replay further
 	segments int      // asked for, or being checked
+	// allowance is its clients' too.
+	allowance allowance
 }
 
 // Bounds on a firm's share.
@@ -107,6 +109,10 @@ func New(cfg Config) (*Witness, error) {
 func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
 
 func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
+
+func (w *Witness) allowanceOf(member charter.ID) *allowance {
+	return &w.firms[w.charter().Member(member).Firm].allowance
+}
 
 func (w *Witness) shard(id charter.Shard) *shard {
 	if w.shards[id] == nil {
@@ -186,7 +192,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
 		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
-			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m})
+			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance})
 		}
 	}
 	for _, feed := range p.Feeds {
@@ -262,22 +268,22 @@ func (w *Witness) Stepped(id charter.Shard) {
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a witness of it.
-func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil) }
+func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil, nil) }
 
 // Receipts compares the signed replies that a client hands over.
-func (w *Witness) Receipts(receipts []evidence.Receipt) {
+func (w *Witness) Receipts(from charter.ID, receipts []evidence.Receipt) {
 	for i := range receipts {
-		w.compare(new(receipts[i].Authenticator), receipts[i].Entry)
+		w.compare(new(receipts[i].Authenticator), receipts[i].Entry, w.allowanceOf(from))
 	}
 }
 
-func (w *Witness) compare(signed *chain.Authenticator, entry []byte) {
+func (w *Witness) compare(signed *chain.Authenticator, entry []byte, payer *allowance) {
 	a := w.residentAudit(signed.Stream)
 	if a == nil {
 		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
 	if a != nil && !a.over() {
-		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry})
+		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
 	}
 }
 
@@ -289,7 +295,7 @@ func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	case tip.Why == frame.ToSpot:
 		w.spotCheck(from, a)
 	default:
-		w.Compare(a)
+		w.compare(a, nil, w.allowanceOf(from))
 	}
 }
 

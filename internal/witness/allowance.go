@@ -1,0 +1,30 @@
+package witness
+
+import "time"
+
+// To compare an old position a witness reads a row of its record and hashes through it, a thousand
+// entries or more. It costs a member some tens of bytes to ask for that, by a mark, a tip, a receipt,
+// a report or a feed. So every firm has one allowance for such work, whichever way it asks.
+
+// An allowance is counted in hashes.
+const (
+	allowancePerSecond = 1 << 19
+	allowanceSaved     = 1 << 20 // at most
+)
+
+// An allowance is when a firm will have paid for all that it has spent. A nil one is this witness's
+// own, and has no limit.
+type allowance struct{ paidAt time.Duration }
+
+func timeToEarn(cost int) time.Duration { return time.Duration(cost) * time.Second / allowancePerSecond }
+
+// has reports whether more than so much is left.
+func (l *allowance) has(cost int, now time.Duration) bool {
+	return l == nil || max(l.paidAt, now)+timeToEarn(cost) < now+timeToEarn(allowanceSaved)
+}
+
+func (l *allowance) spend(cost int, now time.Duration) {
+	if l != nil && cost > 0 {
+		l.paidAt = max(l.paidAt, now) + timeToEarn(cost)
+	}
+}
