@@ -51,18 +51,18 @@ type claim struct {
 	entry   []byte     // if it came with one
 	message *Message   // that entry, if the server may act on it
 	payer   *allowance // of whoever brought it, until it is kept
+	pin     *pin       // while it points into a parcel
 }
 
-// size is about the memory that the claim keeps alive.
-func (c *claim) size() int {
-	n := 512 + len(c.entry)
-	if c.message != nil {
-		for _, value := range c.message.Values {
-			n += 64 + len(value)
-		}
-	}
-	return n
-}
+// size is about the memory that the claim keeps alive, but for its parcel.
+func (c *claim) size() int { return 512 + len(c.entry) }
+
+// A pin counts the waiting claims that keep one parcel alive, with its seal and all its values. The
+// firm's share bears the whole parcel for as long as there is any.
+type pin struct{ claims, bytes int }
+
+// pointBytes is the memory of one point of a checked seal.
+const pointBytes = 256
 
 // An inbox holds the claims on one stream that the replay has not reached, by ascending position.
 type inbox struct {
@@ -89,7 +89,9 @@ func (b *inbox) add(c claim) (conflict *claim) {
 	case found && b.claims[i].Hash != c.Hash:
 		return &b.claims[i]
 	case found:
-		if known := &b.claims[i]; known.entry == nil || known.message == nil && c.message != nil {
+		known := &b.claims[i]
+		addsSomething := known.entry == nil && c.entry != nil || known.message == nil && c.message != nil
+		if addsSomething && b.share.bytes < maxShareBytes {
 			b.count(known, -1)
 			c.at = known.at
 			*known = c
@@ -105,6 +107,11 @@ func (b *inbox) add(c claim) (conflict *claim) {
 func (b *inbox) count(c *claim, sign int) {
 	if b.share.bytes += sign * c.size(); c.message != nil {
 		b.messages += sign
+	}
+	if p := c.pin; p != nil {
+		b.share.bytes -= min(p.claims, 1) * p.bytes
+		p.claims += sign
+		b.share.bytes += min(p.claims, 1) * p.bytes
 	}
 }
 
@@ -152,7 +159,7 @@ func (b *inbox) expire(before time.Duration) {
 			if i > 0 && i < len(b.claims)-1 {
 				continue
 			}
-			c.message = nil
+			c.message, c.pin = nil, nil
 			c.detach()
 			b.count(&c, +1)
 		}

@@ -99,7 +99,9 @@ const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.
 func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
-	c.flush()
+	if c.flush(); c.tip() != nil {
+		c.tip().last.detach() // only the tip's is detached in time
+	}
 	r := &run{id: c.w.nextRun, first: t.From.Position, last: signatureOf(new(t.To)), origin: from, movedAt: c.w.World.Now()}
 	c.w.nextRun++
 	c.store(r, t)

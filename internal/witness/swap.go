@@ -113,8 +113,9 @@ func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Durat
 			continue
 		}
 		if p.pinned.Position <= p.matched {
+			r.last.detach()
 			p.pinned = r.last
-		} else if p.pinned.detach(); p.pinned.Position != r.last.Position {
+		} else if p.pinned.Position != r.last.Position {
 			sent.add(a, r, r.last)
 		}
 		sent.add(a, r, p.pinned)

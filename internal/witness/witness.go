@@ -182,7 +182,7 @@ const hearBudget = 4096
 
 // Hear takes in a parcel from another server, and delivers the messages that it can verify now.
 func (w *Witness) Hear(p *frame.Parcel) {
-	now := w.World.Now()
+	now, pin := w.World.Now(), &pin{bytes: frame.Size(p) + pointBytes*len(p.Items)}
 	for i := range p.Items {
 		item := &p.Items[i]
 		var m *Message
@@ -192,7 +192,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
 		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
-			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance})
+			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance, pin: pin})
 		}
 	}
 	for _, feed := range p.Feeds {
@@ -273,7 +273,7 @@ func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil, 
 // Receipts compares the signed replies that a client hands over.
 func (w *Witness) Receipts(from charter.ID, receipts []evidence.Receipt) {
 	for i := range receipts {
-		w.compare(new(receipts[i].Authenticator), receipts[i].Entry, w.allowanceOf(from))
+		w.compare(new(receipts[i].Authenticator), slices.Clone(receipts[i].Entry), w.allowanceOf(from))
 	}
 }
 
