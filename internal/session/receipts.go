@@ -13,7 +13,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A client keeps every authenticator that it is shown until both resident witnesses have
+// A client keeps the authenticators that it is shown until both resident witnesses have
 // found it on the stream that they verified, or can compare it no more (R9). For a result that it
 // accepted, they must also have committed the log that it rests on.
 // A witness that was away has released nothing, so that may be long after retention.
@@ -57,6 +57,7 @@ type held struct {
 	left        int        // witnesses
 	confirmedBy charter.ID // the first of them
 	accepted    bool       // the client acted on it
+	counted     bool       // among its server's unaccepted ones
 	missed      bool       // it has been counted as given up
 	compared    [2]bool    // by witness, while its verdicts are being taken in
 	unconfirmed [2]uint8   // verdicts, by witness
@@ -185,7 +186,9 @@ func (s *Session) strike(q *queue, gone func(*held) bool) {
 			return false
 		}
 		if h.left--; h.left == 0 {
-			s.ledger.count--
+			if s.ledger.count--; h.counted {
+				s.server(q.sighted.stream.Server).unaccepted--
+			}
 			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
 				s.Spool.Done(h.parcel.ticket)
 			}

@@ -24,9 +24,32 @@ func (s *Session) hear(p *frame.Parcel) {
 	if len(p.Items) == 0 || s.shunned(p.Seal.Server) {
 		return
 	}
+	v := s.server(p.Seal.Server)
+	if v.unaccepted+len(p.Items) > maxUnaccepted {
+		s.hearAcceptedOnly(p)
+		return
+	}
 	receipts := s.hold(p)
 	for i := range receipts {
-		s.replied(p, &receipts[i])
+		h := &receipts[i]
+		if s.replied(p, h); !h.accepted {
+			h.counted = true
+			v.unaccepted++
+		}
+	}
+}
+
+// maxUnaccepted bounds what a client holds of one server's besides the results that it accepted. Nothing
+// was done on the strength of those, and a rogue could sign any number, to crowd out the receipts that matter.
+const maxUnaccepted = 1 << 15
+
+// hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
+func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
+	for i := range p.Items {
+		h := held{point: i}
+		if s.replied(p, &h); h.accepted {
+			s.Hold(p.Receipt(i))
+		}
 	}
 }
 
