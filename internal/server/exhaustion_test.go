@@ -44,7 +44,7 @@ func (u *union) marks(seat replica.Seat, n int, point func(i int) chain.Point) *
 	for i := range seal.Points {
 		seal.Points[i] = point(i)
 	}
-	u.node(seat).signer.Seal(u.node(seat).incarnation, []*chain.Parcel{seal})
+	u.rogue(seat).signer.Seal(u.node(seat).incarnation, []*chain.Parcel{seal})
 	return &frame.Parcel{Seal: seal, Items: make([]frame.Item, n)}
 }
 

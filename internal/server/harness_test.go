@@ -221,7 +221,9 @@ func (u *union) drive(n *Node) []frame.Outgoing {
 		return nil
 	}
 	batch, err := n.Seal()
-	u.must(err)
+	if err != nil {
+		u.t.Fatalf("server %d (a rogue: %t) has stopped: %v\n%s", n.signer.Member, u.rogues[n.signer.Member], err, u)
+	}
 	u.must(batch.Synced())
 	return batch.Frames
 }
