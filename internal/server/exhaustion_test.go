@@ -1,14 +1,18 @@
 package server
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -152,4 +156,29 @@ func TestClientHoldsBoundedlyManyUnaskedAuthenticators(t *testing.T) {
 		t.Errorf("the client holds %d authenticators that answer no call", held)
 	}
 	u.expectTruth()
+}
+
+// A restarted witness needs a segment before its shard can go on. Building one is slow, and a firm
+// must not get more turns at it by having more members.
+func TestFirmGetsOneTurnAtSegmentsHoweverManyOfItsMembersAsk(t *testing.T) {
+	u := newUnion(t, longRetention)
+	firm := u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)
+	var crowd []charter.Change
+	for i := range 30 {
+		crowd = append(crowd, chartertest.AddClient(fmt.Sprint("crowd", i), firm))
+	}
+	u.amend(crowd...)
+	u.run(patience)
+	n, started, honestAt := u.node(0), 0, 0
+	var building []func()
+	for _, change := range crowd {
+		n.lineUp(demand{from: transport.Peer{Member: n.charter().Named(change.Name).ID}, meet: func(done func()) { started, building = started+1, append(building, done) }})
+	}
+	n.lineUp(demand{from: transport.Peer{Member: u.seats[1]}, meet: func(done func()) { honestAt = started; done() }})
+	for ; len(building) > 0; building = building[1:] {
+		building[0]()
+	}
+	if honestAt > maxBuilding+1 {
+		t.Errorf("the witness waited for %d segments of one firm's", honestAt)
+	}
 }

@@ -210,3 +210,34 @@ func TestRogueCannotPutOffChallengesWithOldSegments(t *testing.T) {
 	u.deliver(u.seats[2], u.seats[1], lie)
 	u.await(promised, "the rogue is suspected", func() bool { return u.node(1).disputes.State(u.seats[2]) != dispute.Trusted })
 }
+
+// The same wedge from the other side: while the honest replicas are parted, the rogue elects one of them
+// again and again and acknowledges nothing. That one then may not stand, nor vote for the other's shorter log.
+func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
+	u := newUnion(t, longRetention)
+	rogue := u.shard(2)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && to == u.seats[2] {
+			u.deliverWithout(from, 2, p, func(m *replica.Message) bool {
+				return from != u.seats[0] || m.Type != replica.PreVote && m.Type != replica.Vote
+			})
+			return true
+		}
+		return from == u.seats[0] && to == u.seats[1] || from == u.seats[1] && to == u.seats[0]
+	}
+	u.everyMoment = func() { rogue.leaderlessSince, rogue.campaignAt = u.now-desperate-moment, u.now+time.Hour } // it only votes
+	u.session.Start(readTheKey, time.Second, func(*session.Result, error) {})                                    // so that the leader finds out
+	tail := func() uint64 { return u.view(0).Last - u.view(0).Commit }
+	for u.run(promised); ; {
+		before := tail()
+		if u.run(promised); tail() == before {
+			break
+		}
+	}
+	left := tail()
+	u.intercept, u.everyMoment = nil, nil
+	delete(u.nodes, u.seats[2])
+	if left < replica.LongTail || !u.servesWithin(promised, readTheKey) {
+		t.Errorf("the rogue left %d uncommitted entries, and a read got no result in %v\n%s", left, promised, u)
+	}
+}
