@@ -115,7 +115,9 @@ const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.
 func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
-	c.flush()
+	if c.flush(); c.tip() != nil {
+		c.tip().last.detach() // only the tip's is detached in time
+	}
 	r := &run{id: c.w.nextRun, first: t.From.Position, last: signatureOf(new(t.To)), origin: from, movedAt: c.w.World.Now()}
 	c.w.nextRun++
 	c.store(r, t)
@@ -203,13 +205,22 @@ type rowCache struct {
 	hashes []wire.Hash // from trail.From on
 }
 
+func (row *rowCache) holds(r *run, position uint64) bool {
+	return row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position
+}
+
+// atHand reports whether the hash at a position that a run covers is in memory.
+func (c *record) atHand(r *run, position uint64) bool {
+	return position == r.last.Position || r == c.tip() && position > c.base.Position || c.w.rows.holds(r, position)
+}
+
 // rowCost is what reading a row costs beyond its hashes, in hashes.
 const rowCost = 256
 
 // load reads the row that has a position of a run, and returns the work that took.
 func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
 	row = &c.w.rows
-	if row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position {
+	if row.holds(r, position) {
 		return row, 0
 	}
 	*row = rowCache{}
