@@ -16,7 +16,9 @@ const (
 // own, and has no limit.
 type allowance struct{ paidAt time.Duration }
 
-func timeToEarn(cost int) time.Duration { return time.Duration(cost) * time.Second / allowancePerSecond }
+func timeToEarn(cost int) time.Duration {
+	return time.Duration(cost) * time.Second / allowancePerSecond
+}
 
 // has reports whether more than so much is left.
 func (l *allowance) has(cost int, now time.Duration) bool {

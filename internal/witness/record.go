@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -39,6 +40,8 @@ type run struct {
 	// committed is the position up to which this server's replica has committed all that the
 	// stream had. A reply up to there can no longer be undone.
 	committed uint64
+	// swaps has the other witnesses. Only who they are is stored, so a restart compares the run again.
+	swaps []swapProgress
 
 	// The rest is not stored.
 	wanted  uint64        // the lowest position before first that anyone has asked about, or 0
@@ -47,7 +50,6 @@ type run struct {
 	unsigned []evidence.Link
 	// exhausted says that its server was challenged for what follows last, and had no more to show.
 	exhausted bool
-	swaps     []swapProgress
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -83,6 +85,11 @@ func (c *record) cutShort(stream chain.Stream, position uint64) *run {
 	return nil
 }
 
+// precedes reports whether the run ends earlier in its server's log than a position of a stream.
+func (r *run) precedes(stream chain.Stream, position uint64) bool {
+	return r.last.stream.Number < stream.Number || r.last.stream == stream && r.last.Position < position
+}
+
 // incomplete reports whether there is history before the run that is due to be replayed.
 func (r *run) incomplete() bool {
 	return r.origin == skipped || r.origin == unseen && r.wanted != 0 && r.wanted < r.first
@@ -110,7 +117,8 @@ func (c *record) covering(stream chain.Stream, position uint64) *run {
 	return nil
 }
 
-// maxRuns bounds a record. A server that opens streams faster than they are released loses its oldest.
+// maxRuns bounds a record. A server that opens streams faster than they are released loses its
+// oldest, but only once those are compared: see [audit.hasRoom].
 const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.
@@ -299,6 +307,7 @@ func (c *record) append(b []byte) []byte {
 	return wire.AppendList(c.line.Append(b), c.runs, func(each **run, b []byte) []byte {
 		r := *each
 		b = wire.AppendUint(wire.AppendUint(append(wire.AppendUint(b, r.id), byte(r.origin)), r.first), min(r.committed, r.last.Position))
+		b = wire.AppendList(b, r.swaps, func(p *swapProgress, b []byte) []byte { return wire.AppendUint(b, p.witness) })
 		return new(r.last.authenticator()).Append(b)
 	})
 }
@@ -307,6 +316,7 @@ func (c *record) read(in *wire.Reader) {
 	c.line.Read(in)
 	c.runs = wire.ReadList(in, maxRuns, func(each **run, in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}
+		r.swaps = wire.ReadList(in, len(in.Rest()), func(p *swapProgress, in *wire.Reader) { p.witness = charter.ID(in.Uint32()) })
 		last := new(chain.Authenticator)
 		last.Read(in)
 		r.last, *each, c.w.nextRun = signatureOf(last), r, max(c.w.nextRun, r.id+1)

@@ -65,11 +65,72 @@ func (a *audit) otherWitnesses() []charter.ID {
 	return slices.DeleteFunc(residents[:], func(id charter.ID) bool { return id == a.w.Signer.Member || a.w.Disputes.Shunned(id) })
 }
 
+// witnessesOf returns those with whom a run is compared: the present witnesses, and any that has
+// left since the run began. One that was replaced while cut off may have gone on with another branch.
+func (a *audit) witnessesOf(r *run) []charter.ID {
+	ids := a.otherWitnesses()
+	for _, p := range r.swaps {
+		if !slices.Contains(ids, p.witness) && !a.w.Disputes.Shunned(p.witness) {
+			ids = append(ids, p.witness)
+		}
+	}
+	return ids
+}
+
+// noteWitnesses lists the present witnesses in every run, so that they are known after they have left.
+func (a *audit) noteWitnesses() {
+	for _, id := range a.otherWitnesses() {
+		for _, r := range a.record.runs {
+			known := len(r.swaps)
+			r.swapWith(id)
+			a.record.changed = a.record.changed || len(r.swaps) > known
+		}
+	}
+}
+
+// forgetFormerWitnesses stops waiting for those that have left.
+func (a *audit) forgetFormerWitnesses() {
+	present := a.otherWitnesses()
+	for _, r := range a.record.runs {
+		r.swaps = slices.DeleteFunc(r.swaps, func(p swapProgress) bool { return !slices.Contains(present, p.witness) })
+	}
+}
+
 // swapped reports whether the other witnesses have matched a run up to a position.
 func (a *audit) swapped(r *run, position uint64) bool {
-	return !slices.ContainsFunc(a.otherWitnesses(), func(id charter.ID) bool {
+	return !slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool {
 		return !slices.ContainsFunc(r.swaps, func(p swapProgress) bool { return p.witness == id && p.matched >= position })
 	})
+}
+
+// awaits reports whether another witness is still to be shown the end of a run.
+func (a *audit) awaits(r *run, witness charter.ID) bool {
+	if a.w.World.Now()-r.movedAt >= a.w.charter().Limits().Grace || a.w.Disputes.Shunned(witness) {
+		return false
+	}
+	if i := slices.IndexFunc(r.swaps, func(p swapProgress) bool { return p.witness == witness }); i >= 0 {
+		return r.swaps[i].matched < r.last.Position
+	}
+	return slices.Contains(a.otherWitnesses(), witness)
+}
+
+// hasRoom reports whether the record can take more runs, and drop none that is still to be compared.
+// Otherwise a rogue could fork while its witnesses are apart, and restart until the fork is crowded out.
+func (a *audit) hasRoom(more int) bool {
+	crowdedOut := a.record.runs[:max(0, len(a.record.runs)+more-maxRuns)]
+	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
+		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) })
+	})
+}
+
+// withholds reports whether to leave another witness's report unsettled, because that witness has yet to
+// match an earlier end in this record. Once its report is settled it may drop its own record, and with
+// it the only proof that this one was shown another branch there. The earliest end is never held up.
+func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
+	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
 }
 
 func (w *Witness) swap(now time.Duration) {
@@ -96,9 +157,6 @@ func (w *Witness) swap(now time.Duration) {
 }
 
 func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Duration) {
-	for _, id := range a.otherWitnesses() {
-		r.swapWith(id)
-	}
 	for i := range r.swaps {
 		p := &r.swaps[i]
 		if p.matched >= r.last.Position || now < p.nextAt && !a.w.Reachable(p.witness) || now < p.nextAt && r != a.record.tip() || a.w.Disputes.Shunned(p.witness) {
