@@ -245,58 +245,97 @@ func TestWitnessCertifiesNothingUntilItHasJoined(t *testing.T) {
 	})
 }
 
-// The rogue has each honest replica lead one term, and commits another write with each.
+// leadTwice has the rogue elect both honest replicas in one term, commit another write with each, and stop.
+func leadTwice(t *testing.T) *union {
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.confirm()
+	u.switchOffOutsider()
+	u.part(1, 2)
+	reached := u.seats[1]
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] {
+			ping.Leaving = true // so that nobody hands leadership back
+		}
+		return from == u.client && (to != reached || !is[*frame.Requests](f))
+	})
+	u.run(2 * pingEvery)
+	u.face(w, u.seats[2])
+	u.shard(0).prompt(replica.Transfer, 1)
+	w.shard().prompt(replica.Transfer, 2)
+	u.await(patience, "both lead", func() bool { return u.view(1).Lead == 1 && u.view(2).Lead == 2 })
+	u.put("split", "one")
+	reached = u.seats[2]
+	if u.put("split", "two"); u.view(1).Term != u.view(2).Term || u.shard(1).replica.Committed() == u.shard(2).replica.Committed() {
+		t.Fatalf("they must have committed different logs in one term\n%s", u)
+	}
+	u.switchOff(0)
+	u.intercept = nil
+	return u
+}
+
+func (u *union) expectOneLogGivenUp() {
+	u.t.Helper()
+	u.expectProof()
+	u.await(promised, "they agree", func() bool {
+		return u.view(1).CaughtUp && u.view(2).CaughtUp && u.shard(1).replica.Committed() == u.shard(2).replica.Committed()
+	})
+	if blank := u.stream(1).Number + u.stream(2).Number - 2; blank != 1 {
+		u.t.Fatalf("%d blank streams were opened", blank)
+	}
+	u.expectTruth()
+	if !u.do(session.Op{Kind: replica.Get, Key: []byte("split")}).Found {
+		u.t.Fatal("both writes are lost")
+	}
+	if u.awaitVerdicts(); u.session.Missed() == 0 {
+		u.t.Fatal("the write that was undone is confirmed")
+	}
+}
+
 func TestAfterAForkOnlyOneReplicaGivesUpItsLog(t *testing.T) {
 	t.Parallel()
-	for _, late := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+	for _, late := range []time.Duration{moment, 300 * time.Millisecond, 2 * time.Second} {
 		t.Run(fmt.Sprint("with seat 2's messages late by ", late), func(t *testing.T) {
 			t.Parallel()
-			u := newUnion(t, longRetention)
-			w := u.mirror()
-			u.confirm()
-			u.switchOffOutsider()
-			u.part(1, 2)
-			reached := u.seats[1]
-			u.lose(func(from, to charter.ID, f frame.Frame) bool {
-				if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] {
-					ping.Leaving = true // so that nobody hands leadership back
-				}
-				return from == u.client && (to != reached || !is[*frame.Requests](f))
+			u := leadTwice(t)
+			healed := u.now
+			u.delay(late, func(from, _ charter.ID, f frame.Frame) bool {
+				return from == u.seats[2] && is[*frame.Parcel](f) && u.now < healed+3*patience
 			})
-			u.run(2 * pingEvery)
-			u.face(w, u.seats[2])
-			u.shard(0).prompt(replica.Transfer, 1)
-			w.shard().prompt(replica.Transfer, 2)
-			u.await(patience, "both lead", func() bool { return u.view(1).Lead == 1 && u.view(2).Lead == 2 })
-			u.put("split", "one")
-			reached = u.seats[2]
-			if u.put("split", "two"); u.view(1).Term != u.view(2).Term || u.shard(1).replica.Committed() == u.shard(2).replica.Committed() {
-				t.Fatalf("they must have committed different logs in one term\n%s", u)
-			}
-
-			u.switchOff(0)
-			if u.intercept = nil; late > 0 {
-				healed := u.now
-				u.delay(late, func(from, _ charter.ID, f frame.Frame) bool {
-					return from == u.seats[2] && is[*frame.Parcel](f) && u.now < healed+3*patience
-				})
-			}
-			u.expectProof()
-			u.await(promised, "they agree", func() bool {
-				return u.view(1).CaughtUp && u.view(2).CaughtUp && u.shard(1).replica.Committed() == u.shard(2).replica.Committed()
-			})
-			if blank := u.stream(1).Number + u.stream(2).Number - 2; blank != 1 {
-				t.Fatalf("%d blank streams were opened", blank)
-			}
-			u.expectTruth()
-			if !u.do(session.Op{Kind: replica.Get, Key: []byte("split")}).Found {
-				t.Fatal("both writes are lost")
-			}
-			if u.awaitVerdicts(); u.session.Missed() == 0 {
-				t.Fatal("the write that was undone is confirmed")
-			}
+			u.expectOneLogGivenUp()
 		})
 	}
+	t.Run("though each has stepped down, and follows the other", func(t *testing.T) {
+		t.Parallel()
+		u := leadTwice(t)
+		late := map[charter.ID]func(){}
+		u.lose(func(from, to charter.ID, f frame.Frame) bool { // each replays the other, and gets none of its messages
+			if p, ok := f.(*frame.Parcel); ok && p.CarriesEntry() && to != u.client {
+				late[to] = func() { u.deliver(from, to, f) }
+				u.deliver(from, to, &frame.Parcel{Feeds: p.Feeds, Salt: p.Salt, Seal: p.Seal, Items: make([]frame.Item, len(p.Items))})
+				return true
+			}
+			return false
+		})
+		u.expectProof()
+		u.run(time.Second)
+		u.shard(1).prompt(replica.Reoffer, 2)
+		u.shard(2).prompt(replica.Reoffer, 1)
+		u.run(5 * moment)
+		u.intercept = func(_, _ charter.ID, f frame.Frame) bool { return !is[*frame.Ping](f) }
+		for _, seat := range replica.Seat(0).Others() {
+			for u.view(seat).Lead == seat {
+				u.shard(seat).prompt(replica.Tick, 0)
+			}
+			late[u.seats[seat]]()
+		}
+		if u.view(1).Lead != 2 || u.view(2).Lead != 1 {
+			t.Fatalf("they do not follow each other, so the test shows nothing\n%s", u)
+		}
+		u.run(2 * TickEvery)
+		u.intercept = nil
+		u.expectOneLogGivenUp()
+	})
 }
 
 // switchOffOutsider leaves nobody that a seat could move to.

@@ -189,8 +189,12 @@ func TestRestartFromAnInventedDiskIsNotAccepted(t *testing.T) {
 						t.Errorf("the client read %q", r.Value)
 					}
 				})
-				u.keep(5*shortRetention, "it waits, and nobody has its records", func() bool {
-					return u.view(0).Waiting && (u.now%time.Second != 0 || u.holds(1) != wire.Sum([]byte(falsehood)) && u.holds(2) != wire.Sum([]byte(falsehood)))
+				misled := func(seat replica.Seat) bool {
+					verified := u.node(seat).witness.Latest(u.seats[0], 0)
+					return verified != nil && verified.Stream.ID() == u.stream(0) || u.holds(seat) == wire.Sum([]byte(falsehood))
+				}
+				u.keep(5*shortRetention, "it waits, and nobody has verified its stream or has its records", func() bool {
+					return u.view(0).Waiting && (u.now%time.Second != 0 || !misled(1) && !misled(2))
 				})
 				if shown == 0 {
 					t.Fatal("nobody asked for its log, so the test shows nothing")

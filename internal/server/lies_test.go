@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -67,6 +68,17 @@ func TestLieThatCannotBeProvenIsNotAccepted(t *testing.T) {
 				t.Fatalf("the client read %q", got)
 			}
 		})
+	}
+}
+
+func TestLieIsNotAcceptedWhenNoWitnessIsLeft(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOff(1)
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[accomplice]).Firm)))
+	u.retire(charter.EvictServer, accomplice)
+	if u.lieAt(u.head(0).Position) == falsehood || u.lieAt(u.head(0).Position, accomplice) == falsehood {
+		t.Fatal("the client has accepted one signature, or an evicted server's as the second")
 	}
 }
 
