@@ -29,13 +29,41 @@ type nuisance struct {
 	leadsSince   time.Duration // 0 unless it leads
 	since, until time.Duration // it is ignored
 	lasts        time.Duration
+	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
+	unserved, unservedAt time.Duration
+	elections            elections
+}
+
+// elections counts a peer's requests for votes on a long tail of uncommitted entries. Each election
+// adds to that tail, and a replica whose tail is too long may not stand. So a rogue that was elected
+// again and again, and committed nothing, could leave a shard that no honest replica can ever lead.
+type elections struct {
+	count int
+	last  uint64 // the end of the peer's log at the latest
+}
+
+// maxElections is far more than an honest peer needs to commit something, and adds little to a long tail.
+const maxElections = 64
+
+// spent reports whether the peer has had its elections, and none has led to a commit.
+func (e *elections) spent(commit uint64) bool { return e.count >= maxElections && commit <= e.last }
+
+// note counts a request for votes that is heeded.
+func (e *elections) note(last, commit uint64) {
+	if commit > e.last {
+		e.count = 0
+	}
+	if last >= commit+replica.LongTail {
+		e.count, e.last = e.count+1, last
+	}
 }
 
 // termEndedBy counts a message that has raised this replica's term, if its sender started that term of
 // its own accord. Otherwise a rogue leader could hand over to one honest replica until the other ignored it.
 func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 	n, theirs := &f.nuisance, s.n.witness.Replica(f.peer.id, s.id)
-	if theirs == nil || theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term {
+	// Only its replay can clear the peer, and a rogue can spoil that at will.
+	if theirs != nil && (theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term) {
 		return
 	}
 	if now-n.faultAt > faultsForgotten+n.lasts {
@@ -86,6 +114,7 @@ type relay struct {
 	call          frame.Call
 	request       wire.Hash
 	term          uint64
+	leader        *fellow
 	since, sendAt time.Duration
 }
 
@@ -114,19 +143,61 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		}
 	}
 	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
-		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, since: n.Host.Now()})
+		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.fellow(v.Lead), since: n.Host.Now()})
 		n.activeAt = n.Host.Now()
 	}
 }
 
+// awaited is a call that a follower has relayed to this leader.
+type awaited struct {
+	request wire.Hash
+	weight  int
+	call    *frame.Call // nil once it is logged
+}
+
+// relayedWeight is about how much of the log's room one follower's calls may hold. They go ahead of
+// the firms' lines, so a rogue follower would otherwise take it all.
+const relayedWeight = 32 << 10
+
+func (f *fellow) awaiting(request wire.Hash) int {
+	return slices.IndexFunc(f.awaits, func(a awaited) bool { return a.request == request })
+}
+
+// hasRelays reports whether any of the follower's calls has yet to be logged.
+func (f *fellow) hasRelays() bool { return len(f.awaits) > 0 && f.awaits[len(f.awaits)-1].call != nil }
+
 // serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
 func (s *shard) serveRelay(f *fellow, call *frame.Call) {
 	request := digestOf(&call.Request)
-	if f.peer.shunned() || slices.Contains(f.awaits, request) || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
+	if f.peer.shunned() || f.awaiting(request) >= 0 || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
 		return
 	}
 	s.n.queue(s)
-	f.awaits, s.relayedCalls = append(f.awaits, request), append(s.relayedCalls, *call)
+	f.awaits = append(f.awaits, awaited{request, s.replica.Weigh(&call.Request), call})
+}
+
+// admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room
+// for those that lack nothing else.
+func (s *shard) admitRelays() (calls []frame.Call) {
+	if s.reserved = 0; !s.fellows[0].hasRelays() && !s.fellows[1].hasRelays() {
+		return nil
+	}
+	room := s.replica.Room()
+	for i := range s.fellows {
+		awaits, held := s.fellows[i].awaits, 0
+		for k := 0; k < len(awaits) && held < relayedWeight; k++ {
+			a := &awaits[k]
+			if held += a.weight; a.call == nil {
+				continue
+			}
+			if a.weight > room {
+				s.reserved += a.weight
+				break
+			}
+			calls, room, a.call = append(calls, *a.call), room-a.weight, nil
+		}
+	}
+	return calls
 }
 
 // answerRelays sends a reply to the followers that wait for it.
@@ -136,7 +207,7 @@ func (s *shard) answerRelays(item *frame.Item) {
 		if len(f.awaits) == 0 {
 			continue
 		}
-		if at := slices.Index(f.awaits, digestOf(&item.Reply.Request)); at >= 0 {
+		if at := f.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
 			f.awaits = slices.Delete(f.awaits, at, at+1)
 			s.n.outbox.add(f.peer.address(), &s.log.Last, *item)
 		}
@@ -156,6 +227,25 @@ func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
 	}
 }
 
+// endRelays drops the calls that were relayed in an earlier term. How long they waited still counts
+// against that term's leader, which could otherwise have itself elected anew whenever its time was nearly up.
+func (s *shard) endRelays(term uint64, now time.Duration) {
+	if len(s.relays) == 0 || s.relays[0].term == term {
+		return
+	}
+	oldest := &s.relays[0]
+	n := &oldest.leader.nuisance
+	n.unserved, n.unservedAt = n.unservedLately(now)+now-oldest.since, now
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool { return r.term != term })
+}
+
+func (n *nuisance) unservedLately(now time.Duration) time.Duration {
+	if now-n.unservedAt > faultsForgotten {
+		return 0
+	}
+	return n.unserved
+}
+
 // watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
 func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) {
 	c := s.n.charter()
@@ -163,17 +253,20 @@ func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) 
 	excused := !s.third(leader).peer.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
 	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
 		q := &r.call.Request
-		return r.term != v.Term || !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
+		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
 	})
+	waited := leader.nuisance.unservedLately(now)
+	if len(s.relays) > 0 {
+		waited += now - s.relays[0].since
+	}
+	if waited > c.Limits().Patience && !excused {
+		s.relays, leader.nuisance.unserved = nil, 0
+		s.ignore(leader, now, "it gives no receipt for a request")
+		s.prompt(replica.Depose, 0)
+		return
+	}
 	for i := range s.relays {
-		r := &s.relays[i]
-		if now-r.since > c.Limits().Patience {
-			s.relays = nil
-			s.ignore(leader, now, "it gives no receipt for a request")
-			s.prompt(replica.Depose, 0)
-			return
-		}
-		if now >= r.sendAt {
+		if r := &s.relays[i]; now >= r.sendAt {
 			r.sendAt = now + relayEvery
 			s.n.send(leader.peer.address(), &frame.Relay{Call: r.call})
 		}
@@ -206,8 +299,9 @@ func (o *offers) level() { o.overtaken, o.rationUntil = 0, 0 }
 
 // room returns the weight of the writes that the replica is to take now.
 func (s *shard) room() int {
+	room := s.replica.Room() - s.reserved
 	if s.rationed {
-		return min(s.replica.Room(), s.ration)
+		return min(room, s.ration)
 	}
-	return s.replica.Room()
+	return room
 }

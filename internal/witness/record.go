@@ -45,7 +45,9 @@ type run struct {
 	movedAt time.Duration // when last changed
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
-	swaps    []swapProgress
+	// exhausted says that its server was challenged for what follows last, and had no more to show.
+	exhausted bool
+	swaps     []swapProgress
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -65,6 +67,20 @@ func (r *run) covers(stream chain.Stream, position uint64) bool {
 // follows reports whether the run is later in its server's log than a position of a stream.
 func (r *run) follows(stream chain.Stream, position uint64) bool {
 	return stream.Number < r.last.stream.Number || stream == r.last.stream && position < r.first
+}
+
+// cutShort returns the run that a new line has ended before a position of its stream was verified,
+// or nil. A server opens blank for other reasons than a lost disk, as when it has left the shard,
+// and so it may still have the rest to show.
+func (c *record) cutShort(stream chain.Stream, position uint64) *run {
+	for i, r := range c.runs[:max(len(c.runs)-1, 0)] {
+		next := c.runs[i+1]
+		lastOfLine := next.last.stream != stream && (next.origin == beginning || next.origin == unseen)
+		if lastOfLine && r.last.stream == stream && position > r.last.Position && !r.exhausted {
+			return r
+		}
+	}
+	return nil
 }
 
 // incomplete reports whether there is history before the run that is due to be replayed.
@@ -99,7 +115,9 @@ const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.
 func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
-	c.flush()
+	if c.flush(); c.tip() != nil {
+		c.tip().last.detach() // only the tip's is detached in time
+	}
 	r := &run{id: c.w.nextRun, first: t.From.Position, last: signatureOf(new(t.To)), origin: from, movedAt: c.w.World.Now()}
 	c.w.nextRun++
 	c.store(r, t)
@@ -187,13 +205,22 @@ type rowCache struct {
 	hashes []wire.Hash // from trail.From on
 }
 
+func (row *rowCache) holds(r *run, position uint64) bool {
+	return row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position
+}
+
+// atHand reports whether the hash at a position that a run covers is in memory.
+func (c *record) atHand(r *run, position uint64) bool {
+	return position == r.last.Position || r == c.tip() && position > c.base.Position || c.w.rows.holds(r, position)
+}
+
 // rowCost is what reading a row costs beyond its hashes, in hashes.
 const rowCost = 256
 
 // load reads the row that has a position of a run, and returns the work that took.
 func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
 	row = &c.w.rows
-	if row.run == r && row.trail.From.Position <= position && position <= row.trail.To.Position {
+	if row.holds(r, position) {
 		return row, 0
 	}
 	*row = rowCache{}
