@@ -218,15 +218,20 @@ func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
 	rogue := u.shard(2)
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		if p, ok := f.(*frame.Parcel); ok && to == u.seats[2] {
-			u.deliverWithout(from, 2, p, func(m *replica.Message) bool {
-				return from != u.seats[0] || m.Type != replica.PreVote && m.Type != replica.Vote
-			})
+			u.deliverWithout(from, 2, p, func(m *replica.Message) bool { return from != u.seats[0] || m.Type == replica.Append })
 			return true
 		}
 		return from == u.seats[0] && to == u.seats[1] || from == u.seats[1] && to == u.seats[0]
 	}
-	u.everyMoment = func() { rogue.leaderlessSince, rogue.campaignAt = u.now-desperate-moment, u.now+time.Hour } // it only votes
-	u.session.Start(readTheKey, time.Second, func(*session.Result, error) {})                                    // so that the leader finds out
+	for u.view(0).Lead == 0 { // checkpoints save the test the first thousand elections
+		u.shard(0).prompt(replica.Checkpoint, 0)
+	}
+	u.everyMoment = func() {
+		rogue.fellows[0].nuisance = nuisance{}
+		if rogue.campaignAt = u.now + time.Hour; u.view(2).Lead == 0 {
+			rogue.prompt(replica.Depose, 0) // it cannot win, but the term ends
+		}
+	}
 	tail := func() uint64 { return u.view(0).Last - u.view(0).Commit }
 	for u.run(promised); ; {
 		before := tail()
@@ -237,7 +242,10 @@ func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
 	left := tail()
 	u.intercept, u.everyMoment = nil, nil
 	delete(u.nodes, u.seats[2])
-	if left < replica.LongTail || !u.servesWithin(promised, readTheKey) {
+	if left < replica.LongTail {
+		t.Fatalf("the attack has stopped at %d entries\n%s", left, u)
+	}
+	if !u.servesWithin(promised, readTheKey) {
 		t.Errorf("the rogue left %d uncommitted entries, and a read got no result in %v\n%s", left, promised, u)
 	}
 }
