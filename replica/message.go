@@ -51,6 +51,9 @@ const (
 // Joins reports whether the type is part of joining and not of Raft.
 func (t Type) Joins() bool { return t >= JoinRequest }
 
+// Elects reports whether a message of this type is part of an election.
+func (t Type) Elects() bool { return t >= PreVote && t <= VoteAck }
+
 // Acknowledges reports whether a message of this type can repeat a root of results.
 func (t Type) Acknowledges() bool { return t == RoundAck || t == AppendAck }
 
@@ -116,7 +119,7 @@ type Message struct {
 	Root    wire.Hash      // Offer
 	Table   []byte         // Offer: the sessions and orders at Index
 	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
-	Joined bool // JoinGrant: the issuer has joined
+	Joined  bool           // JoinGrant: the issuer has joined
 }
 
 // flags lists the message's booleans in the order of their bits, lowest first. The next

@@ -79,9 +79,7 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 	if !s.heeds(f, in.Message, now) {
 		return
 	}
-	if in.Message.Type == replica.Vote {
-		f.nuisance.elections.note(in.Message.Index, s.replica.Committed().Index)
-	}
+	s.noteElection(f, in.Message)
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)
@@ -97,8 +95,10 @@ func (s *shard) heeds(f *fellow, m *replica.Message, now time.Duration) bool {
 		return true
 	case f.peer.shunned(), s.ignores(f, now):
 		return false
+	case m.Type.Elects() && f.nuisance.elections.spent(s.replica.Committed().Index):
+		return false
 	case m.Type == replica.PreVote || m.Type == replica.Vote:
-		return !s.bars(f, now) && !s.outdated(f) && !f.nuisance.elections.spent(s.replica.Committed().Index)
+		return !s.bars(f, now) && !s.outdated(f)
 	}
 	return !s.outdated(f)
 }

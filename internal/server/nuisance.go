@@ -34,12 +34,13 @@ type nuisance struct {
 	elections            elections
 }
 
-// elections counts a peer's requests for votes on a long tail of uncommitted entries. Each election
-// adds to that tail, and a replica whose tail is too long may not stand. So a rogue that was elected
-// again and again, and committed nothing, could leave a shard that no honest replica can ever lead.
+// elections counts those on a long tail of uncommitted entries, in which a peer has asked for this
+// replica's vote or given it its own. Each adds to that tail, and a replica whose tail is too long may not
+// stand. So a rogue that kept holding elections, and let nothing commit, could leave a shard that no honest
+// replica can ever lead.
 type elections struct {
 	count int
-	last  uint64 // the end of the peer's log at the latest
+	last  uint64 // the end of the candidate's log at the latest
 }
 
 // maxElections is far more than an honest peer needs to commit something, and adds little to a long tail.
@@ -48,7 +49,16 @@ const maxElections = 64
 // spent reports whether the peer has had its elections, and none has led to a commit.
 func (e *elections) spent(commit uint64) bool { return e.count >= maxElections && commit <= e.last }
 
-// note counts a request for votes that is heeded.
+// noteElection counts a vote, or a request for one, that is heeded.
+func (s *shard) noteElection(f *fellow, m *replica.Message) {
+	switch commit := s.replica.Committed().Index; {
+	case m.Type == replica.Vote:
+		f.nuisance.elections.note(m.Index, commit)
+	case m.Type == replica.VoteAck && !m.Rejected:
+		f.nuisance.elections.note(s.replica.View().Last, commit)
+	}
+}
+
 func (e *elections) note(last, commit uint64) {
 	if commit > e.last {
 		e.count = 0
