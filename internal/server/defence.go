@@ -82,7 +82,8 @@ func (n *Node) lineUp(next demand) {
 	n.defend()
 }
 
-// defend starts on as many demands as there is room for. An asker that has been served goes to the back.
+// defend starts on as many demands as there is room for. An asker that has been served goes to
+// the back, behind the rest of its firm, which gains no turns by having more members.
 func (n *Node) defend() {
 	d := &n.defence
 	for d.building < maxBuilding && n.err == nil {
@@ -96,12 +97,25 @@ func (n *Node) defend() {
 		a.queue[0].meet(func() {
 			d.building--
 			d.turns = slices.DeleteFunc(d.turns, func(o *asker) bool { return o == a })
+			n.sendToBack(n.charter().Member(a.member).Firm)
 			if a.queue, a.served = a.queue[1:], false; len(a.queue) > 0 {
 				d.turns = append(d.turns, a)
 			}
 			n.defend()
 		})
 	}
+}
+
+func (n *Node) sendToBack(firm charter.Firm) {
+	var others, its []*asker
+	for _, a := range n.defence.turns {
+		if n.charter().Member(a.member).Firm == firm {
+			its = append(its, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	n.defence.turns = append(others, its...)
 }
 
 func (n *Node) give(to transport.Peer, challenge wire.Hash, answer *evidence.Answer) {
