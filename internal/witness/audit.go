@@ -134,7 +134,6 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 // compare sees to it that a claim meets the log, now or when the audit has come that far.
 func (a *audit) compare(c claim) {
 	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
-		c.payer = nil // an inbox is compared in order, which reads each row once
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}

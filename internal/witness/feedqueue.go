@@ -3,6 +3,7 @@ package witness
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/replica"
@@ -37,7 +38,7 @@ func (q *feedQueue) reaches(position uint64) bool {
 }
 
 // add parses a run and queues it, as far as there is room.
-func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32) []fed {
+func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.Duration) []fed {
 	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > maxShareBytes) {
 		q.remove(0)
 	}
@@ -48,6 +49,9 @@ func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32) []fed {
 	i := len(q.runs)
 	if i > 0 && q.runs[i-1].items[0].position >= items[0].position { // it is fed again, and is the better one to try
 		i = sort.Search(i, func(i int) bool { return q.runs[i].items[0].position >= items[0].position })
+	}
+	if !q.share.allowance.mayMove(len(q.runs)-i, now) {
+		return nil
 	}
 	q.runs = slices.Insert(q.runs, i, queuedRun{items, bytes})
 	q.bytes, q.share.bytes = q.bytes+bytes, q.share.bytes+bytes

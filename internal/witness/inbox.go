@@ -85,6 +85,8 @@ func (b *inbox) search(position uint64) (i int, found bool) {
 // add keeps a claim if there is room. It returns a claim for the same position with another hash, or nil.
 func (b *inbox) add(c claim) (conflict *claim) {
 	i, found := b.search(c.Position)
+	payer := c.payer
+	c.payer = nil // an inbox is compared in order, which reads each row once
 	switch {
 	case found && b.claims[i].Hash != c.Hash:
 		return &b.claims[i]
@@ -97,7 +99,8 @@ func (b *inbox) add(c claim) (conflict *claim) {
 			*known = c
 			b.count(known, +1)
 		}
-	case len(b.claims) == 0 || len(b.claims) < maxClaims && b.share.bytes < maxShareBytes:
+	case len(b.claims) > 0 && (len(b.claims) >= maxClaims || b.share.bytes >= maxShareBytes):
+	case payer.mayMove(len(b.claims)-i, c.at):
 		b.claims = slices.Insert(b.claims, i, c)
 		b.count(&c, +1)
 	}

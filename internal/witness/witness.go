@@ -54,6 +54,7 @@ type Witness struct {
 	journal journal
 	rows    rowCache
 	nextRun uint32
+	parcels uint64 // heard so far
 
 	challenges challenges
 	swaps      swaps
@@ -66,8 +67,9 @@ type Witness struct {
 
 // A shard is what a witness has of one shard.
 type shard struct {
-	id     charter.Shard
-	audits []*audit
+	id       charter.Shard
+	audits   []*audit
+	hastened uint64 // for which parcel, last
 	// The rest is set only while this server has a seat.
 	seated bool
 	seat   replica.Seat
@@ -201,6 +203,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			a.hearFeed(feed.Run, p.Salt, now)
 		}
 	}
+	w.parcels++
 	budget := hearBudget
 	for _, feed := range p.Feeds {
 		budget -= w.hasten(feed.Shard, budget)
@@ -214,9 +217,10 @@ func (w *Witness) Hear(p *frame.Parcel) {
 // feeds point into each other, so both may have to take several turns.
 func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 	s := w.shards[id]
-	if s == nil {
+	if s == nil || s.hastened == w.parcels { // once will do, however often a parcel names the shard
 		return 0
 	}
+	s.hastened = w.parcels
 	for more := true; more && s.waits(); {
 		more = false
 		for _, a := range s.peers {
