@@ -122,8 +122,13 @@ func (u *union) inventedDisk() *storage.Memory {
 	return u.backup(0)
 }
 
-// segmentAt returns a self-contained segment of a process's log, which must have sealed all of it.
+// segmentAt returns a self-contained segment of a process's log.
 func (u *union) segmentAt(s *shard, position uint64) *evidence.Segment {
+	s.log.Flush()
+	s.n.log.EndBatch()
+	synced, err := s.n.Disk.Commit()
+	u.must(err)
+	u.must(synced())
 	start, end, _ := s.segmentAt(position, s.log.Last)
 	segment, view := s.signSegment(start, end, 0), s.n.Disk.View()
 	defer view.Close()
@@ -184,8 +189,12 @@ func TestRestartFromAnInventedDiskIsNotAccepted(t *testing.T) {
 						t.Errorf("the client read %q", r.Value)
 					}
 				})
-				u.keep(5*shortRetention, "it waits, and nobody has its records", func() bool {
-					return u.view(0).Waiting && (u.now%time.Second != 0 || u.holds(1) != wire.Sum([]byte(falsehood)) && u.holds(2) != wire.Sum([]byte(falsehood)))
+				misled := func(seat replica.Seat) bool {
+					verified := u.node(seat).witness.Latest(u.seats[0], 0)
+					return verified != nil && verified.Stream.ID() == u.stream(0) || u.holds(seat) == wire.Sum([]byte(falsehood))
+				}
+				u.keep(5*shortRetention, "it waits, and nobody has verified its stream or has its records", func() bool {
+					return u.view(0).Waiting && (u.now%time.Second != 0 || !misled(1) && !misled(2))
 				})
 				if shown == 0 {
 					t.Fatal("nobody asked for its log, so the test shows nothing")
@@ -233,6 +242,7 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 					fake.loseDisk(0, storage.NewMemory(), 7)
 				}
 				fake.inventedDisk()
+				u.await(patience, "seat 1 has verified all", func() bool { return u.node(1).witness.Latest(u.seats[0], 0).Head() == u.shard(0).log.Head })
 				last, s := u.node(1).witness.Latest(u.seats[0], 0), fake.shard(0)
 				checkpoint := fake.segmentAt(s, s.log.Head.Position).Entries[0]
 				head := last.Head().Next(wire.Sum(checkpoint))
@@ -255,10 +265,12 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 					return false
 				})
 				u.switchOff(0)
-				u.deliver(u.seats[0], u.seats[1], &frame.Parcel{Seal: segment.End.Parcel(), Items: []frame.Item{{Entry: checkpoint}}})
+				u.every(pingEvery, func() {
+					u.deliver(u.seats[0], u.seats[1], &frame.Parcel{Seal: segment.End.Parcel(), Items: make([]frame.Item, 1)})
+				})
 				u.run(2 * u.charter.Limits().Grace)
-				if accepted := u.node(1).witness.Latest(u.seats[0], 0).Head() == head; !shown || accepted != c.accepted {
-					t.Fatalf("the checkpoint was shown: %t, and accepted: %t", shown, accepted)
+				if accepted := u.node(1).witness.Latest(u.seats[0], 0).Head() == head; !shown || accepted != c.accepted || !accepted && u.exposed(0, 1) {
+					t.Fatalf("the checkpoint was shown: %t, and accepted: %t\n%s", shown, accepted, u)
 				}
 			})
 		}

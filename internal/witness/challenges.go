@@ -37,6 +37,21 @@ func (a *audit) addStray(c claim) {
 	a.strays = append(a.strays, c)
 }
 
+// noteOverdue makes a stray of the furthest claim that has waited too long. A server that signs far
+// ahead, and keeps its log growing, never stalls the replay. It must still show that entry or admit a loss.
+func (a *audit) noteOverdue(now time.Duration) {
+	if now < a.overdueAt {
+		return
+	}
+	for _, c := range slices.Backward(a.inbox.claims) {
+		if now-c.at > messageLife {
+			a.overdueAt = now + overdueEvery
+			a.addStray(c)
+			return
+		}
+	}
+}
+
 // challengeAll makes the challenges that are due, for the audits in turn.
 func (w *Witness) challengeAll(now time.Duration) {
 	for _, try := range [...]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped} {
@@ -107,7 +122,8 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	return true
 }
 
-// challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.
+// challengeStray replays the one segment that holds a stray, or the next on the way to it from a run that
+// was cut short. Any proof that comes of it goes to the tracker by itself.
 func (a *audit) challengeStray(now time.Duration) bool {
 	if end := a.replaced; end != nil && a.mayChallenge() {
 		a.replaced = nil
@@ -121,6 +137,17 @@ func (a *audit) challengeStray(now time.Duration) bool {
 	stray := a.strays[i]
 	if a.strays = slices.Delete(a.strays, i, i+1); a.settle(&stray) {
 		return false
+	}
+	if r := a.record.cutShort(stray.stream, stray.Position); r != nil {
+		a.challenge(stray.authenticator(), r.last.Position, func(_ *evidence.Answer, p *evidence.Replay) {
+			if slices.Contains(a.record.runs, r) && (p == nil || !a.fillAfter(r, p)) {
+				r.exhausted = true
+			}
+			if !a.settle(&stray) {
+				a.addStray(stray)
+			}
+		})
+		return true
 	}
 	a.challenge(stray.authenticator(), stray.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
 		if p != nil {
