@@ -18,6 +18,7 @@ type record struct {
 	value  string
 	latest uint64 // the revision of the last put or delete
 	ended  bool
+	taken  [likenesses]int // how many writes of each likeness have happened
 }
 
 func (r record) revision() uint64 {
@@ -34,7 +35,7 @@ var theEnd = new(Operation)
 // modelOf returns the model of the key with these operations, as the API
 // promises it. It shares no code with the replica.
 func modelOf(operations []*Operation) porcupine.Model {
-	shown := revisionsIn(operations)
+	shown, turns := revisionsIn(operations), turnsOf(operations)
 	return porcupine.Model{
 		Init: func() any { return record{} },
 		Step: func(state, input, _ any) (ok bool, next any) {
@@ -42,9 +43,19 @@ func modelOf(operations []*Operation) porcupine.Model {
 			case o == theEnd || r.ended:
 				return true, record{ended: true}
 			case o.Outcome == Unknown:
-				return r.stepUnknown(o, shown)
+				turn, alike := turns[o]
+				if alike && turn.number != r.taken[turn.likeness] {
+					return false, r
+				}
+				ok, after := r.stepUnknown(o, shown)
+				if after.taken = r.taken; alike {
+					after.taken[turn.likeness]++
+				}
+				return ok, after
 			default:
-				return r.step(o)
+				ok, after := r.step(o)
+				after.taken = r.taken
+				return ok, after
 			}
 		},
 		DescribeOperation: func(input, _ any) string { return input.(*Operation).String() },
@@ -82,6 +93,49 @@ func (r record) stepUnknown(o *Operation, shown []revision) (bool, record) {
 		return false, r
 	}
 	return true, record{exists: true, value: o.Value, latest: shown[i].number}
+}
+
+// Writes of unknown outcome are alike if no answer could tell which of them happened. If one did, it may
+// as well be the first that was called, since that could have happened whenever a later one could. So the
+// search takes them in that order only. An outage leaves dozens, and it could not try every subset.
+const (
+	plainDeletes = iota
+	unreadPuts
+	unreadCreates
+	likenesses
+)
+
+// A turn is a write's place among those that are like it.
+type turn struct{ likeness, number int }
+
+// turnsOf is given operations in the order of their calls.
+func turnsOf(operations []*Operation) map[*Operation]turn {
+	read := map[string]bool{}
+	for _, o := range operations {
+		if o.Kind == client.Get && o.Found {
+			read[o.Value] = true
+		}
+	}
+	turns := map[*Operation]turn{}
+	var counts [likenesses]int
+	for _, o := range operations {
+		var likeness int
+		switch {
+		case o.Outcome != Unknown:
+			continue
+		case o.Kind == client.Delete && !o.If:
+			likeness = plainDeletes
+		case o.Kind == client.Put && !read[o.Value] && !o.If:
+			likeness = unreadPuts
+		case o.Kind == client.Put && !read[o.Value] && o.Expect == 0:
+			likeness = unreadCreates
+		default:
+			continue
+		}
+		turns[o] = turn{likeness, counts[likeness]}
+		counts[likeness]++
+	}
+	return turns
 }
 
 // A revision is what a history shows of one write.
