@@ -66,14 +66,14 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 	}
 	first, news := &stretches[0], tip == nil || tip.last.Head != s.End.Head()
 	if tip != nil && first.covers(tip.last.stream, tip.last.Position) {
-		if !news && a.replay.state == rootless {
-			return false // it has nothing new
+		if !news && a.replay.state == rootless || !a.hasRoom(len(stretches)-1) {
+			return false
 		}
 		a.leaveTip()
 		if links := first.links[tip.last.Position+1-first.first:]; len(links) > 0 {
 			a.record.extend(links, signatureOf(new(*first.end)), a.w.World.Now())
 		}
-	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok {
+	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok && a.hasRoom(len(stretches)) {
 		a.setTipAside(from)
 		a.record.insert(len(a.record.runs), first.from(first.first), from)
 	} else {
@@ -144,8 +144,10 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
 // have a side branch certified by those, which nobody would ever compare with this record. So they serve
 // only where a pair of join grants will tie the replay down, or where the server has dropped all else.
+// A rogue can stall a witness for as long as it likes, so that counts only while the other witness is away too.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
-	stalled := a.catching.stalledAt != 0 && a.w.World.Now()-a.catching.stalledAt > a.w.charter().Limits().Grace
+	c := &a.catching
+	stalled := c.stalledAt != 0 && a.w.World.Now()-max(c.stalledAt, c.thirdSeenAt) > a.w.charter().Limits().Grace
 	if !a.present() || stalled {
 		return true
 	}
@@ -177,6 +179,9 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 	if a.forks(stretches) || !last.covers(r.last.stream, r.first) || last.first == r.first || p.Blank && p.Opened != p.Segment.First() {
 		return false
 	}
+	if !a.hasRoom(len(stretches) - 1) {
+		return false
+	}
 	origin := r.origin
 	if a.lengthen(r, last) {
 		return true
@@ -203,7 +208,7 @@ func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
 	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
 		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
 		r.unsigned = nil
-		a.commits.add(commit{r, r.last.Position, p.Replica.Committed()})
+		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
 		a.noteOwnProgress()
 		return true
 	}
