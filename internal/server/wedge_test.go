@@ -141,7 +141,7 @@ func TestPeerCannotEndTermsUnblamedBySpoilingItsReplay(t *testing.T) {
 	}
 	u.everyMoment = func() {
 		rogue.campaignAt = u.now + time.Hour
-		if lead := u.view(2).Lead; u.now%time.Second == 0 && lead != replica.NoSeat && lead != 2 {
+		if lead := u.view(2).Lead; u.now%(3*time.Second) == 0 && lead != replica.NoSeat && lead != 2 {
 			rogue.prompt(replica.Depose, 0)
 		}
 	}
@@ -209,4 +209,43 @@ func TestRogueCannotPutOffChallengesWithOldSegments(t *testing.T) {
 	}
 	u.deliver(u.seats[2], u.seats[1], lie)
 	u.await(promised, "the rogue is suspected", func() bool { return u.node(1).disputes.State(u.seats[2]) != dispute.Trusted })
+}
+
+// The same wedge from the other side: while the honest replicas are parted, the rogue elects one of them
+// again and again and acknowledges nothing. That one then may not stand, nor vote for the other's shorter log.
+func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
+	u := newUnion(t, longRetention)
+	rogue := u.shard(2)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && to == u.seats[2] {
+			u.deliverWithout(from, 2, p, func(m *replica.Message) bool { return from != u.seats[0] || m.Type == replica.Append })
+			return true
+		}
+		return from == u.seats[0] && to == u.seats[1] || from == u.seats[1] && to == u.seats[0]
+	}
+	for u.view(0).Lead == 0 { // checkpoints save the test the first thousand elections
+		u.shard(0).prompt(replica.Checkpoint, 0)
+	}
+	u.everyMoment = func() {
+		rogue.fellows[0].nuisance = nuisance{}
+		if rogue.campaignAt = u.now + time.Hour; u.view(2).Lead == 0 {
+			rogue.prompt(replica.Depose, 0) // it cannot win, but the term ends
+		}
+	}
+	tail := func() uint64 { return u.view(0).Last - u.view(0).Commit }
+	for u.run(promised); ; {
+		before := tail()
+		if u.run(promised); tail() == before {
+			break
+		}
+	}
+	left := tail()
+	u.intercept, u.everyMoment = nil, nil
+	delete(u.nodes, u.seats[2])
+	if left < replica.LongTail {
+		t.Fatalf("the attack has stopped at %d entries\n%s", left, u)
+	}
+	if !u.servesWithin(promised, readTheKey) {
+		t.Errorf("the rogue left %d uncommitted entries, and a read got no result in %v\n%s", left, promised, u)
+	}
 }

@@ -143,11 +143,12 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
 // have a side branch certified by those, which nobody would ever compare with this record. So they serve
-// only where a pair of join grants will tie the replay down, or where this witness has been stuck, and
-// apart from the other, for longer than grace. Being stuck is not enough, as the server can cause that.
+// only where a pair of join grants will tie the replay down, or where the server has dropped all else.
+// A rogue can stall a witness for as long as it likes, so that counts only while the other witness is away too.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
-	stuckAlone := a.catching.stalledAt != 0 && a.w.World.Now()-max(a.catching.stalledAt, a.metAt) > a.w.charter().Limits().Grace
-	if !a.present() || stuckAlone {
+	c := &a.catching
+	stalled := c.stalledAt != 0 && a.w.World.Now()-max(c.stalledAt, c.thirdSeenAt) > a.w.charter().Limits().Grace
+	if !a.present() || stalled {
 		return true
 	}
 	v := a.own().View()
@@ -195,6 +196,23 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 		a.record.commitThrough(r, r.committed)
 	}
 	return true
+}
+
+// fillAfter adds a clean segment that carries on from a run which is not the tip, and reports whether it did.
+func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
+	stretches := stretchesOf(p)
+	last := &stretches[len(stretches)-1]
+	if a.forks(stretches) || r == a.record.tip() || !last.covers(r.last.stream, r.last.Position) {
+		return false
+	}
+	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
+		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
+		r.unsigned = nil
+		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
+		a.noteOwnProgress()
+		return true
+	}
+	return false
 }
 
 // lengthen moves a run's start back over a stretch, and reports whether it has met the run before.

@@ -44,11 +44,12 @@ type audit struct {
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
-	metAt         time.Duration // when the other witness was last within reach
 	choresAt      time.Duration
 	accuseAt      time.Duration
+	forkAt        time.Duration
 	remindAt      time.Duration
 	showAt        time.Duration
+	overdueAt     time.Duration
 }
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
@@ -134,8 +135,8 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 // compare sees to it that a claim meets the log, now or when the audit has come that far.
 func (a *audit) compare(c claim) {
 	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
-		if conflict := a.inbox.add(c); conflict != nil {
-			a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: conflict.trail()})
+		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
+			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
 		a.wake()
 	} else if !a.settle(&c) {
@@ -143,20 +144,32 @@ func (a *audit) compare(c claim) {
 	}
 }
 
-// settle compares a claim with the record, and reports whether the record had its position.
+// settle compares a claim with the record, and reports whether it could: the record had its
+// position, and its payer had some allowance left if that was needed.
 func (a *audit) settle(c *claim) bool {
 	a.extendEnded(&c.signature)
-	r := a.record.covering(c.stream, c.Position)
-	if r == nil {
+	r, now := a.record.covering(c.stream, c.Position), a.w.World.Now()
+	if r == nil || !a.record.atHand(r, c.Position) && !c.payer.has(0, now) {
 		return false
 	}
-	hash, _, ok := a.record.hashAt(r, c.Position)
-	if ok && hash == c.Hash {
+	hash, cost, ok := a.record.hashAt(r, c.Position)
+	switch c.payer.spend(cost, now); {
+	case ok && hash == c.Hash:
 		a.deliver(c)
-	} else if trail, ok := a.record.trail(r, c.Position); ok {
-		a.w.Disputes.Accuse(&evidence.Fork{A: c.trail(), B: trail})
+	case !a.provingFork():
+		if trail, ok := a.record.trail(r, c.Position); ok {
+			a.proveFork(&evidence.Fork{A: c.trail(), B: trail})
+		}
 	}
 	return true
+}
+
+// provingFork reports whether a fork has just been handed in. One is enough, and a parcel can hold thousands.
+func (a *audit) provingFork() bool { return a.w.World.Now() < a.forkAt }
+
+func (a *audit) proveFork(fork *evidence.Fork) {
+	a.forkAt = a.w.World.Now() + accuseEvery
+	a.w.Disputes.Accuse(fork)
 }
 
 // extendEnded verifies the end of a stream that was replayed, but not signed before the next began.
@@ -327,9 +340,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		return
 	}
 	a.choresAt = now + choresEvery
-	if a.present() && a.w.Reachable(a.third().server) {
-		a.metAt = now
-	}
+	a.noteOverdue(now)
 	a.inbox.expire(now - messageLife)
 	a.strays = slices.DeleteFunc(a.strays, func(c claim) bool { return a.settle(&c) })
 	a.release(certificates)

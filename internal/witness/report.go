@@ -21,6 +21,7 @@ type commit struct {
 	run      *run
 	position uint64
 	point    replica.Point
+	term     uint64 // that the stream was in
 }
 
 // commits are those of an audit that this server's replica has yet to reach, oldest first.
@@ -48,7 +49,7 @@ func (c *commits) capAt(r *run) {
 // run from there only adds to what was committed.
 func (a *audit) noteCommit() {
 	if p := &a.replay; p.replica != nil && a.resident() {
-		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed()})
+		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed(), p.replica.Term()})
 		a.noteOwnProgress()
 	}
 }
@@ -59,17 +60,21 @@ func (a *audit) noteOwnProgress() {
 	if len(a.commits.waiting) == 0 {
 		return
 	}
-	own, reached := a.own(), 0
+	own, kept := a.own(), a.commits.waiting[:0]
+	committed := own.Committed().Index
 	for _, c := range a.commits.waiting {
-		if c.point.Index > own.Committed().Index {
-			break
-		}
-		if reached++; own.HasCommitted(c.point) {
+		switch {
+		case c.point.Index > committed:
+			// A later term's log has all that was committed before, unless a waiver or a fork has undone that.
+			if undone := own.Term() > c.term && own.View().CaughtUp; !undone {
+				kept = append(kept, c)
+			}
+		case own.HasCommitted(c.point):
 			a.record.commitThrough(c.run, c.position)
 			a.record.changed = a.record.changed || c.run != a.record.tip()
 		}
 	}
-	a.commits.waiting = slices.Delete(a.commits.waiting, 0, reached)
+	a.commits.waiting = kept
 }
 
 // A place says where a position of a stream is, as far as an audit knows.
@@ -90,6 +95,9 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 	}
 	if a.admittedLost(stream, position) {
 		return offLine, lost
+	}
+	if a.resident() && a.record.cutShort(stream, position) != nil {
+		return coming, lost
 	}
 	for i, r := range a.record.runs {
 		switch {
@@ -124,7 +132,9 @@ const reportBudget = 1 << 18
 
 // Report compares what a member has seen of some streams with what this witness has verified.
 func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts {
-	n, budget := len(report.Streams), reportBudget
+	n, budget, payer := len(report.Streams), reportBudget, w.allowanceOf(from)
+	// A report must leave enough for the receipts that its verdicts may call for.
+	mayRead := payer.has(3*reportBudget, w.World.Now())
 	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
 	spans := make([]frame.Span, n)
 	for k := range n {
@@ -134,7 +144,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
 			f.Verdicts[i] = frame.Exposed
 		case a != nil:
-			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget); {
+			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
 			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
@@ -152,6 +162,9 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			f.Verdicts[i] = frame.Ahead
 		}
 	}
+	if mayRead {
+		payer.spend(reportBudget-budget, w.World.Now())
+	}
 	for i, verdict := range f.Verdicts {
 		if verdict == frame.Gone {
 			f.Gone = append(f.Gone, spans[i])
@@ -161,7 +174,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 }
 
 // judge compares one sighting with the record.
-func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int) (frame.Verdict, frame.Span) {
+func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool) (frame.Verdict, frame.Span) {
 	hashes, verdict, gone := make([]wire.Hash, len(s.Positions)), frame.Confirmed, frame.Span{}
 	var r *run
 	for i, position := range s.Positions {
@@ -177,7 +190,7 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int) (frame.Verdic
 		}
 		var cost int
 		var ok bool
-		if *budget > 0 {
+		if *budget > 0 && (mayRead || a.record.atHand(r, position)) {
 			hashes[i], cost, ok = a.record.hashAt(r, position)
 		}
 		if *budget -= cost; !ok {

@@ -54,6 +54,7 @@ type Witness struct {
 	journal journal
 	rows    rowCache
 	nextRun uint32
+	parcels uint64 // heard so far
 
 	challenges challenges
 	swaps      swaps
@@ -66,8 +67,9 @@ type Witness struct {
 
 // A shard is what a witness has of one shard.
 type shard struct {
-	id     charter.Shard
-	audits []*audit
+	id       charter.Shard
+	audits   []*audit
+	hastened uint64 // for which parcel, last
 	// The rest is set only while this server has a seat.
 	seated bool
 	seat   replica.Seat
@@ -87,6 +89,8 @@ type share struct {
 	bytes    int      // of feeds and messages that wait
 	ready    []*audit // that may be able to replay further
 	segments int      // asked for, or being checked
+	// allowance is its clients' too.
+	allowance allowance
 }
 
 // Bounds on a firm's share.
@@ -107,6 +111,10 @@ func New(cfg Config) (*Witness, error) {
 func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
 
 func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
+
+func (w *Witness) allowanceOf(member charter.ID) *allowance {
+	return &w.firms[w.charter().Member(member).Firm].allowance
+}
 
 func (w *Witness) shard(id charter.Shard) *shard {
 	if w.shards[id] == nil {
@@ -176,7 +184,7 @@ const hearBudget = 4096
 
 // Hear takes in a parcel from another server, and delivers the messages that it can verify now.
 func (w *Witness) Hear(p *frame.Parcel) {
-	now := w.World.Now()
+	now, pin := w.World.Now(), &pin{bytes: frame.Size(p) + pointBytes*len(p.Items)}
 	for i := range p.Items {
 		item := &p.Items[i]
 		var m *Message
@@ -186,7 +194,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
 		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
-			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m})
+			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance, pin: pin})
 		}
 	}
 	for _, feed := range p.Feeds {
@@ -195,6 +203,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 			a.hearFeed(feed.Run, p.Salt, now)
 		}
 	}
+	w.parcels++
 	budget := hearBudget
 	for _, feed := range p.Feeds {
 		budget -= w.hasten(feed.Shard, budget)
@@ -208,9 +217,10 @@ func (w *Witness) Hear(p *frame.Parcel) {
 // feeds point into each other, so both may have to take several turns.
 func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 	s := w.shards[id]
-	if s == nil {
+	if s == nil || s.hastened == w.parcels { // once will do, however often a parcel names the shard
 		return 0
 	}
+	s.hastened = w.parcels
 	for more := true; more && s.waits(); {
 		more = false
 		for _, a := range s.peers {
@@ -262,22 +272,22 @@ func (w *Witness) Stepped(id charter.Shard) {
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a witness of it.
-func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil) }
+func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil, nil) }
 
 // Receipts compares the signed replies that a client hands over.
-func (w *Witness) Receipts(receipts []evidence.Receipt) {
+func (w *Witness) Receipts(from charter.ID, receipts []evidence.Receipt) {
 	for i := range receipts {
-		w.compare(new(receipts[i].Authenticator), receipts[i].Entry)
+		w.compare(new(receipts[i].Authenticator), slices.Clone(receipts[i].Entry), w.allowanceOf(from))
 	}
 }
 
-func (w *Witness) compare(signed *chain.Authenticator, entry []byte) {
+func (w *Witness) compare(signed *chain.Authenticator, entry []byte, payer *allowance) {
 	a := w.residentAudit(signed.Stream)
 	if a == nil {
 		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
 	if a != nil && !a.over() {
-		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry})
+		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
 	}
 }
 
@@ -289,7 +299,7 @@ func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	case tip.Why == frame.ToSpot:
 		w.spotCheck(from, a)
 	default:
-		w.Compare(a)
+		w.compare(a, nil, w.allowanceOf(from))
 	}
 }
 
