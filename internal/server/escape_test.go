@@ -11,7 +11,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// In these tests the rogue in seat 0 forks its stream, gives a client a stale read, and then tries to
+// In these tests the rogue in seat 0 forks its stream, which lets it give a stale read, and then tries to
 // keep its two witnesses from ever comparing the branches. They meet within grace, so it must be proven guilty.
 //
 // Every run of a union is the same, so two unions with one history hold two copies of the rogue,
@@ -86,7 +86,7 @@ func (u *union) takeIn(other *union, id charter.ID) {
 
 func (u *union) expectExposure() {
 	u.t.Helper()
-	u.await(promised, "the rogue is exposed for its stale read", func() bool { return u.exposed(0, 1) })
+	u.await(promised, "the fork is proven", func() bool { return u.exposed(0, 1) })
 }
 
 // The plain case, which the others vary: the partition heals, and the witnesses compare.

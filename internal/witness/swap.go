@@ -130,7 +130,14 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+	runs := a.record.runs
+	if i := slices.Index(runs, a.record.covering(s.Stream, s.Positions[0])); i >= 0 {
+		for i > 0 && runs[i].origin == joined { // a hash that agrees vouches for all that leads up to it
+			i--
+		}
+		runs = runs[:i]
+	}
+	return slices.ContainsFunc(runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
 }
 
 // mayYetVerify reports whether another witness's report is of something beyond this record's end. The
