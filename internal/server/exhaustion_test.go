@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"testing"
@@ -181,5 +182,22 @@ func TestFirmGetsOneTurnAtSegmentsHoweverManyOfItsMembersAsk(t *testing.T) {
 	}
 	if honestAt > maxBuilding+1 {
 		t.Errorf("the witness waited for %d segments of one firm's", honestAt)
+	}
+}
+
+// Two bytes of a feed are parsed into some hundreds. Each of these runs fills the stream's queue, and
+// crowds out the one before, so that the witness would parse them all.
+func TestFeedsThatCrowdEachOtherOutAreNotAllParsed(t *testing.T) {
+	u := newUnion(t, longRetention)
+	run := append(wire.AppendUint(nil, uint64(1<<30)), bytes.Repeat([]byte{0x11, 1}, 1<<16)...) // pointers to seat 1's messages
+	p := &frame.Parcel{Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}}
+	for range 32 {
+		p.Feeds = append(p.Feeds, frame.Feed{Number: u.stream(0).Number, Run: run})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	u.deliver(u.seats[0], u.seats[1], p)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 512<<20 {
+		t.Errorf("a parcel of 4 MiB had a witness allocate %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// maxOverlap is how many runs are tried for one position.
 	maxOverlap = 8
+	// parseCost is that of one item, in hashes.
+	parseCost = 8
 )
 
 func (q *feedQueue) empty() bool { return len(q.runs) == 0 }
@@ -40,6 +42,10 @@ func (q *feedQueue) reaches(position uint64) bool {
 // add parses a run and queues it, as far as there is room.
 func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.Duration) []fed {
 	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > maxShareBytes) {
+		if !q.share.allowance.has(0, now) {
+			return nil
+		}
+		q.share.allowance.spend(parseCost*len(q.runs[0].items), now) // for nothing, as it turns out
 		q.remove(0)
 	}
 	items, bytes := parseRun(run, witness, salt, min(maxQueuedBytes, maxShareBytes+maxQueuedBytes-q.share.bytes))
