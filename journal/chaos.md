@@ -123,3 +123,23 @@ Two more, begun at a load average above 100, were failing requests before their 
 So a killed leader's shards answer within the 2 s aimed for when the union keeps up, and a silent one's only just, and not always.
 **The other shards miss their 50 ms** in every run. One untested explanation is that a read's round asks one follower, and waits
 for a tick or two if that is the one that died. These runs should be repeated on a quiet machine.
+
+## On the second design
+
+Porting the trials and the black box found four faults in the system, none of which lost a write or gave a wrong answer.
+
+- **A witness that had just left a shard told clients that their receipts were gone** (`chaos --seed 22 --absence 5s`). It now says
+  only that it has not come that far, and the client turns to the successor.
+- **A blank opening cut off the unverified end of the stream before it.** A leader that crashed, lost its seat and returned still had
+  that log, yet its last receipts were given up with no admission of loss (the same seed). The witness now challenges for the rest.
+- **The status blamed the healthy server.** A join grant that waited for the third replica's stream was listed as missing, so an
+  operator might have waived the only good copy (`blackbox local -only floor`).
+- **A pause shut a firm's clients out.** A server charges a firm eight times the time that its frames take. Stopped for 82 s in the
+  middle of one, it ignored that firm's gateway afterwards. The charge for one frame now has a bound.
+
+Two checks had to change with the design. A leader that loses its disk can take with it replies that one witness never replayed, so a
+trial lets a receipt be given up only if that incarnation is admitted to be lost, and the lab did take that disk. And writes that used to be
+refused are now unknown, which made one history too hard to search, so writes that no answer can tell apart are tried in one order only.
+
+Still open: a rogue that its peers ignore or have displaced (`end-terms`, `zombie`) does not commit what they do, and so holds up the
+confirmation of every receipt of its shards. The black box fails those two scenarios.
