@@ -29,6 +29,7 @@ type nuisance struct {
 	leadsSince   time.Duration // 0 unless it leads
 	since, until time.Duration // it is ignored
 	lasts        time.Duration
+	followedAt   time.Duration // by the third replica, while this one was ignoring it
 	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
 	unserved, unservedAt time.Duration
 	elections            elections
@@ -66,6 +67,9 @@ func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 	if theirs != nil && (theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term) {
 		return
 	}
+	if s.wantsRidOf(s.third(f), now) {
+		return
+	}
 	if now-n.faultAt > faultsForgotten+n.lasts {
 		n.faults, n.lasts = 0, 0
 	}
@@ -76,6 +80,15 @@ func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 	if n.faults, n.faultAt, n.leadsSince = n.faults+fault, now, 0; n.faults >= maxFaults {
 		s.ignore(f, now, "it keeps ending terms")
 	}
+}
+
+// wantsRidOf reports whether this replica ignores a peer, or soon will for giving no receipts. It
+// cannot then hold an election against the third replica, which has only come to the same view.
+func (s *shard) wantsRidOf(f *fellow, now time.Duration) bool {
+	if s.ignores(f, now) {
+		return true
+	}
+	return len(s.relays) > 0 && s.relays[0].leader == f && now-s.relays[0].since > s.n.charter().Limits().Patience/2
 }
 
 // leads notes that the peer is followed. One that goes on leading has not ended a term for nothing.
@@ -102,8 +115,19 @@ func (s *shard) ignores(f *fellow, now time.Duration) bool {
 
 // heedAgain ends the ignoring of a peer if the shard has gone without a leader meanwhile. It must
 // end, and not merely pause: the peer would be elected, be ignored at once, and be blamed for the next term.
+//
+// If the third replica still follows the peer, the shard has a leader, and that replica is given time to
+// lose patience too. Otherwise the two would ignore a rogue in turns, and elect it in turns.
 func (s *shard) heedAgain(f *fellow, now time.Duration) {
-	if n := &f.nuisance; now < n.until && now-max(s.leaderlessSince, n.since) > heedAfter {
+	n := &f.nuisance
+	if now >= n.until {
+		return
+	}
+	third := s.n.witness.Replica(s.third(f).peer.id, s.id)
+	if third != nil && third.View().Lead == f.seat && now-n.since < 2*s.n.charter().Limits().Patience {
+		n.followedAt = now
+	}
+	if now-max(s.leaderlessSince, n.since, n.followedAt) > heedAfter {
 		n.until, n.faults = now, 0
 	}
 }
