@@ -92,3 +92,90 @@ sixth minute, and 171 after it.
   limit of 1.4 while the log shrank: the samples had caught the log's journal, which fills and empties, at different
   sizes. Now the journal has a fixed bound and the other rows keep the same limit. In one run they went from 1.15 to
   1.16 MB with no rogue, 1.11 to 1.22 with `lazy-witness`, and 2.75 to 2.51 with `withhold-release`.
+
+## On the second design
+
+A replica now replays a message before it acts on it, and a client accepts only a result that two firms have signed. So the tests ask
+for more than a proof. After every behaviour the history that six clients and two gateways recorded must be linearizable, and
+4,800 records that the load never touched must read as they were written. That holds for the forks too, whose branches give the same
+results. A lie to a client now travels with the follower's real acknowledgement, which is the best second signature that a rogue has.
+
+### Times to proof
+
+The same command, machine and union as above, with two gateways added to the load. The worse of two runs, with three or four unions
+at once on six cores. Other work shared the machine, whose load average was 40 to 150.
+
+| behaviour | proof | verified, s | everywhere, s | KiB |
+|---|---|---|---|---|
+| bad-checkpoint | deviation | 2.1 | 2.3 | 161 |
+| bad-snapshot | deviation | 1.2 | 2.3 | 434 |
+| double-vote | deviation | 0.9 | 1.8 | 429 |
+| erase-shard | deviation | 0.9 | 1.6 | 125 |
+| false-absent | deviation | 1.7 | 2.2 | 373 |
+| false-expired | deviation | 1.4 | 1.8 | 454 |
+| false-voucher | deviation | 0.7 | 1.1 | 183 |
+| forged-write | deviation | 1.9 | 2.1 | 391 |
+| fork | fork | 1.6 | 2.0 | 1 |
+| fork-client | fork | 2.5 | 2.7 | 14 |
+| fork-offset | fork | 0.4 | 0.6 | 1 |
+| huge-term | deviation | 0.9 | 2.1 | 127 |
+| lie-then-silent | deviation | 1.0 | 1.7 | 361 |
+| mutate | deviation | 1.6 | 2.3 | 463 |
+| no-quorum-round | deviation | 1.3 | 1.7 | 386 |
+| replayed-write | deviation | 1.1 | 1.2 | 416 |
+| stale-read | deviation | 1.5 | 2.2 | 378 |
+| twin | deviation | 2.2 | 2.7 | 23 |
+| unreplicated-ack | deviation | 1.3 | 2.4 | 426 |
+| wrong-value | deviation | 1.7 | 2.4 | 348 |
+| fork-client, to one quiet client among 320 | fork | 3.1 | 6.4 | 20 |
+| wrong-value on a shard of 100,000 keys | deviation | 1.5 | 1.5 | 681 |
+| wrong-value, from the return of a server and a firm that were away | deviation | 1.0 | 2.2 | 418 |
+
+The slowest behaviour is verified after 2.5 s, against 3.4 s before. Single rows differ by up to 0.7 s for the worse, which is within
+what one row differs between runs. With 320 clients the proof took 6.4 s to be seen everywhere, against 3.7 s; the cause was not looked for.
+
+| case | outcome | s |
+|---|---|---|
+| silent | suspected by every honest server and gateway | 12.9 |
+| ignore-firm | the same | 12.4 |
+| slow-feed | the same | 13.4 |
+| lie-then-wipe | the lie is refused, and every honest server and gateway holds an admission of loss | 1.1 |
+| invented-snapshot | nothing is installed, and the same admission | 3.9 |
+
+With a retention of 2 s, the logs' peaks in two successive spans were 0.66 and 0.73 MB with no rogue, 0.68 and 0.70 MB with
+`lazy-witness`, and 1.97 and 1.75 MB with `withhold-release` (one run).
+
+### What the new rogues achieve
+
+The first five are attacks that broke the first design.
+
+| behaviour | its attempt | what comes of it |
+|---|---|---|
+| huge-term | A round with term 2^61−1 to both peers on every shard, sent directly and again as a send challenge. | No effect, and a proof. |
+| erase-shard | Reminders that would have honest replicas open blank, false entries for one follower, and an empty log and state in a higher term for both. | No effect, and a proof. |
+| false-expired | Applies a put, answers `Expired`, and logs the put again once it is overwritten. | The write applies once, and a proof. |
+| invented-snapshot | Has a side stream certified, follows it with an invented checkpoint, and offers a forged record by a correct run from there. | No witness starts there. It ends in an admission of loss. |
+| zombie | Unmodified copies of the server: one displaces the first process, four more restart towards one follower, and the first comes back for that follower and half of the clients. | No stale read. Those clients are served through the followers. The worst shard gave 65% as many answers as the best. |
+| end-terms | Starts an election or hands over, five times a second on every shard. | Both peers ignore it. No shard was silent for over 1.9 s. |
+| censor | Takes leadership, logs and replicates every request, and lets no receipt out. | It is deposed and ignored, for longer each time. In four runs no shard was silent for over 8.5 s, and the worst gave 54% as many answers as the best. |
+| withhold-certificates | Certifies no checkpoint until it releases it. | Nothing that a client notices. |
+
+To see that the attempts are real, two rules were taken out of the honest program by hand. With a certificate accepted for any checkpoint
+of its stream, `invented-snapshot` made the history non-linearizable. With offers and huge terms acted on unverified, so did
+`erase-shard`, and `huge-term` left six shards of twelve with no honest leader.
+
+### What they found
+
+None of these harmed a record. Each let a rogue stop or slow a shard by a correct run, and each was mended in the server.
+
+- **Handing over as a weapon** (`end-terms`). A rogue leader handed over to one honest replica again and again. The other charged each
+  election to the candidate, and ignored it. One shard served nothing for a minute. A term that was handed over is now no fault of the candidate's.
+- **A term that one replica never hears of** (`zombie`). The rogue won it with the old leader's vote. The third replica went on relaying calls to the
+  old leader, and ignored it for giving no receipts. It now forgets a leader whose replay follows another in a later term.
+- **Ignoring in turns** (`censor`). One replica ignored the leader, found itself without one, and heeded it again just before the other
+  lost patience. Each also blamed the other for deposing it. One shard was silent for 42 s. A replica now keeps ignoring for a while if the
+  third still follows, and blames no election against a peer that it wants rid of too.
+- **One call a second** (`zombie`, and the simulator). A leader that answered only relayed calls held a client to the pace of its relays.
+  Each receipt that comes that way now lets more calls follow.
+
+The tests of harmless rogues now also demand that no honest replica ever ignores another.
