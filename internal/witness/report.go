@@ -147,12 +147,14 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
-			case f.Verdicts[i] != frame.Differs && a.withholds(from, s):
+			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
 				f.Verdicts[i] = frame.Ahead
 			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
 				// The client has not heard that this witness's seat has moved. What never reached this
 				// one is not gone: the client will ask for the charter, and turn to the successor.
 				f.Verdicts[i] = frame.Ahead
+			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.record.tip() != nil:
+				w.journal.note(a) // the other witness may drop its record on this word, so no restart may take it back
 			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
