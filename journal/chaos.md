@@ -141,5 +141,5 @@ Two checks had to change with the design. A leader that loses its disk can take 
 trial lets a receipt be given up only if that incarnation is admitted to be lost, and the lab did take that disk. And writes that used to be
 refused are now unknown, which made one history too hard to search, so writes that no answer can tell apart are tried in one order only.
 
-Still open: a rogue that its peers ignore or have displaced (`end-terms`, `zombie`) does not commit what they do, and so holds up the
-confirmation of every receipt of its shards. The black box fails those two scenarios.
+Still open: a rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up the confirmation of its shards' receipts,
+probably because it no longer commits what they do. The black box fails those two scenarios.
