@@ -130,7 +130,14 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+	earlier := a.record.runs
+	if i := slices.Index(earlier, a.record.covering(s.Stream, s.Positions[0])); i >= 0 {
+		for i > 0 && earlier[i].origin == joined { // a hash that agrees covers the runs that lead up to it
+			i--
+		}
+		earlier = earlier[:i]
+	}
+	return slices.ContainsFunc(earlier, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
 }
 
 func (w *Witness) swap(now time.Duration) {
