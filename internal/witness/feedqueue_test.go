@@ -31,7 +31,7 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 		}
 		q := feedQueue{share: new(share)}
 		for _, run := range rapid.Permutation(runs).Draw(t, "order") {
-			q.add(ticks(run...), 1, 0)
+			q.add(ticks(run...), 1, 0, 0)
 		}
 		for _, position := range positions {
 			if item := q.next(position, always); item == nil || item.position != position {
@@ -46,7 +46,7 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 
 func TestFeedQueueWaitsAtAGap(t *testing.T) {
 	q := feedQueue{share: new(share)}
-	if q.add(ticks(5, 6), 1, 0); q.next(4, always) != nil || q.reaches(4) || q.next(5, always) == nil {
+	if q.add(ticks(5, 6), 1, 0, 0); q.next(4, always) != nil || q.reaches(4) || q.next(5, always) == nil {
 		t.Fatal("a run must wait for the replay to reach it")
 	}
 }
@@ -55,9 +55,9 @@ func TestFeedQueueWaitsAtAGap(t *testing.T) {
 func TestRunThatIsFedAgainIsTriedThoughManyAreStuck(t *testing.T) {
 	q := feedQueue{share: new(share)}
 	for range 2 * maxOverlap {
-		q.add(ticks(5, 6, 9), 1, 0)
+		q.add(ticks(5, 6, 9), 1, 0, 0)
 	}
-	if q.add(ticks(5), 1, 1); q.next(5, func(item *fed) bool { return item.salt == 1 }) == nil {
+	if q.add(ticks(5), 1, 1, 0); q.next(5, func(item *fed) bool { return item.salt == 1 }) == nil {
 		t.Error("it is never tried")
 	}
 }
@@ -66,7 +66,7 @@ func TestFeedQueueIsBounded(t *testing.T) {
 	firm := new(share)
 	q, other := feedQueue{share: firm}, feedQueue{share: firm}
 	for i := range uint64(2 * maxQueuedRuns) {
-		q.add(ticks(10+i), 1, 0)
+		q.add(ticks(10+i), 1, 0, 0)
 	}
 	if len(q.runs) > maxQueuedRuns {
 		t.Errorf("it holds %d runs", len(q.runs))
@@ -76,7 +76,7 @@ func TestFeedQueueIsBounded(t *testing.T) {
 		long[i] = uint64(10 + i)
 	}
 	for range 10 {
-		if other.add(ticks(long...), 1, 0); other.bytes > 2*maxQueuedBytes {
+		if other.add(ticks(long...), 1, 0, 0); other.bytes > 2*maxQueuedBytes {
 			t.Fatalf("one stream holds %d MiB", other.bytes>>20)
 		}
 	}
@@ -85,7 +85,7 @@ func TestFeedQueueIsBounded(t *testing.T) {
 		t.Errorf("%d bytes of the firm's share are never given back", firm.bytes)
 	}
 	firm.bytes = maxShareBytes + maxQueuedBytes
-	if q.add(ticks(1), 1, 0); !q.empty() {
+	if q.add(ticks(1), 1, 0, 0); !q.empty() {
 		t.Error("a firm can go beyond its share")
 	}
 }

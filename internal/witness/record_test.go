@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -47,9 +48,10 @@ func newBench(t rapid.TB) *bench {
 }
 
 func (b *bench) boot(disk *storage.Memory) {
+	checker, signer := chain.NewChecker(benchCharter), chain.Signer{Member: benchCharter.Seats(0)[1]}
 	w, err := New(Config{
-		World: b, Checker: chain.NewChecker(benchCharter), Signer: chain.Signer{Member: benchCharter.Seats(0)[1]}, Disk: disk,
-		Fail: func(err error) { b.t.Fatal(err) },
+		World: b, Checker: checker, Signer: signer, Disk: disk, Fail: func(err error) { b.t.Fatal(err) },
+		Disputes: dispute.NewTracker(dispute.Config{World: b, Checker: checker, Signer: signer}, nil),
 	})
 	if err != nil {
 		b.t.Fatal(err)
