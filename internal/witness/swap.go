@@ -130,14 +130,24 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
 		return false
 	}
-	earlier := a.record.runs
-	if i := slices.Index(earlier, a.record.covering(s.Stream, s.Positions[0])); i >= 0 {
-		for i > 0 && earlier[i].origin == joined { // a hash that agrees covers the runs that lead up to it
+	runs := a.record.runs
+	if i := slices.Index(runs, a.record.covering(s.Stream, s.Positions[0])); i >= 0 {
+		for i > 0 && runs[i].origin == joined { // a hash that agrees vouches for all that leads up to it
 			i--
 		}
-		earlier = earlier[:i]
+		runs = runs[:i]
 	}
-	return slices.ContainsFunc(earlier, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+	return slices.ContainsFunc(runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+}
+
+// mayYetVerify reports whether another witness's report is of something beyond this record's end. The
+// server may have admitted losing that, but an admission does not keep a rogue from showing it later.
+func (a *audit) mayYetVerify(witness charter.ID, s *frame.Sighting) bool {
+	if !a.w.charter().Member(witness).Server || !a.present() || len(s.Positions) == 0 {
+		return false
+	}
+	tip := a.record.tip()
+	return tip == nil || tip.precedes(s.Stream, s.Positions[0])
 }
 
 func (w *Witness) swap(now time.Duration) {
