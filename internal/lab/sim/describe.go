@@ -86,7 +86,7 @@ func (w *world) describeFiles(p *process, accused *member) (text string) {
 	return text
 }
 
-// logReplicas tells how the honest replicas stand, when a run has not recovered.
+// logReplicas tells how the honest replicas stand.
 func (w *world) logReplicas() {
 	for shard := range charter.Shard(w.shards) {
 		for _, m := range w.honest(w.seats(shard)) {

@@ -204,6 +204,7 @@ func (r *recovery) checkServing() {
 		}
 		if why := r.whyWait(shard); why != "" {
 			r.logf("shard %d waits: %s", shard, why)
+			r.logReplicas()
 			r.count("shards rescued by an amendment: " + why)
 			r.rescue(shard)
 			probe.rescued, r.deadline = true, r.now+recoveryLimit
