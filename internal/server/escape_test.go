@@ -282,10 +282,11 @@ func (u *union) leaveBehind(w *twin, d time.Duration) {
 	}
 }
 
-// starve loses all that the rogue sends to seat 2, but for its pings.
-func (u *union) starve() {
+// starve loses all that the rogue sends to seat 2, but for its pings, and perhaps the challenges to
+// the rogue too. Seat 1 would pass on an answer to those, and seat 2 would catch up by it.
+func (u *union) starve(challenges bool) {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		return from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f)
+		return from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f) || challenges && to == u.seats[0] && is[*frame.Evidence](f)
 	})
 }
 
@@ -294,7 +295,7 @@ func (u *union) starve() {
 func TestForkIsProvenAlthoughTheRogueAdmittedLosingTheStreamBeforehand(t *testing.T) {
 	t.Parallel()
 	u := beforeTheFork(t, shortRetention)
-	u.starve()
+	u.starve(false)
 	disk := u.stop(0)
 	w := &twin{Node: u.newNode(u.seats[0], disk.Clone(), 7), faces: map[charter.ID]bool{}, mirrors: true}
 	u.start(u.seats[0], disk, 7)
@@ -309,6 +310,6 @@ func TestForkIsProvenAlthoughOneWitnessWasStarvedForLongerThanGrace(t *testing.T
 	t.Parallel()
 	u := newUnion(t, shortRetention)
 	w := u.mirror()
-	u.starve()
+	u.starve(true)
 	u.leaveBehind(w, shortRetention+u.charter.Limits().Grace+20*time.Second)
 }

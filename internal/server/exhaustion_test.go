@@ -201,3 +201,37 @@ func TestFeedsThatCrowdEachOtherOutAreNotAllParsed(t *testing.T) {
 		t.Errorf("a parcel of 4 MiB had a witness allocate %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
+
+// The rogue hides from seat 1 until that witness must skip, and never shows what was skipped. The
+// witness releases nothing before it has replayed all, but it must not keep its record for ever.
+func TestRecordStopsGrowingAlthoughSkippedHistoryIsNeverShown(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	grow := func(events int) {
+		for range events {
+			u.shard(2).prompt(replica.Install, 0)
+		}
+		u.run(time.Second)
+	}
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[2] && to == u.seats[1] && !is[*frame.Ping](f)
+	})
+	for range 9 {
+		grow(5000)
+	}
+	u.intercept = nil
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Evidence](f) })
+	kept := shortRetention + u.charter.Limits().Grace
+	bytesAfterAnotherGrace := func() (bytes int) {
+		for range 8 {
+			grow(5000)
+			u.run(kept / 8)
+		}
+		_ = storage.Each(u.node(1).Disk, storage.RowDigests, func(_, row []byte) error { bytes += len(row); return nil })
+		return bytes
+	}
+	first, _, third := bytesAfterAnotherGrace(), bytesAfterAnotherGrace(), bytesAfterAnotherGrace()
+	if third > first*3/2 {
+		t.Errorf("the record grew from %d bytes to %d", first, third)
+	}
+}

@@ -98,7 +98,7 @@ func (a *audit) release(batch *certificateBatch) {
 	if !a.resident() {
 		wait = limits.Grace
 	}
-	for len(c.aging) > 0 && now-c.aging[0].at >= wait && !a.skippedBefore(&c.aging[0].checkpointOf) {
+	for len(c.aging) > 0 && now-c.aging[0].at >= wait && !a.awaitsSkipped(&c.aging[0]) {
 		c.released, c.aging = c.aging[0].checkpointOf, c.aging[1:]
 	}
 	if c.released != before {
@@ -111,24 +111,28 @@ func (a *audit) newRelease() evidence.Certificate {
 	return evidence.NewCertificate(a.w.Signer, a.certifier.released.stream, a.certifier.released.Head, true)
 }
 
-// skippedBefore reports whether some history before a checkpoint has yet to be replayed.
-func (a *audit) skippedBefore(c *checkpointOf) bool {
+// awaitsSkipped reports whether some history before a checkpoint has yet to be replayed. A resident witness
+// gives that up after grace, as the other has verified it. Or else a server that never showed it could make
+// the record grow for ever.
+func (a *audit) awaitsSkipped(c *agingCheckpoint) bool {
+	if limits := a.w.charter().Limits(); a.resident() && a.w.presence.now-c.at > limits.Retention+limits.Grace {
+		return false
+	}
 	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.origin == skipped && !r.follows(c.stream, c.Position) })
 }
 
-// dropReleased drops the record up to the release, once the other witness has no more need of it or has had its grace.
+// dropReleased drops the record up to the release, once the other witness has no more need of it or has been away for grace.
 func (a *audit) dropReleased() {
 	c, now := &a.certifier, a.w.presence.now
 	r := a.record.covering(c.released.stream, c.released.Position)
 	if r == nil || r == a.record.runs[0] && r.first == c.released.Position {
 		return
 	}
-	needed := !a.swapped(r, c.released.Position) ||
-		slices.ContainsFunc(a.record.runs[:slices.Index(a.record.runs, r)], func(old *run) bool { return !a.swapped(old, old.last.Position) })
-	if c.keptSince = cmp.Or(c.keptSince, now); needed && now-c.keptSince <= a.w.charter().Limits().Grace {
-		return
-	}
-	if needed {
+	if unmatched := a.unmatchedBy(r, c.released.Position); len(unmatched) > 0 {
+		c.keptSince = cmp.Or(c.keptSince, now)
+		if now-c.keptSince <= a.w.charter().Limits().Grace || slices.ContainsFunc(unmatched, a.hasMet) {
+			return
+		}
 		a.forgetFormerWitnesses()
 	}
 	c.keptSince = 0

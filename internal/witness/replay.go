@@ -225,15 +225,15 @@ func (a *audit) resolveMessage(item *fed) bool {
 	if in.From = r.Edition().Roster.Seats[in.Seat]; item.form == formPointer {
 		in.Stream = r.Hears(in.Seat)
 	}
-	sender, source := a.own(), &a.shard.own
+	sender, source, stream := a.own(), &a.shard.own, a.shard.ownStream
 	if in.From != a.w.Signer.Member {
 		third := a.shard.peers[in.Seat]
 		if third == nil || third.server != in.From || third.replay.replica == nil || third.replay.inadmissible != 0 {
 			return false
 		}
-		sender, source = third.replay.replica, &third.replay.outputs
+		sender, source, stream = third.replay.replica, &third.replay.outputs, third.replay.replica.Stream()
 	}
-	if sender.Stream() != in.Stream {
+	if stream != in.Stream {
 		return false
 	}
 	out, ok := source.find(a.seat, in.Position)

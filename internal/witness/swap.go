@@ -96,16 +96,38 @@ func (a *audit) forgetFormerWitnesses() {
 	}
 }
 
-// swapped reports whether the other witnesses have matched a run up to a position.
-func (a *audit) swapped(r *run, position uint64) bool {
-	return !slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool {
-		return !slices.ContainsFunc(r.swaps, func(p swapProgress) bool { return p.witness == id && p.matched >= position })
-	})
+// unmatchedBy returns the witnesses that have yet to match the record up to a position of a run.
+func (a *audit) unmatchedBy(last *run, position uint64) (ids []charter.ID) {
+	for _, r := range a.record.runs[:slices.Index(a.record.runs, last)+1] {
+		through := r.last.Position
+		if r == last {
+			through = position
+		}
+		for _, id := range a.witnessesOf(r) {
+			if !slices.ContainsFunc(r.swaps, func(p swapProgress) bool { return p.witness == id && p.matched >= through }) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// hasMet reports whether a witness is the other present one, and has been in reach within grace. Grace
+// is for one that is away. If it ran out for one that is only behind, a rogue could show that witness
+// nothing until this record was dropped, and then another branch.
+func (a *audit) hasMet(witness charter.ID) bool {
+	seenAt := a.catching.thirdSeenAt
+	return a.present() && a.third().server == witness && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
+}
+
+// outlasted reports whether a run has been kept for a witness for long enough.
+func (a *audit) outlasted(r *run, witness charter.ID) bool {
+	return a.w.World.Now()-r.movedAt >= a.w.charter().Limits().Grace && !a.hasMet(witness)
 }
 
 // awaits reports whether another witness is still to be shown the end of a run.
 func (a *audit) awaits(r *run, witness charter.ID) bool {
-	if a.w.World.Now()-r.movedAt >= a.w.charter().Limits().Grace || a.w.Disputes.Shunned(witness) {
+	if a.outlasted(r, witness) || a.w.Disputes.Shunned(witness) {
 		return false
 	}
 	if i := slices.IndexFunc(r.swaps, func(p swapProgress) bool { return p.witness == witness }); i >= 0 {
@@ -159,7 +181,7 @@ func (w *Witness) swap(now time.Duration) {
 	// A server's streams go together, which names it once.
 	for _, a := range slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) }) {
 		for _, r := range a.record.runs {
-			if now-r.movedAt < w.charter().Limits().Grace && !a.over() {
+			if !a.over() {
 				a.reportRun(r, round, now)
 			}
 		}
@@ -176,7 +198,10 @@ func (w *Witness) swap(now time.Duration) {
 func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Duration) {
 	for i := range r.swaps {
 		p := &r.swaps[i]
-		if p.matched >= r.last.Position || now < p.nextAt && !a.w.Reachable(p.witness) || now < p.nextAt && r != a.record.tip() || a.w.Disputes.Shunned(p.witness) {
+		if p.matched >= r.last.Position || !a.awaits(r, p.witness) {
+			continue
+		}
+		if eager := r == a.record.tip() && a.w.Reachable(p.witness); now < p.nextAt && !eager {
 			continue
 		}
 		sent := round[p.witness]

@@ -71,11 +71,12 @@ type shard struct {
 	audits   []*audit
 	hastened uint64 // for which parcel, last
 	// The rest is set only while this server has a seat.
-	seated bool
-	seat   replica.Seat
-	state  *storage.State
-	own    outputs               // the messages of this server's replica
-	peers  [charter.Seats]*audit // of the other two holders
+	seated    bool
+	seat      replica.Seat
+	state     *storage.State
+	own       outputs               // the messages of this server's replica
+	ownStream chain.StreamID        // that those are on
+	peers     [charter.Seats]*audit // of the other two holders
 }
 
 // waits reports whether a message from either peer waits to be verified.
@@ -258,6 +259,9 @@ func (w *Witness) Replay(budget int) (more bool) {
 // receiver's feed will point to.
 func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 	if s := w.shards[point.Shard]; s != nil && chain.Accountable {
+		if stream := w.Own(point.Shard).Stream(); stream != s.ownStream {
+			s.own, s.ownStream = outputs{}, stream
+		}
 		s.own.add(output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()})
 	}
 }
