@@ -178,4 +178,6 @@ None of these harmed a record. Each let a rogue stop or slow a shard by a correc
 - **One call a second** (`zombie`, and the simulator). A leader that answered only relayed calls held a client to the pace of its relays.
   Each receipt that comes that way now lets more calls follow.
 
-The tests of harmless rogues now also demand that no honest replica ever ignores another.
+The tests of harmless rogues now also demand that no honest replica ever ignores another. After these mends all 33 behaviours ran once
+more, five unions at a time, and passed (commit f08d4e0). The slowest proof was verified after 2.4 s, and the last was everywhere after
+3.2 s. No shard was silent for over 8.6 s under `censor`, or 2.1 s under `end-terms`.
