@@ -115,7 +115,9 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 		}
 		return offLine, lost
 	}
-	if a.resident() && stream != a.ended && (a.present() || stream.Number <= a.target.stream.Number && a.replay.state != absent) {
+	// A server that has left opens no more streams, and of two with one number only one is ever followed.
+	reachable := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.replay.state != absent
+	if a.resident() && stream != a.ended && (a.present() || reachable) {
 		return coming, lost
 	}
 	return offLine, lost
