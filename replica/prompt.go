@@ -18,7 +18,7 @@ const (
 	Rejoin                       // ask a seat for its join grant again
 	Checkpoint                   // close the segment early
 	Condemn                      // a seat's holder is proven guilty: hear it no more, and need no join grant from it
-	Farewell // end this stream, so that the next needs only that seat's join grant
+	Farewell                     // end this stream, so that the next needs only that seat's join grant
 	Canvass                      // a leader asks both followers for its rounds, until one has answered
 )
 

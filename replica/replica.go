@@ -73,7 +73,7 @@ type kept struct {
 	line       Line
 	opened     uint64 // position of the stream's first entry
 	membership membership
-	farewell Seat // the peer whose grant is enough alone, or NoSeat
+	farewell   Seat // the peer whose grant is enough alone, or NoSeat
 	lost       bool // the server has lost data, and has not joined since
 	edition    Edition
 	peers      [charter.Seats]peer

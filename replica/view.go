@@ -17,7 +17,7 @@ type View struct {
 	Enacted                       uint64 // the amendment whose access rules the shard applies
 	Outside                       bool   // it can take no part until it opens blank with a seat, or a waiver names it
 	Waiting                       bool   // it has not joined
-	Farewell Seat // the peer whose join grant is enough alone, or NoSeat
+	Farewell                      Seat   // the peer whose join grant is enough alone, or NoSeat
 	Lost                          bool   // it has lost data, and has not joined since
 	BelowFloor                    bool   // so it may not campaign
 	CaughtUp                      bool   // it is at its floor, and has committed an entry of its leader's own term

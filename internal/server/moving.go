@@ -68,9 +68,7 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 }
 
 // dragsAfter is how long a move may take before others are tried as well, or instead.
-func (s *shard) dragsAfter() time.Duration {
-	return max(6*s.n.charter().Limits().Absence, 10*time.Minute)
-}
+const dragsAfter = 10 * time.Minute
 
 // due returns the most urgent seat for which there are successors, and those to invite.
 func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
@@ -78,7 +76,7 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 	// it by stalling the other's move. A suspect goes first for the same reason.
 	var first int
 	if len(s.successors) > 0 {
-		first = bits.Len64(uint64((now - s.pendingAt) / s.dragsAfter()))
+		first = bits.Len64(uint64((now - s.pendingAt) / dragsAfter))
 	}
 	c, most := s.n.charter(), settled
 	for i := range s.roster.Seats {
@@ -89,7 +87,7 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 		}
 		wanted := 1
 		if len(s.successors) > 0 {
-			wanted += int((now - s.pendingAt) / s.dragsAfter())
+			wanted += int((now - s.pendingAt) / dragsAfter)
 		}
 		var found []charter.ID
 		for _, id := range c.Successors(s.id, seat) {

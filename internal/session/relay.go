@@ -13,8 +13,8 @@ import (
 const (
 	relayAfter = 1500 * time.Millisecond // with no receipt from the shard; twice that in any case
 	relayEvery = time.Second             // for each shard
-	// A receipt that a follower brings lets so many more calls go the same way at once. Otherwise a
-	// leader that answers only its followers would hold this client to one call a second.
+	// A receipt that a follower brings lets so many more calls go the same way without waiting, until the
+	// leader itself brings one. Otherwise a leader that answers only its followers would hold this client to one call a second.
 	relaysPerReceipt = 4
 )
 
@@ -22,7 +22,7 @@ const (
 func (s *Session) relay(c *call, now time.Duration) {
 	h, waited := c.shard, now-c.startedAt
 	stalled := waited >= 2*relayAfter || waited >= relayAfter && now-h.servedAt >= relayAfter
-	due := stalled && (now >= h.relayAt || h.relayCredit > 0)
+	due := stalled && now >= h.relayAt || h.relayCredit > 0
 	if !due || !c.sent || !chain.Accountable {
 		return
 	}

@@ -91,7 +91,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 		}
 		return
 	}
-	c.shard.servedAt = s.Host.Now()
+	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
 	h.accepted = true
 	s.spot(p, i)
 	if c.shard.down {

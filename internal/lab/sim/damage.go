@@ -15,7 +15,8 @@ import (
 //
 //   - Two failed seats can lose or contradict what has not passed Confirm. Two empty
 //     disks cannot: the shard waits instead.
-//   - Three failed seats can lose anything.
+//   - Three failed seats can lose anything, and so can two while the third's new holder
+//     has yet to get the records. No honest disk then has them.
 //   - A shard may wait for an amendment in the cases of [world.whyWait]. The firms then
 //     sign it, and the shard must serve.
 //
@@ -38,6 +39,8 @@ type damage struct {
 	// These two last until every honest server that has held the shard has caught up.
 	losses map[*member]loss
 	waived bool
+
+	unfilled []*member // new holders that have yet to get the records
 
 	twoRogues bool // two rogue firms have held seats at once
 	contested bool // honest servers have stored rival moves
@@ -94,9 +97,15 @@ func (w *world) assess(shard charter.Shard) {
 	if failed >= 2 && (empty < failed || d.waived) {
 		d.unconfirmedUntil = forever
 	}
-	if failed >= 3 {
+	if failed >= 3 || failed == 2 && !w.anyHasRecords(shard) {
 		d.allUntil = forever
 	}
+}
+
+// anyHasRecords reports whether some honest holder of a shard has got its records, and not lost them.
+func (w *world) anyHasRecords(shard charter.Shard) bool {
+	d := &w.damage[shard]
+	return slices.ContainsFunc(w.seats(shard), func(m *member) bool { return !m.rogue && d.losses[m] == "" && !slices.Contains(d.unfilled, m) })
 }
 
 // recovered notes that a server has caught up, which may make its shards whole again.
@@ -105,6 +114,7 @@ func (w *world) recovered(m *member) {
 	m.behind = false
 	for _, shard := range w.charter.EverHeld(m.ID) {
 		d := &w.damage[shard]
+		d.unfilled = slices.DeleteFunc(d.unfilled, func(o *member) bool { return o == m })
 		behind := func(o *member) bool { return o.behind && slices.Contains(w.charter.Holders(shard), o.ID) }
 		if slices.ContainsFunc(w.honest(w.servers), behind) {
 			continue

@@ -162,6 +162,9 @@ func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	w.damage[shard].waived = true
 	for _, m := range slices.Concat(before, w.seats(shard)) {
 		m.behind = true
+		if !slices.Contains(before, m) {
+			w.damage[shard].unfilled = append(w.damage[shard].unfilled, m)
+		}
 	}
 	for i, m := range before {
 		// A seat may be moving just now, and its next holder is not in the amendment.

@@ -51,6 +51,8 @@ func (w *world) noteMove(by *member, move charter.Move) {
 	leaver := w.member(move.From.Seats[move.Seat])
 	w.logf("shard %d moves from %s to %s", shard, leaver, w.member(move.To))
 	w.count("moves")
+	w.member(move.To).behind = true
+	w.damage[shard].unfilled = append(w.damage[shard].unfilled, w.member(move.To))
 	// A waiver that was signed meanwhile overrides the move. Two rogue firms can move an honest seat at will.
 	if move.From.Waiver() < next.Roster(shard).Waiver() || w.damage[shard].twoRogues && !leaver.rogue {
 		w.lose(shard, leaver, unseated)

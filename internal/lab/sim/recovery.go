@@ -111,6 +111,16 @@ func (r *recovery) running(members []*member) (processes []*process) {
 	return processes
 }
 
+// moveDelay returns how much longer a move may take, if that is all that is lacking and a rogue may be
+// stalling it. The threat model allows that for ten minutes for each rogue, and the move must then be made.
+func (r *recovery) moveDelay() time.Duration {
+	if r.unmet.Promise != refilled {
+		return 0
+	}
+	rogues := len(r.servers) - len(r.honest(r.servers))
+	return time.Duration(rogues) * 10 * time.Minute
+}
+
 func (r *recovery) look() {
 	r.unmet = nil
 	for _, p := range r.running(r.members) {
@@ -120,7 +130,7 @@ func (r *recovery) look() {
 		r.checkAll()
 	}
 	switch {
-	case r.unmet != nil && r.now > r.deadline:
+	case r.unmet != nil && r.now > r.deadline+r.moveDelay():
 		r.fail()
 	case r.unmet != nil || r.now < r.net.strayUntil:
 		r.heldSince = 0

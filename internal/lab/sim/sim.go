@@ -92,7 +92,7 @@ type world struct {
 	healedAt    time.Duration // 0 until then
 }
 
-// maxEvents is far beyond any run, so reaching it means that something spins.
+// maxEvents is far beyond what any five simulated minutes take, so reaching it means that something spins.
 const maxEvents = 1_000_000
 
 // Run simulates one seed.
@@ -113,7 +113,7 @@ func Run(seed uint64, opts Options) (result Result) {
 	for events := 0; !w.ended; events++ {
 		e := heap.Pop(&w.queue).(event)
 		w.now = e.at
-		if e.do(); events == maxEvents {
+		if e.do(); events >= maxEvents*int(1+w.now/(5*time.Minute)) {
 			w.breach(noSpinning, "the run has not ended after %d events", events)
 		}
 	}
