@@ -20,7 +20,7 @@ recovered by its end. Those times are the checker's own, and stricter than anyth
 fits, so only writes in doubt leave a choice. It decided 2.4 million calls in a few seconds. A test holds it to
 Porcupine on 20,000 small histories, true and false.
 
-**A lie excuses only itself.** At first a lie excused its whole key, wherever it was. Now ([lies.go](../internal/lab/blackbox/lies.go)) an answer
+**A lie excuses only itself.** At first a lie excused its whole key, wherever it was. Now (lies.go) an answer
 is excused only if it came between a rogue's order and its exposure, the evidence against that rogue names its key, its receipt is the rogue's,
 and the key's history needs it. A rogue gets one, unless its lie is a replay or a mutation. The answer then counts as not given, and the rest
 of the key is held to P1, P2 and R3. A leader that skips its round lies in every read, so those are instead moved back in time.

@@ -91,7 +91,7 @@ in authenticators and not in bytes: 32,768 of 2 MiB each. Reading showed the sam
 fill the operator's log with false answers.
 
 Forgetting the oldest streams would let a rogue shed its history by inventing new ones. Refusing new streams beyond a number would
-lock out an honest server after a long crash loop. Neither was built. Instead ([room.go](../internal/witness/room.go)) a quiet
+lock out an honest server after a long crash loop. Neither was built. Instead (room.go) a quiet
 track goes to disk and comes back when it is named, and only those with business pending count against a limit. What finds no
 room is not acted on, and its server is suspected until it answers. Old authenticators have a budget of their own, because
 any client can bring those, and must not be able to keep out an honest server's messages.
@@ -143,3 +143,6 @@ refused are now unknown, which made one history too hard to search, so writes th
 
 Still open: a rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up the confirmation of its shards' receipts,
 probably because it no longer commits what they do. The black box fails those two scenarios.
+
+Also open: `chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
+No disk of that leader was lost, and every write was there.
