@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sort"
+
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
@@ -70,6 +72,22 @@ func (r *Replica) Root() wire.Hash { return r.root }
 
 // Committed returns the point at the commit index.
 func (r *Replica) Committed() Point { return r.log.pointAt(r.commit) }
+
+// Leader returns the seat that the replica follows, which is its own if it leads, or NoSeat.
+func (r *Replica) Leader() Seat { return r.lead }
+
+// Holds reports whether the replica's log passes through a point.
+func (r *Replica) Holds(p Point) bool { return r.log.holds(p) }
+
+// LastCommittedOf returns the last committed point that is of a term, or of one before, if the log still shows it.
+func (r *Replica) LastCommittedOf(term uint64) (Point, bool) {
+	l := &r.log
+	if l.base.term > term {
+		return Point{}, false
+	}
+	n := sort.Search(int(r.commit-l.base.index), func(i int) bool { return l.entries[i].term > term })
+	return l.pointAt(l.base.index + uint64(n)), true
+}
 
 // HasCommitted reports whether the replica has committed a point, and still has the log to show it.
 func (r *Replica) HasCommitted(p Point) bool {

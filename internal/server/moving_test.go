@@ -341,3 +341,31 @@ func TestEvictedServerActsOnNoForgedMessage(t *testing.T) {
 		t.Fatal("it has logged a message that it has not replayed")
 	}
 }
+
+// The witnesses have not verified the leader's last reply when it goes down. One of them restarts, and
+// so has no replay, but that does not mean that the reply is lost.
+func TestLastReplyOfALeaderThatLostItsSeatIsConfirmedWhenItReturns(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	spare := u.outside()
+	u.put(theKey, truth)
+	u.confirm()
+	leader, before := u.seats[0], u.head(0).Position
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		replied := u.head(0).Position > before && u.view(0).Owed == 0
+		return replied && from == leader && u.charter.Member(to).Server
+	})
+	if reply := u.receipt().Authenticator; u.node(1).witness.Latest(leader, 0).Position >= reply.Position {
+		t.Fatal("the reply is verified already")
+	}
+	disk := u.backup(0)
+	delete(u.nodes, leader)
+	u.intercept = nil
+	u.expectSeat(0, spare)
+	u.losePower(1, 5)
+	u.run(absence / 2)
+	u.start(leader, disk, 6)
+	if u.awaitVerdicts(); u.session.Missed() > 0 {
+		t.Fatalf("receipts were given up\n%s", u)
+	}
+}

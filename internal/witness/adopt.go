@@ -208,8 +208,7 @@ func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
 	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
 		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
 		r.unsigned = nil
-		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
-		a.noteOwnProgress()
+		a.noteCommitOf(r, r.last.Position, p.Replica)
 		return true
 	}
 	return false

@@ -55,7 +55,7 @@ type audit struct {
 func newAudit(w *Witness, gate replica.Gate) *audit {
 	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: &w.firms[w.charter().Member(gate.Server).Firm]}
 	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
-	a.waiver = w.charter().Roster(gate.Shard).Waiver()
+	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.reseat()
 	return a
@@ -63,6 +63,7 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 
 func (a *audit) reseat() {
 	seat, _ := a.w.charter().Held(a.shard.id, a.server)
+	a.record.changed = a.record.changed || a.record.tip() != nil // its server may have left, and will show its commits no more
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
 		a.stop()
 	}
@@ -85,6 +86,11 @@ func (a *audit) over() bool {
 func (a *audit) own() *replica.Replica { return a.w.Own(a.shard.id) }
 
 func (a *audit) waived() bool { return a.waiver != a.w.charter().Roster(a.shard.id).Waiver() }
+
+// mayReturn reports whether a server that has left the shard is still waited for, to show the end of its stream.
+func (a *audit) mayReturn(now time.Duration) bool {
+	return a.inbox.first() != nil || now-a.heardAt <= replayFor
+}
 
 // follows reports whether a stream is the one that the inbox and the feed are for.
 func (a *audit) follows(stream chain.Stream) bool {
@@ -349,7 +355,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.target.detach(); a.record.tip() != nil {
 		a.record.tip().last.detach()
 	}
-	if !a.present() && a.replay.state != absent && a.inbox.first() == nil && now-a.heardAt > replayFor {
+	if !a.present() && a.replay.state != absent && !a.mayReturn(now) {
 		a.stop()
 	}
 }

@@ -24,8 +24,15 @@ type commit struct {
 	term     uint64 // that the stream was in
 }
 
-// commits are those of an audit that this server's replica has yet to reach, oldest first.
-type commits struct{ waiting []commit }
+// commits are those of an audit that this server's replica has yet to reach.
+type commits struct {
+	waiting []commit // oldest first
+	// ledTerm is the last term in which the audited server led this replica, and led the last point of it that
+	// this replica has committed. If the server went down, its last replies may be replayed only when this
+	// replica's log no longer shows that far back. They are then compared with this point.
+	ledTerm uint64
+	led     replica.Point
+}
 
 const maxCommits = 16
 
@@ -49,14 +56,42 @@ func (c *commits) capAt(r *run) {
 // run from there only adds to what was committed.
 func (a *audit) noteCommit() {
 	if p := &a.replay; p.replica != nil && a.resident() {
-		a.commits.add(commit{a.record.tip(), p.head.Position, p.replica.Committed(), p.replica.Term()})
-		a.noteOwnProgress()
+		a.noteCommitOf(a.record.tip(), p.head.Position, p.replica)
+	}
+}
+
+// noteCommitOf notes what a run had committed by a position, at which its replica was as given.
+func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
+	if led := a.commits.led; led.Index >= theirs.Committed().Index && theirs.Holds(led) {
+		a.committed(r, position)
+	} else {
+		a.commits.add(commit{r, position, theirs.Committed(), theirs.Term()})
+	}
+	a.noteOwnProgress()
+}
+
+func (a *audit) committed(r *run, position uint64) {
+	a.record.commitThrough(r, position)
+	a.record.changed = a.record.changed || r != a.record.tip() || !a.present() // a stream that goes on shows it again
+}
+
+// noteLeadership keeps commits.led up to date. It is stored once the term is over.
+func (a *audit) noteLeadership(own *replica.Replica) {
+	c := &a.commits
+	if a.present() && own.Leader() == a.seat && c.ledTerm != own.Term() {
+		c.ledTerm, a.record.changed = own.Term(), true
+	}
+	if led, ok := own.LastCommittedOf(c.ledTerm); ok && led != c.led {
+		c.led, a.record.changed = led, a.record.changed || own.Term() > c.ledTerm
 	}
 }
 
 // noteOwnProgress is called after each step of this server's replica, while its log still shows what it committed.
 func (a *audit) noteOwnProgress() {
 	a.findRoot()
+	if a.commits.ledTerm != 0 || a.own().Leader() == a.seat {
+		a.noteLeadership(a.own())
+	}
 	if len(a.commits.waiting) == 0 {
 		return
 	}
@@ -70,8 +105,7 @@ func (a *audit) noteOwnProgress() {
 				kept = append(kept, c)
 			}
 		case own.HasCommitted(c.point):
-			a.record.commitThrough(c.run, c.position)
-			a.record.changed = a.record.changed || c.run != a.record.tip()
+			a.committed(c.run, c.position)
 		}
 	}
 	a.commits.waiting = kept
@@ -116,8 +150,8 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 		return offLine, lost
 	}
 	// A server that has left opens no more streams, and of two with one number only one is ever followed.
-	reachable := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.replay.state != absent
-	if a.resident() && stream != a.ended && (a.present() || reachable) {
+	known := stream == a.target.stream || stream.Number < a.target.stream.Number
+	if a.resident() && stream != a.ended && (a.present() || known && a.mayReturn(a.w.World.Now())) {
 		return coming, lost
 	}
 	return offLine, lost

@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -92,6 +93,7 @@ func (a *audit) save() {
 	}
 	a.record.changed, a.record.logged = false, a.record.stored.Position
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.server), a.shard.id), a.waiver)
+	b = append(wire.AppendUint(wire.AppendUint(b, a.commits.ledTerm), a.commits.led.Index), a.commits.led.Hash[:]...)
 	b = a.record.append(a.certifier.newest.append(b))
 	a.w.Disk.Set(binary.BigEndian.AppendUint32(storage.Row(storage.RowAudit, a.shard.id), uint32(a.server)), b)
 }
@@ -103,6 +105,7 @@ func (w *Witness) loadAudit(_, row []byte) error {
 		return in.Err()
 	}
 	a.waiver = in.Uint()
+	a.commits.ledTerm, a.commits.led = in.Uint(), replica.Point{Index: in.Uint(), Hash: in.Hash()}
 	a.certifier.newest.read(in)
 	if a.record.read(in); in.Done() != nil {
 		return fmt.Errorf("the record of an audit: %w", in.Err())

@@ -118,7 +118,7 @@ func (r *recovery) moveDelay() time.Duration {
 		return 0
 	}
 	rogues := len(r.servers) - len(r.honest(r.servers))
-	return time.Duration(rogues) * 10 * time.Minute
+	return time.Duration(rogues) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
 }
 
 func (r *recovery) look() {
