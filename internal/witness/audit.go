@@ -57,6 +57,7 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
 	a.waiver = w.charter().Roster(gate.Shard).Waiver()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
+	a.catching.seenAt = map[charter.ID]time.Duration{}
 	a.reseat()
 	return a
 }

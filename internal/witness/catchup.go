@@ -48,6 +48,8 @@ type catching struct {
 	streamAt     time.Duration // when the server last opened a stream
 	streamWait   time.Duration
 	thirdSeenAt  time.Duration // when the other present witness was last reachable
+	// seenAt is the same for each server that has been that witness.
+	seenAt map[charter.ID]time.Duration
 }
 
 func (c *catching) progressed(now time.Duration) { c.progressAt, c.stalledAt, c.feedAskAt = now, 0, 0 }
@@ -66,7 +68,7 @@ func (c *catching) newStream(now time.Duration) {
 func (a *audit) catchUp(now time.Duration) {
 	c, first := &a.catching, a.inbox.first()
 	if a.present() && a.w.Reachable(a.third().server) {
-		c.thirdSeenAt = now
+		c.thirdSeenAt, c.seenAt[a.third().server] = now, now
 	}
 	if c.request == asked && now-c.askedAt > a.w.charter().Limits().Patience/2 {
 		a.endRequest()

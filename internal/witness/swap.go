@@ -112,12 +112,12 @@ func (a *audit) unmatchedBy(last *run, position uint64) (ids []charter.ID) {
 	return ids
 }
 
-// hasMet reports whether a witness is the other present one, and has been in reach within grace. Grace
+// hasMet reports whether a witness has been in reach within grace, while it was the other present one. Grace
 // is for one that is away. If it ran out for one that is only behind, a rogue could show that witness
-// nothing until this record was dropped, and then another branch.
+// nothing until this record was dropped, and then another branch. One that has since lost its seat may not know it.
 func (a *audit) hasMet(witness charter.ID) bool {
-	seenAt := a.catching.thirdSeenAt
-	return a.present() && a.third().server == witness && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
+	seenAt, seen := a.catching.seenAt[witness]
+	return seen && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
 }
 
 // outlasted reports whether a run has been kept for a witness for long enough.
