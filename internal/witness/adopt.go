@@ -206,8 +206,8 @@ func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
 		return false
 	}
 	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
+		a.forgetUnverified(r)
 		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
-		r.unsigned = nil
 		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
 		a.noteOwnProgress()
 		return true

@@ -323,9 +323,15 @@ func (a *audit) stop() {
 // leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.
 func (a *audit) leaveTip() {
 	if tip := a.record.tip(); tip != nil {
-		tip.committed = min(tip.committed, tip.last.Position)
-		a.commits.capAt(tip)
+		a.forgetUnverified(tip)
 	}
+}
+
+// forgetUnverified gives up all that a feed has said of what follows a run. It must be called before the
+// run grows by anything but that feed, or the new entries would pass for committed.
+func (a *audit) forgetUnverified(r *run) {
+	r.committed, r.unsigned = min(r.committed, r.last.Position), nil
+	a.commits.capAt(r)
 }
 
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// In these tests the rogue in seat 0 works on what a witness keeps: its runs, and what it has replayed beyond them.
+
+// feedUnsigned has seat 2 replay so many events that do nothing, beyond the end of the rogue's stream.
+func (u *union) feedUnsigned(events uint64) {
+	var feed witness.Feed
+	s := u.shard(0)
+	for i := range events {
+		feed.Add(2, s.log.Head.Position+1+i, &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Install}, witness.Source{}, nil)
+	}
+	run := frame.Feed{Number: s.log.Last.Number, Run: feed.Take()}
+	u.deliver(u.seats[0], u.seats[2], &frame.Parcel{Feeds: []frame.Feed{run}, Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}})
+	for u.node(2).Audit() {
+	}
+}
+
+// Seat 2 replays a false feed on which nothing is written, and so has committed all of that. The rogue
+// ends the stream, and later shows its true end, which holds a write. That is not what seat 2 has committed.
+func TestFalseFeedDoesNotConfirmAWriteThatTheWitnessLacks(t *testing.T) {
+	t.Parallel()
+	u := beforeTheFork(t, longRetention, noMoves)
+	u.intercept = nil
+	u.feedUnsigned(100)
+	u.cutOff(2)
+	missed := u.session.Missed()
+	u.put(theKey, newer)
+	u.run(1500 * time.Millisecond)
+	written := u.view(1).Commit
+
+	u.shard(0).openBlank(false)
+	u.intercept = nil
+	u.part(1, 2)
+	u.part(0, 1) // so that the rogue is not refilled
+	u.keep(promised, "the write is not confirmed, or seat 2 has it", func() bool {
+		return u.session.Awaits(u.now) || u.session.Missed() > missed || u.view(2).Commit >= written
+	})
+}
