@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -45,4 +46,25 @@ func TestFalseFeedDoesNotConfirmAWriteThatTheWitnessLacks(t *testing.T) {
 	u.keep(promised, "the write is not confirmed, or seat 2 has it", func() bool {
 		return u.session.Awaits(u.now) || u.session.Missed() > missed || u.view(2).Commit >= written
 	})
+}
+
+// What was replayed beyond the end of a stream is kept, in case a client brings a signature for it.
+// It is not parallel, as it goes by the heap of the whole process.
+func TestUnsignedEndsOfStreamsDoNotPileUp(t *testing.T) {
+	u := beforeTheFork(t, longRetention, noMoves)
+	u.intercept = nil
+	heapAfter := func(streams int, events uint64) int {
+		for range streams {
+			u.feedUnsigned(events)
+			u.shard(0).openBlank(false)
+			u.run(3 * time.Second)
+		}
+		return liveBytes()
+	}
+	const streams = 60
+	start, plain, fed := heapAfter(0, 0), heapAfter(streams, 1), heapAfter(streams, 3500)
+	if extra := fed - plain - (plain - start); extra > 4<<20 {
+		t.Errorf("the unsigned ends of %d streams of one shard take %d MiB", streams, extra>>20)
+	}
+	runtime.KeepAlive(u)
 }

@@ -161,6 +161,9 @@ func (a *audit) setTipAside(next origin) {
 	if tip == nil {
 		return
 	}
+	for _, r := range a.record.runs[:len(a.record.runs)-1] { // only one keeps its unsigned end, which can be a whole segment
+		a.forgetUnverified(r)
+	}
 	if next == skipped || a.replay.state == contradicted || a.replay.inadmissible != 0 {
 		a.leaveTip()
 	} else {
