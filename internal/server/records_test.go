@@ -1,12 +1,16 @@
 package server
 
 import (
+	"bytes"
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -67,4 +71,41 @@ func TestUnsignedEndsOfStreamsDoNotPileUp(t *testing.T) {
 		t.Errorf("the unsigned ends of %d streams of one shard take %d MiB", streams, extra>>20)
 	}
 	runtime.KeepAlive(u)
+}
+
+// The rogue leads, and keeps seat 2 without the records that it needs to follow seat 1's feed. It makes seat 1
+// close segments, and certifies each, so that seat 2 skips again and again. Each skip is a run, which
+// the rogue never matches. They must not fill the record, so that it has no room for seat 1's next stream.
+func TestRogueCannotFillTheRecordOfAnHonestServerWithSkips(t *testing.T) {
+	t.Parallel()
+	u := beforeTheFork(t, longRetention, noMoves)
+	u.hideBehindAdmissions()
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Verdicts](f) })
+	for round := range 20 {
+		done := 0
+		for i := range replica.RootEvery {
+			op := session.Op{Kind: replica.Put, Key: fmt.Append(nil, round, i), Value: []byte("v")}
+			u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err); done++ })
+		}
+		u.await(promised, "the writes are done", func() bool { return done == replica.RootEvery })
+	}
+	junk := new(frame.Requests)
+	for i := range uint64(replica.MaxRequests) {
+		read := replica.Request{Op: replica.Get, Client: u.client, Key: bytes.Repeat([]byte("k"), replica.MaxKey), Nonce: i}
+		junk.Calls = append(junk.Calls, frame.Call{Request: read})
+	}
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] && to == u.client })
+	for range 270 {
+		for closed := len(u.shard(1).log.Checkpoints); len(u.shard(1).log.Checkpoints) == closed; u.step() {
+			u.deliver(u.client, u.seats[1], junk)
+		}
+		u.run(2200 * time.Millisecond)
+	}
+
+	u.switchOff(0)
+	u.intercept = nil
+	u.expectTruth()
+	u.start(u.seats[1], u.stop(1), 10)
+	u.await(promised, "seat 1 has joined after its first restart", func() bool { return !u.view(1).Waiting })
+	u.expectTruth()
 }

@@ -151,6 +151,9 @@ func (a *audit) askForSegment(now time.Duration) {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {
 			a.remind(&tip.last, now)
+		} else if !a.hasRoom(maxRuns / 2) {
+			// Each skip is a run, and the other witness can cause any number. The rest of the record is for restarts.
+			ask.Need = tip.last.Position
 		}
 		if a.resident() && (a.replay.state == absent || a.replay.state == following && !a.level()) && !c.lacksRoot {
 			ask.Reach = a.own().View().RootIndex + rootsAhead*replica.RootEvery
