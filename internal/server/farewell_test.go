@@ -102,3 +102,34 @@ func TestFarewellCannotBeUsedByTwoProcesses(t *testing.T) {
 	u.run(2 * patience)
 	u.expectNoSplit(u.twins...)
 }
+
+// A limit. Seat 1 goes back to a backup that ends in a farewell to the rogue, which has kept a process that
+// never heard of the restart in between. The two serve a stale read by correct runs, while seat 2 is out of
+// seat 1's reach. But that read is never confirmed, and no confirmed write is lost.
+func TestOldFarewellToARogueLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	u.ignoreReminders(0)
+	u.shard(1).prompt(replica.Farewell, 0)
+	disk := u.stop(1)
+	old, kept := disk.Clone(), u.node(0)
+	u.start(u.seats[0], u.backup(0), 9)
+	u.start(u.seats[1], disk, 10)
+	u.put(theKey, newer)
+	u.confirm()
+
+	latest := u.node(0)
+	u.nodes[u.seats[0]] = kept
+	u.part(1, 2)
+	u.start(u.seats[1], old, 11)
+	u.startClient(2)
+	if result, err := u.try(readOfTheKey); err == nil && string(result.Value) != newer {
+		u.keep(promised/2, "it is not confirmed", func() bool { return u.session.Awaits(u.now) || u.session.Missed() > 0 })
+	}
+	u.nodes[u.seats[0]], u.intercept = latest, nil
+	u.ignoreReminders(0)
+	u.run(promised / 2)
+	u.startClient(3)
+	u.expectValue(newer)
+}
