@@ -57,6 +57,7 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
+	a.catching.seenAt = map[charter.ID]time.Duration{}
 	a.reseat()
 	return a
 }
@@ -328,9 +329,15 @@ func (a *audit) stop() {
 // leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.
 func (a *audit) leaveTip() {
 	if tip := a.record.tip(); tip != nil {
-		tip.committed = min(tip.committed, tip.last.Position)
-		a.commits.capAt(tip)
+		a.forgetUnverified(tip)
 	}
+}
+
+// forgetUnverified gives up all that a feed has said of what follows a run. It must be called before the
+// run grows by anything but that feed, or the new entries would pass for committed.
+func (a *audit) forgetUnverified(r *run) {
+	r.committed, r.unsigned = min(r.committed, r.last.Position), nil
+	a.commits.capAt(r)
 }
 
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
