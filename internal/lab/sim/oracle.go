@@ -24,6 +24,7 @@ const (
 	cleared      = "every honest server is trusted again"
 
 	spread     = "a proof reaches everyone"
+	level      = "every honest replica catches up"
 	confirms   = "Confirm returns if nobody cheats"
 	oneCharter = "every honest server ends with the same charter"
 	refilled   = "every seat that should move does"

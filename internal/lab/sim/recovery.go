@@ -138,6 +138,7 @@ func (r *recovery) checkAll() {
 	r.checkServing()
 	r.checkTrust()
 	if r.phase == settling {
+		r.checkLevel()
 		r.checkCharters()
 		r.checkRefills()
 		r.checkConfirm()
@@ -209,6 +210,31 @@ func (r *recovery) checkServing() {
 			r.rescue(shard)
 			probe.rescued, r.deadline = true, r.now+recoveryLimit
 			return // a new server may be yet to start
+		}
+	}
+}
+
+// checkLevel demands that every honest replica has caught up, not only the two that serve, and
+// that a server stops recovering if all its shards are in honest hands.
+func (r *recovery) checkLevel() {
+	for shard := range charter.Shard(r.shards) {
+		var commits []uint64
+		for _, p := range r.running(r.seats(shard)) {
+			var commit uint64
+			if held := p.replicas[shard]; held != nil {
+				commit = held.View().Commit
+			}
+			commits = append(commits, commit)
+		}
+		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
+		if len(commits) > 0 && slices.Max(commits) > slices.Min(commits)+1 && r.whyWait(shard) == "" {
+			r.lacks(level, "the honest replicas of shard %d, on %v, have committed %v", shard, r.seats(shard), commits)
+		}
+	}
+	troubled := func(shard charter.Shard) bool { return len(r.honest(r.seats(shard))) < charter.Seats }
+	for _, p := range r.running(r.servers) {
+		if !slices.ContainsFunc(r.charter.EverHeld(p.ID), troubled) && p.status().Recovering > 0 {
+			r.lacks(level, "%s is still recovering", p)
 		}
 	}
 }
