@@ -149,9 +149,11 @@ func (r *recovery) checkAll() {
 }
 
 func (r *recovery) advance() {
+	left := max(0, r.deadline-r.heldSince)
 	r.deadline = r.now + recoveryLimit
 	switch r.phase++; r.phase {
 	case readingBack:
+		r.deadline = r.now + left // settling and reading back share one limit
 		r.result.Recovery = r.heldSince - r.healedAt
 		r.readBack()
 	case proving:
