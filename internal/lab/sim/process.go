@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -188,6 +190,9 @@ func (l listener) Handle(_ context.Context, r slog.Record) error {
 	w, text := l.p.w, r.Message
 	if !l.p.rogue {
 		w.count("logged: " + text)
+		if r.Level >= slog.LevelError && !w.explains(r) {
+			w.breach(noError, "%s logged: %s", l.p, text)
+		}
 	}
 	if w.Log != nil && !l.p.replaying {
 		r.Attrs(func(a slog.Attr) bool {
@@ -197,4 +202,19 @@ func (l listener) Handle(_ context.Context, r slog.Record) error {
 		w.logf("%s: %s", l.p, text)
 	}
 	return nil
+}
+
+// explains reports whether the run has a cause for an error that an honest member logs.
+func (w *world) explains(r slog.Record) bool {
+	says := func(prefix string) bool { return strings.HasPrefix(r.Message, prefix) }
+	lostDisk := slices.ContainsFunc(w.servers, func(m *member) bool { return m.lostDisk })
+	switch {
+	case says("a server is exposed"): // the proof is judged by checkEvidence
+		return true
+	case says("a replica has lost data"):
+		return lostDisk
+	case says("giving up a log"), says("a shard cannot go on"), says("rival moves"):
+		return lostDisk || w.rogueFirms > 0 || w.charter.Version() > 0
+	}
+	return false
 }
