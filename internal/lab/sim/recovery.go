@@ -39,6 +39,7 @@ type recovery struct {
 	unmet     *Breach       // at the present look
 
 	probes    []probe // by shard
+	calmReads []*operation
 	anomalies []anomaly
 	closed    map[seat]uint64 // where each honest log's last segment began when truncating did
 }
@@ -143,6 +144,9 @@ func (r *recovery) checkAll() {
 		r.checkRefills()
 		r.checkConfirm()
 	}
+	if r.phase == readingBack {
+		r.checkCalmReads()
+	}
 	if r.phase == truncating {
 		r.checkTruncation()
 	}
@@ -156,6 +160,7 @@ func (r *recovery) advance() {
 		r.deadline = r.now + left // settling and reading back share one limit
 		r.result.Recovery = r.heldSince - r.healedAt
 		r.readBack()
+		r.readInCalm()
 	case proving:
 		r.anomalies = r.judgeHistories()
 		for range r.anomalies {
@@ -191,6 +196,30 @@ func (r *recovery) readBack() {
 	}
 	for _, key := range slices.Sorted(maps.Keys(written)) {
 		r.ask(session.Op{Kind: replica.Get, Key: []byte(key)})
+	}
+}
+
+// readInCalm has every client read from every shard once a union with no rogue has recovered.
+func (r *recovery) readInCalm() {
+	for _, p := range r.running(r.clients) {
+		if r.rogueFirms > 0 || p.standing() != charter.Active {
+			continue
+		}
+		p.do(func() {
+			for shard := range charter.Shard(r.shards) {
+				p.perform(session.Op{Kind: replica.Get, Key: r.freshKey(shard)}, recoveryLimit, func(*session.Result) {})
+				r.calmReads = append(r.calmReads, r.load.operations[len(r.load.operations)-1])
+			}
+		})
+	}
+}
+
+// checkCalmReads demands that those reads pass Confirm. No fault can excuse giving them up.
+func (r *recovery) checkCalmReads() {
+	for _, o := range r.calmReads {
+		if !o.confirmed() {
+			r.lacks(confirms, "a read after the recovery is not confirmed: %s", o.describe())
+		}
 	}
 }
 
