@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
@@ -16,7 +18,14 @@ import (
 type load struct {
 	hot        [][]string // by shard
 	operations []*operation
+	audits     []audit
 	revisions  map[string]uint64 // as last seen by any client
+}
+
+// An audit is one that a client runs from a receipt, as `ledgerwatch audit` does.
+type audit struct {
+	*dispute.Audit
+	by *process
 }
 
 // An operation is what a client sent, and all that it learnt of it.
@@ -102,7 +111,11 @@ func (w *world) burst() {
 	}
 	p.do(func() {
 		first := w.rand.IntN(1000)
-		for i := range pick(w, 60, 60, 150, 300) {
+		sizes := []int{60, 60, 150, 300}
+		if w.heavy() {
+			sizes = []int{60, 150, 150, 400}
+		}
+		for i := range pick(w, sizes...) {
 			p.perform(session.Op{Kind: replica.Put, Key: fmt.Append(nil, "cold", first+i)}, 10*sec, func(*session.Result) {})
 		}
 	})
@@ -140,6 +153,20 @@ func (p *process) answered(o *operation, r *session.Result) {
 	}
 	o.answeredAt = p.Now()
 	p.unconfirmed = append(p.unconfirmed, o)
+	if w := p.w; w.heavy() && w.healedAt == 0 && w.chance(0.005) {
+		p.after(w.between(0, 15*sec), func() { p.auditReceipt(r.Receipt()) })
+	}
+}
+
+func (p *process) auditReceipt(file []byte) {
+	item, _, err := evidence.Open(p.checker.Charter(), file)
+	if err != nil {
+		p.w.breach(noError, "%s cannot read its own receipt: %v", p, err)
+		return
+	}
+	p.w.count("audits on demand")
+	started := dispute.StartAudit(p.disputes(), item.(*evidence.Receipt).Authenticator, func() {})
+	p.w.load.audits = append(p.w.load.audits, audit{started, p})
 }
 
 // noteConfirmed does what the client's Confirm would, if it were called after every answer.

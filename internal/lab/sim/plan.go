@@ -67,9 +67,30 @@ var scenarios = [10]scenario{
 	9: {rogueFirms: 2, scripted: true},
 }
 
+// HeavyFrom is the first seed of the heavy runs, which have larger unions, longer storms, more
+// kinds of fault at once, more load, and audits on demand. The light ones before it are quicker.
+const HeavyFrom = 1_000_000
+
+func (w *world) heavy() bool { return w.result.Seed >= HeavyFrom }
+
 func (w *world) drawPlan() {
 	p := &w.plan
 	p.scenario = scenarios[w.result.Seed%10]
+	if w.heavy() {
+		w.drawHeavyPlan()
+	} else {
+		w.drawLightPlan()
+	}
+	var names []string
+	for _, f := range p.faults {
+		names = append(names, f.name)
+	}
+	w.result.Plan = fmt.Sprintf("%+v, %d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
+		p.scenario, p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
+}
+
+func (w *world) drawLightPlan() {
+	p := &w.plan
 	p.firms = max(3+p.rogueFirms, pick(w, 4, 4, 4, 4, 4, 5, 5, 7)) // three honest firms can always take a shard
 	p.serverCount = p.firms + pick(w, 0, 0, 0, 1)
 	p.shards = pick(w, 1, 1, 1, 1, 1, 2, 2, 3)
@@ -87,20 +108,39 @@ func (w *world) drawPlan() {
 		p.limits.Absence, p.waylaying = pick(w, 2*sec, 2*sec, 4*sec, time.Hour), pick(w, 0, 0.2, 0.6)
 		p.faults = append(p.faults, some(w, 0.4, upheavals)...)
 	}
-	if p.datagrams = w.chance(0.3); p.datagrams {
+	w.drawSurroundings(0.3)
+	p.think, p.bursts = pick(w, 400*ms, sec, sec, 2*sec), pick(w, 0, 0, 0, 0, 1, 1, 1, 4)
+	p.linger = p.limits.Retention < time.Hour && p.rogueFirms < 2 && w.chance(0.1)
+}
+
+func (w *world) drawHeavyPlan() {
+	p := &w.plan
+	p.firms = max(3+p.rogueFirms, pick(w, 4, 4, 4, 5, 5, 6, 7, 8))
+	p.serverCount = p.firms + pick(w, 0, 0, 1, 2)
+	p.shards = pick(w, 1, 1, 2, 2, 3, 4)
+	p.storm, p.faultGap = w.between(10*sec, 35*sec), pick(w, 700*ms, 2*sec, 4*sec, 8*sec)
+	w.drawLimits()
+	p.faults = some(w, 0.5, faults)
+	if p.losses {
+		p.faults = append(p.faults, some(w, 0.6, diskFaults)...)
+	}
+	if w.chance(0.5) {
+		p.limits.Absence, p.waylaying = pick(w, 2*sec, 2*sec, 4*sec, time.Hour), pick(w, 0, 0.2, 0.6)
+		p.faults = append(p.faults, some(w, 0.4, upheavals)...)
+	}
+	w.drawSurroundings(0.4)
+	p.think, p.bursts = pick(w, 300*ms, 800*ms, 2*sec), pick(w, 0, 0, 2, 6)
+	p.linger = p.limits.Retention < time.Hour && p.rogueFirms < 2 && w.chance(1.0/3)
+}
+
+// drawSurroundings draws the network, the disks and the clocks, given the chance of datagrams.
+func (w *world) drawSurroundings(datagrams float64) {
+	p := &w.plan
+	if p.datagrams = w.chance(datagrams); p.datagrams {
 		p.loss, p.repeat, p.stray = pick(w, 0, 0.005, 0.03, 0.1), pick(w, 0, 0.01, 0.1), pick(w, 0, 0.005, 0.05)
 	}
 	p.latency, p.sync, p.job = pick(w, ms, 5*ms, 40*ms), pick(w, ms, 5*ms, 30*ms), pick(w, ms, 20*ms, 150*ms)
 	p.skewed = w.chance(0.5)
-	p.think, p.bursts = pick(w, 400*ms, sec, sec, 2*sec), pick(w, 0, 0, 0, 0, 1, 1, 1, 4)
-	p.linger = p.limits.Retention < time.Hour && p.rogueFirms < 2 && w.chance(0.1)
-
-	var names []string
-	for _, f := range p.faults {
-		names = append(names, f.name)
-	}
-	w.result.Plan = fmt.Sprintf("%+v, %d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
-		p.scenario, p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
 }
 
 func (w *world) drawLimits() {

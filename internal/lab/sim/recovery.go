@@ -143,6 +143,7 @@ func (r *recovery) checkAll() {
 		r.checkCharters()
 		r.checkRefills()
 		r.checkConfirm()
+		r.checkAudits()
 	}
 	if r.phase == readingBack {
 		r.checkCalmReads()
@@ -315,6 +316,18 @@ func (r *recovery) checkConfirm() {
 	for _, p := range r.running(r.clients) {
 		if r.rogueFirms == 0 && len(p.unconfirmed) > 0 && p.standing() == charter.Active {
 			r.lacks(confirms, "%s still waits for %s", p, p.unconfirmed[0].describe())
+		}
+	}
+}
+
+// checkAudits demands that an honest client's audit of an honest server ends.
+func (r *recovery) checkAudits() {
+	for _, a := range r.load.audits {
+		if a.Done || a.by.ended || a.by.rogue || a.by.standing() == charter.Revoked {
+			continue
+		}
+		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.disputes().State(accused.ID) != dispute.Suspected {
+			r.lacks(cleared, "an audit by %s still waits for %s", a.by, accused)
 		}
 	}
 }

@@ -93,7 +93,12 @@ type world struct {
 }
 
 // maxEvents is far beyond any run, so reaching it means that something spins.
-const maxEvents = 1_000_000
+func (w *world) maxEvents() int {
+	if w.heavy() {
+		return 5_000_000
+	}
+	return 1_000_000
+}
 
 // Run simulates one seed.
 func Run(seed uint64, opts Options) (result Result) {
@@ -113,7 +118,7 @@ func Run(seed uint64, opts Options) (result Result) {
 	for events := 0; !w.ended; events++ {
 		e := heap.Pop(&w.queue).(event)
 		w.now = e.at
-		if e.do(); events == maxEvents {
+		if e.do(); events == w.maxEvents() {
 			w.breach(noSpinning, "the run has not ended after %d events", events)
 		}
 	}
