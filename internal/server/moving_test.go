@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
@@ -185,6 +186,34 @@ func TestAccessRules(t *testing.T) {
 	}
 	u.put("elsewhere", "v")
 	u.expectHealth()
+}
+
+// An honest client checks the rules itself, and sends nothing that they forbid. This one does not.
+func TestServersApplyAccessRulesToAClientThatDoesNot(t *testing.T) {
+	u, _ := movingUnion(t)
+	other := []string{u.charter.Member(u.charter.Clients()[1]).Name}
+	u.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: theKey, Read: other, Write: other}}})
+	u.await(promised, "the amendment is enacted", func() bool { return u.view(0).Enacted == 1 })
+	var statuses []replica.Status
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if !ok || to != u.client {
+			return false
+		}
+		for _, item := range p.Items {
+			if reply, err := replica.ParseReply(item.Entry); err == nil {
+				statuses = append(statuses, reply.Status)
+			}
+		}
+		return true
+	})
+	read := replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}
+	write := replica.Request{Op: replica.Delete, Client: u.client, Key: []byte(theKey), Session: 1 << 60, Seq: 1}
+	replica.SignWrites(chain.Signer{Member: u.client, Union: u.charter.Union(), Key: u.keys[u.client]}, []*replica.Request{&write})
+	u.deliver(u.client, u.seats[0], &frame.Requests{Calls: []frame.Call{{Request: read}, {Request: write}}})
+	if u.run(time.Second); !slices.Equal(statuses, []replica.Status{replica.Denied, replica.Denied}) {
+		t.Fatalf("a forbidden read and a forbidden write end with %v", statuses)
+	}
 }
 
 func TestLeaderThatIgnoresAnAmendmentIsDeposed(t *testing.T) {
