@@ -320,3 +320,40 @@ func TestLeaderThatWithholdsItsLogGetsNoAcknowledgement(t *testing.T) {
 	}
 	u.await(promised, "it is suspected", func() bool { return u.heldAs(0, dispute.Suspected) })
 }
+
+// No seat can move then, so no successor would ever compare the reply that the client has refused.
+func TestOutsideWitnessStandsInWhenOneIsShunnedAndTheOtherSilent(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	outside := u.nodes[u.outside()]
+	u.switchOff(1)
+	u.switchOff(2)
+	evicted := u.charter.Member(u.seats[2])
+	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+	if u.lieAt(u.head(0).Position) == falsehood {
+		t.Fatal("the client has accepted one signature")
+	}
+	u.await(promised, "the outside witness has a proof", func() bool { return outside.disputes.State(u.seats[0]) == dispute.Exposed })
+}
+
+// The only outside witness is away, but the firm of the evicted resident has a new server.
+func TestServerOfAnEvictedWitnessesFirmStandsInIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var changes []charter.Change
+	for _, id := range []charter.ID{u.seats[2], u.outside()} {
+		evicted := u.charter.Member(id)
+		changes = append(changes, chartertest.AddServer("for-"+evicted.Name, u.charter.FirmName(evicted.Firm)), charter.Change{Kind: charter.EvictServer, Name: evicted.Name})
+		delete(u.nodes, id)
+	}
+	u.switchOff(1)
+	u.amend(changes...)
+	u.charter = u.newest()
+	heir := u.charter.Named(changes[0].Name).ID
+	u.keys = append(u.keys, chartertest.KeyOf(u.charter, heir))
+	u.start(heir, storage.NewMemory(), firstBoot)
+	if u.lieAt(u.head(0).Position) == falsehood {
+		t.Fatal("the client has accepted one signature")
+	}
+	u.await(promised, "the new server has a proof", func() bool { return u.nodes[heir].disputes.State(u.seats[0]) == dispute.Exposed })
+}

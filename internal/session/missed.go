@@ -74,6 +74,7 @@ func (s *Session) forsake(q *queue) {
 	s.strike(q, func(h *held) bool { // a former holder's witness may be of its own firm
 		return h.missed || h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
 	})
+	s.tipStandIn(q)
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
 	s.inquire(s.server(q.sighted.stream.Server))

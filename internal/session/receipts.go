@@ -76,6 +76,7 @@ type queue struct {
 	held    []*held       // by ascending position
 	highest uint64        // no position in held is higher
 	oldest  time.Duration // when the first of them came; a server chooses its positions
+	tipped  time.Duration // when a stand-in was last shown one of them
 	listed  bool
 	expired bool   // and that was logged
 	which   int    // of the two

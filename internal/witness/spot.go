@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -35,7 +36,8 @@ func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	accused, now := a.Stream.Server, w.World.Now()
 	_, resident := w.charter().SeatOf(a.Stream.Shard, from)
 	entitled := resident || !w.charter().Member(from).Server
-	if !entitled || !w.isOutside(a.Stream.Shard) || w.spot.busy[accused] || now < w.spot.next[from] {
+	checks := w.isOutside(a.Stream.Shard) || w.standsIn(a.Stream.Shard)
+	if !entitled || !checks || w.spot.busy[accused] || now < w.spot.next[from] {
 		return
 	}
 	if w.spot.busy == nil {
@@ -44,4 +46,12 @@ func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	w.spot.busy[accused], w.spot.next[from] = true, now+spotEvery
 	ch := &evidence.Challenge{Accused: accused, Shard: a.Stream.Shard, Audit: &evidence.AuditDemand{Target: *a, From: a.Position - 1}}
 	w.Disputes.Ask(ch, func(*evidence.Answer, evidence.Outcome) { delete(w.spot.busy, accused) })
+}
+
+// standsIn reports whether this server may audit a shard in place of one of its holders that is shunned.
+func (w *Witness) standsIn(shard charter.Shard) bool {
+	seats := w.charter().Seats(shard)
+	return slices.ContainsFunc(seats[:], func(id charter.ID) bool {
+		return w.Disputes.Shunned(id) && slices.Contains(w.charter().StandIns(shard, id), w.Signer.Member)
+	})
 }
