@@ -1,7 +1,10 @@
 package server
 
 import (
+	"log/slog"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -379,4 +382,26 @@ func TestOldDiskIsRefilledAfterAPowerCut(t *testing.T) {
 	u.losePower(1, 8)
 	u.losePower(2, 9)
 	u.expectValue("paid")
+}
+
+func TestADisplacedServerThatStillRunsIsReported(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var log strings.Builder
+	first, logger := u.node(0), slog.New(slog.NewTextHandler(&log, nil))
+	warnings := func() int { return strings.Count(log.String(), "a second process") }
+
+	u.start(u.seats[0], u.backup(0), 2)
+	for _, n := range append(slices.Collect(maps.Values(u.nodes)), first) {
+		n.Logger = logger
+	}
+	if u.run(2 * patience); warnings() != 0 {
+		t.Fatalf("a restart is taken for a second process:\n%s", &log)
+	}
+	u.nodes[u.seats[0]] = first
+	if u.run(2 * patience); warnings() != 1 {
+		t.Fatalf("want one warning, and the log is:\n%s", &log)
+	}
+	u.start(u.seats[0], u.backup(0), 3)
+	u.expectHealth()
 }

@@ -25,6 +25,7 @@ type peer struct {
 	n               *Node
 	id              charter.ID
 	incarnation     chain.Incarnation
+	former          chain.Incarnation // the one before, whose process may still run
 	heardAt         time.Duration
 	pingAt          time.Duration
 	upSince         time.Duration // 0 unless each hears the other
@@ -122,6 +123,14 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	}
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
 		p.upSince, p.pingAt, n.activeAt = 0, 0, now
+	}
+	if p.incarnation != ping.Incarnation {
+		if ping.Incarnation == p.former {
+			for _, s := range n.shards {
+				n.witness.HearProcess(from, s.id, ping.Incarnation)
+			}
+		}
+		p.former = p.incarnation
 	}
 	p.heardAt, p.incarnation, p.behind, p.leaving = now, ping.Incarnation, ping.Behind, ping.Leaving
 	if !ping.Hears {

@@ -354,3 +354,11 @@ func (w *Witness) Lag(counts func(charter.ID) bool) (lag time.Duration) {
 	}
 	return lag
 }
+
+// HearProcess notes that an earlier process of a server's is pinging again. Unless its stream of a shard is the one
+// followed, it is shown that stream's signature. A displaced process that is idle would not find out otherwise.
+func (w *Witness) HearProcess(server charter.ID, id charter.Shard, incarnation chain.Incarnation) {
+	if a := w.find(server, id); a != nil && a.target.stream.Number != 0 && a.target.stream.Incarnation != incarnation {
+		a.remind(&a.target, w.World.Now())
+	}
+}
