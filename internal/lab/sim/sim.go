@@ -92,7 +92,7 @@ type world struct {
 	healedAt    time.Duration // 0 until then
 }
 
-// maxEvents is far beyond any run, so reaching it means that something spins.
+// maxEvents is far beyond what any five simulated minutes take, so reaching it means that something spins.
 func (w *world) maxEvents() int {
 	if w.heavy() {
 		return 5_000_000
@@ -118,7 +118,7 @@ func Run(seed uint64, opts Options) (result Result) {
 	for events := 0; !w.ended; events++ {
 		e := heap.Pop(&w.queue).(event)
 		w.now = e.at
-		if e.do(); events == w.maxEvents() {
+		if e.do(); events >= w.maxEvents()*int(1+w.now/(5*time.Minute)) {
 			w.breach(noSpinning, "the run has not ended after %d events", events)
 		}
 	}
