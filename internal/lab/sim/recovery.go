@@ -118,7 +118,7 @@ func (r *recovery) moveDelay() time.Duration {
 	if r.unmet.Promise != refilled {
 		return 0
 	}
-	rogues := len(r.servers) - len(r.honest(r.servers))
+	rogues := len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.rogue }))
 	return time.Duration(rogues) * 10 * time.Minute
 }
 
