@@ -262,11 +262,13 @@ func (r *recovery) checkLevel() {
 	for shard := range charter.Shard(r.shards) {
 		var commits []uint64
 		for _, p := range r.running(r.seats(shard)) {
-			var commit uint64
+			var commit, enacted uint64
 			if held := p.replicas[shard]; held != nil {
-				commit = held.View().Commit
+				commit, enacted = held.View().Commit, held.View().Enacted
 			}
-			commits = append(commits, commit)
+			if commits = append(commits, commit); int(enacted) != r.charter.Version() && r.whyWait(shard) == "" {
+				r.lacks(oneCharter, "%s has enacted amendment %d of %d on shard %d", p, enacted, r.charter.Version(), shard)
+			}
 		}
 		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
 		if len(commits) > 0 && slices.Max(commits) > slices.Min(commits)+1 && r.whyWait(shard) == "" {
