@@ -23,13 +23,16 @@ var (
 	receiptCount = regexp.MustCompile(` receipts=(\d+)`)
 )
 
-// An allowance is the three causes for which giving a receipt up breaks no promise.
+// An allowance is the four causes for which giving a receipt up breaks no promise.
 type allowance struct {
 	// ended are the servers that were to be exposed or evicted. Nobody audits them any more.
 	ended []string
 	// lost holds a server's name and an incarnation of its, if its disk was taken and it has admitted
 	// losing that log. The last replies in it may have been on their way to a witness.
 	lost map[[2]string]bool
+	// displaced is a rogue that showed one witness a newer process, while an older one went on
+	// answering. That witness can never confirm those answers.
+	displaced string
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
 	released bool
@@ -48,7 +51,7 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 		server, count := streamServer.FindStringSubmatch(line), receiptCount.FindStringSubmatch(line)
 		ended := strings.Contains(line, "exposed or evicted") && server != nil && slices.Contains(a.ended, server[1])
 		gone := strings.Contains(line, "released or lost")
-		lost := gone && server != nil && a.lost[[2]string{server[1], server[2]}]
+		lost := gone && server != nil && (a.lost[[2]string{server[1], server[2]}] || server[1] == a.displaced)
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
 		case count != nil && earlier && (ended || lost || a.released && gone):
 			allowed.earlier += must(strconv.Atoi(count[1]))
@@ -65,7 +68,7 @@ func (u *union) allowance() allowance {
 	var terms struct{ Limits struct{ Retention string } }
 	check(json.Unmarshal(must(os.ReadFile(u.charter)), &terms))
 	retention := cmp.Or(must(time.ParseDuration(cmp.Or(terms.Limits.Retention, "0"))), time.Hour)
-	a := allowance{ended: slices.Clone(u.rogues), released: u.now() > retention, lost: map[[2]string]bool{}}
+	a := allowance{ended: slices.Clone(u.rogues), displaced: u.displaced, released: u.now() > retention, lost: map[[2]string]bool{}}
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
 	}
@@ -96,6 +99,6 @@ func (u *union) judgeExpiries() {
 		}
 		expired, sum = append(expired, bad...), expiries{sum.fresh + allowed.fresh, sum.earlier + allowed.earlier}
 	}
-	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or logs that were lost, and %d of earlier runs",
+	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or logs that were lost or displaced, and %d of earlier runs",
 		len(expired), few(expired), sum.fresh, sum.earlier)
 }

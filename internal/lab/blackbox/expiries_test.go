@@ -2,7 +2,7 @@ package main
 
 import "testing"
 
-func TestOnlyThreeCausesAllowGivingUpAReceipt(t *testing.T) {
+func TestOnlyKnownCausesAllowGivingUpAReceipt(t *testing.T) {
 	const (
 		stream  = ` stream="s1's stream for shard 0, number 1 (incarnation 0473df3baad5)"`
 		wiped   = ` stream="s1's stream for shard 0, number 2 (incarnation 5c918605f829)"`
@@ -11,7 +11,10 @@ func TestOnlyThreeCausesAllowGivingUpAReceipt(t *testing.T) {
 		earlier = `level=INFO msg="giving up receipts of an earlier run, which may have had them confirmed"`
 	)
 	all := allowance{ended: []string{"s1"}, released: true, lost: map[[2]string]bool{{"s1", "5c918605f829"}: true}}
-	none := allowance{ended: []string{"s11"}, lost: map[[2]string]bool{{"s11", "5c918605f829"}: true}}
+	none := allowance{ended: []string{"s11"}, displaced: "s11", lost: map[[2]string]bool{{"s11", "5c918605f829"}: true}}
+	if bad, allowed := (allowance{displaced: "s1"}).weigh(`level=WARN msg=` + gone + ` witness=s2` + stream + ` receipts=3`); bad != nil || allowed.fresh != 3 {
+		t.Errorf("of a displaced process %+v were allowed, and not %q", allowed, bad)
+	}
 	for _, row := range []struct {
 		line    string
 		allowed expiries // at most

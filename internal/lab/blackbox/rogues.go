@@ -104,10 +104,27 @@ func (r rogueRun) judge(u *union) {
 	}
 	u.completeRecord()
 	u.judgeRecord(0)
+	if r.holdsUpReceipts() { // the remedy that docs/threat-model.md gives
+		u.amend(u.addServer("n1", "f1"), "evict-server s1")
+		u.spawn("n1", "serve")
+		u.gone["s1"] = true
+	}
+	if r.behaviour == "zombie" {
+		u.displaced = "s1"
+	}
 	if u.judgeConfirmations(); !r.hasty() {
 		u.judgeExpiries()
 	}
+	if r.holdsUpReceipts() {
+		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
+	}
 	u.judgeSeats()
+}
+
+// holdsUpReceipts reports whether the rogue keeps its seats while a peer does not hear it. It then
+// commits nothing, and a receipt waits for every holder that is neither exposed nor evicted.
+func (r rogueRun) holdsUpReceipts() bool {
+	return r.behaviour == "end-terms" || r.behaviour == "zombie"
 }
 
 // hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.

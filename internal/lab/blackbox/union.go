@@ -30,6 +30,7 @@ type union struct {
 	gone      map[string]bool // servers that are not expected back
 	diskLost  map[string]bool // servers whose disks were wiped or rolled back
 	rogues    []string        // servers that were told to misbehave
+	displaced string          // a rogue that went on answering from a process which it had displaced
 	lastViews map[int]view    // by door
 
 	lab     *exec.Cmd
