@@ -103,6 +103,9 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 		switch {
 		case !r.follows(stream, position):
 			continue
+		case r.origin == unseen && position >= r.first:
+			// Positions rise along a line, so replaying what precedes the run would never reach this one.
+			return offLine, lost
 		case r.origin == skipped || r.origin == unseen:
 			r.want(position)
 			return coming, lost
