@@ -55,14 +55,16 @@ type audit struct {
 func newAudit(w *Witness, gate replica.Gate) *audit {
 	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: &w.firms[w.charter().Member(gate.Server).Firm]}
 	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
-	a.waiver = w.charter().Roster(gate.Shard).Waiver()
+	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
+	a.catching.seenAt = map[charter.ID]time.Duration{}
 	a.reseat()
 	return a
 }
 
 func (a *audit) reseat() {
 	seat, _ := a.w.charter().Held(a.shard.id, a.server)
+	a.record.changed = a.record.changed || a.record.tip() != nil // its server may have left, and will show its commits no more
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
 		a.stop()
 	}
@@ -85,6 +87,11 @@ func (a *audit) over() bool {
 func (a *audit) own() *replica.Replica { return a.w.Own(a.shard.id) }
 
 func (a *audit) waived() bool { return a.waiver != a.w.charter().Roster(a.shard.id).Waiver() }
+
+// mayReturn reports whether a server that has left the shard is still waited for, to show the end of its stream.
+func (a *audit) mayReturn(now time.Duration) bool {
+	return a.inbox.first() != nil || now-a.heardAt <= replayFor
+}
 
 // follows reports whether a stream is the one that the inbox and the feed are for.
 func (a *audit) follows(stream chain.Stream) bool {
@@ -322,9 +329,15 @@ func (a *audit) stop() {
 // leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.
 func (a *audit) leaveTip() {
 	if tip := a.record.tip(); tip != nil {
-		tip.committed = min(tip.committed, tip.last.Position)
-		a.commits.capAt(tip)
+		a.forgetUnverified(tip)
 	}
+}
+
+// forgetUnverified gives up all that a feed has said of what follows a run. It must be called before the
+// run grows by anything but that feed, or the new entries would pass for committed.
+func (a *audit) forgetUnverified(r *run) {
+	r.committed, r.unsigned = min(r.committed, r.last.Position), nil
+	a.commits.capAt(r)
 }
 
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
@@ -349,7 +362,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.target.detach(); a.record.tip() != nil {
 		a.record.tip().last.detach()
 	}
-	if !a.present() && a.replay.state != absent && a.inbox.first() == nil && now-a.heardAt > replayFor {
+	if !a.present() && a.replay.state != absent && !a.mayReturn(now) {
 		a.stop()
 	}
 }
