@@ -80,6 +80,9 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 		return
 	}
 	s.noteElection(f, in.Message)
+	if in.Message.Type == replica.PreVote && s.replica.Leader() == s.third(f).seat {
+		f.leftOut.note(now)
+	}
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)

@@ -46,6 +46,7 @@ type fellow struct {
 	feeding
 	sent     watched
 	lagging  lagging
+	leftOut  leftOut
 	offers   offers
 	nuisance nuisance
 	awaits   []awaited // the requests that it has relayed to this leader

@@ -34,6 +34,7 @@ type steering struct {
 	term                                      uint64
 
 	deposeAt, deposeWait time.Duration
+	takeOverAt           time.Duration // the earliest time to depose a leader that leaves the third replica out
 
 	// While this replica leads.
 	owed                   uint64
@@ -47,6 +48,22 @@ type steering struct {
 type lagging struct {
 	match, commit  uint64
 	resendAt, wait time.Duration
+}
+
+// leftOut is a follower's watch on the third replica, while that keeps asking for pre-votes although
+// there is a leader. The leader cannot reach it, or will not: that takes no deviation. The shard would go on
+// with two copies, and no receipt could be confirmed. So the follower takes over for a while.
+type leftOut struct{ since, last time.Duration }
+
+func (l *leftOut) note(now time.Duration) {
+	if l.last == 0 || now-l.last > preVoteGap {
+		l.since = now
+	}
+	l.last = now
+}
+
+func (l *leftOut) lasts(now time.Duration) bool {
+	return l.last-l.since > leftOutAfter && now-l.last <= preVoteGap
 }
 
 // backOff doubles a wait, within bounds, and returns it with some jitter.
@@ -175,6 +192,11 @@ func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	leader.nuisance.leads(now)
 	if s.watchRelays(v, leader, now); s.ignores(leader, now) {
 		s.prompt(replica.Forget, 0)
+		return
+	}
+	if s.third(leader).leftOut.lasts(now) && now >= s.takeOverAt {
+		s.takeOverAt, s.transferAt = now+takeOverEvery, now+takeOverEvery
+		s.prompt(replica.Depose, 0)
 		return
 	}
 	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {

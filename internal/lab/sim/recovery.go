@@ -35,6 +35,7 @@ type recovery struct {
 	*world
 	phase     phase
 	deadline  time.Duration
+	settleBy  time.Duration // the first deadline
 	heldSince time.Duration // all that the phase demands has held since then, or 0
 	unmet     *Breach       // at the present look
 
@@ -57,7 +58,7 @@ type seat struct {
 }
 
 func (w *world) demandRecovery() {
-	r := &recovery{world: w, deadline: w.now + recoveryLimit, probes: make([]probe, w.shards), closed: map[seat]uint64{}}
+	r := &recovery{world: w, deadline: w.now + recoveryLimit, settleBy: w.now + recoveryLimit, probes: make([]probe, w.shards), closed: map[seat]uint64{}}
 	w.after(afterglow, func() {
 		for shard := range charter.Shard(w.shards) {
 			r.ask(session.Op{Kind: replica.Put, Key: w.freshKey(shard)})
@@ -130,8 +131,11 @@ func (r *recovery) look() {
 	if r.unmet == nil {
 		r.checkAll()
 	}
+	if r.unmet != nil && r.now > r.settleBy && r.now < r.settleBy+r.moveDelay() {
+		r.deadline = r.now + recoveryLimit // for all that must follow the move
+	}
 	switch {
-	case r.unmet != nil && r.now > r.deadline+r.moveDelay():
+	case r.unmet != nil && r.now > r.deadline:
 		r.fail()
 	case r.unmet != nil || r.now < r.net.strayUntil:
 		r.heldSince = 0
