@@ -89,9 +89,14 @@ func newUnion(t *testing.T, retention time.Duration) *union {
 
 // bootUnion starts each seat from a seed. All unions have the same charter and keys.
 func bootUnion(t *testing.T, retention time.Duration, seeds [charter.Seats]uint64, edits ...func(*charter.Draft)) *union {
+	return bootUnionOf(t, 4, retention, seeds, edits...)
+}
+
+// bootUnionOf is bootUnion with so many firms, each with a server. Only the first outside witness is started.
+func bootUnionOf(t *testing.T, firms int, retention time.Duration, seeds [charter.Seats]uint64, edits ...func(*charter.Draft)) *union {
 	u := &union{t: t, now: time.Second, nodes: map[charter.ID]*Node{}, rogues: map[charter.ID]bool{}}
 	t.Cleanup(u.expectNobodyFramed)
-	u.charter, u.keys = chartertest.New(4, 4, 4, 1, func(d *charter.Draft) {
+	u.charter, u.keys = chartertest.New(firms, firms, 4, 1, func(d *charter.Draft) {
 		d.Limits = charter.DraftLimits{Retention: charter.Duration(retention), Grace: charter.Duration(3 * retention), Patience: charter.Duration(patience)}
 		for _, edit := range edits {
 			edit(d)
