@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
@@ -187,6 +188,34 @@ func TestAccessRules(t *testing.T) {
 	u.expectHealth()
 }
 
+// An honest client checks the rules itself, and sends nothing that they forbid. This one does not.
+func TestServersApplyAccessRulesToAClientThatDoesNot(t *testing.T) {
+	u, _ := movingUnion(t)
+	other := []string{u.charter.Member(u.charter.Clients()[1]).Name}
+	u.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: theKey, Read: other, Write: other}}})
+	u.await(promised, "the amendment is enacted", func() bool { return u.view(0).Enacted == 1 })
+	var statuses []replica.Status
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if !ok || to != u.client {
+			return false
+		}
+		for _, item := range p.Items {
+			if reply, err := replica.ParseReply(item.Entry); err == nil {
+				statuses = append(statuses, reply.Status)
+			}
+		}
+		return true
+	})
+	read := replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}
+	write := replica.Request{Op: replica.Delete, Client: u.client, Key: []byte(theKey), Session: 1 << 60, Seq: 1}
+	replica.SignWrites(chain.Signer{Member: u.client, Union: u.charter.Union(), Key: u.keys[u.client]}, []*replica.Request{&write})
+	u.deliver(u.client, u.seats[0], &frame.Requests{Calls: []frame.Call{{Request: read}, {Request: write}}})
+	if u.run(time.Second); !slices.Equal(statuses, []replica.Status{replica.Denied, replica.Denied}) {
+		t.Fatalf("a forbidden read and a forbidden write end with %v", statuses)
+	}
+}
+
 func TestLeaderThatIgnoresAnAmendmentIsDeposed(t *testing.T) {
 	u, _ := movingUnion(t)
 	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
@@ -339,5 +368,33 @@ func TestEvictedServerActsOnNoForgedMessage(t *testing.T) {
 	u.deliver(u.seats[0], u.seats[2], u.forge(0, u.stream(0), audited+20, frame.Item{Entry: request.Append(nil)}))
 	if u.step(); u.head(2).Position != before {
 		t.Fatal("it has logged a message that it has not replayed")
+	}
+}
+
+// The witnesses have not verified the leader's last reply when it goes down. One of them restarts, and
+// so has no replay, but that does not mean that the reply is lost.
+func TestLastReplyOfALeaderThatLostItsSeatIsConfirmedWhenItReturns(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	spare := u.outside()
+	u.put(theKey, truth)
+	u.confirm()
+	leader, before := u.seats[0], u.head(0).Position
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		replied := u.head(0).Position > before && u.view(0).Owed == 0
+		return replied && from == leader && u.charter.Member(to).Server
+	})
+	if reply := u.receipt().Authenticator; u.node(1).witness.Latest(leader, 0).Position >= reply.Position {
+		t.Fatal("the reply is verified already")
+	}
+	disk := u.backup(0)
+	delete(u.nodes, leader)
+	u.intercept = nil
+	u.expectSeat(0, spare)
+	u.losePower(1, 5)
+	u.run(absence / 2)
+	u.start(leader, disk, 6)
+	if u.awaitVerdicts(); u.session.Missed() > 0 {
+		t.Fatalf("receipts were given up\n%s", u)
 	}
 }

@@ -211,8 +211,7 @@ func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
 	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
 		a.forgetUnverified(r)
 		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
-		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
-		a.noteOwnProgress()
+		a.noteCommitOf(r, r.last.Position, p.Replica)
 		return true
 	}
 	return false

@@ -39,6 +39,7 @@ type recovery struct {
 	unmet     *Breach       // at the present look
 
 	probes    []probe // by shard
+	calmReads []*operation
 	anomalies []anomaly
 	closed    map[seat]uint64 // where each honest log's last segment began when truncating did
 }
@@ -117,8 +118,8 @@ func (r *recovery) moveDelay() time.Duration {
 	if r.unmet.Promise != refilled {
 		return 0
 	}
-	rogues := len(r.servers) - len(r.honest(r.servers))
-	return time.Duration(rogues) * 10 * time.Minute
+	rogues := len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.rogue }))
+	return time.Duration(rogues) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
 }
 
 func (r *recovery) look() {
@@ -148,9 +149,14 @@ func (r *recovery) checkAll() {
 	r.checkServing()
 	r.checkTrust()
 	if r.phase == settling {
+		r.checkLevel()
 		r.checkCharters()
 		r.checkRefills()
 		r.checkConfirm()
+		r.checkAudits()
+	}
+	if r.phase == readingBack {
+		r.checkCalmReads()
 	}
 	if r.phase == truncating {
 		r.checkTruncation()
@@ -158,11 +164,14 @@ func (r *recovery) checkAll() {
 }
 
 func (r *recovery) advance() {
+	left := max(0, r.deadline-r.heldSince)
 	r.deadline = r.now + recoveryLimit
 	switch r.phase++; r.phase {
 	case readingBack:
+		r.deadline = r.now + left // settling and reading back share one limit
 		r.result.Recovery = r.heldSince - r.healedAt
 		r.readBack()
+		r.readInCalm()
 	case proving:
 		r.anomalies = r.judgeHistories()
 		for range r.anomalies {
@@ -201,6 +210,30 @@ func (r *recovery) readBack() {
 	}
 }
 
+// readInCalm has every client read from every shard once a union with no rogue has recovered.
+func (r *recovery) readInCalm() {
+	for _, p := range r.running(r.clients) {
+		if r.rogueFirms > 0 || p.standing() != charter.Active {
+			continue
+		}
+		p.do(func() {
+			for shard := range charter.Shard(r.shards) {
+				p.perform(session.Op{Kind: replica.Get, Key: r.freshKey(shard)}, recoveryLimit, func(*session.Result) {})
+				r.calmReads = append(r.calmReads, r.load.operations[len(r.load.operations)-1])
+			}
+		})
+	}
+}
+
+// checkCalmReads demands that those reads pass Confirm. No fault can excuse giving them up.
+func (r *recovery) checkCalmReads() {
+	for _, o := range r.calmReads {
+		if !o.confirmed() {
+			r.lacks(confirms, "a read after the recovery is not confirmed: %s", o.describe())
+		}
+	}
+}
+
 // checkServing demands that the steward is answered. Where a shard may wait, the firms step in, once.
 func (r *recovery) checkServing() {
 	for shard := range charter.Shard(r.shards) {
@@ -219,6 +252,33 @@ func (r *recovery) checkServing() {
 			r.rescue(shard)
 			probe.rescued, r.deadline = true, r.now+recoveryLimit
 			return // a new server may be yet to start
+		}
+	}
+}
+
+// checkLevel demands that every honest replica has caught up, not only the two that serve, and
+// that a server stops recovering if all its shards are in honest hands.
+func (r *recovery) checkLevel() {
+	for shard := range charter.Shard(r.shards) {
+		var commits []uint64
+		for _, p := range r.running(r.seats(shard)) {
+			var commit, enacted uint64
+			if held := p.replicas[shard]; held != nil {
+				commit, enacted = held.View().Commit, held.View().Enacted
+			}
+			if commits = append(commits, commit); int(enacted) != r.charter.Version() && r.whyWait(shard) == "" {
+				r.lacks(oneCharter, "%s has enacted amendment %d of %d on shard %d", p, enacted, r.charter.Version(), shard)
+			}
+		}
+		// A checkpoint of the leader's appends one entry, which takes a moment to spread.
+		if len(commits) > 0 && slices.Max(commits) > slices.Min(commits)+1 && r.whyWait(shard) == "" {
+			r.lacks(level, "the honest replicas of shard %d, on %v, have committed %v", shard, r.seats(shard), commits)
+		}
+	}
+	troubled := func(shard charter.Shard) bool { return len(r.honest(r.seats(shard))) < charter.Seats }
+	for _, p := range r.running(r.servers) {
+		if !slices.ContainsFunc(r.charter.EverHeld(p.ID), troubled) && p.status().Recovering > 0 {
+			r.lacks(level, "%s is still recovering", p)
 		}
 	}
 }
@@ -268,6 +328,18 @@ func (r *recovery) checkConfirm() {
 	for _, p := range r.running(r.clients) {
 		if r.rogueFirms == 0 && len(p.unconfirmed) > 0 && p.standing() == charter.Active {
 			r.lacks(confirms, "%s still waits for %s", p, p.unconfirmed[0].describe())
+		}
+	}
+}
+
+// checkAudits demands that an honest client's audit of an honest server ends.
+func (r *recovery) checkAudits() {
+	for _, a := range r.load.audits {
+		if a.Done || a.by.ended || a.by.rogue || a.by.standing() == charter.Revoked {
+			continue
+		}
+		if accused := r.member(a.Waiting.Accused); !accused.rogue && a.by.disputes().State(accused.ID) != dispute.Suspected {
+			r.lacks(cleared, "an audit by %s still waits for %s", a.by, accused)
 		}
 	}
 }
