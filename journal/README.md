@@ -43,6 +43,7 @@ A figure is measured unless it is marked as arithmetic.
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [oracle.md](oracle.md): judging runs by their outcome, and a rogue that follows no script.
+- [replaced-tests.md](replaced-tests.md): which tests the second design replaced, and what holds their promises now.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [baseline.md](baseline.md): the figures that later versions are measured against.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
