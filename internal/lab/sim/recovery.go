@@ -149,7 +149,9 @@ func (r *recovery) checkAll() {
 	r.checkServing()
 	r.checkTrust()
 	if r.phase == settling {
-		r.checkLevel()
+		if r.rogueFirms == 0 { // a rogue can still keep a replica behind: see journal/replaced-tests.md
+			r.checkLevel()
+		}
 		r.checkCharters()
 		r.checkRefills()
 		r.checkConfirm()

@@ -21,6 +21,20 @@ func survey(t *testing.T, first uint64, count int) *Survey {
 
 func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
 
+func TestPromisesHoldInHeavyRuns(t *testing.T) { survey(t, HeavyFrom, 12) }
+
+func TestLongPromisesHoldInHeavyRuns(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run it")
+	}
+	s := survey(t, HeavyFrom, 80)
+	for _, what := range []string{"audits on demand", "amendments: drain-server", "amendments: evict-server", "amendments: set-access"} {
+		if s.Counts[what] == 0 {
+			t.Errorf("no run had any of: %s", what)
+		}
+	}
+}
+
 func TestLongPromisesHold(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_LONG") != "1" {
 		t.Skip("set LEDGERWATCH_LONG=1 to run it")
@@ -40,7 +54,7 @@ func TestLongPromisesHold(t *testing.T) {
 
 func TestSameSeedSameTrace(t *testing.T) {
 	seen := map[uint64]bool{}
-	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9} {
+	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9, HeavyFrom + 1} {
 		first, second := Run(seed, Options{}), Run(seed, Options{Log: new(strings.Builder), Frames: true})
 		if first.Trace != second.Trace || seen[first.Trace] {
 			t.Errorf("seed %d gave the traces %x and %x, which must be equal and unlike any other seed's", seed, first.Trace, second.Trace)
