@@ -161,6 +161,9 @@ func (a *audit) setTipAside(next origin) {
 	if tip == nil {
 		return
 	}
+	for _, r := range a.record.runs[:len(a.record.runs)-1] { // only one keeps its unsigned end, which can be a whole segment
+		a.forgetUnverified(r)
+	}
 	if next == skipped || a.replay.state == contradicted || a.replay.inadmissible != 0 {
 		a.leaveTip()
 	} else {
@@ -206,10 +209,9 @@ func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
 		return false
 	}
 	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
+		a.forgetUnverified(r)
 		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
-		r.unsigned = nil
-		a.commits.add(commit{r, r.last.Position, p.Replica.Committed(), p.Replica.Term()})
-		a.noteOwnProgress()
+		a.noteCommitOf(r, r.last.Position, p.Replica)
 		return true
 	}
 	return false

@@ -119,7 +119,7 @@ func (r *recovery) moveDelay() time.Duration {
 		return 0
 	}
 	rogues := len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.rogue }))
-	return time.Duration(rogues) * 10 * time.Minute
+	return time.Duration(rogues) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
 }
 
 func (r *recovery) look() {
