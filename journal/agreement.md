@@ -46,7 +46,7 @@ The receipts of a stream that ended in doubt no longer wait for a later one to a
 
 ## What is left
 
-[The threat model](../docs/threat-model.md#where-the-promises-stop) states two limits that came of this. One is that trust, which [second-opinion.md](second-opinion.md) has since narrowed. The other is that agreement compares the log only
+The threat model states two limits that came of this. One is that trust, which [second-opinion.md](second-opinion.md) has since narrowed. The other is that agreement compares the log only
 from the last root, and that a follower acts on the appends of a leader of last resort; neither gains a rogue more than an admission of loss would. Both are reasoned only.
 
 The simulator has no rogue that invents a disk. Its oracle would count all that such a stream says as lies and demand a proof, where the promise is

@@ -141,8 +141,8 @@ Two checks had to change with the design. A leader that loses its disk can take 
 trial lets a receipt be given up only if that incarnation is admitted to be lost, and the lab did take that disk. And writes that used to be
 refused are now unknown, which made one history too hard to search, so writes that no answer can tell apart are tried in one order only.
 
-Still open: a rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up the confirmation of its shards' receipts,
-probably because it no longer commits what they do. The black box fails those two scenarios.
+A rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up the confirmation of its shards' receipts until it is
+evicted ([blackbox.md](blackbox.md)).
 
-Also open: `chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
+Still open: `chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
 No disk of that leader was lost, and every write was there.

@@ -15,7 +15,7 @@ Every authenticator is compared (R9), but one that is ahead of the audit waits f
 - **Store every authenticator that waits.** Not built: most wait for milliseconds, and those that a replica has acted on are in its own log already.
 - **Read them back from that log, as far as the first segment in which some are audited** (3ed9f19). If any had waited for a second, the track's row held the furthest,
   and eight segments were read (d5b5fdc). That mended both seeds.
-- **Have the row say how far to read** (chosen, fb20e25; [waiting.go](../internal/witness/waiting.go)). When a server's log closes a segment, each track with something waiting
+- **Have the row say how far to read** (chosen, fb20e25; `waiting.go`). When a server's log closes a segment, each track with something waiting
   counts that, and is saved in the same batch. We have not measured what those writes cost.
 
 Someone who had written none of the second way lost a fork to it in three ways, each now a case in `restarting_test.go`:
