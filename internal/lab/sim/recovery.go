@@ -153,9 +153,7 @@ func (r *recovery) checkAll() {
 	r.checkServing()
 	r.checkTrust()
 	if r.phase == settling {
-		if r.rogueFirms == 0 { // a rogue can still keep a replica behind: see journal/replaced-tests.md
-			r.checkLevel()
-		}
+		r.checkLevel()
 		r.checkCharters()
 		r.checkRefills()
 		r.checkConfirm()
@@ -380,6 +378,10 @@ func (r *recovery) checkRefills() {
 				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
 				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue
 				if fits && (due || home) {
+					// The shard may have come to wait after its last write. Another shows that, and the firms then rescue it.
+					if r.probes[shard].owed == 0 && !r.probes[shard].rescued && r.whyWait(shard) != "" {
+						r.ask(session.Op{Kind: replica.Put, Key: r.freshKey(shard)})
+					}
 					r.lacks(refilled, "%s, which is %s, keeps seat %d of shard %d, on %v, though %s could take it", holder, holder.standing(), i, shard, seats, m)
 				}
 			}
