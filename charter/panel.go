@@ -30,10 +30,13 @@ func (c *Charter) Residents(s Shard, server ID) [2]ID {
 
 // Outside returns a shard's outside witnesses in the order in which they are
 // called on: one active server of each firm that has no seat in it now.
-func (c *Charter) Outside(s Shard) []ID {
-	seats := c.Seats(s)
+func (c *Charter) Outside(s Shard) []ID { return c.Arbiters(s, c.Roster(s)) }
+
+// Arbiters returns who may decide between rival moves from one of a shard's rosters, in
+// order: one active server of each firm that has no seat in that roster.
+func (c *Charter) Arbiters(s Shard, from Roster) []ID {
 	return slices.DeleteFunc(c.panel(s), func(id ID) bool {
-		return !c.fits(id, others(seats, 0)) || !c.fits(id, others(seats, 1))
+		return !c.fits(id, others(from.Seats, 0)) || !c.fits(id, others(from.Seats, 1))
 	})
 }
 

@@ -63,6 +63,7 @@ const (
 	kindCertificates
 	kindRelay
 	kindRelayed
+	kindApproval
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -109,6 +110,7 @@ var kinds = [...]struct {
 	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
+	kindApproval:     {func() Frame { return new(Approval) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

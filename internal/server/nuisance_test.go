@@ -156,3 +156,14 @@ func TestPendingResultsOutlastCheckpoints(t *testing.T) {
 		t.Fatalf("%d of %d requests were refused", refused, started)
 	}
 }
+
+// The leader answers challenges, and so is not suspected, but none of its messages reaches seat 2.
+func TestFollowerTakesOverFromALeaderThatLeavesTheThirdOut(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.part(0, 2)
+	u.put(theKey, "while it is left out")
+	written := u.view(1).Last
+	u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
+	u.expectNobodyFramed()
+}
