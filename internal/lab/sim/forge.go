@@ -260,6 +260,10 @@ func (p *process) meddle() {
 	default:
 		stolen := pick(w, l.frames...)
 		b := stolen.encoded
+		if segment := segmentIn(stolen.frame); segment != nil && w.chance(0.5) {
+			p.accuseWith(segment, to)
+			return
+		}
 		if w.chance(0.6) {
 			b = p.forge(stolen.from, stolen.to, b)
 		}
@@ -267,6 +271,35 @@ func (p *process) meddle() {
 		p.transmit(out, b)
 		return
 	}
+	b, _ := frame.Encode(p.checker, out.Frame)
+	p.transmit(out, b)
+}
+
+func segmentIn(f frame.Frame) *evidence.Segment {
+	switch f := f.(type) {
+	case *frame.Segment:
+		return f.Segment
+	case *frame.Evidence:
+		if answer, ok := f.Item.(*evidence.Answer); ok {
+			return answer.Segment
+		}
+	}
+	return nil
+}
+
+// accuseWith alters one of the last entries of a genuine segment, and offers that as a proof.
+func (p *process) accuseWith(genuine *evidence.Segment, to *member) {
+	w, doctored := p.w, *genuine
+	doctored.Entries = slices.Clone(genuine.Entries)
+	if n := len(doctored.Entries); n > 0 {
+		entry := &doctored.Entries[n-1-w.rand.IntN(min(n, 4))]
+		*entry = slices.Clone(*entry)
+		alter(w.rand, entry)
+	}
+	if w.chance(0.5) {
+		doctored.Full = nil
+	}
+	out := frame.Outgoing{To: transport.Peer{Member: to.ID}, Frame: &frame.Evidence{Item: &doctored}}
 	b, _ := frame.Encode(p.checker, out.Frame)
 	p.transmit(out, b)
 }

@@ -66,7 +66,11 @@ var plants = []plant{
 	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
 	{"stayer-needs-no-mark", harm, []edit{{"replica/edition.go", " && next.Mark == r.table.markHash", ""}}},
-	{"witnesses-do-not-compare", harm, []edit{{"internal/witness/witness.go", "\tw.swap(now)\n", ""}}},
+	// Clients' receipts show a fork as well as the witnesses' own reports do, and both are compared here.
+	{"witnesses-do-not-compare", harm, []edit{
+		{"internal/witness/witness.go", "\tw.swap(now)\n", ""},
+		{"internal/witness/report.go", "if frame.DigestOf(salt, hashes) != s.Digest {", "if false {"},
+	}},
 
 	// Audits start at certified checkpoints.
 	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
