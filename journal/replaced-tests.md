@@ -46,6 +46,7 @@ A test with no package is in `internal/server`.
 |---|---|---|---|
 | Chaos and black-box receipts | All are confirmed, even after a lost disk | The end of a lost log may be unverified | One may be given up only for an admitted loss of a disk that was taken. How many is not bounded |
 | The rogue `lie-then-wipe` | It stays suspected | Nobody accepts its lie | Everyone holds its admission of loss |
+| Black-box rogues that end harmless | Every receipt is confirmed with no amendment | `Confirm` waits for every holder | For two new rogues, `end-terms` and `zombie`, the firms evict first. Any receipt from `zombie` may be given up |
 | Black-box `floor+rollback` | The floor keeps a shard from serving | An old disk waits for both peers | The shard must not serve; the floor is left to `floor+wipe` and replica `rolled-back.txt` |
 | hostiletest, Raft messages | Absurd messages reach Raft | They are never verified | They get no answer; replica `TestLongHostileInputs` steps them |
 
