@@ -4,7 +4,7 @@
 
 The tests share code and assumptions with the store. An earlier checker did not, but it was never kept, its search timed out on a hot
 key, and on separate machines it had seen no wipe, rollback or rogue. [`blackbox`](../internal/lab/blackbox/main.go) replaces it.
-[docs/promises.md](../docs/promises.md) has the commands and the figures.
+[docs/promises.md](../docs/promises.md) has the latest figures.
 
 ## Choices
 
@@ -119,3 +119,30 @@ A second reader, who wrote neither the store nor the checker, listed its lenienc
   second. There, or if its harm shows only after the spree, one answer on a key that the proof names may pass where the old checker failed it. And in `flood` each flooder is held to its own
   refusals, since the sum let one hide the other's doubts. The revision that a conditional write names matters only once a lie is taken out: on 200,000 small histories with
   unnamed ones allowed, the search passed none that Porcupine failed. On one machine the next rogue's run now starts while the last is still being judged, which is no easier.
+
+## 2027-01-05: the second design
+
+All above is of the first design. Someone who wrote none of the second ran `bin/blackbox local`, whole, on 14 cores of a busy 32-core AMD EPYC
+virtual machine. No run saw a lost write, a wrong answer or a framed server. The check on eight machines has not been repeated.
+
+| Commit | Verdicts |
+|---|---|
+| 0bf603a | **5 of 884 failed**: one in `relay`, one in `end-terms`, three in `zombie` |
+| b6d109f, with the two changes below | None of 888 failed |
+
+**A receipt that was neither confirmed nor given up** (`relay`). A wiped server signed a refusal at position 6 of its stream number 1, before it was
+shown a higher number. One witness had itself been wiped, and its record of that server began at position 6 of stream number 4. It took the refusal
+for history that it had yet to replay, but nothing before position 6 could hold it, so it said "ask again" for ever. It now says that the position is gone.
+Starting the union again from its saved disks showed both the fault and the mend.
+
+**A check that was wrong** (`end-terms`, `zombie`). It demanded that every receipt be confirmed while the rogue kept its seats. But a receipt waits for
+every holder that is not exposed or evicted, and one that its peers do not hear commits nothing. In those two scenarios the firms now evict the rogue once the
+record is judged, and the same limits then apply. Every honest stream's receipt was confirmed, and the leaderships returned.
+**One thing is newly allowed:** `zombie` goes on answering from a process that it has displaced at one witness, which can never confirm those answers.
+About 400 of the rogue's own receipts are given up, with no proof and no admission, though no write is lost. The threat model now lists that limit.
+
+`ledgerwatch-lab chaos`, which does call `Confirm`, passed seeds 1 to 3 at 5a0e225. To prepare the eight machines:
+
+    bin/blackbox prepare -dir U -hosts A,B,C,D,E,F,G,H -port 7000 -outside    # then copy U to them, and to a ninth
+    bin/blackbox host -dir U -out DIR -host A                                 # on each of the eight
+    bin/blackbox watch -dir U -out DIR                                        # on the ninth, in the same second
