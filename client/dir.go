@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -180,7 +180,7 @@ func (d *dir) appendTo(path string) (err error) {
 	n, err := d.current.Write(d.written)
 	from := d.size / piece * piece
 	if d.size += int64(n); d.size >= from+piece {
-		thrift.WriteBehind(d.current, from, d.size/piece*piece)
+		tuning.WriteBehind(d.current, from, d.size/piece*piece)
 	}
 	return err
 }

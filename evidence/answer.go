@@ -16,7 +16,7 @@ type Answer struct {
 	// To a send challenge: the entry that logs the input.
 	Logged *chain.Authenticator
 
-	// To an audit challenge, one of: a segment in full form; two releases beyond
+	// To an audit challenge, one of: a segment in self-contained form; two releases beyond
 	// From; or an admission of loss. A segment that stops short comes with a loss.
 	Segment  *Segment
 	Releases []Certificate
@@ -105,12 +105,12 @@ func checkReleases(c *chain.Checker, demand *AuditDemand, releases []Certificate
 	return nil
 }
 
-// settleBySegment accepts the full form of the segment that follows From. One that
+// settleBySegment accepts the self-contained segment of the segment that follows From. One that
 // deviates, or contradicts the target, is a proof instead.
 func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome, error) {
 	s := a.Segment
 	if s.Full == nil || s.End.Stream != demand.Target.Stream {
-		return Outcome{}, errors.New("the segment is not the full form of the challenged stream")
+		return Outcome{}, errors.New("the segment is not the self-contained segment of the challenged stream")
 	}
 	replay, err := s.Replay(c)
 	if err != nil {

@@ -33,11 +33,11 @@ func frugally(t *testing.T, file, answer []byte) (*evidence.Verdict, error) {
 // shard's streams have incarnations of their own, as real ones would.
 type hoard struct {
 	*history
-	logs     []replicatest.Log
-	segments [][]byte // files, in full form
-	seals    []chain.Authenticator
-	entries  [][]byte
-	exhibits [][]byte
+	logs       []replicatest.Log
+	segments   [][]byte // files, in self-contained form
+	seals      []chain.Authenticator
+	entries    [][]byte
+	proofNodes [][]byte
 }
 
 func newHoard(t testing.TB) *hoard {
@@ -54,7 +54,7 @@ func newHoard(t testing.TB) *hoard {
 			bounds := append(l.Starts(), l.Head().Position)
 			for i, first := range bounds[:len(bounds)-1] {
 				if s := l.Full(first, bounds[i+1]); len(s.Entries) < 100 {
-					d.segments, d.exhibits = append(d.segments, encode(union, s)), append(d.exhibits, s.Exhibits...)
+					d.segments, d.proofNodes = append(d.segments, encode(union, s)), append(d.proofNodes, s.ProofNodes...)
 					for j, entry := range s.Entries {
 						d.entries, d.seals = append(d.entries, entry), append(d.seals, l.Authenticator(first+uint64(j)))
 					}
@@ -103,7 +103,7 @@ func (d *hoard) doctor(c *choices, s *evidence.Segment) {
 		s.Entries = slices.Insert(s.Entries, i, pick(c, d.entries))
 	case 5:
 		other := d.segment(c)
-		s.Entries, s.Exhibits = append(s.Entries[:j], other.Entries[c.below(2):]...), append(s.Exhibits, other.Exhibits...)
+		s.Entries, s.ProofNodes = append(s.Entries[:j], other.Entries[c.below(2):]...), append(s.ProofNodes, other.ProofNodes...)
 	case 6:
 		s.End = pick(c, d.seals)
 		return
@@ -115,7 +115,7 @@ func (d *hoard) doctor(c *choices, s *evidence.Segment) {
 	case 9:
 		s.Full = nil
 	case 10:
-		s.Exhibits = append(s.Exhibits[:c.below(len(s.Exhibits)+1)], pick(c, d.exhibits))
+		s.ProofNodes = append(s.ProofNodes[:c.below(len(s.ProofNodes)+1)], pick(c, d.proofNodes))
 	case 11:
 		if other := d.segment(c).Full; s.Full != nil {
 			s.Full.Senders, s.Full.Handover = append(s.Full.Senders[:c.below(len(s.Full.Senders)+1)], other.Senders...), other.Handover
@@ -226,17 +226,17 @@ func FuzzJudge(f *testing.F) {
 	})
 }
 
-// FuzzHostileSegment is a rogue that signs any checkpoint and any exhibits, and
+// FuzzHostileSegment is a rogue that signs any checkpoint and any proof nodes, and
 // then follows the reference from there for as long as it can, to take the
 // verifier as deep as possible.
 func FuzzHostileSegment(f *testing.F) {
 	h := newHistory(f, union, 0)
 	s := h.Servers[0]
-	s.Prompt(replica.Campaign, 0)
+	s.LogEvent(replica.Campaign, 0)
 	h.Settle()
 	s.Serve(h.Put(h.Key(2, 0), "pending"), h.Get(h.Key(3, 0)))
 	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: s.View().Term, LogTerm: 2, Index: 2 * replica.RootEvery, Table: []byte{0}}))
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 	h.Settle()
 	var inputs []*replica.Input
 	for _, e := range s.Entries[h.start:] {
@@ -245,26 +245,26 @@ func FuzzHostileSegment(f *testing.F) {
 		}
 	}
 	for p := replica.Tick; p <= replica.Canvass; p++ {
-		inputs = append(inputs, &replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: 1})
+		inputs = append(inputs, &replica.Input{Kind: replica.KindLocalEvent, Event: p, Seat: 1})
 	}
-	root, exhibits := s.View().Root, h.log.Segment(h.start, h.end).Exhibits
+	root, proofNodes := s.View().Root, h.log.Segment(h.start, h.end).ProofNodes
 	for _, start := range s.Starts()[1:] {
 		script := make([]byte, len(inputs))
 		for i := range script {
 			script[i] = byte(len(inputs) - 1 - i)
 		}
-		f.Add(s.Entries[start-1].Bytes, exhibits[0], start, script)
+		f.Add(s.Entries[start-1].Bytes, proofNodes[0], start, script)
 		slices.Reverse(script)
-		f.Add(s.Entries[start-1].Bytes, exhibits[0], start, script)
+		f.Add(s.Entries[start-1].Bytes, proofNodes[0], start, script)
 	}
 
 	f.Fuzz(func(t *testing.T, checkpoint, top []byte, position uint64, script []byte) {
 		position = 1 + (position-1)%(chain.MaxPosition-1<<20)
 		hash := wire.Sum(top)
 		checkpoint = bytes.ReplaceAll(checkpoint, root[:], hash[:])
-		segment := &evidence.Segment{Entries: [][]byte{checkpoint}, Exhibits: append([][]byte{top}, exhibits[1:]...)}
+		segment := &evidence.Segment{Entries: [][]byte{checkpoint}, ProofNodes: append([][]byte{top}, proofNodes[1:]...)}
 		stream := h.stream()
-		if state, err := trie.Open(segment.Exhibits); err == nil {
+		if state, err := trie.Open(segment.ProofNodes); err == nil {
 			r, out, err := replica.Restore(state, h.Gate(0), position, checkpoint)
 			for _, i := range append(script[:min(len(script), 100):min(len(script), 100)], 0) {
 				if err != nil {
@@ -299,7 +299,7 @@ func TestFloodsOfNothing(t *testing.T) {
 		for _, item := range []evidence.Item{
 			&evidence.Segment{Entries: make([][]byte, n), End: h.log.Authenticator(1)},
 			h.lie(h.put, make([][]byte, min(n, 1<<16-100))...),
-			&evidence.Segment{Entries: [][]byte{nil}, Exhibits: slices.Repeat([][]byte{leaf}, min(n, 1<<17)), End: h.log.Authenticator(1)},
+			&evidence.Segment{Entries: [][]byte{nil}, ProofNodes: slices.Repeat([][]byte{leaf}, min(n, 1<<17)), End: h.log.Authenticator(1)},
 		} {
 			file := encode(union, item)
 			_, _ = frugally(t, file, nil)

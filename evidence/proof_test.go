@@ -66,7 +66,7 @@ func newHistory(t testing.TB, u *replicatest.Union, shard charter.Shard) *histor
 	s.Serve(h.Get(h.Key(0, 0)))
 	h.refusal = s.Head().Position
 	h.Join()
-	s.Prompt(replica.Campaign, 0)
+	s.LogEvent(replica.Campaign, 0)
 	h.Settle()
 	var writes []replica.Request
 	for i := range replica.RootEvery - 1 {
@@ -77,7 +77,7 @@ func newHistory(t testing.TB, u *replicatest.Union, shard charter.Shard) *histor
 	s.Serve(writes...)
 	h.Settle()
 	checkpoint := func() uint64 {
-		s.Prompt(replica.Checkpoint, 0)
+		s.LogEvent(replica.Checkpoint, 0)
 		h.Settle()
 		return s.Starts()[len(s.Starts())-1]
 	}
@@ -229,7 +229,7 @@ func TestNoCutConvicts(t *testing.T) {
 				break
 			}
 			invalid(t, "a cut", h.log.Segment(first, last), why)
-			invalid(t, "a cut in full form", h.log.Full(first, last), why)
+			invalid(t, "a cut in self-contained form", h.log.Full(first, last), why)
 		}
 	}
 }
@@ -258,12 +258,12 @@ func TestDoctoredProofs(t *testing.T) {
 		"another shard":         {func(s *evidence.Segment) { s.End.Stream.Shard = 1 }, "authenticator"},
 		"another incarnation":   {func(s *evidence.Segment) { s.End.Stream.Incarnation[0]++ }, "signature is wrong"},
 		"another number":        {func(s *evidence.Segment) { s.End.Stream.Number++ }, "signature is wrong"},
-		"no exhibits":           {func(s *evidence.Segment) { s.Exhibits = nil }, "no exhibit for node"},
-		"a false exhibit":       {func(s *evidence.Segment) { s.Exhibits[len(s.Exhibits)-1][40]++ }, "no exhibit for node"},
-		"a sender spoilt":       {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++ }, "full form's signature"},
-		"and signed by another": {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++; s.SignFull(rogue) }, "full form's signature"},
-		"senders swapped":       {func(s *evidence.Segment) { slices.Reverse(s.Full.Senders) }, "full form's signature"},
-		"a longer one's form":   {func(s *evidence.Segment) { s.Full = h.log.Full(2, h.reply).Full }, "full form's signature"},
+		"no proof nodes":        {func(s *evidence.Segment) { s.ProofNodes = nil }, "no proof node for"},
+		"a false proof node":    {func(s *evidence.Segment) { s.ProofNodes[len(s.ProofNodes)-1][40]++ }, "no proof node for"},
+		"a sender spoilt":       {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++ }, "self-contained segment's signature"},
+		"and signed by another": {func(s *evidence.Segment) { s.Full.Senders[0].Signature[0]++; s.SignFull(rogue) }, "self-contained segment's signature"},
+		"senders swapped":       {func(s *evidence.Segment) { slices.Reverse(s.Full.Senders) }, "self-contained segment's signature"},
+		"a longer one's form":   {func(s *evidence.Segment) { s.Full = h.log.Full(2, h.reply).Full }, "self-contained segment's signature"},
 	} {
 		s := h.log.Full(h.start, h.reply)
 		test.doctor(s)

@@ -25,13 +25,13 @@ type Replay struct {
 
 	Replica *replica.Replica      // as it is after the last input
 	Due     []replica.Output      // that input's outputs beyond the segment's end
-	Senders []chain.Authenticator // of the messages received, in a full form
+	Senders []chain.Authenticator // of the messages received, in a self-contained segment
 	Line    replica.Line          // as at the segment's first entry, if that is a checkpoint
 	Opened  uint64                // position of the last opening in the segment, or 0
 	Blank   bool                  // that opening is blank
 	// Handover is on the position before that, in the stream that this one continues.
 	Handover *chain.Authenticator
-	// Advances are how the exhibits' roots led to the replica's.
+	// Advances are how the proof nodes' roots led to the replica's.
 	Advances []trie.Advance
 
 	verified uint64 // see ReplayAfter
@@ -65,11 +65,11 @@ func (p *Replay) Contradicts(a *chain.Authenticator) *Fork {
 }
 
 // Replay checks that the segment is signed, and runs the reference over it with
-// its own exhibits. An error means that it shows nothing, either way.
+// its own proof nodes. An error means that it shows nothing, either way.
 func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
-	state, err := trie.Open(s.Exhibits)
+	state, err := trie.Open(s.ProofNodes)
 	if err != nil {
-		return nil, fmt.Errorf("the exhibits: %w", err)
+		return nil, fmt.Errorf("the proof nodes: %w", err)
 	}
 	journal := &trie.Journal{State: state}
 	p, err := s.ReplayOn(c, journal)
@@ -80,7 +80,7 @@ func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
 }
 
 // ReplayOn is Replay with records read from state, for whoever must find out
-// which exhibits the segment needs.
+// which proof nodes the segment needs.
 func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) {
 	return s.replay(c, state, 0)
 }
@@ -142,8 +142,8 @@ func (p *Replay) link(c *chain.Checker) error {
 	if err := s.End.Check(c); err != nil {
 		return err
 	}
-	if s.Full != nil && p.verified == 0 && !c.Signed(s.End.Stream.Server, keys.ForFullForm, s.fullDigest(), s.Full.Signature) {
-		return errors.New("the full form's signature is wrong")
+	if s.Full != nil && p.verified == 0 && !c.Signed(s.End.Stream.Server, keys.ForSegment, s.fullDigest(), s.Full.Signature) {
+		return errors.New("the self-contained segment's signature is wrong")
 	}
 	return nil
 }
@@ -199,7 +199,7 @@ func (p *Replay) run(gate replica.Gate, c *chain.Checker, state trie.State) (err
 		in, refusal := admit(entry)
 		if refusal == nil && in.Kind == replica.KindReceive && s.Full != nil && !known {
 			if len(p.Senders) == len(s.Full.Senders) {
-				return errors.New("the full form lacks a sender's signature")
+				return errors.New("the self-contained segment lacks a sender's signature")
 			}
 			beside := &s.Full.Senders[len(p.Senders)]
 			var sender chain.Authenticator
@@ -233,16 +233,16 @@ func difference(signed, required []byte) string {
 	return fmt.Sprintf(" (the two entries differ from byte %d)", at)
 }
 
-// checkFull checks what a clean full form must still hold.
+// checkFull checks what a clean self-contained segment must still hold.
 func (p *Replay) checkFull(c *chain.Checker) error {
 	s := p.Segment
 	if len(p.Senders) != len(s.Full.Senders) {
-		return errors.New("the full form has signatures for messages that it lacks")
+		return errors.New("the self-contained segment has signatures for messages that it lacks")
 	}
 	handover := s.Full.Handover
 	if p.Opened == 0 || p.Blank {
 		if handover != nil {
-			return errors.New("the full form hands over to no opening")
+			return errors.New("the self-contained segment hands over to no opening")
 		}
 		return nil
 	}
@@ -253,7 +253,7 @@ func (p *Replay) checkFull(c *chain.Checker) error {
 	before := chain.StreamOf(s.End.Stream.Server, s.End.Stream.Shard, opening.Continues)
 	hash, _ := p.Hash(p.Opened - 1)
 	if handover == nil || handover.Stream != before || handover.Position != p.Opened-1 || handover.Hash() != hash {
-		return errors.New("the full form does not sign the position that its opening continues")
+		return errors.New("the self-contained segment does not sign the position that its opening continues")
 	}
 	p.Handover = handover
 	return handover.Check(c)

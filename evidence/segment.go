@@ -9,23 +9,23 @@ import (
 
 // Bounds on decoding, far above what the reference lets a segment reach.
 const (
-	maxEntries  = 1 << 16
-	maxExhibits = 1 << 16
-	maxExhibit  = 1 << 13
+	maxEntries    = 1 << 16
+	maxProofNodes = 1 << 16
+	maxProofNode  = 1 << 13
 )
 
 // A Segment is a run of entries from a checkpoint, or from a blank opening, up
 // to an authenticator. Entries that hash to that authenticator are signed by its
 // server, whoever assembled them. As a file it claims to be a deviation.
 type Segment struct {
-	Prev     wire.Hash // the chain's hash before the first entry
-	Entries  [][]byte
-	End      chain.Authenticator
-	Exhibits [][]byte // trie nodes, which the state roots bind
-	Full     *Full    // only the server itself can add this
+	Prev       wire.Hash // the chain's hash before the first entry
+	Entries    [][]byte
+	End        chain.Authenticator
+	ProofNodes [][]byte // trie nodes, which the state roots bind
+	Full       *Full    // only the server itself can add this
 }
 
-// Full is what turns a segment into its full form: the signatures that were kept
+// Full is what turns a segment into its self-contained form: the signatures that were kept
 // beside the entries, and the server's own signature on all of it.
 type Full struct {
 	Senders []Sender // one for each receive entry
@@ -60,7 +60,7 @@ func (*Segment) Kind() Kind { return KindDeviation }
 // Append appends the segment's encoding.
 func (s *Segment) Append(b []byte) []byte {
 	b = wire.AppendStrings(append(b, s.Prev[:]...), s.Entries)
-	b = wire.AppendStrings(s.End.Append(b), s.Exhibits)
+	b = wire.AppendStrings(s.End.Append(b), s.ProofNodes)
 	return appendOptional(b, s.Full, func(f *Full, b []byte) []byte { return append(f.appendBody(b), f.Signature[:]...) })
 }
 
@@ -69,7 +69,7 @@ func (s *Segment) Read(r *wire.Reader) {
 	s.Prev = r.Hash()
 	s.Entries = r.Strings(maxEntries, replica.MaxEntry)
 	s.End.Read(r)
-	s.Exhibits = r.Strings(maxExhibits, maxExhibit)
+	s.ProofNodes = r.Strings(maxProofNodes, maxProofNode)
 	s.Full = readOptional(r, func(f *Full, r *wire.Reader) {
 		f.Senders = wire.ReadList(r, maxEntries, (*Sender).Read)
 		f.Handover = readOptional(r, (*chain.Authenticator).Read)
@@ -93,13 +93,13 @@ func (s *Segment) StartsBlank() bool {
 	return err == nil && in.Blank()
 }
 
-// fullDigest is what the full form's signature covers. The authenticator stands
+// fullDigest is what the self-contained segment's signature covers. The authenticator stands
 // for the entries.
 func (s *Segment) fullDigest() wire.Hash {
 	return wire.Sum(s.Full.appendBody(wire.AppendCount(s.End.Append(nil), len(s.Entries))))
 }
 
-// SignFull signs the full form, whose other fields are set.
+// SignFull signs the self-contained segment, whose other fields are set.
 func (s *Segment) SignFull(signer chain.Signer) {
-	s.Full.Signature = signer.Sign(keys.ForFullForm, s.fullDigest())
+	s.Full.Signature = signer.Sign(keys.ForSegment, s.fullDigest())
 }

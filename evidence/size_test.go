@@ -11,7 +11,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// The largest proof is a whole segment in full form, since that is what it takes
+// The largest proof is a whole segment in self-contained form, since that is what it takes
 // to show one bad signature beside it. These tests let a rogue seat and a rogue
 // client make a leader's segment as large as they can.
 
@@ -56,8 +56,8 @@ func largestProof(t *testing.T, keys int, sieges ...siege) {
 			convicts(t, one, segment, log.Member)
 		}
 		size := len(encode(one, segment))
-		t.Logf("%+v: %d bytes, with %d entries (the first of %d bytes), %d senders and %d exhibits",
-			s, size, len(segment.Entries), len(segment.Entries[0]), len(segment.Full.Senders), len(segment.Exhibits))
+		t.Logf("%+v: %d bytes, with %d entries (the first of %d bytes), %d senders and %d proof nodes",
+			s, size, len(segment.Entries), len(segment.Entries[0]), len(segment.Full.Senders), len(segment.ProofNodes))
 		largest = max(largest, size)
 	}
 	if t.Logf("the largest proof with %d keys takes %d bytes", keys, largest); largest >= replicatest.MaxProof {
@@ -70,7 +70,7 @@ var one = replicatest.NewUnion("test", 1)
 // A siege is one way to spend a segment.
 type siege struct {
 	heavy   bool // the first checkpoint is as large as can be
-	short   bool // the uncommitted writes are many and short, so that the last step needs more exhibits
+	short   bool // the uncommitted writes are many and short, so that the last step needs more proof nodes
 	pending int  // reads of the longest keys that a heavy checkpoint holds
 	resigns bool // the last step refuses all that is pending, and does not commit it
 	reads   int  // of fresh keys
@@ -136,7 +136,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		offer.Table = largestTable()
 	}
 	say(offer)
-	s.Prompt(replica.Install, 0)
+	s.LogEvent(replica.Install, 0)
 	say(replica.Message{Type: replica.TakeOver, Term: far})
 	say(replica.Message{Type: replica.VoteAck, Term: far + 1})
 	commit()
@@ -150,7 +150,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		commit()
 		say(offer)
 	}
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 	if g.short {
 		ask(512, 0, replica.Put)
 	} else {
@@ -159,7 +159,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 	if g.heavy {
 		ask(g.pending, replica.MaxKey, replica.Get)
 	}
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 
 	first = s.Starts()[len(s.Starts())-1]
 	ended := false
@@ -178,6 +178,6 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 	} else {
 		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
 	}
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 	return s.Log, first, fits - 1
 }

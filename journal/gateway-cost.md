@@ -31,7 +31,7 @@ time away from ba8000b.
 | without 64 MiB of ballast for the collector | | | 165 | 156 | 145 |
 | without fixed flow-control windows | | | 160 | 154 | 147 |
 
-- **Processors follow the load** ([`internal/thrift`](../internal/thrift/gateway.go)). With no idle processor, making a
+- **Processors follow the load** ([`internal/thrift`](../internal/tuning/gateway.go)). With no idle processor, making a
   goroutine ready wakes no thread. A fixed low `GOMAXPROCS` would cap a gateway that carries a whole firm.
 - **A busy gateway read its socket once a millisecond.** That added about
   1 ms to the median. 3 ms gave 189 and 161 in runs 1 and 2, and 2 ms with the client's batches twice as far apart gave 181
@@ -79,7 +79,7 @@ figures in one column can be compared. Each gateway served 3,750 operations a se
 
 In the two middle columns every gateway had one processor. The first two count six idle gateways as well.
 
-- **Raw reads and writes** ([`thrift.Conn`](../internal/thrift/conn_linux.go)). Any ordinary system call wakes the monitor
+- **Raw reads and writes** ([`thrift.Conn`](../internal/tuning/conn_linux.go)). Any ordinary system call wakes the monitor
   thread, which then looks every 20 µs. A socket that never blocks needs no watching.
 - **A server of our own** ([`unary`](../internal/gateway/unary/server.go)). A connection has two goroutines and a call none, and all
   replies of one beat leave in one write. It had been turned down because it faces every caller's bytes. What changed our mind is
@@ -89,7 +89,7 @@ In the two middle columns every gateway had one processor. The first two count s
 - **Dozing** put the whole process to sleep between batches, holding its only processor, so that no packet could wake it. It has
   the fewest wake-ups, but works only on one processor and stops the HTTP door and the collector too.
 - **Beats** ([`beat.go`](../client/beat.go)) get the same from the kernel, on any number of processors: sockets that are busy wake
-  nobody, and are all read every 3 ms, callers' included ([`thrift.Paced`](../internal/thrift/paced_linux.go)). The seals of one
+  nobody, and are all read every 3 ms, callers' included ([`thrift.Paced`](../internal/tuning/paced_linux.go)). The seals of one
   beat are verified as a batch. A reply now waits for the beat too, which added about 1.5 ms to the median. At first a caller's word that it had
   room for more waited as well: at 25,000 a second on one connection a tenth of the replies were held up by that. A reply that lacks room now ends the wait
   (b6f9d2c); the machine was too busy to show what that gains.

@@ -59,13 +59,12 @@ A test with no package is in `internal/server`.
 | `TestADisplacedServerThatStillRunsIsReported` | Deleted. An idle one was not reported | It is back, and the process is told |
 | The simulator's runs | Smaller unions, shorter storms, fewer faults, less load, no audits on demand | Seeds from 1,000,000 have the old sizes. The tests run 80 of them, where they ran 480 |
 | Its time limit | A minute to settle, and another to read back | One minute for both |
-| Its demands | Four were dropped: replicas catch up, amendments are enacted, receipts from after the recovery are confirmed, no error is logged without a cause | All are back; the first two only in runs with no rogue |
+| Its demands | Four were dropped: replicas catch up, amendments are enacted, receipts from after the recovery are confirmed, no error is logged without a cause | All are back. The first showed that a rogue leader could keep a replica behind for good; the other follower now takes over |
 
 ## Weakened, and still open
 
 | Check | What it expected | What happens |
 |---|---|---|
-| The simulator, with a rogue | Every honest replica catches up | A rogue can keep one behind for good, by showing it another stream than the third replica hears. Writes go on, and `Confirm` does not pass |
 | The simulator, with a rogue | A seat moves within 60 s | A rogue is allowed ten minutes |
 | The simulator, heavy runs | 480 of them keep every promise | A few do not recover in time: `ledgerwatch-lab sim --seed 1000000 --seeds 480` names them |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |

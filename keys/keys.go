@@ -38,7 +38,7 @@ const (
 	ForMoved       Purpose = "moved"       // a replica certifies that it has committed such a move
 	ForSeal        Purpose = "seal"        // a server commits to stream positions
 	ForRequests    Purpose = "requests"    // a client asks for a batch of operations
-	ForFullForm    Purpose = "full form"   // a server commits to a whole segment
+	ForSegment     Purpose = "segment"     // a server commits to a whole segment
 	ForChallenge   Purpose = "challenge"   // a member originates a challenge
 	ForTried       Purpose = "tried"       // a member delivered a challenge and waited in vain
 	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log

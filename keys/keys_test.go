@@ -27,7 +27,7 @@ var (
 	message = slices.Concat([]byte("ledgerwatch/1 seal\x00"), union[:], digest[:])
 
 	purposes = []keys.Purpose{
-		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForFullForm, keys.ForChallenge,
+		keys.ForCharter, keys.ForSeal, keys.ForRequests, keys.ForSegment, keys.ForChallenge,
 		keys.ForTried, keys.ForLoss, keys.ForCertificate, keys.ForAmendment, keys.ForConsent, keys.ForMoved,
 	}
 )

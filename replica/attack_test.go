@@ -51,10 +51,10 @@ func (a *arena) run(cut ...replica.Seat) {
 				continue
 			}
 			if a.Join(cut...); slices.Contains(cut, s.View().Lead) {
-				s.Prompt(replica.Forget, 0)
+				s.LogEvent(replica.Forget, 0)
 			}
-			if s.Prompt(replica.Tick, 0); s.View().Lead == replica.NoSeat {
-				s.Prompt(replica.Campaign, 0)
+			if s.LogEvent(replica.Tick, 0); s.View().Lead == replica.NoSeat {
+				s.LogEvent(replica.Campaign, 0)
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func (a *arena) reads(value string, cut ...replica.Seat) {
 // talk lets one of a seat's processes ask another seat for its join grant. All other messages are lost.
 func (a *arena) talk(process *replicatest.Server, other replica.Seat) {
 	a.Servers[process.Seat], a.Flight = process, nil
-	process.Prompt(replica.Rejoin, other)
+	process.LogEvent(replica.Rejoin, other)
 	a.Settle(process.Seat.Third(other))
 }
 
@@ -245,12 +245,12 @@ func (a *arena) forkLeader(commitBoth bool) uint64 {
 	a.Servers[0] = twin
 	a.result(twin, a.Put([]byte("other"), "x"), 1)
 	if commitBoth {
-		twin.Prompt(replica.Tick, 0)
+		twin.LogEvent(replica.Tick, 0)
 		a.Settle(1)
 	}
 	position := min(rogue.Head().Position, twin.Head().Position)
 	a.convicts(&evidence.Fork{A: evidence.TrailOf(rogue.Authenticator(position)), B: evidence.TrailOf(twin.Authenticator(position))}, rogue)
-	a.Servers[1].Prompt(replica.Depose, 0)
+	a.Servers[1].LogEvent(replica.Depose, 0)
 	a.Settle(0)
 	return revision
 }
@@ -264,7 +264,7 @@ func TestWriteOfTwoHonestReplicasSurvivesAFork(t *testing.T) {
 	if p := a.result(a.Servers[1], a.Sign(q), 0); p == nil || p.Status != replica.OK {
 		t.Fatalf("the write gives %+v", p)
 	}
-	a.Servers[2].Prompt(replica.Depose, 0)
+	a.Servers[2].LogEvent(replica.Depose, 0)
 	if a.Settle(0); a.Servers[2].View().Lead != 2 {
 		t.Fatal("the other replica does not lead")
 	}
@@ -276,14 +276,14 @@ func TestFollowerSignsNoResultOfAnotherBranch(t *testing.T) {
 	rogue, twin := a.Servers[0], a.Servers[0].Clone()
 	a.result(twin, a.Put(a.key, "new"), 0)
 	a.Servers[0] = twin
-	twin.Prompt(replica.Tick, 0)
+	twin.LogEvent(replica.Tick, 0)
 	a.Settle(1)
 	a.Servers[0] = rogue
 	a.result(rogue, a.Put([]byte("other"), "x"), 2)
 	if rogue.View().Last != a.Servers[2].View().Last {
 		t.Fatal("the two branches do not end at one index")
 	}
-	rogue.Prompt(replica.Canvass, 0)
+	rogue.LogEvent(replica.Canvass, 0)
 	rogue.Serve(a.Get(a.key))
 	a.pass(0, 2)
 	if ack := a.Take(between(2, 0))[0].Message; ack.Results != (wire.Hash{}) {
@@ -315,7 +315,7 @@ func TestReplicaSignsNothingAgainstWhatItCommitted(t *testing.T) {
 	leader, follower := a.Servers[1], a.Servers[2]
 	committed := follower.Committed()
 	for range 3 {
-		leader.Prompt(replica.Tick, 0)
+		leader.LogEvent(replica.Tick, 0)
 		if p := a.result(leader, a.Get(a.key), 0); p != nil {
 			t.Fatalf("the two sign %+v on different logs", p)
 		}
@@ -325,13 +325,13 @@ func TestReplicaSignsNothingAgainstWhatItCommitted(t *testing.T) {
 	}
 	// Once the rogue is proven guilty, the follower opens blank and takes the leader's branch.
 	follower.OpenBlank(false)
-	leader.Prompt(replica.Condemn, 0)
-	follower.Prompt(replica.Condemn, 0)
+	leader.LogEvent(replica.Condemn, 0)
+	follower.LogEvent(replica.Condemn, 0)
 	a.run(0)
 	a.reads("new", 0)
 }
 
-// Any prompt is a correct run, so a rogue may condemn an honest seat. If that ended its floor, it could
+// Any local event is a correct run, so a rogue may condemn an honest seat. If that ended its floor, it could
 // vote for the replica that lacks a write, and confirm that one's stale reads.
 func TestRogueCannotCondemnItsFloorAway(t *testing.T) {
 	a := newArena(t)
@@ -339,7 +339,7 @@ func TestRogueCannotCondemnItsFloorAway(t *testing.T) {
 	a.result(rogue, a.Put(a.key, "new"), 2)
 	rogue.OpenBlank(false)
 	a.Join()
-	rogue.Prompt(replica.Condemn, 1)
+	rogue.LogEvent(replica.Condemn, 1)
 	a.run(1)
 	if p := a.result(behind, a.Get(a.key), 1); p != nil {
 		t.Fatalf("a replica that lacks the write serves: %+v", p)
@@ -365,7 +365,7 @@ func TestProofEndsAFloorFromTheRogue(t *testing.T) {
 				t.Fatal("the rogue's floors do not hold")
 			}
 			for _, s := range a.Servers[1:] {
-				if s.Prompt(replica.Condemn, 0); lose {
+				if s.LogEvent(replica.Condemn, 0); lose {
 					a.Flight = nil
 				}
 				a.Settle(0)
@@ -430,12 +430,12 @@ func TestIgnoredFollowerEndsNoTerm(t *testing.T) {
 			a := newArena(t)
 			leader, rogue := a.Servers[0], a.Servers[2]
 			if condemned {
-				leader.Prompt(replica.Condemn, 2)
-				a.Servers[1].Prompt(replica.Condemn, 2)
+				leader.LogEvent(replica.Condemn, 2)
+				a.Servers[1].LogEvent(replica.Condemn, 2)
 			}
-			rogue.Prompt(replica.Depose, 0)
+			rogue.LogEvent(replica.Depose, 0)
 			for range 200 {
-				leader.Prompt(replica.Tick, 0)
+				leader.LogEvent(replica.Tick, 0)
 				a.pass(0, 2)
 				for _, e := range a.Take(func(e replicatest.Envelope) bool { return e.Seat == 2 }) {
 					e.Verified = condemned

@@ -173,7 +173,7 @@ func (s *segmentSize) touch(key wire.Hash) {
 
 func (s *segmentSize) full() bool {
 	// Every byte may appear again in the checkpoint that ends the segment.
-	cost := 2*(s.start+s.bytes) + s.senders*senderCost + s.keys*exhibitCost
+	cost := 2*(s.start+s.bytes) + s.senders*senderCost + s.keys*proofNodeCost
 	return s.entries >= segmentEntries || s.bytes >= segmentBytes || s.keys >= segmentKeys || cost >= segmentCost
 }
 

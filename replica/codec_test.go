@@ -16,7 +16,7 @@ func FuzzDecoders(f *testing.F) {
 	h.Settle()
 	s.Serve(h.Get([]byte("a")), h.Put([]byte("a"), "two"))
 	h.Deliver(h.Forge(1, replica.Message{Type: replica.Offer, Term: 2, LogTerm: 2, Index: replica.RootEvery, Table: table(6, 2, 2, 2, 5)}))
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 	h.Settle()
 	for _, e := range s.Entries {
 		f.Add(e.Bytes)

@@ -42,7 +42,7 @@ var (
 		BelowFloor: "the candidate is behind the floor", Barred: "its sender is barred", Unsound: "Raft could not take it safely",
 		OtherRoster: "it is of another roster", Unverified: "it is not verified", Diverged: "it contradicts a committed entry",
 	}
-	prompts = [...]string{
+	localEvents = [...]string{
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rejoin: "ask again to join", Checkpoint: "take a checkpoint",
 		Condemn: "do without a replica that is proven guilty", Farewell: "say farewell", Canvass: "ask both followers",
@@ -176,5 +176,5 @@ func (d describer) input(in *Input) string {
 	case KindMove:
 		return fmt.Sprintf("consent to move %s's seat to %s", d.member(in.Move.From.Seats[in.Move.Seat]), d.member(in.Move.To))
 	}
-	return "its own prompt to " + prompts[in.Prompt]
+	return "its own local event to " + localEvents[in.Event]
 }

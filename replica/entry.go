@@ -19,7 +19,7 @@ const (
 	KindReceive
 	KindEdition
 	KindMove
-	KindPrompt
+	KindLocalEvent
 	KindCheckpoint
 	KindMessage
 	KindReply
@@ -35,7 +35,7 @@ func KindOf(entry []byte) Kind {
 }
 
 // IsInput reports whether entries of this kind are inputs.
-func (k Kind) IsInput() bool { return k >= KindOpen && k <= KindPrompt }
+func (k Kind) IsInput() bool { return k >= KindOpen && k <= KindLocalEvent }
 
 // An Input is an entry that the reference consumes.
 type Input struct {
@@ -64,7 +64,7 @@ type Input struct {
 
 	Edition *Edition      // KindEdition: the charter to go by from here on
 	Move    *charter.Move // KindMove: one that both staying seats consent to
-	Prompt  Prompt        // KindPrompt, with Seat
+	Event   LocalEvent    // KindLocalEvent, with Seat
 }
 
 // Blank reports whether the input opens a stream with an empty Raft log and no records.
@@ -104,8 +104,8 @@ func (in *Input) Append(b []byte) []byte {
 		b = in.Edition.append(b)
 	case KindMove:
 		b = in.Move.Append(b)
-	case KindPrompt:
-		b = append(b, byte(in.Prompt), byte(in.Seat))
+	case KindLocalEvent:
+		b = append(b, byte(in.Event), byte(in.Seat))
 	}
 	return b
 }
@@ -139,9 +139,9 @@ func ParseInput(entry []byte) (*Input, error) {
 	case KindMove:
 		in.Move = new(charter.Move)
 		in.Move.Read(r)
-	case KindPrompt:
-		if in.Prompt = Prompt(r.Byte()); in.Prompt < Tick || in.Prompt > Canvass {
-			r.Fail("an unknown prompt")
+	case KindLocalEvent:
+		if in.Event = LocalEvent(r.Byte()); in.Event < Tick || in.Event > Canvass {
+			r.Fail("an unknown local event")
 		}
 		in.Seat = readSeat(r)
 	default:

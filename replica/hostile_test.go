@@ -158,11 +158,11 @@ func assail(t *testing.T, choices []byte) {
 			a.Deliver(a.forge(s))
 		case c < 42:
 			// Condemn is for good, and would soon leave nothing else to test.
-			if p := replica.Tick + replica.Prompt(a.choose(int(replica.Canvass))); p != replica.Condemn || a.choose(8) == 0 {
-				s.Prompt(p, replica.Seat(a.choose(3)))
+			if p := replica.Tick + replica.LocalEvent(a.choose(int(replica.Canvass))); p != replica.Condemn || a.choose(8) == 0 {
+				s.LogEvent(p, replica.Seat(a.choose(3)))
 			}
 		case c < 45:
-			s.Prompt([]replica.Prompt{replica.Install, replica.Campaign, replica.Depose}[c-42], 0)
+			s.LogEvent([]replica.LocalEvent{replica.Install, replica.Campaign, replica.Depose}[c-42], 0)
 		case c < 53:
 			batch := []replica.Request{a.Get(a.Key(a.choose(40), 0))}
 			a.some(func(q replica.Request) { batch = append(batch[:min(len(batch), replica.MaxRequests-1)], q) })
@@ -178,7 +178,7 @@ func assail(t *testing.T, choices []byte) {
 		}
 	}
 	for _, s := range a.Servers {
-		s.Prompt(replica.Checkpoint, 0)
+		s.LogEvent(replica.Checkpoint, 0)
 	}
 	a.Audit()
 }
@@ -254,7 +254,7 @@ func TestRogueCannotOverfillTheSessions(t *testing.T) {
 		}
 		admitted++
 		h.Deliver(offer)
-		s.Prompt(replica.Install, 0)
+		s.LogEvent(replica.Install, 0)
 		m := replica.Message{Type: replica.Append, Seat: 1, Term: 2, LogTerm: 2, Index: replica.RootEvery, Commit: 2 * replica.RootEvery}
 		for i := range replica.RootEvery {
 			q := h.Sign(replica.Request{Op: replica.Delete, Client: h.Client(i % 5), Key: []byte("a"), Session: 1})
@@ -300,7 +300,7 @@ func TestFloodOfSessions(t *testing.T) {
 		s.Serve(batch...)
 		h.Settle()
 	}
-	s.Prompt(replica.Checkpoint, 0)
+	s.LogEvent(replica.Checkpoint, 0)
 	h.Settle()
 	h.Replies = nil
 	s.Serve(modest, *flood[0])

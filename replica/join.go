@@ -185,7 +185,7 @@ func (r *Replica) waives(seat Seat, grant *Message) bool {
 // waives the rogue's replaces the floor: every election then takes both other replicas, and the
 // longer log of the two wins.
 //
-// To condemn a seat must not be enough. Any prompt is a correct run, so a rogue could condemn an
+// To condemn a seat must not be enough. Any local event is a correct run, so a rogue could condemn an
 // honest seat, shed its own floor, and vote for a log that lacks what the two committed.
 func (r *Replica) questionFloor() {
 	if r.membership != joined || !r.belowFloor(r.log.last()) {

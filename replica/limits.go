@@ -30,16 +30,16 @@ const LongTail = maxTail / 4
 const (
 	segmentEntries = 4096
 	segmentBytes   = 1 << 20
-	segmentKeys    = 1280 // each needs an exhibit
+	segmentKeys    = 1280 // each needs a proof node
 	// Reached together, the three above would allow a proof of 10 MB. This bounds
 	// their sum, and leaves room under 8 MiB for the step that crosses it.
 	segmentCost = 5 << 20
 )
 
-// What a message and a key may add to a segment's full form, beyond its entries.
+// What a message and a key may add to a segment's self-contained form, beyond its entries.
 const (
-	senderCost  = 1200 // a signature under the longest path
-	exhibitCost = 2048
+	senderCost    = 1200 // a signature under the longest path
+	proofNodeCost = 2048
 )
 
 // These bound a checkpoint. See [weight] for the unit.

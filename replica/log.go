@@ -68,7 +68,7 @@ func (e *logged) write() (q Request) {
 	return q
 }
 
-// weight is what a write costs in a checkpoint, in exhibits and in values held.
+// weight is what a write costs in a checkpoint, in proof nodes and in values held.
 func weight(encoded []byte, q *Request) int {
 	if len(encoded) == 0 {
 		return 0

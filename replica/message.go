@@ -38,7 +38,7 @@ const (
 	Vote
 	VoteAck
 	// Offer says that the state at Index has the root Root. The receiver fetches
-	// that state outside the log, and then logs the prompt Install.
+	// that state outside the log, and then logs the local event Install.
 	Offer
 	// TakeOver tells a follower to campaign at once.
 	TakeOver

@@ -17,7 +17,7 @@ func TestLeaverHandsOnWhatOnlyItHolds(t *testing.T) {
 		h.Deliver(e)
 	}
 	h.Flight = nil
-	leaver.Prompt(replica.Depose, 0)
+	leaver.LogEvent(replica.Depose, 0)
 	if h.Settle(0); leaver.Vacating() == nil {
 		t.Fatal("the leaver has not committed its move")
 	}
@@ -25,9 +25,9 @@ func TestLeaverHandsOnWhatOnlyItHolds(t *testing.T) {
 	for range 10 {
 		for _, s := range h.Servers {
 			h.Settle()
-			s.Prompt(replica.Tick, 0)
+			s.LogEvent(replica.Tick, 0)
 			if s.View().Lead == replica.NoSeat {
-				s.Prompt(replica.Campaign, 0)
+				s.LogEvent(replica.Campaign, 0)
 			}
 		}
 	}

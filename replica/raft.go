@@ -10,7 +10,7 @@ import (
 
 // This file is the whole boundary with etcd's Raft. Its only randomness is the
 // election timeout, which is read when a follower ticks; so only leaders tick,
-// and elections begin with a prompt.
+// and elections begin with a local event.
 
 // electionTicks is how many ticks a leader lasts without hearing from a follower.
 const electionTicks = 10

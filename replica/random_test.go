@@ -203,13 +203,13 @@ func (w *weather) next() {
 		w.steer(s)
 	case n < 985:
 		// No honest server is ever proven guilty, so none is condemned.
-		if p := replica.Tick + replica.Prompt(w.rand.IntN(int(replica.Canvass))); p != replica.Condemn {
-			if s.Prompt(p, replica.Seat(w.rand.IntN(3))); p == replica.Farewell {
+		if p := replica.Tick + replica.LocalEvent(w.rand.IntN(int(replica.Canvass))); p != replica.Condemn {
+			if s.LogEvent(p, replica.Seat(w.rand.IntN(3))); p == replica.Farewell {
 				s.Restart()
 			}
 		}
 	case n < 990:
-		s.Prompt(replica.Checkpoint, 0)
+		s.LogEvent(replica.Checkpoint, 0)
 	case n < 994:
 		w.away = min(replica.NoSeat, replica.Seat(w.rand.IntN(6)))
 	case n < 996:
@@ -288,20 +288,20 @@ func (w *weather) load(s *replicatest.Server) {
 	s.Serve(batch...)
 }
 
-// steer gives the prompts that a server would.
+// steer gives the local events that a server would.
 func (w *weather) steer(s *replicatest.Server) {
 	switch v, other := s.View(), s.Seat.Others()[w.rand.IntN(2)]; {
 	case v.Waiting:
-		s.Prompt(replica.Rejoin, other)
+		s.LogEvent(replica.Rejoin, other)
 	case v.Offer != nil:
-		s.Prompt(replica.Install, 0)
+		s.LogEvent(replica.Install, 0)
 	case v.Lead == s.Seat:
-		s.Prompt(replica.Tick, 0)
-		s.Prompt(replica.Reoffer, other)
+		s.LogEvent(replica.Tick, 0)
+		s.LogEvent(replica.Reoffer, other)
 	case v.Lead == replica.NoSeat:
-		s.Prompt(replica.Campaign, 0)
+		s.LogEvent(replica.Campaign, 0)
 	case v.Lead == w.away || w.Servers[v.Lead].View().Lead != v.Lead:
-		s.Prompt(replica.Forget, 0)
+		s.LogEvent(replica.Forget, 0)
 	}
 }
 

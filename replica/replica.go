@@ -9,7 +9,7 @@
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go),
 // for requests and their results (serve.go, results.go), for restarts (join.go), for messages that Raft could
-// not survive (receive.go), for the server's own decisions (prompt.go), for checkpoints
+// not survive (receive.go), for the server's own decisions (events.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
 package replica
 
@@ -138,8 +138,8 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 			r.adopt(*in.Edition)
 		case KindMove:
 			r.vacate(in.Move)
-		case KindPrompt:
-			r.prompt(in.Prompt, in.Seat)
+		case KindLocalEvent:
+			r.handleEvent(in.Event, in.Seat)
 		}
 		if r.err == nil {
 			r.keepOrder()
@@ -147,7 +147,7 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 		if r.err == nil && r.rootIndex > rooted { // a root's worth stays, in case this seat comes to lead
 			r.compact(r.rootIndex - RootEvery)
 		}
-		if r.err == nil && (r.segment.full() || in.Kind == KindPrompt && in.Prompt == Checkpoint) {
+		if r.err == nil && (r.segment.full() || in.Kind == KindLocalEvent && in.Event == Checkpoint) {
 			r.checkpoint()
 		}
 	})

@@ -67,11 +67,11 @@ func (r *rogue) strike() {
 	case 3:
 		r.Servers[0] = r.processes[len(r.processes)-1-r.rand.IntN(min(3, len(r.processes)))]
 	case 4:
-		s.Prompt(replica.Condemn, replica.Seat(1+r.rand.IntN(2)))
+		s.LogEvent(replica.Condemn, replica.Seat(1+r.rand.IntN(2)))
 	case 5: // the honest seats lose sight of each other
 		r.away = replica.Seat(1 + r.rand.IntN(2))
 	case 6:
-		s.Prompt(replica.Depose, 0)
+		s.LogEvent(replica.Depose, 0)
 	default:
 		r.backups[0] = s.Log
 	}

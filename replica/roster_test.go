@@ -24,7 +24,7 @@ func (a *arena) skipMark() {
 	a.Deliver(a.Take(between(2, 0))[1])
 	a.Deliver(late[0])
 	a.Flight = nil
-	rogue.Prompt(replica.Tick, 0)
+	rogue.LogEvent(replica.Tick, 0)
 	a.pass(0, 1)
 	a.Flight = nil
 	if len(a.Replies) != 1 || stayer.Vacating() == nil || stayer.View().Last >= a.Replies[0].Index {
@@ -112,7 +112,7 @@ func TestLeaverCannotLeadOnceTheMarkIsCommitted(t *testing.T) {
 		a.Deliver(e)
 	}
 	a.pass(1, 0)
-	leaver.Prompt(replica.Depose, 0)
+	leaver.LogEvent(replica.Depose, 0)
 	if a.run(1); rogue.View().Waiting || leaver.View().Lead == 2 {
 		t.Fatalf("the leaver leads, or the rogue has not joined:\n%+v\n%+v", leaver.View(), rogue.View())
 	}

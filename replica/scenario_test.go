@@ -207,7 +207,7 @@ func (p *play) do(words []string) {
 	}
 }
 
-var prompts = map[string]replica.Prompt{
+var localEvents = map[string]replica.LocalEvent{
 	"tick": replica.Tick, "canvass": replica.Canvass, "campaign": replica.Campaign, "depose": replica.Depose, "forget": replica.Forget,
 	"transfer": replica.Transfer, "reoffer": replica.Reoffer, "install": replica.Install, "rejoin": replica.Rejoin,
 	"condemn": replica.Condemn, "checkpoint": replica.Checkpoint,
@@ -243,10 +243,10 @@ func (p *play) act(s *replicatest.Server, verb string, args []string) {
 		if len(args) > 0 {
 			seat = p.server(args[0]).Seat
 		}
-		if prompts[verb] == 0 {
+		if localEvents[verb] == 0 {
 			p.t.Fatalf("%q is no command", verb)
 		}
-		s.Prompt(prompts[verb], seat)
+		s.LogEvent(localEvents[verb], seat)
 	}
 }
 

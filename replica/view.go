@@ -8,7 +8,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A View is what a server may read of a replica to decide on prompts.
+// A View is what a server may read of a replica to decide on local events.
 type View struct {
 	Term                          uint64
 	Lead                          Seat // NoSeat if unknown

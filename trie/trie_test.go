@@ -92,7 +92,7 @@ func TestRootDependsOnContentsAlone(t *testing.T) {
 	})
 }
 
-func TestExhibitsAreEnoughAndAllNeeded(t *testing.T) {
+func TestProofNodesAreEnoughAndAllNeeded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		full := must(Open(nil))
 		start := must(full.Advance(Empty, drawChanges(t)))
@@ -110,16 +110,16 @@ func TestExhibitsAreEnoughAndAllNeeded(t *testing.T) {
 			return root, nil
 		}
 		r := RecordOpened(full)
-		want, exhibits := must(replay(r)), r.Exhibits()
-		if got := must(replay(must(Open(exhibits)))); got != want {
-			t.Fatal("the exhibits give another root")
+		want, proofNodes := must(replay(r)), r.ProofNodes()
+		if got := must(replay(must(Open(proofNodes)))); got != want {
+			t.Fatal("the proof nodes give another root")
 		}
-		if len(exhibits) == 0 {
+		if len(proofNodes) == 0 {
 			return
 		}
-		i := rapid.IntRange(0, len(exhibits)-1).Draw(t, "exhibit")
-		if _, err := replay(must(Open(slices.Delete(slices.Clone(exhibits), i, i+1)))); !errors.Is(err, ErrMissing) {
-			t.Fatalf("without exhibit %d: %v", i, err)
+		i := rapid.IntRange(0, len(proofNodes)-1).Draw(t, "proof node")
+		if _, err := replay(must(Open(slices.Delete(slices.Clone(proofNodes), i, i+1)))); !errors.Is(err, ErrMissing) {
+			t.Fatalf("without proof node %d: %v", i, err)
 		}
 	})
 }
@@ -145,15 +145,15 @@ func TestEveryCorruptByteIsNoticed(t *testing.T) {
 	full, records := must(Open(nil)), numbered(400)
 	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
 	must(r.Get(root, records[7].Key))
-	for i, exhibit := range r.Exhibits() {
-		for j := range exhibit {
-			exhibit[j] ^= 1
-			if s, err := Open(r.Exhibits()); err == nil {
+	for i, proofNode := range r.ProofNodes() {
+		for j := range proofNode {
+			proofNode[j] ^= 1
+			if s, err := Open(r.ProofNodes()); err == nil {
 				if _, err := s.Get(root, records[7].Key); !errors.Is(err, ErrMissing) {
-					t.Fatalf("exhibit %d, byte %d: %v", i, j, err)
+					t.Fatalf("proof node %d, byte %d: %v", i, j, err)
 				}
 			}
-			exhibit[j] ^= 1
+			proofNode[j] ^= 1
 		}
 	}
 }
@@ -166,7 +166,7 @@ func TestGroundKeysOpenSmall(t *testing.T) {
 	full := must(Open(nil))
 	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
 	must(r.Get(root, records[0].Key))
-	if size := len(bytes.Join(r.Exhibits(), nil)); size > 4096 {
+	if size := len(bytes.Join(r.ProofNodes(), nil)); size > 4096 {
 		t.Fatalf("the longest possible path opens in %d bytes", size)
 	}
 }
@@ -199,11 +199,11 @@ func TestHostileNodes(t *testing.T) {
 		"misplaced":      {over(2, leaf(record(0), record(0x10))), ErrShape},
 		"too deep":       {deep, ErrShape},
 	} {
-		var exhibits [][]byte
+		var proofNodes [][]byte
 		for _, n := range c.nodes {
-			exhibits = append(exhibits, n.Append(nil))
+			proofNodes = append(proofNodes, n.Append(nil))
 		}
-		s, err := Open(exhibits)
+		s, err := Open(proofNodes)
 		advanceErr := err
 		if err == nil {
 			_, err = s.Get(c.nodes[0].Hash(), wire.Hash{})

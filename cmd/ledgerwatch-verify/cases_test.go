@@ -207,14 +207,14 @@ func (s *suite) openings() {
 	last, guilty := blank.Head().Position, s.is("guilty")
 	again := (&replica.Input{Kind: replica.KindOpen, Stream: first, Edition: new(blank.Edition())}).Append(nil)
 	s.add("deviation-after-blank", s.file(blank.Branch(last, s.lie).Segment(end+1, last+1)), guilty, "a false entry, in a segment that begins with a blank opening")
-	s.add("deviation-blank-honest", s.file(blank.Full(2, last)), invalid("just what the rules require"), "an honest full form that runs through a blank opening")
+	s.add("deviation-blank-honest", s.file(blank.Full(2, last)), invalid("just what the rules require"), "an honest self-contained segment that runs through a blank opening")
 	s.add("deviation-number-reused", s.file(s.leader.Branch(end, again).Segment(2, end+1)), guilty, "a blank opening under the number of the stream before")
 
 	ch := &evidence.Challenge{Accused: blank.Member, Shard: s.ID, Audit: &evidence.AuditDemand{Target: blank.Authenticator(last)}}
 	ch.Sign(s.Signer(s.Client(0)))
 	s.add("challenge-blank", s.file(ch), s.is("open"), "for a stream that opened blank")
 	s.files["segment-blank.answer"] = s.file(&evidence.Answer{Challenge: ch.ID(), Segment: blank.Full(end+1, last)})
-	s.again("challenge-blank", founding, s.is("cleared"), "the full form from that opening, with no handover").Answer = "segment-blank.answer"
+	s.again("challenge-blank", founding, s.is("cleared"), "the self-contained segment from that opening, with no handover").Answer = "segment-blank.answer"
 }
 
 func sealDigest(a *chain.Authenticator) wire.Hash {
@@ -355,8 +355,8 @@ func (s *suite) deviations() {
 	s.add("deviation-false-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) {
 		d.Full.Senders[0].Signature[0]++
 		d.SignFull(s.Signer(s.leader.Member))
-	})), guilty, "a full form with a message that its sender did not sign")
-	s.add("deviation-framed-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) { d.Full.Senders[0].Signature[0]++ })), invalid("full form's signature"), "the same change, made by someone else")
+	})), guilty, "a self-contained segment with a message that its sender did not sign")
+	s.add("deviation-framed-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) { d.Full.Senders[0].Signature[0]++ })), invalid("self-contained segment's signature"), "the same change, made by someone else")
 	s.add("deviation-honest", s.file(s.leader.Segment(2, s.put)), invalid("just what the rules require"), "an honest log, cut off after a request")
 	s.add("deviation-entry-dropped", s.file(changed(lie(), func(d *segment) { d.Entries = slices.Delete(d.Entries, 3, 4) })), invalid("do not hash"), "an entry is left out")
 	s.add("deviation-unknown-rules", s.file(s.leader.Branch(0, []byte{byte(replica.KindOpen), 100}).Segment(1, 1)), none("unknown rules"), "rules version 100")
@@ -411,9 +411,9 @@ func (s *suite) challenges() {
 	relabelled[0].Release, relabelled[1].Release = true, true
 	answers("challenge-send", "logged", &answer{Logged: new(s.leader.Authenticator(s.put))}, cleared, "the entry that logs it")
 	answers("challenge-send", "logged-another", &answer{Logged: &target}, invalid("not the input"), "another entry")
-	answers("challenge-audit", "segment", &answer{Segment: s.leader.Full(2, s.got)}, cleared, "the full form")
-	answers("challenge-audit", "segment-short", &answer{Segment: s.leader.Full(2, s.put)}, invalid("stops short"), "a full form that stops short")
-	answers("challenge-audit", "segment-false", &answer{Segment: s.leader.Branch(s.got-1, s.lie).Full(2, s.got)}, s.is("guilty"), "a full form that deviates")
+	answers("challenge-audit", "segment", &answer{Segment: s.leader.Full(2, s.got)}, cleared, "the self-contained segment")
+	answers("challenge-audit", "segment-short", &answer{Segment: s.leader.Full(2, s.put)}, invalid("stops short"), "a self-contained segment that stops short")
+	answers("challenge-audit", "segment-false", &answer{Segment: s.leader.Branch(s.got-1, s.lie).Full(2, s.got)}, s.is("guilty"), "a self-contained segment that deviates")
 	answers("challenge-audit", "releases", &answer{Releases: releases(resident, outside)}, cleared, "two releases")
 	answers("challenge-audit", "releases-one-firm", &answer{Releases: releases(resident, resident)}, invalid("one firm"), "one release twice")
 	answers("challenge-audit", "releases-own", &answer{Releases: releases(resident, accused)}, invalid("not signed by a witness"), "the server's own release")

@@ -12,7 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/server"
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 func serveCommand() *cobra.Command {
@@ -32,7 +32,7 @@ func serveCommand() *cobra.Command {
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
 		cfg.RefillBytes = int(*refillMiB) << 20
-		cfg.Quiet = thrift.ForServer()
+		cfg.Quiet = tuning.ForServer()
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd
@@ -73,7 +73,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			if err != nil {
 				return err
 			}
-			thrift.ForGateway()
+			tuning.ForGateway()
 			return g.Run(cmd.Context())
 		})
 	}

@@ -102,7 +102,7 @@ func (f *Segment) read(r *wire.Reader, c *coder) {
 // segmentSize returns about how many bytes a segment takes in a frame.
 func segmentSize(s *evidence.Segment) int {
 	n := 4 << 10 // for the authenticators
-	for _, list := range [...][][]byte{s.Entries, s.Exhibits} {
+	for _, list := range [...][][]byte{s.Entries, s.ProofNodes} {
 		for _, b := range list {
 			n += len(b) + 2
 		}

@@ -131,7 +131,7 @@ func (*Busy) kind() kind                         { return kindBusy }
 func (f *Busy) append(b []byte, _ *coder) []byte { return wire.AppendUint(b, f.Batch) }
 func (f *Busy) read(r *wire.Reader, _ *coder)    { f.Batch = r.Uint() }
 
-// A SnapshotAsk asks a fellow replica for the next part of a snapshot.
+// A SnapshotAsk asks a peer replica for the next part of a snapshot.
 type SnapshotAsk struct {
 	Shard charter.Shard
 	Want  []byte

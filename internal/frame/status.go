@@ -11,7 +11,7 @@ import (
 )
 
 // A Ping tells a server that shares a shard that the sender is alive. It is not
-// logged, and only ever leads to a prompt. One with no incarnation says the opposite:
+// logged, and only ever leads to a local event. One with no incarnation says the opposite:
 // the receiver makes it up when the sender's port is found closed.
 type Ping struct {
 	Incarnation chain.Incarnation

@@ -4,7 +4,7 @@ import (
 	"net"
 
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // To wake for a request costs more than to serve it, and a busy client sends nothing
@@ -20,5 +20,5 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return thrift.Paced(conn, l.client.NextBeat), nil
+	return tuning.Paced(conn, l.client.NextBeat), nil
 }

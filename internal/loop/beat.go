@@ -7,8 +7,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // A busy owner answers in batches, so it may as well hear in batches. At each beat
@@ -55,7 +55,7 @@ func (l *Loop) SetBeat(every time.Duration) {
 
 func (l *Loop) beat() {
 	defer l.net.EndSweeps()
-	b, sleeper, take, deliver := &l.beats, thrift.NewSleeper(), l.take, l.deliver
+	b, sleeper, take, deliver := &l.beats, tuning.NewSleeper(), l.take, l.deliver
 	defer sleeper.Close()
 	for last := l.Now(); ; {
 		if every := time.Duration(b.every.Load()); every == 0 {
@@ -93,7 +93,7 @@ func (l *Loop) take(from transport.Peer, bytes []byte) bool {
 	ok := err == nil && spent.signatures <= signaturesEach
 	if requests, is := f.(*frame.Requests); ok && l.self.Server && is {
 		h.weight = weight(len(requests.Calls), len(bytes))
-		h.line = l.lobby.reserve(sender.Firm, h.weight, now)
+		h.line = l.admission.reserve(sender.Firm, h.weight, now)
 		ok = h.line != nil
 	} else if ok && l.self.Server {
 		h.source = l.sourceOf(sender)
@@ -118,7 +118,7 @@ func (l *Loop) deliver() {
 		}
 		switch {
 		case h.line != nil:
-			l.lobby.join(h.line, h.waiter)
+			l.admission.join(h.line, h.waiter)
 		case h.Frame != nil:
 			events = append(events, h.Event)
 		case h.source != nil:

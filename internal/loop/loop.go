@@ -3,7 +3,7 @@
 //
 // A frame is decoded and checked before the owner sees it: on its connection's goroutine
 // (receive.go) or, while the owner is busy, with all others at a beat (beat.go). At a server,
-// requests then wait in the lobby (lobby.go), and other frames take one of their sender's
+// requests then wait in the admission queue (admission.go), and other frames take one of their sender's
 // places among the events (source.go).
 package loop
 
@@ -67,19 +67,19 @@ type Loop struct {
 	Events  chan Event
 	Checker *chain.Checker
 
-	net     *transport.Transport
-	opened  chan struct{} // closed once net is set
-	self    *charter.Member
-	logger  *slog.Logger
-	lobby   lobby
-	beats   beats
-	sources sync.Map // a sourceName to its *source
-	bad     rateLimit
-	start   time.Time
-	random  *rand.ChaCha8
-	workers chan struct{}
-	jobs    sync.WaitGroup
-	stop    chan struct{}
+	net       *transport.Transport
+	opened    chan struct{} // closed once net is set
+	self      *charter.Member
+	logger    *slog.Logger
+	admission admissionQueue
+	beats     beats
+	sources   sync.Map // a sourceName to its *source
+	bad       rateLimit
+	start     time.Time
+	random    *rand.ChaCha8
+	workers   chan struct{}
+	jobs      sync.WaitGroup
+	stop      chan struct{}
 }
 
 // Config says who the loop's owner is. Listen and Routes are as in package transport.
@@ -103,7 +103,7 @@ func Open(cfg Config) (*Loop, error) {
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
-		lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
+		admission: admissionQueue{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,

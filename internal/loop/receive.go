@@ -34,9 +34,9 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 // request puts a batch of requests in its firm's line, or turns it away before any
 // of its signatures or digests is checked.
 func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
-	if line := l.lobby.reserve(sender.Firm, w.weight, w.since); line != nil {
+	if line := l.admission.reserve(sender.Firm, w.weight, w.since); line != nil {
 		w.Frame = l.decode(sender, b)
-		l.lobby.join(line, w)
+		l.admission.join(line, w)
 		return
 	}
 	<-l.opened

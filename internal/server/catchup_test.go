@@ -41,7 +41,7 @@ func TestWipedFollowerCatchesUpBySnapshot(t *testing.T) {
 
 			// With seat 1 cut off, the follower serves the truth from its own copy.
 			u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[1] || to == u.seats[1] }
-			u.shard(0).prompt(replica.Transfer, 2)
+			u.shard(0).logEvent(replica.Transfer, 2)
 			u.await(patience, "the follower leads", func() bool { return u.view(2).Lead == 2 })
 			u.expectTruth()
 		})
@@ -290,7 +290,7 @@ func TestWitnessThatAwaitsASnapshotDoesNotFetchAFollowerAgainAndAgain(t *testing
 	for range 3 {
 		u.writeMuch()
 	}
-	u.shard(1).prompt(replica.Checkpoint, 0)
+	u.shard(1).logEvent(replica.Checkpoint, 0)
 	u.run(3 * shortRetention) // so that no retained segment starts from the empty root
 	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { _, part := f.(*frame.SnapshotPart); return part }
 	u.start(u.seats[2], storage.NewMemory(), 3)
@@ -343,7 +343,7 @@ func TestPowerCutCostsEachWitnessNoSegmentTwice(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	loseAll[*frame.Parcel](u)
-	u.shard(0).prompt(replica.Tick, 0) // so that the old stream is not verified to its end
+	u.shard(0).logEvent(replica.Tick, 0) // so that the old stream is not verified to its end
 	u.step()
 	end := u.head(0)
 	for seat := range replica.NoSeat {

@@ -44,7 +44,7 @@ func (n *Node) queue(s *shard) {
 
 // serve steps the reference on the requests that have queued since the last seal.
 func (n *Node) serve() {
-	n.askForCrowds()
+	n.serveQueuedProposals()
 	for _, s := range n.asked {
 		s.serve(s.admitRelays())
 		s.calls = s.admit(s.calls)
@@ -82,7 +82,7 @@ func (s *shard) serve(calls []frame.Call) {
 func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	route := s.routeOf(&out.Reply.Request)
 	to, routed := s.n.routes[route]
-	if !routed && len(s.fellows[0].awaits)+len(s.fellows[1].awaits) == 0 {
+	if !routed && len(s.peers[0].awaits)+len(s.peers[1].awaits) == 0 {
 		return // it came in a challenge, or twice
 	}
 	item := frame.Item{Entry: out.Entry, Reply: out.Reply}
@@ -92,8 +92,8 @@ func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	if out.Reply.Found() {
 		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
 	}
-	for i := range s.fellows { // or a lie in the last batch before a silence could not be proven (R8)
-		s.urge(&s.fellows[i])
+	for i := range s.peers { // or a lie in the last batch before a silence could not be proven (R8)
+		s.urge(&s.peers[i])
 	}
 	if s.answerRelays(&item); !routed {
 		return

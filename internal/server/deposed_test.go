@@ -18,9 +18,9 @@ func TestReplicaDoesNotBlameALeaderThatWasReplacedUnseen(t *testing.T) {
 		return parcel && from == u.seats[2] && to == u.seats[1]
 	}
 	u.shard(2).transferAt = u.now + 3*patience // it does not hand back
-	u.shard(2).prompt(replica.Depose, 0)
+	u.shard(2).logEvent(replica.Depose, 0)
 	u.await(patience, "the rogue leads", func() bool { return u.view(0).Lead == 2 })
 	read := frame.Call{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey), Nonce: 1}}
 	u.node(1).Handle(transport.Peer{Member: u.client, Conn: 1}, &frame.Relay{Call: read})
-	u.keep(2*patience, "the old leader is not ignored", func() bool { return u.shard(1).fellow(0).nuisance.until == 0 })
+	u.keep(2*patience, "the old leader is not ignored", func() bool { return u.shard(1).peerAt(0).nuisance.until == 0 })
 }

@@ -6,8 +6,8 @@ import (
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
@@ -37,7 +37,7 @@ type driver struct {
 	quiet   bool
 	stirred bool // since the last Tick
 	onQuiet func(bool)
-	hunger  hunger
+	cpu     cpuStarvation
 
 	batches chan Batch
 	synced  chan error
@@ -87,7 +87,7 @@ func (d *driver) drive(ctx context.Context) error {
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
 			}
-			d.hunger.look(now, thrift.ProcessorTime(), d.loop.Working())
+			d.cpu.look(now, tuning.ProcessorTime(), d.loop.Working())
 			d.core.Tick()
 			d.mayAudit()
 		}
@@ -165,9 +165,9 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 }
 
 // keepTime starts or stops the beats, by how many frames a seal has just answered. A server
-// that is short of processors beats slowly: see hunger.go.
+// that is short of processors beats slowly: see starvation.go.
 func (d *driver) keepTime(frames int) {
-	if d.beaten = false; d.hunger.starving {
+	if d.beaten = false; d.cpu.starving {
 		d.beatsLeft = 1
 		d.loop.SetBeat(slowBeat)
 	} else if frames > loneFrames {

@@ -61,7 +61,7 @@ func (u *union) coverUp(from, to charter.ID, f frame.Frame) bool {
 	return false
 }
 
-// pad lengthens the rogue's stream by prompts that do nothing. Straight after the fork, that puts all
+// pad lengthens the rogue's stream by local events that do nothing. Straight after the fork, that puts all
 // that it signs on this branch beyond the end of the other, where the other's witness cannot compare it.
 func (u *union) pad(entries int) { u.diverge(nil, entries, 0) }
 
@@ -106,7 +106,7 @@ func TestForkIsProvenAlthoughAWitnessSkipsToTheOtherBranch(t *testing.T) {
 	first, second := near.seats[1], near.seats[2]
 	near.pad(1000)
 	readStale(near, far)
-	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.shard(0).logEvent(replica.Checkpoint, 0)
 	near.run(shortRetention + 10*time.Second)
 	near.takeIn(far, second)
 
@@ -152,7 +152,7 @@ func TestForkIsProvenAlthoughOneWitnessHasLostItsSeat(t *testing.T) {
 	near.pad(1000)
 	near.replaceSeat2()
 	readStale(near, far)
-	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.shard(0).logEvent(replica.Checkpoint, 0)
 	near.run(shortRetention + 10*time.Second)
 	near.takeIn(far, near.seats[2])
 	near.switchOff(0)
@@ -194,7 +194,7 @@ func TestForkIsProvenAlthoughAWitnessStopsJustAfterItsVerdict(t *testing.T) {
 		return to == second && !is[*frame.Ping](f)
 	})
 	near.pad(1000)
-	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.shard(0).logEvent(replica.Checkpoint, 0)
 	near.run(1500 * time.Millisecond)
 	n := near.node(2)
 	for n.Leave(); n.farewellAt == 0; n.Leave() {
@@ -236,7 +236,7 @@ func TestWitnessesThatMeetDoNotSkipToAnOutsidersBranch(t *testing.T) {
 		return from == rogue && to != outsider || to == rogue && from != outsider
 	}
 	u.pad(1000)
-	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).logEvent(replica.Checkpoint, 0)
 	u.pad(10)
 	u.step()
 	u.deliver(rogue, outsider, &frame.Tip{Why: frame.ToRelease, Authenticator: u.head(0)})
@@ -268,7 +268,7 @@ func (u *union) leaveBehind(w *twin, d time.Duration) {
 	u.t.Helper()
 	u.face(w)
 	u.diverge(w, 1000, 5)
-	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).logEvent(replica.Checkpoint, 0)
 	u.run(d)
 	u.intercept = nil
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[0] && is[*frame.Evidence](f) })

@@ -209,7 +209,7 @@ func TestRecordStopsGrowingAlthoughSkippedHistoryIsNeverShown(t *testing.T) {
 	u := newUnion(t, shortRetention)
 	grow := func(events int) {
 		for range events {
-			u.shard(2).prompt(replica.Install, 0)
+			u.shard(2).logEvent(replica.Install, 0)
 		}
 		u.run(time.Second)
 	}

@@ -71,7 +71,7 @@ func TestOnlyAReplicaThatHasJoinedSaysFarewell(t *testing.T) {
 	delete(u.nodes, u.seats[0])
 	u.start(u.seats[1], storage.NewMemory(), 10)
 	u.run(5 * time.Second)
-	u.shard(1).prompt(replica.Farewell, 2)
+	u.shard(1).logEvent(replica.Farewell, 2)
 	u.start(u.seats[1], u.stop(1), 11)
 	u.keep(promised, "it waits for both grants", func() bool { return u.view(1).Waiting })
 }
@@ -111,7 +111,7 @@ func TestOldFarewellToARogueLosesNoConfirmedWrite(t *testing.T) {
 	u := bootUnion(t, longRetention, firstSeeds, noMoves)
 	u.put(theKey, truth)
 	u.ignoreReminders(0)
-	u.shard(1).prompt(replica.Farewell, 0)
+	u.shard(1).logEvent(replica.Farewell, 0)
 	disk := u.stop(1)
 	old, kept := disk.Clone(), u.node(0)
 	u.start(u.seats[0], u.backup(0), 9)

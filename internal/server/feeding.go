@@ -36,57 +36,57 @@ type feeding struct {
 }
 
 // feed adds an input that was just logged to a witness's feed.
-func (s *shard) feed(f *fellow, in *replica.Input, from arrival, heard bool, outputs []replica.Output, now time.Duration) {
-	if !chain.Accountable || in.Kind == replica.KindOpen || f.peer.exposed() {
+func (s *shard) feed(peer *peerReplica, in *replica.Input, from arrival, heard bool, outputs []replica.Output, now time.Duration) {
+	if !chain.Accountable || in.Kind == replica.KindOpen || peer.server.exposed() {
 		return
 	}
 	source := witness.Source{Current: heard, Sender: from.sender, Keys: s.keys}
-	if from.seal != nil && in.Seat != f.seat {
-		if source.Hash = from.seal.Hash(from.index); now < f.inlineUntil {
+	if from.seal != nil && in.Seat != peer.seat {
+		if source.Hash = from.seal.Hash(from.index); now < peer.inlineUntil {
 			source.Sender = evidence.SenderOf(from.seal.Authenticator(from.index))
 		}
 	}
-	if f.pending.Empty() {
-		f.flushAt = now + lazyFeed
+	if peer.pending.Empty() {
+		peer.flushAt = now + lazyFeed
 	}
-	f.pending.Add(f.seat, s.log.Last.Position, in, source, outputs)
+	peer.pending.Add(peer.seat, s.log.Last.Position, in, source, outputs)
 }
 
-func (s *shard) takeFeed(f *fellow) frame.Feed {
-	f.due = false
-	return frame.Feed{Shard: s.id, Number: s.log.Last.Number, Run: f.pending.Take()}
+func (s *shard) takeFeed(peer *peerReplica) frame.Feed {
+	peer.due = false
+	return frame.Feed{Shard: s.id, Number: s.log.Last.Number, Run: peer.pending.Take()}
 }
 
 // urge has a feed leave with the next seal.
-func (s *shard) urge(f *fellow) {
-	if !f.due && !f.pending.Empty() {
-		f.due, s.n.outbox.feeds = true, append(s.n.outbox.feeds, dueFeed{s, f})
+func (s *shard) urge(peer *peerReplica) {
+	if !peer.due && !peer.pending.Empty() {
+		peer.due, s.n.outbox.feeds = true, append(s.n.outbox.feeds, dueFeed{s, peer})
 	}
 }
 
 // mark sends a witness the feed, and an authenticator for the last entry.
-func (s *shard) mark(f *fellow) {
-	if chain.Accountable && !f.peer.exposed() {
-		s.urge(f)
-		s.n.outbox.add(f.peer.address(), &s.log.Last, frame.Item{})
-		f.shown, f.markAt = s.log.Head.Position, 0
+func (s *shard) mark(peer *peerReplica) {
+	if chain.Accountable && !peer.server.exposed() {
+		s.urge(peer)
+		s.n.outbox.add(peer.server.address(), &s.log.Last, frame.Item{})
+		peer.shown, peer.markAt = s.log.Head.Position, 0
 	}
 }
 
 // flushFeeds sends the feeds that have waited long enough, and a mark to each
 // witness that has seen no authenticator for the stream's end.
 func (s *shard) flushFeeds(now time.Duration) {
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		if now >= f.flushAt {
-			s.urge(f)
+	for i := range s.peers {
+		peer := &s.peers[i]
+		if now >= peer.flushAt {
+			s.urge(peer)
 		}
 		switch {
-		case f.shown == s.log.Head.Position || f.peer.upSince == 0:
-		case f.markAt == 0:
-			f.markAt = now + markAfter
-		case now >= f.markAt:
-			s.mark(f)
+		case peer.shown == s.log.Head.Position || peer.server.upSince == 0:
+		case peer.markAt == 0:
+			peer.markAt = now + markAfter
+		case now >= peer.markAt:
+			s.mark(peer)
 		}
 	}
 }
@@ -97,26 +97,26 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 	if s == nil || ask.Stream != s.stream() {
 		return
 	}
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		goesOn := f.refedTo != 0 && ask.From > f.refedTo
-		if f.peer.id != from || f.peer.exposed() || f.reading || now < f.refeedAt && !goesOn {
+	for i := range s.peers {
+		peer := &s.peers[i]
+		goesOn := peer.refedTo != 0 && ask.From > peer.refedTo
+		if peer.server.id != from || peer.server.exposed() || peer.reading || now < peer.refeedAt && !goesOn {
 			continue
 		}
-		if ask.Inline && now >= f.inlineUntil {
-			if now > f.inlineUntil+maxInline {
-				f.inlineFor = 0
+		if ask.Inline && now >= peer.inlineUntil {
+			if now > peer.inlineUntil+maxInline {
+				peer.inlineFor = 0
 			}
-			f.inlineFor = min(max(minInline, 2*f.inlineFor), maxInline)
-			f.inlineUntil = now + f.inlineFor
+			peer.inlineFor = min(max(minInline, 2*peer.inlineFor), maxInline)
+			peer.inlineUntil = now + peer.inlineFor
 		}
-		f.refeedAt, f.refedTo = now+refeedEvery, 0
-		s.feedFromDisk(f, ask)
+		peer.refeedAt, peer.refedTo = now+refeedEvery, 0
+		s.feedFromDisk(peer, ask)
 	}
 }
 
 // feedFromDisk feeds a witness from a position to the end of that segment, and signs the end.
-func (s *shard) feedFromDisk(f *fellow, ask *frame.FeedAsk) {
+func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
 	n, stream, from := s.n, s.stream(), ask.From
 	first, _, _ := s.log.Span(stream.ID())
 	start, end, retained := s.log.SegmentAt(from)
@@ -124,18 +124,18 @@ func (s *shard) feedFromDisk(f *fellow, ask *frame.FeedAsk) {
 		return
 	}
 	if end.Position < s.log.Head.Position {
-		f.refedTo = end.Position
+		peer.refedTo = end.Position
 	}
-	f.reading = true
+	peer.reading = true
 	s.log.Flush()
-	to, again := f.peer.address(), refeeding{ask: ask, witness: f.seat, feed: witness.Feed{Salt: f.pending.Salt}}
+	to, again := peer.server.address(), refeeding{ask: ask, witness: peer.seat, feed: witness.Feed{Salt: peer.pending.Salt}}
 	n.afterCommit = append(n.afterCommit, func() {
 		view := n.Disk.View()
 		n.Host.Go(func() func() {
 			defer view.Close()
 			run, err := again.read(view, start, end.Position)
 			return func() {
-				if f.reading = false; err != nil {
+				if peer.reading = false; err != nil {
 					return // the witness will ask for a segment
 				}
 				n.outbox.addFeed(to, frame.Feed{Shard: s.id, Number: stream.Number, Run: run})

@@ -49,8 +49,8 @@ func TestDisplacedProcessIsNeverHeardAgain(t *testing.T) {
 		if u.node(0) == nil {
 			return
 		}
-		u.shard(0).prompt(replica.Rejoin, 2)
-		if u.shard(0).prompt(replica.Tick, 0); u.shard(2).replica.Hears(0) == u.stream(0) {
+		u.shard(0).logEvent(replica.Rejoin, 2)
+		if u.shard(0).logEvent(replica.Tick, 0); u.shard(2).replica.Hears(0) == u.stream(0) {
 			t.Fatal("seat 2 hears the first process again")
 		}
 	})
@@ -137,7 +137,7 @@ func TestForkIsProvenThoughItsWitnessCrashesJustAfterActing(t *testing.T) {
 				acted = acted || from == u.seats[1] && carries(f, replica.RoundAck)
 			})
 			u.diverge(w, 5, 0)
-			u.shard(0).prompt(replica.Reoffer, 1)
+			u.shard(0).logEvent(replica.Reoffer, 1)
 			u.await(patience, "seat 1 has acknowledged a round", func() bool { return acted })
 			u.switchOff(0)
 			for i := range c.crashes {
@@ -165,7 +165,7 @@ func TestBranchFromBeforeASkipIsCompared(t *testing.T) {
 	})
 	u.face(w, u.seats[2])
 	u.diverge(w, 5, 50)
-	w.shard().prompt(replica.Checkpoint, 0)
+	w.shard().logEvent(replica.Checkpoint, 0)
 	u.showBranches(w)
 	u.run(time.Second)
 	u.face(w, u.seats[1])
@@ -261,8 +261,8 @@ func leadTwice(t *testing.T) *union {
 	})
 	u.run(2 * pingEvery)
 	u.face(w, u.seats[2])
-	u.shard(0).prompt(replica.Transfer, 1)
-	w.shard().prompt(replica.Transfer, 2)
+	u.shard(0).logEvent(replica.Transfer, 1)
+	w.shard().logEvent(replica.Transfer, 2)
 	u.await(patience, "both lead", func() bool { return u.view(1).Lead == 1 && u.view(2).Lead == 2 })
 	u.put("split", "one")
 	reached = u.seats[2]
@@ -319,13 +319,13 @@ func TestAfterAForkOnlyOneReplicaGivesUpItsLog(t *testing.T) {
 		})
 		u.expectProof()
 		u.run(time.Second)
-		u.shard(1).prompt(replica.Reoffer, 2)
-		u.shard(2).prompt(replica.Reoffer, 1)
+		u.shard(1).logEvent(replica.Reoffer, 2)
+		u.shard(2).logEvent(replica.Reoffer, 1)
 		u.run(5 * moment)
 		u.intercept = func(_, _ charter.ID, f frame.Frame) bool { return !is[*frame.Ping](f) }
 		for _, seat := range replica.Seat(0).Others() {
 			for u.view(seat).Lead == seat {
-				u.shard(seat).prompt(replica.Tick, 0)
+				u.shard(seat).logEvent(replica.Tick, 0)
 			}
 			late[u.seats[seat]]()
 		}

@@ -14,8 +14,8 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -42,10 +42,10 @@ func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
 		return false
 	}
 	for range repeats {
-		u.shard(1).prompt(replica.Rejoin, 0)
+		u.shard(1).logEvent(replica.Rejoin, 0)
 	}
 	u.step()
-	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).logEvent(replica.Checkpoint, 0)
 	from := u.head(0).Position
 
 	// Seat 1 sends many genuine messages in one parcel, which it pads with marks.
@@ -107,7 +107,7 @@ func TestRepeatedFeedsCostTheirWitnessLittle(t *testing.T) {
 	parcel := func(first uint64, inputs int) *frame.Parcel {
 		var feed witness.Feed
 		for i := range uint64(inputs) {
-			feed.Add(1, first+i, &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Tick}, witness.Source{}, nil)
+			feed.Add(1, first+i, &replica.Input{Kind: replica.KindLocalEvent, Event: replica.Tick}, witness.Source{}, nil)
 		}
 		return &frame.Parcel{Feeds: []frame.Feed{{Number: 1, Run: feed.Take()}}, Seal: &chain.Parcel{Server: u.seats[0], Incarnation: u.node(0).incarnation}}
 	}
@@ -130,7 +130,7 @@ func TestWitnessCannotHaveASegmentReadForEachEntry(t *testing.T) {
 	fed := 0
 	for end := u.now + time.Second; u.now < end; u.step() {
 		for range 10 {
-			u.shard(0).prompt(replica.Forget, 0)
+			u.shard(0).logEvent(replica.Forget, 0)
 			before := len(u.node(0).afterCommit)
 			u.deliver(u.seats[1], u.seats[0], &frame.FeedAsk{Stream: u.shard(0).stream(), From: u.shard(0).log.Head.Position})
 			fed += len(u.node(0).afterCommit) - before
@@ -158,9 +158,9 @@ func TestOneReportCannotFreezeAServerAfterManyRestarts(t *testing.T) {
 			report.Streams = append(report.Streams, frame.Sighting{Stream: head.Stream, Positions: slices.Repeat([]uint64{head.Position}, positions)})
 			report.Streams[i].Positions[0]--
 		}
-		before := thrift.ProcessorTime()
-		if u.deliver(u.seats[2], u.seats[1], report); thrift.ProcessorTime()-before > deadAfter {
-			t.Errorf("a report with %s took %v", name, thrift.ProcessorTime()-before)
+		before := tuning.ProcessorTime()
+		if u.deliver(u.seats[2], u.seats[1], report); tuning.ProcessorTime()-before > deadAfter {
+			t.Errorf("a report with %s took %v", name, tuning.ProcessorTime()-before)
 		}
 	}
 	u.expectHealth()

@@ -383,14 +383,14 @@ func (u *union) writeMuch() {
 	}
 	u.await(promised, "the writes are done", func() bool { return done == writes })
 	u.run(time.Second)
-	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).logEvent(replica.Checkpoint, 0)
 }
 
 // closeSegments ends some of seat 0's segments, and returns where the open one begins.
 func (u *union) closeSegments(n int) uint64 {
 	for range n {
 		u.readOften(5)
-		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
 	}
 	u.readOften(5)
 	checkpoints := u.shard(0).log.Checkpoints
@@ -401,7 +401,7 @@ func (u *union) closeSegments(n int) uint64 {
 func (u *union) awaitDropped(seat replica.Seat) {
 	u.t.Helper()
 	end := u.head(seat).Position
-	u.shard(seat).prompt(replica.Checkpoint, 0)
+	u.shard(seat).logEvent(replica.Checkpoint, 0)
 	u.await(20*shortRetention, "its log is dropped", func() bool { return u.shard(seat).log.Checkpoints[0].Position > end })
 }
 

@@ -107,7 +107,7 @@ func inventedUnion(like *union, seed uint64) *union {
 	loseAll[*frame.Certificates](u) // the rogue could not have had those
 	u.put(theKey, falsehood)
 	for range 3 {
-		u.shard(0).prompt(replica.Transfer, 1)
+		u.shard(0).logEvent(replica.Transfer, 1)
 		u.run(6 * time.Second)
 	}
 	return u
@@ -116,7 +116,7 @@ func inventedUnion(like *union, seed uint64) *union {
 // inventedDisk returns seat 0's disk with its last checkpoint alone, since all before that has others' signatures.
 func (u *union) inventedDisk() *storage.Memory {
 	s := u.shard(0)
-	s.prompt(replica.Checkpoint, 0)
+	s.logEvent(replica.Checkpoint, 0)
 	s.log.DropSegments(len(s.log.Checkpoints) - 1)
 	u.step()
 	return u.backup(0)
@@ -252,7 +252,7 @@ func TestOnlyThePresentWitnessCertifiesACheckpoint(t *testing.T) {
 				recorder := storage.Recorder(s.n.Disk, 0)
 				_, err := segment.ReplayOn(s.n.Checker, recorder)
 				u.must(err)
-				segment.Exhibits = recorder.Exhibits()
+				segment.ProofNodes = recorder.ProofNodes()
 
 				certificate, shown := c.certify(u, s.stream(), head), false
 				u.lose(func(from, to charter.ID, f frame.Frame) bool {

@@ -47,40 +47,40 @@ func (n *Node) Leave() (left bool) {
 
 // sayFarewell names the peer that is likeliest to be there when this server returns.
 func (s *shard) sayFarewell() {
-	var best *fellow
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		theirs := s.n.witness.Replica(f.peer.id, s.id)
-		if f.peer.usable() && (best == nil || !f.peer.leaving && theirs != nil && !theirs.View().Waiting && (best.peer.leaving || f.peer.upSince < best.peer.upSince)) {
-			best = f
+	var best *peerReplica
+	for i := range s.peers {
+		peer := &s.peers[i]
+		theirs := s.n.witness.Replica(peer.server.id, s.id)
+		if peer.server.usable() && (best == nil || !peer.server.leaving && theirs != nil && !theirs.View().Waiting && (best.server.leaving || peer.server.upSince < best.server.upSince)) {
+			best = peer
 		}
 	}
 	if best != nil && !s.replica.View().Waiting {
-		s.prompt(replica.Farewell, best.seat)
-		s.mark(&s.fellows[0])
-		s.mark(&s.fellows[1])
+		s.logEvent(replica.Farewell, best.seat)
+		s.mark(&s.peers[0])
+		s.mark(&s.peers[1])
 	}
 }
 
 // passLead gives up leadership, and reports whether there is anyone to take it.
 func (s *shard) passLead(v *replica.View, now time.Duration) bool {
-	var heir *fellow
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		match := v.Peers[f.seat].Match
-		if s.mayLead(f, v) && (heir == nil || match > v.Peers[heir.seat].Match+replica.MaxRequests) {
-			heir = f
+	var heir *peerReplica
+	for i := range s.peers {
+		peer := &s.peers[i]
+		match := v.Peers[peer.seat].Match
+		if s.mayLead(peer, v) && (heir == nil || match > v.Peers[heir.seat].Match+replica.MaxRequests) {
+			heir = peer
 		}
 	}
 	if heir != nil && now >= s.passLeadAt {
 		s.passLeadAt = now + passLeadEvery
-		s.prompt(replica.Transfer, heir.seat)
+		s.logEvent(replica.Transfer, heir.seat)
 	}
 	return heir != nil
 }
 
 // mayLead reports whether a follower is fit to be handed leadership.
-func (s *shard) mayLead(f *fellow, v *replica.View) bool {
-	return f.peer.usable() && f.peer.trusted() && !f.peer.leaving && !s.yields(f.seat) &&
-		v.Peers[f.seat].Match > 0 && !s.ignores(f, s.n.Host.Now())
+func (s *shard) mayLead(peer *peerReplica, v *replica.View) bool {
+	return peer.server.usable() && peer.server.trusted() && !peer.server.leaving && !s.yields(peer.seat) &&
+		v.Peers[peer.seat].Match > 0 && !s.ignores(peer, s.n.Host.Now())
 }

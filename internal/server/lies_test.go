@@ -142,7 +142,7 @@ func (u *union) dragAuditOut() {
 	}
 	u.everyMoment = func() {
 		if u.now%(400*time.Millisecond) == 0 && len(held) > 0 {
-			u.shard(0).prompt(replica.Checkpoint, 0)
+			u.shard(0).logEvent(replica.Checkpoint, 0)
 			for _, deliver := range held {
 				deliver()
 			}
@@ -250,7 +250,7 @@ func TestLieReportedWithUnauditedMarksIsProven(t *testing.T) {
 	}
 	mark := func() {
 		s := u.shard(0)
-		s.prompt(replica.Checkpoint, 0)
+		s.logEvent(replica.Checkpoint, 0)
 		s.n.outbox.add(transport.Peer{Member: u.client, Conn: 1}, &s.log.Checkpoints[len(s.log.Checkpoints)-1].Point, frame.Item{})
 	}
 	mark()

@@ -13,27 +13,27 @@ import (
 
 // post sends the message that was just logged, behind the feed that its receiver will verify it by.
 func (s *shard) post(out *replica.Output, now time.Duration) {
-	m, f := out.Message, s.fellow(out.Message.Seat)
+	m, peer := out.Message, s.peerAt(out.Message.Seat)
 	s.n.witness.Sent(&s.log.Last, m)
-	if m.Roster != s.roster.Number || f.peer.shunned() && !m.Type.Joins() {
+	if m.Roster != s.roster.Number || peer.server.shunned() && !m.Type.Joins() {
 		return
 	}
 	item := frame.Item{Entry: out.Entry, Message: m, Values: s.valuesOf(m)}
-	third := s.third(f)
+	third := s.third(peer)
 	switch {
 	case m.Type == replica.JoinGrant:
-		item.Third = s.n.witness.Latest(third.peer.id, s.id)
+		item.Third = s.n.witness.Latest(third.server.id, s.id)
 	case m.Type == replica.PreVoteAck && !m.Rejected:
-		f.nuisance.invited = m.Term
+		peer.nuisance.invited = m.Term
 	case m.Type == replica.Offer:
-		f.offers.note(m.Index, now)
-	case m.Type.Acknowledges() && third.peer.usable():
+		peer.offers.note(m.Index, now)
+	case m.Type.Acknowledges() && third.server.usable():
 		s.urge(third) // the leader's feed will point to this message
 	}
-	s.urge(f)
-	p := s.n.outbox.add(f.peer.address(), &s.log.Last, item)
-	f.shown, f.markAt = s.log.Head.Position, 0
-	f.sent.watch(p, now)
+	s.urge(peer)
+	p := s.n.outbox.add(peer.server.address(), &s.log.Last, item)
+	peer.shown, peer.markAt = s.log.Head.Position, 0
+	peer.sent.watch(p, now)
 }
 
 // valuesOf returns the values that belong beside an append's writes.
@@ -61,7 +61,7 @@ func (n *Node) receive(from charter.ID, p *frame.Parcel) {
 		switch {
 		case s == nil:
 		case item.Input != nil && item.Message.To == s.replica.Stream() && item.Message.Roster == s.roster.Number:
-			s.fellow(item.Input.Seat).sent.answered(item.Message.Answers)
+			s.peerAt(item.Input.Seat).sent.answered(item.Message.Answers)
 		case item.Ack != nil:
 			s.relayAnswered(from, p, i)
 		}
@@ -75,43 +75,43 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 	if in.Message.Roster != s.roster.Number { // a seat has moved since it was decoded
 		return
 	}
-	f := s.fellow(in.Seat)
-	if !s.heeds(f, in.Message, now) {
+	peer := s.peerAt(in.Seat)
+	if !s.heeds(peer, in.Message, now) {
 		return
 	}
-	s.noteElection(f, in.Message)
-	if in.Message.Type == replica.PreVote && s.replica.Leader() == s.third(f).seat {
-		f.leftOut.note(now)
+	s.noteElection(peer, in.Message)
+	if in.Message.Type == replica.PreVote && s.replica.Leader() == s.third(peer).seat {
+		peer.leftOut.note(now)
 	}
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)
 	if s.replica.Term() > term && !in.Message.Type.Joins() {
-		s.termEndedBy(f, in.Message, now)
+		s.termEndedBy(peer, in.Message, now)
 	}
 }
 
 // heeds reports whether to act on a verified message.
-func (s *shard) heeds(f *fellow, m *replica.Message, now time.Duration) bool {
+func (s *shard) heeds(peer *peerReplica, m *replica.Message, now time.Duration) bool {
 	switch {
 	case m.Type.Joins(): // even an evicted server's grants are needed, until its seats are refilled
 		return true
-	case f.peer.shunned(), s.ignores(f, now):
+	case peer.server.shunned(), s.ignores(peer, now):
 		return false
-	case m.Type.Elects() && f.nuisance.elections.spent(s.replica.Committed().Index):
+	case m.Type.Elects() && peer.nuisance.elections.spent(s.replica.Committed().Index):
 		return false
 	case m.Type == replica.PreVote || m.Type == replica.Vote:
-		return !s.bars(f, now) && !s.outdated(f)
+		return !s.bars(peer, now) && !s.outdated(peer)
 	}
-	return !s.outdated(f)
+	return !s.outdated(peer)
 }
 
 // outdated reports whether a peer goes by an old charter. The rules make a leader enact the
 // amendments that it has logged, but not log any, and so it could keep a revoked client writing.
-func (s *shard) outdated(f *fellow) bool {
+func (s *shard) outdated(peer *peerReplica) bool {
 	if s.n.charter().Version() == 0 {
 		return false
 	}
-	theirs := s.n.witness.Replica(f.peer.id, s.id)
+	theirs := s.n.witness.Replica(peer.server.id, s.id)
 	return theirs != nil && s.n.disputes.Outdated(theirs.Edition().Version)
 }

@@ -53,7 +53,7 @@ const (
 func (s *shard) urgency(seat int, now time.Duration) urgency {
 	c, holder := s.n.charter(), s.roster.Seats[seat]
 	switch {
-	case s.n.disputes.Shunned(holder), holder != s.n.signer.Member && s.fellow(replica.Seat(seat)).peer.absent(now):
+	case s.n.disputes.Shunned(holder), holder != s.n.signer.Member && s.peerAt(replica.Seat(seat)).server.absent(now):
 		return missing
 	case c.Member(holder).Standing != charter.Active:
 		return draining
@@ -148,7 +148,7 @@ func (s *shard) invite(move *charter.Move, now time.Duration) {
 	})
 }
 
-// planMove is called every second or so, and when a fellow is exposed.
+// planMove is called every second or so, and when a peer is exposed.
 func (s *shard) planMove(now time.Duration) {
 	if !s.seated || s.replica.Vacating() != nil {
 		return
@@ -223,7 +223,7 @@ func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Se
 	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
 	move.Signatures[own] = n.signer.Sign(purpose, move.Digest())
 	if lead != s.seat {
-		n.send(s.fellow(lead).peer.address(), &frame.Consent{Move: *move})
+		n.send(s.peerAt(lead).server.address(), &frame.Consent{Move: *move})
 		return false
 	}
 	move.Signatures[1-own], s.theirs = s.theirs.Signatures[1-own], nil

@@ -290,7 +290,7 @@ func TestAClosedPortEndsTheWaitForSilence(t *testing.T) {
 
 func TestShunnedWitnessSuspectsNobodyAndSoonStopsFetching(t *testing.T) {
 	t.Parallel()
-	u := newUnion(t, longRetention) // or its fellows would ask it for releases, and so for an audit
+	u := newUnion(t, longRetention) // or its peers would ask it for releases, and so for an audit
 	delete(u.nodes, u.outside())    // so that it keeps its seat
 	u.put(theKey, truth)
 	u.amend(chartertest.AddServer("fifth", u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)))
@@ -312,7 +312,7 @@ func TestShunnedWitnessSuspectsNobodyAndSoonStopsFetching(t *testing.T) {
 	}
 }
 
-func TestSuccessorIsInvitedAsSoonAsAFellowIsExposed(t *testing.T) {
+func TestSuccessorIsInvitedAsSoonAsAPeerIsExposed(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.await(patience, "the chores are done", func() bool { return u.node(1).choresAt > u.now+900*time.Millisecond })

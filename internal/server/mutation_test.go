@@ -216,10 +216,10 @@ func (m *mutator) act() {
 		m.send(pick(m, u.seats[other], u.seats[other], u.outside(), u.client), pick(m, b, m.damage(b)))
 	case n < 570:
 		// Install is left out: with no snapshot fetched, it would stop the rogue's own process.
-		prompt := pick(m, replica.Tick, replica.Campaign, replica.Depose, replica.Forget, replica.Transfer, replica.Reoffer, replica.Rejoin, replica.Checkpoint)
-		u.shard(m.seat).prompt(prompt, replica.Seat(m.IntN(charter.Seats)))
+		localEvent := pick(m, replica.Tick, replica.Campaign, replica.Depose, replica.Forget, replica.Transfer, replica.Reoffer, replica.Rejoin, replica.Checkpoint)
+		u.shard(m.seat).logEvent(localEvent, replica.Seat(m.IntN(charter.Seats)))
 	case n < 576:
-		u.shard(other).prompt(replica.Checkpoint, 0)
+		u.shard(other).logEvent(replica.Checkpoint, 0)
 	case n < 580:
 		m.disks = append(m.disks, u.backup(m.seat))
 		u.start(m.id, pick(m, u.backup(m.seat), pick(m, m.disks...).Clone()), m.Uint64())

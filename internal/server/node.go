@@ -85,8 +85,8 @@ type Node struct {
 	log      *storage.Log
 	shards   []*shard
 	byShard  map[charter.Shard]*shard
-	peers    []*peer
-	byPeer   map[charter.ID]*peer
+	peers    []*peerServer
+	byPeer   map[charter.ID]*peerServer
 	witness  *witness.Witness
 	disputes *dispute.Tracker
 	defence  defence
@@ -96,18 +96,18 @@ type Node struct {
 	refillAt time.Duration // when the next part of a snapshot may be asked for
 	departure
 
-	asked       []*shard // those with requests that wait for the next seal
-	crowded     []*shard // those with writes that wait for room
-	crowdWeight []int    // of those writes, by firm
-	routes      map[route]transport.Peer
-	outbox      outbox
-	afterCommit []func()
-	scratch     []byte
-	requests    replica.Input // being stepped, with its values
-	values      [][]byte
-	writes      []replica.Request // of the message being stepped
-	steps       replica.Scratch
-	replies     uint64 // that succeeded
+	asked        []*shard // those with requests that wait for the next seal
+	queueing     []*shard // those with writes that wait for room
+	queuedWeight []int    // of those writes, by firm
+	routes       map[route]transport.Peer
+	outbox       outbox
+	afterCommit  []func()
+	scratch      []byte
+	requests     replica.Input // being stepped, with its values
+	values       [][]byte
+	writes       []replica.Request // of the message being stepped
+	steps        replica.Scratch
+	replies      uint64 // that succeeded
 
 	pacing
 	resumeBy           time.Duration // 0 once that has passed
@@ -128,9 +128,9 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peer{}, routes: map[route]transport.Peer{},
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peerServer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
-		crowdWeight: make([]int, c.Firms()),
+		queuedWeight: make([]int, c.Firms()),
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
@@ -233,7 +233,7 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	}
 }
 
-// Tick turns the passing of time into prompts, pings, marks and retries.
+// Tick turns the passing of time into local events, pings, marks and retries.
 func (n *Node) Tick() {
 	if n.err != nil {
 		return
@@ -266,7 +266,7 @@ func (n *Node) Tick() {
 		_, sent := n.Usage()
 		n.witness.Spot(sent.Data)
 	}
-	n.overdue = n.wrote || len(n.crowded) > 0
+	n.overdue = n.wrote || len(n.queueing) > 0
 	n.setPace(now)
 	n.lastTick = now
 }

@@ -51,12 +51,12 @@ const maxElections = 64
 func (e *elections) spent(commit uint64) bool { return e.count >= maxElections && commit <= e.last }
 
 // noteElection counts a vote, or a request for one, that is heeded.
-func (s *shard) noteElection(f *fellow, m *replica.Message) {
+func (s *shard) noteElection(peer *peerReplica, m *replica.Message) {
 	switch commit := s.replica.Committed().Index; {
 	case m.Type == replica.Vote:
-		f.nuisance.elections.note(m.Index, commit)
+		peer.nuisance.elections.note(m.Index, commit)
 	case m.Type == replica.VoteAck && !m.Rejected:
-		f.nuisance.elections.note(s.replica.View().Last, commit)
+		peer.nuisance.elections.note(s.replica.View().Last, commit)
 	}
 }
 
@@ -71,13 +71,13 @@ func (e *elections) note(last, commit uint64) {
 
 // termEndedBy counts a message that has raised this replica's term, if its sender started that term of
 // its own accord. Otherwise a rogue leader could hand over to one honest replica until the other ignored it.
-func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
-	n, theirs := &f.nuisance, s.n.witness.Replica(f.peer.id, s.id)
+func (s *shard) termEndedBy(peer *peerReplica, m *replica.Message, now time.Duration) {
+	n, theirs := &peer.nuisance, s.n.witness.Replica(peer.server.id, s.id)
 	// Only its replay can clear the peer, and a rogue can spoil that at will.
-	if theirs != nil && (theirs.View().Vote != f.seat || theirs.HandedOver() == m.Term) {
+	if theirs != nil && (theirs.View().Vote != peer.seat || theirs.HandedOver() == m.Term) {
 		return
 	}
-	if s.wantsRidOf(s.third(f), now) {
+	if s.wantsRidOf(s.third(peer), now) {
 		return
 	}
 	if now-n.faultAt > faultsForgotten+n.lasts {
@@ -88,17 +88,17 @@ func (s *shard) termEndedBy(f *fellow, m *replica.Message, now time.Duration) {
 		fault = invitedFault
 	}
 	if n.faults, n.faultAt, n.leadsSince = n.faults+fault, now, 0; n.faults >= maxFaults {
-		s.ignore(f, now, "it keeps ending terms")
+		s.ignore(peer, now, "it keeps ending terms")
 	}
 }
 
 // wantsRidOf reports whether this replica ignores a peer, or soon will for giving no receipts. It
 // cannot then hold an election against the third replica, which has only come to the same view.
-func (s *shard) wantsRidOf(f *fellow, now time.Duration) bool {
-	if s.ignores(f, now) {
+func (s *shard) wantsRidOf(peer *peerReplica, now time.Duration) bool {
+	if s.ignores(peer, now) {
 		return true
 	}
-	return len(s.relays) > 0 && s.relays[0].leader == f && now-s.relays[0].since > s.n.charter().Limits().Patience/2
+	return len(s.relays) > 0 && s.relays[0].leader == peer && now-s.relays[0].since > s.n.charter().Limits().Patience/2
 }
 
 // leads notes that the peer is followed. One that goes on leading has not ended a term for nothing.
@@ -108,19 +108,19 @@ func (n *nuisance) leads(now time.Duration) {
 	}
 }
 
-func (s *shard) ignore(f *fellow, now time.Duration, why string) {
-	n := &f.nuisance
+func (s *shard) ignore(peer *peerReplica, now time.Duration, why string) {
+	n := &peer.nuisance
 	if now-n.until > faultsForgotten+n.lasts {
 		n.lasts = 0
 	}
 	n.lasts = min(max(minIgnored, 2*n.lasts), maxIgnored)
 	n.since, n.until, n.faults = now, now+n.lasts, maxFaults-uninvitedFault
-	s.n.Logger.Warn("ignoring a peer for a while", "server", s.n.charter().Member(f.peer.id).Name, "shard", s.id, "because", why, "for", n.lasts)
+	s.n.Logger.Warn("ignoring a peer for a while", "server", s.n.charter().Member(peer.server.id).Name, "shard", s.id, "because", why, "for", n.lasts)
 }
 
 // ignores reports whether a peer is being ignored, and the shard can do without it.
-func (s *shard) ignores(f *fellow, now time.Duration) bool {
-	return now < f.nuisance.until && s.third(f).peer.usable()
+func (s *shard) ignores(peer *peerReplica, now time.Duration) bool {
+	return now < peer.nuisance.until && s.third(peer).server.usable()
 }
 
 // heedAgain ends the ignoring of a peer if the shard has gone without a leader meanwhile. It must
@@ -128,13 +128,13 @@ func (s *shard) ignores(f *fellow, now time.Duration) bool {
 //
 // If the third replica still follows the peer, the shard has a leader, and that replica is given time to
 // lose patience too. Otherwise the two would ignore a rogue in turns, and elect it in turns.
-func (s *shard) heedAgain(f *fellow, now time.Duration) {
-	n := &f.nuisance
+func (s *shard) heedAgain(peer *peerReplica, now time.Duration) {
+	n := &peer.nuisance
 	if now >= n.until {
 		return
 	}
-	third := s.n.witness.Replica(s.third(f).peer.id, s.id)
-	if third != nil && third.View().Lead == f.seat && now-n.since < 2*s.n.charter().Limits().Patience {
+	third := s.n.witness.Replica(s.third(peer).server.id, s.id)
+	if third != nil && third.View().Lead == peer.seat && now-n.since < 2*s.n.charter().Limits().Patience {
 		n.followedAt = now
 	}
 	if now-max(s.leaderlessSince, n.since, n.followedAt) > heedAfter {
@@ -148,7 +148,7 @@ type relay struct {
 	call          frame.Call
 	request       wire.Hash
 	term          uint64
-	leader        *fellow
+	leader        *peerReplica
 	since, sendAt time.Duration
 }
 
@@ -165,7 +165,7 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		return
 	}
 	if seat, seated := c.SeatOf(s.id, from.Member); seated {
-		s.serveRelay(s.fellow(replica.Seat(seat)), call)
+		s.serveRelay(s.peerAt(replica.Seat(seat)), call)
 		return
 	}
 	others, request := 0, digestOf(&call.Request)
@@ -177,7 +177,7 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		}
 	}
 	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
-		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.fellow(v.Lead), since: n.Host.Now()})
+		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.peerAt(v.Lead), since: n.Host.Now()})
 		n.activeAt = n.Host.Now()
 	}
 }
@@ -193,32 +193,34 @@ type awaited struct {
 // the firms' lines, so a rogue follower would otherwise take it all.
 const relayedWeight = 32 << 10
 
-func (f *fellow) awaiting(request wire.Hash) int {
-	return slices.IndexFunc(f.awaits, func(a awaited) bool { return a.request == request })
+func (peer *peerReplica) awaiting(request wire.Hash) int {
+	return slices.IndexFunc(peer.awaits, func(a awaited) bool { return a.request == request })
 }
 
 // hasRelays reports whether any of the follower's calls has yet to be logged.
-func (f *fellow) hasRelays() bool { return len(f.awaits) > 0 && f.awaits[len(f.awaits)-1].call != nil }
+func (peer *peerReplica) hasRelays() bool {
+	return len(peer.awaits) > 0 && peer.awaits[len(peer.awaits)-1].call != nil
+}
 
 // serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
-func (s *shard) serveRelay(f *fellow, call *frame.Call) {
+func (s *shard) serveRelay(peer *peerReplica, call *frame.Call) {
 	request := digestOf(&call.Request)
-	if f.peer.shunned() || f.awaiting(request) >= 0 || len(f.awaits) >= maxRelays*s.n.charter().Firms() {
+	if peer.server.shunned() || peer.awaiting(request) >= 0 || len(peer.awaits) >= maxRelays*s.n.charter().Firms() {
 		return
 	}
 	s.n.queue(s)
-	f.awaits = append(f.awaits, awaited{request, s.replica.Weigh(&call.Request), call})
+	peer.awaits = append(peer.awaits, awaited{request, s.replica.Weigh(&call.Request), call})
 }
 
 // admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room
 // for those that lack nothing else.
 func (s *shard) admitRelays() (calls []frame.Call) {
-	if s.reserved = 0; !s.fellows[0].hasRelays() && !s.fellows[1].hasRelays() {
+	if s.reserved = 0; !s.peers[0].hasRelays() && !s.peers[1].hasRelays() {
 		return nil
 	}
 	room := s.replica.Room()
-	for i := range s.fellows {
-		awaits, held := s.fellows[i].awaits, 0
+	for i := range s.peers {
+		awaits, held := s.peers[i].awaits, 0
 		for k := 0; k < len(awaits) && held < relayedWeight; k++ {
 			a := &awaits[k]
 			if held += a.weight; a.call == nil {
@@ -236,14 +238,14 @@ func (s *shard) admitRelays() (calls []frame.Call) {
 
 // answerRelays sends a reply to the followers that wait for it.
 func (s *shard) answerRelays(item *frame.Item) {
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		if len(f.awaits) == 0 {
+	for i := range s.peers {
+		peer := &s.peers[i]
+		if len(peer.awaits) == 0 {
 			continue
 		}
-		if at := f.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
-			f.awaits = slices.Delete(f.awaits, at, at+1)
-			s.n.outbox.add(f.peer.address(), &s.log.Last, *item)
+		if at := peer.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
+			peer.awaits = slices.Delete(peer.awaits, at, at+1)
+			s.n.outbox.add(peer.server.address(), &s.log.Last, *item)
 		}
 	}
 }
@@ -281,10 +283,10 @@ func (n *nuisance) unservedLately(now time.Duration) time.Duration {
 }
 
 // watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
-func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) {
+func (s *shard) watchRelays(v *replica.View, leader *peerReplica, now time.Duration) {
 	c := s.n.charter()
 	// It is no fault of the leader's if it needs this replica, or if this server was held up.
-	excused := !s.third(leader).peer.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
+	excused := !s.third(leader).server.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
 	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
 		q := &r.call.Request
 		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
@@ -296,13 +298,13 @@ func (s *shard) watchRelays(v *replica.View, leader *fellow, now time.Duration) 
 	if waited > c.Limits().Patience && !excused {
 		s.relays, leader.nuisance.unserved = nil, 0
 		s.ignore(leader, now, "it gives no receipt for a request")
-		s.prompt(replica.Depose, 0)
+		s.logEvent(replica.Depose, 0)
 		return
 	}
 	for i := range s.relays {
 		if r := &s.relays[i]; now >= r.sendAt {
 			r.sendAt = now + relayEvery
-			s.n.send(leader.peer.address(), &frame.Relay{Call: r.call})
+			s.n.send(leader.server.address(), &frame.Relay{Call: r.call})
 		}
 	}
 }

@@ -29,7 +29,7 @@ func TestFollowerCannotKeepEndingTerms(t *testing.T) {
 			u.lose(func(from, to charter.ID, f frame.Frame) bool {
 				return from == u.seats[rogue] && slices.ContainsFunc(withheld, func(kind replica.Type) bool { return carries(f, kind) })
 			})
-			u.every(time.Second, func() { u.shard(rogue).prompt(replica.Depose, 0) })
+			u.every(time.Second, func() { u.shard(rogue).logEvent(replica.Depose, 0) })
 			terms, served := map[uint64]bool{}, 0
 			for range tries {
 				u.session.Start(session.Op{Kind: replica.Put, Key: []byte(theKey)}, time.Second, func(_ *session.Result, err error) {
@@ -149,7 +149,7 @@ func TestPendingResultsOutlastCheckpoints(t *testing.T) {
 			}
 			u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err); done++ })
 		}
-		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
 		u.step()
 	}
 	if u.await(time.Second, "all are answered", func() bool { return done == started }); refused > 0 {

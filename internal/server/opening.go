@@ -32,13 +32,13 @@ type opening struct {
 
 // open logs the opening of the next stream.
 func (s *shard) open(in *replica.Input) {
-	for i := range s.fellows { // all of the stream that ends must be signed under its own number
-		f := &s.fellows[i]
+	for i := range s.peers { // all of the stream that ends must be signed under its own number
+		peer := &s.peers[i]
 		if s.replica.Stream().Incarnation == s.n.incarnation {
-			s.n.outbox.addFeed(f.peer.address(), s.takeFeed(f))
-			s.mark(f)
+			s.n.outbox.addFeed(peer.server.address(), s.takeFeed(peer))
+			s.mark(peer)
 		}
-		f.sent, f.awaits = watched{}, nil
+		peer.sent, peer.awaits = watched{}, nil
 	}
 	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
 	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}
@@ -106,15 +106,15 @@ func (s *shard) reopenIfDue(now time.Duration) {
 // Until then an old disk is kept as it is, since it may be the best copy left, and a waiver can name it.
 func (s *shard) canBeRefilled() bool {
 	hasData := false
-	for i := range s.fellows {
-		p := s.fellows[i].peer
+	for i := range s.peers {
+		p := s.peers[i].server
 		if !p.usable() && !p.shunned() {
 			return false
 		}
 		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() {
 			v := r.View()
 			// One that has not joined may have an old disk too, and be about to give that up for this one's.
-			newer := !v.Waiting || s.opening.shown == 0 || s.opening.shownBy[s.fellows[i].seat]
+			newer := !v.Waiting || s.opening.shown == 0 || s.opening.shownBy[s.peers[i].seat]
 			hasData = hasData || newer && !v.Outside && !v.Lost && v.Last > 0 && r.Edition().Roster == s.roster
 		}
 	}
@@ -122,14 +122,14 @@ func (s *shard) canBeRefilled() bool {
 }
 
 // reconcileWith handles a leader that lacks what this replica has committed, and reports whether it does.
-func (s *shard) reconcileWith(leader *fellow, v *replica.View, now time.Duration) (diverged bool) {
-	theirs := s.n.witness.Replica(leader.peer.id, s.id)
+func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Duration) (diverged bool) {
+	theirs := s.n.witness.Replica(leader.server.id, s.id)
 	if theirs == nil || !s.replica.Contradicts(theirs) {
 		return false
 	}
 	waived := s.roster.Waiver() != 0 && s.roster.Number == s.roster.Waiver()<<32 && !s.opening.caughtUp
 	switch {
-	case !waived && s.n.disputes.State(s.third(leader).peer.id) != dispute.Exposed:
+	case !waived && s.n.disputes.State(s.third(leader).server.id) != dispute.Exposed:
 		s.warnOfWaiver("its replicas have committed different logs, and no proof says why yet")
 	// After a fork each of the two may take the other for its leader. Both must not give way.
 	case v.Vote == leader.seat && v.Term == theirs.Term():
@@ -137,7 +137,7 @@ func (s *shard) reconcileWith(leader *fellow, v *replica.View, now time.Duration
 		s.openBlank(false)
 	case now >= s.deposeAt:
 		s.deposeAt = now + s.backOff(&s.campaignWait, 2*campaignStep)
-		s.prompt(replica.Depose, 0)
+		s.logEvent(replica.Depose, 0)
 	}
 	return true
 }
@@ -145,9 +145,9 @@ func (s *shard) reconcileWith(leader *fellow, v *replica.View, now time.Duration
 // needsWaiver reports whether the replica cannot join until the firms accept that data may be lost.
 func (s *shard) needsWaiver(v *replica.View) bool {
 	if v.Outside || s.opening.shown != 0 {
-		return s.fellows[0].peer.usable() && s.fellows[1].peer.usable() && !s.canBeRefilled()
+		return s.peers[0].server.usable() && s.peers[1].server.usable() && !s.canBeRefilled()
 	}
-	return v.Lost && (v.Peers[s.fellows[0].seat].Lost || v.Peers[s.fellows[1].seat].Lost)
+	return v.Lost && (v.Peers[s.peers[0].seat].Lost || v.Peers[s.peers[1].seat].Lost)
 }
 
 func (s *shard) warnOfWaiver(why string) {
@@ -170,10 +170,10 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 	if v.Lost && s.needsWaiver(v) {
 		s.warnOfWaiver("two of its replicas have lost data")
 	}
-	for i := range s.fellows {
-		f, third := &s.fellows[i], v.Peers[s.fellows[1-i].seat]
-		if p := v.Peers[f.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == f.seat) && !p.Condemned && f.peer.upSince != 0 {
-			s.prompt(replica.Rejoin, f.seat)
+	for i := range s.peers {
+		peer, third := &s.peers[i], v.Peers[s.peers[1-i].seat]
+		if p := v.Peers[peer.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == peer.seat) && !p.Condemned && peer.server.upSince != 0 {
+			s.logEvent(replica.Rejoin, peer.seat)
 		}
 	}
 }

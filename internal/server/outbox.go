@@ -35,8 +35,8 @@ type openParcel struct {
 }
 
 type dueFeed struct {
-	shard  *shard
-	fellow *fellow
+	shard *shard
+	peer  *peerReplica
 }
 
 // posted says where in the outbox an item went. Its authenticator exists once
@@ -110,8 +110,8 @@ func (o *outbox) addFeed(to transport.Peer, feed frame.Feed) {
 // come before clients', so that a reply's feed is on its way before the reply.
 func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
 	for _, due := range o.feeds {
-		if due.fellow.due { // or else its seat has moved since, or its stream has ended
-			o.addFeed(due.fellow.peer.address(), due.shard.takeFeed(due.fellow))
+		if due.peer.due { // or else its seat has moved since, or its stream has ended
+			o.addFeed(due.peer.server.address(), due.shard.takeFeed(due.peer))
 		}
 	}
 	var signed []*chain.Parcel

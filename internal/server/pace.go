@@ -73,7 +73,7 @@ func (n *Node) nextTick(now time.Duration) time.Duration {
 	if now-n.activeAt < quietAfter || n.leaving() || len(n.learning.queue) > 0 {
 		return TickEvery
 	}
-	// The docket takes a fifth of its patience without a Tick for a pause.
+	// The dispute tracker takes a fifth of its patience without a Tick for a pause.
 	wait := min(quietPingEvery, n.charter().Limits().Patience/10)
 	for _, p := range n.peers {
 		if p.heard(now) {

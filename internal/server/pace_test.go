@@ -27,7 +27,7 @@ func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
 	} {
 		n := &Node{NodeConfig: NodeConfig{Checker: checker}, disputes: dispute.NewTracker(dispute.Config{Checker: checker}, nil)}
 		for _, id := range test.behind {
-			p := &peer{n: n, id: id, complaints: complaints{behind: true}}
+			p := &peerServer{n: n, id: id, complaints: complaints{behind: true}}
 			if n.peers = append(n.peers, p); !test.dead {
 				p.upSince = 1
 			}

@@ -21,7 +21,7 @@ const (
 )
 
 // A peer is a server that shares a shard with this one.
-type peer struct {
+type peerServer struct {
 	n               *Node
 	id              charter.ID
 	incarnation     chain.Incarnation
@@ -39,10 +39,10 @@ type peer struct {
 	supplying  int
 }
 
-func (n *Node) peer(id charter.ID) *peer {
+func (n *Node) peer(id charter.ID) *peerServer {
 	p := n.byPeer[id]
 	if p == nil {
-		p = &peer{n: n, id: id, since: n.Host.Now()}
+		p = &peerServer{n: n, id: id, since: n.Host.Now()}
 		n.byPeer[id], n.peers = p, append(n.peers, p)
 	}
 	p.neededAt = n.Host.Now()
@@ -53,10 +53,10 @@ func (n *Node) peer(id charter.ID) *peer {
 func (n *Node) forgetPeers(now time.Duration) {
 	for _, s := range n.shards {
 		if s.seated {
-			s.fellows[0].peer.neededAt, s.fellows[1].peer.neededAt = now, now
+			s.peers[0].server.neededAt, s.peers[1].server.neededAt = now, now
 		}
 	}
-	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
+	n.peers = slices.DeleteFunc(n.peers, func(p *peerServer) bool {
 		gone := now-p.neededAt > forgetAfter
 		if gone {
 			p.upSince = 0
@@ -70,20 +70,22 @@ func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byP
 func (n *Node) trusts(id charter.ID) bool  { return n.disputes.State(id) == dispute.Trusted }
 
 // absent reports whether the peer has been unheard for so long that its seats should move.
-func (p *peer) absent(now time.Duration) bool {
+func (p *peerServer) absent(now time.Duration) bool {
 	return now-max(p.heardAt, p.since) > p.n.charter().Limits().Absence
 }
 
-func (p *peer) address() transport.Peer { return transport.Peer{Member: p.id} }
-func (p *peer) shunned() bool           { return p.n.disputes.Shunned(p.id) }
-func (p *peer) exposed() bool           { return p.n.disputes.State(p.id) == dispute.Exposed }
-func (p *peer) trusted() bool           { return p.n.trusts(p.id) }
-func (p *peer) usable() bool            { return p.upSince != 0 && !p.shunned() }
+func (p *peerServer) address() transport.Peer { return transport.Peer{Member: p.id} }
+func (p *peerServer) shunned() bool           { return p.n.disputes.Shunned(p.id) }
+func (p *peerServer) exposed() bool           { return p.n.disputes.State(p.id) == dispute.Exposed }
+func (p *peerServer) trusted() bool           { return p.n.trusts(p.id) }
+func (p *peerServer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
 // steady reports whether the peer has been usable for so long.
-func (p *peer) steady(now, d time.Duration) bool { return p.usable() && now-p.upSince >= d }
+func (p *peerServer) steady(now, d time.Duration) bool { return p.usable() && now-p.upSince >= d }
 
-func (p *peer) heard(now time.Duration) bool { return p.heardAt != 0 && now-p.heardAt < deadAfter }
+func (p *peerServer) heard(now time.Duration) bool {
+	return p.heardAt != 0 && now-p.heardAt < deadAfter
+}
 
 // wasPaused reports whether the present tick comes far too late.
 func (n *Node) wasPaused(now time.Duration) bool {
@@ -142,12 +144,12 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 }
 
 // returned repeats what a peer may have missed while it was away.
-func (n *Node) returned(p *peer) {
+func (n *Node) returned(p *peerServer) {
 	n.disputes.Retry(p.id)
 	for _, s := range n.shards {
-		for i := range s.fellows {
-			if f := &s.fellows[i]; f.peer == p {
-				f.shown, f.lagging = 0, lagging{}
+		for i := range s.peers {
+			if peer := &s.peers[i]; peer.server == p {
+				peer.shown, peer.lagging = 0, lagging{}
 				s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
 			}
 		}

@@ -22,7 +22,7 @@ func (u *union) feedUnsigned(events uint64) {
 	var feed witness.Feed
 	s := u.shard(0)
 	for i := range events {
-		feed.Add(2, s.log.Head.Position+1+i, &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Install}, witness.Source{}, nil)
+		feed.Add(2, s.log.Head.Position+1+i, &replica.Input{Kind: replica.KindLocalEvent, Event: replica.Install}, witness.Source{}, nil)
 	}
 	run := frame.Feed{Number: s.log.Last.Number, Run: feed.Take()}
 	u.deliver(u.seats[0], u.seats[2], &frame.Parcel{Feeds: []frame.Feed{run}, Seal: &chain.Parcel{Incarnation: u.node(0).incarnation}})

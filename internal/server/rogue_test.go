@@ -110,7 +110,7 @@ func (u *union) ignoreReminders(seat replica.Seat) {
 func (u *union) campaignEagerly() {
 	u.every(TickEvery, func() {
 		if u.node(0) != nil && u.view(0).Lead == replica.NoSeat {
-			u.shard(0).prompt(replica.Campaign, 0)
+			u.shard(0).logEvent(replica.Campaign, 0)
 		}
 	})
 }
@@ -170,13 +170,13 @@ func (u *union) mirror() *twin {
 	return w
 }
 
-// diverge has the first process and its twin log so many prompts that do nothing, each of its own kind.
+// diverge has the first process and its twin log so many local events that do nothing, each of its own kind.
 func (u *union) diverge(w *twin, first, second int) {
 	for range first {
-		u.shard(0).prompt(replica.Forget, 0)
+		u.shard(0).logEvent(replica.Forget, 0)
 	}
 	for range second {
-		w.shard().prompt(replica.Install, 0)
+		w.shard().logEvent(replica.Install, 0)
 	}
 }
 

@@ -51,9 +51,9 @@ func (s *shard) reseat(roster charter.Roster) {
 	}
 	s.roster, s.seat, s.seated = roster, replica.Seat(seat), roster.Seats[seat] == n.signer.Member
 	for i, other := range s.seat.Others() {
-		if f, p := &s.fellows[i], n.peer(roster.Seats[other]); f.peer != p || f.seat != other {
-			*f = fellow{seat: other, peer: p}
-			f.pending.Salt = n.outbox.salt(p.id)
+		if peer, p := &s.peers[i], n.peer(roster.Seats[other]); peer.server != p || peer.seat != other {
+			*peer = peerReplica{seat: other, server: p}
+			peer.pending.Salt = n.outbox.salt(p.id)
 		}
 	}
 	s.moving, s.relays, s.rejoinAt, s.rejoinWait = moving{}, nil, 0, 0

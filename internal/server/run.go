@@ -11,8 +11,8 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/thrift"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -59,7 +59,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	d := newDriver(l, cfg.Quiet)
 	d.core, err = cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, Host: l, Logger: cfg.Logger,
-		Usage: func() (time.Duration, transport.Tally) { return thrift.ProcessorTime(), l.Sent() },
+		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace,
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})

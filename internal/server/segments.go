@@ -195,7 +195,7 @@ func (c *builtSegments) forget(now time.Duration) {
 }
 
 // fill reads a segment's entries and senders, and judges it as the verifier will,
-// which also shows what exhibits it needs. It touches nothing that changes.
+// which also shows what proof nodes it needs. It touches nothing that changes.
 func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storage.Checkpoint, after uint64) error {
 	shard := segment.End.Stream.Shard
 	entries, beside, err := storage.ReadSegment(view, shard, start, segment.End.Position)
@@ -216,9 +216,9 @@ func (n *Node) fill(segment *evidence.Segment, view storage.Reader, start storag
 		return err
 	}
 	if replay.Guilt != nil && n.Step == nil {
-		return errors.New("the disk has damaged a sender's signature, so the full form is withheld")
+		return errors.New("the disk has damaged a sender's signature, so the self-contained segment is withheld")
 	}
-	segment.Exhibits = recorder.Exhibits()
+	segment.ProofNodes = recorder.ProofNodes()
 	return nil
 }
 

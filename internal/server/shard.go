@@ -22,14 +22,14 @@ type shard struct {
 	replica *replica.Replica
 	log     *storage.ShardLog
 	state   keeper
-	fellows [2]fellow
+	peers   [2]peerReplica
 	keys    witness.RecentKeys
 
-	calls    []frame.Call // requests that wait for the next seal
-	reserved int          // room in the log for calls that a follower has relayed
-	queued   bool         // the Node lists it as having some
-	crowd    *crowd       // writes that wait for room, or nil
-	relays   []relay      // as a follower
+	calls     []frame.Call   // requests that wait for the next seal
+	reserved  int            // room in the log for calls that a follower has relayed
+	queued    bool           // the Node lists it as having some
+	proposals *proposalQueue // writes that wait for room, or nil
+	relays    []relay        // as a follower
 
 	steering
 	opening opening
@@ -39,10 +39,10 @@ type shard struct {
 	retained
 }
 
-// A fellow is another replica of a shard, and so one of its resident witnesses.
-type fellow struct {
-	seat replica.Seat
-	peer *peer
+// A peerReplica is another replica of a shard, and so one of its resident witnesses.
+type peerReplica struct {
+	seat   replica.Seat
+	server *peerServer
 	feeding
 	sent     watched
 	lagging  lagging
@@ -52,11 +52,11 @@ type fellow struct {
 	awaits   []awaited // the requests that it has relayed to this leader
 }
 
-func (s *shard) fellow(seat replica.Seat) *fellow {
-	if s.fellows[0].seat == seat {
-		return &s.fellows[0]
+func (s *shard) peerAt(seat replica.Seat) *peerReplica {
+	if s.peers[0].seat == seat {
+		return &s.peers[0]
 	}
-	return &s.fellows[1]
+	return &s.peers[1]
 }
 
 // stream returns the stream that is being written.
@@ -72,8 +72,8 @@ func (s *shard) authenticate(p chain.Point) chain.Authenticator {
 	return s.n.signer.Authenticate(s.streamAt(p.Position), p.Position, p.Prev, p.Digest)
 }
 
-func (s *shard) prompt(p replica.Prompt, seat replica.Seat) {
-	s.step(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: seat}, arrival{})
+func (s *shard) logEvent(p replica.LocalEvent, seat replica.Seat) {
+	s.step(&replica.Input{Kind: replica.KindLocalEvent, Event: p, Seat: seat}, arrival{})
 }
 
 // An arrival is the signature that a message came with. Other inputs have the zero one.
@@ -141,8 +141,8 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 
 	now := n.Host.Now()
 	n.activeAt = now
-	for i := range s.fellows {
-		s.feed(&s.fellows[i], in, from, heard, outputs, now)
+	for i := range s.peers {
+		s.feed(&s.peers[i], in, from, heard, outputs, now)
 	}
 	s.keys.Note(in)
 	var ack *evidence.Ack // that completes the receipts, if the input is one
@@ -152,8 +152,8 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 			s.log.AppendCheckpoint(out.Entry, s.state.Ordinal(s.replica.View().RootIndex))
 			s.checkpointed(now)
 			s.keys.Forget()
-			s.mark(&s.fellows[0]) // a witness replays past no checkpoint that is not signed
-			s.mark(&s.fellows[1])
+			s.mark(&s.peers[0]) // a witness replays past no checkpoint that is not signed
+			s.mark(&s.peers[1])
 			continue
 		}
 		s.log.Append(out.Entry, nil)

@@ -74,8 +74,8 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		}
 		return
 	}
-	if m := v.Offer.Message; n.aim(f, s.id, s.fellow(v.Offer.Seat).peer.id, m.Index, m.Root) && n.pull(f, s.id, now) {
-		s.prompt(replica.Install, 0)
+	if m := v.Offer.Message; n.aim(f, s.id, s.peerAt(v.Offer.Seat).server.id, m.Index, m.Root) && n.pull(f, s.id, now) {
+		s.logEvent(replica.Install, 0)
 		f.abandon()
 	}
 }
@@ -111,7 +111,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	}
 }
 
-// supply sends a part of a snapshot to a fellow replica, or to its successor.
+// supply sends a part of a snapshot to a peer replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	s := n.byShard[ask.Shard]
 	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.disputes.Shunned(to.Member) {
@@ -124,7 +124,7 @@ func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	n.supplyNext(p)
 }
 
-func (n *Node) supplyNext(p *peer) {
+func (n *Node) supplyNext(p *peerServer) {
 	if p.supplying == maxSupplying || len(p.asks) == 0 {
 		return
 	}

@@ -64,7 +64,7 @@ func TestNoPiecesOfAnHonestLogMakeAProof(t *testing.T) {
 			spliced := []evidence.Segment{*s, *s, *s}
 			spliced[0].Full, spliced[1].Full = nil, other.Full
 			if other.First() == s.End.Position { // the two overlap in a checkpoint
-				spliced[2] = evidence.Segment{Prev: s.Prev, Entries: slices.Concat(s.Entries, other.Entries[1:]), End: other.End, Exhibits: slices.Concat(s.Exhibits, other.Exhibits)}
+				spliced[2] = evidence.Segment{Prev: s.Prev, Entries: slices.Concat(s.Entries, other.Entries[1:]), End: other.End, ProofNodes: slices.Concat(s.ProofNodes, other.ProofNodes)}
 			}
 			for i := range spliced {
 				if guilt, err := spliced[i].Convict(checker); err == nil {
@@ -89,8 +89,8 @@ func TestSegmentWithoutSignaturesHidesNoForgedMessage(t *testing.T) {
 		u.switchOff(2)
 		forged := &replica.Message{Type: replica.RoundAck, Seat: 0, To: u.stream(0), Term: u.view(0).Term, Answers: verified - 1}
 		s.step(&replica.Input{Kind: replica.KindReceive, From: u.seats[1], Seat: 1, Stream: s.replica.Hears(1), Position: 1 << 20, Verified: true, Message: forged}, alone(new(evidence.Sender)))
-		s.prompt(replica.Install, 0)
-		s.prompt(replica.Install, 0)
+		s.logEvent(replica.Install, 0)
+		s.logEvent(replica.Install, 0)
 		shown := 0
 		u.observe(func(_, _ charter.ID, f frame.Frame) {
 			switch f := f.(type) {

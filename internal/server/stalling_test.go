@@ -35,14 +35,14 @@ func deviateOutOfTouch(t *testing.T) *union {
 	delete(u.nodes, u.seats[2]) // or the rogue would do the same to it
 	u.rogue(0).Step = func(_ charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 		outputs, err := r.Step(state, in)
-		if in.Kind == replica.KindPrompt && in.Prompt == replica.Canvass {
+		if in.Kind == replica.KindLocalEvent && in.Event == replica.Canvass {
 			outputs = append(outputs, replica.Output{Entry: (&replica.Reply{}).Append(nil), Reply: &replica.Reply{}})
 		}
 		return outputs, err
 	}
-	u.shard(0).prompt(replica.Canvass, 0)
+	u.shard(0).logEvent(replica.Canvass, 0)
 	for range 8 {
-		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
 	}
 	return u
 }
@@ -59,7 +59,7 @@ func TestDeviationIsProvenThoughLowerClaimsKeepComing(t *testing.T) {
 		return from == u.seats[0] || to == u.seats[0]
 	}
 	for range 100 {
-		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
 	}
 	s, lowest := u.shard(0), len(u.shard(0).log.Checkpoints)-1
 	u.everyMoment = func() {
@@ -182,7 +182,7 @@ func TestOtherSegmentsDoNotPutOffAChallenge(t *testing.T) {
 		return is[*frame.SegmentAsk](f) || is[*frame.FeedAsk](f) || from == u.seats[0] && is[*frame.Parcel](f)
 	})
 	u.node(1).witness.Compare(new(u.invent(0, u.head(0).Position+1)))
-	u.shard(0).prompt(replica.Forget, 0)
+	u.shard(0).logEvent(replica.Forget, 0)
 	if u.awaitProof(0, 1); asks == 0 {
 		t.Error("the witness asked for no segment, so the test shows nothing")
 	}

@@ -30,7 +30,7 @@ func (u *union) leaveEarlyTwin(hide func()) *twin {
 	u.twins = nil
 	u.pad(3000)
 	u.put(theKey, newer)
-	u.shard(0).prompt(replica.Checkpoint, 0)
+	u.shard(0).logEvent(replica.Checkpoint, 0)
 	return early
 }
 
@@ -52,10 +52,10 @@ func (u *union) expectNoEffectOrProof(w *twin) {
 	}
 	u.every(TickEvery, func() {
 		if w.shard().replica.View().Lead == replica.NoSeat {
-			w.shard().prompt(replica.Campaign, 0)
+			w.shard().logEvent(replica.Campaign, 0)
 		}
 	})
-	u.every(time.Second, func() { w.shard().prompt(replica.Rejoin, 2) }) // even a suspect is answered that
+	u.every(time.Second, func() { w.shard().logEvent(replica.Rejoin, 2) }) // even a suspect is answered that
 	u.run(2 * patience)
 	u.startClient(2)
 	if result, err := u.try(readOfTheKey); answered || err == nil && string(result.Value) != newer {
@@ -69,7 +69,7 @@ func TestOldBranchShownToAStarvedWitnessIsProven(t *testing.T) {
 		"the witnesses meet throughout": func(*union) {},
 		"it has restarted": func(u *union) {
 			u.part(1, 2)
-			u.shard(2).prompt(replica.Farewell, 0)
+			u.shard(2).logEvent(replica.Farewell, 0)
 			u.start(u.seats[2], u.stop(2), 8)
 		},
 	} {
@@ -92,11 +92,11 @@ func TestSuccessorOfAnOldBranchShownToAStarvedWitnessIsProven(t *testing.T) {
 	u := bootUnion(t, shortRetention, firstSeeds, noMoves)
 	u.put(theKey, truth)
 	u.cutOff(2)
-	u.shard(0).prompt(replica.Farewell, 1)
+	u.shard(0).logEvent(replica.Farewell, 1)
 	u.run(2 * TickEvery)
 	early := u.leaveEarlyTwin(u.hideBehindAdmissions)
 	u.run(shortRetention + 2*u.charter.Limits().Grace + 20*time.Second)
-	early.shard().prompt(replica.Farewell, 2)
+	early.shard().logEvent(replica.Farewell, 2)
 	_, err := early.Seal()
 	u.must(err)
 	u.expectNoEffectOrProof(u.clone(early.Node, 9))
@@ -111,7 +111,7 @@ func TestForkIsProvenAlthoughAStarvedWitnessThenLosesItsSeat(t *testing.T) {
 	far.switchOff(1)
 	far.switchOff(2)
 	delete(far.nodes, far.outside())
-	far.shard(0).prompt(replica.Farewell, 2)
+	far.shard(0).logEvent(replica.Farewell, 2)
 
 	near.hideBehindAdmissions()
 	near.lose(func(_, to charter.ID, f frame.Frame) bool { // the rogue asks no outside witness for a release
@@ -119,7 +119,7 @@ func TestForkIsProvenAlthoughAStarvedWitnessThenLosesItsSeat(t *testing.T) {
 	})
 	near.pad(3000)
 	near.put(theKey, newer)
-	near.shard(0).prompt(replica.Checkpoint, 0)
+	near.shard(0).logEvent(replica.Checkpoint, 0)
 	near.run(shortRetention + near.charter.Limits().Grace + 20*time.Second)
 	near.cutOff(2)
 	near.lose(func(_, to charter.ID, f frame.Frame) bool { // the successor is shown no more history than it needs

@@ -37,21 +37,21 @@ func (n *Node) Status(round uint64) *frame.Status {
 // waits returns whose join grants a replica that has not joined is waiting for.
 func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 	lost := s.needsWaiver(v)
-	for i := range s.fellows {
-		p, other := v.Peers[s.fellows[i].seat], v.Peers[s.fellows[1-i].seat]
+	for i := range s.peers {
+		p, other := v.Peers[s.peers[i].seat], v.Peers[s.peers[1-i].seat]
 		// An old disk gets no grants. It is kept until both peers are there, so it waits for the one that is not.
-		if peer := s.fellows[i].peer; s.opening.shown != 0 && !lost {
-			if !peer.usable() {
-				waits = append(waits, frame.Wait{Shard: s.id, For: peer.id})
+		if server := s.peers[i].server; s.opening.shown != 0 && !lost {
+			if !server.usable() {
+				waits = append(waits, frame.Wait{Shard: s.id, For: server.id})
 			}
 			continue
 		}
 		// A grant that the witness holds back waits for the third replica's stream, and not for its issuer.
 		// To name the issuer would have the firms waive a server that may have the only good copy.
-		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.fellows[i].peer.id, s.id)
-		unpaired := p.Granted && other.Granted || s.n.witness.HoldsGrant(s.fellows[1-i].peer.id, s.id)
+		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.peers[i].server.id, s.id)
+		unpaired := p.Granted && other.Granted || s.n.witness.HoldsGrant(s.peers[1-i].server.id, s.id)
 		if ungranted || lost && p.Lost || !lost && unpaired {
-			waits = append(waits, frame.Wait{Shard: s.id, For: s.fellows[i].peer.id, Lost: lost})
+			waits = append(waits, frame.Wait{Shard: s.id, For: s.peers[i].server.id, Lost: lost})
 		}
 	}
 	return waits

@@ -9,8 +9,8 @@ import (
 )
 
 // The reference has no clock. This file is the server's: it looks at a replica
-// every tick, and logs a prompt when something has taken too long. None of it
-// bears on safety or on guilt, since any prompt is allowed at any time.
+// every tick, and logs a local event when something has taken too long. None of it
+// bears on safety or on guilt, since any local event is allowed at any time.
 
 const (
 	resendAfter   = 150 * time.Millisecond // a follower has made no progress
@@ -85,12 +85,12 @@ func (s *shard) steer(now time.Duration) {
 	if v.Lead != replica.NoSeat {
 		s.leaderlessSince = 0
 	}
-	if s.endRelays(v.Term, now); s.fellows[0].hasRelays() || s.fellows[1].hasRelays() {
+	if s.endRelays(v.Term, now); s.peers[0].hasRelays() || s.peers[1].hasRelays() {
 		s.n.queue(s)
 	}
-	for i := range s.fellows {
-		if f := &s.fellows[i]; !v.Peers[f.seat].Condemned && s.n.disputes.State(f.peer.id) == dispute.Exposed {
-			s.prompt(replica.Condemn, f.seat)
+	for i := range s.peers {
+		if peer := &s.peers[i]; !v.Peers[peer.seat].Condemned && s.n.disputes.State(peer.server.id) == dispute.Exposed {
+			s.logEvent(replica.Condemn, peer.seat)
 			s.planMove(now) // the shard is short from now on
 		}
 	}
@@ -101,7 +101,7 @@ func (s *shard) steer(now time.Duration) {
 		s.opening.caughtUp = s.opening.caughtUp || v.CaughtUp
 		s.lead(&v, now)
 	case v.Lead != replica.NoSeat:
-		if leader := s.fellow(v.Lead); !s.reconcileWith(leader, &v, now) {
+		if leader := s.peerAt(v.Lead); !s.reconcileWith(leader, &v, now) {
 			s.opening.caughtUp = s.opening.caughtUp || v.CaughtUp
 			s.follow(&v, leader, now)
 		}
@@ -113,28 +113,28 @@ func (s *shard) steer(now time.Duration) {
 
 // followed reports whether a follower of this leader can be counted on.
 func (s *shard) followed(v *replica.View, i int) bool {
-	return s.fellows[i].peer.usable() && v.Peers[s.fellows[i].seat].Commit > 0
+	return s.peers[i].server.usable() && v.Peers[s.peers[i].seat].Commit > 0
 }
 
 // lead asks both followers if the one that it relies on is slow, resends what a follower
 // lacks, completes a move, and hands leadership back to seat 0.
 func (s *shard) lead(v *replica.View, now time.Duration) {
 	if v.Quick != replica.NoSeat {
-		if p := s.fellow(v.Quick).peer; v.Owed != 0 && v.Owed == s.owed || !p.usable() || p.leaving {
-			s.prompt(replica.Canvass, 0)
+		if p := s.peerAt(v.Quick).server; v.Owed != 0 && v.Owed == s.owed || !p.usable() || p.leaving {
+			s.logEvent(replica.Canvass, 0)
 		}
 	}
 	if v.Owed == 0 && !v.Transferring || v.Owed != s.owed {
 		s.owed, s.tickAt = v.Owed, now+2*heartbeatGap
 	}
 	tick := now >= s.tickAt
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		l, p := &f.lagging, v.Peers[f.seat]
-		if p.Match > max(v.Base, f.offers.index) {
-			f.offers.level()
+	for i := range s.peers {
+		peer := &s.peers[i]
+		l, p := &peer.lagging, v.Peers[peer.seat]
+		if p.Match > max(v.Base, peer.offers.index) {
+			peer.offers.level()
 		}
-		if now < f.offers.rationUntil && f.peer.usable() {
+		if now < peer.offers.rationUntil && peer.server.usable() {
 			s.rationed, s.ration = true, rationedWeight
 		}
 		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
@@ -144,9 +144,9 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 			}
 		} else if p.Match < v.Last && l.wait == 0 && l.resendAt > now+resendAfter {
 			l.resendAt = now + resendAfter
-		} else if now >= l.resendAt && f.peer.usable() && !s.vacates(f.seat) {
+		} else if now >= l.resendAt && peer.server.usable() && !s.vacates(peer.seat) {
 			if l.resendAt = now + s.backOff(&l.wait, 2*resendAfter); l.wait > reofferAfter {
-				s.prompt(replica.Reoffer, f.seat)
+				s.logEvent(replica.Reoffer, peer.seat)
 			} else {
 				tick = true
 			}
@@ -154,49 +154,49 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	}
 	if tick {
 		s.tickAt = now + heartbeatGap
-		s.prompt(replica.Tick, 0)
+		s.logEvent(replica.Tick, 0)
 	}
 
-	switch first := s.fellow(0); {
+	switch first := s.peerAt(0); {
 	case s.replica.Vacating() != nil && !s.vacates(s.seat):
 		s.certify(v, now)
 	case s.yields(s.seat):
 		s.passLead(v, now)
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
-	case s.seat != 0 && now >= s.transferAt && first.peer.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
+	case s.seat != 0 && now >= s.transferAt && first.server.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
 		s.transferAt = now + transferEvery
-		s.prompt(replica.Transfer, 0)
+		s.logEvent(replica.Transfer, 0)
 	}
 }
 
-func (s *shard) third(f *fellow) *fellow { return s.fellow(s.seat.Third(f.seat)) }
+func (s *shard) third(peer *peerReplica) *peerReplica { return s.peerAt(s.seat.Third(peer.seat)) }
 
 // replacedUnseen reports whether the leader's replay shows it following the third replica in a later
 // term. A rogue can win one without telling this replica, which would then blame the wrong peer.
-func (s *shard) replacedUnseen(leader *fellow, v *replica.View) bool {
-	theirs := s.n.witness.Replica(leader.peer.id, s.id)
+func (s *shard) replacedUnseen(leader *peerReplica, v *replica.View) bool {
+	theirs := s.n.witness.Replica(leader.server.id, s.id)
 	return theirs != nil && theirs.Term() > v.Term && theirs.View().Lead == s.third(leader).seat
 }
 
 // follow watches the leader. One that is dead or shunned is forgotten, which leads to an
 // election. One that is suspected or ignores the charter is deposed, if the third
 // replica is there to vote.
-func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
-	third := s.third(leader).peer
+func (s *shard) follow(v *replica.View, leader *peerReplica, now time.Duration) {
+	third := s.third(leader).server
 	if s.replacedUnseen(leader, v) {
 		s.relays = nil
-		s.prompt(replica.Forget, 0)
+		s.logEvent(replica.Forget, 0)
 		return
 	}
 	leader.nuisance.leads(now)
 	if s.watchRelays(v, leader, now); s.ignores(leader, now) {
-		s.prompt(replica.Forget, 0)
+		s.logEvent(replica.Forget, 0)
 		return
 	}
 	if s.third(leader).leftOut.lasts(now) && now >= s.takeOverAt {
 		s.takeOverAt, s.transferAt = now+takeOverEvery, now+takeOverEvery
-		s.prompt(replica.Depose, 0)
+		s.logEvent(replica.Depose, 0)
 		return
 	}
 	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {
@@ -207,22 +207,22 @@ func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
 	lawful = lawful && !s.yields(leader.seat) && !s.outdated(leader)
 	switch {
-	case !leader.peer.usable() && !leader.peer.heard(now), leader.peer.shunned():
-		s.prompt(replica.Forget, 0)
-	case leader.peer.usable() && (leader.peer.trusted() && lawful || !third.usable() || !third.trusted()):
+	case !leader.server.usable() && !leader.server.heard(now), leader.server.shunned():
+		s.logEvent(replica.Forget, 0)
+	case leader.server.usable() && (leader.server.trusted() && lawful || !third.usable() || !third.trusted()):
 		s.deposeAt, s.deposeWait = 0, 0
 	case s.deposeAt == 0:
-		s.deposeAt = max(now, leader.peer.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
+		s.deposeAt = max(now, leader.server.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
 	case now < s.deposeAt:
-	case leader.peer.usable():
+	case leader.server.usable():
 		// A suspect loses leadership, and nothing else (R12). But two replicas that
 		// suspect each other for good must not hold elections for good.
 		s.deposeWait = min(max(deposeAfter, 2*s.deposeWait), maxDeposeWait)
 		s.deposeAt = now + s.deposeWait
-		s.prompt(replica.Depose, 0)
+		s.logEvent(replica.Depose, 0)
 	default: // it speaks, but does not hear
 		s.deposeAt = 0
-		s.prompt(replica.Forget, 0)
+		s.logEvent(replica.Forget, 0)
 	}
 }
 
@@ -230,10 +230,10 @@ func (s *shard) follow(v *replica.View, leader *fellow, now time.Duration) {
 // seldom split.
 func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
-	for i := range s.fellows {
-		f := &s.fellows[i]
-		if f.peer.usable() {
-			if usable++; f.seat < s.seat && f.peer.trusted() && !f.peer.leaving {
+	for i := range s.peers {
+		peer := &s.peers[i]
+		if peer.server.usable() {
+			if usable++; peer.seat < s.seat && peer.server.trusted() && !peer.server.leaving {
 				ahead++
 			}
 		}
@@ -242,23 +242,23 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if s.leaderlessSince == 0 {
 		s.leaderlessSince, s.campaignAt, s.campaignWait = now, turn, 0
 	}
-	for i := range s.fellows {
-		s.heedAgain(&s.fellows[i], now)
+	for i := range s.peers {
+		s.heedAgain(&s.peers[i], now)
 	}
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
-	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the prompt asks for that.
-	condemned := v.Peers[s.fellows[0].seat].Condemned || v.Peers[s.fellows[1].seat].Condemned
+	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the local event asks for that.
+	condemned := v.Peers[s.peers[0].seat].Condemned || v.Peers[s.peers[1].seat].Condemned
 	if now >= s.campaignAt && usable > 0 && (!v.BelowFloor || condemned) && !s.n.leaving() {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
-		s.prompt(replica.Campaign, 0)
+		s.logEvent(replica.Campaign, 0)
 	}
 }
 
 // bars reports whether a candidate is to go without this replica's vote.
-func (s *shard) bars(f *fellow, now time.Duration) bool {
-	third := s.third(f).peer
+func (s *shard) bars(peer *peerReplica, now time.Duration) bool {
+	third := s.third(peer).server
 	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && now-s.leaderlessSince > desperate
-	return (!f.peer.trusted() || s.yields(f.seat)) && !noChoice
+	return (!peer.server.trusted() || s.yields(peer.seat)) && !noChoice
 }

@@ -33,7 +33,7 @@ func (s *shard) checkpointed(now time.Duration) { s.closed = append(s.closed, no
 func (s *shard) truncate(now time.Duration) {
 	retention := s.n.charter().Limits().Retention
 	if s.log.Refers() && s.id.HadTurn(retention/4, s.closed[len(s.closed)-1], now) {
-		s.prompt(replica.Checkpoint, 0) // or a quiet shard would never be released
+		s.logEvent(replica.Checkpoint, 0) // or a quiet shard would never be released
 	}
 	s.dropValues(now)
 
@@ -68,7 +68,7 @@ func (s *shard) remind() {
 	c := s.n.charter()
 	outside := c.Outside(s.id)
 	perGrace := int(c.Limits().Grace/remindEvery(c.Limits())) + 2
-	asked := append(outside[:min(len(outside), (s.reminded+perGrace-1)/perGrace)], s.fellows[0].peer.id, s.fellows[1].peer.id)
+	asked := append(outside[:min(len(outside), (s.reminded+perGrace-1)/perGrace)], s.peers[0].server.id, s.peers[1].server.id)
 	if !s.seated { // its successor's firm no longer gives an outside witness
 		asked = append(asked, s.roster.Seats[s.seat])
 	}

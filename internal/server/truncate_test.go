@@ -83,7 +83,7 @@ func TestCertificatesAndRecordsStayBounded(t *testing.T) {
 	}
 	work := func(seed uint64) int {
 		for range 10 {
-			u.shard(1).prompt(replica.Checkpoint, 0)
+			u.shard(1).logEvent(replica.Checkpoint, 0)
 			u.closeSegments(1)
 		}
 		u.loseDisk(0, u.backup(0), seed)

@@ -8,7 +8,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// watched is one message to a fellow replica that calls for an answer. If neither
+// watched is one message to a peer replica that calls for an answer. If neither
 // it nor any later one gets any, the message becomes a send challenge (R11).
 type watched struct {
 	posted
@@ -32,17 +32,17 @@ func (w *watched) answered(position uint64) {
 }
 
 func (s *shard) watchSent(now time.Duration) {
-	for i := range s.fellows {
-		f := &s.fellows[i]
+	for i := range s.peers {
+		peer := &s.peers[i]
 		// A seal is made at the end of its moment, which a paused server may not have reached.
-		if w := f.sent; w.position != 0 && now-w.at > s.n.charter().Limits().Patience/3 && w.seal.Server != 0 && !f.peer.challenged {
-			f.sent = watched{}
-			s.challenge(f.peer, w.posted)
+		if w := peer.sent; w.position != 0 && now-w.at > s.n.charter().Limits().Patience/3 && w.seal.Server != 0 && !peer.server.challenged {
+			peer.sent = watched{}
+			s.challenge(peer.server, w.posted)
 		}
 	}
 }
 
-func (s *shard) challenge(to *peer, p posted) {
+func (s *shard) challenge(to *peerServer, p posted) {
 	a := p.seal.Authenticator(p.index)
 	in := replica.Input{
 		Kind: replica.KindReceive, From: s.n.signer.Member, Seat: s.seat, Stream: a.Stream.ID(),

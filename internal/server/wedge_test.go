@@ -42,9 +42,9 @@ func isCall(f frame.Frame) bool {
 // standAgain has a leader step down, as it does when it hears no follower, and stand at once.
 func standAgain(s *shard) {
 	for s.replica.View().Lead == s.seat {
-		s.prompt(replica.Tick, 0)
+		s.logEvent(replica.Tick, 0)
 	}
-	s.prompt(replica.Campaign, 0)
+	s.logEvent(replica.Campaign, 0)
 }
 
 // deliverWithout hands a seat a parcel, in which it overlooks the messages that a function picks.
@@ -95,12 +95,12 @@ func TestLeaderCannotFillTheLogsWithUncommittedEntries(t *testing.T) {
 			return ok
 		}
 		u.everyMoment = func() { // its own timers would have it step down
-			rogue.fellows[0].lagging, rogue.fellows[1].lagging, rogue.tickAt = lagging{}, lagging{}, u.now+time.Hour
-			rogue.fellows[0].sent, rogue.fellows[1].sent = watched{}, watched{}
+			rogue.peers[0].lagging, rogue.peers[1].lagging, rogue.tickAt = lagging{}, lagging{}, u.now+time.Hour
+			rogue.peers[0].sent, rogue.peers[1].sent = watched{}, watched{}
 		}
 		tail := func(seat replica.Seat) uint64 { return u.view(seat).Last - u.view(seat).Commit }
 		for u.view(0).Lead == 0 { // a leader adds an entry at each checkpoint too, up to a limit
-			rogue.prompt(replica.Checkpoint, 0)
+			rogue.logEvent(replica.Checkpoint, 0)
 			u.step()
 		}
 		for before := uint64(0); tail(1) > before; u.run(term) {
@@ -142,7 +142,7 @@ func TestPeerCannotEndTermsUnblamedBySpoilingItsReplay(t *testing.T) {
 	u.everyMoment = func() {
 		rogue.campaignAt = u.now + time.Hour
 		if lead := u.view(2).Lead; u.now%(3*time.Second) == 0 && lead != replica.NoSeat && lead != 2 {
-			rogue.prompt(replica.Depose, 0)
+			rogue.logEvent(replica.Depose, 0)
 		}
 	}
 	u.run(5 * time.Minute)
@@ -224,12 +224,12 @@ func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
 		return from == u.seats[0] && to == u.seats[1] || from == u.seats[1] && to == u.seats[0]
 	}
 	for u.view(0).Lead == 0 { // checkpoints save the test the first thousand elections
-		u.shard(0).prompt(replica.Checkpoint, 0)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
 	}
 	u.everyMoment = func() {
-		rogue.fellows[0].nuisance = nuisance{}
+		rogue.peers[0].nuisance = nuisance{}
 		if rogue.campaignAt = u.now + time.Hour; u.view(2).Lead == 0 {
-			rogue.prompt(replica.Depose, 0) // it cannot win, but the term ends
+			rogue.logEvent(replica.Depose, 0) // it cannot win, but the term ends
 		}
 	}
 	tail := func() uint64 { return u.view(0).Last - u.view(0).Commit }

@@ -22,7 +22,7 @@ func (n *Node) openWitness() error {
 		return err
 	}
 	n.disputes = dispute.NewTracker(dispute.Config{
-		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: shelf{n}, Logger: n.Logger, Amended: n.keepUp,
+		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: evidenceStore{n}, Logger: n.Logger, Amended: n.keepUp,
 	}, files)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,
@@ -42,14 +42,14 @@ type world struct {
 
 func (w world) Send(to transport.Peer, f frame.Frame) { w.n.send(to, f) }
 
-type shelf struct{ n *Node }
+type evidenceStore struct{ n *Node }
 
-func (s shelf) Keep(id string, file []byte) {
+func (s evidenceStore) Keep(id string, file []byte) {
 	s.n.Disk.Set(append([]byte{storage.RowEvidence}, id...), file)
 	s.n.wrote = true
 }
 
-func (s shelf) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
+func (s evidenceStore) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
 
 // auditBudget is how many inputs are replayed between two looks at the network.
 const auditBudget = 32

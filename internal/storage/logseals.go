@@ -6,7 +6,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A received message's signature is kept beside its entry, for the full form.
+// A received message's signature is kept beside its entry, for the self-contained segment.
 // Written out, with its Merkle path, it is five times the size of the entry. So a
 // seal is stored once, with its leaves, and entries of any shard point into it.
 //
@@ -16,7 +16,7 @@ import (
 const wholeSenders = 16
 
 // maxStoredLeaves bounds what one message can make a server store, and hash again
-// for each full form.
+// for each self-contained segment.
 const maxStoredLeaves = 256
 
 const (

@@ -279,9 +279,9 @@ func TestRecorderOpensAViewForTheVerifier(t *testing.T) {
 	recorder, reference := Recorder(view, testShard), trie.RecordOpened(h.reference)
 	replay(recorder)
 	replay(reference)
-	replay(got(trie.Open(recorder.Exhibits())))
-	if !slices.EqualFunc(recorder.Exhibits(), reference.Exhibits(), bytes.Equal) {
-		t.Fatal("the exhibits depend on how the trie is stored")
+	replay(got(trie.Open(recorder.ProofNodes())))
+	if !slices.EqualFunc(recorder.ProofNodes(), reference.ProofNodes(), bytes.Equal) {
+		t.Fatal("the proof nodes depend on how the trie is stored")
 	}
 	_, err := Recorder(view, testShard+1).Get(h.at(8).root, testKey(0))
 	wantError(t, "another shard's root", err, trie.ErrMissing)

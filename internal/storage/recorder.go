@@ -6,7 +6,7 @@ import (
 )
 
 // Recorder returns a [trie.State] over a shard's kept roots, and the roots that
-// it advances to itself, which records the exhibits that its calls need. It
+// it advances to itself, which records the proof nodes that its calls need. It
 // touches only v, so with a View it can run on any one goroutine.
 func Recorder(v Reader, shard charter.Shard) *trie.Recorder {
 	return trie.NewRecorder(keptNodes{v, shard})

@@ -34,7 +34,7 @@ func BenchmarkShape(b *testing.B) {
 					b.ReportMetric(float64(size)/float64(b.N*every), "disk-B/write")
 				})
 			}
-			b.Run("exhibits", func(b *testing.B) {
+			b.Run("proof nodes", func(b *testing.B) {
 				const segmentKeys = 768
 				var size, depth int
 				for b.Loop() {
@@ -45,8 +45,8 @@ func BenchmarkShape(b *testing.B) {
 						_, _, at, _ := trie.Descend(source{l.State}, l.latest.Ref, trie.Path{Prefix: key, Depth: trie.MaxDepth})
 						depth += at + 1
 					}
-					for _, exhibit := range recorder.Exhibits() {
-						size += len(exhibit)
+					for _, proofNode := range recorder.ProofNodes() {
+						size += len(proofNode)
 					}
 				}
 				b.ReportMetric(0, "ns/op")

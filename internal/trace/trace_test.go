@@ -38,7 +38,7 @@ func TestAHistoryListsEachCommittedWriteOnce(t *testing.T) {
 	first := shard.Put(key, "one")
 	serve(first)
 	serve(first)
-	leader.Prompt(replica.Checkpoint, 0)
+	leader.LogEvent(replica.Checkpoint, 0)
 	for i := range replica.RootEvery {
 		serve(shard.Put(shard.Key(1+i, 0), "other"))
 	}
@@ -46,7 +46,7 @@ func TestAHistoryListsEachCommittedWriteOnce(t *testing.T) {
 	swap.If, swap.Expect = true, 99
 	serve(union.Sign(swap))
 	audited := leader.Authenticator(leader.Head().Position)
-	leader.Prompt(replica.Checkpoint, 0)
+	leader.LogEvent(replica.Checkpoint, 0)
 	serve(union.Sign(replica.Request{Op: replica.Delete, Client: union.Client(1), Key: key, Session: 1}))
 	leader.Serve(shard.Put(key, "never committed"))
 

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 const bufferSize = 256 << 10
@@ -40,7 +40,7 @@ type socket struct {
 func newSocket(c net.Conn, stall time.Duration) *socket {
 	// Go has already set TCP_NODELAY, and keep-alives that end idle connections
 	// to dead peers.
-	s := &socket{Conn: thrift.Conn(c), stall: stall}
+	s := &socket{Conn: tuning.Conn(c), stall: stall}
 	if tcp, ok := c.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
 	}
@@ -81,7 +81,7 @@ func (s *socket) receive(p []byte) (int, error) {
 	case s.drained: // asking again would nearly always be in vain
 		return 0, errNothing
 	}
-	n, err := thrift.ReadNow(s.raw, p)
+	n, err := tuning.ReadNow(s.raw, p)
 	if s.drained = n < len(p); errors.Is(err, syscall.EAGAIN) {
 		return 0, errNothing
 	}
@@ -114,7 +114,7 @@ func (s *socket) tryCork() bool {
 func (s *socket) tryUncork() (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sent := thrift.WriteNow(s.raw, s.out[:s.pending])
+	sent := tuning.WriteNow(s.raw, s.out[:s.pending])
 	if s.pending = copy(s.out[:], s.out[sent:s.pending]); s.pending == 0 {
 		buffers.Put(s.out)
 		s.out = nil

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // Waking a thread for a frame costs more than most frames do, and an owner that
@@ -59,7 +59,7 @@ func (c *conn) lend() (frame []byte, err error) {
 		return nil, nil
 	}
 	<-c.loan.back
-	thrift.WakeAt(c.socket.raw, 1)
+	tuning.WakeAt(c.socket.raw, 1)
 	return c.loan.frame, c.loan.err
 }
 
@@ -72,7 +72,7 @@ func (s *sweeps) admit(c *conn) bool {
 			same++
 		}
 	}
-	if !s.open.Load() || same == maxLentEach || !thrift.WakeAt(c.socket.raw, maxSwept/4) {
+	if !s.open.Load() || same == maxLentEach || !tuning.WakeAt(c.socket.raw, maxSwept/4) {
 		return false
 	}
 	c.loan, s.lent = loan{back: make(chan struct{}), firm: c.t.charter().Member(c.peer.Member).Firm}, append(s.lent, c)

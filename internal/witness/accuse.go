@@ -33,19 +33,19 @@ func (a *audit) accuse(now time.Duration) {
 		if replay, err := s.ReplayOn(w.Checker, recorder); err != nil || replay.Guilt == nil {
 			return nil
 		}
-		s.Exhibits = recorder.Exhibits()
+		s.ProofNodes = recorder.ProofNodes()
 		return func() { w.Disputes.Accuse(s) }
 	})
 }
 
-// maxSuspects is how many of an inbox's claims are looked at.
+// maxSuspects is how many of an inbox's pending authenticators are looked at.
 const maxSuspects = 64
 
 // suspectSegment returns a signed segment that ought to be a deviation, with nil for its outputs; or nil.
 func (a *audit) suspectSegment() *evidence.Segment {
 	p := &a.replay
-	for i := range a.inbox.claims[:min(len(a.inbox.claims), maxSuspects)] {
-		c := &a.inbox.claims[i]
+	for i := range a.inbox.pending[:min(len(a.inbox.pending), maxSuspects)] {
+		c := &a.inbox.pending[i]
 		if c.Position > p.head.Position+1 {
 			break
 		}

@@ -13,10 +13,10 @@ import (
 func TestWhatArrivesOutOfOrderIsPaidFor(t *testing.T) {
 	const now, most = time.Minute, 2 * allowanceSaved * movesPerHash
 	b, moved := inbox{share: new(share)}, 0
-	for i := range uint64(maxClaims) {
-		before := len(b.claims)
-		b.add(claim{signature: signature{Head: chain.Head{Position: 2*maxClaims - i}}, at: now, payer: &b.share.allowance})
-		moved += before * (len(b.claims) - before)
+	for i := range uint64(maxPending) {
+		before := len(b.pending)
+		b.add(pendingAuth{signature: signature{Head: chain.Head{Position: 2*maxPending - i}}, at: now, payer: &b.share.allowance})
+		moved += before * (len(b.pending) - before)
 	}
 	if moved > most {
 		t.Errorf("%d claims were moved", moved)

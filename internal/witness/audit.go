@@ -40,7 +40,7 @@ type audit struct {
 	certifier certifier
 	grant     *Message             // that waits for the third replica's stream
 	replaced  *chain.Authenticator // the end of a line that another has replaced, until it is challenged for
-	strays    []claim              // that neither the record nor the inbox has a place for
+	strays    []pendingAuth        // that neither the record nor the inbox has a place for
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
@@ -104,8 +104,8 @@ func (a *audit) level() bool {
 	return tip != nil && tip.last.stream == a.target.stream
 }
 
-// hear takes in a claim that came from the server itself.
-func (a *audit) hear(c claim) {
+// hear takes in a pending authenticator that came from the server itself.
+func (a *audit) hear(c pendingAuth) {
 	a.heardAt = c.at
 	rejoins := c.message != nil && c.message.Input.Message.Type.Joins() && a.waived()
 	switch {
@@ -139,8 +139,8 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 	}
 }
 
-// compare sees to it that a claim meets the log, now or when the audit has come that far.
-func (a *audit) compare(c claim) {
+// compare sees to it that a pending authenticator meets the log, now or when the audit has come that far.
+func (a *audit) compare(c pendingAuth) {
 	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
@@ -151,9 +151,9 @@ func (a *audit) compare(c claim) {
 	}
 }
 
-// settle compares a claim with the record, and reports whether it could: the record had its
+// settle compares a pending authenticator with the record, and reports whether it could: the record had its
 // position, and its payer had some allowance left if that was needed.
-func (a *audit) settle(c *claim) bool {
+func (a *audit) settle(c *pendingAuth) bool {
 	a.extendEnded(&c.signature)
 	r, now := a.record.covering(c.stream, c.Position), a.w.World.Now()
 	if r == nil || !a.record.atHand(r, c.Position) && !c.payer.has(0, now) {
@@ -198,7 +198,7 @@ func (a *audit) wake() {
 	}
 }
 
-// advance replays as much of the feed as it can, up to about budget inputs, verifies the claims
+// advance replays as much of the feed as it can, up to about budget inputs, verifies the pending authenticators
 // that the replay reaches, and returns the work spent.
 func (a *audit) advance(budget int) (spent int) {
 	a.ready = false
@@ -225,7 +225,7 @@ func (a *audit) advance(budget int) (spent int) {
 	return max(spent, 1)
 }
 
-// verify compares the claims that the replay has reached.
+// verify compares the pending authenticators that the replay has reached.
 func (a *audit) verify() {
 	for a.level() && a.inbox.first() != nil {
 		c, verified := a.inbox.first(), a.record.tip().last.Position
@@ -257,7 +257,7 @@ func (a *audit) verified(to signature) {
 }
 
 // deliver hands the server a verified message, unless it is late.
-func (a *audit) deliver(c *claim) {
+func (a *audit) deliver(c *pendingAuth) {
 	if c.message == nil || !a.present() || !a.follows(c.stream) || !a.level() || c.Position <= a.replay.delivered {
 		return
 	}
@@ -284,7 +284,7 @@ func (a *audit) deliver(c *claim) {
 // awaitThird has the entry that comes with the grant compared.
 func (a *audit) awaitThird() {
 	if signed, third := a.grant.third, a.third(); signed != nil && third != nil && signed.Stream.Server == third.server && signed.Stream.Shard == a.shard.id {
-		third.compare(claim{signature: signatureOf(signed), at: a.w.World.Now()})
+		third.compare(pendingAuth{signature: signatureOf(signed), at: a.w.World.Now()})
 	}
 }
 
@@ -355,7 +355,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	a.choresAt = now + choresEvery
 	a.noteOverdue(now)
 	a.inbox.expire(now - messageLife)
-	a.strays = slices.DeleteFunc(a.strays, func(c claim) bool { return a.settle(&c) })
+	a.strays = slices.DeleteFunc(a.strays, func(c pendingAuth) bool { return a.settle(&c) })
 	a.release(certificates)
 	a.save()
 	a.record.trim(now)

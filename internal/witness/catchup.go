@@ -33,7 +33,7 @@ const (
 	checking              // a worker is replaying the answer
 )
 
-// catching is an audit's attempts to reach the claims in its inbox.
+// catching is an audit's attempts to reach the pending authenticators in its inbox.
 type catching struct {
 	request      requestState
 	lacksRoot    bool          // the last segment or input could not be replayed on this server's records
@@ -64,7 +64,7 @@ func (c *catching) newStream(now time.Duration) {
 	c.streamWait = min(max(minNewStreamWait, 2*c.streamWait), maxNewStreamWait)
 }
 
-// catchUp asks the server for whatever keeps the replay from its claims.
+// catchUp asks the server for whatever keeps the replay from its pending authenticators.
 func (a *audit) catchUp(now time.Duration) {
 	c, first := &a.catching, a.inbox.first()
 	if a.present() && a.w.Reachable(a.third().server) {

@@ -151,7 +151,7 @@ func (w *Witness) askedToRelease(signed *chain.Authenticator) {
 	if a == nil || a.over() {
 		return
 	}
-	a.hear(claim{signature: signatureOf(signed), at: w.World.Now(), payer: &a.share.allowance})
+	a.hear(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), payer: &a.share.allowance})
 	if a.certifier.released.Position != 0 {
 		w.send(a.server, &frame.Certificates{Certificates: []evidence.Certificate{a.newRelease()}})
 	}

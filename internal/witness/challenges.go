@@ -26,9 +26,9 @@ type challenges struct {
 // crowded out only lets a failed lie go unproven.
 const maxStrays = 16
 
-// addStray keeps a claim that the record may come to cover, or else that the server must account for.
-func (a *audit) addStray(c claim) {
-	known := slices.ContainsFunc(a.strays, func(s claim) bool { return s.Head == c.Head })
+// addStray keeps a pending authenticator that the record may come to cover, or else that the server must account for.
+func (a *audit) addStray(c pendingAuth) {
+	known := slices.ContainsFunc(a.strays, func(s pendingAuth) bool { return s.Head == c.Head })
 	if place, _ := a.locate(c.stream, c.Position); known || len(a.strays) >= maxStrays || place == released || !a.resident() {
 		return
 	}
@@ -37,13 +37,13 @@ func (a *audit) addStray(c claim) {
 	a.strays = append(a.strays, c)
 }
 
-// noteOverdue makes a stray of the furthest claim that has waited too long. A server that signs far
+// noteOverdue makes a stray of the furthest authenticator that has waited too long. A server that signs far
 // ahead, and keeps its log growing, never stalls the replay. It must still show that entry or admit a loss.
 func (a *audit) noteOverdue(now time.Duration) {
 	if now < a.overdueAt {
 		return
 	}
-	for _, c := range slices.Backward(a.inbox.claims) {
+	for _, c := range slices.Backward(a.inbox.pending) {
 		if now-c.at > messageLife {
 			a.overdueAt = now + overdueEvery
 			a.addStray(c)
@@ -130,7 +130,7 @@ func (a *audit) challengeStray(now time.Duration) bool {
 		a.challenge(*end, end.Position-1, func(*evidence.Answer, *evidence.Replay) {})
 		return true
 	}
-	i := slices.IndexFunc(a.strays, func(c claim) bool { return now-c.at >= strayWait })
+	i := slices.IndexFunc(a.strays, func(c pendingAuth) bool { return now-c.at >= strayWait })
 	if i < 0 || !a.mayChallenge() {
 		return false
 	}

@@ -68,7 +68,7 @@ func everyForm() (run []byte, inputs map[uint64]*replica.Input) {
 	return feed.Take(), inputs
 }
 
-var tick = &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Tick}
+var tick = &replica.Input{Kind: replica.KindLocalEvent, Event: replica.Tick}
 
 func TestEveryFormOfAFeedArrives(t *testing.T) {
 	run, inputs := everyForm()

@@ -44,8 +44,8 @@ func (s *signature) detach() {
 	}
 }
 
-// A claim is a signature that has yet to be found on its stream.
-type claim struct {
+// A pendingAuth is a signature that has yet to be found on its stream.
+type pendingAuth struct {
 	signature
 	at      time.Duration
 	entry   []byte     // if it came with one
@@ -54,44 +54,44 @@ type claim struct {
 	pin     *pin       // while it points into a parcel
 }
 
-// size is about the memory that the claim keeps alive, but for its parcel.
-func (c *claim) size() int { return 512 + len(c.entry) }
+// size is about the memory that the authenticator keeps alive, but for its parcel.
+func (c *pendingAuth) size() int { return 512 + len(c.entry) }
 
-// A pin counts the waiting claims that keep one parcel alive, with its seal and all its values. The
+// A pin counts the pending authenticators that keep one parcel alive, with its seal and all its values. The
 // firm's share bears the whole parcel for as long as there is any.
-type pin struct{ claims, bytes int }
+type pin struct{ pending, bytes int }
 
 // pointBytes is the memory of one point of a checked seal.
 const pointBytes = 256
 
-// An inbox holds the claims on one stream that the replay has not reached, by ascending position.
+// An inbox holds the pending authenticators on one stream that the replay has not reached, by ascending position.
 type inbox struct {
-	claims   []claim
+	pending  []pendingAuth
 	messages int // how many of them have one
 	share    *share
 }
 
-// maxClaims bounds an inbox.
-const maxClaims = 1 << 14
+// maxPending bounds an inbox.
+const maxPending = 1 << 14
 
 func (b *inbox) search(position uint64) (i int, found bool) {
-	if n := len(b.claims); n == 0 || b.claims[n-1].Position < position {
+	if n := len(b.pending); n == 0 || b.pending[n-1].Position < position {
 		return n, false
 	}
-	i = sort.Search(len(b.claims), func(i int) bool { return b.claims[i].Position >= position })
-	return i, b.claims[i].Position == position
+	i = sort.Search(len(b.pending), func(i int) bool { return b.pending[i].Position >= position })
+	return i, b.pending[i].Position == position
 }
 
-// add keeps a claim if there is room. It returns a claim for the same position with another hash, or nil.
-func (b *inbox) add(c claim) (conflict *claim) {
+// add keeps a pending authenticator if there is room. It returns a pending authenticator for the same position with another hash, or nil.
+func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 	i, found := b.search(c.Position)
 	payer := c.payer
 	c.payer = nil // an inbox is compared in order, which reads each row once
 	switch {
-	case found && b.claims[i].Hash != c.Hash:
-		return &b.claims[i]
+	case found && b.pending[i].Hash != c.Hash:
+		return &b.pending[i]
 	case found:
-		known := &b.claims[i]
+		known := &b.pending[i]
 		addsSomething := known.entry == nil && c.entry != nil || known.message == nil && c.message != nil
 		if addsSomething && b.share.bytes < maxShareBytes {
 			b.count(known, -1)
@@ -99,67 +99,67 @@ func (b *inbox) add(c claim) (conflict *claim) {
 			*known = c
 			b.count(known, +1)
 		}
-	case len(b.claims) > 0 && (len(b.claims) >= maxClaims || b.share.bytes >= maxShareBytes):
-	case payer.mayMove(len(b.claims)-i, c.at):
-		b.claims = slices.Insert(b.claims, i, c)
+	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.share.bytes >= maxShareBytes):
+	case payer.mayMove(len(b.pending)-i, c.at):
+		b.pending = slices.Insert(b.pending, i, c)
 		b.count(&c, +1)
 	}
 	return nil
 }
 
-func (b *inbox) count(c *claim, sign int) {
+func (b *inbox) count(c *pendingAuth, sign int) {
 	if b.share.bytes += sign * c.size(); c.message != nil {
 		b.messages += sign
 	}
 	if p := c.pin; p != nil {
-		b.share.bytes -= min(p.claims, 1) * p.bytes
-		p.claims += sign
-		b.share.bytes += min(p.claims, 1) * p.bytes
+		b.share.bytes -= min(p.pending, 1) * p.bytes
+		p.pending += sign
+		b.share.bytes += min(p.pending, 1) * p.bytes
 	}
 }
 
-// first returns the claim with the lowest position, or nil.
-func (b *inbox) first() *claim {
-	if len(b.claims) == 0 {
+// first returns the authenticator with the lowest position, or nil.
+func (b *inbox) first() *pendingAuth {
+	if len(b.pending) == 0 {
 		return nil
 	}
-	return &b.claims[0]
+	return &b.pending[0]
 }
 
-func (b *inbox) last() *claim { return &b.claims[len(b.claims)-1] }
+func (b *inbox) last() *pendingAuth { return &b.pending[len(b.pending)-1] }
 
 // needed returns the position that catching up should aim at: that of the first message, or else the last.
 func (b *inbox) needed() uint64 {
-	if i := slices.IndexFunc(b.claims, func(c claim) bool { return c.message != nil }); i >= 0 {
-		return b.claims[i].Position
+	if i := slices.IndexFunc(b.pending, func(c pendingAuth) bool { return c.message != nil }); i >= 0 {
+		return b.pending[i].Position
 	}
 	return b.last().Position
 }
 
-func (b *inbox) pop() claim {
-	c := b.claims[0]
+func (b *inbox) pop() pendingAuth {
+	c := b.pending[0]
 	b.count(&c, -1)
-	b.claims = dropFirst(b.claims, 1)
+	b.pending = dropFirst(b.pending, 1)
 	return c
 }
 
 func (b *inbox) clear() {
-	for len(b.claims) > 0 {
+	for len(b.pending) > 0 {
 		b.pop()
 	}
 }
 
-// expire gives up the messages that came before a time. The first and the last claim stay, so
+// expire gives up the messages that came before a time. The first and the last authenticator stay, so
 // that the server must still show its log that far.
 func (b *inbox) expire(before time.Duration) {
-	if len(b.claims) == 0 || b.claims[0].at >= before {
+	if len(b.pending) == 0 || b.pending[0].at >= before {
 		return
 	}
-	kept := b.claims[:0]
-	for i, c := range b.claims {
+	kept := b.pending[:0]
+	for i, c := range b.pending {
 		if c.at < before {
 			b.count(&c, -1)
-			if i > 0 && i < len(b.claims)-1 {
+			if i > 0 && i < len(b.pending)-1 {
 				continue
 			}
 			c.message, c.pin = nil, nil
@@ -168,6 +168,6 @@ func (b *inbox) expire(before time.Duration) {
 		}
 		kept = append(kept, c)
 	}
-	clear(b.claims[len(kept):])
-	b.claims = kept
+	clear(b.pending[len(kept):])
+	b.pending = kept
 }

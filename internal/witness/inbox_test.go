@@ -9,8 +9,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 )
 
-func claimAt(position uint64, at time.Duration, message bool) claim {
-	c := claim{signature: signature{Head: chain.Head{Position: position}}, at: at}
+func claimAt(position uint64, at time.Duration, message bool) pendingAuth {
+	c := pendingAuth{signature: signature{Head: chain.Head{Position: position}}, at: at}
 	if message {
 		c.entry, c.message = []byte("entry"), &Message{Values: [][]byte{make([]byte, position)}}
 	}
@@ -25,9 +25,9 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 				now++
 				c := claimAt(rapid.Uint64Range(1, 20).Draw(t, "position"), now, rapid.Bool().Draw(t, "message"))
 				before, known := b.search(c.Position)
-				hadMessage := known && b.claims[before].message != nil
+				hadMessage := known && b.pending[before].message != nil
 				conflict := b.add(c)
-				if i, found := b.search(c.Position); conflict != nil || !found || (b.claims[i].message != nil) != (hadMessage || c.message != nil) {
+				if i, found := b.search(c.Position); conflict != nil || !found || (b.pending[i].message != nil) != (hadMessage || c.message != nil) {
 					t.Fatal("the claim, or a message, is lost")
 				}
 				if c.Hash[0]++; b.add(c) == nil {
@@ -50,11 +50,11 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				bytes, messages := 0, 0
-				for i, c := range b.claims {
+				for i, c := range b.pending {
 					if bytes += c.size(); c.message != nil {
 						messages++
 					}
-					if i > 0 && c.Position <= b.claims[i-1].Position {
+					if i > 0 && c.Position <= b.pending[i-1].Position {
 						t.Fatal("positions do not ascend")
 					}
 				}
@@ -68,27 +68,27 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 
 func TestInboxIsBoundedButAlwaysTakesOneClaim(t *testing.T) {
 	b := inbox{share: new(share)}
-	for i := range uint64(maxClaims + 10) {
+	for i := range uint64(maxPending + 10) {
 		b.add(claimAt(1+i, 0, false))
 	}
-	if len(b.claims) != maxClaims {
-		t.Errorf("it holds %d claims", len(b.claims))
+	if len(b.pending) != maxPending {
+		t.Errorf("it holds %d claims", len(b.pending))
 	}
 	b.clear()
 	b.share.bytes += maxShareBytes
 	b.add(claimAt(1, 0, true))
-	if b.add(claimAt(2, 0, true)); len(b.claims) != 1 {
-		t.Errorf("with the firm's share used up, it holds %d claims", len(b.claims))
+	if b.add(claimAt(2, 0, true)); len(b.pending) != 1 {
+		t.Errorf("with the firm's share used up, it holds %d claims", len(b.pending))
 	}
 }
 
 func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 	b := inbox{share: new(share)}
 	for i, step := range []struct {
-		claim claim
-		want  uint64
+		pendingAuth pendingAuth
+		want        uint64
 	}{{claimAt(5, 0, false), 5}, {claimAt(90, 0, false), 90}, {claimAt(70, 1, true), 70}, {claimAt(80, 1, true), 70}} {
-		if b.add(step.claim); b.needed() != step.want {
+		if b.add(step.pendingAuth); b.needed() != step.want {
 			t.Errorf("after claim %d it aims at %d, not %d", i, b.needed(), step.want)
 		}
 	}

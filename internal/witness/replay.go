@@ -186,10 +186,10 @@ func (a *audit) resolveRequests(item *fed) bool {
 	requests := item.input.Requests
 	for _, p := range item.writes {
 		i, found := a.inbox.search(p.position)
-		if !found || a.inbox.claims[i].message == nil {
+		if !found || a.inbox.pending[i].message == nil {
 			return false
 		}
-		entries := a.inbox.claims[i].message.Input.Message.Entries
+		entries := a.inbox.pending[i].message.Input.Message.Entries
 		if p.entry >= len(entries) || !entries[p.entry].IsWrite() {
 			return false
 		}
@@ -214,7 +214,7 @@ func (a *audit) checkSender(item *fed) bool {
 		return false
 	}
 	if sender := a.w.find(signed.Stream.Server, a.shard.id); sender != nil && sender != a {
-		sender.settle(&claim{signature: signatureOf(&signed), payer: &a.share.allowance})
+		sender.settle(&pendingAuth{signature: signatureOf(&signed), payer: &a.share.allowance})
 	}
 	return true
 }

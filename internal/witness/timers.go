@@ -26,7 +26,7 @@ const (
 	outputLife = 4 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
 	strayWait = 1500 * time.Millisecond
-	// overdueEvery is the least time between two challenges for claims that catching up has not reached.
+	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
 	overdueEvery = 15 * time.Second
 	// accuseEvery is the time between attempts at a proof, which may need a root that is not here yet.
 	accuseEvery = time.Second

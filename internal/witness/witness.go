@@ -195,7 +195,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
 		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
-			a.hear(claim{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance, pin: pin})
+			a.hear(pendingAuth{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance, pin: pin})
 		}
 	}
 	for _, feed := range p.Feeds {
@@ -291,7 +291,7 @@ func (w *Witness) compare(signed *chain.Authenticator, entry []byte, payer *allo
 		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
 	if a != nil && !a.over() {
-		a.compare(claim{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
+		a.compare(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
 	}
 }
 

@@ -109,7 +109,7 @@ func (h *Shard) Sender(e Envelope) evidence.Sender {
 	return evidence.Sender{Path: path, Signature: h.Signer(e.From).Sign(keys.ForSeal, signed)}
 }
 
-// Segment returns positions first to last, with the exhibits that they need.
+// Segment returns positions first to last, with the proof nodes that they need.
 func (l Log) Segment(first, last uint64) *evidence.Segment {
 	s := &evidence.Segment{Prev: l.headAt(first - 1).Hash, End: l.Authenticator(last)}
 	for _, e := range l.Entries[first-1 : last] {
@@ -117,11 +117,11 @@ func (l Log) Segment(first, last uint64) *evidence.Segment {
 	}
 	recorder := trie.RecordOpened(l.shard.State)
 	_, _ = s.ReplayOn(l.shard.Checker, recorder) // whoever judges the segment meets the same error
-	s.Exhibits = recorder.Exhibits()
+	s.ProofNodes = recorder.ProofNodes()
 	return s
 }
 
-// Full returns a segment in full form.
+// Full returns a segment in self-contained form.
 func (l Log) Full(first, last uint64) *evidence.Segment {
 	s := l.Segment(first, last)
 	s.Full = new(evidence.Full)
@@ -161,7 +161,7 @@ func isBlankOpening(entry []byte) bool {
 	return err == nil && in.Blank()
 }
 
-// replay checks that a segment's full form replays cleanly, and returns the size of its file.
+// replay checks that a segment's self-contained form replays cleanly, and returns the size of its file.
 func (l Log) replay(first, last uint64) int {
 	h := l.shard
 	h.t.Helper()

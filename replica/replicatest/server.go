@@ -22,9 +22,9 @@ type Server struct {
 // Name returns the server's name in the charter.
 func (s *Server) Name() string { return s.shard.Charter().Member(s.Member).Name }
 
-// Prompt logs a prompt.
-func (s *Server) Prompt(p replica.Prompt, seat replica.Seat) {
-	s.step(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: seat}, 0)
+// LogEvent logs a local event.
+func (s *Server) LogEvent(p replica.LocalEvent, seat replica.Seat) {
+	s.step(&replica.Input{Kind: replica.KindLocalEvent, Event: p, Seat: seat}, 0)
 }
 
 // Serve logs clients' requests.

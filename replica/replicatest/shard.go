@@ -115,7 +115,7 @@ func (h *Shard) Join(cut ...replica.Seat) {
 	for _, s := range h.Servers {
 		for _, other := range s.Seat.Others() {
 			if s.View().Waiting {
-				s.Prompt(replica.Rejoin, other)
+				s.LogEvent(replica.Rejoin, other)
 			}
 		}
 	}
@@ -126,7 +126,7 @@ func (h *Shard) Join(cut ...replica.Seat) {
 func (u *Union) Elected(t testing.TB, id charter.Shard) *Shard {
 	h := u.New(t, id)
 	h.Join()
-	h.Servers[0].Prompt(replica.Campaign, 0)
+	h.Servers[0].LogEvent(replica.Campaign, 0)
 	h.Settle()
 	return h
 }
@@ -208,7 +208,7 @@ func (h *Shard) NewStream(server charter.ID) chain.StreamID {
 func (h *Shard) edition() *replica.Edition { return new(replica.EditionOf(h.Charter(), h.ID)) }
 
 // Audit replays every segment of every chain, lost ones too, from its own
-// checkpoint and in full form. It returns the size of the largest.
+// checkpoint and in self-contained form. It returns the size of the largest.
 func (h *Shard) Audit() (largest int) {
 	h.t.Helper()
 	logs := slices.Clone(h.Logs)

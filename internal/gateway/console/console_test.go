@@ -161,7 +161,7 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	eval[any](b, `freeShare = 0.16`)
 	b.await("h1", "Every server is trusted")
 
-	t.Log("a server restarts while its fellow is silent, and then that one returns")
+	t.Log("a server restarts while its peer is silent, and then that one returns")
 	check(t, u.Pause("s3"))
 	check(t, u.Kill("s4"))
 	b.await("#shards", "No quorum without s3", "Of the replica on s4")

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // Otherwise a caller with small windows would get one window's worth in each beat.
@@ -20,7 +20,7 @@ func TestAReplyThatLacksRoomWaitsForNoBeat(t *testing.T) {
 	defer l.Close()
 	defer close(never)
 	go func() {
-		f.serve(context.Background(), thrift.Paced(must(l.Accept()), func() <-chan struct{} {
+		f.serve(context.Background(), tuning.Paced(must(l.Accept()), func() <-chan struct{} {
 			if paced.Load() {
 				return never
 			}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/client"
-	"quayside.example/ledgerwatch/internal/thrift"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 const (
@@ -113,7 +113,7 @@ func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
 	if l.Began != nil {
 		l.Began()
 	}
-	cpuBefore, total := thrift.ProcessorTime(), newOutcomes(start, l.Timeout)
+	cpuBefore, total := tuning.ProcessorTime(), newOutcomes(start, l.Timeout)
 	var adding sync.Mutex
 	var length time.Duration
 	l.each(func(turn int, d *driver) {
@@ -126,7 +126,7 @@ func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
 	})
 	r := l.report(total, length)
 	own, _ := usageOf(os.Getpid())
-	r.ClientCPU, r.ClientMemory = ratio(micros(thrift.ProcessorTime()-cpuBefore), r.answered), mebibytes(own.memory)
+	r.ClientCPU, r.ClientMemory = ratio(micros(tuning.ProcessorTime()-cpuBefore), r.answered), mebibytes(own.memory)
 	return r, ctx.Err()
 }
 

@@ -20,7 +20,7 @@ func (u *union) holders(shard int) []string {
 }
 
 // judgeSeats demands that every shard's seats are of three firms, and that no honest
-// server is suspected by its fellows alone. A gateway calls such a server trusted, but it
+// server is suspected by its peers alone. A gateway calls such a server trusted, but it
 // does not get back the lead of the shards in which it has the first seat.
 func (u *union) judgeSeats() {
 	u.fetchCharter()
@@ -48,5 +48,5 @@ func (u *union) judgeSeats() {
 		}
 		return len(v.Servers) > 0 && bad == nil
 	})
-	u.verdict(ok, "P4 no server stays suspected by its fellows, and leaderships return", "after %v %v", took, few(bad))
+	u.verdict(ok, "P4 no server stays suspected by its peers, and leaderships return", "after %v %v", took, few(bad))
 }

@@ -180,11 +180,11 @@ func TestLongSeatsAreRefilled(t *testing.T) {
 
 			// With s1 gone, its shards have three replicas again only if the move was real.
 			seats := s.Charter.Seats(s.Charter.ShardsOf(1)[0])
-			fellow := s.Charter.Member(slices.Max(seats[:])).Name
+			peer := s.Charter.Member(slices.Max(seats[:])).Name
 			s.must(s.Kill("s1"))
-			s.wipe(fellow)
+			s.wipe(peer)
 			s.served()
-			s.must(s.Start(fellow))
+			s.must(s.Start(peer))
 			s.whole() // with no help from s1
 			s.served()
 			// Only s1 can show the wiped witness the log behind its last replies. If it is

@@ -81,7 +81,7 @@ func silent(status client.Status) (names []string) {
 	return names
 }
 
-// spared returns the rogue and its fellow replicas, as a fork that is shown to
+// spared returns the rogue and its peer replicas, as a fork that is shown to
 // nobody is no deviation that anybody can observe.
 func spared(c *charter.Charter) (names []string) {
 	for _, shard := range c.ShardsOf(c.Named(Rogue).ID) {
@@ -102,7 +102,7 @@ func choose(c *charter.Charter, n int, seed uint64) (names []string, err error) 
 		}
 	}
 	if len(stay) == 0 || n < 1 || n > len(names) {
-		return nil, fmt.Errorf("cannot take away %d servers and leave the rogue a shard and its fellows: choose from 1 to %d, and have a shard for each server", n, len(names))
+		return nil, fmt.Errorf("cannot take away %d servers and leave the rogue a shard and its peers: choose from 1 to %d, and have a shard for each server", n, len(names))
 	}
 	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names[:n], nil

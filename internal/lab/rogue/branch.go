@@ -15,12 +15,12 @@ import (
 const maxBranch = 1 << 18
 
 // A branch is a second history of one stream. It differs from the trunk, which
-// the Node logs, in a single prompt that does nothing in either. So both replay
+// the Node logs, in a single local event that does nothing in either. So both replay
 // cleanly for ever, and only a comparison of hashes can tell them apart.
 type branch struct {
 	*seat
 	stream      chain.Stream
-	trunk, twig []byte // the two prompts' entries
+	trunk, twig []byte // the two local events' entries
 
 	digests []wire.Hash  // of the entries that heads does not cover yet
 	heads   []chain.Head // from the last position that the two share
@@ -28,7 +28,7 @@ type branch struct {
 }
 
 func (s *seat) sprout() *branch {
-	twig := replica.Input{Kind: replica.KindPrompt, Prompt: replica.Rejoin, Seat: s.number}
+	twig := replica.Input{Kind: replica.KindLocalEvent, Event: replica.Rejoin, Seat: s.number}
 	return &branch{seat: s, stream: s.stream(), trunk: s.idle().Append(nil), twig: twig.Append(nil)}
 }
 
@@ -53,7 +53,7 @@ func (b *branch) step(s *seat, in *replica.Input) []replica.Output {
 }
 
 // grow extends the branch over a batch, and reports whether it has begun. The
-// Node's answer to the dictated prompt says where that is.
+// Node's answer to the dictated local event says where that is.
 func (b *branch) grow(frames []frame.Outgoing) bool {
 	if b == nil {
 		return false
@@ -74,7 +74,7 @@ func (b *branch) grow(frames []frame.Outgoing) bool {
 }
 
 // before returns the branch's hash before a position, if that is on the branch
-// and beyond the prompt.
+// and beyond the local event.
 func (b *branch) before(position uint64) (hash wire.Hash, ok bool) {
 	if b == nil || b.heads == nil || position <= b.heads[0].Position+1 || position > b.heads[len(b.heads)-1].Position {
 		return hash, false

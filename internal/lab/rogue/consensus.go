@@ -27,8 +27,8 @@ func doubleVote(r *Rogue) conduct {
 				v, others := s.replica.View(), s.number.Others()
 				if !r.struck && r.now() >= tryAt && s.leads() && v.Peers[others[0]].Match == v.Last && v.Peers[others[1]].Match == v.Last {
 					tryAt = r.now() + time.Second/2
-					s.prompt(replica.Transfer, others[0])
-					s.prompt(replica.Transfer, others[1])
+					s.logEvent(replica.Transfer, others[0])
+					s.logEvent(replica.Transfer, others[1])
 				}
 			}
 		},
@@ -55,7 +55,7 @@ func badCheckpoint(r *Rogue) conduct {
 	return conduct{
 		tick: func() {
 			if !r.struck && len(r.seats) > 0 {
-				r.seats[r.below(len(r.seats))].prompt(replica.Checkpoint, 0)
+				r.seats[r.below(len(r.seats))].logEvent(replica.Checkpoint, 0)
 			}
 		},
 		step: once(func(s *seat, _ *replica.Input, out *replica.Output) bool {

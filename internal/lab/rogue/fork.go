@@ -35,8 +35,8 @@ func forkReplicas(r *Rogue, offset bool) conduct {
 			b, dupe, other = s.sprout(), s.holder(others[i]), s.holder(others[1-i])
 			s.dictate(s.idle())
 			// A join request is a message that any replica may send at any time.
-			s.prompt(replica.Rejoin, others[0])
-			s.prompt(replica.Rejoin, others[1])
+			s.logEvent(replica.Rejoin, others[0])
+			s.logEvent(replica.Rejoin, others[1])
 		},
 		step: func(s *seat, in *replica.Input) []replica.Output { return b.step(s, in) },
 		hear: func(_ transport.Peer, f frame.Frame) frame.Frame { b.challenged(f); return f },

@@ -90,7 +90,7 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 	items := []evidence.Item{genuine}
 	alter := func(change func(s *evidence.Segment)) {
 		s := *genuine
-		s.Entries, s.Exhibits, s.Full = slices.Clone(s.Entries), slices.Clone(s.Exhibits), nil
+		s.Entries, s.ProofNodes, s.Full = slices.Clone(s.Entries), slices.Clone(s.ProofNodes), nil
 		change(&s)
 		items = append(items, &s)
 	}
@@ -115,9 +115,9 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 		alter(func(s *evidence.Segment) { s.Entries[i-1], s.Entries[i] = s.Entries[i], s.Entries[i-1] })
 		items = append(items, &evidence.Fork{A: p.Trail(genuine.First()), B: p.Trail(genuine.First() + uint64(i))})
 	}
-	alter(func(s *evidence.Segment) { s.Exhibits = nil })
-	if len(genuine.Exhibits) > 0 {
-		alter(func(s *evidence.Segment) { i := r.below(len(s.Exhibits)); s.Exhibits[i] = r.flip(s.Exhibits[i]) })
+	alter(func(s *evidence.Segment) { s.ProofNodes = nil })
+	if len(genuine.ProofNodes) > 0 {
+		alter(func(s *evidence.Segment) { i := r.below(len(s.ProofNodes)); s.ProofNodes[i] = r.flip(s.ProofNodes[i]) })
 	}
 	if len(genuine.Full.Senders) > 0 {
 		alter(func(s *evidence.Segment) { // as if it had logged a message that nobody signed
@@ -127,7 +127,7 @@ func (r *Rogue) doctor(p *evidence.Replay, earlier *evidence.Segment) []evidence
 		})
 	}
 	if earlier != nil {
-		alter(func(s *evidence.Segment) { s.Exhibits = earlier.Exhibits })
+		alter(func(s *evidence.Segment) { s.ProofNodes = earlier.ProofNodes })
 		alter(func(s *evidence.Segment) { copy(s.Entries[n/2:], earlier.Entries) })
 		items = append(items, &evidence.Fork{A: evidence.TrailOf(genuine.End), B: evidence.TrailOf(earlier.End)})
 	}
@@ -150,10 +150,10 @@ func (r *Rogue) impossible(s *evidence.Segment) (items []evidence.Item) {
 		Message: &replica.Message{Type: replica.Round, Seat: replica.Seat(to), To: stream.ID(), Term: 1},
 	}
 	unsigned := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil), Sender: new(evidence.Sender)}}
-	in = replica.Input{Kind: replica.KindPrompt, Prompt: replica.Forget}
-	prompt := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil)}}
+	in = replica.Input{Kind: replica.KindLocalEvent, Event: replica.Forget}
+	localEvent := &evidence.Challenge{Accused: stream.Server, Shard: stream.Shard, Send: &evidence.SendDemand{Entry: in.Append(nil)}}
 
-	for _, ch := range [...]*evidence.Challenge{reversed, beyond, unsigned, prompt, r.audit(s.End)} {
+	for _, ch := range [...]*evidence.Challenge{reversed, beyond, unsigned, localEvent, r.audit(s.End)} {
 		ch.Sign(r.signer)
 		ch.Tried = []evidence.Word{evidence.Say(r.signer, keys.ForTried, ch.ID())}
 		items = append(items, ch)

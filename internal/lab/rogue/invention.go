@@ -150,18 +150,20 @@ func (t *sideStream) fiction() []*replica.Input {
 		m.Roster, m.Seat, m.To, m.Answers = roster.Number, t.number, t.stream.ID(), t.head.Position
 		return &replica.Input{Kind: replica.KindReceive, Verified: true, From: roster.Seats[seat], Seat: seat, Stream: t.replica.Hears(seat), Position: 1, Message: &m}
 	}
-	prompt := func(p replica.Prompt) *replica.Input { return &replica.Input{Kind: replica.KindPrompt, Prompt: p} }
+	localEvent := func(p replica.LocalEvent) *replica.Input {
+		return &replica.Input{Kind: replica.KindLocalEvent, Event: p}
+	}
 	term := v.Term + 1000
 	return []*replica.Input{
 		from(a, replica.Message{Type: replica.JoinGrant, Third: t.replica.Hears(b)}),
 		from(b, replica.Message{Type: replica.JoinGrant, Third: t.replica.Hears(a)}),
 		from(a, offer(t.number, term, v.RootIndex+farAhead, t.root)),
-		prompt(replica.Install),
-		prompt(replica.Depose),
+		localEvent(replica.Install),
+		localEvent(replica.Depose),
 		from(a, replica.Message{Type: replica.VoteAck, Term: term + 1}),
 		from(a, replica.Message{Type: replica.AppendAck, Term: term + 1, Index: 1}),
 		from(b, replica.Message{Type: replica.AppendAck, Term: term + 1, Index: 1}),
-		prompt(replica.Checkpoint),
+		localEvent(replica.Checkpoint),
 	}
 }
 

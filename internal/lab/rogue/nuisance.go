@@ -27,12 +27,12 @@ func endTerms(r *Rogue) conduct {
 			for _, s := range r.seats {
 				switch {
 				case s.leads():
-					s.prompt(replica.Transfer, s.number.Others()[r.below(2)])
+					s.logEvent(replica.Transfer, s.number.Others()[r.below(2)])
 				case s.follows():
-					s.prompt(replica.Depose, 0)
+					s.logEvent(replica.Depose, 0)
 					r.struck = true
 				default:
-					s.prompt(replica.Campaign, 0)
+					s.logEvent(replica.Campaign, 0)
 				}
 			}
 		},

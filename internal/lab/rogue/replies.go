@@ -98,7 +98,7 @@ func staleRead(r *Rogue) conduct {
 				} else if q.Op == replica.Get && known && r.now() > held.until && old.Record != s.record(q.Key) {
 					old.Request, stale = q, &old
 					held.from, held.call, held.until = from, &call, r.now()+handOverFor
-					s.prompt(replica.Transfer, s.number.Others()[r.below(2)])
+					s.logEvent(replica.Transfer, s.number.Others()[r.below(2)])
 					return without(all, i)
 				}
 			}

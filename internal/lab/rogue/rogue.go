@@ -164,7 +164,7 @@ func (r *Rogue) Tick() {
 	for _, s := range r.seats {
 		if s.unclosed {
 			s.unclosed = false
-			s.prompt(replica.Checkpoint, 0) // so that the server can start again
+			s.logEvent(replica.Checkpoint, 0) // so that the server can start again
 		}
 	}
 	if r.conduct.leads && !r.struck {

@@ -39,7 +39,7 @@ func (r *Rogue) step(shard charter.Shard, rep *replica.Replica, state trie.State
 	}
 	number, _ := r.charter().Held(shard, r.signer.Member)
 	s.replica, s.state, s.number = rep, state, replica.Seat(number)
-	if in.Kind == replica.KindPrompt && in.Prompt == replica.Transfer {
+	if in.Kind == replica.KindLocalEvent && in.Event == replica.Transfer {
 		if s.transfers > 0 {
 			s.transfers--
 		} else if r.conduct.leads && !r.struck {
@@ -73,7 +73,7 @@ func (s *seat) run(in *replica.Input) []replica.Output {
 
 // idle returns an input that changes nothing.
 func (s *seat) idle() *replica.Input {
-	return &replica.Input{Kind: replica.KindPrompt, Prompt: replica.Condemn, Seat: s.number}
+	return &replica.Input{Kind: replica.KindLocalEvent, Event: replica.Condemn, Seat: s.number}
 }
 
 // insert appends an output that the reference did not make. The reference counts
@@ -96,11 +96,11 @@ func (s *seat) dictate(in *replica.Input, values ...[]byte) {
 	}})
 }
 
-func (s *seat) prompt(p replica.Prompt, about replica.Seat) {
+func (s *seat) logEvent(p replica.LocalEvent, about replica.Seat) {
 	if p == replica.Transfer {
 		s.transfers++
 	}
-	s.dictate(&replica.Input{Kind: replica.KindPrompt, Prompt: p, Seat: about})
+	s.dictate(&replica.Input{Kind: replica.KindLocalEvent, Event: p, Seat: about})
 }
 
 // forge logs and sends messages that the reference did not make. Each needs only its receiver's seat
@@ -164,7 +164,7 @@ const seizeEvery = 2 * time.Second
 func (r *Rogue) seize() {
 	if r.now() >= r.seizeAt && len(r.seats) > 0 && !slices.ContainsFunc(r.seats, (*seat).leads) {
 		r.seizeAt = r.now() + seizeEvery
-		r.seats[r.below(len(r.seats))].prompt(replica.Depose, 0)
+		r.seats[r.below(len(r.seats))].logEvent(replica.Depose, 0)
 	}
 }
 

@@ -103,7 +103,7 @@ func slowFeed(r *Rogue) conduct {
 				r.send(queue[0].To, queue[0].Frame)
 			}
 		},
-		say: func(frames []frame.Outgoing) (prompt []frame.Outgoing) {
+		say: func(frames []frame.Outgoing) (atOnce []frame.Outgoing) {
 			for _, out := range frames {
 				if a := carried[evidence.Answer](out.Frame); a != nil {
 					if !slices.ContainsFunc(answered, func(o frame.Outgoing) bool {
@@ -122,9 +122,9 @@ func slowFeed(r *Rogue) conduct {
 					delay(out.To, &frame.Parcel{Feeds: p.Feeds, Salt: p.Salt, Seal: &chain.Parcel{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation}})
 					out.Frame = &frame.Parcel{Seal: p.Seal, Items: p.Items}
 				}
-				prompt = append(prompt, out)
+				atOnce = append(atOnce, out)
 			}
-			return prompt
+			return atOnce
 		},
 	}
 }

@@ -110,8 +110,8 @@ func zombie(r *Rogue) conduct {
 			r.struck = true
 			for _, s := range r.seats {
 				if seat, ok := r.charter().SeatOf(s.shard, follower.Member); ok {
-					s.prompt(replica.Rejoin, replica.Seat(seat))
-					s.prompt(replica.Campaign, 0)
+					s.logEvent(replica.Rejoin, replica.Seat(seat))
+					s.logEvent(replica.Campaign, 0)
 				}
 			}
 		}

@@ -118,7 +118,7 @@ func (tr *trial) quietKey() ([]byte, *client.Client) {
 }
 
 // The lie comes amid reads of keys that are all different, which is what makes a
-// segment's exhibits many.
+// segment's proof nodes many.
 func TestLongProofIsSmallOnALargeShard(t *testing.T) {
 	long(t)
 	tr := begin(t, lab.Terms{})

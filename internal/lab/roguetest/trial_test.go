@@ -71,7 +71,7 @@ func begin(t *testing.T, terms lab.Terms) *trial {
 	for _, name := range tr.LoadClients()[:loadClients] {
 		tr.clients = append(tr.clients, labtest.Client(t, tr.Union, name))
 	}
-	// With a few state roots behind it, a shard's proofs need exhibits.
+	// With a few state roots behind it, a shard's proofs need proof nodes.
 	tr.apply(client.Put, fillers*terms.Shards, filler)
 	var doors []history.Door
 	for _, g := range tr.gateways()[:loadGateways] {

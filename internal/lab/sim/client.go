@@ -14,13 +14,13 @@ import (
 type desk struct {
 	spool       map[uint64][]byte
 	tickets     uint64
-	files       shelf
+	files       evidenceStore
 	readsUntil  time.Duration    // before which its workers write nothing
 	session     *session.Session // of the running process
 	unconfirmed []*operation     // answered in that process, oldest first
 }
 
-func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: shelf{}} }
+func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: evidenceStore{}} }
 
 // Keep implements [session.Spool].
 func (d *desk) Keep(record []byte) uint64 {
@@ -32,10 +32,10 @@ func (d *desk) Keep(record []byte) uint64 {
 // Done implements [session.Spool].
 func (d *desk) Done(ticket uint64) { delete(d.spool, ticket) }
 
-type shelf map[string][]byte
+type evidenceStore map[string][]byte
 
-func (s shelf) Keep(id string, file []byte) { s[id] = file }
-func (s shelf) Drop(id string)              { delete(s, id) }
+func (s evidenceStore) Keep(id string, file []byte) { s[id] = file }
+func (s evidenceStore) Drop(id string)              { delete(s, id) }
 
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 

@@ -157,9 +157,9 @@ func (p *process) tamperedStep(_ charter.Shard, r *replica.Replica, state trie.S
 		return r.Step(state, in)
 	}
 	random := rand.New(p.random)
-	if in.Kind == replica.KindPrompt {
+	if in.Kind == replica.KindLocalEvent {
 		p.tampering--
-		in.Prompt, in.Seat = replica.Prompt(1+random.IntN(int(replica.Canvass))), replica.Seat(random.IntN(charter.Seats))
+		in.Event, in.Seat = replica.LocalEvent(1+random.IntN(int(replica.Canvass))), replica.Seat(random.IntN(charter.Seats))
 		return r.Step(state, in)
 	}
 	outputs, err := r.Step(state, in)

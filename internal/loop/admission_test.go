@@ -8,24 +8,24 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-func newLobby() *Loop {
-	return &Loop{lobby: lobby{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}}}
+func newAdmission() *Loop {
+	return &Loop{admission: admissionQueue{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}}}
 }
 
 // fill has a firm's batches join its line until one is turned away.
 func fill(l *Loop, firm charter.Firm, calls int) (joined int) {
 	for ; ; joined++ {
-		line := l.lobby.reserve(firm, calls, 0)
+		line := l.admission.reserve(firm, calls, 0)
 		if line == nil {
 			return joined
 		}
 		from := transport.Peer{Member: charter.ID(firm)}
-		l.lobby.join(line, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
+		l.admission.join(line, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
 	}
 }
 
 func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
-	l, sizes := newLobby(), []int{1, 50, frame.MaxCalls}
+	l, sizes := newAdmission(), []int{1, 50, frame.MaxCalls}
 	var served [3]int
 	for range 2000 {
 		for firm, calls := range sizes {
@@ -41,20 +41,20 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 }
 
 func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
-	l := newLobby()
+	l := newAdmission()
 	if joined := fill(l, 0, 64); joined != maxLineWeight/64 {
 		t.Errorf("%d batches joined", joined)
 	}
-	line := l.lobby.reserve(1, 1, 0)
+	line := l.admission.reserve(1, 1, 0)
 	if line == nil {
 		t.Fatal("another firm was turned away")
 	}
-	l.lobby.join(line, waiter{weight: 1}) // a bad frame
-	if l.lobby.reserve(1, 1, 2*maxLineWait) != nil {
+	l.admission.join(line, waiter{weight: 1}) // a bad frame
+	if l.admission.reserve(1, 1, 2*maxLineWait) != nil {
 		t.Error("a batch joined a line that is not moving")
 	}
 	l.Admit(2*maxLineWeight, func(transport.Peer, frame.Frame) {})
-	if l.Waiting() || l.lobby.reserve(0, 1, 2*maxLineWait) == nil || l.lobby.reserve(1, 1, 2*maxLineWait) == nil {
+	if l.Waiting() || l.admission.reserve(0, 1, 2*maxLineWait) == nil || l.admission.reserve(1, 1, 2*maxLineWait) == nil {
 		t.Error("the lines did not empty")
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// Clients' requests wait in a server's lobby, in a line for each firm, until the
+// Clients' requests wait in a server's admission queue, in a line for each firm, until the
 // owner has room for them. A batch that finds its line long is turned away unread,
 // so a flood costs little, and fills no line but its own firm's.
 const (
@@ -20,8 +20,8 @@ const (
 // weight is about what a batch of requests costs a server, in reads.
 func weight(calls, bytes int) int { return 1 + calls + bytes>>10 }
 
-type lobby struct {
-	knock chan struct{} // signalled when the lobby stops being empty
+type admissionQueue struct {
+	knock chan struct{} // signalled when the admission queue stops being empty
 
 	mu    sync.Mutex
 	lines map[charter.Firm]*line
@@ -41,7 +41,7 @@ type waiter struct {
 }
 
 // reserve returns a firm's line with room made in it, or nil if it is too long.
-func (y *lobby) reserve(firm charter.Firm, weight int, now time.Duration) *line {
+func (y *admissionQueue) reserve(firm charter.Firm, weight int, now time.Duration) *line {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	l := y.lines[firm]
@@ -57,7 +57,7 @@ func (y *lobby) reserve(firm charter.Firm, weight int, now time.Duration) *line 
 }
 
 // join takes up the room that was reserved.
-func (y *lobby) join(l *line, w waiter) {
+func (y *admissionQueue) join(l *line, w waiter) {
 	y.mu.Lock()
 	first := len(y.turns) == 0
 	if l.waiting = append(l.waiting, w); len(l.waiting) == 1 {
@@ -73,7 +73,7 @@ func (y *lobby) join(l *line, w waiter) {
 }
 
 // next returns the batch whose turn it is, by deficit round robin.
-func (y *lobby) next() (w waiter, ok bool) {
+func (y *admissionQueue) next() (w waiter, ok bool) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	if len(y.turns) == 0 {
@@ -93,21 +93,21 @@ func (y *lobby) next() (w waiter, ok bool) {
 	return w, true
 }
 
-// Knock is signalled when requests begin to wait in a server's lobby.
-func (l *Loop) Knock() <-chan struct{} { return l.lobby.knock }
+// Knock is signalled when requests begin to wait in a server's admission queue.
+func (l *Loop) Knock() <-chan struct{} { return l.admission.knock }
 
-// Waiting reports whether requests wait in a server's lobby.
+// Waiting reports whether requests wait in a server's admission queue.
 func (l *Loop) Waiting() bool {
-	l.lobby.mu.Lock()
-	defer l.lobby.mu.Unlock()
-	return len(l.lobby.turns) > 0
+	l.admission.mu.Lock()
+	defer l.admission.mu.Unlock()
+	return len(l.admission.turns) > 0
 }
 
 // Admit passes waiting requests to handle, the firms' in turn, until their weight
 // reaches room. It returns that weight, and the number of batches.
 func (l *Loop) Admit(room int, handle Handler) (weight, batches int) {
 	for ; weight < room; batches++ {
-		w, ok := l.lobby.next()
+		w, ok := l.admission.next()
 		if !ok {
 			break
 		}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package thrift
+package tuning
 
 import "net"
 

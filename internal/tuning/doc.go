@@ -1,8 +1,8 @@
-// Package thrift fits Go's runtime to a process that handles many small events.
+// Package tuning fits Go's runtime to a process that handles many small events.
 // It changes nothing but speed.
 //
 // [ForGateway] and [ForServer] choose how many processors to run on. The rest keeps threads
 // from being woken in vain: sockets that are read and written without the scheduler ([Conn],
 // [ReadNow], [WriteNow]) or only at a beat ([Paced], [WakeAt]), and a timer for beats
 // ([Sleeper]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
-package thrift
+package tuning

@@ -1,6 +1,6 @@
 //go:build !linux || race
 
-package thrift
+package tuning
 
 import "net"
 

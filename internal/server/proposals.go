@@ -13,40 +13,40 @@ import (
 // wait here, unlogged, in a line for each firm. Nothing else waits behind them, so a shard
 // that is hot or stalled costs the server's other shards nothing.
 const (
-	// maxCrowdWait is well short of the time after which a client tries elsewhere. A write
+	// maxProposalWait is well short of the time after which a client tries elsewhere. A write
 	// that has waited so long goes to the reference, to be refused.
-	maxCrowdWait = 250 * time.Millisecond
-	// maxCrowdWeight bounds what one firm has waiting for all of a server's shards.
+	maxProposalWait = 250 * time.Millisecond
+	// maxQueuedWeight bounds what one firm has waiting for all of a server's shards.
 	// A call, or a KiB, is one.
-	maxCrowdWeight = 1 << 15
+	maxQueuedWeight = 1 << 15
 )
 
-// A crowd is the writes that wait for room in one shard.
-type crowd struct {
-	lines []crowdLine // by firm
-	level int         // how much the firm that was served last had had
+// A proposalQueue is the writes that wait for room in one shard.
+type proposalQueue struct {
+	lines []proposalLine // by firm
+	level int            // how much the firm that was served last had had
 }
 
-type crowdLine struct {
-	waiting []crowded
+type proposalLine struct {
+	waiting []proposal
 	had     int // of the shard's room
 }
 
-type crowded struct {
+type proposal struct {
 	frame.Call
 	since time.Duration
 }
 
-func crowdWeight(call *frame.Call) int { return 1 + (len(call.Request.Key)+len(call.Value))>>10 }
+func proposalWeight(call *frame.Call) int { return 1 + (len(call.Request.Key)+len(call.Value))>>10 }
 
 // admit returns the calls to step the reference on now, and keeps the others.
 func (s *shard) admit(calls []frame.Call) []frame.Call {
-	if s.crowd == nil {
+	if s.proposals == nil {
 		if s.fit(calls) {
 			return calls
 		}
-		s.crowd = &crowd{lines: make([]crowdLine, len(s.n.crowdWeight))}
-		s.n.crowded = append(s.n.crowded, s)
+		s.proposals = &proposalQueue{lines: make([]proposalLine, len(s.n.queuedWeight))}
+		s.n.queueing = append(s.n.queueing, s)
 	}
 	now := s.n.Host.Now()
 	s.n.activeAt = now
@@ -69,12 +69,12 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 		switch firm := s.n.charter().Member(call.Request.Client).Firm; {
 		case call.Request.Op == replica.Get:
 			reads = append(reads, call)
-		case s.n.crowdWeight[firm] >= maxCrowdWeight:
+		case s.n.queuedWeight[firm] >= maxQueuedWeight:
 			excess = append(excess, call)
 		default:
-			l := &s.crowd.lines[firm]
-			l.waiting, l.had = append(l.waiting, crowded{call, now}), max(l.had, s.crowd.level)
-			s.n.crowdWeight[firm] += crowdWeight(&call)
+			l := &s.proposals.lines[firm]
+			l.waiting, l.had = append(l.waiting, proposal{call, now}), max(l.had, s.proposals.level)
+			s.n.queuedWeight[firm] += proposalWeight(&call)
 		}
 	}
 	clear(calls[len(reads):])
@@ -84,16 +84,16 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 // callUp appends the writes that fit, each from the firm that has had least, and then
 // those that have waited too long.
 func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
-	lines := s.crowd.lines
+	lines := s.proposals.lines
 	take := func(firm int) {
 		l := &lines[firm]
-		s.n.crowdWeight[firm] -= crowdWeight(&l.waiting[0].Call)
-		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), crowded{}, l.waiting[1:]
+		s.n.queuedWeight[firm] -= proposalWeight(&l.waiting[0].Call)
+		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), proposal{}, l.waiting[1:]
 	}
 	for room := s.room(); ; {
-		firm := s.crowd.next()
+		firm := s.proposals.next()
 		if firm < 0 {
-			s.crowd = nil
+			s.proposals = nil
 			return calls
 		}
 		l := &lines[firm]
@@ -101,14 +101,14 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 		if room -= weight; room < 0 {
 			break
 		}
-		s.crowd.level, l.had = l.had, l.had+weight
+		s.proposals.level, l.had = l.had, l.had+weight
 		take(firm)
 	}
 	if s.rationed { // the reference has room for them, so it would not refuse them
 		return calls
 	}
 	for firm := range lines {
-		for l := &lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxCrowdWait; {
+		for l := &lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxProposalWait; {
 			take(firm)
 		}
 	}
@@ -116,7 +116,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 }
 
 // next returns the firm whose turn it is, or -1 if nothing waits.
-func (c *crowd) next() (firm int) {
+func (c *proposalQueue) next() (firm int) {
 	firm = -1
 	for i := range c.lines {
 		if l := &c.lines[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.lines[firm].had) {
@@ -126,10 +126,10 @@ func (c *crowd) next() (firm int) {
 	return firm
 }
 
-// askForCrowds gives a turn to the shards that have writes waiting, and no new calls.
-func (n *Node) askForCrowds() {
-	n.crowded = slices.DeleteFunc(n.crowded, func(s *shard) bool { return s.crowd == nil })
-	for _, s := range n.crowded {
+// serveQueuedProposals gives a turn to the shards that have writes waiting, and no new calls.
+func (n *Node) serveQueuedProposals() {
+	n.queueing = slices.DeleteFunc(n.queueing, func(s *shard) bool { return s.proposals == nil })
+	for _, s := range n.queueing {
 		n.queue(s)
 	}
 }

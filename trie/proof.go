@@ -16,15 +16,15 @@ type State interface {
 	Advance(root wire.Hash, changes []Record) (wire.Hash, error)
 }
 
-// Open returns the State that exhibits reveal. An exhibit is an encoded node.
+// Open returns the State that proof nodes reveal. A proof node is an encoded node.
 // It is found by its hash, so a false one is simply never used. Open(nil) knows
 // only the empty trie, and like any opened State keeps every root it computes.
-func Open(exhibits [][]byte) (State, error) {
-	s := &opened{nodes: make(map[wire.Hash]*Node, len(exhibits))}
-	for i, b := range exhibits {
+func Open(proofNodes [][]byte) (State, error) {
+	s := &opened{nodes: make(map[wire.Hash]*Node, len(proofNodes))}
+	for i, b := range proofNodes {
 		n, err := Decode(b)
 		if err != nil {
-			return nil, fmt.Errorf("exhibit %d: %w", i, err)
+			return nil, fmt.Errorf("proof node %d: %w", i, err)
 		}
 		s.nodes[wire.Sum(b)] = n
 	}
@@ -49,7 +49,7 @@ func (s *opened) Load(ref Ref) (*Node, error) {
 		return n, nil
 	}
 	if s.fallback == nil {
-		return nil, fmt.Errorf("%w: no exhibit for node %s", ErrMissing, ref.Hash.Short())
+		return nil, fmt.Errorf("%w: no proof node for %s", ErrMissing, ref.Hash.Short())
 	}
 	n, err := s.fallback(ref)
 	if err == nil {
@@ -86,10 +86,10 @@ func (j *Journal) Advance(root wire.Hash, changes []Record) (wire.Hash, error) {
 
 // A Recorder is a State that notes which stored nodes its calls needed. It is
 // the verifier's own State with a store behind it, so the same calls succeed on
-// Open(r.Exhibits()), and fail if any one exhibit is taken away.
+// Open(r.ProofNodes()), and fail if any one proof node is taken away.
 type Recorder struct {
 	State
-	exhibits [][]byte
+	proofNodes [][]byte
 }
 
 // NewRecorder returns a Recorder over stored nodes. It asks for a root by a Ref
@@ -99,7 +99,7 @@ func NewRecorder(src Source) *Recorder {
 	r.State = &opened{nodes: map[wire.Hash]*Node{}, fallback: func(ref Ref) (*Node, error) {
 		n, err := src.Load(ref)
 		if err == nil {
-			r.exhibits = append(r.exhibits, n.Append(nil))
+			r.proofNodes = append(r.proofNodes, n.Append(nil))
 		}
 		return n, err
 	}}
@@ -109,5 +109,5 @@ func NewRecorder(src Source) *Recorder {
 // RecordOpened returns a Recorder over a State that [Open] returned.
 func RecordOpened(s State) *Recorder { return NewRecorder(s.(*opened)) }
 
-// Exhibits returns the nodes needed so far, in order of first use.
-func (r *Recorder) Exhibits() [][]byte { return r.exhibits }
+// ProofNodes returns the nodes needed so far, in order of first use.
+func (r *Recorder) ProofNodes() [][]byte { return r.proofNodes }

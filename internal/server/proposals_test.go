@@ -80,14 +80,14 @@ func TestWritesDoNotWaitForLongAtAStalledShard(t *testing.T) {
 		return count(from, to, f) || parcel && from != u.seats[0]
 	}
 	fl.topUp(u, 1000)
-	u.await(maxCrowdWait+2*TickEvery, "those that do not fit are refused", func() bool {
+	u.await(maxProposalWait+2*TickEvery, "those that do not fit are refused", func() bool {
 		v := u.view(0)
 		return fl.statuses[replica.Busy]+int(v.Last-v.Commit) == fl.sent
 	})
 	u.intercept = count
 	u.await(promised, "the others are answered", func() bool { return fl.answered == fl.sent })
-	if n := u.node(0); len(n.crowded) > 0 || len(n.routes) > 0 || n.crowdWeight[u.charter.Member(fl.id).Firm] != 0 {
-		t.Fatalf("%d crowds, %d routes and a weight of %v are left", len(n.crowded), len(n.routes), n.crowdWeight)
+	if n := u.node(0); len(n.queueing) > 0 || len(n.routes) > 0 || n.queuedWeight[u.charter.Member(fl.id).Firm] != 0 {
+		t.Fatalf("%d queues, %d routes and a weight of %v are left", len(n.queueing), len(n.routes), n.queuedWeight)
 	}
 }
 

@@ -1,6 +1,6 @@
 //go:build !race
 
-package thrift
+package tuning
 
 import (
 	"net"
