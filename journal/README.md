@@ -3,6 +3,9 @@
 One file for each design decision: the problem, the options with their numbers and commits, and what we got wrong.
 A figure is measured unless it is marked as arithmetic.
 
+Entries keep the words of their day. A *fellow* is now a peer, a *prompt* a local event, an *exhibit* a proof node, a *full form* a self-contained segment, the *lobby*
+the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join request and grant, and package `thrift` is `tuning`.
+
 **Accountability**
 
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.

@@ -14,6 +14,9 @@ machine that was busy with other work. The bytes are reliable and the times are 
 | Go on from where it stopped, if the server is within 12 roots (0206a10) | 0.31 | 2 s |
 | And leave out of the first segment what the witness already has | 0.28 | 2 s |
 
+Then we asked only for the entries up to the last verified one, and took the rest as a compact feed (0bf603a). Over 60 s on a quiet machine, with an outage of 10 s,
+that gave 0.11 against f721e62's 0.14. [verify-then-act.md](verify-then-act.md#what-it-costs) has the runs.
+
 ## What we got wrong
 
 We expected skipping to be cheapest, since it reaches the present in one segment. But a witness that skips lacks the records that the stream now reads. It cannot follow the feed until its own replica has

@@ -76,3 +76,75 @@ The exhaustive search in [model/](../model/README.md) broke the rules as we had 
 
 Our first mend of the third row opened a hole of its own. It dropped the floor when a replica logged `Condemn`. But any prompt is a correct run, so a rogue could condemn an
 honest seat and vote for a log that lacked what the two had committed. The model could not see that, since it knew who was guilty. A test of the real reference did.
+
+## What the attacks on the code found
+
+People who had written none of the code attacked it with tests that had to do harm, and the simulator and the lab's rogues did the same. No attack framed an honest server or had
+an invented value accepted. Many did other harm. [docs/traps.md](../docs/traps.md) has the tests. Grouped by the rule that failed:
+
+| Rule | How it was broken | What it now says |
+|---|---|---|
+| Two witnesses compare their records | Nine ways to have one record dropped first: by a skip, 260 restarts, a move, a restart of the witness, an admission made in advance, or showing one witness nothing for `grace` | A record is kept until every witness that it has had has matched it, or has been out of reach for `grace` |
+| An outsider's certificate serves a witness that has been away | The code said "stalled", and a rogue can stall a witness at will | The other witness must be out of reach too |
+| `Confirm` means that both witnesses have committed the write | A false feed marked positions as committed, and the true entries came later | What a feed said is dropped before a record grows in any other way |
+| Two seats of three move the third | In a long partition the rogue joined each honest replica in replacing the other, and both sides confirmed writes | See below |
+| A replica gives up its disk only if it can be refilled | Two old disks each counted on the other, and no copy was left | The peer must have joined, or be the one that showed this disk to be old |
+| A nuisance is ignored | A leader kept its terms short, or had one honest replica blame the other, or held elections until no honest replica could stand | Waiting adds up over terms, only a term that a peer began counts against it, and elections on a long tail are bounded |
+| The same | A leader left one follower out, which takes no deviation | The other follower takes over for a minute |
+| Firms get equal shares of a witness | That covered replay only. Seventy bytes could cost a thousand hashes, and 24 waiting signatures could hold 308 MiB | Each firm has one allowance for all reading and reordering, and its share counts whole frames |
+
+**Keeping records costs a bound.** A rogue witness that stays in touch and never compares now makes an honest record grow, by 32 bytes an entry, until it is evicted. The alternative was
+to have the witness that is behind act on nothing until it has passed the other's newest signature. That needs the signature and its age on disk, and a second rule for streams that begin after a farewell.
+We took the shorter rule, since a rogue can already fill a disk with records.
+
+**Rival moves.** Neither the model nor the simulator found this one: the model makes one move, and the simulator had never put a spare server on each side of a long partition.
+
+| Option | What became of it |
+|---|---|
+| Consent to a move only while most firms are in reach | Dropped on paper. A partial partition defeats it. |
+| Have most firms sign each move | Dropped on paper. Promises to two different moves would block both for good, and a firm has many servers that could each promise another. |
+| Confirm nothing until the leaver has stored the move | It is usually dead. |
+| **Or until one server of a fourth firm has** | Chosen. With a rogue among the three, that server is honest. The move does not wait for it, and it is usually the successor anyway. |
+
+## What it costs
+
+Each version ran three times for 60 s, in turns, on a 32-core AMD EPYC virtual machine with nothing else to do. The benchmark drives the Go client, not a gateway, and checks every answer.
+None was wrong and no operation failed. Each cell has the three runs in order of size. The later mends above are not in these figures.
+
+`ledgerwatch-lab bench --servers 24 --shards 2000 --rate 40000 --duration 60s`
+
+| | f721e62 | 2b8bd8b | Medians |
+|---|---|---|---|
+| Servers' processor time, µs an operation | 232, 237, 261 | 278, 279, 294 | +18% |
+| Bytes to disk, an operation | 1,766, 1,775, 1,775 | 3,348, 3,351, 3,363 | +89% |
+| Reads' median, ms | 24.9, 25.2, 26.2 | 27.0, 27.0, 27.8 | +7% |
+| Reads' p99, ms | 36.4, 37.3, 40.9 | 41.0, 41.2, 42.9 | +10% |
+| Writes' p99, ms | 34.6, 35.6, 39.5 | 39.5, 39.7, 41.2 | +12% |
+| Slowest operation, ms | 66, 68, 88 | 68, 105, 145 | |
+| `audit_ratio` | 0.042, 0.042, 0.043 | 0.053, 0.053, 0.054 | |
+| `commitment_ratio` | 0.206 in all | 0.407, 0.408, 0.408 | |
+| Audit lag, s | 2.4, 2.5, 2.5 | 3.9, 3.9, 4.0 | |
+| Largest server, MiB | 507, 507, 522 | 421, 427, 434 | −16% |
+
+`ledgerwatch-lab bench --servers 8 --shards 64 --rate 6400 --duration 60s`
+
+| | f721e62 | c2e1637 | Medians |
+|---|---|---|---|
+| Servers' processor time, µs an operation | 264, 274, 292 | 297, 302, 325 | +10% |
+| Bytes to disk, an operation | 2,303, 2,308, 2,310 | 3,288, 3,293, 3,305 | +43% |
+| Reads' p99, ms | 27.0, 27.4, 27.4 | 27.6, 27.6, 27.9 | +1% |
+| `audit_ratio` | 0.043 in all | 0.051 in all | |
+| `commitment_ratio` | 0.235 in all | 0.423 in all | |
+
+The same with `--victim s1 --fault-at 20s --restart-after 10s`
+
+| | f721e62 | 0bf603a |
+|---|---|---|
+| Failover, s | 0.65, 0.67, 0.72 | 0.64, 0.96, 1.03 |
+| From the restart until it has joined every shard, s | 0.68, 0.82, 1.22 | 1.99, 2.05, 2.18 |
+| `audit_ratio` | 0.135, 0.139, 0.150 | 0.110, 0.112, 0.114 |
+
+So the audit stays under 10% in steady running. It does not in a run with an outage, and it did not before. Nor does it in a nearly idle union: 2,000 shards at 5,000 operations
+a second gave 0.126, against 0.098, in one run each on a busy machine. `commitment_ratio` doubles because each reply now carries a second signature, with its path.
+
+Disk traffic is the largest cost, and we have not yet broken it down. By design, a follower now logs the results that it signs, and a witness stores what it has verified in each batch.
