@@ -90,7 +90,7 @@ an invented value accepted. Many did other harm. [docs/traps.md](../docs/traps.m
 | Two seats of three move the third | In a long partition the rogue joined each honest replica in replacing the other, and both sides confirmed writes | See below |
 | A replica gives up its disk only if it can be refilled | Two old disks each counted on the other, and no copy was left | The peer must have joined, or be the one that showed this disk to be old |
 | A nuisance is ignored | A leader kept its terms short, or had one honest replica blame the other, or held elections until no honest replica could stand | Waiting adds up over terms, only a term that a peer began counts against it, and elections on a long tail are bounded |
-| The same | A leader left one follower out, which takes no deviation | The other follower takes over for a minute |
+| The same | A leader left one follower out, which takes no deviation | The other follower takes over for a while. We first went by the left-out replica's requests for votes, but one below its floor sends none; it now goes by the replay |
 | Firms get equal shares of a witness | That covered replay only. Seventy bytes could cost a thousand hashes, and 24 waiting signatures could hold 308 MiB | Each firm has one allowance for all reading and reordering, and its share counts whole frames |
 
 **Keeping records costs a bound.** A rogue witness that stays in touch and never compares now makes an honest record grow, by 32 bytes an entry, until it is evicted. The alternative was

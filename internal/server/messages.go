@@ -80,9 +80,6 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 		return
 	}
 	s.noteElection(peer, in.Message)
-	if in.Message.Type == replica.PreVote && s.replica.Leader() == s.third(peer).seat {
-		peer.leftOut.note(now)
-	}
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)

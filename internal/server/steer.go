@@ -50,20 +50,31 @@ type lagging struct {
 	resendAt, wait time.Duration
 }
 
-// leftOut is a follower's watch on the third replica, while that keeps asking for pre-votes although
-// there is a leader. The leader cannot reach it, or will not: that takes no deviation. The shard would go on
-// with two copies, and no receipt could be confirmed. So the follower takes over for a while.
-type leftOut struct{ since, last time.Duration }
-
-func (l *leftOut) note(now time.Duration) {
-	if l.last == 0 || now-l.last > preVoteGap {
-		l.since = now
-	}
-	l.last = now
+// leftOut is a follower's watch on the third replica, while its replay shows it behind and getting nowhere.
+// The leader cannot reach it, or will not: that takes no deviation. The shard would go on with two
+// copies, and no receipt could be confirmed. So the follower takes over for a while.
+type leftOut struct {
+	commit uint64
+	since  time.Duration // 0 while it is not behind
 }
 
-func (l *leftOut) lasts(now time.Duration) bool {
-	return l.last-l.since > leftOutAfter && now-l.last <= preVoteGap
+// watchThird deposes a leader that leaves the third replica out, and reports whether it did.
+func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
+	l, theirs := &third.leftOut, s.n.witness.Replica(third.server.id, s.id)
+	switch {
+	case theirs == nil || !third.server.usable() || theirs.Committed().Index+1 >= v.Commit:
+		*l = leftOut{}
+	case l.since == 0 || theirs.Committed().Index != l.commit:
+		*l = leftOut{theirs.Committed().Index, now}
+	case now-l.since < leftOutAfter || now < s.takeOverAt || s.n.witness.Behind(third.server.id, s.id):
+	case theirs.View().Waiting || theirs.View().Offer != nil: // another leader would be no help
+		l.since = now
+	default:
+		s.takeOverAt, s.transferAt = now+takeOverEvery, now+takeOverEvery
+		s.logEvent(replica.Depose, 0)
+		return true
+	}
+	return false
 }
 
 // backOff doubles a wait, within bounds, and returns it with some jitter.
@@ -194,9 +205,7 @@ func (s *shard) follow(v *replica.View, leader *peerReplica, now time.Duration) 
 		s.logEvent(replica.Forget, 0)
 		return
 	}
-	if s.third(leader).leftOut.lasts(now) && now >= s.takeOverAt {
-		s.takeOverAt, s.transferAt = now+takeOverEvery, now+takeOverEvery
-		s.logEvent(replica.Depose, 0)
+	if s.watchThird(v, s.third(leader), now) {
 		return
 	}
 	if move := s.replica.Vacating(); move != nil && !s.vacates(s.seat) && !s.vacates(leader.seat) {

@@ -18,11 +18,10 @@ const (
 
 // A replica that its leader leaves out: steer.go.
 const (
-	preVoteGap   = 5 * time.Second // the longest between the requests of one that has no leader
 	leftOutAfter = 10 * time.Second
 	// takeOverEvery is longer than faultsForgotten, so a rogue that only pretends
 	// cannot make one honest replica a nuisance to the other.
-	takeOverEvery = time.Minute
+	takeOverEvery = faultsForgotten + 5*time.Second
 )
 
 // maxReopenWait bounds the time between two blank openings: opening.go.

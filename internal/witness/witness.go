@@ -329,6 +329,12 @@ func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica 
 	return nil
 }
 
+// Behind reports whether a server has signed more of a shard's stream than this witness has replayed.
+func (w *Witness) Behind(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a == nil || a.inbox.first() != nil
+}
+
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()

@@ -142,6 +142,9 @@ func (w *world) whyWait(shard charter.Shard) string {
 		return "one replica has lost its records, and another has failed too"
 	}
 	for _, m := range honest {
+		if m.process == nil { // an amendment has only just added it
+			continue
+		}
 		withheld := func(wait frame.Wait) bool {
 			return wait.Shard == shard && silent(wait.For) && !w.member(wait.For).proven // a proof waives the voucher
 		}
