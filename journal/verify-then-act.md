@@ -108,7 +108,7 @@ We took the shorter rule, since a rogue can already fill a disk with records.
 
 ## What it costs
 
-Each version ran three times for 60 s, in turns, on a 32-core AMD EPYC virtual machine with nothing else to do. The benchmark drives the Go client, not a gateway, and checks every answer.
+Each version ran three times for 60 s, in turns, on a 32-core AMD EPYC virtual machine with nothing else to do. `bench` drives the Go client, not a gateway. Every answer is checked.
 None was wrong and no operation failed. Each cell has the three runs in order of size. The later mends above are not in these figures.
 
 `ledgerwatch-lab bench --servers 24 --shards 2000 --rate 40000 --duration 60s`
@@ -125,6 +125,15 @@ None was wrong and no operation failed. Each cell has the three runs in order of
 | `commitment_ratio` | 0.206 in all | 0.407, 0.408, 0.408 | |
 | Audit lag, s | 2.4, 2.5, 2.5 | 3.9, 3.9, 4.0 | |
 | Largest server, MiB | 507, 507, 522 | 421, 427, 434 | −16% |
+
+The same through gateways, whose processor time is included: `compare -systems ledgerwatch -servers 24 -shards 2000 -rate 40000 -duration 60s`. In f721e62's worst run the host withheld processors.
+
+| | f721e62 | 3699ebc | Medians |
+|---|---|---|---|
+| Processor time, µs an operation | 287, 292, 347 | 338, 341, 352 | +17% |
+| Bytes to disk, an operation | 1,995, 1,998, 2,003 | 3,733, 3,756, 3,767 | +88% |
+| Reads' p99, ms | 47.7, 47.9, 395 | 55.4, 55.6, 58.7 | +16% |
+| Writes' p99, ms | 50.1, 50.2, 398 | 56.0, 56.3, 58.9 | +12% |
 
 `ledgerwatch-lab bench --servers 8 --shards 64 --rate 6400 --duration 60s`
 
@@ -147,4 +156,4 @@ The same with `--victim s1 --fault-at 20s --restart-after 10s`
 So the audit stays under 10% in steady running. It does not in a run with an outage, and it did not before. Nor does it in a nearly idle union: 2,000 shards at 5,000 operations
 a second gave 0.126, against 0.098, in one run each on a busy machine. `commitment_ratio` doubles because each reply now carries a second signature, with its path.
 
-Disk traffic is the largest cost, and we have not yet broken it down. By design, a follower now logs the results that it signs, and a witness stores what it has verified in each batch.
+We had expected a tenth more processor time and a third more disk traffic, and guessed low on both. Disk traffic is the largest cost, and we have not yet broken it down. By design, a follower now logs the results that it signs, and a witness stores what it has verified in each batch.

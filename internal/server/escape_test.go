@@ -285,6 +285,7 @@ func (u *union) leaveBehind(w *twin, d time.Duration) {
 // starve loses all that the rogue sends to seat 2, but for its pings, and perhaps the challenges to
 // the rogue too. Seat 1 would pass on an answer to those, and seat 2 would catch up by it.
 func (u *union) starve(challenges bool) {
+	u.keepTheLead()
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		return from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f) || challenges && to == u.seats[0] && is[*frame.Evidence](f)
 	})

@@ -37,6 +37,23 @@ type moving struct {
 	unseconded map[charter.ID]time.Duration
 }
 
+// churn slows down a seat that keeps going home and leaving again. Its home server may be
+// doing that on purpose, to keep the shard on two copies and use up the moves that the charter allows.
+type churn struct {
+	moves           int // in quick succession
+	movedAt, homeAt time.Duration
+}
+
+func (c *churn) note(now, absence time.Duration) {
+	const free, maxDoublings = charter.Seats, 3
+	if now > max(c.movedAt, c.homeAt)+4*absence {
+		c.moves = 0
+	}
+	if c.moves, c.movedAt = c.moves+1, now; c.moves > free {
+		c.homeAt = now + absence<<min(c.moves-free-1, maxDoublings)
+	}
+}
+
 // An invitee is a server that this one has invited.
 type invitee struct{ unansweredSince, probeAt time.Duration }
 
@@ -57,7 +74,7 @@ func (s *shard) urgency(seat int, now time.Duration) urgency {
 		return missing
 	case c.Member(holder).Standing != charter.Active:
 		return draining
-	case c.Home(s.id)[seat] != holder:
+	case c.Home(s.id)[seat] != holder && now >= s.churn.homeAt:
 		return homeward
 	}
 	return settled

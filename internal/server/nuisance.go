@@ -152,9 +152,11 @@ type relay struct {
 	since, sendAt time.Duration
 }
 
-// maxRelays bounds the calls that a follower relays for one firm's clients in one shard. A leader
-// takes in as many as a follower may have in all.
-const maxRelays = 4
+// maxRelays bounds the calls that a follower relays for one firm's clients in one shard, a large one
+// counting for several. A leader takes in as many as a follower may have in all.
+const maxRelays = 16
+
+func relaySize(call *frame.Call) int { return 1 + len(call.Value)>>18 }
 
 func digestOf(q *replica.Request) wire.Hash { return wire.Sum(q.AppendBody(nil)) }
 
@@ -173,7 +175,7 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 		if r.request == request {
 			return
 		} else if c.Member(r.client.Member).Firm == c.Member(from.Member).Firm {
-			others++
+			others += relaySize(&r.call)
 		}
 	}
 	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
@@ -186,6 +188,7 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 type awaited struct {
 	request wire.Hash
 	weight  int
+	size    int         // as a relay
 	call    *frame.Call // nil once it is logged
 }
 
@@ -204,12 +207,16 @@ func (peer *peerReplica) hasRelays() bool {
 
 // serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
 func (s *shard) serveRelay(peer *peerReplica, call *frame.Call) {
-	request := digestOf(&call.Request)
-	if peer.server.shunned() || peer.awaiting(request) >= 0 || len(peer.awaits) >= maxRelays*s.n.charter().Firms() {
+	request, held := digestOf(&call.Request), 0
+	for _, a := range peer.awaits {
+		held += a.size
+	}
+	// A firm's last call may take it past its bound.
+	if peer.server.shunned() || peer.awaiting(request) >= 0 || held >= (maxRelays+maxRelays/4)*s.n.charter().Firms() {
 		return
 	}
 	s.n.queue(s)
-	peer.awaits = append(peer.awaits, awaited{request, s.replica.Weigh(&call.Request), call})
+	peer.awaits = append(peer.awaits, awaited{request, s.replica.Weigh(&call.Request), relaySize(call), call})
 }
 
 // admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room

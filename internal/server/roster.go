@@ -30,6 +30,7 @@ func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster != s.roster {
 		s.reseat(edition.Roster)
+		s.churn.note(s.n.Host.Now(), s.n.charter().Limits().Absence)
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}
 	if edition != s.replica.Edition() {

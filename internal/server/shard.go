@@ -34,6 +34,7 @@ type shard struct {
 	steering
 	opening opening
 	moving
+	churn        churn
 	snapshot     snapshot
 	certificates certificates
 	retained

@@ -14,8 +14,13 @@ import (
 
 func noMoves(d *charter.Draft) { d.Limits.Absence = charter.Duration(time.Hour) }
 
+// keepTheLead stops seat 1 from taking over for seat 2's sake. A rogue can win each election back before
+// that does any good, so safety must not rest on it.
+func (u *union) keepTheLead() { u.shard(1).takeOverAt = u.now + 24*time.Hour }
+
 // hideBehindAdmissions has the rogue show seat 2 nothing, and answer its challenges by admitting a loss.
 func (u *union) hideBehindAdmissions() {
+	u.keepTheLead()
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		hidden := from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f) && !is[*frame.Evidence](f)
 		return hidden || from == u.seats[2] && u.coverUp(from, to, f)

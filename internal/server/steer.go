@@ -54,23 +54,23 @@ type lagging struct {
 // The leader cannot reach it, or will not: that takes no deviation. The shard would go on with two
 // copies, and no receipt could be confirmed. So the follower takes over for a while.
 type leftOut struct {
-	commit uint64
-	since  time.Duration // 0 while it is not behind
+	term, commit uint64        // each leader has its own chance
+	since        time.Duration // 0 while it is not behind
 }
 
 // watchThird deposes a leader that leaves the third replica out, and reports whether it did.
 func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
 	l, theirs := &third.leftOut, s.n.witness.Replica(third.server.id, s.id)
 	switch {
-	case theirs == nil || !third.server.usable() || theirs.Committed().Index+1 >= v.Commit:
+	case theirs == nil || !third.server.usable() || s.ignores(third, now) || theirs.Committed().Index >= v.Commit:
 		*l = leftOut{}
-	case l.since == 0 || theirs.Committed().Index != l.commit:
-		*l = leftOut{theirs.Committed().Index, now}
+	case l.since == 0 || theirs.Committed().Index != l.commit || v.Term != l.term:
+		*l = leftOut{v.Term, theirs.Committed().Index, now}
 	case now-l.since < leftOutAfter || now < s.takeOverAt || s.n.witness.Behind(third.server.id, s.id):
 	case theirs.View().Waiting || theirs.View().Offer != nil: // another leader would be no help
 		l.since = now
 	default:
-		s.takeOverAt, s.transferAt = now+takeOverEvery, now+takeOverEvery
+		s.takeOverAt, s.transferAt, s.passLeadAt = now+takeOverEvery, now+takeOverEvery, now+deposeAfter
 		s.logEvent(replica.Depose, 0)
 		return true
 	}
@@ -250,6 +250,9 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	turn := now + TickEvery + time.Duration(ahead)*campaignStep
 	if s.leaderlessSince == 0 {
 		s.leaderlessSince, s.campaignAt, s.campaignWait = now, turn, 0
+	}
+	if s.deposeAt != 0 { // the next leader has its own time
+		s.deposeAt = max(s.deposeAt, now+deposeAfter)
 	}
 	for i := range s.peers {
 		s.heedAgain(&s.peers[i], now)

@@ -15,7 +15,7 @@ const (
 	relayEvery = time.Second             // for each shard
 	// A receipt that a follower brings lets so many more calls go the same way without waiting, until the
 	// leader itself brings one. Otherwise a leader that answers only its followers would hold this client to one call a second.
-	relaysPerReceipt = 4
+	relaysPerReceipt = 16
 )
 
 // relay sends a call that is about to be tried again to all of its shard's replicas, if it has waited long enough.

@@ -64,6 +64,9 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 
 func (a *audit) reseat() {
 	seat, _ := a.w.charter().Held(a.shard.id, a.server)
+	if a.waived() {
+		a.commits.waiting = nil // the shard may start again from an older log, whose terms say nothing about these
+	}
 	a.record.changed = a.record.changed || a.record.tip() != nil // its server may have left, and will show its commits no more
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
 		a.stop()
