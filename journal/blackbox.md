@@ -129,6 +129,7 @@ virtual machine. No run saw a lost write, a wrong answer or a framed server. The
 |---|---|
 | 0bf603a | **5 of 884 failed**: one in `relay`, one in `end-terms`, three in `zombie` |
 | b6d109f, with the two changes below | None of 888 failed |
+| 3aecf96, after more mends to the servers | None of 888 failed |
 
 **A receipt that was neither confirmed nor given up** (`relay`). A wiped server signed a refusal at position 6 of its stream number 1, before it was
 shown a higher number. One witness had itself been wiped, and its record of that server began at position 6 of stream number 4. It took the refusal
