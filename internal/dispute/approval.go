@@ -53,7 +53,8 @@ func (d *Tracker) approvers(shard charter.Shard, from, to charter.Roster) (ids [
 	return append(ids, arbiters[:min(len(arbiters), 1)]...)
 }
 
-// SeekApproval asks for the approval of a shard's next move, if one lacks it. A replica calls it every second or so.
+// SeekApproval asks for the approval of a shard's next move, if one lacks it. Whoever has ever held the
+// shard calls it every second or so, as a client may still take it for a witness.
 func (d *Tracker) SeekApproval(shard charter.Shard) {
 	from, to, awaited := d.awaitedMove(shard)
 	if !awaited {

@@ -254,9 +254,7 @@ func (n *Node) Tick() {
 	if now >= n.choresAt {
 		n.choresAt, n.wrote = now+time.Second, true
 		for _, s := range n.shards {
-			if s.seated {
-				n.disputes.SeekApproval(s.id)
-			}
+			n.disputes.SeekApproval(s.id)
 			s.planMove(now)
 		}
 		n.forgetPeers(now)

@@ -1,8 +1,12 @@
 package server
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -38,4 +42,44 @@ func TestOnlyOneOfTwoRivalRostersConfirmsItsWrites(t *testing.T) {
 	near.switchOff(0)
 	near.expectExposure()
 	near.keep(promised, "the rival move is not approved", func() bool { return !near.nodes[second].disputes.Approved(0) })
+}
+
+// On the side without the arbiter, seat 2 leads and the rogue confirms whatever it is asked. The newcomer in seat 1
+// commits a write, and is then replaced in its turn. The client has not heard of that, and still asks it.
+func TestWitnessThatHasLeftARivalRosterConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	u.readOften(10)
+	u.rogue(0)
+	newcomer, next := u.charter.Outside(0)[1], u.charter.Outside(0)[2]
+	u.switchOff(1)
+	delete(u.nodes, u.outside())
+	u.start(newcomer, storage.NewMemory(), firstBoot)
+	u.await(promised, "the seat has moved", func() bool { return u.shard(2).roster.Number == 1 })
+	u.run(2 * patience)
+	u.shard(2).transferAt = u.now + time.Hour // the rogue does not take the lead back
+	u.shard(0).logEvent(replica.Transfer, 2)
+	u.run(time.Second)
+	u.startClient(12)
+	u.must(u.session.Learn(u.node(2).charter()))
+	apart := false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if v, ok := f.(*frame.Verdicts); ok && from == u.seats[0] && to == u.client {
+			v.Verdicts, v.Gone = slices.Repeat([]frame.Verdict{frame.Confirmed}, len(v.Verdicts)), nil
+		}
+		return to == u.client && is[*frame.News](f) || apart && (from == newcomer || to == newcomer)
+	})
+	u.put(theKey, "far")
+	written := u.now
+	u.run(patience)
+
+	apart = true
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.await(promised, "the seat has moved again", func() bool { return u.shard(2).roster.Number == 2 })
+	apart = false
+	u.keep(promised, "the write is unconfirmed", func() bool { return u.session.Awaits(written) || u.session.Missed() > 0 })
+	if u.nodes[newcomer].byShard[0].seated {
+		t.Fatal("the newcomer has not heard that it has left")
+	}
 }
