@@ -70,10 +70,7 @@ func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 // forsake does without a shunned witness, but only for the receipts that the other has
 // given up, or has confirmed and is not shunned itself. The rest wait for that, or for a successor.
 func (s *Session) forsake(q *queue) {
-	c := s.charter()
-	s.strike(q, func(h *held) bool { // a former holder's witness may be of its own firm
-		return h.missed || h.confirmedBy != 0 && !s.shunned(h.confirmedBy) && c.Member(h.confirmedBy).Firm != c.Member(q.sighted.stream.Server).Firm
-	})
+	s.strike(q, func(h *held) bool { return h.missed || h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
 	s.tipStandIn(q)
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
@@ -97,6 +94,8 @@ func (s *Session) prune(v *server, now time.Duration) {
 		case len(q.held) == 0:
 		case s.disputes.Ended(q.sighted.stream.Server):
 			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a server that is exposed or evicted")
+		case s.sameFirm(v.id, q.sighted.stream.Server): // its word would add nothing to the receipt
+			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a former holder, as its own firm is now their witness")
 		case now-q.oldest > wait:
 			if !q.expired {
 				q.expired = true

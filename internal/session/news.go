@@ -62,13 +62,18 @@ func (s *Session) reroute() {
 		q.witness = s.witnessOf(q)
 		q.witness.queues = append(q.witness.queues, q)
 	}
-	// A witness that has changed seats must not count twice.
+	// A firm that has changed seats must not count twice.
 	for _, q := range moved {
 		q.remove(func(h *held) bool {
-			if h.confirmedBy == q.witness.id {
+			twice := h.confirmedBy != 0 && s.sameFirm(h.confirmedBy, q.witness.id)
+			if twice {
 				s.await(&q.sighted.queues[1-q.which], h)
 			}
-			return h.confirmedBy == q.witness.id
+			return twice
 		})
 	}
+}
+
+func (s *Session) sameFirm(a, b charter.ID) bool {
+	return s.charter().Member(a).Firm == s.charter().Member(b).Firm
 }

@@ -181,3 +181,29 @@ func TestABusyClientReportsToItsWitnessesInTurn(t *testing.T) {
 		}
 	}
 }
+
+// A client is away while seats move, and a second server of some firm takes the seat of a witness that has
+// yet to confirm. If that firm has given its word already, only one honest replica may ever have had the write.
+func TestNoFirmCountsTwiceForAReceipt(t *testing.T) {
+	for name, seat := range map[string]int{"it signed the receipt": 0, "it has confirmed the receipt": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWatcher(t, 16)
+			c := w.charter()
+			seats := c.Seats(0)
+			w.Hold(&evidence.Receipt{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: seats[0]}, Position: 1}})
+			w.mute = seats[2]
+			w.confirmAll(3 * reportEvery)
+
+			second := c.Servers()[slices.IndexFunc(c.Servers(), func(id charter.ID) bool {
+				return id != seats[seat] && c.Member(id).Firm == c.Member(seats[seat]).Firm
+			})]
+			w.mute = c.Outside(0)[0]
+			if err := w.Learn(chartertest.Moved(chartertest.Moved(c, 0, seat, w.mute), 0, 2, second)); err != nil {
+				t.Fatal(err)
+			}
+			if by := w.confirmAll(3 * reportEvery); !w.Awaits(w.now) && w.Missed() == 0 {
+				t.Fatalf("the receipt of server %d is confirmed by server %d and by %v", seats[0], seats[1], by)
+			}
+		})
+	}
+}
