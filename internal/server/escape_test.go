@@ -274,12 +274,9 @@ func (u *union) leaveBehind(w *twin, d time.Duration) {
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[0] && is[*frame.Evidence](f) })
 	u.face(w, u.seats[2])
 	u.diverge(w, 0, 5)
-	branched := w.shard().log.Head.Position
 	u.run(patience)
 	u.switchOff(0)
-	if seen := u.node(2).witness.Latest(u.seats[0], 0); seen.Stream.ID() == w.shard().replica.Stream() && seen.Position >= branched {
-		u.expectExposure()
-	}
+	u.expectExposure()
 }
 
 // starve loses all that the rogue sends to seat 2, but for its pings, and perhaps the challenges to
