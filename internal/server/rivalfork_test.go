@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -82,4 +83,31 @@ func TestWitnessThatHasLeftARivalRosterConfirmsNothing(t *testing.T) {
 	if u.nodes[newcomer].byShard[0].seated {
 		t.Fatal("the newcomer has not heard that it has left")
 	}
+}
+
+// Seat 2 has been replaced while it was cut off, and confirms a write on the rogue's other branch. Then the firms
+// evict seat 1, which is honest and has never had that write. Only a proof of guilt lets a client do without a witness.
+func TestEvictionOfAWitnessConfirmsNoWrite(t *testing.T) {
+	t.Parallel()
+	side := func(without replica.Seat) *union {
+		u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.readOften(10)
+		u.rogue(0)
+		u.switchOff(without)
+		return u
+	}
+	near, far := side(2), side(1)
+	delete(far.nodes, far.outside())
+	near.replaceSeat2()
+	near.startClient(11)
+	near.put(theKey, "near")
+	near.confirm()
+
+	far.put(theKey, "far")
+	written := far.now
+	far.run(patience)
+	eviction := charter.Change{Kind: charter.EvictServer, Name: far.charter.Member(far.seats[1]).Name}
+	far.must(far.session.Learn(chartertest.Amended(far.charter, eviction)))
+	far.keep(promised, "the other side's write is unconfirmed", func() bool { return far.session.Awaits(written) })
 }

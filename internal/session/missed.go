@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 // When a client stops waiting for a witness to compare a receipt.
@@ -67,10 +69,12 @@ func (s *Session) Missed() int { return s.ledger.missed.fresh }
 // MissedEarlier counts those of earlier runs that this one gave up. They may have been confirmed then.
 func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 
-// forsake does without a shunned witness, but only for the receipts that the other has
-// given up, or has confirmed and is not shunned itself. The rest wait for that, or for a successor.
+// forsake does without a shunned witness for the receipts that the other has given up. If it is proven guilty, the
+// same goes for those that the other has confirmed, unless that one is shunned too. The rest wait for a successor.
+// A witness that is only evicted may be honest, and lack a write that the others had on a branch which is given up.
 func (s *Session) forsake(q *queue) {
-	s.strike(q, func(h *held) bool { return h.missed || h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
+	guilty := s.disputes.State(q.witness.id) == dispute.Exposed
+	s.strike(q, func(h *held) bool { return h.missed || guilty && h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
 	s.tipStandIn(q)
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.

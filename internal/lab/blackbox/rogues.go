@@ -122,7 +122,7 @@ func (r rogueRun) judge(u *union) {
 }
 
 // holdsUpReceipts reports whether the rogue keeps its seats while a peer does not hear it. It then
-// commits nothing, and a receipt waits for every holder that is neither exposed nor evicted.
+// commits nothing, and a receipt waits for every holder that is not proven guilty, or for its successor.
 func (r rogueRun) holdsUpReceipts() bool {
 	return r.behaviour == "end-terms" || r.behaviour == "zombie"
 }
