@@ -35,7 +35,7 @@ type recovery struct {
 	*world
 	phase     phase
 	deadline  time.Duration
-	settleBy  time.Duration // the first deadline
+	settleBy  time.Duration // the deadline, but for what a rogue may add by stalling a move
 	heldSince time.Duration // all that the phase demands has held since then, or 0
 	unmet     *Breach       // at the present look
 
@@ -135,7 +135,7 @@ func (r *recovery) look() {
 		r.deadline = r.now + recoveryLimit // for all that must follow the move
 	}
 	switch {
-	case r.unmet != nil && r.now > r.deadline:
+	case r.unmet != nil && r.now > r.deadline, r.unmet != nil && r.unmet.Promise == refilled && r.now > r.settleBy+r.moveDelay():
 		r.fail()
 	case r.unmet != nil || r.now < r.net.strayUntil:
 		r.heldSince = 0
@@ -254,7 +254,7 @@ func (r *recovery) checkServing() {
 			r.logReplicas()
 			r.count("shards rescued by an amendment: " + why)
 			r.rescue(shard)
-			probe.rescued, r.deadline = true, r.now+recoveryLimit
+			probe.rescued, r.deadline, r.settleBy = true, r.now+recoveryLimit, r.now+recoveryLimit
 			return // a new server may be yet to start
 		}
 	}
