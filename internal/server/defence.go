@@ -20,7 +20,6 @@ import (
 const (
 	maxBuilding = 2  // segments being built
 	maxRecent   = 16 // answers kept, as many members may deliver one challenge
-	recentFor   = 3 * time.Second
 )
 
 // defence is a server's queue of the segments that others want, and its latest answers.

@@ -11,18 +11,14 @@ import (
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
-// however little it covers. So a lone client is served at once, and a crowd in beats:
+// however little it covers. So a lone client is served at once, and many in beats:
 // the server sleeps, reads all that has come, and answers it under one seal.
 const (
-	beat       = 7 * time.Millisecond
 	loneFrames = 3 // as many as a lone client causes between two seals
 	calmBeats  = 8 // in a row with no more than that, and the beats stop
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
-	// An unfinished audit gets, between two seals, a quarter of the time for which it has
-	// been unfinished, up to auditFirst. At that point it also shuts out most requests.
-	auditFirst = 20 * time.Millisecond
 	// maxHandled bounds a batch. If the disk stalls, the server stops reading.
 	maxHandled = 4096
 )

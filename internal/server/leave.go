@@ -6,13 +6,6 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-const (
-	passLeadEvery = 400 * time.Millisecond
-	// lingerFor is time for the clients of the last shard to be told where it went.
-	lingerFor = 200 * time.Millisecond
-	maxLeave  = 3 * time.Second
-)
-
 // departure is the progress of a graceful stop.
 type departure struct{ leavingSince, ledAt, farewellAt time.Duration }
 

@@ -84,9 +84,6 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 	return &charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: successor}
 }
 
-// dragsAfter is how long a move may take before others are tried as well, or instead.
-const dragsAfter = 10 * time.Minute
-
 // due returns the most urgent seat for which there are successors, and those to invite.
 func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 	// Equals take turns, each as long as all before it, since the holder of one could keep

@@ -15,17 +15,6 @@ type Pace struct {
 	Strained bool
 }
 
-const (
-	// quietAfter a step, all that follows from it by the clock has been done.
-	quietAfter = 3 * time.Second
-	// A server is behind when it has had feeds to replay for so long without a break.
-	behindAfter = 200 * time.Millisecond
-	// One firm's word that it is behind may be a lie, or a feeble machine's. It is
-	// heeded for about heedFor at a stretch, and for one part in heedShare of the time.
-	heedFor   = 2 * time.Second
-	heedShare = 5
-)
-
 type pacing struct {
 	tickIn     time.Duration
 	activeAt   time.Duration // the last step, or the last return of a peer

@@ -12,15 +12,8 @@ import (
 )
 
 // Liveness is per pair of servers, not per shard, so an idle shard logs nothing.
-const (
-	pingEvery = 200 * time.Millisecond
-	// quietPingEvery is for a server with nothing else to wake up for.
-	quietPingEvery = 400 * time.Millisecond
-	deadAfter      = 1100 * time.Millisecond
-	forgetAfter    = 30 * time.Second
-)
 
-// A peer is a server that shares a shard with this one.
+// A peerServer is a server that shares a shard with this one.
 type peerServer struct {
 	n               *Node
 	id              charter.ID

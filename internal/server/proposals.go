@@ -12,14 +12,9 @@ import (
 // first served, and logs a refusal of each of the others. So those that would not fit
 // wait here, unlogged, in a line for each firm. Nothing else waits behind them, so a shard
 // that is hot or stalled costs the server's other shards nothing.
-const (
-	// maxProposalWait is well short of the time after which a client tries elsewhere. A write
-	// that has waited so long goes to the reference, to be refused.
-	maxProposalWait = 250 * time.Millisecond
-	// maxQueuedWeight bounds what one firm has waiting for all of a server's shards.
-	// A call, or a KiB, is one.
-	maxQueuedWeight = 1 << 15
-)
+
+// maxQueuedWeight bounds what one firm has waiting for all of a server's shards. A call, or a KiB, is one.
+const maxQueuedWeight = 1 << 15
 
 // A proposalQueue is the writes that wait for room in one shard.
 type proposalQueue struct {

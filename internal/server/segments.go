@@ -99,10 +99,7 @@ func (s *shard) certificateBeyond(from, last uint64, ask *frame.SegmentAsk) *evi
 }
 
 // After a restart both witnesses ask for the same segments, so those are kept a while.
-const (
-	builtFor      = 8 * time.Second
-	maxBuiltBytes = 16 << 20
-)
+const maxBuiltBytes = 16 << 20
 
 // builtSegments are those that are being built, or lately were, oldest first.
 type builtSegments struct {

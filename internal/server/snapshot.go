@@ -14,11 +14,7 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-const (
-	askAgainAfter = 2 * time.Second
-	refillBurst   = 200 * time.Millisecond // of unused allowance that may be saved up
-	maxSupplying  = 4                      // parts being read for one peer
-)
+const maxSupplying = 4 // parts being read for one peer
 
 // A snapshot is the fetch of one root from one server.
 type snapshot struct {
@@ -141,9 +137,6 @@ func (n *Node) supplyNext(p *peerServer) {
 		}
 	})
 }
-
-// resumeWithin is how long after a start a half-fetched snapshot waits to be offered again.
-const resumeWithin = 10 * time.Minute
 
 func (n *Node) abandonLeftFetches(now time.Duration) {
 	if n.resumeBy != 0 && now >= n.resumeBy {

@@ -6,10 +6,6 @@ import "time"
 // that was missed. On a machine with little to spare that can take longer than the next
 // outage takes to come, and shards wait for it. Most of the cost of serving goes by the
 // number of beats. So while that work is short of processors, the beats are slow.
-const (
-	slowBeat       = 30 * time.Millisecond
-	starvationSpan = 250 * time.Millisecond
-)
 
 // cpuStarvation compares the processor time that a server gets with what its jobs alone could use.
 type cpuStarvation struct {

@@ -36,3 +36,83 @@ const (
 	relayEvery             = 500 * time.Millisecond
 	rationFor, rationEvery = 5 * time.Second, 30 * time.Second
 )
+
+// Pings: peers.go.
+const (
+	pingEvery = 200 * time.Millisecond
+	// quietPingEvery is for a server with nothing else to wake up for.
+	quietPingEvery = 400 * time.Millisecond
+	deadAfter      = 1100 * time.Millisecond
+	forgetAfter    = 30 * time.Second
+)
+
+// Elections and resending: steer.go.
+const (
+	resendAfter   = 150 * time.Millisecond // a follower has made no progress
+	reofferAfter  = 600 * time.Millisecond // and still none, so it may await a snapshot
+	commitAfter   = time.Second            // a follower lacks only the commit index, which the next append would bring
+	heartbeatGap  = 100 * time.Millisecond // between ticks while requests wait in vain
+	campaignStep  = 200 * time.Millisecond // between the seats' first attempts
+	maxWait       = 1500 * time.Millisecond
+	steadyFor     = 2 * time.Second // before a returned server is handed leadership
+	transferEvery = 4 * time.Second
+	deposeAfter   = 3 * time.Second // time for a returned server to clear itself
+	maxDeposeWait = 5 * time.Minute
+	desperate     = 5 * time.Second // without a leader; then even a suspect will do
+)
+
+// Stopping: leave.go.
+const (
+	passLeadEvery = 400 * time.Millisecond
+	// lingerFor is time for the clients of the last shard to be told where it went.
+	lingerFor = 200 * time.Millisecond
+	maxLeave  = 3 * time.Second
+)
+
+// Pacing by the audit: pace.go.
+const (
+	// quietAfter a step, all that follows from it by the clock has been done.
+	quietAfter = 3 * time.Second
+	// A server is behind when it has had feeds to replay for so long without a break.
+	behindAfter = 200 * time.Millisecond
+	// One firm's word that it is behind may be a lie, or a feeble machine's. It is
+	// heeded for about heedFor at a stretch, and for one part in heedShare of the time.
+	heedFor   = 2 * time.Second
+	heedShare = 5
+)
+
+// Batching: drive.go.
+const (
+	beat = 7 * time.Millisecond
+	// An unfinished audit gets, between two seals, a quarter of the time for which it has
+	// been unfinished, up to auditFirst. At that point it also shuts out most requests.
+	auditFirst = 20 * time.Millisecond
+)
+
+// Batching when short of processors: starvation.go.
+const (
+	slowBeat       = 30 * time.Millisecond
+	starvationSpan = 250 * time.Millisecond
+)
+
+// maxProposalWait is well short of the time after which a client tries elsewhere. A write
+// that has waited so long in the proposal queue goes to the reference, to be refused.
+const maxProposalWait = 250 * time.Millisecond
+
+// Snapshots: snapshot.go.
+const (
+	askAgainAfter = 2 * time.Second
+	refillBurst   = 200 * time.Millisecond // of unused allowance that may be saved up
+	// resumeWithin is how long after a start a half-fetched snapshot waits to be offered again.
+	resumeWithin = 10 * time.Minute
+)
+
+// How long things are kept, and how often they are dropped.
+const (
+	builtFor        = 8 * time.Second // a segment that was built for one witness
+	recentFor       = 3 * time.Second // an answer to a challenge
+	dropValuesEvery = 10 * time.Second
+)
+
+// dragsAfter is how long a move may take before others are tried as well, or instead.
+const dragsAfter = 10 * time.Minute

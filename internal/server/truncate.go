@@ -12,8 +12,6 @@ import (
 // Only released history is dropped (R15). Values are no part of history, and go
 // as soon as neither Raft nor a snapshot in progress is likely to need them.
 
-const dropValuesEvery = 10 * time.Second
-
 // retained is what a shard needs to decide what it may drop.
 type retained struct {
 	// closed holds when the last few retained segments ended; those before them
