@@ -74,3 +74,30 @@ brains, 4 other histories that are not linearizable, 3 erased writes, and 18 sha
 | 1450 | A split brain | No rogue: two disks were wiped, and the shard went on |
 
 A seed repeats on one commit only: `go run ./cmd/ledgerwatch-lab sim --seed 2322` tells that run's story.
+
+## What it found in the second design
+
+Its first 4,000 seeds found no proof against an honest server, no invented value and no anomaly without a proof. But 90 did not recover.
+
+| Symptom | The rule that failed |
+|---|---|
+| An honest parcel could not be decoded | Its receiver bounded the feeds, and its sender did not |
+| A shard waited, and its status blamed the honest peer | A join grant waits for the third replica's stream, so it is that replica which is awaited |
+| Two honest replicas ignored each other for ever | Being heeded again only paused the ignoring. The peer was elected, ignored at once, and blamed for the next term |
+| A leader that answered only relays held a client to one call a second | Relays went by a timer. They now go as fast as their receipts come, which is still slow |
+| `Confirm` waited until `grace` after a lost disk | A witness went on expecting what the server had admitted losing |
+
+The oracle was wrong once. It did not count a successor that had yet to get the records as a seat without them, and so demanded writes that were on no
+honest holder's disk. From a move until its successor is level, a shard has two copies.
+
+At 647be7d, seeds 1 to 3,000 took 0.27 s of processor time each. One failed: in seed 1127 a rogue stayer does not certify a committed move, which takes an
+amendment, but the shard had already answered its probe, and so the simulated firms never stepped in.
+
+### Planted bugs
+
+`planted_test.go` takes out one rule at a time, and runs seeds until a promise breaks that the same seed keeps without the plant:
+
+    LEDGERWATCH_PLANTS=1 go test -timeout 2h -run PlantedBugs ./internal/lab/sim
+
+Of its 34 plants, 31 have been noticed, most within 500 seeds and the slowest at seed 3,964. Three were not in 4,000 seeds: logs that are compared by term and index
+alone, a stayer that needs no mark, and witnesses that certify nothing. The first two take a fork at one exact moment, and are left to the model in `model/`.

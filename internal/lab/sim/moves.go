@@ -29,7 +29,7 @@ func (w *world) noteMoves(p *process, stored *charter.Charter) {
 // noteMove counts a move as made once a second server knows it, since the first may
 // yet lose it with its disk.
 func (w *world) noteMove(by *member, move charter.Move) {
-	shard, name, stayers := move.Shard, moveName{move.Shard, move.From.Number, int(move.Seat)}, move.Stayers()
+	shard, name, stayers := move.Shard, moveName{move.Shard, move.From.Number, move.Seat}, move.Stayers()
 	if made, known := w.charter.Numbered(shard, move.Next().Number); known {
 		if made != move.Next() {
 			w.rivalRosters(by, move, made)
