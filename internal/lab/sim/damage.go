@@ -94,10 +94,11 @@ func (w *world) assess(shard charter.Shard) {
 	rogues := slices.DeleteFunc(w.seats(shard), func(m *member) bool { return !m.rogue })
 	d.twoRogues = d.twoRogues || len(rogues) >= 2
 	failed, empty := w.failedSeats(shard)
-	if failed >= 2 && (empty < failed || d.waived) {
+	mayLose := failed >= 2 && (empty < failed || d.waived) // two empty disks must wait for the firms
+	if mayLose {
 		d.unconfirmedUntil = forever
 	}
-	if failed >= 3 || failed == 2 && !w.anyHasRecords(shard) {
+	if failed >= 3 || mayLose && !w.anyHasRecords(shard) {
 		d.allUntil = forever
 	}
 }
