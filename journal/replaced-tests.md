@@ -38,6 +38,8 @@ A test with no package is in `internal/server`.
 | hostiletest | Shards without the attacker serve | Verify, then act | All the victim's shards serve |
 | replica's random runs | A shard may stop after two lost disks | Two losses wait | It must serve after a waiver; second losses come earlier |
 | storage `TestDamageIsNeverBelieved`, `TestLockedOrDamagedDirectory` | The error says to move the directory aside | The advice has moved | The error names the instructions |
+| Tests of a starved witness, such as `TestForkIsProvenAlthoughAStarvedWitnessThenLosesItsSeat` | A fork is proven although the leader has long shown one witness nothing | The other follower now takes over, which can end the attack early | The proof is demanded in every case. `keepTheLead` turns the takeover off, which helps the rogue. Three of the tests also run with it on |
+| `TestFollowerCannotStarveWritesByRelaying` | A flood of the largest relayed writes leaves room for others | A leader takes in more small relays | The same limit, with four times the flood, and in two sizes |
 | `TestEvictedServerCannotForceItsWayIntoRaft` | Its message has no effect | Renamed | `TestShunnedServerCannotForceAMessageIn` |
 
 ## The design promises less
@@ -46,7 +48,7 @@ A test with no package is in `internal/server`.
 |---|---|---|---|
 | Chaos and black-box receipts | All are confirmed, even after a lost disk | The end of a lost log may be unverified | One may be given up only for an admitted loss of a disk that was taken. How many is not bounded |
 | The rogue `lie-then-wipe` | It stays suspected | Nobody accepts its lie | Everyone holds its admission of loss |
-| Black-box rogues that end harmless | Every receipt is confirmed with no amendment | `Confirm` waits for every holder | For two new rogues, `end-terms` and `zombie`, the firms evict first. Any receipt from `zombie` may be given up |
+| Black-box rogues that end harmless | Every receipt is confirmed with no amendment | `Confirm` waits for every holder | For two new rogues, `end-terms` and `zombie`, the firms evict first, and the limits are then the same. No receipt from `end-terms` may be given up. Any from `zombie` may, whichever of its processes signed it |
 | Black-box `floor+rollback` | The floor keeps a shard from serving | An old disk waits for both peers | The shard must not serve; the floor is left to `floor+wipe` and replica `rolled-back.txt` |
 | hostiletest, Raft messages | Absurd messages reach Raft | They are never verified | They get no answer; replica `TestLongHostileInputs` steps them |
 
@@ -65,8 +67,8 @@ A test with no package is in `internal/server`.
 
 | Check | What it expected | What happens |
 |---|---|---|
-| The simulator, with a rogue | A seat moves within 60 s | A rogue is allowed ten minutes |
-| The simulator, heavy runs | 480 of them keep every promise | A few do not recover in time: `ledgerwatch-lab sim --seed 1000000 --seeds 480` names them |
+| The simulator, with a rogue | A seat moves within 60 s | Each rogue is allowed ten minutes by a slow clock, even one with no seat in that shard. What follows the move has 60 s more |
+| Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
 | `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | A signature that waits to be compared outlasts a restart | It is forgotten. Nobody has acted on it, but no proof follows |
 | Two tests of catching up | One segment after a power cut, and two while awaiting a snapshot | Three are fetched in each. The first test is now gentler, and the second bounds only repeats |

@@ -282,7 +282,6 @@ func (u *union) leaveBehind(w *twin, d time.Duration) {
 // starve loses all that the rogue sends to seat 2, but for its pings, and perhaps the challenges to
 // the rogue too. Seat 1 would pass on an answer to those, and seat 2 would catch up by it.
 func (u *union) starve(challenges bool) {
-	u.keepTheLead()
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		return from == u.seats[0] && to == u.seats[2] && !is[*frame.Ping](f) || challenges && to == u.seats[0] && is[*frame.Evidence](f)
 	})
@@ -291,23 +290,27 @@ func (u *union) starve(challenges bool) {
 // After a farewell to seat 1, the rogue's next stream needs no grant from seat 2. It tells seat 2 that it
 // has lost that stream. Seat 2 must not tell seat 1 that there is nothing to compare, as it may yet be shown it.
 func TestForkIsProvenAlthoughTheRogueAdmittedLosingTheStreamBeforehand(t *testing.T) {
-	t.Parallel()
-	u := beforeTheFork(t, shortRetention)
-	u.starve(false)
-	disk := u.stop(0)
-	w := &twin{Node: u.newNode(u.seats[0], disk.Clone(), 7), faces: map[charter.ID]bool{}, mirrors: true}
-	u.start(u.seats[0], disk, 7)
-	u.twins = append(u.twins, w)
-	u.await(patience, "it has joined on seat 1's grant", func() bool { return !u.view(0).Waiting })
-	u.leaveBehind(w, shortRetention+20*time.Second)
+	withAndWithoutTakeOver(t, func(t *testing.T, prepare func(*union)) {
+		u := beforeTheFork(t, shortRetention)
+		prepare(u)
+		u.starve(false)
+		disk := u.stop(0)
+		w := &twin{Node: u.newNode(u.seats[0], disk.Clone(), 7), faces: map[charter.ID]bool{}, mirrors: true}
+		u.start(u.seats[0], disk, 7)
+		u.twins = append(u.twins, w)
+		u.await(patience, "it has joined on seat 1's grant", func() bool { return !u.view(0).Waiting })
+		u.leaveBehind(w, shortRetention+20*time.Second)
+	})
 }
 
 // The rogue shows seat 2 nothing for longer than grace, and so seat 1 drops its record although seat 2 has
 // never matched it. Seat 2 must then not go on from where it was left, on the rogue's word alone.
 func TestForkIsProvenAlthoughOneWitnessWasStarvedForLongerThanGrace(t *testing.T) {
-	t.Parallel()
-	u := newUnion(t, shortRetention)
-	w := u.mirror()
-	u.starve(true)
-	u.leaveBehind(w, shortRetention+u.charter.Limits().Grace+20*time.Second)
+	withAndWithoutTakeOver(t, func(t *testing.T, prepare func(*union)) {
+		u := newUnion(t, shortRetention)
+		w := u.mirror()
+		prepare(u)
+		u.starve(true)
+		u.leaveBehind(w, shortRetention+u.charter.Limits().Grace+20*time.Second)
+	})
 }

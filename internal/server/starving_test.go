@@ -18,6 +18,13 @@ func noMoves(d *charter.Draft) { d.Limits.Absence = charter.Duration(time.Hour) 
 // that does any good, so safety must not rest on it.
 func (u *union) keepTheLead() { u.shard(1).takeOverAt = u.now + 24*time.Hour }
 
+// withAndWithoutTakeOver runs a test twice: with seat 1 as it is released, and with the rogue keeping the lead.
+func withAndWithoutTakeOver(t *testing.T, test func(t *testing.T, prepare func(*union))) {
+	t.Parallel()
+	t.Run("seat 1 may take over", func(t *testing.T) { test(t, func(*union) {}) })
+	t.Run("the rogue keeps the lead", func(t *testing.T) { test(t, (*union).keepTheLead) })
+}
+
 // hideBehindAdmissions has the rogue show seat 2 nothing, and answer its challenges by admitting a loss.
 func (u *union) hideBehindAdmissions() {
 	u.keepTheLead()
@@ -39,20 +46,13 @@ func (u *union) leaveEarlyTwin(hide func()) *twin {
 	return early
 }
 
-// expectNoEffectOrProof has seat 2 and a new client meet a twin. If seat 2 answers any of its messages, or
-// the client's read is stale, then the rogue must be proven guilty.
-func (u *union) expectNoEffectOrProof(w *twin) {
+// expectProofFromTwin has seat 2 and a new client meet a twin. The rogue must then be proven guilty.
+func (u *union) expectProofFromTwin(w *twin) {
 	u.t.Helper()
 	u.twins, u.everyMoment = []*twin{w}, nil
 	u.face(w, u.seats[2], u.client)
 	u.diverge(w, 0, 5)
-	branched, answered := w.shard().log.Head.Position, false
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
-		if p, ok := f.(*frame.Parcel); ok && from == u.seats[2] && to == u.seats[0] {
-			for _, item := range p.Items {
-				answered = answered || item.Message != nil && item.Message.Answers >= branched
-			}
-		}
 		return from == u.seats[0] && challengeIn(f) != nil || to == u.seats[0] && (is[*frame.Evidence](f) || is[*frame.Reminder](f))
 	}
 	u.every(TickEvery, func() {
@@ -63,10 +63,9 @@ func (u *union) expectNoEffectOrProof(w *twin) {
 	u.every(time.Second, func() { w.shard().logEvent(replica.Rejoin, 2) }) // even a suspect is answered that
 	u.run(2 * patience)
 	u.startClient(2)
-	if result, err := u.try(readOfTheKey); answered || err == nil && string(result.Value) != newer {
-		u.switchOff(0)
-		u.expectExposure()
-	}
+	_, _ = u.try(readOfTheKey) // it may be stale, or fail
+	u.switchOff(0)
+	u.expectExposure()
 }
 
 func TestOldBranchShownToAStarvedWitnessIsProven(t *testing.T) {
@@ -79,13 +78,14 @@ func TestOldBranchShownToAStarvedWitnessIsProven(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := bootUnion(t, shortRetention, firstSeeds, noMoves)
-			u.put(theKey, truth)
-			early := u.leaveEarlyTwin(func() { u.starve(true) })
-			u.run(shortRetention + 2*u.charter.Limits().Grace + 20*time.Second)
-			then(u)
-			u.expectNoEffectOrProof(early)
+			withAndWithoutTakeOver(t, func(t *testing.T, prepare func(*union)) {
+				u := bootUnion(t, shortRetention, firstSeeds, noMoves)
+				u.put(theKey, truth)
+				early := u.leaveEarlyTwin(func() { prepare(u); u.starve(true) })
+				u.run(shortRetention + 2*u.charter.Limits().Grace + 20*time.Second)
+				then(u)
+				u.expectProofFromTwin(early)
+			})
 		})
 	}
 }
@@ -104,7 +104,7 @@ func TestSuccessorOfAnOldBranchShownToAStarvedWitnessIsProven(t *testing.T) {
 	early.shard().logEvent(replica.Farewell, 2)
 	_, err := early.Seal()
 	u.must(err)
-	u.expectNoEffectOrProof(u.clone(early.Node, 9))
+	u.expectProofFromTwin(u.clone(early.Node, 9))
 }
 
 // Seat 2 is then cut off for just long enough to lose its seat. It does not know that, and signs a read

@@ -153,8 +153,14 @@ func TestPeerCannotEndTermsUnblamedBySpoilingItsReplay(t *testing.T) {
 }
 
 // A leader serves its followers' relayed calls ahead of its clients'. This follower relays its own
-// firm's largest writes all the time, to take all the room in the log.
+// firm's writes all the time, to take all the room in the log. The smaller they are, the more a leader takes in.
 func TestFollowerCannotStarveWritesByRelaying(t *testing.T) {
+	for name, size := range map[string]uint32{"largest": replica.MaxValue, "largest that counts as one relay": 1<<18 - 1} {
+		t.Run(name, func(t *testing.T) { floodWithRelays(t, size) })
+	}
+}
+
+func floodWithRelays(t *testing.T, size uint32) {
 	u := newUnion(t, longRetention)
 	accomplice := u.charter.Clients()[0]
 	for _, id := range u.charter.Clients() {
@@ -180,16 +186,16 @@ func TestFollowerCannotStarveWritesByRelaying(t *testing.T) {
 		return slow
 	}
 	large := make([]byte, replica.MaxValue)
-	signer, digest, seq := chain.Signer{Member: accomplice, Union: u.charter.Union(), Key: u.keys[accomplice]}, wire.Sum(large), uint64(0)
+	signer, digest, seq := chain.Signer{Member: accomplice, Union: u.charter.Union(), Key: u.keys[accomplice]}, wire.Sum(large[:size]), uint64(0)
 	u.everyMoment = func() {
 		for ; len(inFlight) > 0 && inFlight[0].at <= u.now; inFlight = inFlight[1:] {
 			u.deliver(inFlight[0].from, u.seats[0], inFlight[0].Frame)
 		}
 		for range maxRelays * u.charter.Firms() {
 			seq++
-			q := replica.Request{Op: replica.Put, Client: accomplice, Key: []byte("junk"), Session: 1, Seq: seq, Done: seq, Value: digest, Size: replica.MaxValue}
+			q := replica.Request{Op: replica.Put, Client: accomplice, Key: []byte("junk"), Session: 1, Seq: seq, Done: seq, Value: digest, Size: size}
 			replica.SignWrites(signer, []*replica.Request{&q})
-			u.node(0).Handle(transport.Peer{Member: u.seats[2]}, &frame.Relay{Call: frame.Call{Request: q, Value: large}})
+			u.node(0).Handle(transport.Peer{Member: u.seats[2]}, &frame.Relay{Call: frame.Call{Request: q, Value: large[:size]}})
 		}
 	}
 	u.run(10 * moment)

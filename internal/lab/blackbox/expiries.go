@@ -72,6 +72,7 @@ func (u *union) allowance() allowance {
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
 	}
+	a.ended = slices.DeleteFunc(a.ended, func(server string) bool { return server == u.unexcused })
 	for _, path := range must(filepath.Glob(u.dir + "/logs/*.log")) {
 		for _, admits := range admission.FindAllStringSubmatch(string(must(os.ReadFile(path))), -1) {
 			a.lost[[2]string{admits[1], admits[2]}] = u.diskLost[admits[1]]

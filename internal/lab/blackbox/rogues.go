@@ -104,6 +104,10 @@ func (r rogueRun) judge(u *union) {
 	}
 	u.completeRecord()
 	u.judgeRecord(0)
+	if r.behaviour == "end-terms" { // the eviction is to excuse nothing but the wait for confirmations
+		u.judgeSeats()
+		u.unexcused = "s1"
+	}
 	if r.holdsUpReceipts() { // the remedy that docs/threat-model.md gives
 		u.amend(u.addServer("n1", "f1"), "evict-server s1")
 		u.spawn("n1", "serve")
