@@ -147,3 +147,19 @@ About 400 of the rogue's own receipts are given up, with no proof and no admissi
     bin/blackbox prepare -dir U -hosts A,B,C,D,E,F,G,H -port 7000 -outside    # then copy U to them, and to a ninth
     bin/blackbox host -dir U -out DIR -host A                                 # on each of the eight
     bin/blackbox watch -dir U -out DIR                                        # on the ninth, in the same second
+
+## The second design on eight machines
+
+One run at 3aecf96, with the timetable unchanged, on nine four-core AMD EPYC virtual machines that were about 70% busy. All 84 verdicts passed, over 2,492,981 calls.
+Each of the 18 acts had recovered within 8.5 s of its last step. The first design's failed run had two-core machines, so the two cannot be compared.
+
+    bin/blackbox prepare -dir U -hosts A,B,C,D,E,F,G,H -port 7000 -outside    # then copy U to all nine
+    bin/blackbox host -dir U -out DIR -host A                                 # on each of the eight
+    bin/blackbox watch -dir U -out DIR                                        # on the ninth, in the same second
+
+Three things passed that deserve a look:
+
+- After a plain rollback, gateways briefly called shards `lost`, which advises a waiver. We read that as an old disk that had not yet replayed its peers, and so saw none with data.
+  It now waits until it has. That mend has not been tried on eight machines.
+- Honest servers that lost their disks cost 4,687 receipts, which were given up unconfirmed. No write was lost.
+- Seven times an honest server ignored an honest peer, on one shard, for 10 s. We have not traced why.

@@ -118,3 +118,9 @@ counted whatever was delivered as accepted. [simulator.md](simulator.md) has the
 - A stalled shard whose tail is full looks overloaded, so calls that wait for it may be refused at half their time-out.
 - Pings leave with a seal, so a disk that stalls for over a second costs a server its leaderships, as is meant.
 - The simulator has no lobby, so only `internal/lab/overloadtest` and the lobby's own tests exercise it.
+
+## Replies that outgrew their queue
+
+In the second design a reply carries a second signature and a Merkle path. Under the race detector, `TestOneFirmsFloodStarvesNobodyAndChallengesAreAnswered` then lost 32,000 to 128,000
+calls in each of eight runs: its client read too slowly, and the 64 MiB queue of its connection dropped replies. A larger queue would only move the limit. So a server now turns
+a client's requests away, with the usual `Busy`, while that queue is half full.

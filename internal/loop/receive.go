@@ -31,15 +31,17 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	}
 }
 
-// request puts a batch of requests in its firm's line, or turns it away before any
-// of its signatures or digests is checked.
+// request puts a batch of requests in its firm's line, or turns it away before any of its signatures
+// or digests is checked. That is if the line is long, or if there might be no room for the replies.
 func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
-	if line := l.admission.reserve(sender.Firm, w.weight, w.since); line != nil {
-		w.Frame = l.decode(sender, b)
-		l.admission.join(line, w)
-		return
-	}
 	<-l.opened
+	if !l.net.Congested(w.From) {
+		if line := l.admission.reserve(sender.Firm, w.weight, w.since); line != nil {
+			w.Frame = l.decode(sender, b)
+			l.admission.join(line, w)
+			return
+		}
+	}
 	l.Send(w.From, &frame.Busy{Batch: batch})
 	time.Sleep(turnAwayPause)
 }

@@ -142,10 +142,15 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	return true
 }
 
+// seen reports whether a peer is there, and has been replayed so far as to show whether it has data.
+func (s *shard) seen(peer *peerReplica) bool {
+	return peer.server.usable() && s.n.witness.Replica(peer.server.id, s.id) != nil
+}
+
 // needsWaiver reports whether the replica cannot join until the firms accept that data may be lost.
 func (s *shard) needsWaiver(v *replica.View) bool {
 	if v.Outside || s.opening.shown != 0 {
-		return s.peers[0].server.usable() && s.peers[1].server.usable() && !s.canBeRefilled()
+		return s.seen(&s.peers[0]) && s.seen(&s.peers[1]) && !s.canBeRefilled()
 	}
 	return v.Lost && (v.Peers[s.peers[0].seat].Lost || v.Peers[s.peers[1].seat].Lost)
 }

@@ -169,6 +169,18 @@ func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
 	return q != nil && q.push(frame, tally)
 }
 
+// Congested reports whether a client has left so many replies unread that more might soon be dropped.
+func (t *Transport) Congested(client Peer) bool {
+	found, _ := t.inbound.replies.Load(client)
+	q, ok := found.(*queue)
+	if !ok {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes > maxQueued/2
+}
+
 // queueFor returns the queue that a frame belongs in, or nil if it cannot be sent.
 func (t *Transport) queueFor(to Peer, lane Lane, frame []byte) *queue {
 	if len(frame) > MaxFrame || lane >= lanes {
