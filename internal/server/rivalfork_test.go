@@ -9,7 +9,9 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A partition outlasts `absence`, and each side has one honest replica, a spare server and a branch of the
@@ -110,4 +112,50 @@ func TestEvictionOfAWitnessConfirmsNoWrite(t *testing.T) {
 	eviction := charter.Change{Kind: charter.EvictServer, Name: far.charter.Member(far.seats[1]).Name}
 	far.must(far.session.Learn(chartertest.Amended(far.charter, eviction)))
 	far.keep(promised, "the other side's write is unconfirmed", func() bool { return far.session.Awaits(written) })
+}
+
+// withholdMove has the rogue leader complete a move's certificate, and keep it from the replica that has signed it.
+func (u *union) withholdMove() (certified *charter.Move) {
+	u.t.Helper()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		consent, ok := f.(*frame.Consent)
+		if ok = ok && consent.Move.Mark != (wire.Hash{}); ok {
+			certified = new(consent.Move)
+			certified.Signatures[0] = u.rogue(0).signer.Sign(keys.ForMoved, certified.Digest())
+		}
+		return ok
+	})
+	u.await(promised, "a move is certified", func() bool { return certified != nil })
+	u.intercept = nil
+	return certified
+}
+
+// The rogue has each honest replica certify the other's removal, and shows each only the move that removes it.
+// Each takes the other to be staying. If both gave up their logs, no copy of the shard would be left.
+func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
+	t.Parallel()
+	side := func(without replica.Seat) (*union, *charter.Move) {
+		u := bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.confirm()
+		u.switchOff(without)
+		return u, u.withholdMove()
+	}
+	near, removesSecond := side(2)
+	far, removesFirst := side(1)
+	leave := func(u *union, seat replica.Seat, move *charter.Move) {
+		u.switchOff(0)
+		u.deliver(u.seats[0], u.seats[seat], &frame.News{Moves: []charter.Move{*move}})
+		if u.run(10 * shortRetention); u.shard(seat).seated {
+			t.Fatalf("the attack has not unseated it\n%s", u)
+		}
+		u.losePower(seat, 20)
+		spares := u.charter.Outside(0)
+		u.start(spares[1], storage.NewMemory(), firstBoot)
+		u.run(patience)
+		u.amend(u.newest().Waiver(0, [...]charter.ID{spares[0], u.seats[seat], spares[1]}))
+		u.expectTruth()
+	}
+	leave(near, 1, removesFirst)
+	leave(far, 2, removesSecond)
 }
