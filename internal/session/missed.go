@@ -72,8 +72,9 @@ func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 // forsake does without a shunned witness for the receipts that the other has given up. If it is proven guilty, the
 // same goes for those that the other has confirmed, unless that one is shunned too. The rest wait for a successor.
 // A witness that is only evicted may be honest, and lack a write that the others had on a branch which is given up.
+// And the guilt of the signer's own firm would leave the word of only one honest replica.
 func (s *Session) forsake(q *queue) {
-	guilty := s.disputes.State(q.witness.id) == dispute.Exposed
+	guilty := s.disputes.State(q.witness.id) == dispute.Exposed && !s.sameFirm(q.witness.id, q.sighted.stream.Server)
 	s.strike(q, func(h *held) bool { return h.missed || guilty && h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
 	s.tipStandIn(q)
 	// Nothing else would tell of a successor while the server goes on answering. It

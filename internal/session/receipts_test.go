@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A server that keeps its seat and answers gives a client no other reason to ask for news.
@@ -205,5 +206,34 @@ func TestNoFirmCountsTwiceForAReceipt(t *testing.T) {
 				t.Fatalf("the receipt of server %d is confirmed by server %d and by %v", seats[0], seats[1], by)
 			}
 		})
+	}
+}
+
+// A client does without a witness that is proven guilty, since the other two replicas are then honest. That
+// does not follow if the witness is a second server of the firm that signed the receipt.
+func TestGuiltOfTheSignersOwnFirmConfirmsNothing(t *testing.T) {
+	w := newWatcher(t, 16)
+	c := w.charter()
+	seats := c.Seats(0)
+	w.Hold(&evidence.Receipt{Authenticator: chain.Authenticator{Stream: chain.Stream{Server: seats[0]}, Position: 1}})
+	w.mute = seats[2]
+	w.confirmAll(3 * reportEvery)
+
+	second := c.Servers()[slices.IndexFunc(c.Servers(), func(id charter.ID) bool {
+		return id != seats[0] && c.Member(id).Firm == c.Member(seats[0]).Firm
+	})]
+	if err := w.Learn(chartertest.Moved(chartertest.Moved(c, 0, 0, c.Outside(0)[0]), 0, 2, second)); err != nil {
+		t.Fatal(err)
+	}
+	signer := chain.Signer{Member: second, Union: c.Union(), Key: chartertest.KeyOf(c, second)}
+	branch := func(digest byte) evidence.Trail {
+		return evidence.TrailOf(signer.Authenticate(chain.Stream{Server: second, Number: 1}, 1, wire.Hash{}, wire.Hash{digest}))
+	}
+	w.disputes.Accuse(&evidence.Fork{A: branch(1), B: branch(2)})
+	if !w.shunned(second) {
+		t.Fatal("the proof was not taken")
+	}
+	if w.confirmAll(3 * reportEvery); !w.Awaits(w.now) && w.Missed() == 0 {
+		t.Fatal("the receipt is confirmed on the word of one honest replica")
 	}
 }

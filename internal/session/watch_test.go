@@ -21,7 +21,12 @@ type watcher struct {
 
 func (w *watcher) Now() time.Duration { return w.now }
 func (*watcher) Random() uint64       { return 0 }
-func (*watcher) Go(func() func())     {}
+
+func (*watcher) Go(job func() func()) {
+	if then := job(); then != nil {
+		then()
+	}
+}
 
 // pass lets time go by, in which all servers but the mute one answer. It returns how many asks there were.
 func (w *watcher) pass(d time.Duration) (asks int) {
