@@ -15,9 +15,9 @@ import (
 // challenges about the shard invalid, or answers them by rosters that this member lacks.
 //
 // Defence: a suspect is asked for its moves. Once a conflicting move is seen, only the firms that
-// signed the two moves are suspected over that shard (R11).
+// signed both moves are suspected over that shard (R11). One that signed only one may be honest.
 
-// conflicts holds, for each shard with conflicting moves, the firms that signed them.
+// conflicts holds, for each shard with conflicting moves, the firms that signed both.
 type conflicts map[charter.Shard][]charter.Firm
 
 // askForConflictingMoves asks the accused for the next stretch of its moves of a challenge's shard.
@@ -52,8 +52,13 @@ func (d *Tracker) noteConflict(m *charter.Move) {
 	}
 	var names []string
 	for _, id := range slices.Concat(new(m.Stayers())[:], new(known.Stayers())[:]) {
-		d.conflicts[m.Shard] = append(d.conflicts[m.Shard], d.firm(id))
 		names = append(names, d.name(id))
+	}
+	// Two moves from one roster always have a stayer in common.
+	for _, id := range m.Stayers() {
+		if slices.Contains(new(known.Stayers())[:], id) {
+			d.conflicts[m.Shard] = append(d.conflicts[m.Shard], d.firm(id))
+		}
 	}
 	d.Logger.Error("rival moves are certified, so members disagree on who holds a shard; reseat it with a waive-voucher amendment",
 		"shard", m.Shard, "roster", m.From.Number, "signers", names)

@@ -159,3 +159,31 @@ func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
 	leave(near, 1, removesFirst)
 	leave(far, 2, removesSecond)
 }
+
+// After rival moves, each side's streams name a roster that the other side will never know, so neither can check the
+// other's answers. An honest replica signed one of the two moves in good faith, and must not be suspected for that.
+func TestHonestSignerOfARivalMoveIsNotSuspected(t *testing.T) {
+	t.Parallel()
+	side := func(stays replica.Seat) *union {
+		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.rogue(0)
+		u.switchOff(3 - stays)
+		if stays == 2 {
+			delete(u.nodes, u.outside())
+			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+		}
+		u.await(promised, "the seat has moved", func() bool { return u.shard(stays).roster.Number > 0 })
+		u.run(2 * patience)
+		return u
+	}
+	near, far := side(1), side(2)
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+	spare := near.charter.Outside(0)[2]
+	near.start(spare, storage.NewMemory(), firstBoot)
+	near.amend(near.node(1).charter().Waiver(0, [...]charter.ID{spare, near.seats[1], near.outside()}))
+	near.run(2 * promised)
+	near.keep(promised, "both honest signers are trusted", func() bool { return !near.distrusted(1) && !near.distrusted(2) })
+}
