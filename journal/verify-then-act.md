@@ -106,6 +106,16 @@ We took the shorter rule, since a rogue can already fill a disk with records.
 | Confirm nothing until the leaver has stored the move | It is usually dead. |
 | **Or until one server of a fourth firm has** | Chosen. With a rogue among the three, that server is honest. The move does not wait for it, and it is usually the successor anyway. |
 
+That was not the end of it. Two more rounds of attack found six more ways to harm, nearly all through rival moves or a seat that changes hands while a receipt waits:
+
+- A witness that had left, or a second server of a firm that had already signed, could confirm. So could one honest replica alone, if the other was evicted, or if the signer's own firm had a witness exposed.
+  The client now needs three firms, and does without one only if that is another firm than the signer's, and proven guilty.
+- A rogue showed each honest replica only the move that removed it. Both gave up their logs, and no copy was left. A replica that has certified a rival now keeps its log.
+- After rival moves, honest signers stayed suspected.
+
+Each is mended, but **no round has yet come up empty**, and these mends are rules at the edges of one cause: two seats of three can move the third, and the pairs may overlap only in the rogue.
+The next step is to put rival moves into the model. If that finds more, a move should need the arbiter before it takes effect, and not only before `Confirm`. Then no rival could exist, and these rules could go.
+
 ## What it costs
 
 Each version ran three times for 60 s, in turns, on a 32-core AMD EPYC virtual machine with nothing else to do. `bench` drives the Go client, not a gateway. Every answer is checked.

@@ -9,7 +9,9 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A partition outlasts `absence`, and each side has one honest replica, a spare server and a branch of the
@@ -110,4 +112,78 @@ func TestEvictionOfAWitnessConfirmsNoWrite(t *testing.T) {
 	eviction := charter.Change{Kind: charter.EvictServer, Name: far.charter.Member(far.seats[1]).Name}
 	far.must(far.session.Learn(chartertest.Amended(far.charter, eviction)))
 	far.keep(promised, "the other side's write is unconfirmed", func() bool { return far.session.Awaits(written) })
+}
+
+// withholdMove has the rogue leader complete a move's certificate, and keep it from the replica that has signed it.
+func (u *union) withholdMove() (certified *charter.Move) {
+	u.t.Helper()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		consent, ok := f.(*frame.Consent)
+		if ok = ok && consent.Move.Mark != (wire.Hash{}); ok {
+			certified = new(consent.Move)
+			certified.Signatures[0] = u.rogue(0).signer.Sign(keys.ForMoved, certified.Digest())
+		}
+		return ok
+	})
+	u.await(promised, "a move is certified", func() bool { return certified != nil })
+	u.intercept = nil
+	return certified
+}
+
+// The rogue has each honest replica certify the other's removal, and shows each only the move that removes it.
+// Each takes the other to be staying. If both gave up their logs, no copy of the shard would be left.
+func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
+	t.Parallel()
+	side := func(without replica.Seat) (*union, *charter.Move) {
+		u := bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.confirm()
+		u.switchOff(without)
+		return u, u.withholdMove()
+	}
+	near, removesSecond := side(2)
+	far, removesFirst := side(1)
+	leave := func(u *union, seat replica.Seat, move *charter.Move) {
+		u.switchOff(0)
+		u.deliver(u.seats[0], u.seats[seat], &frame.News{Moves: []charter.Move{*move}})
+		if u.run(10 * shortRetention); u.shard(seat).seated {
+			t.Fatalf("the attack has not unseated it\n%s", u)
+		}
+		u.losePower(seat, 20)
+		spares := u.charter.Outside(0)
+		u.start(spares[1], storage.NewMemory(), firstBoot)
+		u.run(patience)
+		u.amend(u.newest().Waiver(0, [...]charter.ID{spares[0], u.seats[seat], spares[1]}))
+		u.expectTruth()
+	}
+	leave(near, 1, removesFirst)
+	leave(far, 2, removesSecond)
+}
+
+// After rival moves, each side's streams name a roster that the other side will never know, so neither can check the
+// other's answers. An honest replica signed one of the two moves in good faith, and must not be suspected for that.
+func TestHonestSignerOfARivalMoveIsNotSuspected(t *testing.T) {
+	t.Parallel()
+	side := func(stays replica.Seat) *union {
+		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.rogue(0)
+		u.switchOff(3 - stays)
+		if stays == 2 {
+			delete(u.nodes, u.outside())
+			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+		}
+		u.await(promised, "the seat has moved", func() bool { return u.shard(stays).roster.Number > 0 })
+		u.run(2 * patience)
+		return u
+	}
+	near, far := side(1), side(2)
+	near.takeIn(far, near.seats[2])
+	near.switchOff(0)
+	near.expectExposure()
+	spare := near.charter.Outside(0)[2]
+	near.start(spare, storage.NewMemory(), firstBoot)
+	near.amend(near.node(1).charter().Waiver(0, [...]charter.ID{spare, near.seats[1], near.outside()}))
+	near.run(2 * promised)
+	near.keep(promised, "both honest signers are trusted", func() bool { return !near.distrusted(1) && !near.distrusted(2) })
 }
