@@ -17,7 +17,8 @@ refuses a stream that does not continue that one. It cannot if it has just lost 
 ## What else had to change
 
 - A stream can now run without one peer having heard of it. So a replica turns to a higher-numbered stream on any verified message, and not only on a request to join.
-  A replica that is addressed by an old stream's name asks to join again.
+  A replica that is addressed by an old stream's name asks to join again. At first it asked only a stream that it already heard, so two replicas that each restarted
+  without the other never met again. Seed 77 of `TestLongFaults` showed that.
 - One grant does not tie the replay of the third replica down. So a witness that may join on a farewell takes no outside witness's certificate.
 - A stream may go on logging after its farewell, since a challenge can arrive at any time. It only refuses.
 

@@ -19,7 +19,8 @@ func (r *Replica) receive(in *Input) {
 		r.grantJoin(in)
 	case m.To != r.stream:
 		r.refuse(Misaddressed)
-		if r.membership == joined && in.Stream == r.peers[in.Seat].stream { // it joined without that peer
+		// It joined without that peer, which may since have done the same.
+		if heard := r.peers[in.Seat].stream; r.membership == joined && (in.Stream == heard || in.Stream.Number > heard.Number) {
 			r.requestJoin(in.Seat)
 		}
 	case m.Type.answers() && !r.asked(m):

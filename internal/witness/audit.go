@@ -24,7 +24,7 @@ type audit struct {
 	// target is a signature on the highest-numbered stream that the server has itself sent. The
 	// inbox and the feed are of that stream, and none with a lower number is heard again.
 	target signature
-	// ended is a stream that the server has admitted losing.
+	// ended is a stream that the server has admitted losing, or that it has left and that cannot be followed.
 	ended chain.Stream
 	// losses are its latest admissions, of any stream. What they cover will never be verified.
 	losses []evidence.Loss

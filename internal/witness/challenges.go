@@ -84,12 +84,16 @@ func (a *audit) challenge(target chain.Authenticator, from uint64, answered func
 			a.noteLoss(*answer.Loss)
 		}
 		if answer.Loss != nil && a.follows(answer.Loss.Stream) {
-			a.ended = answer.Loss.Stream
-			a.inbox.clear()
-			a.replay.feed.clear()
+			a.endStream(answer.Loss.Stream)
 		}
 		w.challengeAll(w.World.Now())
 	})
+}
+
+func (a *audit) endStream(stream chain.Stream) {
+	a.ended = stream
+	a.inbox.clear()
+	a.replay.feed.clear()
 }
 
 // maxLosses bounds the admissions that an audit keeps. One that is crowded out is asked for again.
@@ -110,13 +114,18 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	if c.stalledAt == 0 || a.inbox.first() == nil || now < max(c.stalledAt, c.challengedAt)+a.w.charter().Limits().Patience/2 || c.request == checking || !a.mayChallenge() {
 		return false
 	}
-	var from uint64
+	from, stream := uint64(0), a.target.stream
 	if a.level() {
 		from = a.record.tip().last.Position
 	}
 	a.challenge(a.inbox.last().authenticator(), min(from, a.inbox.last().Position-1), func(_ *evidence.Answer, p *evidence.Replay) {
-		if p == nil || !a.adopt(p, nil, nil) {
-			c.challengedAt = a.w.World.Now()
+		if p != nil && a.adopt(p, nil, nil) {
+			return
+		}
+		c.challengedAt = a.w.World.Now()
+		// A server that has left is not told that its disk is old, so it will never show a line that can be followed.
+		if p != nil && !a.present() && a.resident() && a.target.stream == stream {
+			a.endStream(stream)
 		}
 	})
 	return true

@@ -153,7 +153,7 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 		return offLine, lost
 	}
 	// A server that has left opens no more streams, and of two with one number only one is ever followed.
-	known := stream == a.target.stream || stream.Number < a.target.stream.Number
+	known := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.target.stream != a.ended
 	if a.resident() && stream != a.ended && (a.present() || known && a.mayReturn(a.w.World.Now())) {
 		return coming, lost
 	}
