@@ -63,6 +63,9 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 }
 
 func (a *audit) reseat() {
+	if _, seated := a.w.charter().SeatOf(a.shard.id, a.server); seated && !a.admittedLost(a.ended, chain.MaxPosition) {
+		a.ended = chain.Stream{} // it is back, and may go on with the stream that was given up while it was away
+	}
 	seat, _ := a.w.charter().Held(a.shard.id, a.server)
 	if a.waived() {
 		a.commits.waiting = nil // the shard may start again from an older log, whose terms say nothing about these
