@@ -93,11 +93,26 @@ honest holder's disk. From a move until its successor is level, a shard has two 
 At 647be7d, seeds 1 to 3,000 took 0.27 s of processor time each. One failed: in seed 1127 a rogue stayer does not certify a committed move, which takes an
 amendment, but the shard had already answered its probe, and so the simulated firms never stepped in.
 
+A review then put back a demand of the old oracle's, that every honest replica catches up, and we ran seeds 1 to 20,000. None broke claims 1 to 3 or framed a server.
+At 3aecf96, 15 failed otherwise, as did one of 480 seeds with larger unions:
+
+| Symptom | The rule that failed |
+|---|---|
+| A replica stayed behind (12 seeds) | A leader may leave a follower out by a correct run. The other follower now takes over, and each leader has its own time before it is deposed |
+| A seat moved 57 times in a minute | A rogue came home and left again at once. Each return now waits longer |
+| Reading back took over a minute | A leader answered only relays, of which four could be under way. Now sixteen small ones can |
+| `Confirm` waited for ever after a waiver | A witness kept waiting to commit points of the log that was given up |
+| The oracle itself crashed | It asked a server that had not started |
+
+At 5983134 one seed failed: a witness kept challenging a server that had left its seat on an old disk. Giving that stream up broke seed 7,287 at da28614, where the server came back and went on with it.
+
+The oracle allows a rogue ten minutes to delay a move, as the threat model does, and then demands the move. It has never made rival moves with one rogue, which tests by hand did.
+
 ### Planted bugs
 
 `planted_test.go` takes out one rule at a time, and runs seeds until a promise breaks that the same seed keeps without the plant:
 
     LEDGERWATCH_PLANTS=1 go test -timeout 2h -run PlantedBugs ./internal/lab/sim
 
-Of its 34 plants, 31 have been noticed, most within 500 seeds and the slowest at seed 3,964. Three were not in 4,000 seeds: logs that are compared by term and index
-alone, a stayer that needs no mark, and witnesses that certify nothing. The first two take a fork at one exact moment, and are left to the model in `model/`.
+At 5983134, 33 of its 34 plants were noticed, most within 500 seeds and the slowest at seed 4,390. A stayer that needs no mark was not, in 10,000 seeds.
+That takes a fork or two lost disks at one exact moment of a move, and is left to the model in `model/`.
