@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"cmp"
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
@@ -36,22 +37,23 @@ type ackCoder struct {
 }
 
 func (c *ackCoder) append(b []byte, item *Item) []byte {
-	switch item.Ack {
+	ack := cmp.Or(item.Ack, item.badAck)
+	switch ack {
 	case nil:
 		return append(b, noAck)
 	case c.last:
 		return item.Path.Append(append(b, sameAck))
 	}
-	a := &item.Ack.Authenticator
+	a := &ack.Authenticator
 	if back := c.findSeal(a); back > 0 {
 		b = append(b, byte(newAck+back))
 	} else {
 		b = append(append(wire.AppendUint(append(b, newAck), a.Stream.Server), a.Stream.Incarnation[:]...), a.Signature[:]...)
 		c.seals = append(c.seals, a)
 	}
-	c.last = item.Ack
+	c.last = ack
 	b = append(wire.AppendUint(wire.AppendUint(b, a.Stream.Number), a.Position), a.Prev[:]...)
-	return item.Path.Append(wire.AppendBytes(a.Path.Append(b), item.Ack.Entry))
+	return item.Path.Append(wire.AppendBytes(a.Path.Append(b), ack.Entry))
 }
 
 // findSeal returns how far back an authenticator's seal was spelt out, or 0.

@@ -181,7 +181,7 @@ func Routine(b []byte) bool {
 // Sound reports whether a frame was decoded, and no message in it failed the gate, nor any acknowledgement its check.
 func Sound(f Frame) bool {
 	if p, ok := f.(*Parcel); ok {
-		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil || item.badAck })
+		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil || item.badAck != nil })
 	}
 	return f != nil
 }

@@ -53,7 +53,7 @@ type Item struct {
 	Input *replica.Input
 	Whole bool
 
-	badAck bool
+	badAck *evidence.Ack // one that came with the reply and does not cover it, kept so that the item encodes as it came
 }
 
 func (*Parcel) kind() kind { return kindParcel }
@@ -207,7 +207,7 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 		case replica.KindReply:
 			item.readReply()
 			if item.Ack != nil && !acks.covers(c.checker, item, f.Seal.Stream(i)) {
-				item.Ack, item.badAck = nil, true
+				item.Ack, item.badAck = nil, item.Ack
 			}
 		}
 	}
