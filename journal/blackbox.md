@@ -160,6 +160,8 @@ Each of the 18 acts had recovered within 8.5 s of its last step. The first desig
 Three things passed that deserve a look:
 
 - After a plain rollback, gateways briefly called shards `lost`, which advises a waiver. We read that as an old disk that had not yet replayed its peers, and so saw none with data.
-  It now waits until it has. That mend has not been tried on eight machines.
+  It now waits until it has. The next run saw no such report.
 - Honest servers that lost their disks cost 4,687 receipts, which were given up unconfirmed. No write was lost.
 - Seven times an honest server ignored an honest peer, on one shard, for 10 s. We have not traced why.
+
+A second run, at a0675fd, also passed all 84 verdicts, over 2,503,562 calls. Each act had recovered within 6.4 s. Lost disks cost 5,541 receipts, and a peer was ignored five times.

@@ -105,6 +105,7 @@ At 3aecf96, 15 failed otherwise, as did one of 480 seeds with larger unions:
 | The oracle itself crashed | It asked a server that had not started |
 
 At 5983134 one seed failed: a witness kept challenging a server that had left its seat on an old disk. Giving that stream up broke seed 7,287 at da28614, where the server came back and went on with it.
+At a0675fd all 20,000 pass.
 
 The oracle allows a rogue ten minutes to delay a move, as the threat model does, and then demands the move. It has never made rival moves with one rogue, which tests by hand did.
 
