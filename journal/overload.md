@@ -122,5 +122,5 @@ counted whatever was delivered as accepted. [simulator.md](simulator.md) has the
 ## Replies that outgrew their queue
 
 In the second design a reply carries a second signature and a Merkle path. Under the race detector, `TestOneFirmsFloodStarvesNobodyAndChallengesAreAnswered` then lost 32,000 to 128,000
-calls in each of eight runs: its client read too slowly, and the 64 MiB queue of its connection dropped replies. A larger queue would only move the limit. So a server now turns
+calls in nine runs of ten: its client read too slowly, and the 64 MiB queue of its connection dropped replies. A larger queue would only move the limit. So a server now turns
 a client's requests away, with the usual `Busy`, while that queue is half full.
