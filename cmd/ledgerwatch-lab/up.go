@@ -37,6 +37,7 @@ func unionFlags(cfg *lab.Config) *pflag.FlagSet {
 	termsFlags(f, &cfg.Terms)
 	f.DurationVar(&cfg.RTT, "rtt", 0, "time added to each round trip between firms, such as 2ms")
 	f.Uint32Var(&cfg.CacheMiB, "cache-mib", 0, "each server's memory for cached records (default the server's own)")
+	f.Uint32Var(&cfg.MemoryMiB, "memory-mib", 0, "each server's limit on memory (default none)")
 	f.IntVar(&cfg.Procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	f.BoolVar(&cfg.Pprof, "pprof", false, "serve Go's profiles from each server, at the addresses in lab.json")
 	return f

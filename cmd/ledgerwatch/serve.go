@@ -26,17 +26,27 @@ func serveCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
 	cacheMiB := cmd.Flags().Uint32("cache-mib", 128, "memory for cached records, with a quarter more for their index, in `MiB`")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
+	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if least := leastMemoryMiB(*cacheMiB); *memoryMiB != 0 && uint64(*memoryMiB) < least {
+			return fmt.Errorf("--memory-mib %d leaves too little beside the caches: give at least %d, or lower --cache-mib", *memoryMiB, least)
+		}
 		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
 			return err
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
 		cfg.RefillBytes = int(*refillMiB) << 20
+		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
+			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
+		}
 		cfg.Quiet = tuning.ForServer()
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd
 }
+
+// leastMemoryMiB is the lowest limit that leaves room beside the caches for a server's work and its garbage.
+func leastMemoryMiB(cacheMiB uint32) uint64 { return 320 + 3*uint64(cacheMiB)/2 }
 
 func gatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -80,6 +80,9 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 		if cfg.CacheMiB > 0 && !n.rogue {
 			n.command = append(n.command, "--cache-mib", fmt.Sprint(cfg.CacheMiB))
 		}
+		if cfg.MemoryMiB > 0 && !n.rogue {
+			n.command = append(n.command, "--memory-mib", fmt.Sprint(cfg.MemoryMiB))
+		}
 	}
 	return nil
 }

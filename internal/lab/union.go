@@ -30,8 +30,8 @@ type Config struct {
 	Rogues []string
 	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.
 	Procs int
-	// CacheMiB is each honest server's --cache-mib, unless it is zero.
-	CacheMiB uint32
+	// CacheMiB and MemoryMiB are each honest server's --cache-mib and --memory-mib, unless zero.
+	CacheMiB, MemoryMiB uint32
 	// Pprof has each honest server serve Go's profiles on loopback.
 	Pprof bool
 	// Logger is optional.

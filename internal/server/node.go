@@ -44,6 +44,8 @@ type NodeConfig struct {
 	Host       dispute.Host
 	// RefillBytes is how much of snapshots is fetched in a second; 64 MiB if zero.
 	RefillBytes int
+	// MemoryBytes is the process's limit, or 0 for none.
+	MemoryBytes int
 	Logger      *slog.Logger
 	// Usage returns the processor time and the bytes that the server has used.
 	Usage func() (time.Duration, transport.Tally)

@@ -25,11 +25,19 @@ type Config struct {
 	Listen, Routes string
 	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero
 	RefillBytes    int // of snapshots fetched in a second; 64 MiB if zero
+	MemoryBytes    int // that the process may use, from which the bounds on its queues follow; no limit if zero
 	Logger         *slog.Logger
 	// Quiet, if set, is told when the server has had nothing to do for a while, and when that ends.
 	Quiet func(bool)
 	// NewCore is NewNode if nil, as it is in the unmodified program.
 	NewCore func(NodeConfig) (Core, error)
+}
+
+// IndexBytes is the memory of the disk's index, which is not Go's if the program is built with cgo.
+func (cfg *Config) IndexBytes() int { return cfg.diskOptions().MemoryBytes() }
+
+func (cfg *Config) diskOptions() storage.Options {
+	return storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger}
 }
 
 // Run serves until ctx ends and the server has handed over its leaderships, or until
@@ -46,7 +54,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := storage.CheckRulesLabel(cfg.Dir); err != nil {
 		return err
 	}
-	disk, err := storage.OpenDisk(cfg.Dir, storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger})
+	disk, err := storage.OpenDisk(cfg.Dir, cfg.diskOptions())
 	if err != nil {
 		return err
 	}
@@ -58,7 +66,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, l.Close()) }()
 	d := newDriver(l, cfg.Quiet)
 	d.core, err = cfg.NewCore(NodeConfig{
-		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, Host: l, Logger: cfg.Logger,
+		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
+		Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace,
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },

@@ -12,6 +12,9 @@ import (
 
 // A Node's witness and its tracker of disputes are given its clock, its outbox and its disk.
 
+// The feeds and messages that wait to be replayed may take one part in queuesPart of a server's memory.
+const queuesPart = 8
+
 func (n *Node) openWitness() error {
 	var files [][]byte
 	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
@@ -27,6 +30,7 @@ func (n *Node) openWitness() error {
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,
 		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica }, Reachable: n.reaches, Deliver: n.deliver, Fail: n.fail,
+		QueueBytes: n.MemoryBytes / queuesPart,
 	})
 	if err == nil {
 		n.disputes.Compare = n.witness.Compare

@@ -35,7 +35,7 @@ func (d *fileDisk) indexOptions(o Options) *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble charges its write buffers to the cache.
-		CacheSize:    cmp.Or(o.CacheBytes, 16<<20) + 3*writeBuffer,
+		CacheSize:    int64(o.MemoryBytes()),
 		MemTableSize: writeBuffer,
 		// A stall would stop every shard of the server; slower reads are the lesser evil.
 		MemTableStopWritesThreshold: 64,
@@ -172,3 +172,6 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 	fmt.Fprintf(os.Stderr, "the server has stopped signing: its index cannot go on: %s\nKeep the data directory, check the disk and its free space, and restart.\n", fmt.Sprintf(format, args...))
 	os.Exit(1)
 }
+
+// MemoryBytes returns what the index holds in memory: its cache, and its buffers for writes.
+func (o Options) MemoryBytes() int { return int(cmp.Or(o.CacheBytes, 16<<20) + 3*writeBuffer) }

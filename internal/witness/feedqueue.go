@@ -41,14 +41,14 @@ func (q *feedQueue) reaches(position uint64) bool {
 
 // add parses a run and queues it, as far as there is room.
 func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.Duration) []fed {
-	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > maxShareBytes) {
+	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > q.share.maxBytes) {
 		if !q.share.allowance.has(0, now) {
 			return nil
 		}
 		q.share.allowance.spend(parseCost*len(q.runs[0].items), now) // for nothing, as it turns out
 		q.remove(0)
 	}
-	items, bytes := parseRun(run, witness, salt, min(maxQueuedBytes, maxShareBytes+maxQueuedBytes-q.share.bytes))
+	items, bytes := parseRun(run, witness, salt, min(maxQueuedBytes, q.share.maxBytes+q.share.maxBytes/3-q.share.bytes))
 	if len(items) == 0 {
 		return nil
 	}

@@ -29,7 +29,7 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 			from := rapid.IntRange(0, len(positions)-1).Draw(t, "from")
 			runs = append(runs, positions[from:rapid.IntRange(from+1, len(positions)).Draw(t, "to")])
 		}
-		q := feedQueue{share: new(share)}
+		q := feedQueue{share: newShare()}
 		for _, run := range rapid.Permutation(runs).Draw(t, "order") {
 			q.add(ticks(run...), 1, 0, 0)
 		}
@@ -45,7 +45,7 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 }
 
 func TestFeedQueueWaitsAtAGap(t *testing.T) {
-	q := feedQueue{share: new(share)}
+	q := feedQueue{share: newShare()}
 	if q.add(ticks(5, 6), 1, 0, 0); q.next(4, always) != nil || q.reaches(4) || q.next(5, always) == nil {
 		t.Fatal("a run must wait for the replay to reach it")
 	}
@@ -53,7 +53,7 @@ func TestFeedQueueWaitsAtAGap(t *testing.T) {
 
 // The salt tells the runs apart: only the one that is fed again can be resolved.
 func TestRunThatIsFedAgainIsTriedThoughManyAreStuck(t *testing.T) {
-	q := feedQueue{share: new(share)}
+	q := feedQueue{share: newShare()}
 	for range 2 * maxOverlap {
 		q.add(ticks(5, 6, 9), 1, 0, 0)
 	}
@@ -63,7 +63,7 @@ func TestRunThatIsFedAgainIsTriedThoughManyAreStuck(t *testing.T) {
 }
 
 func TestFeedQueueIsBounded(t *testing.T) {
-	firm := new(share)
+	firm := newShare()
 	q, other := feedQueue{share: firm}, feedQueue{share: firm}
 	for i := range uint64(2 * maxQueuedRuns) {
 		q.add(ticks(10+i), 1, 0, 0)

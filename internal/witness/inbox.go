@@ -93,13 +93,13 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 	case found:
 		known := &b.pending[i]
 		addsSomething := known.entry == nil && c.entry != nil || known.message == nil && c.message != nil
-		if addsSomething && b.share.bytes < maxShareBytes {
+		if addsSomething && b.share.bytes < b.share.maxBytes {
 			b.count(known, -1)
 			c.at = known.at
 			*known = c
 			b.count(known, +1)
 		}
-	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.share.bytes >= maxShareBytes):
+	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.share.bytes >= b.share.maxBytes):
 	case payer.mayMove(len(b.pending)-i, c.at):
 		b.pending = slices.Insert(b.pending, i, c)
 		b.count(&c, +1)

@@ -19,7 +19,7 @@ func claimAt(position uint64, at time.Duration, message bool) pendingAuth {
 
 func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b, now := inbox{share: new(share)}, time.Duration(0)
+		b, now := inbox{share: newShare()}, time.Duration(0)
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				now++
@@ -67,7 +67,7 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 }
 
 func TestInboxIsBoundedButAlwaysTakesOneClaim(t *testing.T) {
-	b := inbox{share: new(share)}
+	b := inbox{share: newShare()}
 	for i := range uint64(maxPending + 10) {
 		b.add(claimAt(1+i, 0, false))
 	}
@@ -83,7 +83,7 @@ func TestInboxIsBoundedButAlwaysTakesOneClaim(t *testing.T) {
 }
 
 func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
-	b := inbox{share: new(share)}
+	b := inbox{share: newShare()}
 	for i, step := range []struct {
 		pendingAuth pendingAuth
 		want        uint64
@@ -96,3 +96,5 @@ func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 		t.Errorf("once its messages have expired it aims at %d", b.needed())
 	}
 }
+
+func newShare() *share { return &newShares(2, 0)[0] }

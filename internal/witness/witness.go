@@ -31,6 +31,8 @@ type Config struct {
 	Deliver func(charter.Shard, *Message)
 	// Fail is told of a disk error, after which the server must stop.
 	Fail func(error)
+	// QueueBytes bounds the feeds and messages that wait, of all firms together. With 0 each firm has the most that it can use.
+	QueueBytes int
 }
 
 // A Message is one from another replica, as it arrived.
@@ -87,22 +89,34 @@ func (s *shard) waits() bool {
 // A share is what one firm's servers take up at this witness. Replay is on the way of every
 // commit, so each firm has as much time and memory for it as any other, and no more.
 type share struct {
-	bytes    int      // of feeds and messages that wait
+	bytes    int // of feeds and messages that wait
+	maxBytes int
 	ready    []*audit // that may be able to replay further
 	segments int      // asked for, or being checked
 	// allowance is its clients' too.
 	allowance allowance
 }
 
-// Bounds on a firm's share.
+// Bounds on a firm's share. The least has room for a few of the largest parcels.
 const (
-	maxShareBytes    = 96 << 20
-	maxShareSegments = 4
+	minShareBytes, maxShareBytes = 16 << 20, 96 << 20
+	maxShareSegments             = 4
 )
+
+func newShares(firms, queueBytes int) []share {
+	shares := make([]share, firms)
+	for i := range shares {
+		shares[i].maxBytes = maxShareBytes
+		if queueBytes != 0 {
+			shares[i].maxBytes = min(max(minShareBytes, queueBytes/(firms-1)), maxShareBytes) // a server audits none of its own firm
+		}
+	}
+	return shares
+}
 
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, firms: make([]share, cfg.Checker.Charter().Firms())}
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, firms: newShares(cfg.Checker.Charter().Firms(), cfg.QueueBytes)}
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
