@@ -41,22 +41,24 @@ type Client struct {
 	loop *loop.Loop
 	dir  *dir
 
-	mu      sync.Mutex
-	started []started // operations that the client's goroutine has not taken yet
-	closed  bool
-	wake    chan struct{}
-	stop    chan struct{}
-	stopped chan struct{}
-	beat    chan struct{} // closed at the next beat; nil if there is to be none
+	mu        sync.Mutex
+	started   []started // operations that the client's goroutine has not taken yet
+	closed    bool
+	wake      chan struct{}
+	stop      chan struct{}
+	stopped   chan struct{}
+	nextBatch chan struct{} // closed at the next batch; nil if there is to be none
 
 	// These belong to the client's goroutine.
-	session  *session.Session
-	busyFor  int // beats more; 0 while each operation is sent at once
-	spare    []started
-	ticker   *time.Ticker // stopped while there are beats
-	tickedAt time.Duration
-	missed   int // receipts given up, as far as Confirm has said
-	waiters  []func() (done bool)
+	session   *session.Session
+	intervals loop.Pace
+	interval  time.Duration // 0 while each operation is sent at once
+	busyUntil time.Duration // when batching stops, unless many operations are under way by then
+	spare     []started
+	ticker    *time.Ticker // stopped while the client batches
+	tickedAt  time.Duration
+	missed    int // receipts given up, as far as Confirm has said
+	waiters   []func() (done bool)
 }
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrRefused)
@@ -86,6 +88,7 @@ func Open(cfg Config) (*Client, error) {
 		beside = cfg.Beside.loop.Checker
 	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
+	c.intervals = loop.Pace{Shortest: shortestInterval, Longest: longestInterval}
 	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {

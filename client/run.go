@@ -9,15 +9,15 @@ import (
 // run is the client's one goroutine, which owns the session.
 func (c *Client) run() {
 	defer close(c.stopped)
-	defer c.announceBeat(false)
+	defer c.announceBatch(false)
 	defer c.ticker.Stop()
 	for handle := c.session.Handle; ; {
 		select {
 		case <-c.wake:
 			c.take()
 		case e := <-c.loop.Events:
-			if e.Beat && c.busyFor > 0 {
-				c.runBeat(e)
+			if e.Sweep && c.interval != 0 {
+				c.runBatch(e)
 			} else {
 				e.Run(handle)
 			}
@@ -28,7 +28,7 @@ func (c *Client) run() {
 			c.session.Abandon()
 			return
 		}
-		if c.busyFor == 0 && !c.session.Idle() {
+		if c.interval == 0 && !c.session.Idle() {
 			c.flush()
 		}
 	}

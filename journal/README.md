@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers a
 A figure is measured unless it is marked as arithmetic.
 
 Entries keep the words of their day. A *fellow* is now a peer, a *prompt* a local event, an *exhibit* a proof node, a *full form* a self-contained segment, the *lobby*
-the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join request and grant, and package `thrift` is `tuning`.
+the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join request and grant, a *beat* the batch interval, and package `thrift` is `tuning`.
 
 **Accountability**
 

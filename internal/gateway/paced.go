@@ -8,7 +8,7 @@ import (
 )
 
 // To wake for a request costs more than to serve it, and a busy client sends nothing
-// before its next beat anyway. So requests gather in their sockets until then.
+// before its next batch anyway. So requests gather in their sockets until then.
 type pacedListener struct {
 	net.Listener
 	client *client.Client
@@ -20,5 +20,5 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tuning.Paced(conn, l.client.NextBeat), nil
+	return tuning.Paced(conn, l.client.NextBatch), nil
 }

@@ -2,7 +2,8 @@
 // surroundings: a clock, randomness, worker goroutines and the network.
 //
 // A frame is decoded and checked before the owner sees it: on its connection's goroutine
-// (receive.go) or, while the owner is busy, with all others at a beat (beat.go). At a server,
+// (receive.go) or, while the owner is busy, with all others in a sweep (sweep.go), as often as
+// the machine can afford (pace.go). At a server,
 // requests then wait in the admission queue (admission.go), and other frames take one of their sender's
 // places among the events (source.go).
 package loop
@@ -24,16 +25,16 @@ import (
 	"quayside.example/ledgerwatch/keys"
 )
 
-// An Event is a frame that arrived, a beat with its frames, or else a function to call.
+// An Event is a frame that arrived, a sweep with its frames, or else a function to call.
 type Event struct {
 	From  transport.Peer
 	Frame frame.Frame
 	Call  func()
-	Beat  bool
+	Sweep bool
 
 	source *source // at a server, if a frame
 	large  bool
-	events []Event // of a beat
+	events []Event // of a sweep
 	unrun  *atomic.Bool
 }
 
@@ -47,7 +48,7 @@ func (e Event) Run(handle Handler) {
 		defer e.source.leave(e.source.loop.Now(), e.large)
 	}
 	switch {
-	case e.Beat:
+	case e.Sweep:
 		for _, each := range e.events {
 			each.Run(handle)
 		}
@@ -72,7 +73,7 @@ type Loop struct {
 	self      *charter.Member
 	logger    *slog.Logger
 	admission admissionQueue
-	beats     beats
+	sweeper   sweeper
 	sources   sync.Map // a sourceName to its *source
 	bad       rateLimit
 	start     time.Time
@@ -119,9 +120,9 @@ func Open(cfg Config) (*Loop, error) {
 	l.net, err = transport.Open(net)
 	close(l.opened)
 	if err == nil {
-		l.beats.changed, l.beats.batch = make(chan struct{}, 1), l.Checker.NewBatch()
-		l.beats.spent, l.beats.keptOut = make([]spent, cfg.Charter.Firms()), map[charter.ID]time.Duration{}
-		l.jobs.Go(l.beat)
+		l.sweeper.changed, l.sweeper.batch = make(chan struct{}, 1), l.Checker.NewBatch()
+		l.sweeper.spent, l.sweeper.keptOut = make([]spent, cfg.Charter.Firms()), map[charter.ID]time.Duration{}
+		l.jobs.Go(l.sweep)
 	}
 	return l, err
 }

@@ -11,11 +11,10 @@ import (
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
-// however little it covers. So a lone client is served at once, and many in beats:
-// the server sleeps, reads all that has come, and answers it under one seal.
+// however little it covers. So a lone client is served at once, and many in batches: the
+// server sleeps for the batch interval, reads all that has come, and answers it under one seal.
 const (
 	loneFrames = 3 // as many as a lone client causes between two seals
-	calmBeats  = 8 // in a row with no more than that, and the beats stop
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
@@ -44,8 +43,11 @@ type driver struct {
 	unauditedSince   time.Duration // 0 if the audit has caught up
 	handled          int           // frames and calls since the last seal
 	answering        int           // frames among them that call for an answer
-	beatsLeft        int           // 0 while each frame is answered at once
-	beaten           bool          // a beat has come since the last seal
+
+	intervals loop.Pace
+	interval  time.Duration // 0 while each frame is answered at once
+	busyUntil time.Duration // when batching stops, unless a busy seal comes first
+	swept     bool          // a sweep has come since the last seal
 
 	room int // for the next seal's requests
 	owed int // by which earlier seals exceeded theirs
@@ -53,11 +55,14 @@ type driver struct {
 }
 
 func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
-	return &driver{loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1)}
+	return &driver{
+		loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1),
+		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+	}
 }
 
 // drive runs until ctx ends and the server has left, or until a batch fails. Each turn
-// handles what has arrived, and Ticks if that is due and no beat awaits its seal. It then
+// handles what has arrived, and Ticks if that is due and no sweep awaits its seal. It then
 // seals if it may, or else does some audit, or else sleeps.
 func (d *driver) drive(ctx context.Context) error {
 	go d.dispatch()
@@ -78,7 +83,7 @@ func (d *driver) drive(ctx context.Context) error {
 			d.handle(<-d.loop.Events)
 		}
 		now := d.loop.Now()
-		if now >= d.tickAt && (!d.beaten || now >= d.tickAt+beat) { // a beat's seal comes first
+		if now >= d.tickAt && (!d.swept || now >= d.tickAt+d.interval) { // a sweep's seal comes first
 			d.tickedAt, d.tickAt = now, now+TickEvery
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
@@ -88,9 +93,9 @@ func (d *driver) drive(ctx context.Context) error {
 			d.mayAudit()
 		}
 		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
-		switch due := d.beatsLeft == 0 || d.beaten || d.handled >= maxHandled; {
-		case !due: // the next beat will do for all three
-			wakeAt, knock, synced = wakeAt+beat, nil, nil
+		switch due := d.interval == 0 || d.swept || d.handled >= maxHandled; {
+		case !due: // the next sweep will do for all three
+			wakeAt, knock, synced = wakeAt+d.interval, nil, nil
 		case d.syncing:
 			knock = nil
 		case d.core.Idle() && !d.loop.Waiting():
@@ -140,7 +145,7 @@ func (d *driver) events() <-chan loop.Event {
 
 func (d *driver) handle(e loop.Event) {
 	e.Run(d.handleFrame)
-	if d.beaten = d.beaten || e.Beat; e.Call != nil {
+	if d.swept = d.swept || e.Sweep; e.Call != nil {
 		d.handled++
 		d.stir()
 	}
@@ -160,18 +165,22 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 	d.stir()
 }
 
-// keepTime starts or stops the beats, by how many frames a seal has just answered. A server
-// that is short of processors beats slowly: see starvation.go.
+// keepTime starts or stops batching, by how many frames a seal has just answered.
 func (d *driver) keepTime(frames int) {
-	if d.beaten = false; d.cpu.starving {
-		d.beatsLeft = 1
-		d.loop.SetBeat(slowBeat)
-	} else if frames > loneFrames {
-		d.beatsLeft = calmBeats
-		d.loop.SetBeat(beat)
-	} else if d.beatsLeft = max(0, d.beatsLeft-1); d.beatsLeft == 0 {
-		d.loop.SetBeat(0)
+	now := d.loop.Now()
+	if frames > loneFrames {
+		d.busyUntil = now + calmFor
 	}
+	switch {
+	case d.cpu.starving:
+		d.interval = starvedInterval
+	case now < d.busyUntil:
+		d.interval = d.intervals.Interval(now)
+	default:
+		d.interval = 0
+	}
+	d.swept = false
+	d.loop.SetInterval(d.interval)
 }
 
 // stir ends a quiet spell.

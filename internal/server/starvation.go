@@ -5,7 +5,7 @@ import "time"
 // After an outage, building and checking self-contained segments costs about as much as the serving
 // that was missed. On a machine with little to spare that can take longer than the next
 // outage takes to come, and shards wait for it. Most of the cost of serving goes by the
-// number of beats. So while that work is short of processors, the beats are slow.
+// number of batches. So while that work is short of processors, the batch interval is long.
 
 // cpuStarvation compares the processor time that a server gets with what its jobs alone could use.
 type cpuStarvation struct {

@@ -6,7 +6,7 @@ import (
 )
 
 // A flood of challenges keeps the workers busy, and must not slow a server that has the processors.
-func TestOnlyJobsThatLackProcessorsSlowTheBeats(t *testing.T) {
+func TestOnlyJobsThatLackProcessorsLengthenTheInterval(t *testing.T) {
 	var h cpuStarvation
 	now, used := time.Second, time.Second
 	for _, c := range []struct {

@@ -83,7 +83,10 @@ const (
 
 // Batching: drive.go.
 const (
-	beat = 7 * time.Millisecond
+	// The batch interval lies between these, by the machine's load.
+	shortestInterval, longestInterval = time.Millisecond, 10 * time.Millisecond
+	// calmFor is how long a server goes on batching after its last busy seal.
+	calmFor = 56 * time.Millisecond
 	// An unfinished audit gets, between two seals, a quarter of the time for which it has
 	// been unfinished, up to auditFirst. At that point it also shuts out most requests.
 	auditFirst = 20 * time.Millisecond
@@ -91,8 +94,8 @@ const (
 
 // Batching when short of processors: starvation.go.
 const (
-	slowBeat       = 30 * time.Millisecond
-	starvationSpan = 250 * time.Millisecond
+	starvedInterval = 30 * time.Millisecond
+	starvationSpan  = 250 * time.Millisecond
 )
 
 // maxProposalWait is well short of the time after which a client tries elsewhere. A write

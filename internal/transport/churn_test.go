@@ -45,7 +45,7 @@ func (c *churner) write(b []byte) {
 	}
 }
 
-// No beat comes while a sweep lasts, and a small frame can keep TLS busy for seconds.
+// No batch is sealed while a sweep lasts, and a small frame can keep TLS busy for seconds.
 func TestASweepLeavesCostlyRecordsToTheirConnection(t *testing.T) {
 	u := newUnion(t)
 	server := u.start(s1)

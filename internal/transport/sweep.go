@@ -19,7 +19,8 @@ import (
 const (
 	maxSwept    = 256 << 10 // bytes from one connection in one sweep
 	maxLentEach = 4         // connections of one member
-	idleSweeps  = 16        // that find nothing, before a connection goes back
+	// idleFor is how long sweeps may find nothing on a connection, before it goes back.
+	idleFor = 100 * time.Millisecond
 	// timeEach is one firm's in a sweep. Bytes are no measure of it, as a peer can make
 	// TLS change keys fifteen times for each.
 	timeEach = 4 * time.Millisecond
@@ -44,11 +45,11 @@ type sweeps struct {
 
 // A loan is a connection's state while it is lent.
 type loan struct {
-	back  chan struct{}
-	firm  charter.Firm
-	idle  int
-	frame []byte // for its own goroutine to deliver
-	err   error  // or to end with
+	back    chan struct{}
+	firm    charter.Firm
+	heardAt time.Time
+	frame   []byte // for its own goroutine to deliver
+	err     error  // or to end with
 }
 
 // lend waits while sweeps read the connection, if any are wanted. It returns what
@@ -75,7 +76,7 @@ func (s *sweeps) admit(c *conn) bool {
 	if !s.open.Load() || same == maxLentEach || !tuning.WakeAt(c.socket.raw, maxSwept/4) {
 		return false
 	}
-	c.loan, s.lent = loan{back: make(chan struct{}), firm: c.t.charter().Member(c.peer.Member).Firm}, append(s.lent, c)
+	c.loan, s.lent = loan{back: make(chan struct{}), heardAt: time.Now(), firm: c.t.charter().Member(c.peer.Member).Firm}, append(s.lent, c)
 	return true
 }
 
@@ -94,7 +95,7 @@ func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func(
 	done := slices.DeleteFunc(s.round, func(c *conn) bool {
 		began, spent := now, &s.spent[c.loan.firm]
 		c.socket.until = began.Add(timeEach - *spent)
-		stays := c.sweep(take)
+		stays := c.sweep(now, take)
 		now = time.Now()
 		*spent += now.Sub(began)
 		return stays && *spent < timeEach
@@ -126,21 +127,20 @@ func giveBack(list []*conn) {
 }
 
 // sweep reports whether the connection stays lent.
-func (c *conn) sweep(take func(Peer, []byte) bool) (stays bool) {
-	c.loan.idle++
+func (c *conn) sweep(now time.Time, take func(Peer, []byte) bool) (stays bool) {
 	c.socket.drained = false
 	for bytes := 0; bytes < maxSwept && c.ctx.Err() == nil; {
 		frame, err := c.frameNow()
 		switch {
 		case errors.Is(err, errNothing):
-			return c.loan.idle < idleSweeps
+			return now.Sub(c.loan.heardAt) < idleFor
 		case errors.Is(err, errLarge) || err == nil && frame == nil:
 			return false
 		case err != nil || !take(c.peer, frame):
 			c.loan.frame, c.loan.err = frame, err
 			return false
 		}
-		c.loan.idle, bytes = 0, bytes+frameOverhead+len(frame)
+		c.loan.heardAt, bytes = now, bytes+frameOverhead+len(frame)
 	}
 	return false
 }

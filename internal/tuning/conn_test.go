@@ -67,16 +67,16 @@ func TestAPacedConnIsReadWithBeatsAndWithout(t *testing.T) {
 		if !beating.Load() {
 			return nil
 		}
-		beat := make(chan struct{})
-		time.AfterFunc(time.Millisecond, func() { close(beat) })
-		return beat
+		batch := make(chan struct{})
+		time.AfterFunc(time.Millisecond, func() { close(batch) })
+		return batch
 	})
 	echoed := make(chan error)
 	go func() { _, err := io.Copy(paced, paced); echoed <- err }()
 	near.SetDeadline(time.Now().Add(time.Minute))
 	for i := range 48 {
 		beating.Store(i/4%3 > 0)
-		time.Sleep(time.Duration(i%4) * 5 * time.Millisecond) // some pauses outlast the idle beats
+		time.Sleep(time.Duration(i%4) * 5 * time.Millisecond) // some pauses outlast the idle batches
 		sent := make([]byte, 1<<(i%21))
 		rand.Read(sent)
 		go near.Write(sent)

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// idleBeats in a row bring nothing, and a connection waits for its socket again.
-	idleBeats = 8
+	// idleBatches in a row bring nothing, and a connection waits for its socket again.
+	idleBatches = 8
 	// hushedUpTo is how many bytes may come before the kernel wakes a thread after all.
 	hushedUpTo = 128 << 10
 )
 
 // Paced is [Conn] for a reader that gains nothing by hearing of bytes before the next
-// beat. next returns a channel that is closed then, which must be soon, or else nil.
+// batch. next returns a channel that is closed then, which must be soon, or else nil.
 // Read does not wait for one while there is more to read, so it does not limit throughput.
 // Nor does it after a call of the connection's Hurry method.
 func Paced(c net.Conn, next func() <-chan struct{}) net.Conn {
@@ -37,9 +37,9 @@ type paced struct {
 
 func (p *paced) Read(b []byte) (n int, err error) {
 	defer func() { p.drained = n < len(b) }()
-	for idle := 0; idle < idleBeats && len(b) > 0; idle++ {
-		beat := p.next()
-		if beat == nil || !p.await(beat) {
+	for idle := 0; idle < idleBatches && len(b) > 0; idle++ {
+		batch := p.next()
+		if batch == nil || !p.await(batch) {
 			break
 		}
 		n, err = ReadNow(p.raw, b)
@@ -51,13 +51,13 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	return p.Conn.Read(b)
 }
 
-// await reports whether the reader is still content to go by beats.
-func (p *paced) await(beat <-chan struct{}) bool {
+// await reports whether the reader is still content to go by batches.
+func (p *paced) await(batch <-chan struct{}) bool {
 	if p.hush(true); !p.drained {
 		return true
 	}
 	select {
-	case <-beat:
+	case <-batch:
 		return true
 	case <-p.hurry:
 		return false

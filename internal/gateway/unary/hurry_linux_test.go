@@ -13,7 +13,7 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
-// Otherwise a caller with small windows would get one window's worth in each beat.
+// Otherwise a caller with small windows would get one window's worth in each batch interval.
 func TestAReplyThatLacksRoomWaitsForNoBeat(t *testing.T) {
 	var paced atomic.Bool
 	f, l, never := newFixture(), must(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})

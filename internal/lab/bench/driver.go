@@ -21,8 +21,8 @@ const (
 
 var errOverrun = errors.New("not sent, because too many operations were unanswered")
 
-// A pacedDoor has the NextBeat of [client.Client].
-type pacedDoor interface{ NextBeat() <-chan struct{} }
+// A pacedDoor has the NextBatch of [client.Client].
+type pacedDoor interface{ NextBatch() <-chan struct{} }
 
 // A driver sends one client's share of the load.
 type driver struct {
@@ -57,15 +57,15 @@ func (d *driver) drain(to int64) {
 }
 
 // sleep returns the time since start, once that is due or later. A door that sends in
-// beats is given at each all that is due by then.
+// batches is given at each all that is due by then.
 func (d *driver) sleep(start time.Time, now, due time.Duration) time.Duration {
 	for paced, _ := d.door.(pacedDoor); now < due; now = time.Since(start) {
-		var beat <-chan struct{}
+		var batch <-chan struct{}
 		if paced != nil {
-			beat = paced.NextBeat()
+			batch = paced.NextBatch()
 		}
-		if beat != nil {
-			<-beat
+		if batch != nil {
+			<-batch
 		} else {
 			time.Sleep(max(due-now, leastSleep))
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // A server that logged a forged write could be convicted of it.
-func TestAForgeryInABeatIsDroppedAndSpoilsNothingElse(t *testing.T) {
+func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 	c, keys := chartertest.New(4, 4, 2, 1)
 	server, honest, forger := c.Seats(0)[0], c.Clients()[0], c.Clients()[1]
 	routes := filepath.Join(t.TempDir(), "routes")
@@ -46,7 +46,7 @@ func TestAForgeryInABeatIsDroppedAndSpoilsNothingElse(t *testing.T) {
 		clients[id].Send(transport.Peer{Member: server}, f)
 	}
 
-	l.SetBeat(10 * time.Millisecond)
+	l.SetInterval(10 * time.Millisecond)
 	for round, deadline := 0, time.After(time.Minute); round < 20; round++ {
 		write(honest, false)
 		write(forger, round >= 10)

@@ -11,23 +11,23 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
-// A busy owner answers in batches, so it may as well hear in batches. At each beat
-// one goroutine reads all that has come, and checks its signatures together. It does
+// A busy owner answers in batches, so it may as well hear in batches. Once in each batch
+// interval, one goroutine sweeps: it reads all that has come, and checks its signatures together. It does
 // a bounded amount for each firm. The rest is left to the connections' own goroutines,
 // where it holds up nobody else.
 const (
 	bytesEach      = 512 << 10
 	signaturesEach = 128
-	// A bad signature spoils the batch, so its sender is kept out of beats for a while.
+	// A bad signature spoils the batch, so its sender is kept out of sweeps for a while.
 	keptOutFor = 10 * time.Second
 )
 
-type beats struct {
+type sweeper struct {
 	every   atomic.Int64
 	changed chan struct{}
 	unrun   atomic.Bool // the owner has yet to run the last one
 
-	// These belong to the goroutine that beats.
+	// These belong to the goroutine that sweeps.
 	batch   *chain.Batch
 	heard   []heard
 	spent   []spent // by firm
@@ -42,20 +42,20 @@ type heard struct {
 
 type spent struct{ bytes, signatures int }
 
-// SetBeat has most frames come together, in an event with Beat set, once in every so
+// SetInterval has most frames come together, in an event with Sweep set, once in every so
 // long. Such an event comes even if it is empty. With 0, frames come as they arrive.
-func (l *Loop) SetBeat(every time.Duration) {
-	if l.beats.every.Swap(int64(every)) != int64(every) {
+func (l *Loop) SetInterval(every time.Duration) {
+	if was := l.sweeper.every.Swap(int64(every)); was == 0 && every != 0 {
 		select {
-		case l.beats.changed <- struct{}{}:
+		case l.sweeper.changed <- struct{}{}:
 		default:
 		}
 	}
 }
 
-func (l *Loop) beat() {
+func (l *Loop) sweep() {
 	defer l.net.EndSweeps()
-	b, sleeper, take, deliver := &l.beats, tuning.NewSleeper(), l.take, l.deliver
+	b, sleeper, take, deliver := &l.sweeper, tuning.NewSleeper(), l.take, l.deliver
 	defer sleeper.Close()
 	for last := l.Now(); ; {
 		if every := time.Duration(b.every.Load()); every == 0 {
@@ -82,7 +82,7 @@ func (l *Loop) beat() {
 
 // take decodes a frame on the assumption that its signatures are good.
 func (l *Loop) take(from transport.Peer, bytes []byte) bool {
-	b, sender, now := &l.beats, l.Checker.Charter().Member(from.Member), l.Now()
+	b, sender, now := &l.sweeper, l.Checker.Charter().Member(from.Member), l.Now()
 	spent, before := &b.spent[sender.Firm], b.batch.Len()
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
 		return false
@@ -109,7 +109,7 @@ func (l *Loop) take(from transport.Peer, bytes []byte) bool {
 
 // deliver checks the signatures that take assumed, before anything is acted on.
 func (l *Loop) deliver() {
-	b := &l.beats
+	b := &l.sweeper
 	good, events := b.batch.Verify(), make([]Event, 0, len(b.heard))
 	for i := range b.heard {
 		h := &b.heard[i]
@@ -128,13 +128,13 @@ func (l *Loop) deliver() {
 	clear(b.heard)
 	b.heard = b.heard[:0]
 	b.unrun.Store(true)
-	l.Post(Event{Beat: true, events: events, unrun: &b.unrun})
+	l.Post(Event{Sweep: true, events: events, unrun: &b.unrun})
 }
 
 func (l *Loop) decodeAgain(h *heard) {
 	sender := l.Checker.Charter().Member(h.From.Member)
 	h.Frame = l.decode(sender, h.bytes)
 	if !frame.Sound(h.Frame) {
-		l.beats.keptOut[sender.ID] = l.Now() + keptOutFor
+		l.sweeper.keptOut[sender.ID] = l.Now() + keptOutFor
 	}
 }

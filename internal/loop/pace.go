@@ -1,0 +1,51 @@
+package loop
+
+import (
+	"math"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
+)
+
+// A batch costs a signature, a sync and some wake-ups however little it holds, and a request
+// waits for the next one at every hop. So a short batch interval spends processor time to
+// save waiting. That is a bargain while processors are idle, and ruin once they are full.
+// The interval therefore follows the load of the machine, whoever causes it. All the members
+// on one machine see the same load, so none lives at the others' expense.
+const (
+	// Up to roomyLoad the interval is the shortest, and from fullLoad the longest.
+	roomyLoad, fullLoad = 0.45, 0.90
+	// The load is read this often, and each reading has this weight. A longer interval
+	// lowers the load in turn, so with much more weight the two would swing.
+	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
+)
+
+// A Pace chooses the batch interval, between two bounds. It is for one goroutine.
+type Pace struct {
+	Shortest, Longest time.Duration
+
+	meter  tuning.LoadMeter
+	readAt time.Duration
+	load   float64
+}
+
+// Interval returns the batch interval that suits the machine now.
+func (p *Pace) Interval(now time.Duration) time.Duration {
+	if now-p.readAt >= readLoadEvery {
+		p.readAt = now
+		p.note(p.meter.Read())
+	}
+	return p.interval()
+}
+
+// note never lets the load fall below roomyLoad, so that a surge is followed at once.
+func (p *Pace) note(load float64) {
+	p.load = max(p.load, roomyLoad)
+	p.load += readingWeight * (load - p.load)
+}
+
+// interval grows by the same factor for each further point of load.
+func (p *Pace) interval() time.Duration {
+	fullness := min(max((p.load-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
+	return time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), fullness))
+}

@@ -1,0 +1,27 @@
+package loop
+
+import (
+	"testing"
+	"time"
+)
+
+// The machine here has some work that no batching saves, and some for each batch.
+func TestThePaceSettlesWithoutSwinging(t *testing.T) {
+	p := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}
+	for _, c := range []struct {
+		work, batchMillis float64
+		least, most       time.Duration
+	}{
+		{0.1, 0.2, time.Millisecond, time.Millisecond},
+		{0.3, 2, 3 * time.Millisecond, 5 * time.Millisecond},
+		{0.9, 1, 10 * time.Millisecond, 10 * time.Millisecond},
+		{0.1, 0.2, time.Millisecond, time.Millisecond},
+	} {
+		for reading := range 30 {
+			p.note(min(1, c.work+c.batchMillis/(1000*p.interval().Seconds())))
+			if got := p.interval(); reading >= 10 && (got < c.least || got > c.most) {
+				t.Fatalf("%+v: the interval is %v after %d readings", c, got, reading)
+			}
+		}
+	}
+}
