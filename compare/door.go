@@ -38,6 +38,9 @@ func dial(address string) (*door, error) {
 	return &door{ClientConn: conn, kv: pb.NewKVClient(conn), work: make(chan func()), line: make(chan func(), maxInLine)}, nil
 }
 
+// Endpoint names the door in reports.
+func (d *door) Endpoint() string { return d.Target() }
+
 // Start never waits for an earlier call. The load bounds how many are under way.
 func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Result, error)) {
 	deadline := time.Now().Add(timeout)

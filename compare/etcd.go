@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -26,6 +27,9 @@ const (
 // which sync every write, but for room to grow and the compaction that any lasting
 // cluster needs. They speak without TLS, which is in etcd's favour.
 func startEtcd(ctx context.Context, dir string, o options) (*system, error) {
+	if o.rtt != 0 {
+		return nil, errors.New("only Ledgerwatch's traffic can be delayed: add -systems ledgerwatch")
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,6 @@
 // Command compare gives the same load, through the same etcd-API client, to a
-// three-member etcd and to a Ledgerwatch union with its gateways, in turn. It is a
-// module of its own, so that nothing else depends on etcd's server.
+// three-member etcd and to a Ledgerwatch union with its gateways, in turn, or to endpoints
+// that are already running. It is a module of its own, so that nothing else depends on etcd's server.
 package main
 
 import (
@@ -21,10 +21,12 @@ import (
 )
 
 type options struct {
-	load               bench.Config
-	sweep, leaderOnly  bool
-	connections, procs int
-	servers, shards    int
+	load                    bench.Config
+	sweep, leaderOnly, lone bool
+	endpoints, timeline     string
+	rtt                     time.Duration
+	connections, procs      int
+	servers, shards         int
 }
 
 func main() {
@@ -43,7 +45,19 @@ func main() {
 	flag.IntVar(&o.procs, "procs", 0, "each server's GOMAXPROCS (default twice its share of this machine)")
 	flag.IntVar(&o.servers, "servers", 8, "Ledgerwatch's servers")
 	flag.IntVar(&o.shards, "shards", 64, "Ledgerwatch's shards")
+	flag.DurationVar(&o.rtt, "rtt", 0, "time added to each round trip between Ledgerwatch's firms, such as 2ms")
+	flag.BoolVar(&o.load.Shifting, "shifting", false, bench.ShiftingUsage)
+	flag.BoolVar(&o.lone, "lone", false, "also time a caller who makes one call after another, on a connection of its own")
+	flag.StringVar(&o.endpoints, "endpoints", "", "start nothing, and load these gateways or members of etcd: HOST:PORT,…")
+	flag.StringVar(&o.timeline, "timeline", "", "write a line of JSON for each second to this file")
+	startAt := flag.Int64("start-at", 0, "the Unix time at which to start, after storing the keys, so that several machines' runs coincide")
 	flag.Parse()
+	if *startAt != 0 {
+		o.load.StartAt = time.Unix(*startAt, 0)
+	}
+	if o.endpoints != "" {
+		*names = "running"
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -62,12 +76,18 @@ func show(name string, r *bench.Report) error {
 	for _, note := range r.Notes {
 		fmt.Fprintln(os.Stderr, "note:", note)
 	}
-	fmt.Fprintf(os.Stderr, "%-11s %.0f of %d operations/s, %d failed, %d wrong; p99 %.1f ms for reads, %.1f ms for writes; %.0f µs of server-side CPU each, %.0f of it in gateways\n",
-		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP99, r.WriteP99, r.ServerCPU, r.GatewayCPU)
+	for _, w := range r.Endpoints {
+		fmt.Fprintf(os.Stderr, "  %-21s %v\n", w.Endpoint, w)
+	}
+	if r.Lone != nil {
+		fmt.Fprintf(os.Stderr, "  %-21s %v\n", "the lone caller", r.Lone)
+	}
+	fmt.Fprintf(os.Stderr, "%-11s %.0f of %d operations/s, %d failed, %d wrong; reads %.1f / %.1f ms, writes %.1f / %.1f ms; %.0f µs of server-side CPU each, %.0f of it in gateways\n",
+		name, r.OpsPerSecond, r.Rate, r.Failed, r.Wrong, r.ReadP50, r.ReadP99, r.WriteP50, r.WriteP99, r.ServerCPU, r.GatewayCPU)
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{
 		"system": name, "servers": r.Servers, "rate": r.Rate, "duration_s": r.Seconds, "ops_s": r.OpsPerSecond, "failed": r.Failed, "wrong": r.Wrong,
 		"read_p50_ms": r.ReadP50, "read_p99_ms": r.ReadP99, "write_p50_ms": r.WriteP50, "write_p99_ms": r.WriteP99, "worst_ms": r.Worst,
 		"server_cpu_us_per_op": r.ServerCPU, "gateway_cpu_us_per_op": r.GatewayCPU, "client_cpu_us_per_op": r.ClientCPU,
-		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag,
+		"disk_bytes_per_op": r.DiskWritten, "audit_lag_s": r.AuditLag, "lost_swaps": r.Conflicts, "endpoints": r.Endpoints, "lone": r.Lone,
 	})
 }

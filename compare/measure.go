@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
 
@@ -25,7 +26,7 @@ type system struct {
 }
 
 var starters = map[string]func(ctx context.Context, dir string, o options) (*system, error){
-	"etcd": startEtcd, "ledgerwatch": startUnion,
+	"etcd": startEtcd, "ledgerwatch": startUnion, "running": useRunning,
 }
 
 // compare starts a system on an empty disk, measures it and removes it.
@@ -58,14 +59,30 @@ func compare(ctx context.Context, name string, o options) (err error) {
 	if err != nil {
 		return err
 	}
+	if o.lone {
+		d, err := dial(s.endpoints[0])
+		if err != nil {
+			return err
+		}
+		defer d.Close()
+		load.AddLoneCaller(d)
+	}
 	if err := load.Preload(ctx); err != nil {
 		return err
 	}
-	time.Sleep(settle)
+	if !load.StartAt.IsZero() && time.Until(load.StartAt) < settle {
+		load.Logger.Warn("storing the keys took until after the time to start")
+	}
+	if err := lab.Sleep(ctx, max(settle, time.Until(load.StartAt))); err != nil {
+		return err
+	}
 
 	at := func(rate int) (*bench.Report, error) {
 		load.Rate = rate
 		r, err := s.measure(ctx, load)
+		if err == nil && o.timeline != "" {
+			err = r.WriteTimeline(o.timeline)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +116,7 @@ func (s *system) measure(ctx context.Context, load *bench.Load) (*bench.Report, 
 	time.Sleep(settle)
 	used.Sample(s.pids)
 	byGateways.Sample(s.gateways)
-	if used.CPU == 0 {
+	if used.CPU == 0 && len(s.pids) > 0 {
 		r.Notes = append(r.Notes, "processor time is read from /proc, which only Linux has")
 	}
 	r.Charge(used.CPU, &used)

@@ -2,15 +2,21 @@ package main
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/lab"
 )
 
+// useRunning stands for a store that somebody else has started. Its costs are not known here.
+func useRunning(_ context.Context, _ string, o options) (*system, error) {
+	return &system{endpoints: strings.Split(o.endpoints, ","), close: func() error { return nil }}, nil
+}
+
 // startUnion runs the unmodified program. The gateways count as servers: they sign,
 // verify and report, which an etcd client does not have to.
 func startUnion(ctx context.Context, dir string, o options) (*system, error) {
-	u, err := lab.Up(ctx, lab.Config{Dir: dir, Terms: lab.Terms{Servers: o.servers, Shards: o.shards}, Procs: o.procs, Logger: o.load.Logger})
+	u, err := lab.Up(ctx, lab.Config{Dir: dir, Terms: lab.Terms{Servers: o.servers, Shards: o.shards}, RTT: o.rtt, Procs: o.procs, Logger: o.load.Logger})
 	if err != nil {
 		return nil, err
 	}

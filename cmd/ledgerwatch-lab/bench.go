@@ -102,6 +102,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.IntVar(&load.Keys, "keys", 0, fmt.Sprintf("fresh keys stored beforehand (default %d, or one for each operation if fewer)", bench.DefaultKeys))
 	f.BoolVar(&load.Uniform, "uniform", false, "choose keys evenly, and not by Zipf 0.99")
 	f.IntVar(&load.ValueSize, "value-size", bench.DefaultValueSize, "mean bytes in a value; sizes vary by half either way")
+	f.BoolVar(&load.Shifting, "shifting", false, bench.ShiftingUsage)
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails during the run")
@@ -227,10 +228,5 @@ func (o *benchOutput) print(report *bench.Report) error {
 	if err := json.NewEncoder(o.cmd.OutOrStdout()).Encode(report); err != nil || o.timeline == "" {
 		return err
 	}
-	var lines []byte
-	for _, second := range report.Timeline {
-		line, _ := json.Marshal(second) // finite numbers always encode
-		lines = append(append(lines, line...), '\n')
-	}
-	return os.WriteFile(o.timeline, lines, 0o644)
+	return report.WriteTimeline(o.timeline)
 }

@@ -190,3 +190,18 @@ func BenchmarkGenerator(b *testing.B) {
 		b.Fatal(c.examples)
 	}
 }
+
+func TestAShiftingLoadKeepsItsMeanSizeAndMovesItsHottestKey(t *testing.T) {
+	const draws, mean, keys = 100_000, 1024, 1 << 30
+	r, total, smallest, largest := records{salt: 1, meanSize: mean, spread: true}, 0, mean, mean
+	for write := range uint64(draws) {
+		size := len(r.value(nil, 7, write))
+		total, smallest, largest = total+size, min(smallest, size), max(largest, size)
+	}
+	if got := total / draws; got < mean*98/100 || got > mean*102/100 || smallest > mean/8 || largest < 3*mean || largest > 4*mean {
+		t.Errorf("sizes are from %d to %d, and %d on average", smallest, largest, got)
+	}
+	if first := r.shift(0, 0, keys); first != r.shift(0, shiftEvery-1, keys) || first == r.shift(0, shiftEvery, keys) {
+		t.Error("the hottest key does not move when it should")
+	}
+}

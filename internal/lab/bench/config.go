@@ -17,6 +17,9 @@ const (
 	DefaultTimeout   = 10 * time.Second
 )
 
+// ShiftingUsage describes Config.Shifting as a flag.
+const ShiftingUsage = "move the popular keys every 5 s, and spread the sizes of values from a ninth of the mean to 3.6 times it"
+
 // maxOperations bounds all that one Load ever sends, and so its tables.
 const maxOperations = 1 << 32
 
@@ -34,6 +37,9 @@ type Config struct {
 	Keys      int
 	Uniform   bool // choose keys evenly, and not by Zipf's law
 	ValueSize int  // the mean
+	// Shifting moves the popular keys every few seconds, and spreads the sizes of values
+	// from a ninth of the mean to over three times it.
+	Shifting bool
 	// HotRate is how many further operations a second go to one key. They follow
 	// the mix, with puts in place of inserts.
 	HotRate int
@@ -63,13 +69,17 @@ func (c *Config) Check() error {
 	c.FaultAt = cmp.Or(c.FaultAt, c.Duration/3)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Fault, c.Share, c.Shares = cmp.Or(c.Fault, "kill"), cmp.Or(c.Share, 1), cmp.Or(c.Shares, 1)
-	switch maxMean := replica.MaxValue * 2 / 3; {
+	minMean, maxMean := MinValue, replica.MaxValue*2/3
+	if c.Shifting {
+		minMean, maxMean = 5*MinValue, replica.MaxValue/4
+	}
+	switch {
 	case c.Rate < 1 || c.HotRate < 0 || c.operations() < 1 || c.operations() > maxOperations/2:
 		return fmt.Errorf("cannot run %d operations a second for %v: choose a rate and a duration that make from 1 to %d operations", c.totalRate(), c.Duration, maxOperations/2)
 	case c.Keys < 1 || c.Keys >= maxOperations/2 || c.Timeout < 0:
 		return errors.New("the number of keys or the time-out is out of range: make it positive, or leave it out")
-	case c.ValueSize < MinValue || c.ValueSize > maxMean:
-		return fmt.Errorf("values cannot average %d bytes: choose from %d to %d, as they vary by half either way", c.ValueSize, MinValue, maxMean)
+	case c.ValueSize < minMean || c.ValueSize > maxMean:
+		return fmt.Errorf("values cannot average %d bytes: choose from %d to %d, as they vary either way", c.ValueSize, minMean, maxMean)
 	case c.Share < 1 || c.Share > c.Shares:
 		return fmt.Errorf("there is no share %d of %d: number them from 1", c.Share, c.Shares)
 	case undo[c.Fault] == "":

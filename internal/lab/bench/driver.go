@@ -107,6 +107,19 @@ func (d *driver) follow(ctx context.Context, o *outcomes, turn int) (reached tim
 	return d.Duration
 }
 
+// callAlone makes one call after another until the schedule is over, and counts each wait from its call.
+func (d *driver) callAlone(ctx context.Context, o *outcomes) {
+	rng, answered := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), make(chan struct{}, 1)
+	for now := time.Since(o.start); now < d.Duration && ctx.Err() == nil; now = time.Since(o.start) {
+		q := d.draw(rng, now)
+		d.send(q.kind, q.key, func(r *client.Result, err error) {
+			o.count(q, r, err)
+			answered <- struct{}{}
+		})
+		<-answered
+	}
+}
+
 func (d *driver) draw(rng *rand.Rand, due time.Duration) request {
 	q := request{kind: d.Mix.draw(rng), due: due}
 	switch {
@@ -117,7 +130,9 @@ func (d *driver) draw(rng *rand.Rand, due time.Duration) request {
 	case q.kind == insert:
 		q.key = d.keys.Add(1) - 1
 	default:
-		q.key = d.popular(rng)
+		if q.key = d.popular(rng); d.Shifting {
+			q.key = d.checker.shift(q.key, due, d.Keys)
+		}
 	}
 	if d.groupOf != nil {
 		q.group = d.groupOf(q)

@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,9 @@ type Door interface {
 	Start(op client.Op, timeout time.Duration, done func(*client.Result, error))
 }
 
+// A namedDoor leads to one of several endpoints, whose waits are also reported apart.
+type namedDoor interface{ Endpoint() string }
+
 // A Load is a set of fresh keys in some store, and all that has been seen of them.
 // Its Rate, Duration and Stop may be changed between runs.
 type Load struct {
@@ -32,6 +37,7 @@ type Load struct {
 	popular func(*rand.Rand) uint64
 	keys    atomic.Uint64 // in use, inserted ones included
 	drivers []*driver
+	lone    *driver // or nil
 
 	// These are set by whoever knows the store's shards.
 	groupOf func(request) group
@@ -45,15 +51,23 @@ func NewLoad(cfg Config, doors []Door, blind bool) (*Load, error) {
 		return nil, err
 	}
 	l := &Load{Config: cfg, popular: popularity(cfg.Keys, cfg.Uniform)}
-	l.checker = newChecker(records{salt: rand.Uint64(), meanSize: cfg.ValueSize}, maxOperations)
+	l.checker = newChecker(records{salt: rand.Uint64(), meanSize: cfg.ValueSize, spread: cfg.Shifting}, maxOperations)
 	l.checker.blind = blind
 	l.place = func(key uint64) string { return fmt.Sprint("key ", key) }
 	l.keys.Store(l.hotKey() + 1)
 	for _, door := range doors {
-		l.drivers = append(l.drivers, &driver{Load: l, door: door, scratch: make([]byte, 2*cfg.ValueSize)})
+		l.drivers = append(l.drivers, l.newDriver(door))
 	}
 	return l, nil
 }
+
+func (l *Load) newDriver(door Door) *driver {
+	return &driver{Load: l, door: door, scratch: make([]byte, 4*l.ValueSize)}
+}
+
+// AddLoneCaller has each run also make one call after another through a door of its own, in the
+// same mix and on the same keys. Those are checked like the rest, and reported apart.
+func (l *Load) AddLoneCaller(door Door) { l.lone = l.newDriver(door) }
 
 // hotKey is stored like the others, but is not among those that are drawn.
 func (l *Load) hotKey() uint64 { return uint64(l.Keys) }
@@ -116,6 +130,11 @@ func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
 	cpuBefore, total := tuning.ProcessorTime(), newOutcomes(start, l.Timeout)
 	var adding sync.Mutex
 	var length time.Duration
+	var calling sync.WaitGroup
+	alone, byEndpoint := newOutcomes(start, l.Timeout), map[string]*tally{}
+	if l.lone != nil {
+		calling.Go(func() { l.lone.callAlone(ctx, alone) })
+	}
 	l.each(func(turn int, d *driver) {
 		o := newOutcomes(start, l.Timeout)
 		reached := d.follow(ctx, o, turn)
@@ -123,8 +142,21 @@ func (l *Load) Run(ctx context.Context, start time.Time) (*Report, error) {
 		defer adding.Unlock()
 		total.add(o)
 		length = max(length, reached)
+		if door, ok := d.door.(namedDoor); ok {
+			if byEndpoint[door.Endpoint()] == nil {
+				byEndpoint[door.Endpoint()] = new(newTally(3))
+			}
+			byEndpoint[door.Endpoint()].add(&o.all)
+		}
 	})
 	r := l.report(total, length)
+	for _, name := range slices.Sorted(maps.Keys(byEndpoint)) {
+		r.Endpoints = append(r.Endpoints, byEndpoint[name].waits(name))
+	}
+	if calling.Wait(); l.lone != nil {
+		r.Lone = new(alone.all.waits(""))
+		r.answered += r.Lone.Answered // the servers worked for those too
+	}
 	own, _ := usageOf(os.Getpid())
 	r.ClientCPU, r.ClientMemory = ratio(micros(tuning.ProcessorTime()-cpuBefore), r.answered), mebibytes(own.memory)
 	return r, ctx.Err()

@@ -62,6 +62,14 @@ func (t *tally) add(other *tally) {
 	t.done, t.failed = t.done+other.done, t.failed+other.failed
 }
 
+func (t *tally) waits(endpoint string) Waits {
+	return Waits{
+		Endpoint: endpoint, Answered: t.done, Failed: t.failed,
+		ReadP50: percentileMillis(t.reads, 50), ReadP99: percentileMillis(t.reads, 99),
+		WriteP50: percentileMillis(t.writes, 50), WriteP99: percentileMillis(t.writes, 99),
+	}
+}
+
 func (t *tally) slowestMillis() float64 { return float64(max(t.reads.Max(), t.writes.Max())) / 1000 }
 
 type straggler struct {

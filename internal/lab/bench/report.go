@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
+	"os"
 	"strings"
 	"time"
 
@@ -35,6 +37,11 @@ type Report struct {
 
 	// GatewayCPU is the gateways' part of ServerCPU, if the load went through any.
 	GatewayCPU float64 `json:"gateway_cpu_us_per_op,omitempty"`
+
+	// Endpoints divides the load by the gateway, or member of etcd, that it went through.
+	Endpoints []Waits `json:"endpoints,omitempty"`
+	// Lone is a caller beside the load, who makes one call after another.
+	Lone *Waits `json:"lone,omitempty"`
 
 	// The run.
 	Rate    int     `json:"rate"` // without the hot key's
@@ -72,6 +79,22 @@ type Report struct {
 	answered int
 }
 
+// Waits describes some of a run's operations. A swap that lost counts as a write.
+type Waits struct {
+	Endpoint string  `json:"endpoint,omitempty"`
+	Answered int     `json:"answered"`
+	Failed   int     `json:"failed"`
+	ReadP50  float64 `json:"read_p50_ms"`
+	ReadP99  float64 `json:"read_p99_ms"`
+	WriteP50 float64 `json:"write_p50_ms"`
+	WriteP99 float64 `json:"write_p99_ms"`
+}
+
+// String returns the waits for people.
+func (w Waits) String() string {
+	return fmt.Sprintf("reads %.1f / %.1f ms, writes %.1f / %.1f ms (median / p99); %d answered, %d failed", w.ReadP50, w.ReadP99, w.WriteP50, w.WriteP99, w.Answered, w.Failed)
+}
+
 // A Second describes the operations that were due within one second of a run. Its
 // percentiles may be up to 6% too high.
 type Second struct {
@@ -83,6 +106,16 @@ type Second struct {
 	Worst        float64 `json:"worst_ms"`
 	AuditLag     float64 `json:"audit_lag_s"`
 	ServerMemory float64 `json:"server_rss_mib"`
+}
+
+// WriteTimeline writes a line of JSON for each second to a file.
+func (r *Report) WriteTimeline(path string) error {
+	var lines []byte
+	for _, second := range r.Timeline {
+		line, _ := json.Marshal(second) // finite numbers always encode
+		lines = append(append(lines, line...), '\n')
+	}
+	return os.WriteFile(path, lines, 0o644)
 }
 
 // String returns the report for people.

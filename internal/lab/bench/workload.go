@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 const (
@@ -15,6 +16,10 @@ const (
 	// MinValue is the least mean size of a value, so that the smallest has room
 	// for its write's number and as much again that depends on it.
 	MinValue = 32
+
+	// In a shifting load the popular keys move this often, and the largest value is so many times the smallest.
+	shiftEvery = 5 * time.Second
+	sizeSpread = 32
 )
 
 type kind uint8
@@ -85,6 +90,7 @@ func popularity(n int, uniform bool) func(*rand.Rand) uint64 {
 type records struct {
 	salt     uint64 // fresh for each run
 	meanSize int
+	spread   bool // sizes vary widely
 }
 
 // noise is a fast generator in the manner of wyrand.
@@ -111,16 +117,30 @@ func (r records) key(key uint64) []byte {
 	return b
 }
 
-// value returns, in buffer if it fits, what a write gives a key: from half to
-// one and a half times the mean size, starting with the write's masked number.
+// value returns, in buffer if it fits, what a write gives a key. It starts with the write's masked number.
 func (r records) value(buffer []byte, key, write uint64) []byte {
 	mask := r.mask(key)
 	n := noise(mask + write)
-	size := r.meanSize - r.meanSize/2 + int(n.next()%uint64(r.meanSize/2*2+1))
+	size := r.size(n.next())
 	b := slices.Grow(buffer[:0], size)[:size]
 	binary.LittleEndian.PutUint64(b, mask^write)
 	n.fill(b[8:])
 	return b
+}
+
+// size is from half to one and a half times the mean or, if spread, as likely to be in one octave as in another.
+func (r records) size(random uint64) int {
+	if !r.spread {
+		return r.meanSize - r.meanSize/2 + int(random%uint64(r.meanSize/2*2+1))
+	}
+	smallest := float64(r.meanSize) * math.Log(sizeSpread) / (sizeSpread - 1)
+	return int(smallest*math.Pow(sizeSpread, float64(random)/math.MaxUint64) + 0.5)
+}
+
+// shift returns the key that has a rank at some time into a shifting run, among n keys.
+func (r records) shift(rank uint64, at time.Duration, n int) uint64 {
+	offset := noise(r.salt + uint64(at/shiftEvery))
+	return (rank + offset.next()%uint64(n)) % uint64(n)
 }
 
 // writeOf returns the write that a value claims to come from.
