@@ -52,6 +52,8 @@ type ServerStatus struct {
 	// Served counts the operations that it has answered since it started.
 	Served             uint64
 	DiskFree, DiskSize uint64 // in bytes; zero if unknown
+	// PeakMemory is the most bytes that it has had resident since it started; zero if unknown.
+	PeakMemory uint64
 	// Waits says whose join grants it lacks, and Moves whom it has invited to take a
 	// seat. Long lists are cut short.
 	Waits, Moves []Wait
@@ -107,7 +109,7 @@ func (c *Client) status(round uint64) (status Status) {
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}
 		s, age, reachable := c.session.StatusOf(id)
 		if s != nil {
-			server.CPU, server.Sent, server.LogBytes = s.CPU, s.Sent, s.LogBytes
+			server.CPU, server.Sent, server.LogBytes, server.PeakMemory = s.CPU, s.Sent, s.LogBytes, s.PeakMemory
 			server.Served, server.DiskFree, server.DiskSize, server.Age = s.Served, s.DiskFree, s.DiskSize, age
 			server.Charter, server.Digest = s.Charter, s.Summary.Charter
 			server.Reachable = s.Round >= round && (round > 0 || reachable)

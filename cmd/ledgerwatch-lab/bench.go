@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -22,7 +23,37 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/bench"
 )
 
-func benchCommand() *cobra.Command {
+func comebackCommand() *cobra.Command {
+	cmd := loadCommand(true)
+	cmd.Use, cmd.Short = "comeback [--dir DIR] --rate N", "Take a firm away from a loaded union, bring it back, and judge the recovery"
+	cmd.Long = `Take a firm away from a loaded union, bring it back, and judge the recovery.
+
+This is "bench" with other defaults and a verdict. The exit status is 1 unless:
+  - all servers are trusted, and the victims lead again, within 30 s of the return;
+  - no operation fails later than 2 s after the fault, and no answer is wrong;
+  - the p99 from the return on is within twice that before the fault;
+  - no victim holds over 1 GiB, or over 1.5 times as much as any other server;
+  - after an outage of up to 45 s, the audit lags under 10 s within 60 s, and catching
+    up takes at most 150 MB of audit traffic for each victim.
+
+The lab makes faults only on its own machine. On several, give each share of the load
+the same --start-at and --fault outside, and cut the link or kill the servers yourself.`
+	cmd.Example = `  ledgerwatch-lab comeback --rate 6400
+  ledgerwatch-lab comeback --rate 6400 --relapse 5s
+  ledgerwatch-lab comeback --rate 6400 --fault kill --restart-after 5m --duration 8m`
+	for name, value := range map[string]string{"victim": "f1", "fault": "cut", "fault-at": "30s", "restart-after": "45s", "duration": "165s"} {
+		flag := cmd.Flags().Lookup(name)
+		_ = flag.Value.Set(value) // they are all valid
+		flag.DefValue = value
+		flag.Usage, _, _ = strings.Cut(flag.Usage, " (default")
+	}
+	return cmd
+}
+
+func benchCommand() *cobra.Command { return loadCommand(false) }
+
+// loadCommand is bench. If judged, it fails when a comeback misses its limits.
+func loadCommand(judged bool) *cobra.Command {
 	union, load := lab.Config{Logger: logger()}, bench.Config{Logger: logger()}
 	ownUnion := unionFlags(&union)
 	var mix, share, accountability string
@@ -84,7 +115,7 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 			case accountability == "off" && chain.Accountable:
 				return rerunUnaccountable(cmd.Context())
 			}
-			out.cmd = cmd
+			out.cmd, out.judged = cmd, judged
 			return inUnion(cmd.Context(), union, func(dir *lab.Directory) error {
 				// Only now, as the servers' share is worked out from it. The collector takes
 				// every processor that is idle here, though servers may be using its core.
@@ -106,9 +137,10 @@ signatures, hash chains, feeds, replay and receipts, to show what those cost.`,
 	f.DurationVar(&load.Timeout, "timeout", bench.DefaultTimeout, "when an operation has failed")
 	f.IntVar(&load.HotRate, "hot-rate", 0, "further operations a second, all on one key; its shard and the others are reported apart")
 	f.StringVar(&load.Victim, "victim", "", "a server or firm that fails during the run")
-	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop or pause")
+	f.StringVar(&load.Fault, "fault", "kill", "how the victim fails: kill, stop, pause, cut, or outside if you see to that yourself")
 	f.DurationVar(&load.FaultAt, "fault-at", 0, "when it fails (default a third of the way)")
 	f.DurationVar(&load.RestartAfter, "restart-after", 0, "how long after that to start or resume it (default never)")
+	f.DurationVar(&load.Relapse, "relapse", 0, "how long after its return the victim fails again, and for how long (default never)")
 	f.StringVar(&share, "share", "1/1", "which of several hosts that load the union equally this is")
 	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which to start, after storing the keys, so that shares coincide")
 	f.IntVar(&clientProcs, "client-procs", 0, "the GOMAXPROCS of the clients and the generator (default 8, or a quarter of the cores if more)")
@@ -205,7 +237,7 @@ func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep b
 	} else if report, err = bench.Sweep(load.Rate, at); err == nil {
 		err = out.print(report)
 	}
-	if err == nil && report.Wrong > 0 {
+	if err == nil && (report.Wrong > 0 || len(out.missed(report)) > 0) {
 		return errReported
 	}
 	return err
@@ -214,11 +246,21 @@ func measure(ctx context.Context, dir *lab.Directory, load bench.Config, sweep b
 // benchOutput is where a run's results go.
 type benchOutput struct {
 	cmd               *cobra.Command
-	onlyJSON          bool
+	onlyJSON, judged  bool
 	timeline, profile string
 }
 
+func (o *benchOutput) missed(report *bench.Report) []string {
+	if !o.judged || report.Comeback == nil {
+		return nil
+	}
+	return report.Comeback.Missed()
+}
+
 func (o *benchOutput) print(report *bench.Report) error {
+	for _, limit := range o.missed(report) {
+		o.cmd.PrintErrln("missed:", limit)
+	}
 	for _, note := range report.Notes {
 		o.cmd.PrintErrln("note:", note)
 	}

@@ -50,6 +50,7 @@ type Status struct {
 	Sent                     transport.Tally
 	Served                   uint64 // successful replies, in this incarnation
 	DiskFree, DiskSize       uint64
+	PeakMemory               uint64 // resident, in this incarnation
 	// Waits are for join grants, and Moves for servers that are to take a seat. Each
 	// has the first MaxWaits.
 	Waits, Moves []Wait
@@ -75,7 +76,7 @@ func (*Status) kind() kind { return kindStatus }
 func (f *Status) numbers() []*uint64 {
 	return []*uint64{
 		&f.Round, &f.Leads, &f.Waiting, &f.LogBytes, &f.Sent.Data, &f.Sent.Commitment, &f.Sent.Audit, &f.Sent.Ping,
-		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering,
+		&f.Served, &f.DiskFree, &f.DiskSize, &f.Recovering, &f.PeakMemory,
 	}
 }
 

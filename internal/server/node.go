@@ -51,6 +51,8 @@ type NodeConfig struct {
 	Usage func() (time.Duration, transport.Tally)
 	// Space, if set, returns the free and the total bytes of the disk.
 	Space func() (free, size uint64)
+	// PeakMemory, if set, returns the most bytes that the process has had resident.
+	PeakMemory func() uint64
 	// Pace, if set, is told at the end of each Tick how the Node wants to be driven.
 	Pace func(Pace)
 	// Step runs the reference. It is nil in the unmodified program; the lab puts its

@@ -12,6 +12,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 	if n.Space != nil {
 		status.DiskFree, status.DiskSize = n.Space()
 	}
+	if n.PeakMemory != nil {
+		status.PeakMemory = n.PeakMemory()
+	}
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
 		if !s.seated {

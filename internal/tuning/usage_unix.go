@@ -3,6 +3,7 @@
 package tuning
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -14,4 +15,16 @@ func ProcessorTime() time.Duration {
 		return 0
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// PeakMemory returns the most bytes that this process has had resident, or 0 if that is unknown.
+func PeakMemory() uint64 {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	if runtime.GOOS == "darwin" { // the others count in KiB
+		return uint64(usage.Maxrss)
+	}
+	return uint64(usage.Maxrss) << 10
 }

@@ -142,7 +142,7 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	} else if b.HotRate > 0 {
 		b.groupByHeat()
 	}
-	m := &meter{observer: b.observer, clients: b.clients, dir: b.dir, latest: map[string]client.ServerStatus{}}
+	m := &meter{observer: b.observer, clients: b.clients, dir: b.dir, victims: victims(b.dir.Charter, b.Victim), latest: map[string]client.ServerStatus{}}
 	m.sample(ctx)
 	m.worstLag = 0
 	sentBefore, stop, start := b.clientsSent(), m.watch(ctx), time.Now()
@@ -169,6 +169,9 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	m.report(r, start, b.Shares)
 	if f != nil {
 		r.Failover, r.Restart, r.Notes = seconds(f.failover), seconds(f.restart), append(r.Notes, f.notes...)
+	}
+	if f != nil && b.RestartAfter > 0 {
+		r.Comeback = f.comeback(r, m.samples, start)
 	}
 	if !confirmed {
 		r.Notes = append(r.Notes, "some receipts were unconfirmed at the end, so the costs leave out part of their audit")

@@ -44,10 +44,13 @@ type Config struct {
 	// the mix, with puts in place of inserts.
 	HotRate int
 	// Victim, if set, is a server or a firm on this host. At FaultAt it suffers the
-	// Fault, which is kill unless it is stop or pause. That is undone after
-	// RestartAfter, unless that is zero.
+	// Fault, which is kill unless it is stop, pause or cut. That is undone after
+	// RestartAfter, unless that is zero. The Fault "outside" is one that somebody else makes
+	// at those times, and then the victim may be on any host.
 	Victim, Fault         string
 	FaultAt, RestartAfter time.Duration
+	// Relapse, if set, has the victim fail again so long after its return, for as long.
+	Relapse time.Duration
 	// With several hosts loading one union, this one is Share of Shares, from 1. It
 	// takes that part of the load clients, and is charged that part of the servers' costs.
 	Share, Shares int
@@ -57,6 +60,9 @@ type Config struct {
 }
 
 func (c *Config) totalRate() int { return c.Rate + c.HotRate }
+
+// returnAt is when the victim is back for good.
+func (c *Config) returnAt() time.Duration { return c.FaultAt + c.RestartAfter + 2*c.Relapse }
 
 func (c *Config) operations() int { return int(float64(c.totalRate()) * c.Duration.Seconds()) }
 
@@ -83,10 +89,10 @@ func (c *Config) Check() error {
 	case c.Share < 1 || c.Share > c.Shares:
 		return fmt.Errorf("there is no share %d of %d: number them from 1", c.Share, c.Shares)
 	case undo[c.Fault] == "":
-		return fmt.Errorf("a run cannot make the fault %q: choose kill, stop or pause", c.Fault)
+		return fmt.Errorf("a run cannot make the fault %q: choose kill, stop, pause, cut or outside", c.Fault)
 	case c.Victim != "" && c.HotRate > 0:
 		return errors.New("a fault and a hot key each set some shards apart: measure them in separate runs")
-	case c.Victim != "" && (c.FaultAt < 0 || c.RestartAfter < 0 || c.FaultAt+c.RestartAfter >= c.Duration):
+	case c.Victim != "" && (c.FaultAt < 0 || c.RestartAfter < 0 || c.Relapse < 0 || c.returnAt() >= c.Duration):
 		return errors.New("the fault or the restart falls outside the run: make it earlier, or the run longer")
 	}
 	return nil

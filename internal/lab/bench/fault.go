@@ -22,7 +22,10 @@ const (
 	restartPoll     = 100 * time.Millisecond
 )
 
-var undo = map[string]string{"kill": "start", "stop": "start", "pause": "resume"}
+var undo = map[string]string{"kill": "start", "stop": "start", "pause": "resume", "cut": "heal", outside: outside}
+
+// outside is the fault that a run only watches.
+const outside = "outside"
 
 // A fault takes servers away in the middle of a run.
 type fault struct {
@@ -65,7 +68,12 @@ func (b *Bench) planFault() *fault {
 		f.notes = append(f.notes, fmt.Sprintf("%d shards of %s hold no stored key, and were not timed: store more keys", len(unprobed), b.Victim))
 	}
 	b.groupOf = func(q request) group {
-		if q.due < b.FaultAt || q.due >= b.FaultAt+aftermath || led[b.shardOf(q.key)] {
+		switch {
+		case q.due < b.FaultAt:
+			return calm
+		case b.RestartAfter > 0 && q.due >= b.FaultAt+max(b.RestartAfter, aftermath):
+			return returned
+		case q.due >= b.FaultAt+aftermath || led[b.shardOf(q.key)]:
 			return noGroup
 		}
 		return otherShards
@@ -88,8 +96,12 @@ func (f *fault) run(ctx context.Context, start time.Time) error {
 	probing.Go(func() { unanswered, f.failover = !f.probe(), time.Since(struck) })
 	var err error
 	if f.RestartAfter > 0 && sleepUntil(ctx, struck.Add(f.RestartAfter)) {
+		err = f.relapse(ctx)
 		started := time.Now()
-		if err = f.inflict(ctx, undo[f.Fault]); err == nil {
+		if err == nil {
+			err = f.inflict(ctx, undo[f.Fault])
+		}
+		if err == nil {
 			unready, f.restart = !f.awaitJoinGrants(ctx), time.Since(started)
 		}
 	}
@@ -102,8 +114,31 @@ func (f *fault) run(ctx context.Context, start time.Time) error {
 	return err
 }
 
+// relapse brings the victims back for a while, and takes them away for as long.
+func (f *fault) relapse(ctx context.Context) error {
+	for _, action := range []string{undo[f.Fault], f.Fault} {
+		if f.Relapse == 0 {
+			break
+		}
+		next := time.Now().Add(f.Relapse)
+		if err := f.inflict(ctx, action); err != nil {
+			return err
+		}
+		sleepUntil(ctx, next)
+	}
+	return nil
+}
+
 // inflict acts on all the victims at once.
 func (f *fault) inflict(ctx context.Context, action string) (err error) {
+	switch action {
+	case outside:
+		return nil
+	case "cut": // by the servers' names, so that their firm's load goes on
+		return f.dir.Inflict(ctx, lab.Fault{Action: "partition", Names: f.victims})
+	case "heal":
+		return f.dir.Inflict(ctx, lab.Fault{Action: action})
+	}
 	errs := make(chan error)
 	for _, name := range f.victims {
 		go func() { errs <- f.dir.Inflict(ctx, lab.Fault{Action: action, Server: name}) }()

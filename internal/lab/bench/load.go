@@ -171,7 +171,12 @@ func (l *Load) report(o *outcomes, length time.Duration) *Report {
 		WriteP50: percentileMillis(all.writes, 50), WriteP99: percentileMillis(all.writes, 99),
 		Worst: all.slowestMillis(), Timeline: o.timeline(),
 		HotOpsPerSecond: ratio(hot.done, took), HotReadP99: percentileMillis(hot.reads, 99), HotWriteP99: percentileMillis(hot.writes, 99),
-		OthersP99: max(percentileMillis(other.reads, 99), percentileMillis(other.writes, 99)),
+		OthersP99: other.worseP99(), calmP99: o.groups[calm].worseP99(), returnedP99: o.groups[returned].worseP99(),
+	}
+	for _, second := range r.Timeline {
+		if time.Duration(second.At+1)*time.Second > l.FaultAt+failuresEndAfter {
+			r.lateFailures += second.Failed
+		}
 	}
 	for _, s := range o.stragglers {
 		end := "answered"

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -19,6 +20,7 @@ type meter struct {
 	observer *client.Client
 	clients  []*client.Client
 	dir      *lab.Directory
+	victims  []string
 	latest   map[string]client.ServerStatus
 	cpu      time.Duration
 	sent     client.Traffic
@@ -33,6 +35,11 @@ type sample struct {
 	at     time.Time
 	lag    time.Duration
 	memory uint64 // of the largest server
+
+	unwell, victimsLead     int
+	victimsPeak, othersPeak uint64 // the most memory that any has had
+	audit                   uint64 // bytes that servers have sent so far
+	cpu                     time.Duration
 }
 
 func (m *meter) sample(ctx context.Context) client.Status {
@@ -45,7 +52,18 @@ func (m *meter) sample(ctx context.Context) client.Status {
 	}
 	m.add(status)
 	m.processes.Sample(m.serverPIDs())
-	m.samples = append(m.samples, sample{time.Now(), status.AuditLag, m.processes.Memory})
+	s := sample{at: time.Now(), lag: status.AuditLag, memory: m.processes.Memory, unwell: unwell(status), audit: m.sent.Audit, cpu: m.cpu}
+	for _, server := range status.Servers {
+		if slices.Contains(m.victims, server.Name) {
+			s.victimsLead, s.victimsPeak = s.victimsLead+server.Leads, max(s.victimsPeak, server.PeakMemory)
+		} else {
+			s.othersPeak = max(s.othersPeak, server.PeakMemory)
+		}
+	}
+	if n := len(m.samples); n > 0 { // a server that restarts forgets its peak
+		s.victimsPeak, s.othersPeak = max(s.victimsPeak, m.samples[n-1].victimsPeak), max(s.othersPeak, m.samples[n-1].othersPeak)
+	}
+	m.samples = append(m.samples, s)
 	return status
 }
 
@@ -123,6 +141,8 @@ func (m *meter) report(r *Report, start time.Time, shares int) {
 		for len(samples) > 1 && samples[1].at.Sub(start) <= time.Duration(i+1)*time.Second {
 			samples = samples[1:]
 		}
-		r.Timeline[i].AuditLag, r.Timeline[i].ServerMemory = seconds(samples[0].lag), mebibytes(samples[0].memory)
+		second, s := &r.Timeline[i], samples[0]
+		second.AuditLag, second.ServerMemory = seconds(s.lag), mebibytes(s.memory)
+		second.Unwell, second.VictimsLead, second.AuditTotal, second.CPUTotal = s.unwell, s.victimsLead, ratio(s.audit, 1e6), seconds(s.cpu)
 	}
 }

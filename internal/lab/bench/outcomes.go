@@ -15,13 +15,16 @@ const (
 	maxStragglers = 5
 )
 
-// A group is some shards whose operations are also counted by themselves.
+// A group is some operations that are also counted by themselves.
 type group uint8
 
 const (
 	noGroup group = iota
 	hotShard
 	otherShards
+	calm     // before a fault
+	returned // once it is undone
+	groups
 )
 
 // A request is an operation of the schedule.
@@ -70,6 +73,11 @@ func (t *tally) waits(endpoint string) Waits {
 	}
 }
 
+// worseP99 is that of reads or of writes.
+func (t *tally) worseP99() float64 {
+	return max(percentileMillis(t.reads, 99), percentileMillis(t.writes, 99))
+}
+
 func (t *tally) slowestMillis() float64 { return float64(max(t.reads.Max(), t.writes.Max())) / 1000 }
 
 type straggler struct {
@@ -84,7 +92,7 @@ type outcomes struct {
 	timeout time.Duration
 
 	all        tally
-	groups     [otherShards + 1]tally
+	groups     [groups]tally
 	seconds    []tally     // by when they were due
 	stragglers []straggler // the slowest first
 	conflicts  int
@@ -93,7 +101,11 @@ type outcomes struct {
 }
 
 func newOutcomes(start time.Time, timeout time.Duration) *outcomes {
-	return &outcomes{start: start, timeout: timeout, all: newTally(3), groups: [...]tally{hotShard: newTally(3), otherShards: newTally(3)}}
+	o := &outcomes{start: start, timeout: timeout, all: newTally(3)}
+	for g := noGroup + 1; g < groups; g++ {
+		o.groups[g] = newTally(3)
+	}
+	return o
 }
 
 func (o *outcomes) second(n int) *tally {
@@ -130,8 +142,9 @@ func (o *outcomes) straggle(more ...straggler) {
 
 func (o *outcomes) add(other *outcomes) {
 	o.all.add(&other.all)
-	o.groups[hotShard].add(&other.groups[hotShard])
-	o.groups[otherShards].add(&other.groups[otherShards])
+	for g := noGroup + 1; g < groups; g++ {
+		o.groups[g].add(&other.groups[g])
+	}
 	for n := range other.seconds {
 		o.second(n).add(&other.seconds[n])
 	}

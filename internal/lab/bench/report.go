@@ -70,13 +70,17 @@ type Report struct {
 	Failover float64 `json:"failover_s,omitempty"`
 	Restart  float64 `json:"restart_s,omitempty"`
 
+	// Comeback is set if they returned.
+	Comeback *Comeback `json:"comeback,omitempty"`
+
 	// Notes says what went wrong, if anything did.
 	Notes    []string `json:"-"`
 	Timeline []Second `json:"-"`
 	// Stragglers describes the slowest requests, the slowest first.
 	Stragglers []string `json:"-"`
 
-	answered int
+	answered, lateFailures int
+	calmP99, returnedP99   float64
 }
 
 // Waits describes some of a run's operations. A swap that lost counts as a write.
@@ -106,6 +110,11 @@ type Second struct {
 	Worst        float64 `json:"worst_ms"`
 	AuditLag     float64 `json:"audit_lag_s"`
 	ServerMemory float64 `json:"server_rss_mib"`
+	// These are of the whole union, by the servers' own word. The two totals are since the start.
+	Unwell      int     `json:"unwell"` // servers that do not answer, lack a join grant, or are suspected
+	VictimsLead int     `json:"victims_lead"`
+	AuditTotal  float64 `json:"audit_mb"`
+	CPUTotal    float64 `json:"server_cpu_s"`
 }
 
 // WriteTimeline writes a line of JSON for each second to a file.
@@ -138,6 +147,9 @@ func (r *Report) String() string {
 	}
 	if r.Restart > 0 {
 		fmt.Fprintf(&b, "restart      served after %.2f s\n", r.Restart)
+	}
+	if r.Comeback != nil {
+		r.Comeback.describe(&b)
 	}
 	if r.OthersP99 > 0 {
 		fmt.Fprintf(&b, "other shards 99%% of reads and of writes within %.1f ms\n", r.OthersP99)
