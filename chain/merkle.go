@@ -1,6 +1,10 @@
 package chain
 
-import "quayside.example/ledgerwatch/wire"
+import (
+	"math/bits"
+
+	"quayside.example/ledgerwatch/wire"
+)
 
 // MaxPath is the greatest number of siblings in a [Path].
 const MaxPath = 32
@@ -66,8 +70,11 @@ func NewTree(leaves []wire.Hash) Tree {
 	return growTree(append(make([]wire.Hash, 0, treeSize(len(leaves))), leaves...))
 }
 
-// treeSize is enough hashes for nearly any tree.
-func treeSize(leaves int) int { return 2*leaves + 4 }
+// treeSize is enough hashes for any tree.
+func treeSize(leaves int) int { return 2*leaves - 1 + height(leaves) }
+
+// height is the length of the longest path in a tree.
+func height(leaves int) int { return bits.Len(uint(leaves - 1)) }
 
 // growTree is NewTree, which appends to the leaves.
 func growTree(hashes []wire.Hash) Tree {
@@ -90,13 +97,19 @@ func (t Tree) Root() wire.Hash { return t.hashes[len(t.hashes)-1] }
 func (t Tree) Leaves() []wire.Hash { return t.hashes[:t.leaves] }
 
 // Path returns the path from leaf i to the root.
-func (t Tree) Path(i int) Path {
+func (t Tree) Path(i int) Path { return t.pathBelow(i, Path{}) }
+
+// pathBelow is Path(i).Then(upper), in one allocation.
+func (t Tree) pathBelow(i int, upper Path) Path {
 	var p Path
+	if n := height(t.leaves) + len(upper.Siblings); n > 0 {
+		p.Siblings = make([]wire.Hash, 0, n)
+	}
 	for start, width := 0, t.leaves; width > 1; start, width, i = start+width, (width+1)/2, i/2 {
 		if i^1 < width {
 			p.Lefts |= uint64(i&1) << len(p.Siblings)
 			p.Siblings = append(p.Siblings, t.hashes[start+(i^1)])
 		}
 	}
-	return p
+	return Path{Siblings: append(p.Siblings, upper.Siblings...), Lefts: p.Lefts | upper.Lefts<<len(p.Siblings)}
 }

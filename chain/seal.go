@@ -102,7 +102,7 @@ func (p *Parcel) Authenticator(i int) Authenticator {
 	point := &p.Points[i]
 	return Authenticator{
 		Stream: p.Stream(i), Position: point.Position, Prev: point.Prev, Digest: point.Digest,
-		Path: p.tree.Path(i).Then(p.Path), Signature: p.Signature,
+		Path: p.tree.pathBelow(i, p.Path), Signature: p.Signature,
 	}
 }
 

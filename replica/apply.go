@@ -60,7 +60,7 @@ func (r *Replica) apply(index uint64) {
 		r.ahead.forget(index)
 	}
 	if o, ok := r.state.(Onlooker); ok {
-		o.Decided(r.position, index, *res.reply(q))
+		o.Decided(r.position, index, res.reply(q))
 	}
 	if index%RootEvery == 0 && r.err == nil {
 		root, err := r.state.Advance(r.root, r.overlay.sorted())
@@ -92,8 +92,8 @@ func (r *Replica) execute(t *table, on records, index uint64, entry []byte) (q R
 	return q, res
 }
 
-func (res result) reply(q Request) *Reply {
-	return &Reply{Request: q, Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}}
+func (res result) reply(q Request) Reply {
+	return Reply{Request: q, Status: res.status, Index: res.index, Record: trie.Record{Revision: res.before}}
 }
 
 // write is the whole of the key-value rules. A key's revision is the Raft index

@@ -15,9 +15,11 @@ type overlay struct {
 	records []trie.Record
 }
 
+func tagOf(key wire.Hash) byte { return key[16] }
+
 func (o *overlay) find(key wire.Hash) *trie.Record {
 	for i := 0; ; i++ {
-		skip := bytes.IndexByte(o.tags[i:], key[16])
+		skip := bytes.IndexByte(o.tags[i:], tagOf(key))
 		if skip < 0 {
 			return nil
 		}
@@ -31,7 +33,7 @@ func (o *overlay) set(record trie.Record) {
 	if old := o.find(record.Key); old != nil {
 		*old = record
 	} else {
-		o.tags, o.records = append(o.tags, record.Key[16]), append(o.records, record)
+		o.tags, o.records = append(o.tags, tagOf(record.Key)), append(o.records, record)
 	}
 }
 

@@ -175,7 +175,7 @@ func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 func (r *Replica) sendAppend(to Seat, m *Message) {
 	m.LogHash = r.log.pointAt(m.Index).Hash
 	if b := r.pending.newest(); b != nil && b.askedAt[to] == 0 && b.index == m.Index+uint64(len(m.Entries)) {
-		m.Results, b.askedAt[to] = b.tree.Root(), r.position+1
+		m.Results, b.askedAt[to] = b.root, r.position+1
 	}
 	r.tell(to, m)
 }

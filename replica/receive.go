@@ -270,7 +270,7 @@ func (r *Replica) offered(in *Input) {
 	if m.Term < r.term || m.Index <= r.commit || r.log.holds(m.point()) {
 		r.stepRaft(in.Seat, m)
 	} else {
-		r.offer = in
+		r.offer = new(*in) // the caller may use the input again
 		r.stepRaft(in.Seat, &Message{Type: Round, Term: m.Term})
 	}
 	r.drain(nil)

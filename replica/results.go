@@ -29,14 +29,32 @@ type batch struct {
 	position uint64                // of the step's input
 	index    uint64                // the results rest on the log up to here
 	askedAt  [charter.Seats]uint64 // the position of the last message that brought a seat the root, or 0
-	results  []Output
+	entries  []byte                // of the replies, one after the other
+	count    int
+	size     int // see resultSize
+	root     wire.Hash
 	tree     chain.Tree
+}
+
+// results are those of a batch that is being made.
+type results struct {
+	entries []byte
+	leaves  []wire.Hash
+	size    int
+}
+
+func (s *results) reset() { *s = results{entries: s.entries[:0], leaves: s.leaves[:0]} }
+
+func (s *results) add(p *Reply) {
+	start := len(s.entries)
+	s.entries = p.Append(s.entries)
+	s.leaves, s.size = append(s.leaves, ResultLeaf(s.entries[start:])), s.size+resultSize(&p.Request)
 }
 
 // pending is the batches that no follower has acknowledged yet, oldest first. They stay, across
 // checkpoints, until they are sent or the leader steps down.
 type pending struct {
-	batches []*batch
+	batches []batch
 	size    int
 }
 
@@ -46,73 +64,51 @@ func (p *pending) newest() *batch {
 	if len(p.batches) == 0 {
 		return nil
 	}
-	return p.batches[len(p.batches)-1]
+	return &p.batches[len(p.batches)-1]
 }
 
-func (p *pending) add(b *batch) {
-	leaves := make([]wire.Hash, len(b.results))
-	for i := range b.results {
-		leaves[i] = ResultLeaf(b.results[i].Entry)
-		p.size += resultSize(&b.results[i].Reply.Request)
+// add completes a batch with its results.
+func (p *pending) add(b batch, s *results) {
+	if b.count = len(s.leaves); !chain.Accountable { // the root need only name the batch
+		s.leaves = s.leaves[:1]
+		binary.BigEndian.PutUint64(s.leaves[0][:], b.position)
 	}
-	if !chain.Accountable { // the root need only name the batch
-		leaves = leaves[:1]
-		binary.BigEndian.PutUint64(leaves[0][:], b.position)
-	}
-	b.tree = chain.NewTree(leaves)
-	p.batches = append(p.batches, b)
+	b.entries, b.size, b.tree = slices.Clone(s.entries), s.size, chain.NewTree(s.leaves)
+	b.root = b.tree.Root()
+	p.batches, p.size = append(p.batches, b), p.size+b.size
 }
 
-func (p *pending) remove(i int) *batch {
+func (p *pending) remove(i int) batch {
 	b := p.batches[i]
-	p.batches = slices.Delete(p.batches, i, i+1)
-	for k := range b.results {
-		p.size -= resultSize(&b.results[k].Reply.Request)
-	}
+	p.batches, p.size = slices.Delete(p.batches, i, i+1), p.size-b.size
 	return b
 }
 
 func (p *pending) append(to []byte) []byte {
-	return wire.AppendList(to, p.batches, func(each **batch, to []byte) []byte {
-		b := *each
+	return wire.AppendList(to, p.batches, func(b *batch, to []byte) []byte {
 		for _, v := range [...]uint64{b.position, b.index, b.askedAt[0], b.askedAt[1], b.askedAt[2]} {
 			to = wire.AppendUint(to, v)
 		}
-		return wire.AppendList(to, b.results, func(out *Output, to []byte) []byte { return append(to, out.Entry...) })
+		return append(wire.AppendCount(to, b.count), b.entries...)
 	})
 }
 
 func (p *pending) read(r *wire.Reader, lastIndex uint64) {
+	var s results
 	for range r.Count(maxPending / resultSize(&Request{})) {
-		b := &batch{position: r.Uint(), index: r.UintBelow(lastIndex + 1), askedAt: [...]uint64{r.Uint(), r.Uint(), r.Uint()}}
-		b.results = wire.ReadList(r, MaxRequests, func(out *Output, r *wire.Reader) {
-			entry := r.Rest()
-			out.Reply = new(Reply)
-			out.Reply.read(r)
-			out.Entry = slices.Clip(entry[:len(entry)-len(r.Rest())])
-		})
-		if len(b.results) == 0 || p.size > maxPending {
+		b := batch{position: r.Uint(), index: r.UintBelow(lastIndex + 1), askedAt: [...]uint64{r.Uint(), r.Uint(), r.Uint()}}
+		s.reset()
+		for range r.Count(MaxRequests) {
+			var reply Reply
+			reply.read(r)
+			s.add(&reply)
+		}
+		if r.Err() != nil || len(s.leaves) == 0 || p.size > maxPending {
 			r.Fail("a batch of no results, or too many results")
 			return
 		}
-		p.add(b)
+		p.add(b, &s)
 	}
-}
-
-// hold makes a batch of the results of the requests that were logged at a position.
-func (r *Replica) hold(position uint64, replies []*Reply) *batch {
-	b := &batch{position: position, index: r.ahead.index, results: make([]Output, len(replies))}
-	for i, p := range replies {
-		r.scratch.entry = p.Append(r.scratch.entry[:0])
-		entry := slices.Clone(r.scratch.entry)
-		// The reply outlives this step, and its key may point into memory that does not. So it is
-		// decoded from its own entry, as it will be from a checkpoint.
-		*p = Reply{}
-		p.read(wire.NewReader(entry))
-		b.results[i] = Output{Entry: entry, Reply: p}
-	}
-	r.pending.add(b)
-	return b
 }
 
 // ask sends a follower a round, for a batch or for none. It names the log at a point that the
@@ -120,7 +116,7 @@ func (r *Replica) hold(position uint64, replies []*Reply) *batch {
 func (r *Replica) ask(seat Seat, b *batch, heartbeat bool) {
 	m := &Message{Type: Round, Term: r.term, Index: max(r.peers[seat].match, r.log.base.index), Heartbeat: heartbeat}
 	if b != nil {
-		m.Index, m.Results, b.askedAt[seat] = max(m.Index, b.index), b.tree.Root(), r.position+1
+		m.Index, m.Results, b.askedAt[seat] = max(m.Index, b.index), b.root, r.position+1
 	}
 	m.LogHash, m.Commit = r.log.pointAt(m.Index).Hash, min(r.commit, m.Index)
 	r.tell(seat, m)
@@ -137,7 +133,8 @@ func (r *Replica) askAgain(seat Seat, ack *Message, matched uint64) {
 		return
 	}
 	relied := seat == r.quick || r.quick == NoSeat || ack.Heartbeat
-	for _, b := range r.pending.batches {
+	for i := range r.pending.batches {
+		b := &r.pending.batches[i]
 		if b.index > match || asked == maxAsked {
 			return
 		}
@@ -153,8 +150,8 @@ func (r *Replica) askAgain(seat Seat, ack *Message, matched uint64) {
 func (r *Replica) canvass() {
 	if r.quick != NoSeat {
 		other := r.seat.Third(r.quick)
-		for _, b := range r.pending.batches[:min(len(r.pending.batches), maxAsked)] {
-			if b.askedAt[other] == 0 {
+		for i := range min(len(r.pending.batches), maxAsked) {
+			if b := &r.pending.batches[i]; b.askedAt[other] == 0 {
 				r.ask(other, b, false)
 			}
 		}
@@ -165,26 +162,37 @@ func (r *Replica) canvass() {
 // sendResults logs the replies whose root an acknowledgement in this term repeats, and reports
 // whether any were still pending.
 func (r *Replica) sendResults(from Seat, ack *Message) bool {
-	i := slices.IndexFunc(r.pending.batches, func(b *batch) bool {
-		return b.tree.Root() == ack.Results && b.position < ack.Answers && b.index <= min(ack.Index, r.commit)
+	i := slices.IndexFunc(r.pending.batches, func(b batch) bool {
+		return b.root == ack.Results && b.position < ack.Answers && b.index <= min(ack.Index, r.commit)
 	})
 	if i < 0 {
 		return false
 	}
 	b := r.pending.remove(i)
-	for leaf, out := range b.results {
-		out.Results, out.Leaf = &b.tree, leaf
+	r.scratch.sent = b.tree
+	for leaf, rest := 0, b.entries; len(rest) > 0; leaf++ {
+		out := Output{Reply: r.scratch.newReply(), Results: &r.scratch.sent, Leaf: leaf}
+		out.Entry, rest = out.Reply.cut(rest)
 		r.output(out)
 	}
 	r.quick = from
 	return true
 }
 
+// cut decodes the first of a batch's entries.
+func (p *Reply) cut(entries []byte) (first, rest []byte) {
+	r := wire.NewReader(entries)
+	p.read(r)
+	return slices.Clip(entries[:len(entries)-len(r.Rest())]), r.Rest()
+}
+
 // resign refuses everything that a leader owed.
 func (r *Replica) resign() {
 	for _, b := range r.pending.batches {
-		for _, out := range b.results {
-			if q := out.Reply.Request; q.Op == Get {
+		for rest := b.entries; len(rest) > 0; {
+			var p Reply
+			_, rest = p.cut(rest)
+			if q := p.Request; q.Op == Get {
 				r.decline(&Reply{Request: q, Status: NotLeader, Index: raftID(r.lead)})
 			} else {
 				r.decline(&Reply{Request: q, Status: Unknown})

@@ -1,13 +1,20 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+)
 
 // Scratch is memory that a replica needs only for the length of a step. A server has
 // hundreds of replicas, which take turns, so it pays for them to share some.
 type Scratch struct {
 	out     []Output
-	entry   []byte // the one being encoded
-	chunk   []byte // the small ones so far, and room for more
+	entry   []byte  // the one being encoded
+	chunk   []byte  // the small ones so far, and room for more
+	replies []Reply // likewise
+	results results
+	sent    chain.Tree // of the results that the step has sent
 	message raftMessage
 }
 
@@ -30,5 +37,14 @@ func (s *Scratch) keep() []byte {
 
 const chunkSize = 8 << 10
 
-// Reuse says that no entry of an output so far is needed any more.
-func (s *Scratch) Reuse() { s.chunk = s.chunk[:0] }
+// newReply returns an empty one.
+func (s *Scratch) newReply() *Reply {
+	if len(s.replies) == cap(s.replies) {
+		s.replies = make([]Reply, 0, 16)
+	}
+	s.replies = append(s.replies, Reply{})
+	return &s.replies[len(s.replies)-1]
+}
+
+// Reuse says that no entry or reply of an output so far is needed any more.
+func (s *Scratch) Reuse() { s.chunk, s.replies = s.chunk[:0], s.replies[:0] }

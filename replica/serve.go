@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quayside.example/ledgerwatch/trie"
@@ -12,7 +14,8 @@ import (
 func (r *Replica) serve(requests []Request) {
 	asked := r.position
 	tail, room := r.log.weightOf(r.commit, r.log.lastIndex()), maxPending-r.pending.size
-	var replies []*Reply
+	results := &r.scratch.results
+	results.reset()
 	var writes []*Request
 	var entries []*pb.Entry
 	for i := range requests {
@@ -27,7 +30,7 @@ func (r *Replica) serve(requests []Request) {
 			r.decline(&Reply{Request: *q, Status: Busy})
 		case q.Op == Get:
 			room -= resultSize(q)
-			replies = append(replies, r.lookAhead().read(q))
+			results.add(new(r.lookAhead().read(q)))
 		default:
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
 			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
@@ -41,15 +44,15 @@ func (r *Replica) serve(requests []Request) {
 	proposed := len(entries) > 0 && r.propose(entries)
 	for i, q := range writes {
 		if proposed {
-			replies = append(replies, r.lookAhead().executeNext(q, entries[i].Data))
+			results.add(new(r.lookAhead().executeNext(q, entries[i].Data)))
 		} else {
 			r.decline(&Reply{Request: *q, Status: Busy})
 		}
 	}
-	if len(replies) == 0 {
+	if len(results.leaves) == 0 {
 		return
 	}
-	b := r.hold(asked, replies)
+	r.pending.add(batch{position: asked, index: r.ahead.index}, results)
 	if proposed {
 		r.drain(nil) // the appends bring the root
 		return
@@ -58,7 +61,7 @@ func (r *Replica) serve(requests []Request) {
 	// times. So only the one that lately answered first is asked, unless it is in arrears.
 	for _, seat := range r.others() {
 		if seat == r.quick || r.quick == NoSeat || len(r.pending.batches) > maxArrears {
-			r.ask(seat, b, false)
+			r.ask(seat, r.pending.newest(), false)
 		}
 	}
 }
@@ -74,12 +77,12 @@ type ahead struct {
 	r       *Replica
 	index   uint64 // of the last entry executed
 	table   table
-	changed map[wire.Hash]change
-	order   []wire.Hash // the keys changed, by ascending index
-	indexes []uint64    // of those changes
+	changes []change // by ascending index
+	tags    []byte   // a byte of each one's key, as in an overlay
+	applied int      // how many of those the applied state has by now
 }
 
-// A change is the newest uncommitted record of a key.
+// A change is the record that an entry wrote.
 type change struct {
 	record trie.Record
 	index  uint64
@@ -88,7 +91,7 @@ type change struct {
 // lookAhead returns the state at the end of the log, or beyond it if this step has added to that.
 func (r *Replica) lookAhead() *ahead {
 	if r.ahead == nil {
-		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, sessions: r.table.clone()}, changed: map[wire.Hash]change{}}
+		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, sessions: r.table.clone()}}
 	}
 	r.ahead.executeThrough(r.log.lastIndex())
 	return r.ahead
@@ -102,36 +105,36 @@ func (a *ahead) executeThrough(index uint64) {
 }
 
 // executeNext executes a write that is about to enter the log, and returns its result.
-func (a *ahead) executeNext(q *Request, entry []byte) *Reply {
+func (a *ahead) executeNext(q *Request, entry []byte) Reply {
 	a.index++
 	_, res := a.r.execute(&a.table, a, a.index, entry)
-	return res.reply(*q) // and not the parsed one, which points into scratch memory
+	return res.reply(*q)
 }
 
-func (a *ahead) read(q *Request) *Reply {
-	return &Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
+func (a *ahead) read(q *Request) Reply {
+	return Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
 }
 
 func (a *ahead) get(key wire.Hash) trie.Record {
 	a.r.segment.touch(key)
-	if c, ok := a.changed[key]; ok {
-		return c.record
+	for i := len(a.tags) - 1; i >= a.applied; i-- {
+		if a.tags[i] == tagOf(key) && a.changes[i].record.Key == key {
+			return a.changes[i].record
+		}
 	}
 	return applied{a.r}.get(key)
 }
 
 func (a *ahead) set(record trie.Record) {
-	a.changed[record.Key] = change{record, a.index}
-	a.order, a.indexes = append(a.order, record.Key), append(a.indexes, a.index)
+	a.changes, a.tags = append(a.changes, change{record, a.index}), append(a.tags, tagOf(record.Key))
 }
 
 // forget drops the change made at an index, which the applied state now has.
 func (a *ahead) forget(index uint64) {
-	if len(a.indexes) == 0 || a.indexes[0] != index {
+	if a.applied == len(a.changes) || a.changes[a.applied].index != index {
 		return
 	}
-	if key := a.order[0]; a.changed[key].index == index {
-		delete(a.changed, key)
+	if a.applied++; 2*a.applied >= len(a.changes) {
+		a.changes, a.tags, a.applied = slices.Delete(a.changes, 0, a.applied), slices.Delete(a.tags, 0, a.applied), 0
 	}
-	a.order, a.indexes = a.order[1:], a.indexes[1:]
 }

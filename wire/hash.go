@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 )
 
 // A Hash is a SHA-256 digest.
@@ -19,10 +20,22 @@ func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
 
 // AppendHashes appends a list of hashes.
 func AppendHashes(b []byte, list []Hash) []byte {
-	return AppendList(b, list, func(h *Hash, b []byte) []byte { return append(b, h[:]...) })
+	b = slices.Grow(AppendCount(b, len(list)), len(list)*len(Hash{}))
+	for i := range list {
+		b = append(b, list[i][:]...)
+	}
+	return b
 }
 
 // Hashes reads a list of at most limit hashes.
 func (r *Reader) Hashes(limit int) []Hash {
-	return ReadList(r, limit, func(h *Hash, r *Reader) { r.Fill(h[:]) })
+	b := r.Fixed(r.Count(limit) * len(Hash{}))
+	if len(b) == 0 {
+		return nil
+	}
+	list := make([]Hash, len(b)/len(Hash{}))
+	for i := range list {
+		list[i] = Hash(b[i*len(Hash{}):])
+	}
+	return list
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -15,7 +16,7 @@ import (
 // accuse tries to prove a deviation from what the witness itself holds, with no help from the
 // accused. If it cannot, the segment that catching up asks for will show what happened.
 func (a *audit) accuse(now time.Duration) {
-	if now < a.accuseAt || a.inbox.first() == nil || a.replay.inputs == nil || !a.level() || !a.resident() {
+	if now < a.accuseAt || a.inbox.first() == nil || a.replay.state == absent || !a.level() || !a.resident() {
 		return
 	}
 	s := a.suspectSegment()
@@ -79,9 +80,9 @@ func (a *audit) replayedHash(position uint64) (hash wire.Hash, ok bool) {
 // segmentThrough returns the entries from the last verified checkpoint through a position. It
 // lacks its End, and has nil for outputs.
 func (p *replay) segmentThrough(last uint64) *evidence.Segment {
-	start := cmp.Or(p.closed, p.inputs)
+	start := cmp.Or(p.closed, &p.inputs)
 	s := &evidence.Segment{Prev: start.before.Hash, Entries: make([][]byte, last-start.before.Position)}
-	for _, block := range start.blocks {
+	for _, block := range append(slices.Clip(start.full), start.block) {
 		for r := wire.NewReader(block); len(r.Rest()) > 0; {
 			if place, entry := r.Uint(), r.Bytes(len(block)); place <= uint64(len(s.Entries)) {
 				s.Entries[place-1] = entry

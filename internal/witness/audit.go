@@ -362,12 +362,12 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	a.noteOverdue(now)
 	a.inbox.expire(now - messageLife)
 	a.strays = slices.DeleteFunc(a.strays, func(c pendingAuth) bool { return a.settle(&c) })
-	a.release(certificates)
-	a.save()
-	a.record.trim(now)
 	if a.target.detach(); a.record.tip() != nil {
 		a.record.tip().last.detach()
 	}
+	a.release(certificates)
+	a.save()
+	a.record.trim(now)
 	if !a.present() && a.replay.state != absent && !a.mayReturn(now) {
 		a.stop()
 	}

@@ -162,7 +162,15 @@ type fed struct {
 	writes   []writePointer
 	reads    []keyPointer
 	sender   *evidence.Sender // of a message that is inlined, until it is checked
+
+	// Most inputs of requests have one, and need no more memory than this.
+	request [1]replica.Request
+	write   [1]writePointer
+	read    [1]keyPointer
 }
+
+// itemBytes is about the size of one.
+const itemBytes = 512
 
 // A writePointer says that a request is an entry of the append at a position.
 type writePointer struct {
@@ -173,9 +181,9 @@ type writePointer struct {
 // A keyPointer says that a read is of one of the [RecentKeys].
 type keyPointer struct{ request, slot byte }
 
-// parseRun returns the items of a run that is for the witness in a seat, up to the first that is
+// parseRun fills an empty slice with the items of a run that is for the witness in a seat, up to the first that is
 // malformed or for which there is no room, and about how much memory they keep alive.
-func parseRun(run []byte, witness replica.Seat, salt uint32, room int) (items []fed, size int) {
+func parseRun(items []fed, run []byte, witness replica.Seat, salt uint32, room int) (_ []fed, size int) {
 	r := wire.NewReader(run)
 	position := r.UintBelow(chain.MaxPosition)
 	var pointers [replica.NoSeat + 1]uint64
@@ -186,7 +194,11 @@ func parseRun(run []byte, witness replica.Seat, salt uint32, room int) (items []
 			gap = r.UintBelow(1 << 20)
 		}
 		position += gap
-		item := fed{position: position, form: first >> 6, salt: salt}
+		if len(items) == cap(items) {
+			items = append(make([]fed, 0, max(2*len(items), spareLength)), items...)
+		}
+		item := &items[:len(items)+1][len(items)]
+		*item = fed{position: position, form: first >> 6, salt: salt}
 		in := &item.input
 		switch item.form {
 		case formPointer, formFarPointer:
@@ -209,10 +221,10 @@ func parseRun(run []byte, witness replica.Seat, salt uint32, room int) (items []
 		if r.Err() != nil || gap == 0 || in.Kind == 0 || in.Seat == replica.NoSeat {
 			break
 		}
-		if size += 512 + 256*len(in.Requests); in.Message != nil {
+		if size += itemBytes + 256*len(in.Requests); in.Message != nil {
 			size += 32 * len(in.Message.Entries)
 		}
-		items = append(items, item)
+		items = items[:len(items)+1]
 	}
 	return items, size
 }
@@ -231,7 +243,11 @@ func (item *fed) readRequests(r *wire.Reader, n int) {
 	if n == 0 {
 		n = r.Count(replica.MaxRequests)
 	}
-	item.input = replica.Input{Kind: replica.KindRequests, Requests: make([]replica.Request, n)}
+	item.input = replica.Input{Kind: replica.KindRequests, Requests: item.request[:]}
+	item.writes, item.reads = item.write[:0], item.read[:0]
+	if n != 1 {
+		item.input.Requests = make([]replica.Request, n)
+	}
 	for i := range n {
 		switch q, rest := &item.input.Requests[i], r.Rest(); {
 		case len(rest) > 0 && rest[0] == 0:

@@ -29,7 +29,7 @@ func TestAFeedNamesARecentKeyByItsSlot(t *testing.T) {
 		var feed Feed
 		feed.Add(1, i+1, in, Source{Keys: server}, nil)
 		server.Note(in)
-		items, _ := parseRun(feed.Take(), 1, 0, maxQueuedBytes)
+		items, _ := parseRun(nil, feed.Take(), 1, 0, maxQueuedBytes)
 		item, a := &items[0], &audit{replay: replay{keys: witness}}
 		if !a.resolve(item) {
 			t.Fatalf("input %d names a key that the witness lacks", i)
@@ -72,7 +72,7 @@ var tick = &replica.Input{Kind: replica.KindLocalEvent, Event: replica.Tick}
 
 func TestEveryFormOfAFeedArrives(t *testing.T) {
 	run, inputs := everyForm()
-	items, _ := parseRun(run, 1, 5, maxQueuedBytes)
+	items, _ := parseRun(nil, run, 1, 5, maxQueuedBytes)
 	if len(items) != len(inputs) {
 		t.Fatalf("%d items of %d arrive", len(items), len(inputs))
 	}
@@ -96,9 +96,9 @@ func TestEveryFormOfAFeedArrives(t *testing.T) {
 
 func TestARunThatIsCutShortKeepsItsWholeItems(t *testing.T) {
 	run, _ := everyForm()
-	whole, _ := parseRun(run, 1, 5, maxQueuedBytes)
+	whole, _ := parseRun(nil, run, 1, 5, maxQueuedBytes)
 	for n := range run {
-		items, _ := parseRun(run[:n], 1, 5, maxQueuedBytes)
+		items, _ := parseRun(nil, run[:n], 1, 5, maxQueuedBytes)
 		if len(items) == len(whole) || len(items) > 0 && !reflect.DeepEqual(items, whole[:len(items)]) {
 			t.Fatalf("%d bytes of %d give other items", n, len(run))
 		}
@@ -111,7 +111,7 @@ func FuzzParseRun(f *testing.F) {
 	f.Add([]byte{0, formRequests<<6 | 1<<4 | 1, recentRead + 5, 9, 1, 2, 3, 4, 5, 6, 7, 8})
 	f.Fuzz(func(t *testing.T, run []byte) {
 		const room = 64 << 10
-		items, size := parseRun(run, 1, 0, room)
+		items, size := parseRun(nil, run, 1, 0, room)
 		if size > max(len(run), 2*room) {
 			t.Errorf("the items take %d bytes", size)
 		}

@@ -18,8 +18,36 @@ type feedQueue struct {
 }
 
 type queuedRun struct {
-	items []fed
-	bytes int
+	items  []fed // that are left
+	parsed []fed // all of them
+	bytes  int
+}
+
+// spareItems are the slices of runs that have been replayed. Nearly all runs are short and are replayed
+// at once, so parsing into the memory that was freed last saves allocating it, and fetching it into the cache.
+type spareItems [][]fed
+
+const maxSpares, spareLength = 256, 4
+
+func (s *spareItems) take() []fed {
+	if len(*s) == 0 {
+		return make([]fed, 0, spareLength)
+	}
+	items := (*s)[len(*s)-1]
+	*s = (*s)[:len(*s)-1]
+	clear(items)
+	return items[:0]
+}
+
+// put leaves the items as they are until the next put, as the last of them has yet to be replayed.
+func (s *spareItems) put(items []fed) {
+	if n := len(*s); n > 0 {
+		clear((*s)[n-1]) // what they point to can be large
+		(*s)[n-1] = (*s)[n-1][:0]
+	}
+	if cap(items) == spareLength && len(*s) < maxSpares {
+		*s = append(*s, items)
+	}
 }
 
 // Bounds on what one stream's feed can make a witness hold. Beyond them the oldest runs go.
@@ -48,10 +76,11 @@ func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.
 		q.share.allowance.spend(parseCost*len(q.runs[0].items), now) // for nothing, as it turns out
 		q.remove(0)
 	}
-	items, bytes := parseRun(run, witness, salt, min(maxQueuedBytes, q.share.maxBytes+q.share.maxBytes/3-q.share.bytes))
+	items, bytes := parseRun(q.share.spare.take(), run, witness, salt, min(maxQueuedBytes, q.share.maxBytes+q.share.maxBytes/3-q.share.bytes))
 	if len(items) == 0 {
 		return nil
 	}
+	bytes += spareLength * itemBytes
 	i := len(q.runs)
 	if i > 0 && q.runs[i-1].items[0].position >= items[0].position { // it is fed again, and is the better one to try
 		i = sort.Search(i, func(i int) bool { return q.runs[i].items[0].position >= items[0].position })
@@ -59,13 +88,14 @@ func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.
 	if !q.share.allowance.mayMove(len(q.runs)-i, now) {
 		return nil
 	}
-	q.runs = slices.Insert(q.runs, i, queuedRun{items, bytes})
+	q.runs = slices.Insert(q.runs, i, queuedRun{items, items, bytes})
 	q.bytes, q.share.bytes = q.bytes+bytes, q.share.bytes+bytes
 	return items
 }
 
 func (q *feedQueue) remove(i int) {
 	q.bytes, q.share.bytes = q.bytes-q.runs[i].bytes, q.share.bytes-q.runs[i].bytes
+	q.share.spare.put(q.runs[i].parsed)
 	copy(q.runs[1:], q.runs[:i])
 	q.runs = dropFirst(q.runs, 1)
 }
@@ -75,7 +105,8 @@ func (q *feedQueue) clear() {
 	q.runs, q.bytes = nil, 0
 }
 
-// next drops all that is before a position, and takes an item for it that resolve accepts.
+// next drops all that is before a position, and takes an item for it that resolve accepts. The item
+// is valid until any queue is next used.
 func (q *feedQueue) next(position uint64, resolve func(*fed) bool) *fed {
 	for i := 0; i < min(len(q.runs), maxOverlap) && q.runs[i].items[0].position <= position; i++ {
 		r := &q.runs[i]

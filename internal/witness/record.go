@@ -21,11 +21,12 @@ type record struct {
 	runs []*run       // in the order of the log; the last is the tip
 	line replica.Line // as at the tip
 
-	// The end of the tip is in memory too: links are for the positions after base.
-	base    chain.Head
-	links   []evidence.Link
+	// The end of the tip is in memory too.
+	base    uint64
+	hashes  []wire.Hash   // of the positions after base, for the reports that are to come
+	digests []wire.Hash   // of the positions that the audit's row does not reach
 	stored  chain.Head    // how far the tip is in its own rows
-	logged  uint64        // and how far in those or in the journal
+	logged  chain.Head    // and how far in those or in the journal
 	trimTo  uint64        // what may leave memory
 	trimAt  time.Duration // and when
 	changed bool          // since the audit's row was written
@@ -140,14 +141,15 @@ func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
 
 func (c *record) restartMemory() {
 	head := c.tip().last.Head
-	c.base, c.links, c.stored, c.logged = head, nil, head, head.Position
+	c.base, c.hashes, c.digests, c.stored, c.logged = head.Position, nil, nil, head, head
 }
 
 func (c *record) store(r *run, t *evidence.Trail) { c.storeUnder(r, t.To.Position, t) }
 
 // storeUnder writes the row in which the positions up to end are looked for.
 func (c *record) storeUnder(r *run, end uint64, t *evidence.Trail) {
-	c.w.Disk.Set(r.row(end), t.Append(nil))
+	c.w.row = t.Append(c.w.row[:0])
+	c.w.Disk.Set(r.row(end), c.w.row)
 	c.w.rows, c.changed = rowCache{}, true
 }
 
@@ -157,7 +159,10 @@ const maxUnstored = 1024
 // extend adds to the tip the links that lead to a signature.
 func (c *record) extend(links []evidence.Link, to signature, now time.Duration) {
 	tip := c.tip()
-	c.links, tip.last, tip.movedAt = append(c.links, links...), to, now
+	for i := range links {
+		c.hashes, c.digests = append(c.hashes, links[i].Hash), append(c.digests, links[i].Digest)
+	}
+	tip.last, tip.movedAt = to, now
 	if to.Position-c.stored.Position >= maxUnstored {
 		c.flush()
 	}
@@ -177,31 +182,39 @@ func digestsOf(links []evidence.Link) []wire.Hash {
 	return digests
 }
 
-// since returns the trail from a position that is in memory to the end of the tip.
-func (c *record) since(position uint64) *evidence.Trail {
-	from := c.base
-	if position > from.Position {
-		from = chain.Head{Position: position, Hash: c.links[position-c.base.Position-1].Hash}
-	}
-	return &evidence.Trail{From: from, Digests: digestsOf(c.links[position-c.base.Position:]), To: c.tip().last.authenticator()}
+// digestsAfter returns those from stored or logged to the end of the tip.
+func (c *record) digestsAfter(from chain.Head) []wire.Hash {
+	return c.digests[uint64(len(c.digests))-(c.tip().last.Position-from.Position):]
 }
+
+// since returns the trail from stored or logged to the end of the tip.
+func (c *record) since(from chain.Head) *evidence.Trail {
+	return &evidence.Trail{From: from, Digests: c.digestsAfter(from), To: c.tip().last.authenticator()}
+}
+
+// saved is called when the audit's row has been written, after a flush.
+func (c *record) saved() { c.changed, c.logged, c.digests = false, c.stored, c.digests[:0] }
 
 // flush writes the end of the tip to its rows.
 func (c *record) flush() {
 	if tip := c.tip(); tip != nil && tip.last.Position > c.stored.Position {
-		c.store(tip, c.since(c.stored.Position))
+		c.store(tip, c.since(c.stored))
 		c.stored = tip.last.Head
 	}
 }
 
-// trim frees the links that have been in memory for long enough.
+// trim forgets the hashes that have been in memory for long enough. Their room is used again,
+// unless the stream has slowed down.
 func (c *record) trim(now time.Duration) {
 	if now < c.trimAt {
 		return
 	}
-	if c.trimTo > c.base.Position && c.trimTo <= c.stored.Position {
-		n := c.trimTo - c.base.Position
-		c.base, c.links = chain.Head{Position: c.trimTo, Hash: c.links[n-1].Hash}, slices.Clone(c.links[n:])
+	slowed := len(c.hashes) < cap(c.hashes)/4
+	if c.trimTo > c.base && c.trimTo <= c.stored.Position {
+		c.base, c.hashes = c.trimTo, c.hashes[:copy(c.hashes, c.hashes[c.trimTo-c.base:])]
+	}
+	if slowed {
+		c.hashes, c.digests = append([]wire.Hash(nil), c.hashes...), append([]wire.Hash(nil), c.digests...)
 	}
 	c.trimTo, c.trimAt = c.stored.Position, now+linksFor
 }
@@ -219,7 +232,7 @@ func (row *rowCache) holds(r *run, position uint64) bool {
 
 // atHand reports whether the hash at a position that a run covers is in memory.
 func (c *record) atHand(r *run, position uint64) bool {
-	return position == r.last.Position || r == c.tip() && position > c.base.Position || c.w.rows.holds(r, position)
+	return position == r.last.Position || r == c.tip() && position > c.base || c.w.rows.holds(r, position)
 }
 
 // rowCost is what reading a row costs beyond its hashes, in hashes.
@@ -259,8 +272,8 @@ func (c *record) hashAt(r *run, position uint64) (hash wire.Hash, cost int, ok b
 	switch {
 	case position == r.last.Position:
 		return r.last.Hash, 0, true
-	case r == c.tip() && position > c.base.Position:
-		return c.links[position-c.base.Position-1].Hash, 0, true
+	case r == c.tip() && position > c.base:
+		return c.hashes[position-c.base-1], 0, true
 	}
 	row, cost := c.load(r, position)
 	if row == nil {

@@ -40,26 +40,27 @@ type replay struct {
 	aheadSince time.Duration   // since when there have been any
 	// inputs are those of the open segment. closed are those of the segment before, until
 	// the checkpoint between the two is verified.
-	inputs, closed *inputs
-	checkpoint     chain.Head // that one
-	inadmissible   uint64     // the position of an input that the gate refuses, or 0
-	delivered      uint64     // the position of the last message that was
+	inputs       inputs
+	closed       *inputs
+	checkpoint   chain.Head // that one
+	inadmissible uint64     // the position of an input that the gate refuses, or 0
+	delivered    uint64     // the position of the last message that was
 }
 
 // inputs holds a segment's first entry and its inputs, each after its position. Outputs can be made again.
 type inputs struct {
 	before chain.Head
-	blocks [][]byte
+	full   [][]byte
+	block  []byte // the one being filled
 }
 
 const inputBlock = 4 << 10
 
 func (s *inputs) add(position uint64, entry []byte) {
-	if n := len(s.blocks); n == 0 || len(s.blocks[n-1])+len(entry)+16 > cap(s.blocks[n-1]) {
-		s.blocks = append(s.blocks, make([]byte, 0, max(len(entry)+16, inputBlock)))
+	if len(s.block)+len(entry)+16 > cap(s.block) {
+		s.full, s.block = append(s.full, s.block), make([]byte, 0, max(len(entry)+16, inputBlock))
 	}
-	block := &s.blocks[len(s.blocks)-1]
-	*block = wire.AppendBytes(wire.AppendUint(*block, position-s.before.Position), entry)
+	s.block = wire.AppendBytes(wire.AppendUint(s.block, position-s.before.Position), entry)
 }
 
 func (p *replay) becomeAbsent() { *p = replay{feed: p.feed, delivered: p.delivered} }
@@ -101,7 +102,7 @@ func (p *replay) push(entry []byte, digest wire.Hash) {
 	p.head = before.Next(digest)
 	p.links = append(p.links, evidence.Link{Digest: digest, Hash: p.head.Hash})
 	if kind == replica.KindCheckpoint {
-		p.closed, p.inputs, p.checkpoint = p.inputs, &inputs{before: before}, p.head
+		p.closed, p.inputs, p.checkpoint = new(p.inputs), inputs{before: before}, p.head
 		p.keys.Forget()
 	}
 	if kind == replica.KindCheckpoint || kind.IsInput() {
@@ -253,7 +254,7 @@ func (a *audit) restart(from *evidence.Replay) {
 	s, p, now := from.Segment, &a.replay, a.w.World.Now()
 	p.becomeAbsent()
 	p.head = chain.Head{Position: s.First() - 1, Hash: s.Prev}
-	p.inputs = &inputs{before: p.head}
+	p.inputs = inputs{before: p.head}
 	for i, entry := range s.Entries {
 		out := replica.Output{Entry: entry}
 		switch kind := replica.KindOf(entry); {

@@ -3,8 +3,10 @@ package witness
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -17,13 +19,28 @@ import (
 // So a batch has one row for them all, in the journal, which is dropped once the records' own rows
 // have caught up with it.
 
-// A journal is the rows of the last few seconds' batches.
+// A journal is the rows of the last few seconds' batches. A row lists trails, each from where its
+// record had got to. Most end in one of a few parcels, and an authenticator with its path is ten
+// times the size of its leaf. So a parcel's seal is written once, and the trails point into it.
 type journal struct {
-	due                []*audit // that the batch being built has acted on
-	row                []byte
-	first, saved, next uint64 // rows below saved may go at dropAt
+	due                []*audit        // that the batch being built has acted on
+	seals              []*chain.Parcel // that its row has so far
+	first, saved, next uint64          // rows below saved may go at dropAt
 	dropAt             time.Duration
 }
+
+// Each trail in a row begins with one of these.
+const (
+	wholeTrail = iota
+	newSeal    // which follows; newSeal+n is the nth last that the row has
+)
+
+const (
+	// sharedSeals is how far back a trail can point.
+	sharedSeals = 32
+	// maxLeaves bounds what one message can make a witness write.
+	maxLeaves = 256
+)
 
 func journalRow(n uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{storage.RowVerified}, n)
@@ -31,18 +48,94 @@ func journalRow(n uint64) []byte {
 
 // EndBatch writes what the batch's messages were verified by. Call it just before the disk commits.
 func (w *Witness) EndBatch() {
-	j := &w.journal
+	j, row := &w.journal, w.row[:0]
 	for _, a := range j.due {
-		if c := &a.record; c.tip().last.Position > c.logged {
-			j.row = c.since(max(c.logged, c.base.Position)).Append(j.row)
-			c.logged = c.tip().last.Position
+		if c := &a.record; c.tip().last.Position > c.logged.Position {
+			row = j.appendTrail(row, c)
+			c.logged = c.tip().last.Head
 		}
 	}
-	if len(j.row) > 0 {
-		w.Disk.Set(journalRow(j.next), j.row)
+	if len(row) > 0 {
+		w.Disk.Set(journalRow(j.next), row)
 		j.next++
 	}
-	j.due, j.row = j.due[:0], j.row[:0]
+	clear(j.seals)
+	j.due, j.seals, w.row = j.due[:0], j.seals[:0], row
+}
+
+// appendTrail appends what a record has verified since it was last logged.
+func (j *journal) appendTrail(b []byte, c *record) []byte {
+	end := &c.tip().last
+	p := end.parcel
+	if p == nil || len(p.Points) > maxLeaves {
+		return c.since(c.logged).Append(append(b, wholeTrail))
+	}
+	recent := j.seals[max(0, len(j.seals)-sharedSeals):]
+	if i := slices.Index(recent, p); i >= 0 {
+		b = append(b, byte(newSeal+len(recent)-i))
+	} else {
+		b = append(wire.AppendUint(append(b, newSeal), p.Server), p.Incarnation[:]...)
+		b = append(p.Path.Append(wire.AppendHashes(b, p.Leaves())), p.Signature[:]...)
+		j.seals = append(j.seals, p)
+	}
+	b = wire.AppendUint(wire.AppendUint(wire.AppendCount(b, end.index), end.stream.Shard), end.stream.Number)
+	b = append(wire.AppendUint(b, c.logged.Position), c.logged.Hash[:]...)
+	return wire.AppendHashes(b, c.digestsAfter(c.logged))
+}
+
+// A journalReader decodes the trails of one row.
+type journalReader struct {
+	*wire.Reader
+	seals []storedSeal
+}
+
+type storedSeal struct {
+	chain.Parcel // without its points
+	tree         chain.Tree
+}
+
+func (r *journalReader) trail() *evidence.Trail {
+	t := new(evidence.Trail)
+	form := int(r.Byte())
+	if form == wholeTrail {
+		t.Read(r.Reader)
+		return t
+	}
+	if form == newSeal {
+		r.readSeal()
+	}
+	i := len(r.seals) - max(1, form-newSeal)
+	if i < 0 {
+		r.Fail("a pointer to a seal that the row lacks")
+		return t
+	}
+	seal := &r.seals[i]
+	leaf := r.UintBelow(uint64(len(seal.tree.Leaves())))
+	stream := chain.Stream{Server: seal.Server, Incarnation: seal.Incarnation, Shard: charter.Shard(r.Uint32()), Number: r.Uint()}
+	t.From = chain.Head{Position: r.Uint(), Hash: r.Hash()}
+	t.Digests = r.Hashes(evidence.MaxTrail)
+	t.To = chain.Authenticator{Stream: stream, Path: seal.tree.Path(int(leaf)).Then(seal.Path), Signature: seal.Signature}
+	head := t.From
+	for _, digest := range t.Digests {
+		t.To.Position, t.To.Prev, t.To.Digest = head.Position+1, head.Hash, digest
+		head = head.Next(digest)
+	}
+	return t
+}
+
+func (r *journalReader) readSeal() {
+	var seal storedSeal
+	seal.Server = charter.ID(r.Uint32())
+	r.Fill(seal.Incarnation[:])
+	leaves := r.Hashes(maxLeaves)
+	seal.Path.Read(r.Reader)
+	r.Fill(seal.Signature[:])
+	if len(leaves) == 0 {
+		r.Fail("a seal of nothing")
+		return
+	}
+	seal.tree = chain.NewTree(leaves)
+	r.seals = append(r.seals, seal)
 }
 
 // note has the batch store all that an audit has verified.
@@ -65,10 +158,9 @@ func (j *journal) trim(disk storage.Disk, now time.Duration) {
 
 func (w *Witness) loadJournal(key, row []byte) error {
 	w.journal.next = binary.BigEndian.Uint64(key[1:]) + 1
-	in := wire.NewReader(row)
+	in := journalReader{Reader: wire.NewReader(row)}
 	for len(in.Rest()) > 0 {
-		t := new(evidence.Trail)
-		t.Read(in)
+		t := in.trail()
 		a := w.find(t.To.Stream.Server, t.To.Stream.Shard)
 		if in.Err() != nil || a == nil {
 			continue
@@ -91,7 +183,7 @@ func (a *audit) save() {
 	if a.record.flush(); !a.record.changed {
 		return
 	}
-	a.record.changed, a.record.logged = false, a.record.stored.Position
+	a.record.saved()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.server), a.shard.id), a.waiver)
 	b = append(wire.AppendUint(wire.AppendUint(b, a.commits.ledTerm), a.commits.led.Index), a.commits.led.Hash[:]...)
 	b = a.record.append(a.certifier.newest.append(b))

@@ -65,6 +65,7 @@ type Witness struct {
 
 	steps replica.Scratch
 	entry []byte // the input being replayed
+	row   []byte // the one being written
 }
 
 // A shard is what a witness has of one shard.
@@ -93,6 +94,7 @@ type share struct {
 	maxBytes int
 	ready    []*audit // that may be able to replay further
 	segments int      // asked for, or being checked
+	spare    spareItems
 	// allowance is its clients' too.
 	allowance allowance
 }
