@@ -89,7 +89,7 @@ func Open(cfg Config) (*Client, error) {
 	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
 	c.intervals = loop.Pace{Shortest: shortestInterval, Longest: longestInterval}
-	sc := session.Config{Key: cfg.Key, Logger: logger, Started: time.Now(), Watch: cfg.Watch}
+	sc := session.Config{Key: cfg.Key, Logger: logger, Clock: time.Now, Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {
 		limits := cfg.Charter.Limits() // a receipt waits for a witness that is away until another may stand in

@@ -11,6 +11,7 @@ proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt.
 """
 import base64
 import collections
+import datetime
 import fractions
 import hashlib
 import json
@@ -264,28 +265,54 @@ def authenticator(charter, r):
 STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "waiting for a join grant", "outcome unknown", "session expired", "denied"]
 
 
-def reply(r):
-    kind, op = r.fixed(2)
-    need(kind == 9 and 1 <= op <= 3, "the entry is not a reply")
+GET, PUT, DELETE, HEADS = 1, 2, 3, 7
+OPERATIONS = {GET: "get", PUT: "put", DELETE: "delete", HEADS: "read of the history"}
+Body = collections.namedtuple("Body", "op client key said")
+
+
+def body(r):
+    op = r.fixed(1)[0]
+    need(op in OPERATIONS, "the operation is unknown")
     client, key = r.id(), r.str(1024)
     need(key, "the key is empty")
-    said = f"client {client}'s {['get', 'put', 'delete'][op - 1]} of key {key!r}"
-    if op == 1:
+    said = f"client {client}'s {OPERATIONS[op]} of key {key!r}"
+    if op != GET:
+        when = datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=r.num(2**47))
+        said += f" at {when.isoformat(timespec='milliseconds')}Z"
+    if op in (GET, HEADS):
         r.fixed(8)
     else:
         _, seq = r.num(2**62), r.num(2**62)
         r.num(min(256, seq + 1))
         if r.num(2):
             said += f" if at revision {r.num()}"
-    if op == 2:
+    if op == PUT:
         said += f" with value {r.fixed(32).hex()} of {r.num(2**20 + 1)} bytes"
-    status, index, revision = r.fixed(1)[0], r.num(), r.num()
+    return Body(op, client, key, said)
+
+
+def version_link(r):
+    revision = r.num(2**62)
+    return revision, r.fixed(32) if revision else b""
+
+
+def reply(r):
+    """Returns the request, the reply in words, and the link to the key's newest version if it has heads."""
+    need(r.fixed(1) == b"\x09", "the entry is not a reply")
+    request, status, index, newest = body(r), r.fixed(1)[0], r.num(), None
     need(1 <= status <= len(STATUSES), "the status is unknown")
-    said += f": {STATUSES[status - 1]}, index {index}, revision {revision}"
-    if op == 1 and revision:
-        said += f", value {r.fixed(32).hex()}, created at {r.num()}, version {r.num()}, written by client {r.id()}"
+    said = f"{request.said}: {STATUSES[status - 1]}, index {index}"
+    if request.op == HEADS and status == 1:
+        newest = version_link(r)
+        version_link(r), r.num(2**62), r.fixed(32)
+        said += f", newest version at revision {newest[0]}"
+    else:
+        revision = r.num()
+        said += f", revision {revision}"
+        if request.op == GET and revision:
+            said += f", value {r.fixed(32).hex()}, created at {r.num()}, version {r.num()}, written by client {r.id()}"
     need(r.ended(), "bytes follow the reply")
-    return said
+    return request, said, newest
 
 
 def acknowledgement(r):
@@ -320,7 +347,7 @@ def receipt(charter, r):
     stream, position, digest, _ = authenticator(charter, r)
     entry = r.str(1280)
     need(H(entry) == digest, "the reply is not the one that was signed")
-    deed = f"signed at position {position} a reply to {reply(Reader(entry))}"
+    deed = f"signed at position {position} a reply to {reply(Reader(entry))[1]}"
     if not r.num(2):
         return "genuine", stream, f"{deed}; no follower has signed it, so it is no receipt for a result"
     follower = second_signer(charter, r, stream, entry)

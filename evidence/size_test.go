@@ -93,7 +93,7 @@ func largestTable() []byte {
 			b = wire.AppendUint(wire.AppendUint(append(wire.AppendCount(b, seq), byte(replica.OK)), far), 8*far)
 		}
 	}
-	return b
+	return replica.Link{Revision: far}.Append(b)
 }
 
 // run returns the leader's log, where the segment starts, and how many messages fitted in it.
@@ -131,7 +131,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		}
 		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
 	}
-	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0}}
+	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0, 0}}
 	if g.heavy {
 		offer.Table = largestTable()
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quayside.example/ledgerwatch/trie"
@@ -15,7 +17,7 @@ type Onlooker interface {
 	Decided(position, index uint64, outcome Reply)
 }
 
-// Lookup returns the key's record as of the applied index, changing nothing.
+// Lookup returns the key's record as of the applied index, changing nothing. It may be a tombstone.
 func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 	if record := r.overlay.find(key); record != nil {
 		return *record, nil
@@ -26,7 +28,8 @@ func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 // records is what entries are executed on: the applied state, or a leader's view of its whole log.
 type records interface {
 	get(key wire.Hash) trie.Record
-	set(record trie.Record)
+	// set takes a record, the revision that it replaces, and its version.
+	set(record trie.Record, replaced uint64, version []byte)
 }
 
 // applied is the records as of the commit index.
@@ -43,7 +46,12 @@ func (a applied) get(key wire.Hash) trie.Record {
 	return record
 }
 
-func (a applied) set(record trie.Record) { a.r.overlay.set(record) }
+func (a applied) set(record trie.Record, replaced uint64, version []byte) {
+	a.r.overlay.set(record)
+	if a.r.keeper != nil {
+		a.r.keeper.Versioned(record.Revision, replaced, version)
+	}
+}
 
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
@@ -87,7 +95,7 @@ func (r *Replica) execute(t *table, on records, index uint64, entry []byte) (q R
 	if terms := r.gate.terms.At(int(t.version)); terms == nil { // only after an invented checkpoint
 		r.fail(ErrUnknownCharter)
 	} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
-		res = t.once(&q, func() result { return write(on, index, &q) })
+		res = t.once(&q, func() result { return r.write(t, on, index, &q, entry) })
 	}
 	return q, res
 }
@@ -97,23 +105,30 @@ func (res result) reply(q Request) Reply {
 }
 
 // write is the whole of the key-value rules. A key's revision is the Raft index
-// of its last write, so it only ever rises, across deletes too.
-func write(on records, index uint64, q *Request) result {
+// of its last write, so it only ever rises, across deletes too. To a caller a
+// deleted key is absent, and at revision 0; its tombstone only carries its history on.
+func (r *Replica) write(t *table, on records, index uint64, q *Request, entry []byte) result {
 	key := wire.Sum(q.Key)
 	old := on.get(key)
-	res := result{status: OK, index: index, before: old.Revision}
-	switch {
-	case q.If && q.Expect != old.Revision:
-		res.status = Conflict
-	case q.Op == Delete:
-		on.set(trie.Record{Key: key})
-	default:
-		record := trie.Record{Key: key, Value: q.Value, Revision: index, Created: index, Version: 1, Writer: uint32(q.Client)}
-		if old.Revision != 0 {
-			record.Created, record.Version = old.Created, old.Version+1
-		}
-		on.set(record)
+	res := result{status: OK, index: index}
+	if old.Exists() {
+		res.before = old.Revision
 	}
+	if q.If && q.Expect != res.before {
+		res.status = Conflict
+		return res
+	}
+	if q.Op == Delete && !old.Exists() {
+		return res
+	}
+	version := Version{Revision: index, OfKey: Newest(&old), OfShard: t.newest}
+	r.scratch.version = append(version.appendLinks(r.scratch.version[:0]), entry...)
+	t.newest = Link{index, wire.Sum(r.scratch.version)}
+	record := trie.Record{Key: key, Revision: index, History: t.newest.Hash}
+	if q.Op == Put {
+		record.Value, record.Created, record.Version, record.Writer = q.Value, cmp.Or(old.Created, index), old.Version+1, uint32(q.Client)
+	}
+	on.set(record, old.Revision, r.scratch.version)
 	return res
 }
 
@@ -121,7 +136,7 @@ func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte) {
 	r.rootIndex, r.root, r.rootTable = index, root, table
 	r.overlay.clear()
 	if r.keeper != nil {
-		if err := r.keeper.Rooted(index, root); err != nil {
+		if err := r.keeper.Rooted(index, root, r.table.newest); err != nil {
 			r.fail(err)
 		}
 	}

@@ -83,6 +83,9 @@ func (d describer) receiver(m *Message) string {
 
 func (d describer) request(q *Request) string {
 	text := fmt.Sprintf("%s's %s of key %q", d.member(q.Client), q.Op, q.Key)
+	if q.Heads {
+		text = fmt.Sprintf("%s's read of the history of key %q", d.member(q.Client), q.Key)
+	}
 	if q.Op == Put {
 		text += fmt.Sprintf(" with value digest %s", q.Value.Short())
 	}
@@ -108,6 +111,8 @@ func (d describer) reply(p *Reply) string {
 	switch {
 	case !p.Status.Succeeded():
 		return text + p.Status.String()
+	case p.Heads != nil:
+		return text + fmt.Sprintf("newest version %s at revision %d, as of index %d", p.Heads.OfKey.Hash.Short(), p.Heads.OfKey.Revision, p.Index)
 	case p.Found():
 		return text + fmt.Sprintf("value digest %s, revision %d, written by %s, as of index %d",
 			p.Record.Value.Short(), p.Record.Revision, d.member(charter.ID(p.Record.Writer)), p.Index)

@@ -108,12 +108,7 @@ func (g Gate) Request(q *Request) error {
 	if q.Op == Get || !chain.Accountable {
 		return nil
 	}
-	var path chain.Path
-	var signature keys.Signature
-	r := wire.NewReader(q.Signature)
-	path.Read(r)
-	r.Fill(signature[:])
-	if r.Done() != nil || !g.Checker.Signed(q.Client, keys.ForRequests, path.Root(q.leaf()), signature) {
+	if !q.Signed(g.Checker) {
 		return fmt.Errorf("a write to key %q is not signed by its client %s", q.Key, client.Name)
 	}
 	return nil

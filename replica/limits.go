@@ -3,7 +3,7 @@ package replica
 // Rules is the version of the rules that this package implements (R2). Anything
 // that changes an output, the Raft library's version included, needs a new one;
 // the golden traces in testdata hold it to that.
-const Rules = 3
+const Rules = 4
 
 // Limits that clients see.
 const (
@@ -39,7 +39,7 @@ const (
 // What a message and a key may add to a segment's self-contained form, beyond its entries.
 const (
 	senderCost    = 1200 // a signature under the longest path
-	proofNodeCost = 2048
+	proofNodeCost = 2560
 )
 
 // These bound a checkpoint. See [weight] for the unit.
@@ -53,7 +53,8 @@ const (
 )
 
 const (
-	writePath = 8       // siblings in a write's signature
-	maxNumber = 1 << 62 // bounds terms, indexes and sessions, far from overflow
-	maxHeard  = 1 << 61 // bounds those that a message may bring, so that counting on is safe
+	writePath = 8         // siblings in a write's signature
+	maxNumber = 1 << 62   // bounds terms, indexes and sessions, far from overflow
+	maxTime   = 1<<47 - 1 // a client's clock, in milliseconds: the year 6429
+	maxHeard  = 1 << 61   // bounds those that a message may bring, so that counting on is safe
 )

@@ -47,6 +47,7 @@ func parseOrder(entry []byte) (o order, err error) {
 type table struct {
 	order              // the newest of each kind that is applied
 	markHash wire.Hash // the log's running hash at that mark
+	newest   Link      // the shard's newest version
 	sessions
 }
 
@@ -61,9 +62,9 @@ func (t *table) obey(o order) {
 	}
 }
 
-// encode gives the sessions, and then the orders if there have been any.
+// encode gives the sessions and the newest version, and then the orders if there have been any.
 func (t *table) encode() []byte {
-	b := t.append(nil)
+	b := t.newest.Append(t.append(nil))
 	if t.order == (order{}) {
 		return b
 	}
@@ -75,7 +76,8 @@ func (t *table) encode() []byte {
 
 func parseTable(b []byte) (t table, err error) {
 	r := wire.NewReader(b)
-	if t.read(r); len(r.Rest()) == 0 {
+	t.read(r)
+	if t.newest.Read(r); len(r.Rest()) == 0 {
 		return t, r.Err()
 	}
 	if t.version = uint64(r.Uint32()); r.Bool() {

@@ -7,7 +7,7 @@
 // the simulator all run this code, so a server that signs anything else is
 // provably at fault, and one that runs it never is.
 //
-// Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go),
+// Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go) and their history (version.go),
 // for requests and their results (serve.go, results.go), for restarts (join.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (events.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
@@ -30,8 +30,11 @@ type Keeper interface {
 	trie.State
 	// Appended says that a Put has entered the Raft log at index.
 	Appended(index uint64, put Request)
-	// Rooted says that the state at index has that root.
-	Rooted(index uint64, root wire.Hash) error
+	// Versioned says that the committed write at a revision has left a version, which replaces
+	// that of an earlier revision, or of 0. A checkpoint says so again. The bytes are not the Keeper's.
+	Versioned(revision, replaced uint64, version []byte)
+	// Rooted says that the state at index has that root, and that newest version.
+	Rooted(index uint64, root wire.Hash, newest Link) error
 	// Discarded says that the replica starts again from the empty root at index 0.
 	Discarded() error
 }

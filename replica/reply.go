@@ -31,8 +31,10 @@ type Reply struct {
 	Request Request // without its signature
 	Status  Status
 	// Record is, for a Get, the key's record. For a write only its Revision is
-	// set: the key's revision just before. The Key field is always zero.
+	// set: the key's revision just before. Key and History are always zero.
 	Record trie.Record
+	// Heads takes the place of Record if the request asked for it, and succeeded.
+	Heads *Heads
 	// Index is the Raft index as of which a Get was answered or at which a write
 	// was decided, which is the revision that it wrote. For Expired it is the
 	// highest closed session, and for NotLeader the leader's seat plus one, or 0.
@@ -44,6 +46,9 @@ func (p *Reply) Append(b []byte) []byte {
 	b = p.Request.AppendBody(append(b, byte(KindReply)))
 	b = append(b, byte(p.Status))
 	b = wire.AppendUint(b, p.Index)
+	if p.Heads != nil {
+		return p.Heads.append(b)
+	}
 	b = wire.AppendUint(b, p.Record.Revision)
 	if p.Found() {
 		b = append(b, p.Record.Value[:]...)
@@ -55,7 +60,7 @@ func (p *Reply) Append(b []byte) []byte {
 }
 
 // Found reports whether a value belongs beside the reply.
-func (p *Reply) Found() bool { return p.Request.Op == Get && p.Record.Revision != 0 }
+func (p *Reply) Found() bool { return p.Request.IsPlainGet() && p.Record.Revision != 0 }
 
 func (p *Reply) read(r *wire.Reader) {
 	if Kind(r.Byte()) != KindReply {
@@ -66,6 +71,11 @@ func (p *Reply) read(r *wire.Reader) {
 		r.Fail("an unknown status")
 	}
 	p.Index = r.Uint()
+	if p.Request.Heads && p.Status == OK {
+		p.Heads = new(Heads)
+		p.Heads.read(r)
+		return
+	}
 	p.Record.Revision = r.Uint()
 	if p.Found() {
 		p.Record.Value = r.Hash()

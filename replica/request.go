@@ -29,12 +29,18 @@ func (op Op) String() string {
 
 // A Request is one operation on one key.
 type Request struct {
-	Op     Op
+	Op Op
+	// Heads makes a Get ask for the key's [Heads], in place of its record and value.
+	Heads  bool
 	Client charter.ID
 	Key    []byte
 
 	// Nonce makes a Get unpredictable, so no quorum round can precede it (R4).
 	Nonce uint64
+
+	// Time is the client's own clock, in milliseconds since 1970, for a write or with Heads.
+	// Nothing depends on it, and nobody checks it.
+	Time uint64
 
 	// Session and Seq name a write, so that it applies at most once (R3). Done
 	// says that the session will never again send a write numbered below it.
@@ -49,14 +55,29 @@ type Request struct {
 	Signature []byte
 }
 
+// opHeads begins a Get with Heads. It follows on from the first bytes of orders.
+const opHeads = opMark + 1
+
+// SetTime sets Time, as nearly as it can be encoded.
+func (q *Request) SetTime(unixMilli int64) { q.Time = uint64(min(max(unixMilli, 0), maxTime)) }
+
+// IsPlainGet reports whether the request is a Get without Heads, which has no Time.
+func (q *Request) IsPlainGet() bool { return q.Op == Get && !q.Heads }
+
 const maxSignature = 1 + writePath*len(wire.Hash{}) + 2 + len(keys.Signature{})
 
 // AppendBody appends everything but the signature: what a client signs, and what
 // a reply repeats.
 func (q *Request) AppendBody(b []byte) []byte {
-	b = append(b, byte(q.Op))
-	b = wire.AppendUint(b, q.Client)
+	op := q.Op
+	if q.Heads {
+		op = opHeads
+	}
+	b = wire.AppendUint(append(b, byte(op)), q.Client)
 	b = wire.AppendBytes(b, q.Key)
+	if !q.IsPlainGet() {
+		b = wire.AppendUint(b, q.Time)
+	}
 	if q.Op == Get {
 		return binary.BigEndian.AppendUint64(b, q.Nonce)
 	}
@@ -73,12 +94,18 @@ func (q *Request) AppendBody(b []byte) []byte {
 }
 
 func (q *Request) readBody(r *wire.Reader) {
-	if q.Op = Op(r.Byte()); q.Op < Get || q.Op > Delete {
+	q.Op = Op(r.Byte())
+	if q.Heads = q.Op == opHeads; q.Heads {
+		q.Op = Get
+	} else if q.Op < Get || q.Op > Delete {
 		r.Fail("an unknown operation")
 	}
 	q.Client = charter.ID(r.Uint32())
 	if q.Key = r.Bytes(MaxKey); len(q.Key) == 0 {
 		r.Fail("an empty key")
+	}
+	if !q.IsPlainGet() {
+		q.Time = r.UintBelow(maxTime + 1)
 	}
 	if q.Op == Get {
 		var nonce [8]byte
@@ -124,6 +151,16 @@ func (q *Request) Carries(value []byte) bool {
 func (q *Request) leaf() wire.Hash {
 	var buf [160]byte
 	return chain.Leaf(q.AppendBody(buf[:0]))
+}
+
+// Signed reports whether a write has its client's signature.
+func (q *Request) Signed(c *chain.Checker) bool {
+	var path chain.Path
+	var signature keys.Signature
+	r := wire.NewReader(q.Signature)
+	path.Read(r)
+	r.Fill(signature[:])
+	return r.Done() == nil && c.Signed(q.Client, keys.ForRequests, path.Root(q.leaf()), signature)
 }
 
 // SignWrites gives each write its signature, at one Ed25519 operation for every

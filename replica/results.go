@@ -58,7 +58,12 @@ type pending struct {
 	size    int
 }
 
-func resultSize(q *Request) int { return 128 + len(q.Key) }
+func resultSize(q *Request) int {
+	if q.Heads {
+		return 192 + len(q.Key)
+	}
+	return 128 + len(q.Key)
+}
 
 func (p *pending) newest() *batch {
 	if len(p.batches) == 0 {

@@ -11,6 +11,7 @@ import (
 type Scratch struct {
 	out     []Output
 	entry   []byte  // the one being encoded
+	version []byte  // the one being hashed
 	chunk   []byte  // the small ones so far, and room for more
 	replies []Reply // likewise
 	results results

@@ -91,7 +91,7 @@ type change struct {
 // lookAhead returns the state at the end of the log, or beyond it if this step has added to that.
 func (r *Replica) lookAhead() *ahead {
 	if r.ahead == nil {
-		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, sessions: r.table.clone()}}
+		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, newest: r.table.newest, sessions: r.table.clone()}}
 	}
 	r.ahead.executeThrough(r.log.lastIndex())
 	return r.ahead
@@ -112,7 +112,14 @@ func (a *ahead) executeNext(q *Request, entry []byte) Reply {
 }
 
 func (a *ahead) read(q *Request) Reply {
-	return Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
+	p := Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
+	if q.Heads {
+		p.Heads = &Heads{OfKey: Newest(&p.Record), OfShard: a.table.newest, RootIndex: a.r.rootIndex, Root: a.r.root}
+	}
+	if q.Heads || p.Record.Deleted() {
+		p.Record = trie.Record{}
+	}
+	return p
 }
 
 func (a *ahead) get(key wire.Hash) trie.Record {
@@ -125,7 +132,7 @@ func (a *ahead) get(key wire.Hash) trie.Record {
 	return applied{a.r}.get(key)
 }
 
-func (a *ahead) set(record trie.Record) {
+func (a *ahead) set(record trie.Record, _ uint64, _ []byte) {
 	a.changes, a.tags = append(a.changes, change{record, a.index}), append(a.tags, tagOf(record.Key))
 }
 

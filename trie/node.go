@@ -15,7 +15,7 @@
 //
 // In the shapes of package wire:
 //
-//	record = key[32] value[32] revision created version writer
+//	record = key[32] value[32] revision created version writer history[32]
 //	leaf   = 'L' list of 1 to 16 records, by ascending key, none at revision 0
 //	branch = 'B' present[2] then, for each child present: hash[32] count
 //
@@ -43,7 +43,7 @@ const (
 	// nibbles, so a node at that depth is a leaf.
 	MaxDepth = 63
 	// MaxNodeSize bounds a node's encoding. A full leaf is the largest.
-	MaxNodeSize = 2 + LeafSize*(2*len(wire.Hash{})+3*binary.MaxVarintLen64+binary.MaxVarintLen32)
+	MaxNodeSize = 2 + LeafSize*(3*len(wire.Hash{})+3*binary.MaxVarintLen64+binary.MaxVarintLen32)
 
 	maxCount  = 1 << 56 // keeps sums of counts far from overflow
 	leafTag   = 'L'
@@ -61,15 +61,23 @@ var (
 	ErrShape = errors.New("not the shape of a trie")
 )
 
-// A Record is what the state holds for one key.
+// A Record is what the state holds for one key. A key that has been deleted keeps a
+// tombstone, which has only Key, Revision and History.
 type Record struct {
 	Key      wire.Hash // the digest of the key
 	Value    wire.Hash // the digest of the value
-	Revision uint64    // the index of the last write; 0 means absent or, in a list of changes, delete
+	Revision uint64    // the index of the last write; 0 means no record or, in a list of changes, remove it
 	Created  uint64    // the index of the write that created the key
 	Version  uint64    // the number of writes since then, that one included
 	Writer   uint32    // the client that wrote last
+	History  wire.Hash // the hash of the version that the last write left
 }
+
+// Exists reports whether the key has a value: the record is neither zero nor a tombstone.
+func (c *Record) Exists() bool { return c.Version != 0 }
+
+// Deleted reports whether the record is a tombstone.
+func (c *Record) Deleted() bool { return c.Revision != 0 && c.Version == 0 }
 
 // Append appends the record's encoding.
 func (c *Record) Append(b []byte) []byte {
@@ -77,12 +85,12 @@ func (c *Record) Append(b []byte) []byte {
 	b = wire.AppendUint(b, c.Revision)
 	b = wire.AppendUint(b, c.Created)
 	b = wire.AppendUint(b, c.Version)
-	return wire.AppendUint(b, c.Writer)
+	return append(wire.AppendUint(b, c.Writer), c.History[:]...)
 }
 
 // Read decodes a record.
 func (c *Record) Read(r *wire.Reader) {
-	*c = Record{Key: r.Hash(), Value: r.Hash(), Revision: r.Uint(), Created: r.Uint(), Version: r.Uint(), Writer: r.Uint32()}
+	*c = Record{Key: r.Hash(), Value: r.Hash(), Revision: r.Uint(), Created: r.Uint(), Version: r.Uint(), Writer: r.Uint32(), History: r.Hash()}
 }
 
 // Compare orders records by key.

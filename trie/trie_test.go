@@ -135,7 +135,7 @@ func numbered(n int) []Record {
 
 // The root of a fixed set of records pins the format.
 func TestGoldenRoot(t *testing.T) {
-	const want = "ca0e03871c2e68ddc3523f8ee0c76136245800e35271d9ea397694590e901394"
+	const want = "23c1a4284b8615838c0a2bfede42f03cfd995c8da0bc901f5443cb2a428ba6a0"
 	if got := must(must(Open(nil)).Advance(Empty, numbered(1000))); got.String() != want {
 		t.Fatalf("root %s, want %s", got, want)
 	}
@@ -166,7 +166,7 @@ func TestGroundKeysOpenSmall(t *testing.T) {
 	full := must(Open(nil))
 	root, r := must(full.Advance(Empty, records)), RecordOpened(full)
 	must(r.Get(root, records[0].Key))
-	if size := len(bytes.Join(r.ProofNodes(), nil)); size > 4096 {
+	if size := len(bytes.Join(r.ProofNodes(), nil)); size > 4096+LeafSize*len(Record{}.History) {
 		t.Fatalf("the longest possible path opens in %d bytes", size)
 	}
 }

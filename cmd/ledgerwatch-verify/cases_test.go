@@ -232,7 +232,7 @@ func (s *suite) encodings() {
 	s.add("receipt-padded-reply", s.file(s.receipt(with(read, 2, read[2]|0x80, 0))), invalid("padded"), "a padded number inside a reply that is signed so")
 	s.add("receipt-long-reply", s.file(s.receipt(append(slices.Clip(read), 0))), invalid("after the end"), "a signed reply with a byte after it")
 	write := s.entry(s.wrote)
-	s.add("receipt-flag", s.file(s.receipt(with(write, 4+int(write[3])+3, 2))), invalid("neither 0 nor 1"), "a signed reply with 2 for a flag")
+	s.add("receipt-flag", s.file(s.receipt(with(write, 4+int(write[3])+4, 2))), invalid("neither 0 nor 1"), "a signed reply with 2 for a flag")
 	s.add("receipt-spare-bit", s.file(changed(s.receipt(read), func(p *evidence.Receipt) { p.Authenticator.Path.Lefts |= 8 })), invalid("out of range"), "a bit set for a sibling that is not there")
 	s.add("receipt-cut", file[:len(file)-1], invalid("damaged"), "without its last byte")
 	s.add("receipt-extended", append(slices.Clip(file), 0), invalid("damaged"), "with a zero after it, as if for an empty list of moves")

@@ -28,7 +28,7 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 		call := &f.Calls[i]
 		s := n.byShard[call.Shard]
 		if call.Request.Op == replica.Get {
-			s.state.Expect(call.Request.Key, true)
+			s.state.Expect(call.Request.Key, !call.Request.Heads)
 		}
 		n.queue(s)
 		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), from

@@ -8,6 +8,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
+var _ replica.Keeper = (*keeper)(nil)
+
 // keeper is the shard's records as its own replica uses them.
 type keeper struct {
 	*storage.State
@@ -52,8 +54,15 @@ func (k *keeper) passOn(index uint64) ([]byte, error) {
 	return k.Logged(index)
 }
 
+// Versioned stores a version.
+func (k *keeper) Versioned(revision, replaced uint64, version []byte) {
+	k.PutVersion(revision, replaced, version)
+}
+
 // Rooted stores a root.
-func (k *keeper) Rooted(index uint64, root wire.Hash) error { return k.Keep(index, root) }
+func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error {
+	return k.Keep(index, root, newest)
+}
 
 // Discarded gives up the records. Those that the log still needs go when it does.
 func (k *keeper) Discarded() error {

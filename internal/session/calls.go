@@ -109,11 +109,14 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	}
 	now := s.Host.Now()
 	c := &call{
-		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If},
+		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
 		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)
+	if !c.request.IsPlainGet() {
+		c.request.SetTime(s.Clock().UnixMilli())
+	}
 	if op.If {
 		c.request.Expect = op.Expect
 	}

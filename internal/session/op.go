@@ -17,6 +17,8 @@ type Op struct {
 	// If makes a write depend on the key's revision being Expect; 0 means absent.
 	If     bool
 	Expect uint64
+	// Heads makes a get ask for the heads of the key's history, in place of its value.
+	Heads bool
 }
 
 // Every failure wraps one of these.
@@ -42,6 +44,8 @@ func (op *Op) Check() error {
 		return fmt.Errorf("%w: the value has %d bytes and the limit is %d; split it over several keys", ErrInvalid, len(op.Value), replica.MaxValue)
 	case op.Kind != replica.Put && len(op.Value) > 0:
 		return fmt.Errorf("%w: only a put has a value", ErrInvalid)
+	case op.Kind != replica.Get && op.Heads:
+		return fmt.Errorf("%w: only a get asks for the heads of a history", ErrInvalid)
 	case op.Kind == replica.Get && op.If:
 		return fmt.Errorf("%w: only a write has a condition", ErrInvalid)
 	}
@@ -64,6 +68,8 @@ type Result struct {
 	Value            []byte
 	Created, Version uint64
 	Writer           charter.ID
+	// Heads is set for a get that asked for it, and then nothing else is but Index.
+	Heads *replica.Heads
 
 	charter *charter.Charter
 	parcel  *chain.Parcel
@@ -74,6 +80,9 @@ type Result struct {
 }
 
 // Receipt returns the reply with both of its signatures, as an evidence file.
-func (r *Result) Receipt() []byte {
-	return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry, Ack: r.ack, Path: r.path})
+func (r *Result) Receipt() []byte { return evidence.File(r.charter, r.Signed()) }
+
+// Signed returns the reply with both of its signatures.
+func (r *Result) Signed() *evidence.Receipt {
+	return &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry, Ack: r.ack, Path: r.path}
 }

@@ -101,7 +101,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	c.shard.leader = max(0, slices.Index(c.shard.seats[:], v.id))
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
-		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
+		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer), Heads: reply.Heads,
 		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path,
 	}
 	if !item.Whole {

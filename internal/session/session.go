@@ -31,8 +31,9 @@ type Config struct {
 	Key     *keys.Private
 	Host    dispute.Host
 	Logger  *slog.Logger
-	// Started is the wall-clock time. One that is far behind can cost the first write to each shard an unknown outcome.
-	Started time.Time
+	// Clock tells the wall-clock time, which every write is signed with. One that is far behind
+	// can also cost the first write to each shard an unknown outcome.
+	Clock func() time.Time
 	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
 
@@ -101,7 +102,7 @@ func New(cfg Config) (*Session, error) {
 		byID:  map[charter.ID]*server{},
 		heads: map[headAsk]*chain.Authenticator{},
 		// Later runs get higher numbers, and runs that start together different ones.
-		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
+		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
 	s.drawSpot()
 	if cfg.Store == nil {

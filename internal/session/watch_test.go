@@ -48,7 +48,7 @@ func newWatcher(t *testing.T, servers int) *watcher {
 	c, _ := chartertest.New(8, servers, 1, 8)
 	w := &watcher{now: time.Second, asked: map[charter.ID]int{}}
 	var err error
-	w.Session, err = New(Config{Checker: chain.NewChecker(c), Key: chartertest.Key("c1"), Host: w, Logger: slog.New(slog.DiscardHandler), Watch: true})
+	w.Session, err = New(Config{Checker: chain.NewChecker(c), Key: chartertest.Key("c1"), Host: w, Logger: slog.New(slog.DiscardHandler), Clock: time.Now, Watch: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -47,14 +48,15 @@ func (l *load) write(n int, key func(int) int) {
 		c := trie.Record{Key: benchKey(key(i)), Revision: l.latest.index + uint64(i) + 1, Version: 1}
 		if l.value != nil {
 			l.PutValue(c.Revision, l.value)
-			c.Value = wire.Sum(l.value)
+			l.PutVersion(c.Revision, 0, testVersion(c.Revision))
+			c.Value, c.History = wire.Sum(l.value), wire.Sum(testVersion(c.Revision))
 		}
 		changes[i] = c
 	}
 	slices.SortFunc(changes, trie.Compare)
 	changes = slices.CompactFunc(changes, func(a, b trie.Record) bool { return a.Key == b.Key })
 	from := l.latest
-	orPanic(l.Keep(from.index+uint64(n), got(l.Advance(from.Hash, changes))))
+	orPanic(l.Keep(from.index+uint64(n), got(l.Advance(from.Hash, changes)), replica.Link{}))
 	got(l.Advance(from.Hash, changes))
 	got(l.Advance(from.Hash, changes))
 }
@@ -150,7 +152,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			orPanic(f.Receive(Supply(from.disk, testShard, f.Want())))
 			commit()
 		}
-		orPanic(to.Keep(from.Latest()))
+		orPanic(to.Keep(from.latest.index, from.latest.Hash, replica.Link{}))
 	}
 	b.ReportMetric(float64(trips)/float64(b.N), "round-trips")
 }

@@ -125,7 +125,7 @@ func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
 
 func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
-	if c.Revision > 0 && c.Revision <= s.latest.index && s.store.values.get(slot) == nil && a.values[slot] == nil {
+	if c.Exists() && c.Revision <= s.latest.index && s.store.values.get(slot) == nil && a.values[slot] == nil {
 		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, back: a.back}
 		a.send(a.values[slot])
 	}

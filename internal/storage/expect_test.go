@@ -35,7 +35,7 @@ func TestExpectedKeysAreNotReadByTheOwner(t *testing.T) {
 			continue
 		}
 		c := got(s.Get(p.root, testKey(i)))
-		if c != p.records[testKey(i)] || c.Revision > 0 && string(got(s.Value(c.Revision))) != string(r.h.values[c.Revision]) {
+		if c != p.records[testKey(i)] || c.Exists() && string(got(s.Value(c.Revision))) != string(r.h.values[c.Revision]) {
 			t.Fatalf("key %d has %+v", i, c)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -104,9 +105,9 @@ func (s *State) abandonLeftFetch() {
 	}
 }
 
-func (f *Fetch) install() error {
+func (f *Fetch) install(newest replica.Link) error {
 	f.s.fetch = nil
-	return f.staged.install(f.index)
+	return f.staged.install(f.index, newest)
 }
 
 // rewind starts the comparison again. Its request asks for nothing yet.
@@ -153,11 +154,7 @@ func (f *Fetch) Receive(reply []byte) error {
 func (f *Fetch) accept(r *wire.Reader) error {
 	asked := min(len(f.records), maxWantValues)
 	nodes := r.Strings(len(f.nodes), trie.MaxNodeSize)
-	values := wire.ReadList(r, asked, func(value *[]byte, r *wire.Reader) {
-		if present, b := r.Bool(), r.Bytes(len(r.Rest())); present {
-			*value = b
-		}
-	})
+	values := wire.ReadList(r, asked, (*arrival).read)
 	if len(nodes) < len(f.nodes) || len(nodes)+len(values) == 0 && asked > 0 {
 		r.Fail("less than was asked for")
 	}
@@ -172,14 +169,20 @@ func (f *Fetch) accept(r *wire.Reader) error {
 		}
 	}
 	var arrivals []arrival
-	for i, value := range values {
-		if value == nil {
+	for i, a := range values {
+		if a.Record = f.records[i]; a.version == nil {
 			continue
 		}
-		if wire.Sum(value) != f.records[i].Value {
-			return fmt.Errorf("the value at revision %d does not match its digest", f.records[i].Revision)
+		if !a.hasVersion() {
+			return fmt.Errorf("the version at revision %d does not match its hash", a.Revision)
 		}
-		arrivals = append(arrivals, arrival{f.records[i], value})
+		if a.value == nil && !a.Deleted() {
+			continue
+		}
+		if !a.hasValue() {
+			return fmt.Errorf("the value at revision %d does not match its digest", a.Revision)
+		}
+		arrivals = append(arrivals, a)
 	}
 
 	slices.Reverse(found)
@@ -187,6 +190,15 @@ func (f *Fetch) accept(r *wire.Reader) error {
 	f.records = f.records[len(values):]
 	f.skipped = f.skipped || len(arrivals) < len(values)
 	return f.proceed(arrivals)
+}
+
+func (a *arrival) hasVersion() bool { return a.version != nil && wire.Sum(a.version) == a.History }
+
+func (a *arrival) hasValue() bool {
+	if a.Deleted() {
+		return len(a.value) == 0
+	}
+	return a.value != nil && wire.Sum(a.value) == a.Value
 }
 
 // open checks the node of a subtree, and appends what it reveals to found.
@@ -259,7 +271,7 @@ func (f *Fetch) compare(arrivals []arrival) ([]arrival, error) {
 	size, sized := 0, 0
 	for range maxCompare {
 		for ; sized < len(arrivals); sized++ {
-			size += len(arrivals[sized].value)
+			size += len(arrivals[sized].version) + len(arrivals[sized].value)
 		}
 		if len(f.todo) == 0 || f.requestIsFull() || len(arrivals) >= maxCompare || size > 2*maxReply {
 			break
@@ -313,13 +325,16 @@ func (f *Fetch) differ(arrivals []arrival, have, wanted []trie.Record) ([]arriva
 		if slices.Contains(have, c) {
 			continue
 		}
-		// The replica's own log may hold the value already.
-		value, err := f.s.Value(c.Revision)
-		if err != nil {
-			return nil, err
+		// The replica's own log may have brought the version and the value already.
+		a := arrival{Record: c}
+		var err error
+		if c.Revision <= f.s.high {
+			if a.version, a.value, err = readSlots(f.s.disk, f.s.shard, c.Revision); err != nil {
+				return nil, err
+			}
 		}
-		if value != nil && wire.Sum(value) == c.Value {
-			arrivals = append(arrivals, arrival{c, value})
+		if a.hasVersion() && a.hasValue() {
+			arrivals = append(arrivals, a)
 		} else {
 			f.records = append(f.records, c)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -19,7 +20,7 @@ func (h *history) write(first, n int) point {
 	for i := range changes {
 		index := h.points[len(h.points)-1].index + uint64(i) + 1
 		h.values[index] = wire.AppendUint(make([]byte, h.valueSize), index)
-		changes[i] = trie.Record{Key: testKey(first + i), Value: wire.Sum(h.values[index]), Revision: index}
+		changes[i] = trie.Record{Key: testKey(first + i), Value: wire.Sum(h.values[index]), Revision: index, Version: 1, History: wire.Sum(testVersion(index))}
 	}
 	slices.SortFunc(changes, trie.Compare)
 	return h.add(changes)
@@ -30,7 +31,7 @@ func (r *holder) install(t *testing.T, p point, from *holder) int {
 	t.Helper()
 	size, err := pull(got(r.Fetch(p.index, p.root)), from.disk)
 	wantError(t, "fetching", err, nil)
-	orPanic(r.Keep(p.index, p.root))
+	orPanic(r.Keep(p.index, p.root, replica.Link{}))
 	r.checkRecords(t, r, p)
 	r.checkValues(t, p)
 	return size
@@ -124,15 +125,17 @@ func forge(t *testing.T, h *history, at int, value []byte, edits ...trie.Record)
 	rogue := newHolder(t, h, false).applyTo(at - 1)
 	for index := h.at(at-1).index + 1; index <= h.at(at).index; index++ {
 		rogue.PutValue(index, h.values[index])
+		rogue.PutVersion(index, 0, testVersion(index))
 	}
 	for i := range edits {
-		edits[i].Value = wire.Sum(value)
+		edits[i].Value, edits[i].Version, edits[i].History = wire.Sum(value), 1, wire.Sum([]byte("forged"))
 		rogue.PutValue(edits[i].Revision, value)
+		rogue.disk.Set(slotRow(rowVersion, testShard, edits[i].Revision), []byte("forged"))
 	}
 	changes := append(slices.Clone(h.at(at).changes), edits...)
 	slices.SortFunc(changes, trie.Compare)
 	root := got(rogue.Advance(h.at(at-1).root, changes))
-	orPanic(rogue.Keep(h.at(at).index, root))
+	orPanic(rogue.Keep(h.at(at).index, root, replica.Link{}))
 	return rogue, root
 }
 
@@ -183,7 +186,7 @@ func TestHonestSnapshotAfterARogues(t *testing.T) {
 	rogue, root := forge(t, h, 2, []byte("lie"), trie.Record{Key: testKey(4), Revision: 190})
 	r := newHolder(t, h, false).applyTo(1)
 	got(pull(got(r.Fetch(second.index, root)), rogue.disk))
-	orPanic(r.Keep(second.index, root))
+	orPanic(r.Keep(second.index, root, replica.Link{}))
 	r.install(t, third, newHolder(t, h, false).applyTo(3))
 	r.checkNothingLeaks(t, nil)
 }

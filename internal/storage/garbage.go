@@ -11,8 +11,9 @@ import (
 // are listed under the ordinal of the last root that needs them, and revisions
 // under the index of the first root that does not.
 const (
-	nodeGarbage  = 'n'
-	valueGarbage = 'v'
+	nodeGarbage    = 'n'
+	valueGarbage   = 'v'
+	versionGarbage = 'h' // see versions.go
 
 	// maxPart is the most numbers in one stored part of a list.
 	maxPart = 4096

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -24,6 +26,9 @@ func testKey(i int) wire.Hash {
 	}
 	return key
 }
+
+// testVersion stands for the version at a revision, which a snapshot checks only by its hash.
+func testVersion(revision uint64) []byte { return fmt.Append(nil, "version ", revision) }
 
 // A history is a shard's committed log, as the verifier's trie computes it.
 type history struct {
@@ -68,11 +73,13 @@ func (h *history) at(i int) point {
 			case luck == 0: // not a write
 			case luck == 1 || mood == 0: // a failed compare-and-swap
 				h.values[index] = value
+			case luck == 3:
+				changes[key] = trie.Record{Key: key, Revision: index, History: wire.Sum(testVersion(index))}
 			case luck == 2 || mood <= 2:
 				changes[key] = trie.Record{Key: key}
 			default:
 				h.values[index] = value
-				changes[key] = trie.Record{Key: key, Value: wire.Sum(value), Revision: index, Version: 1}
+				changes[key] = trie.Record{Key: key, Value: wire.Sum(value), Revision: index, Version: 1, History: wire.Sum(testVersion(index))}
 			}
 		}
 		if mood == 3 && len(h.points) > 1 { // undo what can be undone, which may repeat a root
@@ -126,10 +133,13 @@ func (r *holder) applyTo(end int) *holder {
 				r.PutValue(index, value)
 			}
 		}
+		for _, c := range slices.SortedFunc(slices.Values(to.changes), func(a, b trie.Record) int { return cmp.Compare(a.Revision, b.Revision) }) {
+			r.PutVersion(c.Revision, from.records[c.Key].Revision, testVersion(c.Revision))
+		}
 		if got(r.Advance(from.root, to.changes)) != to.root {
 			panic(fmt.Sprint("wrong root at index ", to.index))
 		}
-		orPanic(r.Keep(to.index, to.root))
+		orPanic(r.Keep(to.index, to.root, replica.Link{}))
 	}
 	return r
 }
@@ -161,7 +171,10 @@ func (r *holder) checkRecords(t failer, s trie.State, p point) {
 func (r *holder) checkValues(t failer, p point) {
 	t.Helper()
 	for _, c := range p.records {
-		if value, err := r.Value(c.Revision); value == nil || !bytes.Equal(value, r.h.values[c.Revision]) {
+		if version, err := Version(r.disk, testShard, c.Revision); !bytes.Equal(version, testVersion(c.Revision)) {
+			t.Fatalf("the version at revision %d, live at index %d: %q, %v", c.Revision, p.index, version, err)
+		}
+		if value, err := r.Value(c.Revision); c.Exists() && (value == nil || !bytes.Equal(value, r.h.values[c.Revision])) {
 			t.Fatalf("revision %d, live at index %d: %q, %v", c.Revision, p.index, value, err)
 		}
 	}
@@ -190,7 +203,7 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 		orPanic(n.Check(ref, at))
 		want[string(nodeKey(ref.Place))] = true
 		for _, c := range n.Records {
-			want[string(slotKey(testShard, c.Revision))] = true
+			want[string(slotKey(testShard, c.Revision))] = c.Exists()
 		}
 		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
 			walk(n.Children[i], at.Child(i))
@@ -198,6 +211,9 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	}
 	walk(r.latest.Ref, trie.Path{})
 	orPanic(r.disk.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
+		if isHistory := key[0] == rowVersion || bytes.HasPrefix(key, Row(rowGarbage, testShard, versionGarbage)); isHistory {
+			return true // versions_test.go has their expiry
+		}
 		if _, ok := want[string(key)]; !ok {
 			t.Fatalf("leaked key %c %x", key[0], key[1:])
 		}

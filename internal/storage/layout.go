@@ -31,14 +31,18 @@ const (
 //
 //	'n' place                   a node, then the places of its children
 //	'v' shard revision          a value; this key is the revision's slot
+//	'w' shard revision          a version; a second slot
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
+//	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds
 //	'g' shard 'w' ordinal place garbage: a whole subtree, left by a Reset
 //	'x'                         the first place not yet given out
-//	'x' shard 'l'               the latest kept root
+//	'x' 'a'                     the Store's age
+//	'x' shard 'l'               the latest kept root, and its newest version
+//	'x' shard 'g'               the gaps in the shard's versions
 //	'x' shard 'h' hash          the latest kept root with that hash
 //	's' shard                   a snapshot is being staged
-//	's' shard 'a' revision      a staged value that waits for its slot
+//	's' shard 'a' row revision  a staged value or version that waits for its slot
 //	's' shard kind part         garbage that installing the snapshot will make
 //
 // A place is given out once, so a node's key never holds another node, and
@@ -46,13 +50,17 @@ const (
 const (
 	rowNode    = 'n'
 	rowValue   = 'v'
+	rowVersion = 'w'
 	rowRoot    = 'r'
 	rowGarbage = 'g'
 	rowNewest  = 'x'
 	rowStaging = 's'
 )
 
-var placesKey = []byte{rowNewest}
+var placesKey, ageKey = []byte{rowNewest}, []byte{rowNewest, 'a'}
+
+// slotRows are the two kinds of row that a revision has.
+var slotRows = [...]byte{rowValue, rowVersion}
 
 // Row returns the key that is a first byte, a shard and then any further bytes.
 func Row(kind byte, shard charter.Shard, rest ...byte) []byte {
@@ -70,9 +78,11 @@ func beyond(prefix []byte) []byte { return append(numbered(owned(prefix), 1<<64-
 
 func nodeKey(place uint64) []byte { return numbered(append(make([]byte, 0, 9), rowNode), place) }
 
-func slotKey(shard charter.Shard, revision uint64) []byte {
-	return numbered(Row(rowValue, shard), revision)
+func slotRow(kind byte, shard charter.Shard, revision uint64) []byte {
+	return numbered(Row(kind, shard), revision)
 }
+
+func slotKey(shard charter.Shard, revision uint64) []byte { return slotRow(rowValue, shard, revision) }
 
 func rootKey(shard charter.Shard, ordinal uint64) []byte {
 	return numbered(Row(rowRoot, shard), ordinal)
@@ -80,13 +90,15 @@ func rootKey(shard charter.Shard, ordinal uint64) []byte {
 
 func latestKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'l') }
 
+func gapsKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'g') }
+
 func hashKey(shard charter.Shard, root wire.Hash) []byte {
 	return append(Row(rowNewest, shard, 'h'), root[:]...)
 }
 
 func stagingKey(shard charter.Shard) []byte { return Row(rowStaging, shard) }
 
-func asidePrefix(shard charter.Shard) []byte { return append(stagingKey(shard), 'a') }
+func asidePrefix(kind byte, shard charter.Shard) []byte { return append(stagingKey(shard), 'a', kind) }
 
 func damaged(key []byte, err error) error {
 	return damage("key %x holds nonsense (%v)", key, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 )
 
@@ -129,7 +130,7 @@ func (m *machine) Install(t *rapid.T) {
 		return
 	}
 	p := m.r.h.at(m.target)
-	orPanic(m.r.Keep(p.index, p.root))
+	orPanic(m.r.Keep(p.index, p.root, replica.Link{}))
 	m.noteKept(m.target)
 	m.fetch.Abandon()
 	m.fetch = nil
@@ -250,7 +251,7 @@ func TestUnkeptRootsAreBounded(t *testing.T) {
 	if len(r.steps) > maxSteps || len(r.memos) > maxMemos {
 		t.Fatalf("%d steps and %d memos", len(r.steps), len(r.memos))
 	}
-	wantError(t, "keeping an unknown root", r.Keep(1000, root), trie.ErrMissing)
+	wantError(t, "keeping an unknown root", r.Keep(1000, root, replica.Link{}), trie.ErrMissing)
 	r.applyTo(9).checkNothingLeaks(t, nil)
 	if len(r.fresh) > 0 {
 		t.Fatalf("%d nodes stay in memory", len(r.fresh))

@@ -1,6 +1,10 @@
 package storage
 
-import "testing"
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/replica"
+)
 
 // Every record stays cached here, and each is asked for at old roots and new, in any
 // order, while the shard moves on, takes snapshots and starts again.
@@ -22,7 +26,7 @@ func TestCachedRecordsAreThoseOfTheRootAskedFor(t *testing.T) {
 					orPanic(f.Receive(Supply(sender.disk, testShard, f.Want())))
 				}
 				kept = append(kept, r.applyTo(next).position())
-				orPanic(r.Keep(p.index, p.root))
+				orPanic(r.Keep(p.index, p.root, replica.Link{}))
 				f.Abandon()
 			default:
 				r.applyTo(next)

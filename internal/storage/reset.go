@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -11,7 +12,7 @@ import (
 // trieGarbage lists whole subtrees, under the ordinal of the last root that needs them.
 const trieGarbage = 'w'
 
-// Reset starts the shard again from the empty root at index 0, with no values,
+// Reset starts the shard again from the empty root at index 0, with no values or versions,
 // and abandons its Fetch. The roots kept so far can be read until they are
 // dropped, as by DropRoots(Ordinal(0)).
 func (s *State) Reset() error {
@@ -21,12 +22,16 @@ func (s *State) Reset() error {
 	if s.fetch != nil {
 		s.fetch.Abandon()
 	}
-	for _, prefix := range [...][]byte{Row(rowValue, s.shard), Row(rowGarbage, s.shard, valueGarbage)} {
+	for _, prefix := range [...][]byte{
+		Row(rowValue, s.shard), Row(rowGarbage, s.shard, valueGarbage), Row(rowVersion, s.shard), Row(rowGarbage, s.shard, versionGarbage),
+	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
 	s.high, s.staleValues = 0, backlog{kind: valueGarbage}
+	s.versioned, s.gaps = 0, nil
+	s.saveGaps()
 	s.addSubtree(s.latest.ordinal, s.latest.Ref)
-	s.setLatest(keptRoot{ordinal: s.latest.ordinal + 1}, nil)
+	s.setLatest(keptRoot{ordinal: s.latest.ordinal + 1}, replica.Link{}, nil)
 	s.beginLife()
 	return s.pruneSteps()
 }

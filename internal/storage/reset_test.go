@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -20,7 +21,7 @@ func TestResetReusesIndexesAndFreesTheOldTrieInSteps(t *testing.T) {
 		many = append(many, trie.Record{Key: key, Revision: uint64(1000 + i)})
 	}
 	large := got(r.Advance(r.latest.Hash, many))
-	orPanic(r.Keep(1<<20, large))
+	orPanic(r.Keep(1<<20, large, replica.Link{}))
 
 	orPanic(r.Reset())
 	if value := got(r.Value(slices.Max(slices.Collect(maps.Keys(old.values))))); value != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -25,10 +26,10 @@ var errClash = errors.New("two records have the same revision")
 
 // A staging is a trie on its way from the latest kept root to a snapshot's. It
 // starts as that root and takes ordinary changes, so at every moment it is a
-// well-formed trie with all its values, and shares what it has not changed.
+// well-formed trie with all its values and newest versions, and shares what it has not changed.
 //
 // It never touches what the replica owns. Its nodes have places of their own.
-// A value goes straight to its slot only above State.high; otherwise it waits
+// A value or a version goes straight to its slot only above State.high; otherwise it waits
 // aside until the install. What it stops sharing is listed, to become garbage then.
 type staging struct {
 	source
@@ -83,39 +84,46 @@ func (s *State) loadStaging() (found bool, err error) {
 
 func (s *State) discardStaging(firstPlace, high uint64) {
 	s.disk.DeleteRange(nodeKey(firstPlace), nodeKey(firstPlace+stagingPlaces))
-	s.disk.DeleteRange(append(slotKey(s.shard, high), 0), beyond(Row(rowValue, s.shard)))
+	for _, kind := range slotRows {
+		s.disk.DeleteRange(append(slotRow(kind, s.shard, high), 0), beyond(Row(kind, s.shard)))
+	}
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
 }
 
-func (g *staging) asideKey(revision uint64) []byte { return numbered(asidePrefix(g.s.shard), revision) }
-
-// valueKey returns where the staging keeps a value of its own.
-func (g *staging) valueKey(revision uint64) []byte {
-	if revision > g.s.high {
-		return slotKey(g.s.shard, revision)
-	}
-	return g.asideKey(revision)
+func (g *staging) asideKey(kind byte, revision uint64) []byte {
+	return numbered(asidePrefix(kind, g.s.shard), revision)
 }
 
-// vacate moves staged values aside from the slots up to index, which the Raft
+// ownKey returns where the staging keeps a value or a version of its own.
+func (g *staging) ownKey(kind byte, revision uint64) []byte {
+	if revision > g.s.high {
+		return slotRow(kind, g.s.shard, revision)
+	}
+	return g.asideKey(kind, revision)
+}
+
+// vacate moves staged values and versions aside from the slots up to index, which the Raft
 // log is about to use.
 func (g *staging) vacate(index uint64) error {
 	s := g.s
-	err := s.scanSlots(s.high, min(index, g.maxRevision), func(revision uint64, value []byte) {
-		s.disk.Set(g.asideKey(revision), value)
-		s.disk.Delete(slotKey(s.shard, revision))
-	})
-	if err == nil {
-		s.high = index
-		g.save()
+	for _, kind := range slotRows {
+		if err := s.scanSlots(kind, s.high, min(index, g.maxRevision), func(revision uint64, row []byte) {
+			s.disk.Set(g.asideKey(kind, revision), row)
+			s.disk.Delete(slotRow(kind, s.shard, revision))
+		}); err != nil {
+			return err
+		}
 	}
-	return err
+	s.high = index
+	g.save()
+	return nil
 }
 
-// An arrival is a change to the staged trie, with its value unless it deletes.
+// An arrival is a change to the staged trie, with its version and value unless it removes the
+// record. A tombstone's value is empty.
 type arrival struct {
 	trie.Record
-	value []byte
+	version, value []byte
 }
 
 // apply makes changes to distinct keys. After an error the staging is unusable.
@@ -138,18 +146,19 @@ func (g *staging) apply(arrivals []arrival) error {
 		if a.Revision == 0 {
 			continue
 		}
-		key := g.valueKey(a.Revision)
+		key := g.ownKey(rowValue, a.Revision)
 		if other, err := g.s.disk.Get(key); err != nil {
 			return err
 		} else if other != nil {
 			return fmt.Errorf("%w, %d", errClash, a.Revision)
 		}
 		if a.Revision <= g.baseIndex {
-			if g.rewritten += uint64(len(key) + len(a.value)); g.rewritten > maxRewritten {
+			if g.rewritten += uint64(len(key) + len(a.version) + len(a.value)); g.rewritten > maxRewritten {
 				return errors.New("the snapshot contradicts too much of the history that this replica applied")
 			}
 		}
 		g.s.disk.Set(key, a.value)
+		g.s.disk.Set(g.ownKey(rowVersion, a.Revision), a.version)
 		g.maxRevision = max(g.maxRevision, a.Revision)
 	}
 	g.save()
@@ -174,10 +183,11 @@ func (g *staging) Retire(ref trie.Ref) {
 
 // Displace implements [trie.Editor].
 func (g *staging) Displace(old *trie.Record) {
-	key := g.valueKey(old.Revision)
+	key := g.ownKey(rowValue, old.Revision)
 	own, err := g.s.disk.Get(key)
 	if g.err = cmp.Or(g.err, err); own != nil {
 		g.s.disk.Delete(key)
+		g.s.disk.Delete(g.ownKey(rowVersion, old.Revision))
 	} else {
 		g.displaced = append(g.displaced, old.Revision)
 	}
@@ -238,7 +248,7 @@ func (g *staging) unshare(ref, old trie.Ref, stale []uint64) (trie.Ref, error) {
 }
 
 // install makes the staged trie the latest kept root.
-func (g *staging) install(index uint64) error {
+func (g *staging) install(index uint64, newest replica.Link) error {
 	s := g.s
 	logged, err := s.filledSlots(s.latest.index, min(s.high, index))
 	if err != nil {
@@ -250,10 +260,7 @@ func (g *staging) install(index uint64) error {
 	}
 	if len(live) > 0 && live[0] <= s.latest.index {
 		// The snapshot names old revisions, which may be listed as garbage.
-		if err := s.scanLists(s.garbageKey(valueGarbage, 0), s.garbageKey(valueGarbage, index), func(key []byte, list []uint64) bool {
-			s.disk.Set(key, encodePart(without(list, live)))
-			return true
-		}); err != nil {
+		if err := cmp.Or(s.unlist(valueGarbage, live), s.unlist(versionGarbage, live)); err != nil {
 			return err
 		}
 	}
@@ -269,16 +276,34 @@ func (g *staging) install(index uint64) error {
 	}
 	s.disk.DeleteRange(stagingKey(s.shard), beyond(stagingKey(s.shard)))
 	s.high = max(s.high, index)
-	s.setLatest(keptRoot{index, s.Ordinal(index), g.root}, nil)
+	s.skipVersions(newest)
+	s.setLatest(keptRoot{index, s.Ordinal(index), g.root}, newest, nil)
 	s.beginLife()
 	return nil
 }
 
-// moveIn puts the values that waited aside in their slots, and returns their
+// unlist takes ascending revisions off all lists of a kind of garbage.
+func (s *State) unlist(kind byte, revisions []uint64) error {
+	return s.scanLists(s.garbageKey(kind, 0), s.garbageKey(kind, 1<<64-1), func(key []byte, list []uint64) bool {
+		if rest := without(list, revisions); len(rest) < len(list) {
+			s.disk.Set(key, encodePart(rest))
+		}
+		return true
+	})
+}
+
+// moveIn puts the values and versions that waited aside in their slots, and returns their
 // revisions, ascending.
 func (g *staging) moveIn() (revisions []uint64, err error) {
 	s := g.s
-	err = each(s.disk, asidePrefix(s.shard), beyond(asidePrefix(s.shard)), func(key, value []byte) error {
+	versions, values := asidePrefix(rowVersion, s.shard), asidePrefix(rowValue, s.shard)
+	if err := each(s.disk, versions, beyond(versions), func(key, version []byte) error {
+		s.disk.Set(slotRow(rowVersion, s.shard, lastNumber(key)), version)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	err = each(s.disk, values, beyond(values), func(key, value []byte) error {
 		revision := lastNumber(key)
 		revisions = append(revisions, revision)
 		old, err := s.Value(revision)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -14,7 +15,7 @@ import (
 const recentRoots = 32
 
 // A State holds one shard's records: a trie for every root that is kept and not
-// yet dropped, and the values. It implements [trie.State].
+// yet dropped, the values and the versions. It implements [trie.State].
 type State struct {
 	store *Store
 	disk  Disk
@@ -30,9 +31,14 @@ type State struct {
 	memos []memo                // the latest calls of Advance, oldest first
 	clock uint64                // counts uses of steps
 
-	staleNodes, staleValues backlog
-	staleTries              bool // a Reset may have left subtrees to collect
-	fetch                   *Fetch
+	newest    replica.Link // the shard's newest version at latest
+	versioned uint64       // the last revision that PutVersion has stored
+	replaced  []uint64     // the revisions that versions have replaced since latest
+	gaps      []gap        // oldest first
+
+	staleNodes, staleValues, staleVersions backlog
+	staleTries                             bool // a Reset may have left subtrees to collect
+	fetch                                  *Fetch
 }
 
 type recentRoot struct {
@@ -45,8 +51,11 @@ var _ trie.State = (*State)(nil)
 func loadState(store *Store, shard charter.Shard) (*State, error) {
 	s := &State{store: store, disk: store.disk, shard: shard, fresh: map[uint64]*trie.Node{}, staleTries: true}
 	s.beginLife()
-	s.staleNodes.kind, s.staleValues.kind = nodeGarbage, valueGarbage
-	if _, err := decode(s.disk, latestKey(shard), s.latest.read); err != nil {
+	s.staleNodes.kind, s.staleValues.kind, s.staleVersions.kind = nodeGarbage, valueGarbage, versionGarbage
+	if _, err := decode(s.disk, latestKey(shard), func(r *wire.Reader) { s.latest.read(r); s.newest.Read(r) }); err != nil {
+		return nil, err
+	}
+	if _, err := decode(s.disk, gapsKey(shard), s.readGaps); err != nil {
 		return nil, err
 	}
 	if staged, err := s.loadStaging(); err != nil || staged {
@@ -175,16 +184,17 @@ func (s *State) inMemory(place uint64) *trie.Node {
 
 // Keep stores the root that the shard's own replica reached at a Raft index:
 // the latest kept root again, one Advance from it, or the root of a complete
-// Fetch. It does nothing if index is not above the latest kept one.
-func (s *State) Keep(index uint64, root wire.Hash) error {
+// Fetch. newest is the shard's newest version there. It does nothing if index is
+// not above the latest kept one.
+func (s *State) Keep(index uint64, root wire.Hash, newest replica.Link) error {
 	if index <= s.latest.index {
 		return nil
 	}
 	var err error
 	if f := s.fetch; f != nil && f.done && f.index == index && f.root == root {
-		err = f.install()
+		err = f.install(newest)
 	} else {
-		err = s.keepStep(index, root)
+		err = s.keepStep(index, root, newest)
 	}
 	if err != nil {
 		return fmt.Errorf("keeping root %s of shard %d at index %d: %w", root.Short(), s.shard, index, err)
@@ -194,7 +204,7 @@ func (s *State) Keep(index uint64, root wire.Hash) error {
 
 // keepStep stores the step that leads from the latest kept root to the next, and lists
 // the garbage that this makes.
-func (s *State) keepStep(index uint64, root wire.Hash) error {
+func (s *State) keepStep(index uint64, root wire.Hash, newest replica.Link) error {
 	s.abandonLeftFetch() // the log turns out to suffice
 	st := &step{root: s.latest.Ref}
 	if root != s.latest.Hash {
@@ -220,8 +230,9 @@ func (s *State) keepStep(index uint64, root wire.Hash) error {
 	s.store.savePlaces()
 	s.addGarbage(nodeGarbage, s.latest.ordinal, 0, st.stale)
 	s.addGarbage(valueGarbage, index, 0, garbage)
+	s.listReplaced(index, s.replaced)
 	before := s.latest.Ref
-	s.setLatest(keptRoot{index, s.Ordinal(index), st.root}, st.stale)
+	s.setLatest(keptRoot{index, s.Ordinal(index), st.root}, newest, st.stale)
 	s.revise(st.changes)
 	s.promote(st)
 	if s.fetch == nil {
@@ -233,13 +244,13 @@ func (s *State) keepStep(index uint64, root wire.Hash) error {
 	return s.pruneSteps()
 }
 
-func (s *State) setLatest(k keptRoot, stale []uint64) {
+func (s *State) setLatest(k keptRoot, newest replica.Link, stale []uint64) {
 	b := k.append(nil)
 	s.disk.Set(rootKey(s.shard, k.ordinal), b)
 	s.disk.Set(hashKey(s.shard, k.Hash), b)
-	s.disk.Set(latestKey(s.shard), b)
+	s.disk.Set(latestKey(s.shard), newest.Append(b))
 	s.recent = slices.Insert(s.recent, 0, recentRoot{s.latest, s.life})
-	s.latest = k
+	s.latest, s.newest, s.replaced = k, newest, s.replaced[:0]
 	s.store.retire(stale)
 	s.recent = s.recent[:min(len(s.recent), recentRoots)]
 }

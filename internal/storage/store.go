@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"time"
 	"unsafe"
 
 	"quayside.example/ledgerwatch/charter"
@@ -21,6 +22,7 @@ type Store struct {
 	lives        uint64     // given out to States
 	retired      [][]uint64 // the places that each of the last roots made stale, oldest first
 	retiredCount int
+	age          time.Duration // see [Store.Age]
 	ahead        readAhead
 	key, scratch []byte
 }
@@ -38,6 +40,9 @@ func NewStore(d Disk, cacheBytes int) (*Store, error) {
 	}
 	s.ahead.disk, _ = d.(coldDisk)
 	if _, err := decode(d, placesKey, func(r *wire.Reader) { s.nextPlace = r.Uint() }); err != nil {
+		return nil, err
+	}
+	if _, err := decode(d, ageKey, func(r *wire.Reader) { s.age = time.Duration(r.Uint()) }); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -12,17 +12,17 @@ import (
 //
 //	want  = root[32] list of (depth prefix[(depth+1)/2]) list of revision
 //	reply = digest of the want[32] status then, if supplied,
-//	        list of node, list of (present value)
+//	        list of node, list of (present version present value)
 //
-// A reply has a node for every path, and values for the first few revisions.
+// A reply has a node for every path, and the versions and values of the first few revisions.
 const (
 	supplied byte = iota
 	gone
 	refused
 
-	maxWantNodes  = 1024 // at most 1.6 MiB
+	maxWantNodes  = 1024 // at most 2.1 MiB
 	maxWantValues = 4096
-	// maxReply is exceeded only by a reply that holds one value and nothing else.
+	// maxReply is exceeded only by a reply that holds one value, its version and nothing else.
 	maxReply = 4 << 20
 )
 
@@ -91,21 +91,44 @@ func supply(b []byte, v Reader, shard charter.Shard, request []byte) ([]byte, er
 		b = wire.AppendBytes(b, scratch)
 	}
 
-	var values [][]byte
+	var values []arrival
 	size := len(b)
 	for i, revision := range w.revisions {
-		value, err := v.Get(slotKey(shard, revision))
+		version, value, err := readSlots(v, shard, revision)
 		if err != nil {
 			return nil, err
 		}
-		if size += len(value) + 8; size > maxReply && i+len(w.paths) > 0 {
+		if size += len(version) + len(value) + 16; size > maxReply && i+len(w.paths) > 0 {
 			break
 		}
-		values = append(values, value)
+		values = append(values, arrival{version: version, value: value})
 	}
-	return wire.AppendList(b, values, func(value *[]byte, b []byte) []byte {
-		return wire.AppendBytes(wire.AppendBool(b, *value != nil), *value)
-	}), nil
+	return wire.AppendList(b, values, (*arrival).append), nil
+}
+
+// readSlots returns the version and the value at a revision. Either may be nil.
+func readSlots(r Reader, shard charter.Shard, revision uint64) (version, value []byte, err error) {
+	if version, err = Version(r, shard, revision); version != nil {
+		value, err = r.Get(slotKey(shard, revision))
+	}
+	return version, value, err
+}
+
+func (a *arrival) append(b []byte) []byte {
+	for _, part := range [...][]byte{a.version, a.value} {
+		if b = wire.AppendBool(b, part != nil); part != nil {
+			b = wire.AppendBytes(b, part)
+		}
+	}
+	return b
+}
+
+func (a *arrival) read(r *wire.Reader) {
+	for _, part := range [...]*[]byte{&a.version, &a.value} {
+		if r.Bool() {
+			*part = r.Bytes(len(r.Rest()))
+		}
+	}
 }
 
 // branchMemo reads each branch once for all the paths of a request.

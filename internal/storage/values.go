@@ -19,13 +19,18 @@ func (s *State) PutValue(index uint64, value []byte) {
 	if index <= s.high { // or else it cannot have been read
 		s.store.forgetValue(s.slot(index))
 	}
+	s.mustClaimSlots(index)
+	s.disk.Set(s.slotKey(index), value)
+}
+
+// mustClaimSlots is claimSlots for a caller that cannot fail.
+func (s *State) mustClaimSlots(index uint64) {
 	if err := s.claimSlots(index); err != nil {
 		// The log comes first. The fetch can start again, and will meet the error itself.
 		s.fetch.startOver()
 		s.high = index
 		s.fetch.staged.save()
 	}
-	s.disk.Set(s.slotKey(index), value)
 }
 
 // CacheValue caches the value just put at an index, if it replaces that of a key in use.
@@ -59,9 +64,11 @@ func (s *State) Logged(index uint64) ([]byte, error) {
 	return s.disk.Get(s.slotKey(index))
 }
 
-// slotKey returns a key that is valid until the next.
-func (s *State) slotKey(revision uint64) []byte {
-	s.store.key = bulkOf(rowValue, s.shard, revision).append(s.store.key[:0])
+func (s *State) slotKey(revision uint64) []byte { return s.rowKey(rowValue, revision) }
+
+// rowKey returns a key that is valid until the next.
+func (s *State) rowKey(kind byte, revision uint64) []byte {
+	s.store.key = bulkOf(kind, s.shard, revision).append(s.store.key[:0])
 	return s.store.key
 }
 
@@ -84,15 +91,15 @@ func (s *State) claimSlots(index uint64) error {
 }
 
 // scanSlots visits the filled slots above after, up to and including last.
-func (s *State) scanSlots(after, last uint64, each func(revision uint64, value []byte)) error {
-	return s.disk.Scan(append(slotKey(s.shard, after), 0), append(slotKey(s.shard, last), 0), func(key, value []byte) bool {
+func (s *State) scanSlots(kind byte, after, last uint64, each func(revision uint64, value []byte)) error {
+	return s.disk.Scan(append(slotRow(kind, s.shard, after), 0), append(slotRow(kind, s.shard, last), 0), func(key, value []byte) bool {
 		each(lastNumber(key), value)
 		return true
 	})
 }
 
 func (s *State) filledSlots(after, last uint64) (list []uint64, err error) {
-	err = s.scanSlots(after, last, func(revision uint64, _ []byte) { list = append(list, revision) })
+	err = s.scanSlots(rowValue, after, last, func(revision uint64, _ []byte) { list = append(list, revision) })
 	return list, err
 }
 

@@ -129,7 +129,7 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 }
 
 func (f *Feed) addRequest(q *replica.Request, witness replica.Seat, keys RecentKeys, outputs []replica.Output) {
-	if slot := slotOf(q.Key); q.Op == replica.Get && bytes.Equal(keys.at(slot), q.Key) {
+	if slot := slotOf(q.Key); q.IsPlainGet() && bytes.Equal(keys.at(slot), q.Key) {
 		f.run = binary.BigEndian.AppendUint64(wire.AppendUint(append(f.run, recentRead+slot), q.Client), q.Nonce)
 		return
 	}

@@ -95,10 +95,14 @@ func (t *sideStream) plant(key []byte, writer charter.ID) error {
 	}
 	state.PutValue(1, []byte(WrongValue))
 	record := trie.Record{Key: wire.Sum(key), Value: wire.Sum([]byte(WrongValue)), Revision: 1, Created: 1, Version: 1, Writer: uint32(writer)}
+	write := replica.Request{Op: replica.Put, Client: writer, Key: key, Value: record.Value, Size: uint32(len(WrongValue))}
+	version := replica.Version{Revision: 1, Write: write}
+	state.PutVersion(1, 0, version.Append(nil))
+	record.History = version.Link().Hash
 	if t.root, err = state.Advance(trie.Empty, []trie.Record{record}); err != nil {
 		return err
 	}
-	if err := state.Keep(replica.RootEvery, t.root); err != nil {
+	if err := state.Keep(replica.RootEvery, t.root, version.Link()); err != nil {
 		return err
 	}
 	t.records = struct{ trie.State }{state} // for reading only: it is no replica.Keeper

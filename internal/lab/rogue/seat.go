@@ -133,7 +133,10 @@ func (s *seat) holder(number replica.Seat) transport.Peer {
 // record returns what the replica has applied for a key.
 func (s *seat) record(key []byte) trie.Record {
 	record, _ := s.replica.Lookup(s.state, wire.Sum(key)) // a bad disk stops the Node by itself
-	record.Key = wire.Hash{}
+	if !record.Exists() {
+		return trie.Record{}
+	}
+	record.Key, record.History = wire.Hash{}, wire.Hash{}
 	return record
 }
 

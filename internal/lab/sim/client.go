@@ -41,12 +41,13 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func startClient(p *process) {
 	w := p.w
+	var skew time.Duration
 	cfg := session.Config{
-		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Started: epoch.Add(w.now),
+		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Clock: func() time.Time { return epoch.Add(w.now + skew) },
 		Watch: p.watches(), Spool: &p.desk, Store: p.files,
 	}
 	if w.skewed {
-		cfg.Started = cfg.Started.Add(w.between(-time.Hour, time.Hour))
+		skew = w.between(-time.Hour, time.Hour)
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.files)) {
 		cfg.Files = append(cfg.Files, p.files[id])

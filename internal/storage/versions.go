@@ -1,0 +1,193 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A shard's versions are kept by revision, like its values. A record's newest version stays as
+// long as the record, and comes with every snapshot. Any other is listed as garbage when it is
+// replaced, under the Store's age at that time, and is deleted once that is long enough ago.
+
+// ageSavedEvery is how much of its age a Store may forget in a crash.
+const ageSavedEvery = time.Minute
+
+// Age adds to the time for which this disk has been in service. Versions expire by that alone, so
+// neither a writer's false clock nor a jump of the server's own can destroy them early.
+func (s *Store) Age(elapsed time.Duration) {
+	before := s.age
+	if s.age += elapsed; s.age/ageSavedEvery > before/ageSavedEvery {
+		s.disk.Set(ageKey, wire.AppendUint(nil, uint64(s.age)))
+	}
+}
+
+// PutVersion stores the version that a committed write has left, unless it has it already.
+// It replaces the version of an earlier revision, or of 0.
+func (s *State) PutVersion(revision, replaced uint64, version []byte) {
+	if revision <= max(s.versioned, s.latest.index) {
+		return
+	}
+	s.mustClaimSlots(revision)
+	s.disk.Set(s.rowKey(rowVersion, revision), version)
+	if s.versioned = revision; replaced != 0 {
+		s.replaced = append(s.replaced, replaced)
+	}
+}
+
+// listReplaced lists versions as garbage from now on. part tells the list from others of the same second.
+func (s *State) listReplaced(part uint64, revisions []uint64) {
+	s.addGarbage(versionGarbage, uint64(s.store.age/time.Second), part, revisions)
+}
+
+// ExpireVersions deletes the versions that were replaced more than term ago, and stops
+// looking for any that have been missing for as long.
+func (s *State) ExpireVersions(term time.Duration) error {
+	if s.store.age <= term {
+		return nil
+	}
+	cutoff := s.store.age - term
+	for len(s.gaps) > 0 && s.gaps[0].since < cutoff {
+		s.gaps = s.gaps[1:]
+		s.saveGaps()
+	}
+	s.staleVersions.due = uint64(cutoff / time.Second)
+	return s.work(&s.staleVersions, func(revision uint64) { s.disk.Delete(s.rowKey(rowVersion, revision)) })
+}
+
+// Version returns the encoding of a shard's version at a revision, or nil. The caller checks it
+// against its link.
+func Version(r Reader, shard charter.Shard, revision uint64) ([]byte, error) {
+	return r.Get(slotRow(rowVersion, shard, revision))
+}
+
+// Versions returns up to limit versions above a revision, from a link back along one of its chains,
+// as far as they are stored. With replaced, it adds the versions above that revision which those replaced.
+func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
+	var list [][]byte
+	var earlier []replica.Link
+	for len(list) < limit && from.Revision > above {
+		b, err := Version(r, shard, from.Revision)
+		if err != nil {
+			return nil, err
+		}
+		v, err := from.Open(b)
+		if err != nil {
+			break // expired, not fetched yet, or of another branch
+		}
+		list, earlier, from = append(list, b), append(earlier, v.OfKey), v.Before(along)
+	}
+	for i := 0; replaced && i < len(earlier); i++ {
+		if revision := earlier[i].Revision; revision > above && revision <= from.Revision {
+			b, err := Version(r, shard, revision)
+			if err != nil {
+				return nil, err
+			} else if b != nil {
+				list = append(list, b)
+			}
+		}
+	}
+	return list, nil
+}
+
+// A gap is a stretch of a shard's chain of versions that a snapshot has skipped.
+type gap struct {
+	next  replica.Link // the newest that is still to be fetched
+	end   replica.Link // the newest from before the snapshot
+	since time.Duration
+}
+
+// maxGaps bounds the list. Beyond it, two gaps and all between them are fetched as one.
+const maxGaps = 64
+
+// skipVersions notes that a snapshot leads from the latest kept root to a newest version.
+func (s *State) skipVersions(newest replica.Link) {
+	g := gap{newest, s.newest, s.store.age}
+	if g.next == g.end {
+		return
+	}
+	if len(s.gaps) == maxGaps {
+		g.end, s.gaps = s.gaps[maxGaps-1].end, s.gaps[:maxGaps-1]
+	}
+	s.gaps = append(s.gaps, g)
+	s.settleGaps()
+}
+
+// Missing returns the newest stretch of the shard's chain that is missing: the versions from a link
+// back to just above a revision. The link is zero if none is.
+func (s *State) Missing() (from replica.Link, above uint64) {
+	if len(s.gaps) == 0 {
+		return from, 0
+	}
+	g := &s.gaps[len(s.gaps)-1]
+	return g.next, g.end.Revision
+}
+
+// Backfill stores as much of what is [State.Missing] as it finds among versions, which are by
+// their hashes and may come from anybody. It returns how many it has gone back.
+//
+// It takes a version only together with the one that it replaced. That may be far older, beyond
+// where the shard's chain has expired, and its sender could otherwise leave it out unnoticed.
+func (s *State) Backfill(versions map[wire.Hash][]byte) (taken int) {
+	if len(s.gaps) == 0 {
+		return 0
+	}
+	g := &s.gaps[len(s.gaps)-1]
+	first, earlier := g.next.Revision, []replica.Link(nil)
+	for ; g.next.Revision > g.end.Revision && taken < maxPart; taken++ {
+		b := versions[g.next.Hash]
+		v, err := replica.ParseVersion(b)
+		if err != nil || v.Revision != g.next.Revision || v.OfKey.Revision > g.end.Revision && versions[v.OfKey.Hash] == nil {
+			break
+		}
+		s.disk.Set(s.rowKey(rowVersion, v.Revision), b)
+		if g.next = v.OfShard; v.OfKey.Revision != 0 {
+			earlier = append(earlier, v.OfKey)
+		}
+	}
+	if taken == 0 {
+		return 0
+	}
+	replaced := make([]uint64, len(earlier))
+	for i, l := range earlier {
+		if replaced[i] = l.Revision; l.Revision > g.end.Revision && l.Revision <= g.next.Revision {
+			s.disk.Set(s.rowKey(rowVersion, l.Revision), versions[l.Hash])
+		}
+	}
+	s.listReplaced(first, replaced)
+	s.settleGaps()
+	return taken
+}
+
+// settleGaps ends the newest gap if it has been fetched. If it has missed the version at which it
+// was to end, then the snapshot was of another branch of a fork, and all must be fetched anew.
+func (s *State) settleGaps() {
+	last := len(s.gaps) - 1
+	if g := s.gaps[last]; g.next == g.end {
+		s.gaps = s.gaps[:last]
+	} else if g.next.Revision <= g.end.Revision {
+		s.gaps = slices.DeleteFunc([]gap{{next: g.next, since: g.since}}, func(g gap) bool { return g.next.Revision == 0 })
+	}
+	s.saveGaps()
+}
+
+func (s *State) saveGaps() {
+	if len(s.gaps) == 0 {
+		s.disk.Delete(gapsKey(s.shard))
+		return
+	}
+	s.disk.Set(gapsKey(s.shard), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
+		return wire.AppendUint(g.end.Append(g.next.Append(b)), uint64(g.since))
+	}))
+}
+
+func (s *State) readGaps(r *wire.Reader) {
+	s.gaps = wire.ReadList(r, maxGaps, func(g *gap, r *wire.Reader) {
+		g.next.Read(r)
+		g.end.Read(r)
+		g.since = time.Duration(r.Uint())
+	})
+}
