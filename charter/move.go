@@ -18,8 +18,14 @@ var ErrUnknownRoster = errors.New("it starts from an unknown roster: get the new
 // collude could otherwise make every member keep any number.
 const MaxMoves = 1 << 10
 
-// A Move gives one seat of a shard to another server, on the word of the two
-// replicas that stay.
+// A Move gives one seat of a shard to another server. It takes effect when three firms have
+// signed it: the two replicas that stay, and then an approver.
+//
+// Attack: a rogue forks while the honest replicas are apart, and joins each in moving the other's
+// seat. Members then disagree for good on who holds the shard.
+//
+// Defence: the approver is the leaver or the roster's [Charter.Arbiter], and each of the four signs at
+// most one move from a roster. Any two sets of three have an honest server in common.
 type Move struct {
 	Shard Shard
 	From  Roster
@@ -32,6 +38,9 @@ type Move struct {
 	// in the shard's log, and for [keys.ForMoved] in a certified move. A replica may
 	// consent to several moves from a roster, but certifies only the one it committed.
 	Signatures [2]keys.Signature
+	// Approver has signed the digest for [keys.ForMoved] too. It is zero until then.
+	Approver ID
+	Approval keys.Signature
 }
 
 func (m *Move) appendTerms(b []byte) []byte {
@@ -40,7 +49,11 @@ func (m *Move) appendTerms(b []byte) []byte {
 
 // Append appends the move's encoding: its fields in order.
 func (m *Move) Append(b []byte) []byte {
-	return append(append(m.appendTerms(b), m.Signatures[0][:]...), m.Signatures[1][:]...)
+	b = append(append(m.appendTerms(b), m.Signatures[0][:]...), m.Signatures[1][:]...)
+	if b = wire.AppendUint(b, m.Approver); m.Approver != 0 {
+		b = append(b, m.Approval[:]...)
+	}
+	return b
 }
 
 // Read decodes a move.
@@ -50,6 +63,9 @@ func (m *Move) Read(r *wire.Reader) {
 	m.Seat, m.To, m.Mark = int(r.UintBelow(Seats)), ID(r.Uint32()), r.Hash()
 	r.Fill(m.Signatures[0][:])
 	r.Fill(m.Signatures[1][:])
+	if m.Approver, m.Approval = ID(r.Uint32()), (keys.Signature{}); m.Approver != 0 {
+		r.Fill(m.Approval[:])
+	}
 }
 
 // Digest returns the hash of the encoding of Shard, From, Seat, To and Mark.
@@ -58,6 +74,9 @@ func (m *Move) Digest() wire.Hash { return wire.Sum(m.appendTerms(nil)) }
 // Stayers returns the holders of the other two seats, in seat order.
 func (m *Move) Stayers() [2]ID { return others(m.From.Seats, m.Seat) }
 
+// Leaver returns the server whose seat is moved.
+func (m *Move) Leaver() ID { return m.From.Seats[m.Seat] }
+
 // Next returns the roster after the move.
 func (m *Move) Next() Roster {
 	next := Roster{Number: m.From.Number + 1, Seats: m.From.Seats, Mark: m.Mark}
@@ -65,16 +84,38 @@ func (m *Move) Next() Roster {
 	return next
 }
 
-// CheckMove checks that a move keeps three firms and that both stayers signed it for
-// a purpose. It looks at neither rosters nor standings, on which members may differ.
-func (c *Charter) CheckMove(m *Move, purpose keys.Purpose) error {
+// CheckProposed checks a move that has no approver yet: that it keeps three firms, and that both stayers
+// signed it for a purpose. It looks at neither rosters nor standings, on which members may differ.
+func (c *Charter) CheckProposed(m *Move, purpose keys.Purpose) error {
+	if m.Approver != 0 {
+		return errors.New("the move is approved already")
+	}
+	return c.checkStayers(m, purpose)
+}
+
+// CheckApproved checks all three signatures of a move. What one charter accepts, so do all that know more.
+func (c *Charter) CheckApproved(m *Move) error {
+	if err := c.checkStayers(m, keys.ForMoved); err != nil {
+		return err
+	}
+	// The successor approves only in place of an arbiter that is proven guilty, which a charter cannot know.
+	if m.Approver != m.Leaver() && m.Approver != m.To && !slices.Contains(c.arbiters(m.Shard, m.From), m.Approver) {
+		return errors.New("the move is approved by neither its leaver nor its arbiter")
+	}
+	if approver := c.Member(m.Approver); !approver.Key.Verify(keys.ForMoved, c.union, m.Digest(), m.Approval) {
+		return fmt.Errorf("the move lacks the approval of %s", approver.Name)
+	}
+	return nil
+}
+
+func (c *Charter) checkStayers(m *Move, purpose keys.Purpose) error {
 	if !c.has(m.Shard) || m.Seat < 0 || m.Seat >= Seats {
 		return errors.New("the move is of no seat in this union")
 	}
 	if m.From.spent() {
 		return fmt.Errorf("the shard has moved %d times: reseat it with a waive-voucher amendment", MaxMoves)
 	}
-	if !c.diverse(m.From.Seats) || !c.diverse(m.Next().Seats) || m.To == m.From.Seats[m.Seat] {
+	if !c.diverse(m.From.Seats) || !c.diverse(m.Next().Seats) || m.To == m.Leaver() {
 		return errors.New("the move is not between two rosters of known servers of three firms")
 	}
 	for i, id := range m.Stayers() {
@@ -85,14 +126,15 @@ func (c *Charter) CheckMove(m *Move, purpose keys.Purpose) error {
 	return nil
 }
 
-func (c *Charter) checkCertified(m *Move) error {
+// checkSequel checks an approved move from a known roster.
+func (c *Charter) checkSequel(m *Move) error {
 	if !c.Knows(m.Shard, m.From) {
 		return ErrUnknownRoster
 	}
-	return c.CheckMove(m, keys.ForMoved)
+	return c.CheckApproved(m)
 }
 
-// Moved learns certified moves, in order. It passes over those from a roster
+// Moved learns approved moves, in order. It passes over those from a roster
 // number whose next is known. It returns the charter with all that it could
 // learn, which is c if that is nothing, and the first error.
 func (c *Charter) Moved(moves ...Move) (*Charter, error) {
@@ -101,7 +143,7 @@ func (c *Charter) Moved(moves ...Move) (*Charter, error) {
 		if next.left(m.Shard, m.From.Number) {
 			continue
 		}
-		if err := next.checkCertified(&m); err != nil {
+		if err := next.checkSequel(&m); err != nil {
 			first = cmp.Or(first, fmt.Errorf("shard %d, move from roster %d: %w", m.Shard, m.From.Number, err))
 			continue
 		}
@@ -116,13 +158,14 @@ func (c *Charter) Moved(moves ...Move) (*Charter, error) {
 	return next, first
 }
 
-// RivalOf returns the known move from the same roster as m, if m is another and is certified too.
+// RivalOf returns the known move from the same roster as m, if m is another and is approved too.
+// That takes two rogue firms, or a lost disk.
 func (c *Charter) RivalOf(m *Move) *Move {
 	if !c.left(m.Shard, m.From.Number) {
 		return nil
 	}
 	i, _ := find(c.history[m.Shard], m.From.Number+1)
-	if known := c.history[m.Shard][i]; known.move.Digest() != m.Digest() && c.checkCertified(m) == nil {
+	if known := c.history[m.Shard][i]; known.move.Digest() != m.Digest() && c.checkSequel(m) == nil {
 		return known.move
 	}
 	return nil

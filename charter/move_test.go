@@ -3,6 +3,7 @@ package charter_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -92,6 +93,7 @@ func consented(c *charter.Charter, m charter.Move) charter.Move {
 	for i, id := range m.Stayers() {
 		m.Signatures[i] = chartertest.KeyOf(c, id).Sign(keys.ForConsent, c.Union(), m.Digest())
 	}
+	m.Approver = 0
 	return m
 }
 
@@ -105,7 +107,14 @@ func TestInvalidMoves(t *testing.T) {
 	signed := func(i int, id charter.ID, purpose keys.Purpose) charter.Move {
 		return bent(func(m *charter.Move) { m.Signatures[i] = chartertest.KeyOf(c, id).Sign(purpose, c.Union(), m.Digest()) })
 	}
+	approved := func(id charter.ID, purpose keys.Purpose) charter.Move {
+		return bent(func(m *charter.Move) {
+			m.Approver, m.Approval = id, chartertest.KeyOf(c, id).Sign(purpose, c.Union(), m.Digest())
+		})
+	}
 	for i, m := range []charter.Move{
+		bent(func(m *charter.Move) { m.Approver = 0 }), approved(1, keys.ForConsent),
+		approved(2, keys.ForMoved), approved(3, keys.ForMoved), approved(5, keys.ForMoved), approved(11, keys.ForMoved),
 		chartertest.Move(c, 0, 0, 0), chartertest.Move(c, 0, 0, 1), chartertest.Move(c, 0, 0, 2), chartertest.Move(c, 0, 0, 8),
 		chartertest.Move(c, 0, 0, 11), chartertest.Move(c, 0, 0, 12),
 		signed(0, 1, keys.ForMoved), signed(0, 4, keys.ForMoved), signed(0, 3, keys.ForMoved), signed(0, 2, keys.ForConsent),
@@ -131,6 +140,32 @@ func TestInvalidMoves(t *testing.T) {
 	}
 }
 
+// Two servers that each took themselves for the arbiter could approve rival moves.
+func TestArbiterChangesOnlyWhenItLeavesService(t *testing.T) {
+	c, _ := chartertest.New(8, 16, 1, 16)
+	grown := c
+	for f := range c.Firms() {
+		grown = chartertest.Amended(grown, chartertest.AddServer(fmt.Sprint("added", f), c.FirmName(charter.Firm(f))))
+	}
+	for shard := range charter.Shard(c.Shards()) {
+		roster := c.Roster(shard)
+		arbiter := c.Member(c.Arbiter(shard, roster))
+		if grown.Arbiter(shard, roster) != arbiter.ID {
+			t.Errorf("adding servers has changed the arbiter of shard %d", shard)
+		}
+		drained := chartertest.Amended(grown, charter.Change{Kind: charter.DrainServer, Name: arbiter.Name})
+		next := drained.Member(drained.Arbiter(shard, roster))
+		if next.ID == arbiter.ID || slices.ContainsFunc(roster.Seats[:], func(id charter.ID) bool { return c.Member(id).Firm == next.Firm }) {
+			t.Errorf("the arbiter of shard %d is %s, after %s was drained", shard, next.Name, arbiter.Name)
+		}
+		move := chartertest.Move(c, shard, 0, c.Successors(shard, 0)[1])
+		move.Approver, move.Approval = arbiter.ID, chartertest.KeyOf(c, arbiter.ID).Sign(keys.ForMoved, c.Union(), move.Digest())
+		if err := drained.CheckApproved(&move); err != nil {
+			t.Errorf("an earlier approval no longer counts: %v", err)
+		}
+	}
+}
+
 func FuzzMove(f *testing.F) {
 	c := oneShard(f)
 	good := chartertest.Move(c, 0, 0, 4)
@@ -143,7 +178,7 @@ func FuzzMove(f *testing.F) {
 			return
 		}
 		next, _ := c.Moved(m)
-		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckMove(&m, keys.ForConsent) == nil) && m.Digest() != good.Digest() {
+		if !bytes.Equal(m.Append(nil), b) || (next != c || c.CheckProposed(&m, keys.ForConsent) == nil) && m.Digest() != good.Digest() {
 			t.Error("accepted what nobody signed, or another spelling")
 		}
 	})

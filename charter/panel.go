@@ -30,14 +30,36 @@ func (c *Charter) Residents(s Shard, server ID) [2]ID {
 
 // Outside returns a shard's outside witnesses in the order in which they are
 // called on: one active server of each firm that has no seat in it now.
-func (c *Charter) Outside(s Shard) []ID { return c.Arbiters(s, c.Roster(s)) }
+func (c *Charter) Outside(s Shard) []ID { return c.unseated(c.panel(s), c.Roster(s)) }
 
-// Arbiters returns who may decide between rival moves from one of a shard's rosters, in
-// order: one active server of each firm that has no seat in that roster.
-func (c *Charter) Arbiters(s Shard, from Roster) []ID {
-	return slices.DeleteFunc(c.panel(s), func(id ID) bool {
-		return !c.fits(id, others(from.Seats, 0)) || !c.fits(id, others(from.Seats, 1))
+// unseated keeps the servers whose firms have no seat in a roster.
+func (c *Charter) unseated(servers []ID, r Roster) []ID {
+	return slices.DeleteFunc(servers, func(id ID) bool {
+		return !c.fits(id, others(r.Seats, 0)) || !c.fits(id, others(r.Seats, 1))
 	})
+}
+
+// Arbiter returns the server of a fourth firm that approves a move from one of a shard's rosters.
+// Two servers that both took themselves for it could approve rival moves, so it changes only when an
+// amendment removes it from service.
+func (c *Charter) Arbiter(s Shard, from Roster) ID {
+	arbiters := c.arbiters(s, from)
+	return arbiters[len(arbiters)-1]
+}
+
+// arbiters returns a roster's arbiter, after any that it has replaced.
+func (c *Charter) arbiters(s Shard, from Roster) (ids []ID) {
+	for v := range c.Version() + 1 {
+		then := c.At(v)
+		if len(ids) > 0 && then.Member(ids[len(ids)-1]).Standing == Active {
+			continue
+		}
+		// A server of the shard's home that has no seat has probably lost it by being away, so it is the last resort.
+		panel := then.panel(s)
+		candidates := c.unseated(slices.Concat(panel[Seats:], panel[:Seats]), from)
+		ids = append(ids, candidates[0])
+	}
+	return ids
 }
 
 // StandIns returns who may compare receipts in place of a seat's holder, in order: the

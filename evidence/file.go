@@ -22,7 +22,6 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -117,7 +116,7 @@ func Open(c *charter.Charter, file []byte) (Item, *charter.Charter, error) {
 	c, err = c.Moved(moves...)
 	// Those that the charter passes over count too, or damage would show with one copy of it and not another.
 	for i := 0; i < len(moves) && err == nil; i++ {
-		err = c.CheckMove(&moves[i], keys.ForMoved)
+		err = c.CheckApproved(&moves[i])
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the file is damaged, or needs amendments that this charter lacks: %w", err)

@@ -52,6 +52,15 @@ A test with no package is in `internal/server`.
 | Black-box `floor+rollback` | The floor keeps a shard from serving | An old disk waits for both peers | The shard must not serve; the floor is left to `floor+wipe` and replica `rolled-back.txt` |
 | hostiletest, Raft messages | Absurd messages reach Raft | They are never verified | They get no answer; replica `TestLongHostileInputs` steps them |
 
+## A move takes a third signature
+
+| Old test | What it expected | What holds it now |
+|---|---|---|
+| `TestOnlyOneOfTwoRivalRostersConfirmsItsWrites` | Both sides move a seat, and one confirms | `TestOnlyOneOfTwoRivalMovesTakesEffect`: the other side moves no seat either, and all agree afterwards |
+| `TestWitnessThatHasLeftARivalRosterConfirmsNothing` | A witness of the losing roster confirms nothing | There is no losing roster. The same test, and `TestLeaverApprovesAMoveWhileTheArbiterIsAway` |
+| `TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs` | Both leave, and keep their logs for a waiver | Under that name: at most one leaves |
+| `TestHonestSignerOfARivalMoveIsNotSuspected` | One rogue makes the rivals | Under that name, with the arbiter's key as well |
+
 ## Weakened, and put back
 
 | Check | What had happened | Now |

@@ -113,8 +113,8 @@ That was not the end of it. Two more rounds of attack found six more ways to har
 - A rogue showed each honest replica only the move that removed it. Both gave up their logs, and no copy was left. A replica that has certified a rival now keeps its log.
 - After rival moves, honest signers stayed suspected.
 
-Each is mended, but **no round has yet come up empty**, and these mends are rules at the edges of one cause: two seats of three can move the third, and the pairs may overlap only in the rogue.
-The next step is to put rival moves into the model. If that finds more, a move should need the arbiter before it takes effect, and not only before `Confirm`. Then no rival could exist, and these rules could go.
+These mends were rules at the edges of one cause: two seats of three could move the third, and the pairs may overlap only in the rogue. So we changed that rule, and
+a move now needs its arbiter before it takes effect ([third-signature.md](third-signature.md)).
 
 ## What it costs
 

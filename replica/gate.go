@@ -78,7 +78,7 @@ func (g Gate) order(o order) error {
 	case o.move.Shard != g.Shard:
 		return errors.New("a move is of another shard")
 	}
-	return g.terms.CheckMove(o.move, keys.ForConsent)
+	return g.terms.CheckProposed(o.move, keys.ForConsent)
 }
 
 func (g Gate) requests(requests []Request) error {

@@ -133,14 +133,6 @@ func (r *Replica) Marked() bool {
 	return r.Vacating() != nil && r.table.mark == r.edition.Roster.Number+1
 }
 
-// LastMarked returns the last move whose mark is committed here, from whichever roster, or nil.
-func (r *Replica) LastMarked() *charter.Move {
-	if m := r.table.move; m != nil && r.table.mark == m.From.Number+1 {
-		return m
-	}
-	return nil
-}
-
 // Mark returns the running hash of the log at the last mark that is committed here.
 func (r *Replica) Mark() wire.Hash { return r.table.markHash }
 

@@ -6,7 +6,6 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 )
@@ -40,10 +39,7 @@ func (a *arena) certify() (leaver *replicatest.Server) {
 	}
 	move := *a.Servers[1].Vacating()
 	move.Mark = a.Servers[1].Mark()
-	for i, id := range move.Stayers() {
-		move.Signatures[i] = a.Signer(id).Sign(keys.ForMoved, move.Digest())
-	}
-	moved, err := a.Charter().Moved(move)
+	moved, err := a.Charter().Moved(chartertest.Approved(a.Charter(), move))
 	if err != nil {
 		a.t.Fatal(err)
 	}

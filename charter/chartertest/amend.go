@@ -55,12 +55,19 @@ func Amended(c *charter.Charter, changes ...charter.Change) *charter.Charter {
 	return next
 }
 
-// Move returns the certified move of a seat from a shard's newest roster.
+// Move returns the approved move of a seat from a shard's newest roster.
 func Move(c *charter.Charter, s charter.Shard, seat int, to charter.ID) charter.Move {
 	m := charter.Move{Shard: s, From: c.Roster(s), Seat: seat, To: to}
+	return Approved(c, m)
+}
+
+// Approved returns a move as signed by both stayers and by its leaver.
+func Approved(c *charter.Charter, m charter.Move) charter.Move {
+	sign := func(id charter.ID) keys.Signature { return KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest()) }
 	for i, id := range m.Stayers() {
-		m.Signatures[i] = KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest())
+		m.Signatures[i] = sign(id)
 	}
+	m.Approver, m.Approval = m.Leaver(), sign(m.Leaver())
 	return m
 }
 

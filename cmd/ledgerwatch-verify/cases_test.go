@@ -454,10 +454,7 @@ func (s *suite) amendments() {
 	heir, added := c.Named(name).ID, c.Named("s6").ID
 	marked := chartertest.Move(c, s.ID, 0, heir)
 	marked.Mark = wire.Sum([]byte("the log at the mark"))
-	for i, id := range marked.Stayers() {
-		marked.Signatures[i] = signer(c, id).Sign(keys.ForMoved, marked.Digest())
-	}
-	moved := chartertest.Moved(must(c.Moved(marked)), s.ID, 0, added)
+	moved := chartertest.Moved(must(c.Moved(chartertest.Approved(c, marked))), s.ID, 0, added)
 	s.files["charter-moved.json"] = moved.File()
 	const amended = "charter-amended.json"
 	forkBy := func(id charter.ID) *evidence.Fork { return s.forkBy(signer(moved, id)) }

@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// Attack: two replicas that collude certify two different moves from one roster, and each member
+// Attack: two rogue firms sign two different moves from one roster, and each member
 // keeps to the move that it met first. An honest server that met the other one finds this member's
 // challenges about the shard invalid, or answers them by rosters that this member lacks.
 //
@@ -51,18 +51,20 @@ func (d *Tracker) noteConflict(m *charter.Move) {
 		return
 	}
 	var names []string
-	for _, id := range slices.Concat(new(m.Stayers())[:], new(known.Stayers())[:]) {
+	for _, id := range slices.Concat(signersOf(m), signersOf(known)) {
 		names = append(names, d.name(id))
 	}
 	// Two moves from one roster always have a stayer in common.
-	for _, id := range m.Stayers() {
-		if slices.Contains(new(known.Stayers())[:], id) {
+	for _, id := range signersOf(m) {
+		if slices.Contains(signersOf(known), id) {
 			d.conflicts[m.Shard] = append(d.conflicts[m.Shard], d.firm(id))
 		}
 	}
 	d.Logger.Error("rival moves are certified, so members disagree on who holds a shard; reseat it with a waive-voucher amendment",
 		"shard", m.Shard, "roster", m.From.Number, "signers", names)
 }
+
+func signersOf(m *charter.Move) []charter.ID { return append(new(m.Stayers())[:], m.Approver) }
 
 // excusedByConflict reports whether silence on a challenge is no ground for suspicion.
 func (d *Tracker) excusedByConflict(ch *evidence.Challenge) bool {

@@ -30,7 +30,6 @@
 //	Evidence    a challenge, answer, proof or admission of loss    for a challenge, its answer
 //	CharterAsk  which amendments and moves I have                  News, CharterAsk
 //	News        amendments and moves that you lack                 CharterAsk, if it was full
-//	Approval    have you stored this move? I have                  Approval, CharterAsk
 //
 // Nothing here has a clock, a socket or a goroutine: the [World] is passed in, and one goroutine
 // makes every call. All durations are in timers.go. Nothing here convicts, either: package

@@ -62,7 +62,6 @@ type Tracker struct {
 	saved       savedCharter
 	exchange    charterExchange
 	conflicts   conflicts
-	approvals   approvals
 
 	amendedAt time.Duration // when the charter last was
 }
@@ -78,7 +77,6 @@ func NewTracker(cfg Config, files [][]byte) *Tracker {
 		saved:      savedCharter{moves: map[charter.Shard]int{}},
 		exchange:   charterExchange{askedAt: map[charter.ID]time.Duration{}},
 		conflicts:  conflicts{},
-		approvals:  approvals{},
 	}
 	evidenceFiles := d.loadCharterChanges(files)
 	for _, file := range evidenceFiles {
@@ -144,8 +142,6 @@ func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
 		d.Notice(from, f.Charter)
 		d.Consider(from, f)
 		d.tellRetired(from, f)
-	case *frame.Approval:
-		d.receiveApproval(from, f)
 	case *frame.CharterAsk:
 		d.sendCharterChanges(from, f)
 	case *frame.News:

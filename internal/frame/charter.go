@@ -57,24 +57,12 @@ func (f *News) read(r *wire.Reader, _ *coder) {
 	f.Amendments, f.Moves = r.Strings(MaxAmendments, charter.MaxAmendment), wire.ReadList(r, MaxMoves, (*charter.Move).Read)
 }
 
-// An Approval says that its sender has stored the move that made a roster, or asks whether the receiver has.
-type Approval struct {
-	Shard  charter.Shard
-	Roster charter.Roster
-	Asks   bool
-}
+// An ApprovalAsk brings a move that both stayers have certified to a server that may approve it. The answer is [News].
+type ApprovalAsk struct{ Move charter.Move }
 
-func (*Approval) kind() kind { return kindApproval }
-
-func (f *Approval) append(b []byte, _ *coder) []byte {
-	return wire.AppendBool(f.Roster.Append(wire.AppendUint(b, f.Shard)), f.Asks)
-}
-
-func (f *Approval) read(r *wire.Reader, c *coder) {
-	f.Shard = readShard(r, c)
-	f.Roster.Read(r)
-	f.Asks = r.Bool()
-}
+func (*ApprovalAsk) kind() kind                         { return kindApprovalAsk }
+func (f *ApprovalAsk) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
+func (f *ApprovalAsk) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
 
 // An Invite asks a server to fetch a shard's records, so that it can take over a seat.
 type Invite struct {

@@ -63,7 +63,7 @@ const (
 	kindCertificates
 	kindRelay
 	kindRelayed
-	kindApproval
+	kindApprovalAsk
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -110,7 +110,7 @@ var kinds = [...]struct {
 	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
-	kindApproval:     {func() Frame { return new(Approval) }, audit, transport.Fast},
+	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

@@ -135,7 +135,7 @@ func (s *scene) frames() []Frame {
 		&Relayed{Receipt: *l.Receipt(s.reply), Values: [][]byte{value}},
 		&SnapshotAsk{Shard: 3, Want: []byte("want")},
 		&SnapshotPart{Shard: 3, Part: []byte("part")},
-		&Approval{Shard: 3, Roster: charter.Roster{Number: 2, Seats: [charter.Seats]charter.ID{1, 2, 3}}, Asks: true},
+		&ApprovalAsk{Move: charter.Move{Shard: 3, From: charter.Roster{Number: 2, Seats: [charter.Seats]charter.ID{1, 2, 3}}, To: 4}},
 		&CharterAsk{Version: 2, Mutual: true, Moves: []MoveCount{{Shard: 3, Count: 1}}},
 		&News{Amendments: [][]byte{{1}}, Moves: []charter.Move{{Shard: 3, To: 4}}},
 		&Invite{Shard: 3, Roster: 1, Seat: 2, Leads: true, Index: 128},

@@ -163,8 +163,9 @@ func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challen
 		first-- // the opening is in a segment of the stream before
 	}
 	start, end, retained := s.segmentAt(max(from, first), last)
+	giveReleases := func() { give(&evidence.Answer{Releases: s.certificates.releases(n.charter())}) }
 	if !retained {
-		give(&evidence.Answer{Releases: s.certificates.releases(n.charter())})
+		giveReleases()
 		return
 	}
 	answer := new(evidence.Answer)
@@ -172,10 +173,15 @@ func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challen
 		answer.Loss = evidence.NewLoss(n.signer, stream, end.Position)
 	}
 	s.buildSegment(start, end, 0, func(segment *evidence.Segment) {
-		if answer.Segment = segment; segment == nil {
-			answer = nil
+		switch {
+		case segment != nil:
+			answer.Segment = segment
+			give(answer)
+		case s.log.Checkpoints[0].Position > start.Position: // dropped meanwhile
+			giveReleases()
+		default:
+			done()
 		}
-		give(answer)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
@@ -22,8 +23,9 @@ import (
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
 //     From there on they do without the third.
 //  4. Each certifies the move once it has committed the mark that follows it, and so holds all
-//     that was ever committed with the third's help. The new holder then starts as if from
-//     an empty disk (R14).
+//     that was ever committed with the third's help.
+//  5. The leaver or the arbiter approves it, and only then does it take effect (see [charter.Move]).
+//     The new holder starts as if from an empty disk (R14).
 
 // moving is a replica's part in the next move.
 type moving struct {
@@ -241,7 +243,7 @@ func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Se
 		return false
 	}
 	move.Signatures[1-own], s.theirs = s.theirs.Signatures[1-own], nil
-	return n.charter().CheckMove(move, purpose) == nil
+	return n.charter().CheckProposed(move, purpose) == nil
 }
 
 // yields reports whether a seat's successor is ready, so that it should not lead.
@@ -264,7 +266,7 @@ func (s *shard) marked() *charter.Move {
 	return &move
 }
 
-// certify completes a committed move.
+// certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
 	move := s.marked()
 	if move == nil || v.Lead != s.seat && now < s.certifyAt {
@@ -274,15 +276,44 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return
 	}
-	vacating := *move
-	n := s.n
-	news := &frame.News{Moves: []charter.Move{vacating}}
-	for _, id := range append(vacating.From.Seats[:], vacating.To) {
+	for _, id := range s.n.approvers(move) {
+		s.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})
+	}
+}
+
+// approvers returns the servers that may approve a move, as far as this one knows.
+func (n *Node) approvers(move *charter.Move) []charter.ID {
+	arbiter := n.charter().Arbiter(move.Shard, move.From)
+	if n.disputes.State(arbiter) == dispute.Exposed {
+		// Its firm is the rogue one, so the stayers are honest and certify no rival.
+		return []charter.ID{move.Leaver(), move.To}
+	}
+	return []charter.ID{move.Leaver(), arbiter}
+}
+
+// approve gives a move its third signature. The move is on this server's disk before the signature leaves,
+// and the roster that it starts from is then no longer the newest, so no rival is ever approved here.
+func (n *Node) approve(from transport.Peer, move charter.Move) {
+	c := n.charter()
+	if move.From != c.Roster(move.Shard) {
+		n.disputes.Inquire(from) // one of the two lacks a move
+		return
+	}
+	if c.CheckProposed(&move, keys.ForMoved) != nil || !slices.Contains(n.approvers(&move), n.signer.Member) {
+		return
+	}
+	// A leaver that has committed the mark of another move may have certified that one.
+	if s := n.byShard[move.Shard]; s != nil && s.replica.Marked() {
+		return
+	}
+	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Digest())
+	news := &frame.News{Moves: []charter.Move{move}}
+	if err := n.disputes.Learn(news); err != nil {
+		n.fail(err)
+	}
+	for _, id := range append(move.From.Seats[:], move.To) {
 		if id != n.signer.Member {
 			n.send(transport.Peer{Member: id}, news)
 		}
-	}
-	if err := n.disputes.Learn(news); err != nil {
-		n.fail(err)
 	}
 }

@@ -230,6 +230,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.progressed(from.Member, f)
 	case *frame.Consent:
 		n.consented(from.Member, &f.Move)
+	case *frame.ApprovalAsk:
+		n.approve(from, f.Move)
 	case *frame.ValueAsk:
 		n.showValue(from, f)
 	case *frame.StatusAsk:
@@ -258,7 +260,6 @@ func (n *Node) Tick() {
 	if now >= n.choresAt {
 		n.choresAt, n.wrote = now+time.Second, true
 		for _, s := range n.shards {
-			n.disputes.SeekApproval(s.id)
 			s.planMove(now)
 		}
 		n.forgetPeers(now)

@@ -16,7 +16,7 @@ import (
 // Every start opens a stream that continues the disk. A replica gives up its log, by opening a blank
 // stream, in four cases only:
 //
-//   - It has left the shard, and has not certified a rival of the move that the others went by.
+//   - It has left the shard.
 //   - It has a seat that its log does not lead up to, as a successor has.
 //   - A peer has shown it a signature of its own that its disk knows nothing of. It has lost data.
 //   - It has committed what its leader lacks, and a proof against the third seat, or a waiver, says why.
@@ -61,18 +61,6 @@ func (s *shard) stayed() bool {
 	})
 }
 
-// markedRival reports whether this replica may have certified a rival of a move that it knows. A rogue can
-// keep that certificate from it, and show it only to the other honest replica, which then leaves as well.
-// Each would count on the other for the records, so both keep them, for a waiver to name.
-func (s *shard) markedRival() bool {
-	own := s.replica.LastMarked()
-	if own == nil {
-		return false
-	}
-	next, known := s.n.charter().Numbered(s.id, own.From.Number+1)
-	return known && next.Seats != own.Next().Seats
-}
-
 // reminded looks at a signature of this server's that a peer holds.
 func (n *Node) reminded(from charter.ID, f *frame.Reminder) {
 	signed := &f.Authenticator
@@ -99,7 +87,7 @@ func (s *shard) reopenIfDue(now time.Duration) {
 	o, v := &s.opening, s.replica.View()
 	switch {
 	case !s.seated:
-		if v.Last > 0 && !s.markedRival() {
+		if v.Last > 0 {
 			s.openBlank(false)
 		}
 	case o.shown == 0 && !v.Outside, now < o.at:
@@ -143,6 +131,8 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	switch {
 	case !waived && s.n.disputes.State(s.third(leader).server.id) != dispute.Exposed:
 		s.warnOfWaiver("its replicas have committed different logs, and no proof says why yet")
+	case s.replica.Marked():
+		s.warnOfWaiver("one of its replicas has certified a move that the other's log lacks") // without that log it could certify a second
 	// After a fork each of the two may take the other for its leader. Both must not give way.
 	case v.Vote == leader.seat && v.Term == theirs.Term():
 		s.n.Logger.Error("giving up a log that differs from the leader's; writes that were not confirmed may be undone", "shard", s.id)

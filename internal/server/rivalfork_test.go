@@ -1,12 +1,12 @@
 package server
 
 import (
-	"slices"
 	"testing"
-	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/keys"
@@ -14,77 +14,106 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A partition outlasts `absence`, and each side has one honest replica, a spare server and a branch of the
-// rogue's stream. Each side moves the seat of the other's replica, and serves. The rogue is proven guilty when
-// the two meet, but that does not join the two rosters. So only the side with the arbiter may confirm a write.
-func TestOnlyOneOfTwoRivalRostersConfirmsItsWrites(t *testing.T) {
-	t.Parallel()
-	side := func(stays replica.Seat, value string) *union {
-		u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
-		u.put(theKey, truth)
-		u.readOften(10)
-		u.rogue(0)
-		u.switchOff(3 - stays)
-		if stays == 2 {
-			delete(u.nodes, u.outside())
-			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
-		}
-		u.await(promised, "the seat has moved", func() bool { return u.shard(stays).roster.Number > 0 })
-		u.run(2 * patience)
-		u.startClient(uint64(10 + stays))
-		u.put(theKey, value)
-		return u
-	}
-	near, far := side(1, "near"), side(2, "far")
-	near.confirm()
-	written := far.now
-	far.keep(promised, "the other side's write is unconfirmed", func() bool { return far.session.Awaits(written) })
-	near.takeIn(far, near.seats[2])
-	second := near.charter.Outside(0)[1]
-	near.nodes[second], near.checkers[second] = far.nodes[second], far.checkers[second]
-	near.switchOff(0)
-	near.expectExposure()
-	near.keep(promised, "the rival move is not approved", func() bool { return !near.nodes[second].disputes.Approved(0) })
-}
-
-// On the side without the arbiter, seat 2 leads and the rogue confirms whatever it is asked. The newcomer in seat 1
-// commits a write, and is then replaced in its turn. The client has not heard of that, and still asks it.
-func TestWitnessThatHasLeftARivalRosterConfirmsNothing(t *testing.T) {
-	t.Parallel()
+// sideOfPartition returns one side of a partition that outlasts `absence`. It has the rogue in seat 0, the honest
+// replica that stays, and a spare server, which is the arbiter only on the side of seat 1.
+func sideOfPartition(t *testing.T, stays replica.Seat) *union {
 	u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
 	u.put(theKey, truth)
 	u.readOften(10)
 	u.rogue(0)
-	newcomer, next := u.charter.Outside(0)[1], u.charter.Outside(0)[2]
+	u.switchOff(3 - stays)
+	if stays == 2 {
+		delete(u.nodes, u.outside())
+		u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	}
+	return u
+}
+
+func (u *union) awaitMove(at replica.Seat) {
+	u.t.Helper()
+	u.await(promised, "the seat has moved", func() bool { return u.shard(at).roster.Number > 0 })
+	u.run(2 * patience)
+}
+
+// Each side certifies the removal of the other's replica, and serves. Only the side with the arbiter may move the seat,
+// and confirm its writes. When the two meet, the rogue is proven guilty and all go by one roster.
+func TestOnlyOneOfTwoRivalMovesTakesEffect(t *testing.T) {
+	t.Parallel()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	near.awaitMove(1)
+	near.startClient(11)
+	near.put(theKey, "near")
+	near.confirm()
+
+	rival := far.withholdMove()
+	far.startClient(12)
+	far.put(theKey, "far")
+	written := far.now
+	far.keep(promised, "no seat has moved on the other side, and its write is unconfirmed", func() bool {
+		return far.shard(2).roster.Number == 0 && far.session.Awaits(written)
+	})
+
+	near.takeIn(far, near.seats[2])
+	near.nodes[rival.To], near.checkers[rival.To] = far.nodes[rival.To], far.checkers[rival.To]
+	near.switchOff(0)
+	for id := range near.nodes {
+		near.deliver(near.seats[0], id, &frame.ApprovalAsk{Move: *rival})
+	}
+	near.expectExposure()
+	near.await(promised, "all go by one charter", func() bool {
+		digest := near.node(1).charter().Digest()
+		return near.node(2).charter().Digest() == digest && near.nodes[rival.To].charter().Digest() == digest
+	})
+	near.expectValue("near")
+}
+
+// A move that waits for its arbiter costs no write, and the leaver can end the wait.
+func TestLeaverApprovesAMoveWhileTheArbiterIsAway(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	disk, successor := u.backup(1), u.charter.Outside(0)[1]
 	u.switchOff(1)
 	delete(u.nodes, u.outside())
-	u.start(newcomer, storage.NewMemory(), firstBoot)
-	u.await(promised, "the seat has moved", func() bool { return u.shard(2).roster.Number == 1 })
-	u.run(2 * patience)
-	u.shard(2).transferAt = u.now + time.Hour // the rogue does not take the lead back
-	u.shard(0).logEvent(replica.Transfer, 2)
-	u.run(time.Second)
-	u.startClient(12)
-	u.must(u.session.Learn(u.node(2).charter()))
-	apart := false
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		if v, ok := f.(*frame.Verdicts); ok && from == u.seats[0] && to == u.client {
-			v.Verdicts, v.Gone = slices.Repeat([]frame.Verdict{frame.Confirmed}, len(v.Verdicts)), nil
-		}
-		return to == u.client && is[*frame.News](f) || apart && (from == newcomer || to == newcomer)
+	u.start(successor, storage.NewMemory(), firstBoot)
+	u.await(promised, "the move is certified", func() bool { return u.shard(2).replica.Marked() })
+	u.keep(promised, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+	u.expectTruth()
+	u.start(u.seats[1], disk, 2)
+	u.await(promised, "the leaver has approved the move", func() bool {
+		moves := u.node(2).charter().Moves(0)
+		return len(moves) > 0 && moves[0].Approver == u.seats[1] && moves[0].To == successor
 	})
-	u.put(theKey, "far")
-	written := u.now
-	u.run(patience)
+	u.expectTruth()
+}
 
-	apart = true
-	u.start(next, storage.NewMemory(), firstBoot)
-	u.await(promised, "the seat has moved again", func() bool { return u.shard(2).roster.Number == 2 })
-	apart = false
-	u.keep(promised, "the write is unconfirmed", func() bool { return u.session.Awaits(written) || u.session.Missed() > 0 })
-	if u.nodes[newcomer].byShard[0].seated {
-		t.Fatal("the newcomer has not heard that it has left")
+// An arbiter that is proven guilty shows that the stayers are honest. Nothing less lets the successor approve.
+func TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	arbiter, successor := u.outside(), u.charter.Outside(0)[1]
+	// Only a server that has held a shard can be proven guilty.
+	there := chartertest.Moved(u.newest(), 0, 1, arbiter)
+	u.must(u.session.Learn(there))
+	u.amend(there.Waiver(0, u.seats))
+	u.run(patience)
+	u.expectTruth()
+	signer, roster := u.nodes[arbiter].signer, u.shard(2).roster
+	u.rogues[arbiter] = true
+	u.switchOff(1)
+	delete(u.nodes, arbiter)
+	u.start(successor, storage.NewMemory(), firstBoot)
+	move := u.withholdMove()
+	u.deliver(u.seats[0], successor, &frame.ApprovalAsk{Move: *move})
+	u.keep(promised, "no seat has moved", func() bool { return u.nodes[successor].charter().Roster(0) == roster })
+
+	stream := chain.Stream{Server: arbiter, Shard: 0, Number: 1}
+	trail := func(digest byte) evidence.Trail {
+		return evidence.TrailOf(signer.Authenticate(stream, 1, wire.Hash{}, wire.Hash{digest}))
 	}
+	u.node(0).disputes.Accuse(&evidence.Fork{A: trail(1), B: trail(2)})
+	u.await(2*promised, "the successor has the seat", func() bool { return u.node(2).charter().Seats(0)[1] == successor })
 }
 
 // Seat 2 has been replaced while it was cut off, and confirms a write on the rogue's other branch. Then the firms
@@ -114,14 +143,14 @@ func TestEvictionOfAWitnessConfirmsNoWrite(t *testing.T) {
 	far.keep(promised, "the other side's write is unconfirmed", func() bool { return far.session.Awaits(written) })
 }
 
-// withholdMove has the rogue leader complete a move's certificate, and keep it from the replica that has signed it.
+// withholdMove has the rogue leader collect both stayers' signatures on a move, and show them to nobody yet.
 func (u *union) withholdMove() (certified *charter.Move) {
 	u.t.Helper()
+	u.rogue(0)
 	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
-		consent, ok := f.(*frame.Consent)
-		if ok = ok && consent.Move.Mark != (wire.Hash{}); ok {
-			certified = new(consent.Move)
-			certified.Signatures[0] = u.rogue(0).signer.Sign(keys.ForMoved, certified.Digest())
+		ask, ok := f.(*frame.ApprovalAsk)
+		if ok {
+			certified = new(ask.Move)
 		}
 		return ok
 	})
@@ -130,54 +159,43 @@ func (u *union) withholdMove() (certified *charter.Move) {
 	return certified
 }
 
-// The rogue has each honest replica certify the other's removal, and shows each only the move that removes it.
-// Each takes the other to be staying. If both gave up their logs, no copy of the shard would be left.
+// The rogue has each honest replica certify the other's removal, and shows each only the move that removes it. If
+// both left, no copy of the shard would remain. It also asks the arbiter for both, before and after a loss of power.
 func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
 	t.Parallel()
-	side := func(without replica.Seat) (*union, *charter.Move) {
-		u := bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
-		u.put(theKey, truth)
-		u.confirm()
-		u.switchOff(without)
-		return u, u.withholdMove()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	removesSecond, removesFirst := near.withholdMove(), far.withholdMove()
+	near.switchOff(0)
+	near.takeIn(far, near.seats[2])
+	rogue, arbiter := near.seats[0], near.outside()
+	near.lose(func(_, to charter.ID, f frame.Frame) bool { return is[*frame.News](f) && to != near.client })
+	for seat, move := range map[replica.Seat]*charter.Move{1: removesFirst, 2: removesSecond} {
+		near.deliver(rogue, near.seats[seat], &frame.News{Moves: []charter.Move{*move}})
+		near.deliver(rogue, near.seats[seat], &frame.ApprovalAsk{Move: *move})
 	}
-	near, removesSecond := side(2)
-	far, removesFirst := side(1)
-	leave := func(u *union, seat replica.Seat, move *charter.Move) {
-		u.switchOff(0)
-		u.deliver(u.seats[0], u.seats[seat], &frame.News{Moves: []charter.Move{*move}})
-		if u.run(10 * shortRetention); u.shard(seat).seated {
-			t.Fatalf("the attack has not unseated it\n%s", u)
-		}
-		u.losePower(seat, 20)
-		spares := u.charter.Outside(0)
-		u.start(spares[1], storage.NewMemory(), firstBoot)
-		u.run(patience)
-		u.amend(u.newest().Waiver(0, [...]charter.ID{spares[0], u.seats[seat], spares[1]}))
-		u.expectTruth()
-	}
-	leave(near, 1, removesFirst)
-	leave(far, 2, removesSecond)
+	near.keep(promised, "both have their seats", func() bool { return near.shard(1).seated && near.shard(2).seated })
+
+	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesSecond})
+	near.step()
+	near.start(arbiter, near.nodes[arbiter].Disk.(*storage.Memory).Crash(), 2)
+	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesFirst})
+	near.intercept = nil
+	near.await(promised, "the first has gone through", func() bool { return near.shard(1).roster == removesSecond.Next() && !near.shard(2).seated })
+	near.keep(promised, "seat 1 has its log", func() bool { return near.shard(1).seated && near.view(1).Last > 0 })
 }
 
-// After rival moves, each side's streams name a roster that the other side will never know, so neither can check the
-// other's answers. An honest replica signed one of the two moves in good faith, and must not be suspected for that.
+// A second rogue firm that has the arbiter can approve rival moves. Each side's streams then name a roster that the other
+// side will never know, so neither can check the other's answers. An honest replica signed one of the two moves in good
+// faith, and must not be suspected for that.
 func TestHonestSignerOfARivalMoveIsNotSuspected(t *testing.T) {
 	t.Parallel()
-	side := func(stays replica.Seat) *union {
-		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
-		u.put(theKey, truth)
-		u.rogue(0)
-		u.switchOff(3 - stays)
-		if stays == 2 {
-			delete(u.nodes, u.outside())
-			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
-		}
-		u.await(promised, "the seat has moved", func() bool { return u.shard(stays).roster.Number > 0 })
-		u.run(2 * patience)
-		return u
-	}
-	near, far := side(1), side(2)
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	near.awaitMove(1)
+	rival, arbiter := far.withholdMove(), near.nodes[near.outside()].signer
+	rival.Approver, rival.Approval = arbiter.Member, arbiter.Sign(keys.ForMoved, rival.Digest())
+	far.deliver(far.seats[0], far.seats[2], &frame.News{Moves: []charter.Move{*rival}})
+	far.awaitMove(2)
+
 	near.takeIn(far, near.seats[2])
 	near.switchOff(0)
 	near.expectExposure()

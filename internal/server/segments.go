@@ -137,7 +137,7 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after ui
 	s.log.Flush()
 	n.afterCommit = append(n.afterCommit, func() {
 		if s.log.Checkpoints[0].Position > start.Position {
-			cache.finish(b, nil, n.Host.Now()) // dropped meanwhile: the releases will answer the retry
+			cache.finish(b, nil, n.Host.Now()) // dropped meanwhile
 			return
 		}
 		segment, view := s.signSegment(start, end, after), n.Disk.View()

@@ -195,9 +195,6 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.record.tip() != nil:
 				w.journal.note(a) // the other witness may drop its record on this word, so no restart may take it back
 			}
-			if f.Verdicts[i] == frame.Confirmed && !w.Disputes.Approved(a.shard.id) {
-				f.Verdicts[i] = frame.Found // the move may have a rival, even if this witness has left since
-			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
 		default:

@@ -1,0 +1,35 @@
+# A move takes a third signature
+
+## The problem
+
+Two of a shard's three replicas could move the third's seat. Two such pairs may have only the rogue in common. So a rogue that forked during a partition could join each
+honest replica in replacing the other, and members then disagreed for good on who held the shard.
+
+Three rounds of attack in a row found harm through such *rival moves* ([verify-then-act.md](verify-then-act.md)): both sides confirmed writes, both honest replicas gave up
+their logs, a witness that had left confirmed for the losing side. Each time we added a rule for what to do once rivals exist, and each time the next round found a case between the rules.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| Let rivals exist, and confirm nothing until a third party has stored the move | Built, and last seen at 03a5866. A move never waited. But both sides went on serving after the proof, each leaver had to guess whether the other had left too, and every such case needed a waiver. |
+| Most of the outside witnesses sign each move | Dropped on paper. It would survive a dead arbiter, but each must promise before the move is complete, and promises that are split two and two, with one server dead, block both moves. |
+| The arbiter is a fourth seat, without data, which only a move can change | Dropped on paper. It closes the one gap that is left, below. But draining a server would take a second kind of move for each shard that it is the arbiter of. |
+| **The leaver or one fixed server of a fourth firm signs last** | Chosen. |
+
+This is the usual quorum against one liar: three of four, so that any two quorums share an honest member. The third server signs only a move that has both other signatures, and
+stores it first. So it never holds a promise that is not a whole move, and there is nothing to time out or take back.
+
+The wait for approval before `Confirm` went, and so did the leaver's guess. What to do about rivals that two rogue firms make is still in `dispute/conflicts.go`, since nobody honest may stay suspected.
+
+## What we got wrong on the way
+
+- **We meant the successor to approve when the leaver is proven guilty,** as both stayers are then honest. But an honest replica that had certified one move could give up its log after that proof, forget the move,
+  and certify another. The rogue would then approve its own removal, and take the first move to the arbiter. Now a replica that has certified a move keeps its log, and the successor stands in only for an arbiter that is proven guilty.
+- **The arbiter was the first outside witness.** Adding a server can change that, and after a move it is the absent server that has just left. Now it changes only when an amendment takes it out of service, and the shard's home servers come last.
+
+## What it costs
+
+A move takes one more round trip and 65 more bytes. While the leaver and the arbiter are both down, the shard serves on two copies and does not heal. Before, it healed and confirmed nothing.
+
+One gap is left. If the firms replace an arbiter that is cut off, the old one and the new one can each approve a move. That takes an amendment, a rogue replica and a partition longer than `absence`, all at once.
