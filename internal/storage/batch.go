@@ -6,17 +6,22 @@ import (
 	"slices"
 )
 
-// A log file is a run of batches:
+// A log file is a run of batches, an end mark, and then zeros or whatever the file held before:
 //
-//	batch  = salt[8] follows[8] length[4] body's checksum[4] header's checksum[4] body
-//	body   = writes, then zeros
+//	batch  = header, writes
+//	header = salt[8] follows[8] length[4] checksum of the writes[4] checksum of the header[4]
 //	write  = 1 key value | 2 key | 3 lo hi         set, delete, delete a range; each with its length
 //	       | kind shard number 0                   delete a bulk row
 //	       | kind shard number size+1 value checksum[4]
 //
 // follows is the address at which the batch before it ends. The salt is a secret
 // of the disk, so no client can store a value that looks like a batch, and the
-// header's checksum covers the batch's own address too.
+// header's checksum covers the batch's own address too, so no batch from a file's earlier
+// life can pass for one of this.
+//
+// The size of a file does not say where the log ends (files.go has the reason). So each
+// batch is written with an end mark after it, which the next overwrites. That is a header
+// with no writes, which follows what its batch follows.
 const (
 	headerSize   = 28
 	checksumSize = 4
@@ -24,11 +29,6 @@ const (
 	opSet         = 1
 	opDelete      = 2
 	opDeleteRange = 3
-
-	// A sync writes whole blocks. A batch of some size is padded to the end of
-	// one, which costs less than writing that block again with the next.
-	blockSize = 4 << 10
-	padFrom   = 2 * blockSize
 
 	maxBatch = 1 << 30 // so that an offset in a file fits an address
 )
@@ -75,11 +75,21 @@ func appendChecked(b []byte, k bulkKey, value []byte) []byte {
 	return binary.LittleEndian.AppendUint32(append(b, value...), k.checksum(value))
 }
 
-func (b *batch) pad() {
-	if len(b.bytes) >= padFrom {
-		b.bytes = append(b.bytes, make([]byte, -b.end()%blockSize)...)
-	}
+// reserveTrailer makes room for what withTrailer adds, while the batch is still its owner's alone.
+func (b *batch) reserveTrailer() { b.bytes = slices.Grow(b.bytes, headerSize+blockSize) }
+
+// withTrailer returns the finished batch, its end mark, and zeros to the end of a block. To write
+// part of a block that it has not cached, the operating system would first read it.
+func (b *batch) withTrailer(s salt) []byte {
+	all := append(b.bytes, make([]byte, headerSize+(-(b.end()+headerSize))%blockSize)...)
+	mark := batch{b.end(), b.follows, all[len(b.bytes):][:headerSize]}
+	b.finish(s)
+	mark.finish(s)
+	return all
 }
+
+// isEndMark relies on there being no batch without a write.
+func (b *batch) isEndMark() bool { return len(b.bytes) == headerSize }
 
 // finish fills in the header.
 func (b *batch) finish(s salt) {
@@ -111,8 +121,6 @@ func (b *batch) replay(l *layer) bool {
 	for len(in.rest) > 0 {
 		at := here()
 		switch op := in.byte(); {
-		case op == 0:
-			return !slices.ContainsFunc(in.rest, func(b byte) bool { return b != 0 })
 		case op == opSet:
 			l.setRow(at, field(), owned(field()))
 		case op == opDelete:

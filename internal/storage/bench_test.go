@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -110,6 +112,27 @@ func BenchmarkState(b *testing.B) {
 				}
 				b.ReportMetric(float64(size)/float64(b.N)/128, "disk-B/write")
 			})
+		})
+	}
+}
+
+// BenchmarkCommit syncs batches of one size, one after another.
+func BenchmarkCommit(b *testing.B) {
+	for _, size := range []int{2_000, 6_000, 14_000, 48_000} {
+		b.Run(fmt.Sprint(size, "bytes"), func(b *testing.B) {
+			d := got(OpenDisk(b.TempDir(), Options{}))
+			defer func() { orPanic(d.Close()) }()
+			value, before := bytes.Repeat([]byte{7}, size), tuning.ProcessorTime()
+			var waits []time.Duration
+			for i := uint64(0); b.Loop(); i++ {
+				start := time.Now()
+				d.Set(nodeKey(i), value)
+				flush(d)
+				waits = append(waits, time.Since(start))
+			}
+			slices.Sort(waits)
+			b.ReportMetric(float64((tuning.ProcessorTime()-before).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 		})
 	}
 }

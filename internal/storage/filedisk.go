@@ -164,10 +164,11 @@ func (d *fileDisk) Set(key, value []byte) {
 }
 
 func (d *fileDisk) Delete(key []byte) {
-	if b := d.batch(); isBulk(key) {
+	if isBulk(key) {
 		k := parseBulk(key)
-		d.top.setBulk(k, b.addBulk(k, deleted, nil))
+		d.top.setBulk(k, d.batch().addBulk(k, deleted, nil))
 	} else if _, long := pageAround(key); !long {
+		b := d.batch()
 		d.top.setRow(b.end(), key, nil)
 		b.addOrdinary(opDelete, key)
 	}
@@ -197,7 +198,7 @@ func (d *fileDisk) Commit() (func() error, error) {
 		return nil, err
 	}
 	if b != nil {
-		b.pad()
+		b.reserveTrailer()
 		if d.pending, d.committed, d.next = nil, b.end(), b.end(); d.next.offset() >= d.files.full {
 			d.next = startOf(d.next.file() + 2)
 		}
@@ -254,8 +255,7 @@ func (d *fileDisk) sync(b *batch) error {
 	} else if !inTurn {
 		return d.fail(errors.New("batches were synced out of order; restart, and report this"))
 	}
-	b.finish(d.salt)
-	if err := d.files.append(b.at, b.bytes); err != nil {
+	if err := d.files.appendToLog(b.at, b.withTrailer(d.salt)); err != nil {
 		return d.fail(cannotWrite("the log", err))
 	}
 	d.mu.Lock()

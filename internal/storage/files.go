@@ -50,7 +50,7 @@ type files struct {
 
 type file struct {
 	vfs.File
-	size     int64 // guarded by files.mu
+	size     int64 // changed under files.mu, by the goroutine that appends
 	reserved int64
 }
 
@@ -112,28 +112,76 @@ func (f *files) unused(log bool) address {
 	return startOf(number)
 }
 
-// maxReserve is how far ahead space is reserved, which keeps a file in few pieces.
-const maxReserve = 4 << 20
+// A sync that makes a file longer, or fills blocks for the first time, must also write the inode,
+// and on most file systems a journal. That is half the cost of a small one. So the log is written
+// over bytes that are on the device already.
+const (
+	blockSize = 4 << 10
+	// Zeros are written ahead for about zeroBatches more batches, up to maxZeros, since one sync waits
+	// for them all. After a batch above smallBatch they would cost the device more than they save.
+	zeroBatches = 16
+	maxZeros    = 128 << 10
+	smallBatch  = 16 << 10
+	// maxReserve is how far ahead space is reserved, which keeps a file in few pieces.
+	maxReserve = 4 << 20
+)
 
-// append writes and syncs bytes at the end of a file, which at offset 0 is new.
-func (f *files) append(at address, b []byte) error {
+var zeros [blockSize]byte
+
+// appendToLog writes and syncs bytes that end on the boundary of a block. At offset 0 the file is new.
+func (f *files) appendToLog(at address, b []byte) error {
 	if at.offset() == 0 {
-		if err := f.openOne(at.file()); err != nil {
-			return err
-		}
-		if err := syncDir(f.fs, f.dir); err != nil {
+		if err := f.create(at.file()); err != nil {
 			return err
 		}
 	}
 	file, end := f.get(at.file()), at.offset()+int64(len(b))
-	if end > file.reserved {
-		file.reserved = max(end, min(2*end, end+maxReserve, f.full))
-		_ = file.Preallocate(at.offset(), file.reserved-at.offset()) // if space is short, the write will say so
+	if end <= file.size {
+		return file.writeAndSync(at, b)
+	}
+	size := end
+	if len(b) <= smallBatch {
+		ahead := min(zeroBatches*int64(len(b)), maxZeros, f.full-end)
+		size += max(0, ahead) / blockSize * blockSize
+	}
+	f.grow(file, size)
+	// A block at a time, or Linux caches them as one, and each sync then looks through them all.
+	for offset := end; offset < size; offset += blockSize {
+		if _, err := file.WriteAt(zeros[:], offset); err != nil {
+			return err
+		}
+	}
+	return file.writeAndSync(at, b)
+}
+
+// append writes and syncs bytes at the end of a file of survivors, which at offset 0 is new.
+func (f *files) append(at address, b []byte) error {
+	if at.offset() == 0 {
+		if err := f.create(at.file()); err != nil {
+			return err
+		}
+	}
+	file := f.get(at.file())
+	f.grow(file, at.offset()+int64(len(b)))
+	return file.writeAndSync(at, b)
+}
+
+func (f *files) create(number uint32) error {
+	if err := f.openOne(number); err != nil {
+		return err
+	}
+	return syncDir(f.fs, f.dir)
+}
+
+// grow is called before a file is written up to a new size.
+func (f *files) grow(file *file, size int64) {
+	if size > file.reserved {
+		file.reserved = max(size, min(2*size, size+maxReserve, f.full))
+		_ = file.Preallocate(file.size, file.reserved-file.size) // if space is short, the write will say so
 	}
 	f.mu.Lock()
-	file.size = end
-	f.mu.Unlock()
-	return file.writeAndSync(at, b)
+	defer f.mu.Unlock()
+	file.size = size
 }
 
 func (f *file) writeAndSync(at address, b []byte) error {

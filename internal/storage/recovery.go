@@ -45,10 +45,11 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 		if err := d.files.read(at, rest); err != nil {
 			return err
 		}
-		if last, err = d.replay(at, rest, last); err != nil {
+		var clean bool
+		if last, clean, err = d.replay(at, rest, last); err != nil {
 			return err
 		}
-		if torn = 0; len(rest) > 0 && d.committed < at+address(len(rest)) {
+		if torn = 0; len(rest) > 0 && !clean {
 			torn = max(at, d.committed)
 		}
 	}
@@ -90,27 +91,32 @@ func (d *fileDisk) readMark(noFiles bool) (seen address, err error) {
 	return 0, d.flushIndex()
 }
 
-// replay takes the batches in the rest of a file that continue the log, and
-// returns the last that has been taken.
+// replay takes the batches in the rest of a file that continue the log. It returns
+// the last that has been taken, and whether its end mark is the last thing that was written.
 //
 // A batch is written only when the one before it is durable. So a sound header
 // that follows anything but the last good batch shows that a durable batch has
-// been damaged or lost, where a torn one would have had nothing after it.
-func (d *fileDisk) replay(at address, rest []byte, last *batch) (*batch, error) {
+// been damaged or lost, where a torn one would have had nothing after it. An end mark
+// does not stop the search for one: if the device lost a write, the mark under it is still there.
+func (d *fileDisk) replay(at address, rest []byte, last *batch) (_ *batch, clean bool, _ error) {
 	for len(rest) > 0 {
 		b, skip := parseBatch(d.salt, at, rest), len(rest)
 		switch {
+		case b != nil && b.isEndMark() && at == d.committed:
+			clean, skip = true, headerSize
 		case b != nil && b.follows != d.committed:
-			return nil, damage("the log is broken between %v and %v", d.committed, at)
+			return nil, false, damage("the log is broken between %v and %v", d.committed, at)
+		case b != nil && b.isEndMark(): // of a torn batch
+			clean, skip = false, headerSize
 		case b != nil && b.bytes != nil:
 			if !b.replay(d.top) {
-				return nil, damage("the batch at %v is malformed", at)
+				return nil, false, damage("the batch at %v is malformed", at)
 			}
 			last, skip, d.committed, d.synced = b, len(b.bytes), b.end(), b.end()
 			if d.top.bytes += int64(skip); d.topIsFull() {
 				d.freeze()
 				if err := d.catchUp(); err != nil {
-					return nil, err
+					return nil, false, err
 				}
 			}
 		default:
@@ -120,5 +126,5 @@ func (d *fileDisk) replay(at address, rest []byte, last *batch) (*batch, error) 
 		}
 		at, rest = at+address(skip), rest[skip:]
 	}
-	return last, nil
+	return last, clean, nil
 }

@@ -246,7 +246,7 @@ func TestDamagedLastBatchThatTheIndexHasSeen(t *testing.T) {
 	d.Set([]byte("b"), nil)
 	flush(d)
 	orPanic(errors.Join(d.catchUp(), d.flushIndex(), d.closeFiles()))
-	rewrite(fs, fileName(2), func(file []byte) []byte { return file[:len(file)-1] })
+	rewrite(fs, fileName(2), func(file []byte) []byte { return file[:d.committed.offset()-1] })
 	_, err := OpenDisk(testDir, Options{FS: fs})
 	wantError(t, "opening", err, ErrDamaged)
 }
