@@ -118,7 +118,7 @@ func BenchmarkState(b *testing.B) {
 
 // BenchmarkCommit syncs batches of one size, one after another.
 func BenchmarkCommit(b *testing.B) {
-	for _, size := range []int{2_000, 6_000, 14_000, 48_000} {
+	for _, size := range []int{2_000, 6_000, 14_000, 50_000} {
 		b.Run(fmt.Sprint(size, "bytes"), func(b *testing.B) {
 			d := got(OpenDisk(b.TempDir(), Options{}))
 			defer func() { orPanic(d.Close()) }()

@@ -29,13 +29,15 @@ const (
 	roundFiles = 16
 	// In a file with less than one live byte in sparse, rows are read one by one.
 	sparse = 32
+	// Files that are more than half garbage may together hold one byte of it for so many live ones.
+	tolerance = 8
 )
 
 var errStopped = errors.New("the disk is being closed")
 
 // A collector frees the space of deleted bulk rows. It counts from the index what
 // each file still holds, so a deletion costs no bookkeeping. It then copies the
-// survivors out of the files that are more than half garbage, and deletes those.
+// survivors out of files that are more than half garbage, and discards those.
 // Most of the log dies young, and what survives once is kept apart from it.
 type collector struct {
 	d         *fileDisk
@@ -64,7 +66,7 @@ func (c *collector) run() error {
 	return nil
 }
 
-// collect takes a census, and frees the files that are more than half garbage.
+// collect takes a census, and frees the files that are worth it.
 func (c *collector) collect() error {
 	d, start := c.d, time.Now()
 	// The log's files from here on can still gain rows that the census misses.
@@ -90,16 +92,10 @@ func (c *collector) collect() error {
 			delete(sizes, number)
 		}
 	}
-	var victims []uint32
-	var survivors int64
-	for _, number := range slices.Sorted(maps.Keys(sizes)) {
-		switch live := holdings[number].live; {
-		case isLog(number) && number >= indexed || 2*live > sizes[number]:
-		case live > 0 && survivors >= roundFiles*d.files.full:
-			c.due, c.notBefore = true, time.Time{}
-		default:
-			victims, survivors = append(victims, number), survivors+live
-		}
+	maps.DeleteFunc(sizes, func(number uint32, _ int64) bool { return isLog(number) && number >= indexed })
+	victims, more := chooseVictims(holdings, sizes, roundFiles*d.files.full)
+	if more {
+		c.due, c.notBefore = true, time.Time{}
 	}
 	if len(victims) == 0 {
 		return nil
@@ -123,10 +119,42 @@ func (c *collector) collect() error {
 	return c.removeRetired()
 }
 
+// chooseVictims returns which of some files to free, copying about maxCopied bytes at most, and whether
+// that limit has left any out.
+//
+// Shards drop their history in turns, so an old file of the log empties over some minutes. To take it
+// as soon as it is half empty would copy much that is about to die. So the emptiest go first, and only
+// while there is more garbage than is tolerated.
+func chooseVictims(holdings map[uint32]holding, sizes map[uint32]int64, maxCopied int64) (victims []uint32, more bool) {
+	var live, garbage, copied int64
+	for _, h := range holdings {
+		live += h.live
+	}
+	var candidates []uint32
+	for number, size := range sizes {
+		if held := holdings[number].live; 2*held <= size {
+			candidates, garbage = append(candidates, number), garbage+size-held
+		}
+	}
+	slices.SortFunc(candidates, func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(holdings[a].live*max(sizes[b], 1), holdings[b].live*max(sizes[a], 1)), cmp.Compare(a, b))
+	})
+	for _, number := range candidates {
+		held := holdings[number].live
+		if held > 0 && garbage <= live/tolerance {
+			break
+		} else if held > 0 && copied >= maxCopied {
+			return victims, true
+		}
+		victims, copied, garbage = append(victims, number), copied+held, garbage-(sizes[number]-held)
+	}
+	return victims, false
+}
+
 func (c *collector) removeRetired() error {
 	for ; len(c.retired) > 0 && c.retired[0].readers.Load() == 0; c.retired = c.retired[1:] {
 		for _, number := range c.retired[0].files {
-			if err := c.d.files.remove(number); err != nil {
+			if err := c.d.files.discard(number); err != nil {
 				return cannotWrite("the data directory", err)
 			}
 		}

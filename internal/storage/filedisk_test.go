@@ -261,3 +261,19 @@ func TestPiecesUnpack(t *testing.T) {
 		}
 	})
 }
+
+func TestCollectorWaitsForFilesThatAreStillEmptying(t *testing.T) {
+	holdings, sizes := map[uint32]holding{}, map[uint32]int64{}
+	for i, live := range []int64{40, 0, 20, 45, 100, 100, 100, 100, 100, 100, 100, 100, 60} {
+		holdings[uint32(i)], sizes[uint32(i)] = holding{live: live}, 100
+	}
+	if victims, more := chooseVictims(holdings, sizes, 1000); !slices.Equal(victims, []uint32{1, 2}) || more {
+		t.Errorf("it frees %v (and more: %v), want the two emptiest", victims, more)
+	}
+	for i := range uint32(8) {
+		delete(holdings, 4+i)
+	}
+	if victims, more := chooseVictims(holdings, sizes, 20); !slices.Equal(victims, []uint32{1, 4, 5, 6, 7, 8, 9, 10, 11, 2}) || !more {
+		t.Errorf("with room to copy one file it frees %v (and more: %v)", victims, more)
+	}
+}

@@ -46,12 +46,17 @@ type files struct {
 
 	mu   sync.Mutex
 	open map[uint32]*file
+	// spares are log files that were collected. They are closed, and wait to be renamed and written over.
+	spares []uint32
 }
 
 type file struct {
 	vfs.File
 	size     int64 // changed under files.mu, by the goroutine that appends
 	reserved int64
+	// recyclable is set for a log file that this process began. One that it found may, after a crash
+	// in the midst of a rename, have two names.
+	recyclable bool
 }
 
 func (f *files) path(number uint32) string { return f.fs.PathJoin(f.dir, fileName(number)) }
@@ -114,9 +119,10 @@ func (f *files) unused(log bool) address {
 
 // A sync that makes a file longer, or fills blocks for the first time, must also write the inode,
 // and on most file systems a journal. That is half the cost of a small one. So the log is written
-// over bytes that are on the device already.
+// over bytes that are on the device already: those of a collected file if there is one, or else zeros.
 const (
-	blockSize = 4 << 10
+	blockSize     = 4 << 10
+	maxSpareFiles = 4
 	// Zeros are written ahead for about zeroBatches more batches, up to maxZeros, since one sync waits
 	// for them all. After a batch above smallBatch they would cost the device more than they save.
 	zeroBatches = 16
@@ -131,7 +137,7 @@ var zeros [blockSize]byte
 // appendToLog writes and syncs bytes that end on the boundary of a block. At offset 0 the file is new.
 func (f *files) appendToLog(at address, b []byte) error {
 	if at.offset() == 0 {
-		if err := f.create(at.file()); err != nil {
+		if err := f.beginLog(at.file()); err != nil {
 			return err
 		}
 	}
@@ -166,6 +172,33 @@ func (f *files) append(at address, b []byte) error {
 	return file.writeAndSync(at, b)
 }
 
+// beginLog opens the log's next file, which is a spare if there is one.
+func (f *files) beginLog(number uint32) error {
+	if spare, ok := f.takeSpare(); ok {
+		if err := f.fs.Rename(f.path(spare), f.path(number)); err != nil {
+			return err
+		}
+	}
+	if err := f.create(number); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.open[number].recyclable = true
+	return nil
+}
+
+func (f *files) takeSpare() (number uint32, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.spares) == 0 {
+		return 0, false
+	}
+	number, f.spares = f.spares[0], f.spares[1:]
+	return number, true
+}
+
+// create opens a file, and makes its name durable.
 func (f *files) create(number uint32) error {
 	if err := f.openOne(number); err != nil {
 		return err
@@ -222,12 +255,23 @@ func (f *files) warm(number uint32, size int64) {
 	}
 }
 
-func (f *files) remove(number uint32) error {
+// discard makes a spare of a file that nothing names or reads any more, or else deletes it.
+func (f *files) discard(number uint32) error {
+	file := f.get(number)
+	if err := file.Close(); err != nil {
+		return err
+	}
 	f.mu.Lock()
-	file := f.open[number]
 	delete(f.open, number)
+	spare := file.recyclable && len(f.spares) < maxSpareFiles
+	if spare {
+		f.spares = append(f.spares, number)
+	}
 	f.mu.Unlock()
-	return errors.Join(file.Close(), f.fs.Remove(f.path(number)))
+	if spare {
+		return nil
+	}
+	return f.fs.Remove(f.path(number))
 }
 
 func (f *files) close() (err error) {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -80,8 +81,14 @@ func eachSeed(t *testing.T, seeds uint64, run func(t *testing.T, seed uint64)) {
 // The power fails just before a random change to the file system, be it by a sync,
 // the index, the collector or recovery itself. A random part of what was not
 // synced survives, and the story goes on from there.
-func TestPowerLossAtAnyInstant(t *testing.T) {
-	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+func TestPowerLossAtAnyInstant(t *testing.T) { losePower(t, 12, [...]int{30, 300}) }
+
+// A process recycles only the files that it began, so these live longer.
+func TestPowerLossInRecycledFiles(t *testing.T) { losePower(t, 4, [...]int{1000, 2000}) }
+
+// losePower cuts the power within one of two numbers of changes after each start.
+func losePower(t *testing.T, seeds uint64, within [2]int) {
+	eachSeed(t, seeds, func(t *testing.T, seed uint64) {
 		s, fs, rng := newStory(seed), vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 4))
 		var durable int64
 		for range 12 {
@@ -92,7 +99,7 @@ func TestPowerLossAtAnyInstant(t *testing.T) {
 				promised = s.synced.Load()
 				left = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rng})
 			}
-			changes := rng.IntN([...]int{30, 300}[rng.IntN(2)])
+			changes := rng.IntN(within[rng.IntN(2)])
 			s.synced.Store(durable)
 			d := got(OpenDisk(testDir, tiny(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				mu.Lock()
@@ -312,4 +319,68 @@ func TestLostIndexIsNotAnEmptyDisk(t *testing.T) {
 	}
 	_, err := OpenDisk(testDir, tiny(fs))
 	wantError(t, "opening", err, ErrDamaged)
+}
+
+// recycling returns a disk whose log has just gone on in a file that is full of old batches. All
+// batches have one size, so wherever the log ends an old header comes next.
+func recycling(t *testing.T, fs vfs.FS) (d *fileDisk, write func(), written *uint64) {
+	d, written = got(OpenDisk(testDir, tiny(fs))).(*fileDisk), new(uint64)
+	write = func() {
+		*written++
+		d.Set(nodeKey(1), bytes.Repeat(numbered(nil, *written), 100))
+		d.Delete(nodeKey(2))
+		flush(d)
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		begins := d.next.offset() == 0
+		if write(); begins && d.files.sizes()[d.committed.file()] > d.files.full {
+			close(d.stopped) // so that the index sees no more
+			<-d.maintained
+			d.stopped = make(chan struct{})
+			return d, write, written
+		}
+	}
+	t.Fatal("no file was recycled")
+	return nil, nil, nil
+}
+
+func TestRecycledFileHoldsNoOldBatch(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	d, write, written := recycling(t, fs)
+	defer func() { orPanic(d.Close()) }()
+	name, first := fileName(d.committed.file()), *written
+	versions := [][]byte{nil} // of the file, after each batch
+	for range 8 {
+		rewrite(fs.CrashClone(vfs.CrashCloneCfg{}), name, func(file []byte) []byte { versions = append(versions, file); return file })
+		write()
+	}
+	size, last := int(d.committed.offset())/len(versions), len(versions)-1
+	for _, test := range []struct {
+		what    string
+		harm    func(file []byte)
+		batches int // that are left, or 0 for damage
+		torn    bool
+	}{
+		{"nothing", func([]byte) {}, last, false},
+		{"the loss of the last batch's end", func(f []byte) { copy(f[last*size-10:], versions[last-1][last*size-10:]) }, last - 1, true},
+		{"the loss of its start", func(f []byte) { copy(f, versions[last-1][:(last-1)*size+100]) }, last - 1, true},
+		{"zeros over it and its mark", func(f []byte) { clear(f[(last-1)*size : last*size+headerSize]) }, last - 1, true},
+		{"zeros over the last two", func(f []byte) { clear(f[(last-2)*size : last*size]) }, 0, false},
+		{"a write that the device lost", func(f []byte) { copy(f, versions[3][:4*size]) }, 0, false},
+	} {
+		var said strings.Builder
+		harmed := fs.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(harmed, name, func([]byte) []byte { file := slices.Clone(versions[last]); test.harm(file); return file })
+		again, err := OpenDisk(testDir, Options{FS: harmed, Logger: slog.New(slog.NewTextHandler(&said, nil))})
+		if test.batches == 0 {
+			wantError(t, "after "+test.what, err, ErrDamaged)
+			continue
+		} else if err != nil {
+			t.Fatalf("after %s: %v", test.what, err)
+		}
+		if left := int(lastNumber(got(again.Get(nodeKey(1))))-first) + 1; left != test.batches || strings.Contains(said.String(), "torn") != test.torn {
+			t.Errorf("after %s it has %d batches of %d, and said %q", test.what, left, last, &said)
+		}
+		orPanic(again.Close())
+	}
 }
