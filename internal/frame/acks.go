@@ -2,7 +2,6 @@ package frame
 
 import (
 	"cmp"
-	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -12,8 +11,9 @@ import (
 )
 
 // Every result travels with the acknowledgement that completes its receipt. The results of one
-// batch follow each other and share an acknowledgement, and the acknowledgements that one
-// follower sealed together share a signature. So each reply is followed by one of these bytes.
+// batch follow each other and share an acknowledgement. The acknowledgements that one follower
+// sealed together share a signature, and the upper part of their paths. So each reply is followed
+// by one of these bytes.
 const (
 	noAck   = iota
 	sameAck // as the last reply that had one
@@ -27,7 +27,8 @@ const sharedSeals = 16
 // An ackCoder remembers the acknowledgements so far in one parcel.
 type ackCoder struct {
 	last  *evidence.Ack
-	seals []*chain.Authenticator
+	path  chain.Path             // of the last reply that had one
+	seals []*chain.Authenticator // the newest under each
 
 	// What the last one that was checked says.
 	checked *evidence.Ack
@@ -37,23 +38,24 @@ type ackCoder struct {
 }
 
 func (c *ackCoder) append(b []byte, item *Item) []byte {
-	ack := cmp.Or(item.Ack, item.badAck)
-	switch ack {
-	case nil:
+	ack, before := cmp.Or(item.Ack, item.badAck), c.path
+	if ack == nil {
 		return append(b, noAck)
-	case c.last:
-		return item.Path.Append(append(b, sameAck))
+	}
+	if c.path = item.Path; ack == c.last {
+		return appendPathBeside(append(b, sameAck), &item.Path, &before)
 	}
 	a := &ack.Authenticator
 	if back := c.findSeal(a); back > 0 {
-		b = append(b, byte(newAck+back))
+		seal := &c.seals[len(c.seals)-back]
+		b, *seal = appendPathBeside(append(b, byte(newAck+back)), &a.Path, &(*seal).Path), a
 	} else {
 		b = append(append(wire.AppendUint(append(b, newAck), a.Stream.Server), a.Stream.Incarnation[:]...), a.Signature[:]...)
-		c.seals = append(c.seals, a)
+		b, c.seals = a.Path.Append(b), append(c.seals, a)
 	}
 	c.last = ack
 	b = append(wire.AppendUint(wire.AppendUint(b, a.Stream.Number), a.Position), a.Prev[:]...)
-	return item.Path.Append(wire.AppendBytes(a.Path.Append(b), ack.Entry))
+	return replica.AppendShortAck(item.Path.Append(b), ack.Entry)
 }
 
 // findSeal returns how far back an authenticator's seal was spelt out, or 0.
@@ -66,40 +68,67 @@ func (c *ackCoder) findSeal(a *chain.Authenticator) int {
 	return 0
 }
 
-func (c *ackCoder) read(r *wire.Reader, item *Item, shard charter.Shard) {
+// read decodes what follows a reply, which is in a leader's stream.
+func (c *ackCoder) read(r *wire.Reader, item *Item, leader chain.Stream) {
 	switch form := int(r.Byte()); {
 	case form == noAck:
 		return
 	case form == sameAck && c.last != nil:
+		item.Path = readPathBeside(r, &c.path)
 	case form >= newAck && form-newAck <= min(len(c.seals), sharedSeals):
-		c.last = c.readAck(r, form-newAck, shard)
+		c.last = new(evidence.Ack)
+		a := &c.last.Authenticator
+		c.readSeal(r, a, form-newAck)
+		a.Stream.Shard, a.Stream.Number, a.Position, a.Prev = leader.Shard, chain.ReadNumber(r), chain.ReadPosition(r), r.Hash()
+		item.Path.Read(r)
+		// One that the follower signed for another stream or root is rebuilt wrongly, and fails its check.
+		c.last.Entry = replica.ReadShortAck(r, leader.ID(), item.Path.Root(replica.ResultLeaf(item.Entry)))
+		a.Digest = wire.Sum(c.last.Entry)
 	default:
 		r.Fail("a reference to an acknowledgement that the parcel lacks")
 	}
-	item.Ack = c.last
-	item.Path.Read(r)
+	item.Ack, c.path = c.last, item.Path
 }
 
-func (c *ackCoder) readAck(r *wire.Reader, back int, shard charter.Shard) *evidence.Ack {
-	k := new(evidence.Ack)
-	a := &k.Authenticator
+// readSeal fills in an authenticator's server, path and signature.
+func (c *ackCoder) readSeal(r *wire.Reader, a *chain.Authenticator, back int) {
 	if back > 0 {
 		seal := c.seals[len(c.seals)-back]
-		a.Stream, a.Signature = seal.Stream, seal.Signature
-	} else {
-		a.Stream.Server = charter.ID(r.Uint32())
-		r.Fill(a.Stream.Incarnation[:])
-		r.Fill(a.Signature[:])
-		if c.findSeal(a) > 0 {
-			r.Fail("a seal that is spelt out twice")
-		}
-		c.seals = append(c.seals, a)
+		a.Stream, a.Signature, a.Path = seal.Stream, seal.Signature, readPathBeside(r, &seal.Path)
+		c.seals[len(c.seals)-back] = a
+		return
 	}
-	a.Stream.Shard, a.Stream.Number, a.Position, a.Prev = shard, chain.ReadNumber(r), chain.ReadPosition(r), r.Hash()
-	a.Path.Read(r)
-	k.Entry = slices.Clone(r.Bytes(evidence.MaxAck)) // a receipt outlives the frame's values
-	a.Digest = wire.Sum(k.Entry)
-	return k
+	a.Stream.Server = charter.ID(r.Uint32())
+	r.Fill(a.Stream.Incarnation[:])
+	r.Fill(a.Signature[:])
+	if a.Path.Read(r); c.findSeal(a) > 0 {
+		r.Fail("a seal that is spelt out twice")
+	}
+	c.seals = append(c.seals, a)
+}
+
+// sharedSiblings counts the siblings at the top of two paths that are the same.
+func sharedSiblings(a, b []wire.Hash) (n int) {
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	return n
+}
+
+// appendPathBeside appends a path without the upper siblings that another in the same tree has too.
+func appendPathBeside(b []byte, p, other *chain.Path) []byte {
+	shared := sharedSiblings(p.Siblings, other.Siblings)
+	b = wire.AppendHashes(wire.AppendCount(b, shared), p.Siblings[:len(p.Siblings)-shared])
+	return wire.AppendUint(b, p.Lefts)
+}
+
+func readPathBeside(r *wire.Reader, other *chain.Path) (p chain.Path) {
+	shared := int(r.UintBelow(uint64(len(other.Siblings)) + 1))
+	p.Siblings = append(r.Hashes(chain.MaxPath-shared), other.Siblings[len(other.Siblings)-shared:]...)
+	if p.Lefts = r.UintBelow(1 << len(p.Siblings)); sharedSiblings(p.Siblings, other.Siblings) != shared {
+		r.Fail("a shared sibling that is spelt out")
+	}
+	return p
 }
 
 // covers reports whether an item's acknowledgement completes the receipt for its reply, which is

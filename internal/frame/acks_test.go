@@ -66,8 +66,19 @@ func TestASharedAcknowledgementOrSealIsSentOnce(t *testing.T) {
 	s := newScene(t)
 	items := s.sealedAcks(10, 2)
 	b, _ := Encode(s.Checker, s.parcel(nil, items[0], items[0], items[1], items[1]))
-	if seals, entries := bytes.Count(b, items[0].Ack.Authenticator.Signature[:]), bytes.Count(b, items[0].Ack.Entry); seals != 1 || entries != 2 {
+	if seals, entries := bytes.Count(b, items[0].Ack.Authenticator.Signature[:]), bytes.Count(b, replica.AppendShortAck(nil, items[0].Ack.Entry)); seals != 1 || entries != 2 {
 		t.Errorf("one seal is sent %d times, and two acknowledgements %d times", seals, entries)
+	}
+}
+
+func TestASiblingThatAcknowledgementsShareIsSentOnce(t *testing.T) {
+	s := newScene(t)
+	items := s.sealedAcks(10, 8)
+	p := s.parcel(nil, items[:4]...)
+	s.expectReceiptsToArrive(t, p)
+	b, _ := Encode(s.Checker, p)
+	if top := items[0].Ack.Authenticator.Path.Siblings[2]; bytes.Count(b, top[:]) != 1 {
+		t.Errorf("it is sent %d times", bytes.Count(b, top[:]))
 	}
 }
 
@@ -139,7 +150,7 @@ func FuzzAckCoder(f *testing.F) {
 		r := wire.NewReader(b)
 		for len(r.Rest()) > 0 && r.Err() == nil {
 			items = append(items, Item{})
-			c.read(r, &items[len(items)-1], 0)
+			c.read(r, &items[len(items)-1], chain.Stream{})
 		}
 		if r.Done() == nil && !bytes.Equal(encode(items), b) {
 			t.Fatal("acknowledgements have two encodings")

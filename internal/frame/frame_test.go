@@ -214,7 +214,7 @@ func TestClasses(t *testing.T) {
 	if plain != want {
 		t.Errorf("a message counts as %+v, want %+v", plain, want)
 	}
-	if want.Audit += 107; count(s.parcel([]Feed{{Number: 1, Run: make([]byte, 100)}}, item)) != want {
+	if want.Audit += 103; count(s.parcel([]Feed{{Number: 1, Run: make([]byte, 100)}}, item)) != want {
 		t.Error("a feed is not all audit")
 	}
 	if want.Audit = 1 + 68; count(s.parcel(nil, item, Item{})) != want {

@@ -16,7 +16,7 @@ import (
 // feeds that explain them. It may hold feeds alone, and is then unsigned.
 type Parcel struct {
 	Feeds []Feed
-	Salt  uint32 // of the checks in the feeds; only the sender and the receiver know it
+	Salt  uint32 // of the checks in the feeds, if they have any; only the sender and the receiver know it
 	Seal  *chain.Parcel
 	Items []Item // one for each of the seal's points
 }
@@ -103,12 +103,7 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 		*class += uint64(len(b) - start)
 		start = len(b)
 	}
-	b = wire.AppendList(b, f.Feeds, func(feed *Feed, b []byte) []byte {
-		return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, feed.Shard), feed.Number), feed.Run)
-	})
-	if len(f.Feeds) > 0 {
-		b = binary.BigEndian.AppendUint32(b, f.Salt)
-	}
+	b = f.appendFeeds(b)
 	count(&c.tally.Audit)
 	b = wire.AppendCount(append(b, f.Seal.Incarnation[:]...), len(f.Items))
 	count(&c.tally.Commitment)
@@ -151,16 +146,54 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 	return b
 }
 
-func (f *Parcel) read(r *wire.Reader, c *coder) {
-	f.Feeds = wire.ReadList(r, MaxFeeds, func(feed *Feed, r *wire.Reader) {
-		// Feeds and entries outlive the frame, and must not keep its values alive.
-		feed.Shard, feed.Number, feed.Run = readShard(r, c), chain.ReadNumber(r), slices.Clone(r.Bytes(transport.MaxFrame))
-	})
-	if len(f.Feeds) > 0 {
+// A feed is often a few bytes, so its framing counts. The number of feeds has a bit that says whether
+// a salt follows, and each feed's shard has one that says whether a number does, unlike the last.
+func withBit(n uint64, bit bool) uint64 {
+	if bit {
+		return n<<1 | 1
+	}
+	return n << 1
+}
+
+func (f *Parcel) appendFeeds(b []byte) []byte {
+	if b = wire.AppendUint(b, withBit(uint64(len(f.Feeds)), f.Salt != 0)); f.Salt != 0 {
+		b = binary.BigEndian.AppendUint32(b, f.Salt)
+	}
+	var number uint64
+	for _, feed := range f.Feeds {
+		if b = wire.AppendUint(b, withBit(uint64(feed.Shard), feed.Number != number)); feed.Number != number {
+			b, number = wire.AppendUint(b, feed.Number), feed.Number
+		}
+		b = wire.AppendBytes(b, feed.Run)
+	}
+	return b
+}
+
+func (f *Parcel) readFeeds(r *wire.Reader, c *coder) {
+	head := r.UintBelow(2 * (MaxFeeds + 1))
+	if head&1 == 1 {
 		var salt [4]byte
 		r.Fill(salt[:])
-		f.Salt = binary.BigEndian.Uint32(salt[:])
+		if f.Salt = binary.BigEndian.Uint32(salt[:]); f.Salt == 0 {
+			r.Fail("a salt of zeros, spelt out")
+		}
 	}
+	n, number := int(head>>1), uint64(0)
+	f.Feeds = slices.Grow(f.Feeds, min(n, 256))
+	for ; n > 0 && r.Err() == nil; n-- {
+		shard := r.UintBelow(2 * uint64(c.checker.Charter().Shards()))
+		if before := number; shard&1 == 1 {
+			if number = chain.ReadNumber(r); number == before {
+				r.Fail("a stream's number that is spelt out again")
+			}
+		}
+		// Feeds and entries outlive the frame, and must not keep its values alive.
+		f.Feeds = append(f.Feeds, Feed{Shard: charter.Shard(shard >> 1), Number: number, Run: slices.Clone(r.Bytes(transport.MaxFrame))})
+	}
+}
+
+func (f *Parcel) read(r *wire.Reader, c *coder) {
+	f.readFeeds(r, c)
 	var acks ackCoder
 	f.Seal = &chain.Parcel{Server: c.from}
 	r.Fill(f.Seal.Incarnation[:])
@@ -180,7 +213,7 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 			item.Values = r.Strings(replica.MaxRequests, replica.MaxValue)
 		}
 		if replica.KindOf(item.Entry) == replica.KindReply {
-			acks.read(r, item, point.Shard)
+			acks.read(r, item, chain.Stream{Server: c.from, Incarnation: f.Seal.Incarnation, Shard: point.Shard, Number: point.Number})
 		} else if isGrant(item.Entry) && r.Bool() {
 			item.Third = new(chain.Authenticator)
 			item.Third.Read(r)

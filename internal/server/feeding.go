@@ -52,11 +52,6 @@ func (s *shard) feed(peer *peerReplica, in *replica.Input, from arrival, heard b
 	peer.pending.Add(peer.seat, s.log.Last.Position, in, source, outputs)
 }
 
-func (s *shard) takeFeed(peer *peerReplica) frame.Feed {
-	peer.due = false
-	return frame.Feed{Shard: s.id, Number: s.log.Last.Number, Run: peer.pending.Take()}
-}
-
 // urge has a feed leave with the next seal.
 func (s *shard) urge(peer *peerReplica) {
 	if !peer.due && !peer.pending.Empty() {
@@ -138,7 +133,7 @@ func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
 				if peer.reading = false; err != nil {
 					return // the witness will ask for a segment
 				}
-				n.outbox.addFeed(to, frame.Feed{Shard: s.id, Number: stream.Number, Run: run})
+				n.outbox.addFeed(to, frame.Feed{Shard: s.id, Number: stream.Number, Run: run}, true)
 				n.outbox.add(to, &end, frame.Item{})
 			}
 		})

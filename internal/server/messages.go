@@ -33,7 +33,7 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 	s.urge(peer)
 	p := s.n.outbox.add(peer.server.address(), &s.log.Last, item)
 	peer.shown, peer.markAt = s.log.Head.Position, 0
-	peer.sent.watch(p, now)
+	peer.sent.watch(p, s.log.Head.Position, now)
 }
 
 // valuesOf returns the values that belong beside an append's writes.

@@ -35,7 +35,7 @@ func (s *shard) open(in *replica.Input) {
 	for i := range s.peers { // all of the stream that ends must be signed under its own number
 		peer := &s.peers[i]
 		if s.replica.Stream().Incarnation == s.n.incarnation {
-			s.n.outbox.addFeed(peer.server.address(), s.takeFeed(peer))
+			s.n.outbox.takeFeed(s, peer)
 			s.mark(peer)
 		}
 		peer.sent, peer.awaits = watched{}, nil

@@ -22,16 +22,36 @@ type outbox struct {
 	parcels []*openParcel
 	first   map[transport.Peer]*openParcel
 	feeds   []dueFeed
-	usual   [2]int // items in a parcel lately, to servers and to clients
 	others  []frame.Outgoing
 	secret  uint64 // that the feeds' salts come from
 }
 
 type openParcel struct {
 	to    transport.Peer
-	frame frame.Parcel
-	bytes int
-	last  *openParcel // in a receiver's first parcel: its newest
+	frame *frame.Parcel
+	// The frame gets copies of these when it is sealed, of just the right size.
+	points []chain.Point
+	items  []frame.Item
+	feeds  []frame.Feed
+	bytes  int
+	last   *openParcel // in a receiver's first parcel: its newest
+}
+
+func (p *openParcel) close() {
+	p.frame.Seal.Points, p.frame.Items, p.frame.Feeds = takeAll(&p.points), takeAll(&p.items), takeAll(&p.feeds)
+}
+
+// The memory of so many parcels, of so many items, is used again by the next seal.
+const keptParcels, keptItems = 64, 256
+
+// takeAll empties a list, and returns a copy of what it held.
+func takeAll[T any](list *[]T) []T {
+	all := append([]T(nil), *list...)
+	if clear(*list); cap(*list) > keptItems {
+		*list = nil
+	}
+	*list = (*list)[:0]
+	return all
 }
 
 type dueFeed struct {
@@ -50,9 +70,14 @@ type posted struct {
 func (o *outbox) empty() bool { return len(o.parcels)+len(o.feeds)+len(o.others) == 0 }
 
 func (o *outbox) open(to transport.Peer) *openParcel {
-	p := &openParcel{to: to, frame: frame.Parcel{Seal: new(chain.Parcel)}}
-	size := o.usual[min(to.Conn, 1)]
-	p.frame.Seal.Points, p.frame.Items = make([]chain.Point, 0, size), make([]frame.Item, 0, size)
+	var p *openParcel
+	if n := len(o.parcels); n < cap(o.parcels) {
+		p = o.parcels[:n+1][n] // of an earlier seal
+	}
+	if p == nil {
+		p = new(openParcel)
+	}
+	*p = openParcel{to: to, frame: &frame.Parcel{Seal: new(chain.Parcel)}, points: p.points[:0], items: p.items[:0], feeds: p.feeds[:0]}
 	o.parcels = append(o.parcels, p)
 	return p
 }
@@ -71,13 +96,13 @@ func (o *outbox) firstFor(to transport.Peer) *openParcel {
 
 func (o *outbox) add(to transport.Peer, point *chain.Point, item frame.Item) posted {
 	first := o.firstFor(to)
-	if first.last.bytes >= parcelBytes || len(first.last.frame.Items) == parcelItems {
+	if first.last.bytes >= parcelBytes || len(first.last.items) == parcelItems {
 		first.last = o.open(to)
 	}
 	p := first.last
 	p.bytes += item.Size()
-	p.frame.Seal.Points, p.frame.Items = append(p.frame.Seal.Points, *point), append(p.frame.Items, item)
-	return posted{p.frame.Seal, len(p.frame.Items) - 1, item}
+	p.points, p.items = append(p.points, *point), append(p.items, item)
+	return posted{p.frame.Seal, len(p.items) - 1, item}
 }
 
 // salt returns that of the feeds to a server.
@@ -87,23 +112,30 @@ func (o *outbox) salt(to charter.ID) uint32 {
 	return binary.BigEndian.Uint32(sum[:])
 }
 
-func (o *outbox) addFeed(to transport.Peer, feed frame.Feed) {
+// takeFeed moves a witness's feed so far into the outbox.
+func (o *outbox) takeFeed(s *shard, peer *peerReplica) {
+	salted := peer.pending.Salted()
+	peer.due = false
+	o.addFeed(peer.server.address(), frame.Feed{Shard: s.id, Number: s.log.Last.Number, Run: peer.pending.Take()}, salted)
+}
+
+func (o *outbox) addFeed(to transport.Peer, feed frame.Feed, salted bool) {
 	if len(feed.Run) == 0 {
 		return
 	}
 	first := o.firstFor(to)
 	p := first // so that a feed is ahead of all that it explains
-	if len(feed.Run) > largeFeed || len(first.frame.Feeds) == frame.MaxFeeds {
-		if first.last.bytes >= parcelBytes || len(first.last.frame.Feeds) == frame.MaxFeeds {
+	if len(feed.Run) > largeFeed || len(first.feeds) == frame.MaxFeeds {
+		if first.last.bytes >= parcelBytes || len(first.last.feeds) == frame.MaxFeeds {
 			first.last = o.open(to)
 		}
 		p = first.last
 		p.bytes += len(feed.Run)
 	}
-	if len(p.frame.Feeds) == 0 {
+	if salted && p.frame.Salt == 0 {
 		p.frame.Salt = o.salt(to.Member)
 	}
-	p.frame.Feeds = append(p.frame.Feeds, feed)
+	p.feeds = append(p.feeds, feed)
 }
 
 // seal signs all the parcels at once, and empties the outbox. Servers' frames
@@ -111,7 +143,7 @@ func (o *outbox) addFeed(to transport.Peer, feed frame.Feed) {
 func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []frame.Outgoing {
 	for _, due := range o.feeds {
 		if due.peer.due { // or else its seat has moved since, or its stream has ended
-			o.addFeed(due.peer.server.address(), due.shard.takeFeed(due.peer))
+			o.takeFeed(due.shard, due.peer)
 		}
 	}
 	var signed []*chain.Parcel
@@ -121,10 +153,9 @@ func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []fram
 			if (p.to.Conn != 0) != toClients {
 				continue
 			}
-			usual := &o.usual[min(p.to.Conn, 1)]
-			*usual = min(64, (*usual+len(p.frame.Items)*3/2)/2+1)
+			p.close()
 			p.frame.Seal.Server, p.frame.Seal.Incarnation = signer.Member, incarnation
-			if frames = append(frames, frame.Outgoing{To: p.to, Frame: &p.frame}); len(p.frame.Items) > 0 {
+			if frames = append(frames, frame.Outgoing{To: p.to, Frame: p.frame}); len(p.frame.Items) > 0 {
 				signed = append(signed, p.frame.Seal)
 			}
 		}
@@ -134,7 +165,10 @@ func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []fram
 	}
 	frames = append(frames, o.others...)
 	clear(o.first)
-	clear(o.parcels)
+	for _, p := range o.parcels {
+		p.frame = nil
+	}
+	clear(o.parcels[min(len(o.parcels), keptParcels):])
 	o.parcels, o.feeds, o.others = o.parcels[:0], o.feeds[:0], nil
 	return frames
 }

@@ -16,11 +16,11 @@ type watched struct {
 	at       time.Duration
 }
 
-func (w *watched) watch(p posted, now time.Duration) {
+func (w *watched) watch(p posted, position uint64, now time.Duration) {
 	switch p.item.Message.Type {
 	case replica.Round, replica.Append, replica.PreVote, replica.Vote, replica.JoinRequest:
 		if w.position == 0 && chain.Accountable {
-			*w = watched{posted: p, position: p.seal.Points[p.index].Position, at: now}
+			*w = watched{posted: p, position: position, at: now}
 		}
 	}
 }

@@ -64,12 +64,16 @@ type Feed struct {
 	Salt uint32
 
 	run      []byte
+	salted   bool
 	last     uint64
 	pointers [replica.NoSeat]uint64
 }
 
 // Empty reports whether nothing was added since the last Take.
 func (f *Feed) Empty() bool { return len(f.run) == 0 }
+
+// Salted reports whether the run so far has a check in it, and so needs the salt.
+func (f *Feed) Salted() bool { return f.salted }
 
 // Take returns the run so far, and starts another.
 func (f *Feed) Take() []byte {
@@ -96,7 +100,7 @@ func (f *Feed) Add(witness replica.Seat, position uint64, in *replica.Input, fro
 	check := func() {
 		if in.Seat != witness {
 			sum := checkOf(f.Salt, from.Hash)
-			f.run = append(f.run, sum[:]...)
+			f.run, f.salted = append(f.run, sum[:]...), true
 		}
 	}
 	switch {
