@@ -144,5 +144,5 @@ refused are now unknown, which made one history too hard to search, so writes th
 A rogue that its peers ignore or have displaced (`end-terms`, `zombie`) holds up the confirmation of its shards' receipts until it is
 evicted ([blackbox.md](blackbox.md)).
 
-Still open: `chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
-No disk of that leader was lost, and every write was there.
+`chaos --seed 2 --absence 5s` had a witness give up the last receipts of a leader that was down and had just lost its seat.
+No disk of that leader was lost, and every write was there. [receipts-after-moves.md](receipts-after-moves.md) has the cause and the mend.

@@ -24,16 +24,21 @@ const (
 	// MaxOldPositions is for a sighting of receipts that are more than a few seconds old. A witness
 	// reads its disk for those, and will read enough for one such sighting in every report.
 	MaxOldPositions = 64
-	// MaxReported bounds the positions of all a report's sightings together.
+	// MaxReported bounds the positions and the bytes of replies in all a report's sightings together.
 	MaxReported = 1 << 16
 )
 
 // A Sighting is the part of a report about one stream.
 type Sighting struct {
 	Stream    chain.Stream
-	Positions []uint64 // ascending, and at least one
+	Positions []uint64 // ascending
 	Digest    [8]byte
+	// Reply is a reply's entry, in place of any positions. The witness compares it with its own history of the key.
+	Reply []byte
 }
+
+// Weight returns how much of MaxReported the sighting takes.
+func (s *Sighting) Weight() int { return len(s.Positions) + len(s.Reply) }
 
 // DigestOf returns a sighting's digest, given the chain's hash at each of its positions.
 func DigestOf(salt uint64, hashes []wire.Hash) [8]byte {
@@ -57,7 +62,10 @@ func (f *Report) append(b []byte, _ *coder) []byte {
 			b = s.Stream.Append(append(b, 0))
 		}
 		last = s.Stream
-		return append(appendPositions(b, 0, s.Positions), s.Digest[:]...)
+		if b = appendPositions(b, 0, s.Positions); len(s.Positions) == 0 {
+			return wire.AppendBytes(b, s.Reply)
+		}
+		return append(b, s.Digest[:]...)
 	})
 }
 
@@ -72,10 +80,14 @@ func (f *Report) read(r *wire.Reader, _ *coder) {
 			last.Shard, last.Number = charter.Shard(shard-1), chain.ReadNumber(r)
 		}
 		s.Stream, s.Positions = last, readPositions(r, 0, MaxPositions)
-		if room -= len(s.Positions); len(s.Positions) == 0 || room < 0 {
+		if len(s.Positions) > 0 {
+			r.Fill(s.Digest[:])
+		} else {
+			s.Reply = r.Bytes(evidence.MaxReply)
+		}
+		if room -= s.Weight(); s.Weight() == 0 || room < 0 {
 			r.Fail("a sighting of nothing, or of too much")
 		}
-		r.Fill(s.Digest[:])
 	})
 }
 
@@ -101,7 +113,12 @@ type Verdicts struct {
 }
 
 // A Span is the positions of a stream from one to another, both included.
-type Span struct{ From, Through uint64 }
+type Span struct {
+	From, Through uint64
+	// Roster is the number of the shard's newest, as the witness knows it. A receipt from before that may be true
+	// although it is in the span, so the client asks again with the reply itself.
+	Roster uint64
+}
 
 // Holds reports whether a position is in the span.
 func (s Span) Holds(position uint64) bool { return s.From <= position && position <= s.Through }
@@ -109,7 +126,7 @@ func (s Span) Holds(position uint64) bool { return s.From <= position && positio
 func (f *Verdicts) append(b []byte, _ *coder) []byte {
 	b = wire.AppendList(wire.AppendUint(wire.AppendUint(b, f.Salt), f.Version), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
 	for _, span := range f.Gone {
-		b = wire.AppendUint(wire.AppendUint(b, span.From), span.Through)
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, span.From), span.Through), span.Roster)
 	}
 	return b
 }
@@ -119,7 +136,7 @@ func (f *Verdicts) read(r *wire.Reader, _ *coder) {
 	f.Verdicts = wire.ReadList(r, MaxSightings, func(v *Verdict, r *wire.Reader) { *v = Verdict(r.UintBelow(uint64(Exposed) + 1)) })
 	for _, v := range f.Verdicts {
 		if v == Gone {
-			f.Gone = append(f.Gone, Span{r.Uint(), r.Uint()})
+			f.Gone = append(f.Gone, Span{r.Uint(), r.Uint(), r.Uint()})
 		}
 	}
 }

@@ -41,6 +41,7 @@ type ledger struct {
 
 type heldParcel struct {
 	seal    *chain.Parcel
+	charter *charter.Charter // as the client knew it when the parcel came, or nil if that was in an earlier run
 	ticket  uint64
 	earlier bool // from an earlier run
 	left    int  // receipts that are not confirmed twice
@@ -59,8 +60,18 @@ type held struct {
 	accepted    bool       // the client acted on it
 	counted     bool       // among its server's unaccepted ones
 	missed      bool       // it has been counted as given up
+	refuted     bool       // a witness that was shown the reply has not found it
 	compared    [2]bool    // by witness, while its verdicts are being taken in
+	rechecked   [2]bool    // by witness: it is shown the reply itself, as a seat has moved
 	unconfirmed [2]uint8   // verdicts, by witness
+}
+
+// precedes reports whether the receipt may be from before a roster of its shard.
+func (h *held) precedes(shard charter.Shard, roster uint64) bool {
+	if h.parcel.charter == nil {
+		return roster > 0
+	}
+	return roster > h.parcel.charter.Roster(shard).Number
 }
 
 // sighted is a stream of which the client holds receipts.
@@ -118,6 +129,9 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 
 func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []held {
 	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, left: len(p.Items)}
+	if !earlier {
+		parcel.charter = s.charter()
+	}
 	all, now := make([]held, len(p.Items)), s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]

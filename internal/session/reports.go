@@ -46,6 +46,7 @@ type sentReport struct {
 type sentSighting struct {
 	queue *queue
 	held  []*held
+	reply bool // it brought the reply itself
 }
 
 func (s *Session) report(now time.Duration) {
@@ -83,23 +84,36 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 				v.sent = append(v.sent, sentReport{salt: report.Salt})
 				s.send(v.id, report)
 			}
-			sighting := frame.Sighting{Stream: q.sighted.stream, Positions: make([]uint64, len(chunk))}
-			hashes := make([]wire.Hash, len(chunk))
-			for i, h := range chunk {
-				sighting.Positions[i], hashes[i] = h.position, h.hash
-			}
-			sighting.Digest = frame.DigestOf(report.Salt, hashes)
-			report.Streams, positions = append(report.Streams, sighting), positions+len(chunk)
+			sighting := q.sightingOf(chunk, report.Salt)
+			report.Streams, positions = append(report.Streams, sighting), positions+sighting.Weight()
 			sent := &v.sent[len(v.sent)-1]
-			sent.sightings = append(sent.sightings, sentSighting{q, chunk})
+			sent.sightings = append(sent.sightings, sentSighting{q, chunk, sighting.Reply != nil})
 		}
 	}
+}
+
+func (q *queue) sightingOf(chunk []*held, salt uint64) frame.Sighting {
+	if chunk[0].rechecked[q.which] {
+		return frame.Sighting{Stream: q.sighted.stream, Reply: chunk[0].entry}
+	}
+	positions, hashes := make([]uint64, len(chunk)), make([]wire.Hash, len(chunk))
+	for i, h := range chunk {
+		positions[i], hashes[i] = h.position, h.hash
+	}
+	return frame.Sighting{Stream: q.sighted.stream, Positions: positions, Digest: frame.DigestOf(salt, hashes)}
 }
 
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
 // at all, so one that has failed takes in no newer receipts: under steady load, a
 // witness that is always a little behind would otherwise never confirm any.
 func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
+	var list [][]*held
+	due = slices.DeleteFunc(due, func(h *held) bool {
+		if h.rechecked[q.which] {
+			list = append(list, []*held{h})
+		}
+		return h.rechecked[q.which]
+	})
 	old := 0
 	for old < len(due) && due[old].position <= q.cohort {
 		old++
@@ -107,7 +121,6 @@ func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
 	if old == 0 && len(due) > 0 {
 		q.cohort = due[len(due)-1].position
 	}
-	var list [][]*held
 	for _, part := range [...][]*held{due[:old], due[old:]} {
 		for len(part) > 0 {
 			n := min(len(part), frame.MaxPositions)
@@ -129,7 +142,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	sightings, gone := v.sent[i].sightings, f.Gone
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
 	var show []*held
-	settled := map[*queue]bool{}
+	settled, refuted := map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
 		var span frame.Span
 		if f.Verdicts[i] == frame.Gone {
@@ -147,11 +160,17 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			}
 		case frame.Ahead:
 			s.inquire(v) // it may have left the shard
-			show = sent.appendOverdue(append(show, sent.held[len(sent.held)-1]))
+			if !sent.reply {
+				show = sent.appendOverdue(append(show, sent.held[len(sent.held)-1]))
+			}
 		case frame.Differs:
 			show = append(show, sent.held...)
 		case frame.Gone:
-			show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
+			if sent.reply {
+				sent.held[0].refuted, refuted[sent.queue] = true, true
+			} else {
+				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
+			}
 		case frame.Exposed:
 			claim := frame.Line{Server: sent.queue.sighted.stream.Server, Exposed: true}
 			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
@@ -161,6 +180,11 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		if q := sent.queue; settled[q] {
 			settled[q] = false
 			s.strikeCompared(q)
+		}
+		if q := sent.queue; refuted[q] {
+			refuted[q] = false
+			missed := s.miss(q, func(h *held) bool { return h.refuted })
+			s.mourn(q, missed, "a witness does not find receipts in its history of their keys; read those keys again", "witness", s.name(q.witness))
 		}
 	}
 	s.handOver(v, show)
@@ -195,14 +219,17 @@ func (s *Session) strikeCompared(q *queue) {
 	})
 }
 
-// giveUpSpan gives up the receipts that a witness says it will never confirm. It returns the last of
-// them, with which that witness can make the server show its log, or admit that it has lost it.
+// giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for results from
+// before a move, which it is asked about again. It returns the last of them, with which that witness can make
+// the server show its log, or admit that it has lost it.
 func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*held) {
 	missed := s.miss(q, func(h *held) bool {
-		if span.Holds(h.position) {
-			last = append(last[:0], h)
+		if !span.Holds(h.position) || h.rechecked[q.which] {
+			return false
 		}
-		return span.Holds(h.position)
+		last = append(last[:0], h)
+		h.rechecked[q.which] = h.accepted && h.entry != nil && h.precedes(q.sighted.stream.Shard, span.Roster)
+		return !h.rechecked[q.which]
 	})
 	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
 	return last

@@ -201,22 +201,6 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 	return true
 }
 
-// fillAfter adds a clean segment that carries on from a run which is not the tip, and reports whether it did.
-func (a *audit) fillAfter(r *run, p *evidence.Replay) bool {
-	stretches := stretchesOf(p)
-	last := &stretches[len(stretches)-1]
-	if a.forks(stretches) || r == a.record.tip() || !last.covers(r.last.stream, r.last.Position) {
-		return false
-	}
-	if links := last.links[r.last.Position+1-last.first:]; len(links) > 0 {
-		a.forgetUnverified(r)
-		a.record.extendEnded(r, links, signatureOf(new(*last.end)))
-		a.noteCommitOf(r, r.last.Position, p.Replica)
-		return true
-	}
-	return false
-}
-
 // lengthen moves a run's start back over a stretch, and reports whether it has met the run before.
 func (a *audit) lengthen(r *run, s *stretch) (met bool) {
 	i, from := slices.Index(a.record.runs, r), s.first

@@ -131,8 +131,7 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	return true
 }
 
-// challengeStray replays the one segment that holds a stray, or the next on the way to it from a run that
-// was cut short. Any proof that comes of it goes to the tracker by itself.
+// challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.
 func (a *audit) challengeStray(now time.Duration) bool {
 	if end := a.replaced; end != nil && a.mayChallenge() {
 		a.replaced = nil
@@ -146,17 +145,6 @@ func (a *audit) challengeStray(now time.Duration) bool {
 	stray := a.strays[i]
 	if a.strays = slices.Delete(a.strays, i, i+1); a.settle(&stray) {
 		return false
-	}
-	if r := a.record.cutShort(stray.stream, stray.Position); r != nil {
-		a.challenge(stray.authenticator(), r.last.Position, func(_ *evidence.Answer, p *evidence.Replay) {
-			if slices.Contains(a.record.runs, r) && (p == nil || !a.fillAfter(r, p)) {
-				r.exhausted = true
-			}
-			if !a.settle(&stray) {
-				a.addStray(stray)
-			}
-		})
-		return true
 	}
 	a.challenge(stray.authenticator(), stray.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
 		if p != nil {

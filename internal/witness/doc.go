@@ -17,7 +17,8 @@
 // challenged, and so it is for history that was skipped (challenges.go).
 //
 // The record is what others' authenticators are compared with: those that clients report
-// (report.go), and the other witness's (swap.go). Verified checkpoints are certified, and in
+// (report.go), and the other witness's (swap.go). A receipt that a moved seat has cut off from
+// the record is compared with the key's history (recheck.go). Verified checkpoints are certified, and in
 // time released (certify.go).
 //
 // Nothing here has a clock, a socket or a goroutine: the [dispute.World] is passed in, and one

@@ -49,8 +49,6 @@ type run struct {
 	movedAt time.Duration // when last changed
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
-	// exhausted says that its server was challenged for what follows last, and had no more to show.
-	exhausted bool
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -70,20 +68,6 @@ func (r *run) covers(stream chain.Stream, position uint64) bool {
 // follows reports whether the run is later in its server's log than a position of a stream.
 func (r *run) follows(stream chain.Stream, position uint64) bool {
 	return stream.Number < r.last.stream.Number || stream == r.last.stream && position < r.first
-}
-
-// cutShort returns the run that a new line has ended before a position of its stream was verified,
-// or nil. A server opens blank for other reasons than a lost disk, as when it has left the shard,
-// and so it may still have the rest to show.
-func (c *record) cutShort(stream chain.Stream, position uint64) *run {
-	for i, r := range c.runs[:max(len(c.runs)-1, 0)] {
-		next := c.runs[i+1]
-		lastOfLine := next.last.stream != stream && (next.origin == beginning || next.origin == unseen)
-		if lastOfLine && r.last.stream == stream && position > r.last.Position && !r.exhausted {
-			return r
-		}
-	}
-	return nil
 }
 
 // precedes reports whether the run ends earlier in its server's log than a position of a stream.

@@ -130,9 +130,6 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 	if a.admittedLost(stream, position) {
 		return offLine, lost
 	}
-	if a.resident() && a.record.cutShort(stream, position) != nil {
-		return coming, lost
-	}
 	for i, r := range a.record.runs {
 		switch {
 		case !r.follows(stream, position):
@@ -182,6 +179,10 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		switch a := w.find(s.Stream.Server, s.Stream.Shard); {
 		case w.Disputes.State(s.Stream.Server) == dispute.Exposed:
 			f.Verdicts[i] = frame.Exposed
+		case len(s.Reply) > 0:
+			if f.Verdicts[i] = frame.Ahead; mayRead {
+				f.Verdicts[i] = w.recheck(s.Stream.Shard, s.Reply, &budget)
+			}
 		case a != nil:
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Ahead:
@@ -206,6 +207,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	}
 	for i, verdict := range f.Verdicts {
 		if verdict == frame.Gone {
+			spans[i].Roster = w.charter().Roster(report.Streams[i].Stream.Shard).Number
 			f.Gone = append(f.Gone, spans[i])
 		}
 	}

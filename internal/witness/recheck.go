@@ -1,0 +1,103 @@
+package witness
+
+import (
+	"bytes"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A server that leaves a shard ends its line, and one that arrives has seen none of the others'. So once a
+// seat has moved, a true receipt may be in a part of a stream that nothing ties to this replica's log. The
+// client then brings the reply itself, and the witness looks it up in its own replica's history of that key.
+
+const (
+	// maxVersionsBack bounds the versions of a key that are read for one reply. A receipt from further back is given up.
+	maxVersionsBack = 1 << 11
+	// versionCost is what reading one version costs, in hashes.
+	versionCost = 64
+)
+
+// recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
+func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.Verdict {
+	s := w.shards[shard]
+	if s == nil || !s.seated || *budget < maxVersionsBack*versionCost {
+		return frame.Ahead
+	}
+	reply, err := replica.ParseReply(entry)
+	if err != nil || !reply.Status.Succeeded() || reply.Heads != nil {
+		return frame.Gone
+	}
+	own := w.Own(s.id)
+	if v := own.View(); !v.CaughtUp {
+		return frame.Ahead
+	} else if v.Commit < reply.Index {
+		return frame.Gone
+	}
+	record, err := own.Lookup(s.state, wire.Sum(reply.Request.Key))
+	if err != nil {
+		w.Fail(err)
+		return frame.Ahead
+	}
+	link := replica.Newest(&record)
+	var later *replica.Version // the oldest that has been passed
+	for range maxVersionsBack {
+		if link.Revision == 0 {
+			return verdictOn(reply, nil, later)
+		}
+		*budget -= versionCost
+		version := w.version(s, link)
+		if version == nil {
+			if missing, _ := s.state.Missing(); missing.Revision != 0 {
+				return frame.Ahead
+			}
+			break
+		}
+		if before := link.Revision < reply.Index || link.Revision == reply.Index && reply.Request.Op == replica.Get; before {
+			return verdictOn(reply, version, later)
+		}
+		link, later = version.OfKey, version
+	}
+	return frame.Gone
+}
+
+// version returns the version that a link names, or nil if it is not on this disk.
+func (w *Witness) version(s *shard, link replica.Link) *replica.Version {
+	encoded, err := storage.Version(w.Disk, s.id, link.Revision)
+	if err != nil {
+		w.Fail(err)
+	}
+	version, _ := link.Open(encoded)
+	return version
+}
+
+// verdictOn compares a reply with the version of its key that the request found, and the one after that. Either may be nil.
+func verdictOn(reply *replica.Reply, found, next *replica.Version) frame.Verdict {
+	var record trie.Record
+	if found != nil && found.Write.Op == replica.Put {
+		record = trie.Record{Revision: found.Revision, Value: found.Write.Value, Writer: uint32(found.Write.Client)}
+	}
+	q, said := &reply.Request, &reply.Record
+	isThisWrite := func(v *replica.Version) bool {
+		return v != nil && bytes.Equal(v.Write.AppendBody(nil), q.AppendBody(nil))
+	}
+	agrees := said.Revision == record.Revision
+	switch {
+	case q.Op == replica.Get:
+		agrees = agrees && said.Value == record.Value && said.Writer == record.Writer
+	case reply.Status == replica.Conflict:
+		agrees = agrees && q.If && q.Expect != record.Revision && !isThisWrite(found) && !isThisWrite(next)
+	case q.Op == replica.Delete && record.Revision == 0: // it leaves no version
+		agrees = agrees && (!q.If || q.Expect == 0)
+	default:
+		agrees = agrees && isThisWrite(next) && next.Revision == reply.Index
+	}
+	if agrees {
+		return frame.Confirmed
+	}
+	return frame.Gone
+}

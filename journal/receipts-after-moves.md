@@ -1,0 +1,30 @@
+# Confirming a receipt after seats have moved
+
+## The problem
+
+`chaos --seed 2 --absence 5s` failed in most runs at 03a5866. No write was lost, but clients gave up true receipts, so `Confirm` failed with no loss to explain it.
+We had mended this three times, each time for the case in the log: a witness that had just left, a line that a blank opening had cut short, a server that came back to its seat.
+
+A run of real processes takes three minutes and does not repeat. So we wrote `TestEveryReceiptIsConfirmedHoweverSeatsMove`, in simulated time: five honest servers, fifteen overlapping
+crashes and cuts, `absence` of 4 s. It failed for 8 seeds of 100, and in at least four ways. The witness had no record of the stream at all; or it lacked whole streams between two that it had;
+or it had the position, and its own log no longer reached back to compare; or the signer had left for good.
+
+They have one cause. A witness confirmed a receipt only by a chain of hashes from the reply forwards to a point that its own replica had committed. A server that leaves ends that chain,
+and a witness that arrives has none of it.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| A case for each | What we had been doing. |
+| The client goes on asking the witness that has left | Dropped on paper. In the failing run that witness was away when the receipts were signed. |
+| A move confirms all that precedes its mark | Dropped on paper. It is sound, but does nothing when the signer is the one that leaves. |
+| The witness replays the old line from its start or from a certified checkpoint | Dropped on paper. It takes a second audit for each ended line and a signer that is still there, and a successor still has no log to compare the end with. |
+| **The witness looks the result up in its own history of the key** | Chosen, once versions of records were kept. It needs nothing from the signer. |
+
+A confirmed write must be on the witness's own committed history, and this checks exactly that. Replaying a cut-short line went.
+
+**Only after a move.** The lookup says that a result was true at its index, and not that the index was recent. Two firms that collude could have a stale read confirmed by it.
+They can already move the third seat to a successor that believes what they give it, so after a move nothing more is lost. Without a move a receipt must still be on the verified stream.
+
+**Its limit.** The lookup walks back from the key's newest version, and stops after 2,048. A receipt for a very hot key, or one that asks for a history, is still given up.
