@@ -227,7 +227,9 @@ func TestRecordStopsGrowingAlthoughSkippedHistoryIsNeverShown(t *testing.T) {
 			grow(5000)
 			u.run(kept / 8)
 		}
-		_ = storage.Each(u.node(1).Disk, storage.RowDigests, func(_, row []byte) error { bytes += len(row); return nil })
+		for _, kind := range []byte{storage.RowDigests, storage.RowNewDigests} {
+			_ = storage.Each(u.node(1).Disk, kind, func(_, row []byte) error { bytes += len(row); return nil })
+		}
 		return bytes
 	}
 	first, _, third := bytesAfterAnotherGrace(), bytesAfterAnotherGrace(), bytesAfterAnotherGrace()

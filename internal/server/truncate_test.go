@@ -76,7 +76,7 @@ func TestCertificatesAndRecordsStayBounded(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
 	size := func() (bytes int) {
-		for _, kind := range []byte{storage.RowCertificates, storage.RowAudit, storage.RowDigests, storage.RowVerified} {
+		for _, kind := range []byte{storage.RowCertificates, storage.RowAudit, storage.RowDigests, storage.RowNewDigests, storage.RowVerified} {
 			u.must(storage.Each(u.node(1).Disk, kind, func(_, row []byte) error { bytes += len(row); return nil }))
 		}
 		return bytes

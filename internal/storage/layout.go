@@ -21,7 +21,8 @@ const (
 
 	RowAudit        = 'i' // shard, server → what a witness has verified of that server's log
 	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
-	RowVerified     = 'P' // batch → the same for what that batch acted on, until RowDigests has it
+	RowNewDigests   = 'H' // run, position → the digests that one batch added, which RowDigests then leaves out
+	RowVerified     = 'P' // batch → the signatures that those lead to, until RowDigests has later ones
 	RowEvidence     = 'j' // evidence files
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is

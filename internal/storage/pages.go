@@ -15,10 +15,10 @@ import (
 
 // bulkLength gives the length of a bulk key by its first byte. A shorter key with
 // that byte is an ordinary one, and there is none longer.
-var bulkLength = [256]int{RowVerified: 9, RowDigests: 13, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13, rowVersion: 13}
+var bulkLength = [256]int{RowVerified: 9, RowDigests: 13, RowNewDigests: 13, rowSeals: 9, rowPiece: 13, rowNode: 9, rowValue: 13, rowVersion: 13}
 
 // bulkKinds lists those first bytes.
-var bulkKinds = [...]byte{rowPiece, rowValue, rowVersion, rowNode, rowSeals, RowVerified, RowDigests}
+var bulkKinds = [...]byte{rowPiece, rowValue, rowVersion, rowNode, rowSeals, RowVerified, RowDigests, RowNewDigests}
 
 func isBulk(key []byte) bool { return len(key) > 0 && len(key) == bulkLength[key[0]] }
 

@@ -45,6 +45,7 @@ type audit struct {
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
 	choresAt      time.Duration
+	saveAt        time.Duration
 	accuseAt      time.Duration
 	forkAt        time.Duration
 	remindAt      time.Duration
@@ -54,7 +55,7 @@ type audit struct {
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
 	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: &w.firms[w.charter().Member(gate.Server).Firm]}
-	a.inbox.share, a.replay.feed.share, a.record.w = a.share, a.share, w
+	a.inbox.share, a.replay.feed.share, a.record = a.share, a.share, record{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt = map[charter.ID]time.Duration{}
@@ -349,6 +350,7 @@ func (a *audit) forgetUnverified(r *run) {
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.over() {
 		a.stop()
+		a.record.flush() // or it would keep the journal for ever
 		return
 	}
 	a.tryGrant()
@@ -366,7 +368,9 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		a.record.tip().last.detach()
 	}
 	a.release(certificates)
-	a.save()
+	if a.noteWitnesses(); a.record.changed || now >= a.saveAt {
+		a.save()
+	}
 	a.record.trim(now)
 	if !a.present() && a.replay.state != absent && !a.mayReturn(now) {
 		a.stop()

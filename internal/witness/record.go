@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,20 +17,25 @@ import (
 // A record is what a witness has verified of one server's log of one shard. It holds each entry's
 // digest, and enough of the server's signatures that any hash in it can be shown to be signed. So
 // a fork can be proven with no help from the server, which might rather plead a lost disk.
+//
+// On disk a run is a series of trails. A trail's row lacks its first digests if batches have written
+// those already, as pieces (journal.go).
 type record struct {
-	w    *Witness
-	runs []*run       // in the order of the log; the last is the tip
-	line replica.Line // as at the tip
+	w     *Witness
+	audit *audit
+	runs  []*run       // in the order of the log; the last is the tip
+	line  replica.Line // as at the tip
 
 	// The end of the tip is in memory too.
-	base    uint64
-	hashes  []wire.Hash   // of the positions after base, for the reports that are to come
-	digests []wire.Hash   // of the positions that the audit's row does not reach
-	stored  chain.Head    // how far the tip is in its own rows
-	logged  chain.Head    // and how far in those or in the journal
-	trimTo  uint64        // what may leave memory
-	trimAt  time.Duration // and when
-	changed bool          // since the audit's row was written
+	base     uint64
+	hashes   []wire.Hash   // of the positions after base, for the reports that are to come
+	digests  []wire.Hash   // of the positions after logged
+	stored   chain.Head    // how far the tip is in trails
+	logged   uint64        // and how far in those or in pieces
+	loggedIn uint64        // the journal's row with the signature for the last piece
+	trimTo   uint64        // what may leave memory
+	trimAt   time.Duration // and when
+	changed  bool          // since the audit's row was written
 }
 
 // A run is a stretch of one stream that was verified without a break.
@@ -80,8 +86,12 @@ func (r *run) incomplete() bool {
 	return r.origin == skipped || r.origin == unseen && r.wanted != 0 && r.wanted < r.first
 }
 
-func (r *run) row(end uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{storage.RowDigests}, r.id), end)
+// Trails and pieces are found by their last position.
+func (r *run) row(end uint64) []byte   { return r.appendKey(nil, storage.RowDigests, end) }
+func (r *run) piece(end uint64) []byte { return r.appendKey(nil, storage.RowNewDigests, end) }
+
+func (r *run) appendKey(b []byte, kind byte, end uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(b, kind), r.id), end)
 }
 
 // tip returns the newest run, or nil.
@@ -125,7 +135,7 @@ func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
 
 func (c *record) restartMemory() {
 	head := c.tip().last.Head
-	c.base, c.hashes, c.digests, c.stored, c.logged = head.Position, nil, nil, head, head
+	c.base, c.hashes, c.digests, c.stored, c.logged = head.Position, nil, nil, head, head.Position
 }
 
 func (c *record) store(r *run, t *evidence.Trail) { c.storeUnder(r, t.To.Position, t) }
@@ -135,20 +145,25 @@ func (c *record) storeUnder(r *run, end uint64, t *evidence.Trail) {
 	c.w.row = t.Append(c.w.row[:0])
 	c.w.Disk.Set(r.row(end), c.w.row)
 	c.w.rows, c.changed = rowCache{}, true
+	c.w.journal.note(c.audit)
 }
 
-// maxUnstored bounds the digests in a row, but for those of one step or one segment.
-const maxUnstored = 1024
+// maxUnstored bounds the digests in a trail, but for those of one step or one segment.
+const maxUnstored = 512
 
 // extend adds to the tip the links that lead to a signature.
 func (c *record) extend(links []evidence.Link, to signature, now time.Duration) {
 	tip := c.tip()
-	for i := range links {
-		c.hashes, c.digests = append(c.hashes, links[i].Hash), append(c.digests, links[i].Digest)
-	}
+	c.remember(links)
 	tip.last, tip.movedAt = to, now
 	if to.Position-c.stored.Position >= maxUnstored {
 		c.flush()
+	}
+}
+
+func (c *record) remember(links []evidence.Link) {
+	for i := range links {
+		c.hashes, c.digests = append(c.hashes, links[i].Hash), append(c.digests, links[i].Digest)
 	}
 }
 
@@ -166,24 +181,39 @@ func digestsOf(links []evidence.Link) []wire.Hash {
 	return digests
 }
 
-// digestsAfter returns those from stored or logged to the end of the tip.
-func (c *record) digestsAfter(from chain.Head) []wire.Hash {
-	return c.digests[uint64(len(c.digests))-(c.tip().last.Position-from.Position):]
+// writePiece stores the tip's new digests, whose signature is in a row of the journal. It returns
+// the room that it used.
+func (c *record) writePiece(room []byte, journalRow uint64) []byte {
+	tip := c.tip()
+	room = tip.appendKey(room, storage.RowNewDigests, tip.last.Position)
+	key := len(room)
+	for i := range c.digests {
+		room = append(room, c.digests[i][:]...)
+	}
+	c.w.Disk.Set(room[:key], room[key:])
+	c.logged, c.loggedIn, c.digests = tip.last.Position, journalRow, c.digests[:0]
+	return room
 }
 
-// since returns the trail from stored or logged to the end of the tip.
-func (c *record) since(from chain.Head) *evidence.Trail {
-	return &evidence.Trail{From: from, Digests: c.digestsAfter(from), To: c.tip().last.authenticator()}
+// readPieces returns the digests after one position of a run, up to another, and in how many pieces they were.
+func (c *record) readPieces(r *run, after, through uint64) (digests []wire.Hash, pieces int, err error) {
+	err = c.w.Disk.Scan(r.piece(after+1), r.piece(through+1), func(_, piece []byte) bool {
+		for pieces++; len(piece) >= len(wire.Hash{}); piece = piece[len(wire.Hash{}):] {
+			digests = append(digests, wire.Hash(piece))
+		}
+		return true
+	})
+	if err == nil && uint64(len(digests)) != through-after {
+		err = fmt.Errorf("the record of an audit has a hole: %w", storage.ErrDamaged)
+	}
+	return digests, pieces, err
 }
 
-// saved is called when the audit's row has been written, after a flush.
-func (c *record) saved() { c.changed, c.logged, c.digests = false, c.stored, c.digests[:0] }
-
-// flush writes the end of the tip to its rows.
+// flush ends the tip's last trail.
 func (c *record) flush() {
 	if tip := c.tip(); tip != nil && tip.last.Position > c.stored.Position {
-		c.store(tip, c.since(c.stored))
-		c.stored = tip.last.Head
+		c.store(tip, &evidence.Trail{From: c.stored, Digests: c.digests, To: tip.last.authenticator()})
+		c.stored, c.logged, c.digests = tip.last.Head, tip.last.Position, c.digests[:0]
 	}
 }
 
@@ -219,36 +249,53 @@ func (c *record) atHand(r *run, position uint64) bool {
 	return position == r.last.Position || r == c.tip() && position > c.base || c.w.rows.holds(r, position)
 }
 
-// rowCost is what reading a row costs beyond its hashes, in hashes.
-const rowCost = 256
+// rowCost and pieceCost are what reading a trail and each of its pieces costs beyond their hashes, in hashes.
+const (
+	rowCost   = 256
+	pieceCost = 32
+)
 
-// load reads the row that has a position of a run, and returns the work that took.
-func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
-	row = &c.w.rows
-	if row.holds(r, position) {
-		return row, 0
-	}
-	*row = rowCache{}
+// readRow reads the trail that has a position of a run, without its pieces.
+func (c *record) readRow(r *run, position uint64) (t evidence.Trail, found bool) {
 	err := c.w.Disk.Scan(r.row(position), r.row(chain.MaxPosition), func(_, value []byte) bool {
 		in := wire.NewReader(value)
-		if row.trail.Read(in); in.Done() == nil && row.trail.From.Position <= position {
-			row.run = r
-		}
+		t.Read(in)
+		found = in.Done() == nil && t.From.Position <= position
 		return false
 	})
 	if err != nil {
 		c.w.Fail(err)
 	}
-	if row.run == nil {
+	return t, found
+}
+
+// load reads the trail that has a position of a run, and returns the work that took.
+func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
+	row = &c.w.rows
+	if row.holds(r, position) {
+		return row, 0
+	}
+	t, found := c.readRow(r, position)
+	if !found {
 		return nil, rowCost
 	}
+	var pieces int
+	if through := t.To.Position - uint64(len(t.Digests)); through > t.From.Position {
+		first, n, err := c.readPieces(r, t.From.Position, through)
+		if err != nil {
+			c.w.Fail(err)
+			return nil, rowCost
+		}
+		t.Digests, pieces = append(first, t.Digests...), n
+	}
+	*row = rowCache{run: r, trail: t}
 	head := row.trail.From
 	row.hashes = append(make([]wire.Hash, 0, 1+len(row.trail.Digests)), head.Hash)
 	for _, digest := range row.trail.Digests {
 		head = head.Next(digest)
 		row.hashes = append(row.hashes, head.Hash)
 	}
-	return row, rowCost + len(row.hashes)
+	return row, rowCost + pieces*pieceCost + len(row.hashes)
 }
 
 // hashAt returns the hash at a position that a run covers, and the work that took. It fails only if the disk does.
@@ -295,6 +342,10 @@ func (c *record) dropBefore(r *run, position uint64) {
 	i := slices.Index(c.runs, r)
 	for _, old := range c.runs[:i] {
 		c.w.Disk.DeleteRange(old.row(0), old.row(chain.MaxPosition))
+		c.w.Disk.DeleteRange(old.piece(0), old.piece(chain.MaxPosition))
+	}
+	if kept, found := c.readRow(r, position); found {
+		c.w.Disk.DeleteRange(r.piece(0), r.piece(kept.From.Position+1))
 	}
 	c.w.Disk.DeleteRange(r.row(0), r.row(position))
 	c.runs, r.first, r.origin, c.changed = slices.Delete(c.runs, 0, i), position, beginning, true

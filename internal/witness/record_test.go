@@ -128,7 +128,7 @@ func TestRecordProvesAForkAtAnyPositionThatWasActedOn(t *testing.T) {
 				b.now += choresEvery
 				b.save()
 				b.record.trim(b.now)
-				b.w.journal.trim(b.disk, b.now)
+				b.w.trimJournal(b.now)
 			},
 			"release": func(t *rapid.T) {
 				oldest = rapid.Uint64Range(oldest, max(oldest, acted)).Draw(t, "up to")
@@ -217,7 +217,7 @@ func TestJournalIsEmptiedOnceTheRecordsHaveCaughtUp(t *testing.T) {
 	for range 5 {
 		b.now += choresEvery
 		b.save()
-		b.w.journal.trim(b.disk, b.now)
+		b.w.trimJournal(b.now)
 		b.commit()
 	}
 	if b.boot(b.disk.Crash()); b.rows(storage.RowVerified) > 0 {

@@ -33,8 +33,10 @@ const (
 )
 
 const (
-	// choresEvery is how often a record that has grown is written to its own rows.
+	// choresEvery is how often an audit looks for what has expired, and stores what has changed.
 	choresEvery = time.Second
+	// saveEvery is how often a record that has only grown is stored, which frees the journal.
+	saveEvery = 5 * time.Second
 	// linksFor is how long verified hashes stay in memory, for the reports that are to come.
 	linksFor = 4 * time.Second
 	// replayFor is how long the replay of a server that has left the shard outlasts its last word.

@@ -122,7 +122,7 @@ func New(cfg Config) (*Witness, error) {
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
-	return w, storage.Each(w.Disk, storage.RowVerified, w.loadJournal)
+	return w, w.loadJournal()
 }
 
 func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
@@ -362,7 +362,7 @@ func (w *Witness) Tick() {
 	certificates.send(w)
 	w.challengeAll(now)
 	w.swap(now)
-	w.journal.trim(w.Disk, now)
+	w.trimJournal(now)
 }
 
 // Lag returns the age of the oldest thing that this server has yet to check as a resident
