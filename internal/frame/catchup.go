@@ -151,4 +151,4 @@ func (f *Certificates) read(r *wire.Reader, c *coder) {
 }
 
 // FarBehind is the distance in entries beyond which a skip is cheaper than the feed.
-const FarBehind = 1 << 15
+const FarBehind = 1 << 13

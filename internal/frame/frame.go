@@ -64,6 +64,8 @@ const (
 	kindRelay
 	kindRelayed
 	kindApprovalAsk
+	kindBackfillAsk
+	kindBackfill
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -106,11 +108,13 @@ var kinds = [...]struct {
 	kindFeedAsk:      {func() Frame { return new(FeedAsk) }, audit, transport.Fast},
 	kindSegmentAsk:   {func() Frame { return new(SegmentAsk) }, audit, transport.Fast},
 	kindSegment:      {func() Frame { return new(Segment) }, audit, transport.Bulk},
+	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
+	kindBackfillAsk:  {func() Frame { return new(BackfillAsk) }, audit, transport.Fast},
+	kindBackfill:     {func() Frame { return new(Backfill) }, audit, transport.Bulk},
 	kindReminder:     {func() Frame { return new(Reminder) }, audit, transport.Fast},
 	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
-	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.

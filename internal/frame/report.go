@@ -101,14 +101,18 @@ const (
 	Ahead                    // not verified that far: show the last receipt, and ask again
 	Differs                  // hand over the receipts themselves
 	Gone                     // some of it is released or lost, and will never be confirmed
+	Later                    // some of it is in a span that the witness will replay in its own time: show nothing
 	Exposed                  // the server is proven guilty already
 )
+
+// HasSpan reports whether the verdict comes with the positions that share it.
+func (v Verdict) HasSpan() bool { return v == Gone || v == Later }
 
 // Verdicts answers the Report with that salt, sighting by sighting.
 type Verdicts struct {
 	Salt     uint64
 	Verdicts []Verdict
-	Gone     []Span // one for each verdict Gone, in order
+	Spans    []Span // one for each verdict Gone or Later, in order
 	Version  uint64 // of the witness's charter, as a client may have no other way to hear of an amendment
 }
 
@@ -125,7 +129,7 @@ func (s Span) Holds(position uint64) bool { return s.From <= position && positio
 
 func (f *Verdicts) append(b []byte, _ *coder) []byte {
 	b = wire.AppendList(wire.AppendUint(wire.AppendUint(b, f.Salt), f.Version), f.Verdicts, func(v *Verdict, b []byte) []byte { return append(b, byte(*v)) })
-	for _, span := range f.Gone {
+	for _, span := range f.Spans {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, span.From), span.Through), span.Roster)
 	}
 	return b
@@ -135,8 +139,8 @@ func (f *Verdicts) read(r *wire.Reader, _ *coder) {
 	f.Salt, f.Version = r.Uint(), r.Uint()
 	f.Verdicts = wire.ReadList(r, MaxSightings, func(v *Verdict, r *wire.Reader) { *v = Verdict(r.UintBelow(uint64(Exposed) + 1)) })
 	for _, v := range f.Verdicts {
-		if v == Gone {
-			f.Gone = append(f.Gone, Span{r.Uint(), r.Uint(), r.Uint()})
+		if v.HasSpan() {
+			f.Spans = append(f.Spans, Span{r.Uint(), r.Uint(), r.Uint()})
 		}
 	}
 }

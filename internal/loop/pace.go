@@ -38,6 +38,12 @@ func (p *Pace) Interval(now time.Duration) time.Duration {
 	return p.interval()
 }
 
+// Load returns how full the processors have lately been, from about roomyLoad up to 1.
+func (p *Pace) Load(now time.Duration) float64 {
+	p.Interval(now)
+	return p.load
+}
+
 // note never lets the load fall below roomyLoad, so that a surge is followed at once.
 func (p *Pace) note(load float64) {
 	p.load = max(p.load, roomyLoad)

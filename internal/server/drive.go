@@ -226,6 +226,9 @@ func (d *driver) seal(now time.Duration) error {
 	return err
 }
 
+// load is the Node's way to ask how full the processors are.
+func (d *driver) load() float64 { return d.intervals.Load(d.loop.Now()) }
+
 // pace is the Node's way to set the next Tick, and the room for requests.
 func (d *driver) pace(p Pace) {
 	d.tickAt = d.tickedAt + p.TickIn

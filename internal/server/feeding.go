@@ -154,6 +154,11 @@ func (r *refeeding) read(view storage.Reader, start storage.Checkpoint, end uint
 	if err != nil {
 		return nil, err
 	}
+	return r.feedOf(view, start.Position, entries, beside)
+}
+
+// feedOf returns the feed of a segment whose first entry is at a position.
+func (r *refeeding) feedOf(view storage.Reader, first uint64, entries, beside [][]byte) (run []byte, err error) {
 	inputs := make([]*replica.Input, len(entries))
 	for i, entry := range entries {
 		if replica.KindOf(entry).IsInput() {
@@ -161,7 +166,7 @@ func (r *refeeding) read(view storage.Reader, start storage.Checkpoint, end uint
 				return nil, err
 			}
 		}
-		if start.Position+uint64(i) < r.ask.From || !r.inlines(inputs[i]) {
+		if first+uint64(i) < r.ask.From || !r.inlines(inputs[i]) {
 			beside[i] = nil
 		}
 	}
@@ -180,7 +185,7 @@ func (r *refeeding) read(view storage.Reader, start storage.Checkpoint, end uint
 			source.Hash = chain.Link(in.Prev, in.Position, wire.Sum(in.Message.Append(nil)))
 			source.Current = r.heard(in, entries[i+1:])
 		}
-		if position := start.Position + uint64(i); position >= r.ask.From {
+		if position := first + uint64(i); position >= r.ask.From {
 			r.feed.Add(r.witness, position, in, source, nil)
 		}
 		r.keys.Note(in)

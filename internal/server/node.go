@@ -51,6 +51,8 @@ type NodeConfig struct {
 	Usage func() (time.Duration, transport.Tally)
 	// Space, if set, returns the free and the total bytes of the disk.
 	Space func() (free, size uint64)
+	// Load, if set, returns how full the machine's processors have lately been, from 0 to 1.
+	Load func() float64
 	// PeakMemory, if set, returns the most bytes that the process has had resident.
 	PeakMemory func() uint64
 	// Pace, if set, is told at the end of each Tick how the Node wants to be driven.
@@ -214,6 +216,10 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.askedForSegment(from, f)
 	case *frame.Segment:
 		n.witness.Segment(from.Member, f)
+	case *frame.BackfillAsk:
+		n.askedForBackfill(from, f)
+	case *frame.Backfill:
+		n.witness.Backfill(from.Member, f)
 	case *frame.Reminder:
 		n.reminded(from.Member, f)
 	case *frame.Relay:
@@ -250,6 +256,7 @@ func (n *Node) Tick() {
 		s.steer(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
+		s.resumeAsks(now)
 		if s.id.HadTurn(time.Second, n.lastTick, now) {
 			s.truncate(now)
 		}

@@ -116,6 +116,9 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if n.disputes.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
 		return
 	}
+	if p.heardAt != 0 && now-p.heardAt > longAbsence {
+		n.eachSeatOf(p, func(s *shard, peer *peerReplica) { s.expect(peer, now) })
+	}
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
 		p.upSince, p.pingAt, n.activeAt = 0, 0, now
 	}
@@ -139,11 +142,18 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 // returned repeats what a peer may have missed while it was away.
 func (n *Node) returned(p *peerServer) {
 	n.disputes.Retry(p.id)
+	n.eachSeatOf(p, func(s *shard, peer *peerReplica) {
+		peer.shown, peer.lagging = 0, lagging{}
+		s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
+	})
+}
+
+// eachSeatOf visits the replicas that a peer has beside this server's.
+func (n *Node) eachSeatOf(p *peerServer, visit func(*shard, *peerReplica)) {
 	for _, s := range n.shards {
 		for i := range s.peers {
 			if peer := &s.peers[i]; peer.server == p {
-				peer.shown, peer.lagging = 0, lagging{}
-				s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
+				visit(s, peer)
 			}
 		}
 	}

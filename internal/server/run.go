@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
 		Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
-		Pace:  d.pace, PeakMemory: tuning.PeakMemory,
+		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.load,
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})
 	if err != nil {

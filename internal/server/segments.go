@@ -31,6 +31,11 @@ func (n *Node) askedForSegment(from transport.Peer, ask *frame.SegmentAsk) {
 	if s == nil || ask.Stream.Server != n.signer.Member || !n.charter().MayRelease(s.id, from.Member) || n.disputes.Ended(from.Member) {
 		return
 	}
+	for i := range s.peers {
+		if peer := &s.peers[i]; peer.server.id == from.Member && s.holdsBack(peer, ask) {
+			return
+		}
+	}
 	n.lineUp(demand{from, wire.Sum(ask.Stream.Append(nil)), func(done func()) {
 		f, start, end := s.chooseSegment(ask)
 		if f == nil {

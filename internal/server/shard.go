@@ -45,12 +45,13 @@ type peerReplica struct {
 	seat   replica.Seat
 	server *peerServer
 	feeding
-	sent     watched
-	lagging  lagging
-	leftOut  leftOut
-	offers   offers
-	nuisance nuisance
-	awaits   []awaited // the requests that it has relayed to this leader
+	returning returning
+	sent      watched
+	lagging   lagging
+	leftOut   leftOut
+	offers    offers
+	nuisance  nuisance
+	awaits    []awaited // the requests that it has relayed to this leader
 }
 
 func (s *shard) peerAt(seat replica.Seat) *peerReplica {

@@ -46,6 +46,12 @@ const (
 	forgetAfter    = 30 * time.Second
 )
 
+// A peer's return: returning.go.
+const (
+	longAbsence   = 5 * time.Second
+	certifyWithin = 500 * time.Millisecond
+)
+
 // Elections and resending: steer.go.
 const (
 	resendAfter   = 150 * time.Millisecond // a follower has made no progress

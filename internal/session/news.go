@@ -59,8 +59,11 @@ func (s *Session) reroute() {
 		})
 	}
 	for _, q := range moved {
-		q.witness = s.witnessOf(q)
+		q.witness, q.later = s.witnessOf(q), postponed{}
 		q.witness.queues = append(q.witness.queues, q)
+		for _, h := range q.held {
+			h.found[q.which] = false
+		}
 	}
 	// A firm that has changed seats must not count twice.
 	for _, q := range moved {

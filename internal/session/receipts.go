@@ -63,6 +63,7 @@ type held struct {
 	refuted     bool       // a witness that was shown the reply has not found it
 	compared    [2]bool    // by witness, while its verdicts are being taken in
 	rechecked   [2]bool    // by witness: it is shown the reply itself, as a seat has moved
+	found       [2]bool    // by witness: it is on the verified stream
 	unconfirmed [2]uint8   // verdicts, by witness
 }
 
@@ -92,6 +93,7 @@ type queue struct {
 	expired bool   // and that was logged
 	which   int    // of the two
 	cohort  uint64 // the last position of the oldest sighting that is not confirmed
+	later   postponed
 }
 
 // hold keeps a parcel's receipts, on disk too, but without their values.
@@ -178,7 +180,7 @@ func (s *Session) await(q *queue, h *held) {
 		q.oldest = h.at
 	}
 	if q.held = slices.Insert(q.held, i, h); !q.listed {
-		q.witness = s.witnessOf(q)
+		q.witness, q.later = s.witnessOf(q), postponed{}
 		q.listed, q.witness.queues = true, append(q.witness.queues, q)
 	}
 }
@@ -213,13 +215,13 @@ func (s *Session) strike(q *queue, gone func(*held) bool) {
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of
-// the oldest whose server is trusted and whose witness is answering.
+// the oldest that has yet to be checked, if its server is trusted and its witness is answering.
 func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 	now := s.Host.Now()
 	for _, v := range s.servers {
 		for _, q := range v.queues {
 			if len(q.held) > 0 && now-v.judgedAt < 2*reportEvery && s.disputes.State(q.sighted.stream.Server) == dispute.Trusted {
-				oldest = max(oldest, now-q.oldest)
+				oldest = max(oldest, now-q.uncheckedSince())
 			}
 		}
 	}

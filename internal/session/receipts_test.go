@@ -59,7 +59,7 @@ func (w *watcher) answerAll(d time.Duration, verdict frame.Verdict) (by []charte
 			if report, ok := out.Frame.(*frame.Report); ok && out.To.Member != w.mute {
 				by = append(by, out.To.Member)
 				n, everything := len(report.Streams), frame.Span{Through: chain.MaxPosition}
-				w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{verdict}, n), Gone: slices.Repeat([]frame.Span{everything}, n)})
+				w.Handle(out.To, &frame.Verdicts{Salt: report.Salt, Verdicts: slices.Repeat([]frame.Verdict{verdict}, n), Spans: slices.Repeat([]frame.Span{everything}, n)})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,8 +75,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var report *frame.Report
 	var positions int
 	for _, q := range v.queues {
-		due := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool { return now-h.at < reportAfter })
-		for _, chunk := range q.sightings(due, now) {
+		for _, chunk := range q.dueSightings(now) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
@@ -103,17 +103,59 @@ func (q *queue) sightingOf(chunk []*held, salt uint64) frame.Sighting {
 	return frame.Sighting{Stream: q.sighted.stream, Positions: positions, Digest: frame.DigestOf(salt, hashes)}
 }
 
+// A witness that has been away replays what it missed at its own pace, and says so with the verdict Later.
+// Reporting all that waits for it in every round would only slow it down. So the client then reports one
+// receipt of that span, and leaves out those before it that the witness has found but cannot confirm yet.
+
+// postponed is what a witness has put off, if probe is set.
+type postponed struct {
+	frame.Span
+	probe *held         // whose verdict says when the span is done
+	since time.Duration // when the oldest receipt came that the witness has not found
+}
+
+func (q *queue) uncheckedSince() time.Duration {
+	if q.later.probe != nil {
+		return max(q.oldest, q.later.since)
+	}
+	return q.oldest
+}
+
+// dueSightings returns the receipts to report now, in sightings.
+func (q *queue) dueSightings(now time.Duration) [][]*held {
+	later := &q.later
+	later.probe, later.since = nil, now
+	var due []*held
+	var list [][]*held
+	for _, h := range q.held {
+		if h.rechecked[q.which] {
+			list = append(list, []*held{h})
+			continue
+		}
+		if h.position < later.From && h.found[q.which] {
+			continue
+		}
+		if later.since = min(later.since, h.at); later.Holds(h.position) {
+			later.probe = h
+		} else if now-h.at >= reportAfter {
+			due = append(due, h)
+		}
+	}
+	if later.probe == nil {
+		*later = postponed{}
+		return append(list, q.sightings(due, now)...)
+	}
+	// Those before the span will be found, and those after it confirmed, so they must not share a sighting.
+	i, _ := slices.BinarySearchFunc(due, later.From, func(h *held, from uint64) int { return cmp.Compare(h.position, from) })
+	list = slices.AppendSeq(list, slices.Chunk(due[:i], frame.MaxOldPositions))
+	return append(append(list, []*held{later.probe}), q.sightings(due[i:], now)...)
+}
+
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
 // at all, so one that has failed takes in no newer receipts: under steady load, a
 // witness that is always a little behind would otherwise never confirm any.
 func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
 	var list [][]*held
-	due = slices.DeleteFunc(due, func(h *held) bool {
-		if h.rechecked[q.which] {
-			list = append(list, []*held{h})
-		}
-		return h.rechecked[q.which]
-	})
 	old := 0
 	for old < len(due) && due[old].position <= q.cohort {
 		old++
@@ -139,21 +181,28 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	if i < 0 || s.shunned(v.id) {
 		return
 	}
-	sightings, gone := v.sent[i].sightings, f.Gone
+	sightings, spans := v.sent[i].sightings, f.Spans
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
 	var show []*held
 	settled, refuted := map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
 		var span frame.Span
-		if f.Verdicts[i] == frame.Gone {
-			span, gone = gone[0], gone[1:]
+		if f.Verdicts[i].HasSpan() {
+			span, spans = spans[0], spans[1:]
 		}
 		if sent.queue.witness != v {
 			continue
 		}
+		if sent.held[0] == sent.queue.later.probe && f.Verdicts[i] != frame.Later {
+			sent.queue.later.Span = frame.Span{}
+		}
 		switch f.Verdicts[i] {
+		case frame.Later:
+			s.inquire(v) // it may have left the shard
+			sent.queue.later.Span = span
 		case frame.Confirmed, frame.Found:
 			for _, h := range sent.held {
+				h.found[sent.queue.which] = true
 				if f.Verdicts[i] == frame.Confirmed || !h.accepted {
 					h.compared[sent.queue.which], settled[sent.queue] = true, true
 				}

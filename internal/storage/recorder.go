@@ -12,6 +12,9 @@ func Recorder(v Reader, shard charter.Shard) *trie.Recorder {
 	return trie.NewRecorder(keptNodes{v, shard})
 }
 
+// Nodes returns the nodes of a shard's kept roots. It too touches only v.
+func Nodes(v Reader, shard charter.Shard) trie.Source { return keptNodes{v, shard} }
+
 // keptNodes reads a shard's nodes without a Store. A Ref without a place is a
 // root, and is found by its hash.
 type keptNodes struct {

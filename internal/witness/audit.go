@@ -388,7 +388,7 @@ func (a *audit) uncheckedSince(now time.Duration) time.Duration {
 	}
 	for i, r := range a.record.runs {
 		if r.origin == skipped && i > 0 {
-			since = min(since, a.record.runs[i-1].movedAt)
+			since = min(since, r.loggedAt(a.record.runs[i-1].last.Position))
 		}
 	}
 	return since

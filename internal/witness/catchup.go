@@ -78,7 +78,7 @@ func (a *audit) catchUp(now time.Duration) {
 		return
 	}
 	waited := now - max(first.at, c.progressAt)
-	canFollow := a.replay.state == following && a.level() && a.inbox.needed() < a.replay.head.Position+frame.FarBehind
+	canFollow := !a.needsSegment()
 	switch {
 	case a.ready && canFollow:
 	case canFollow && (c.stalledAt == 0 || now-max(c.stalledAt, c.restartedAt) < segmentAfter):
@@ -86,6 +86,14 @@ func (a *audit) catchUp(now time.Duration) {
 	case c.request == idle && now >= c.segmentAt && !a.canWait(now, waited):
 		a.askForSegment(now)
 	}
+}
+
+// needsSegment reports whether the feed cannot take the replay to what waits, or only at more cost than a skip.
+func (a *audit) needsSegment() bool {
+	if a.inbox.first() == nil {
+		return false
+	}
+	return a.replay.state != following || !a.level() || a.inbox.needed() >= a.replay.head.Position+frame.FarBehind
 }
 
 // askForFeed asks for the part of the feed that the replay is stuck at, unless that may yet come by itself.

@@ -131,6 +131,12 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	return true
 }
 
+// strayIsDue reports whether a stray has waited long enough for catching up to reach it.
+func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
+	waited := now - c.at
+	return waited >= strayWait && (waited >= postponedStrayWait || !a.postponed(c.stream).Holds(c.Position))
+}
+
 // challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.
 func (a *audit) challengeStray(now time.Duration) bool {
 	if end := a.replaced; end != nil && a.mayChallenge() {
@@ -138,7 +144,7 @@ func (a *audit) challengeStray(now time.Duration) bool {
 		a.challenge(*end, end.Position-1, func(*evidence.Answer, *evidence.Replay) {})
 		return true
 	}
-	i := slices.IndexFunc(a.strays, func(c pendingAuth) bool { return now-c.at >= strayWait })
+	i := slices.IndexFunc(a.strays, func(c pendingAuth) bool { return a.strayIsDue(&c, now) })
 	if i < 0 || !a.mayChallenge() {
 		return false
 	}
@@ -154,11 +160,14 @@ func (a *audit) challengeStray(now time.Duration) bool {
 	return true
 }
 
-// challengeSkipped replays skipped history backwards, a segment at a time, so that each is tied by
-// its hashes to what is verified. It gives way to all catching up that a shard may be waiting for.
+// challengeSkipped replays the skipped history that cannot be backfilled. It goes backwards, a segment at a
+// time, so that each is tied by its hashes to what is verified. It gives way to all catching up that a shard may be waiting for.
 func (a *audit) challengeSkipped(time.Duration) bool {
-	i := slices.IndexFunc(a.record.runs, (*run).incomplete)
-	if i < 0 || a.share.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
+	i := 0
+	for i < len(a.record.runs) && (!a.record.runs[i].incomplete() || a.backfillable(i)) {
+		i++
+	}
+	if i == len(a.record.runs) || a.share.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
 		return false
 	}
 	r := a.record.runs[i]

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -35,6 +36,11 @@ type replay struct {
 	feed    feedQueue
 	outputs outputs // for the third replica's feed to point to
 	keys    RecentKeys
+
+	// While it is rootless: how its segment led from root to root, and one more than the index of
+	// this server's root when they were last tried.
+	advances []trie.Advance
+	triedAt  uint64
 
 	links      []evidence.Link // from the end of the record up to head
 	aheadSince time.Duration   // since when there have been any
@@ -196,8 +202,14 @@ func (a *audit) resolveRequests(item *fed) bool {
 		}
 		requests[p.request], _ = replica.ParseWrite(entries[p.entry].Write) // it has been parsed before
 	}
+	return item.resolveKeys(a.replay.keys)
+}
+
+// resolveKeys fills in the keys that an item's reads point to, and reports whether all are there.
+func (item *fed) resolveKeys(keys RecentKeys) bool {
 	for _, p := range item.reads {
-		if requests[p.request].Key = slices.Clone(a.replay.keys.at(p.slot)); len(requests[p.request].Key) == 0 {
+		key := slices.Clone(keys.at(p.slot))
+		if item.input.Requests[p.request].Key = key; len(key) == 0 {
 			return false
 		}
 	}
@@ -277,19 +289,28 @@ func (a *audit) restart(from *evidence.Replay) {
 	if !a.resident() {
 		return
 	}
-	// A witness that was away for a short while can make the segment's roots from the last that it had.
-	for _, step := range from.Advances {
-		if !a.shard.state.Has(p.replica.Root()) {
-			_, _ = a.shard.state.Advance(step.Root, step.Changes) // findRoot sees what came of it
-		}
-	}
+	p.advances = from.Advances
 	a.findRoot()
 }
 
-// findRoot lets a replay follow the feed once this server has the records that it reads.
+// findRoot lets a replay follow the feed once this server has the records that it reads. It can make
+// those from any root that the segment passed through, such as the one that its own replica is offered.
 func (a *audit) findRoot() {
-	if a.replay.state == rootless && a.resident() && a.shard.state.Has(a.replay.replica.Root()) {
-		a.replay.state = following
+	p := &a.replay
+	if p.state != rootless || !a.resident() {
+		return
+	}
+	state := a.shard.state
+	if index, _ := state.Latest(); p.triedAt != index+1 {
+		p.triedAt = index + 1
+		for _, step := range p.advances {
+			if !state.Has(p.replica.Root()) {
+				_, _ = state.Advance(step.Root, step.Changes) // it fails for a root that is not here
+			}
+		}
+	}
+	if state.Has(p.replica.Root()) {
+		p.state, p.advances = following, nil
 		a.wake()
 	}
 }

@@ -185,6 +185,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			}
 		case a != nil:
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
+			case f.Verdicts[i] == frame.Later:
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
 			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
@@ -206,9 +207,9 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		payer.spend(reportBudget-budget, w.World.Now())
 	}
 	for i, verdict := range f.Verdicts {
-		if verdict == frame.Gone {
+		if verdict.HasSpan() {
 			spans[i].Roster = w.charter().Roster(report.Streams[i].Stream.Shard).Number
-			f.Gone = append(f.Gone, spans[i])
+			f.Spans = append(f.Spans, spans[i])
 		}
 	}
 	return f
@@ -226,6 +227,9 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 		if r == nil {
 			if place, span := a.locate(s.Stream, position); place != coming {
 				return frame.Gone, span
+			}
+			if span := a.postponed(s.Stream); span.Holds(position) {
+				return frame.Later, span
 			}
 			return frame.Ahead, gone
 		}

@@ -26,6 +26,8 @@ const (
 	outputLife = 4 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
 	strayWait = 1500 * time.Millisecond
+	// postponedStrayWait is the same for one that catching up is sure to reach, unless its server drags that out.
+	postponedStrayWait = 30 * time.Second
 	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
 	overdueEvery = 15 * time.Second
 	// accuseEvery is the time between attempts at a proof, which may need a root that is not here yet.
@@ -48,6 +50,14 @@ const (
 	maxTickGap = time.Second
 	// spotEvery is the least time between two spot checks that one member asks for.
 	spotEvery = time.Second
+)
+
+// Backfilling.
+const (
+	// backfillAfter is the longest that a gap waits for its shard to catch up with the present.
+	backfillAfter = 10 * time.Second
+	// backfillSaved is how much rest may be saved up. It is more than a tick, at which a rest ends.
+	backfillSaved = 60 * time.Millisecond
 )
 
 // releaseSteps is in how many steps a retention's worth of history is released.

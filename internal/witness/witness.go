@@ -31,6 +31,8 @@ type Config struct {
 	Deliver func(charter.Shard, *Message)
 	// Fail is told of a disk error, after which the server must stop.
 	Fail func(error)
+	// Load, if set, returns how full the machine's processors are, from 0 to 1.
+	Load func() float64
 	// QueueBytes bounds the feeds and messages that wait, of all firms together. With 0 each firm has the most that it can use.
 	QueueBytes int
 }
@@ -59,6 +61,7 @@ type Witness struct {
 	parcels uint64 // heard so far
 
 	challenges challenges
+	backfills  backfills
 	swaps      swaps
 	presence   presence
 	spot       spotChecks
@@ -360,6 +363,7 @@ func (w *Witness) Tick() {
 		a.tick(now, &certificates)
 	}
 	certificates.send(w)
+	w.backfill(now)
 	w.challengeAll(now)
 	w.swap(now)
 	w.trimJournal(now)

@@ -1,0 +1,356 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+)
+
+// A witness that skips leaves a gap in its record. The other witness has replayed that part, but the two
+// servers may have lied together. So the gap is backfilled: replayed from the compact feed, both peers'
+// streams side by side, so that each one's pointers find the other's messages (past.go).
+//
+// No shard waits for this, so all of it has one budget for the whole server: one job at a time, a rest
+// after each in proportion to how long it took, and a bound on memory. A server that is short of
+// processors therefore backfills more slowly, and does no more work for that. Only a server's silence
+// is timed. If it does not oblige, or its feed is false, it is challenged for the gap (challenges.go).
+
+// Bounds on backfilling.
+const (
+	// Above maxBackfillBytes only the largest backfill goes on, and one replay may hold maxPastBytes.
+	maxBackfillBytes, maxPastBytes = 48 << 20, 48 << 20
+	// jobInputs makes a job a few milliseconds long, so that it keeps no processor from a message.
+	jobInputs = 256
+	// maxBackfillsAsking is how many shards may await a feed at once, and maxBackfillAsks how often one is asked for.
+	maxBackfillsAsking, maxBackfillAsks = 3, 3
+)
+
+// A gap is what a witness knows of the entries that it skipped to begin a run. It is not stored.
+type gap struct {
+	after        uint64        // the last position before it, at first
+	began, ended time.Duration // when that was verified, and when the run began
+	// challenged says that it cannot be backfilled from the feed.
+	challenged bool
+}
+
+// loggedAt estimates when a position of the gap before a run was logged.
+func (r *run) loggedAt(position uint64) time.Duration {
+	g := &r.gap
+	if position <= g.after || r.first <= g.after {
+		return g.began
+	}
+	return g.began + time.Duration(float64(g.ended-g.began)*float64(position-g.after)/float64(r.first-g.after))
+}
+
+// backfillable reports whether the run at an index follows a gap that is to be replayed from the feed.
+func (a *audit) backfillable(i int) bool {
+	runs := a.record.runs
+	return i > 0 && runs[i].origin == skipped && !runs[i].gap.challenged && runs[i-1].last.stream == runs[i].last.stream && a.present()
+}
+
+// nextGap returns the runs on either side of the first such gap that does not end before a position, or nil.
+func (a *audit) nextGap(from uint64) (before, after *run) {
+	for i, r := range a.record.runs {
+		if a.backfillable(i) && r.first > from {
+			return a.record.runs[i-1], r
+		}
+	}
+	return nil, nil
+}
+
+// postponed returns the positions of a stream that this witness knows of, and will replay in its own
+// time: those in gaps, and those that it is about to skip to. Nobody need show it any of them meanwhile.
+func (a *audit) postponed(stream chain.Stream) (span frame.Span) {
+	span.From = chain.MaxPosition
+	for i, r := range a.record.runs {
+		if a.backfillable(i) && r.last.stream == stream {
+			span = frame.Span{From: min(span.From, a.record.runs[i-1].last.Position+1), Through: r.first - 1}
+		}
+	}
+	if a.present() && a.follows(stream) && a.level() && a.needsSegment() && a.replay.state != contradicted {
+		reached := max(a.record.tip().last.Position, a.replay.head.Position)
+		if signed := a.inbox.last().Position; signed > reached {
+			span = frame.Span{From: min(span.From, reached+1), Through: signed}
+		}
+	}
+	return span
+}
+
+// backfills are those of a whole server.
+type backfills struct {
+	open    []*backfill
+	current *backfill // whose job ran last
+	working bool
+	paidAt  time.Duration // when the rests will have made up for the jobs so far
+}
+
+// A backfill is the replay of one shard's gaps.
+type backfill struct {
+	audits  [2]*audit
+	replays [2]*pastReplay // either may be nil
+	bytes   int
+	// arrived holds answers while a worker has the replays.
+	arrived [2]*frame.Backfill
+}
+
+func (b *backfill) has(state pastState) bool {
+	return slices.ContainsFunc(b.replays[:], func(p *pastReplay) bool { return p != nil && p.state == state })
+}
+
+// backfill starts the next job, if it is time to.
+func (w *Witness) backfill(now time.Duration) {
+	all := &w.backfills
+	if all.working {
+		return
+	}
+	for _, b := range all.open {
+		b.review(now)
+	}
+	all.open = slices.DeleteFunc(all.open, func(b *backfill) bool { return !b.replays[0].active() && !b.replays[1].active() })
+	if !slices.Contains(all.open, all.current) {
+		all.current = nil
+	}
+	if now < all.paidAt {
+		return
+	}
+	if b := w.nextBackfill(now); b != nil {
+		w.startJob(b, now)
+	}
+}
+
+// nextBackfill returns one that can be stepped, or nil, and asks for the feeds of those that are next.
+// The oldest history goes first, so that the audit lag falls steadily, for as long as memory allows.
+func (w *Witness) nextBackfill(now time.Duration) *backfill {
+	all := &w.backfills
+	bytes, asking := 0, 0
+	var largest *backfill
+	for _, b := range all.open {
+		if bytes += b.bytes; largest == nil || b.bytes > largest.bytes {
+			largest = b
+		}
+		if b.has(awaitsFeed) {
+			asking++
+		}
+	}
+	candidates := all.open
+	if bytes > maxBackfillBytes {
+		candidates = []*backfill{largest}
+	}
+	if all.current != nil && all.current.has(hasFeed) { // it has the records at hand
+		return all.current
+	}
+	if i := slices.IndexFunc(all.open, func(b *backfill) bool { return b.has(hasFeed) }); i >= 0 {
+		return all.open[i]
+	}
+	if asking >= maxBackfillsAsking && bytes <= maxBackfillBytes {
+		return nil
+	}
+	var oldest *audit
+	since := now + 1
+	for _, a := range w.audits {
+		before, after := a.nextGap(0)
+		if before == nil || after.loggedAt(before.last.Position) >= since {
+			continue
+		}
+		b := all.of(a)
+		if b == nil && bytes <= maxBackfillBytes && a.mayBackfill(now, after) || slices.Contains(candidates, b) && b.mayAsk() {
+			oldest, since = a, after.loggedAt(before.last.Position)
+		}
+	}
+	if oldest != nil {
+		all.openFor(oldest).ask(now)
+	}
+	return nil
+}
+
+// mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other
+// peer's gap is worth waiting for.
+func (a *audit) mayBackfill(now time.Duration, after *run) bool {
+	settled := a.share.segments == 0 && !a.needsSegment() && !a.third().needsSegment()
+	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > backfillAfter)
+}
+
+func (all *backfills) of(a *audit) *backfill {
+	if i := slices.IndexFunc(all.open, func(b *backfill) bool { return slices.Contains(b.audits[:], a) }); i >= 0 {
+		return all.open[i]
+	}
+	return nil
+}
+
+func (all *backfills) openFor(a *audit) *backfill {
+	b := all.of(a)
+	if b == nil {
+		b = &backfill{audits: [2]*audit{a, a.third()}}
+		all.open = append(all.open, b)
+	}
+	for i, a := range b.audits {
+		if b.replays[i] == nil {
+			b.replays[i] = a.newPastReplay()
+		}
+	}
+	return b
+}
+
+// newPastReplay returns a replay for the audit's first gap, or nil. It starts where this server's own
+// replica had committed as much as that stream, and so has the records.
+func (a *audit) newPastReplay() *pastReplay {
+	before, after := a.nextGap(0)
+	if before == nil || a.over() {
+		return nil
+	}
+	if before.committed <= before.first {
+		after.gap.challenged = true
+		return nil
+	}
+	return &pastReplay{stream: before.last.stream, gate: a.gate, seat: a.seat, witness: a.shard.seat, from: min(before.committed, before.last.Position)}
+}
+
+func (b *backfill) mayAsk() bool {
+	for i, p := range b.replays {
+		if p != nil && p.state == needsFeed && b.audits[i].w.Reachable(p.stream.Server) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *backfill) ask(now time.Duration) {
+	for i, p := range b.replays {
+		if p == nil || p.state != needsFeed {
+			continue
+		}
+		if p.replica != nil {
+			p.from = p.head.Position + 1
+		}
+		p.state, p.askedAt, p.inline = awaitsFeed, now, p.inline || !b.replays[1-i].active()
+		ask := &frame.BackfillAsk{FeedAsk: frame.FeedAsk{Stream: p.stream, From: p.from, Inline: p.inline}, Start: p.replica == nil}
+		b.audits[i].w.send(p.stream.Server, ask)
+	}
+}
+
+// Backfill takes in a server's answer to a request for a part of its feed that was skipped.
+func (w *Witness) Backfill(from charter.ID, f *frame.Backfill) {
+	a := w.find(from, f.End.Stream.Shard)
+	if b := w.backfills.of(a); b != nil {
+		b.arrived[slices.Index(b.audits[:], a)] = f
+		w.backfill(w.World.Now())
+	}
+}
+
+// review takes in what has happened to a backfill since it was last looked at.
+func (b *backfill) review(now time.Duration) {
+	b.bytes = 0
+	for i, p := range b.replays {
+		a, f := b.audits[i], b.arrived[i]
+		if b.arrived[i] = nil; p == nil {
+			continue
+		}
+		if p.verified != nil {
+			a.fillGap(p)
+		}
+		if p.active() {
+			b.follow(a, p, f, now)
+		}
+		if p.state == failed && p.gate.Checker != nil {
+			a.giveUpBackfill(p, now)
+		}
+		b.bytes += p.bytes()
+	}
+	for i, p := range b.replays {
+		// The third replica must not be able to hold this replay up, by its silence or by a feed that waits for this one.
+		if third := b.replays[1-i]; p != nil && p.state == awaitsThird && (!third.active() || third.state == awaitsThird || !b.audits[i].w.Reachable(third.stream.Server)) {
+			p.state = p.wantInline()
+		}
+	}
+}
+
+// follow moves a replay to the state that the record, an answer or the time calls for.
+func (b *backfill) follow(a *audit, p *pastReplay, answer *frame.Backfill, now time.Duration) {
+	position := max(p.from, p.head.Position+1-uint64(len(p.links))) - 1
+	before, _ := a.nextGap(position)
+	switch {
+	// Skips that came soon after each other are filled in one go, as only the first has records to start from.
+	case before == nil || a.over() || before.last.stream != p.stream || p.replica != nil && before.committed > position+frame.FarBehind:
+		p.finish(filled)
+	case p.bytes() > maxPastBytes:
+		p.state = failed
+	case p.state != awaitsFeed:
+	case answer != nil && answer.From == p.from && answer.End.Stream == p.stream && answer.End.Position >= p.from:
+		p.state, p.answer, p.asks = hasFeed, answer, 0
+	case !a.w.Reachable(a.server):
+		p.state = needsFeed
+	case now-p.askedAt > a.w.charter().Limits().Patience/2:
+		if p.state, p.asks = needsFeed, p.asks+1; p.asks == maxBackfillAsks {
+			p.state = failed
+		}
+	}
+}
+
+func (w *Witness) startJob(b *backfill, now time.Duration) {
+	all := &w.backfills
+	if last := all.current; last != nil && last != b {
+		for _, p := range last.replays {
+			if p != nil {
+				p.records.Shrink()
+			}
+		}
+	}
+	all.current, all.working = b, true
+	replays, view, shard := b.replays, w.Disk.View(), b.audits[0].shard.id
+	w.World.Go(func() func() {
+		defer view.Close()
+		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
+		return func() {
+			done := w.World.Now()
+			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+(done-now)*w.backfillShare()
+			w.backfill(done)
+		}
+	})
+}
+
+// backfillShare returns in how many parts of the time backfilling gets one.
+func (w *Witness) backfillShare() time.Duration {
+	const roomyLoad, fullLoad, roomyShare, fullShare = 0.7, 0.95, 2, 10
+	if w.Load == nil {
+		return roomyShare
+	}
+	fullness := min(max((w.Load()-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
+	return time.Duration(roomyShare + fullness*(fullShare-roomyShare))
+}
+
+// fillGap adds what a replay has verified to the record.
+func (a *audit) fillGap(p *pastReplay) {
+	s := p.verified
+	if p.verified = nil; a.forks([]stretch{*s}) {
+		p.state = failed
+		return
+	}
+	for i, after := range a.record.runs {
+		if !a.backfillable(i) {
+			continue
+		}
+		switch before := a.record.runs[i-1]; {
+		case !s.covers(before.last.stream, before.last.Position) || s.end.Position == before.last.Position:
+		case s.end.Position >= after.first:
+			a.lengthen(after, s)
+		default:
+			a.forgetUnverified(before)
+			a.record.extendEnded(before, s.links[before.last.Position+1-s.first:], signatureOf(new(*s.end)))
+		}
+	}
+}
+
+// giveUpBackfill leaves a gap to challenges. The segment in which the replay failed comes first, as it may hold a lie.
+func (a *audit) giveUpBackfill(p *pastReplay, now time.Duration) {
+	if _, after := a.nextGap(0); after != nil {
+		after.gap.challenged = true
+	}
+	if p.end != nil {
+		a.addStray(pendingAuth{signature: signatureOf(new(*p.end)), at: now - strayWait})
+	}
+	p.finish(failed)
+}
