@@ -22,6 +22,7 @@ type peerServer struct {
 	heardAt         time.Duration
 	pingAt          time.Duration
 	upSince         time.Duration // 0 unless each hears the other
+	expectedAt      time.Duration // when it was last up, or its return was prepared for
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
@@ -93,6 +94,8 @@ func (n *Node) ping(now time.Duration) {
 		}
 		if !p.heard(now) {
 			p.upSince = 0
+		} else if p.upSince != 0 {
+			p.expectedAt = now
 		}
 		if now >= p.pingAt {
 			p.pingAt = now + pingEvery - TickEvery/2
@@ -116,9 +119,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if n.disputes.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
 		return
 	}
-	if p.heardAt != 0 && now-p.heardAt > longAbsence {
-		n.eachSeatOf(p, func(s *shard, peer *peerReplica) { s.expect(peer, now) })
-	}
+	n.expect(from)
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
 		p.upSince, p.pingAt, n.activeAt = 0, 0, now
 	}

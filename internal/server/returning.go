@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -24,8 +25,16 @@ type returning struct {
 	ask        *frame.SegmentAsk // that waits meanwhile
 }
 
-// expect prepares for a peer that is heard again after a long absence.
-func (s *shard) expect(peer *peerReplica, now time.Duration) {
+// expect prepares for a server's return, if it has just been heard after a long absence.
+func (n *Node) expect(id charter.ID) {
+	p, now := n.byPeer[id], n.Host.Now()
+	if p != nil && p.upSince == 0 && now-max(p.expectedAt, p.since) > longAbsence {
+		p.expectedAt = now
+		n.eachSeatOf(p, func(s *shard, peer *peerReplica) { s.closeFor(peer, now) })
+	}
+}
+
+func (s *shard) closeFor(peer *peerReplica, now time.Duration) {
 	open := s.log.Head.Position - s.log.Checkpoints[len(s.log.Checkpoints)-1].Position
 	if !s.seated || open < worthClosing || !s.third(peer).server.usable() {
 		return

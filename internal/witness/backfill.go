@@ -64,17 +64,23 @@ func (a *audit) nextGap(from uint64) (before, after *run) {
 
 // postponed returns the positions of a stream that this witness knows of, and will replay in its own
 // time: those in gaps, and those that it is about to skip to. Nobody need show it any of them meanwhile.
-func (a *audit) postponed(stream chain.Stream) (span frame.Span) {
-	span.From = chain.MaxPosition
-	for i, r := range a.record.runs {
-		if a.backfillable(i) && r.last.stream == stream {
-			span = frame.Span{From: min(span.From, a.record.runs[i-1].last.Position+1), Through: r.first - 1}
-		}
-	}
+func (a *audit) postponed(stream chain.Stream) frame.Span {
+	span := a.gaps(stream)
 	if a.present() && a.follows(stream) && a.level() && a.needsSegment() && a.replay.state != contradicted {
 		reached := max(a.record.tip().last.Position, a.replay.head.Position)
 		if signed := a.inbox.last().Position; signed > reached {
 			span = frame.Span{From: min(span.From, reached+1), Through: signed}
+		}
+	}
+	return span
+}
+
+// gaps returns the span from the first position of a stream that is to be backfilled to the last. It may be empty.
+func (a *audit) gaps(stream chain.Stream) frame.Span {
+	span := frame.Span{From: chain.MaxPosition}
+	for i, r := range a.record.runs {
+		if a.backfillable(i) && r.last.stream == stream {
+			span = frame.Span{From: min(span.From, a.record.runs[i-1].last.Position+1), Through: r.first - 1}
 		}
 	}
 	return span

@@ -131,10 +131,16 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	return true
 }
 
-// strayIsDue reports whether a stray has waited long enough for catching up to reach it.
+// strayIsDue reports whether a stray has waited long enough for catching up to reach it. A backfill
+// does reach it, or is given up.
 func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
-	waited := now - c.at
-	return waited >= strayWait && (waited >= postponedStrayWait || !a.postponed(c.stream).Holds(c.Position))
+	switch waited := now - c.at; {
+	case waited < strayWait, a.gaps(c.stream).Holds(c.Position):
+		return false
+	case a.postponed(c.stream).Holds(c.Position):
+		return waited >= postponedStrayWait
+	}
+	return true
 }
 
 // challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.

@@ -130,7 +130,7 @@ func (p *pastReplay) run(job *pastJob, third *pastReplay) {
 func (p *pastReplay) load(job *pastJob) (ok bool) {
 	f := p.answer
 	p.answer, p.end = nil, &f.End
-	p.items, p.itemBytes = parseRun(f.Run, p.witness, f.Salt, maxQueuedBytes)
+	p.items, p.itemBytes = parseRun(nil, f.Run, p.witness, f.Salt, maxQueuedBytes)
 	if p.replica != nil {
 		return true
 	}

@@ -26,7 +26,7 @@ const (
 	outputLife = 4 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
 	strayWait = 1500 * time.Millisecond
-	// postponedStrayWait is the same for one that catching up is sure to reach, unless its server drags that out.
+	// postponedStrayWait is the same for one that the witness is skipping to. Its server could drag that out for ever.
 	postponedStrayWait = 30 * time.Second
 	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
 	overdueEvery = 15 * time.Second

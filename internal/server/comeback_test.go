@@ -1,0 +1,212 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/witness"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+)
+
+// A replica returns from an absence so long that its witness skips, and backfills afterwards.
+
+// keepBusy has the client read and write until the time for that is cleared.
+func (u *union) keepBusy() {
+	u.every(moment, func() {
+		op := session.Op{Kind: replica.Get, Key: fmt.Append(nil, "other ", u.now/moment%50)}
+		if u.now%(3*moment) == 0 {
+			op = session.Op{Kind: replica.Put, Key: fmt.Append(nil, "other ", u.now/moment%700), Value: []byte("v")}
+		}
+		u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err) })
+	})
+}
+
+// runFarAhead runs until both other seats' logs have grown by more than a witness would replay at once.
+func (u *union) runFarAhead() {
+	leader, follower := u.head(0).Position, u.head(1).Position
+	u.await(10*promised, "the logs have grown", func() bool {
+		return u.shard(0).log.Head.Position > leader+frame.FarBehind*3/2 && u.shard(1).log.Head.Position > follower+frame.FarBehind*5/4
+	})
+}
+
+// A bill is what catching up has brought seat 2.
+type bill struct {
+	segmentEntries, challenges, receipts int
+	backfilled                           map[string]int // by server and position
+	backfillBytes                        int
+}
+
+func (u *union) watchBill() *bill {
+	b := &bill{backfilled: map[string]int{}}
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if ch := challengeIn(f); ch != nil && ch.Audit != nil {
+			b.challenges++
+		}
+		if to != u.seats[2] {
+			return
+		}
+		switch f := f.(type) {
+		case *frame.Segment:
+			b.segmentEntries += len(f.Segment.Entries)
+		case *frame.Receipts:
+			b.receipts += len(f.Receipts)
+		case *frame.Backfill:
+			b.backfilled[fmt.Sprint(from, " at ", f.From)]++
+			b.backfillBytes += frame.Size(f)
+		}
+	})
+	return b
+}
+
+func (u *union) awaitBackfill(limit time.Duration) {
+	u.t.Helper()
+	u.run(3 * time.Second)
+	u.await(limit, "nothing is left to audit", func() bool { return u.node(2).Status(0).AuditLag < 2*time.Second && u.view(2).CaughtUp })
+}
+
+func TestComebackFetchesNothingTwice(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(u *union, watch func()){
+		"after a cut":     func(_ *union, watch func()) { watch() },
+		"after a restart": func(u *union, watch func()) { watch(); u.losePower(2, 9) },
+		"short of processors": func(u *union, watch func()) {
+			watch()
+			u.node(2).witness.World = slowWorld{world{u.node(2).Host, u.node(2)}, u}
+		},
+		"twice over": func(u *union, watch func()) {
+			loseAll[*frame.Backfill](u)
+			u.run(3 * time.Second)
+			u.cutOff(2)
+			u.runFarAhead()
+			u.intercept = nil
+			watch()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.keepBusy()
+			u.run(5 * time.Second)
+			before := u.head(0).Position + u.head(1).Position
+			u.cutOff(2)
+			u.runFarAhead()
+			u.intercept = nil
+			var b *bill
+			var missed int
+			comeBack(u, func() { b, missed = u.watchBill(), int(u.head(0).Position+u.head(1).Position-before) })
+			u.awaitBackfill(5 * promised)
+			u.everyMoment = nil
+			u.expectHealth()
+			for part, times := range b.backfilled {
+				if times > 1 {
+					t.Errorf("it was fed server %s %d times", part, times)
+				}
+			}
+			if b.challenges > 0 || b.segmentEntries > missed/50 || b.backfillBytes > 40*missed || b.receipts > 100 || u.session.Missed() > 0 {
+				t.Errorf("%d entries cost %+v, and %d receipts were given up", missed, *b, u.session.Missed())
+			}
+		})
+	}
+}
+
+// In a slowWorld each of a witness's jobs takes a fifth of a second.
+type slowWorld struct {
+	world
+	u *union
+}
+
+func (w slowWorld) Go(job func() func()) {
+	doneAt := w.u.now + 200*time.Millisecond
+	var wait func() func()
+	wait = func() func() {
+		if w.u.now < doneAt {
+			w.world.Go(wait)
+			return nil
+		}
+		return job()
+	}
+	w.world.Go(wait)
+}
+
+// collude has seat 1 act on all that seat 0 sends, unverified, and certify its checkpoints.
+func (u *union) collude() {
+	accomplice := u.rogue(1)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && from == u.seats[0] && to == u.seats[1] {
+			encoded, _ := frame.Encode(accomplice.Checker, p)
+			decoded, err := frame.Decode(accomplice.Checker, from, to, encoded)
+			u.must(err)
+			for i, item := range decoded.(*frame.Parcel).Items {
+				if item.Input != nil {
+					accomplice.deliver(0, &witness.Message{Input: item.Input, Values: item.Values, Seal: decoded.(*frame.Parcel).Seal, Index: i})
+				}
+			}
+			return true
+		}
+		return to == u.seats[1] && (is[*frame.Report](f) || is[*frame.Tip](f) || is[*frame.Receipts](f))
+	})
+	u.every(TickEvery, func() {
+		s := u.shard(0)
+		c := s.log.Checkpoints[len(s.log.Checkpoints)-1]
+		u.node(0).certified([]evidence.Certificate{evidence.NewCertificate(accomplice.signer, s.stream(), headOf(c), false)})
+	})
+}
+
+func TestLieOfTwoFirmsInSkippedHistoryIsProvenAfterTheReturn(t *testing.T) {
+	t.Parallel()
+	for name, hide := range map[string]func(u *union){
+		"they feed it":     func(*union) {},
+		"they withhold it": loseAll[*frame.Backfill],
+		"they feed it falsely": func(u *union) {
+			u.observe(func(_, _ charter.ID, f frame.Frame) {
+				if f, ok := f.(*frame.Backfill); ok {
+					f.Run = f.Run[:len(f.Run)/2]
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.switchOffOutsider()
+			away := true
+			u.lose(func(from, to charter.ID, _ frame.Frame) bool { return away && (from == u.seats[2] || to == u.seats[2]) })
+			u.collude()
+			u.keepBusy()
+			u.run(15 * time.Second)
+
+			// The lie goes to a client that keeps no receipt, so only the log has it.
+			u.denyRecords(0)
+			lie, lieEnds := u.head(0).Position, u.now+6*moment
+			u.node(0).request(transport.Peer{Member: u.client, Conn: 2}, &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}})
+			u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+				return u.now < lieEnds && from == u.seats[0] && to == u.client
+			})
+			u.run(5 * moment)
+			u.node(0).Step = stepHonestly // a Node that has one still shows the log that deviates
+			u.runFarAhead()
+
+			shown := u.watchSegments(u.seats[0], u.seats[2])
+			hide(u)
+			away = false
+			if u.awaitProof(0, 2); (*shown)[0] < lie {
+				t.Fatalf("the witness did not skip the lie at %d: it was shown segments from %v", lie, *shown)
+			}
+		})
+	}
+}
+
+func stepHonestly(_ charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
+	return r.Step(state, in)
+}
+
+func headOf(c storage.Checkpoint) chain.Head { return chain.Head{Position: c.Position, Hash: c.Hash()} }
