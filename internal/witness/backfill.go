@@ -312,20 +312,20 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
 		return func() {
 			done := w.World.Now()
-			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+(done-now)*w.backfillShare()
+			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+time.Duration(float64(done-now)*w.backfillShare())
 			w.backfill(done)
 		}
 	})
 }
 
 // backfillShare returns in how many parts of the time backfilling gets one.
-func (w *Witness) backfillShare() time.Duration {
+func (w *Witness) backfillShare() float64 {
 	const roomyLoad, fullLoad, roomyShare, fullShare = 0.7, 0.95, 2, 10
 	if w.Load == nil {
 		return roomyShare
 	}
 	fullness := min(max((w.Load()-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
-	return time.Duration(roomyShare + fullness*(fullShare-roomyShare))
+	return roomyShare + fullness*(fullShare-roomyShare)
 }
 
 // fillGap adds what a replay has verified to the record.
@@ -348,6 +348,7 @@ func (a *audit) fillGap(p *pastReplay) {
 			a.record.extendEnded(before, s.links[before.last.Position+1-s.first:], signatureOf(new(*s.end)))
 		}
 	}
+	a.save()
 }
 
 // giveUpBackfill leaves a gap to challenges. The segment in which the replay failed comes first, as it may hold a lie.
