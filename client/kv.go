@@ -126,6 +126,27 @@ func (c *Client) Confirm(ctx context.Context) error {
 	return verdict
 }
 
+// ConfirmResults is [Client.Confirm] for some of this client's results alone, so trouble
+// in another shard neither delays nor fails it.
+func (c *Client) ConfirmResults(ctx context.Context, results ...*Result) error {
+	var verdict error
+	err := c.await(ctx, func() {}, func() bool {
+		for _, r := range results {
+			waits, confirmed := c.session.Confirmation(r)
+			if waits {
+				return false
+			} else if !confirmed {
+				verdict = ErrUnconfirmed
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return verdict
+}
+
 type started struct {
 	op      Op
 	timeout time.Duration

@@ -242,7 +242,7 @@ func (sh shell) serve() (stop map[string]func()) {
 	}
 	address := sh.freeAddress()
 	sh.Setenv("LEDGERWATCH_GATEWAY", address)
-	sh.background("gateway --charter union.json --key c1.key --data g1 --etcd 127.0.0.1:0 --http %s --timeout 50s", address)
+	sh.background("gateway --charter union.json --key c1.key --data g1 --etcd 127.0.0.1:0 --http %s --timeout 50s --keep-receipts 1h", address)
 	sh.until("status --json", func(out string) bool { return decode[gateway.Status](sh, out).Serving == 1 })
 	return stop
 }
@@ -272,4 +272,10 @@ func TestRecords(t *testing.T) {
 	sh.want(exitConflict, fmt.Sprintf("delete %s --json --if-revision %d", key, made.Revision), `"outcome":"conflict"`)
 	sh.want(0, "delete "+key, "deleted")
 	sh.want(exitAbsent, "delete "+key, "absent")
+
+	sh.want(0, "receipts "+key, "delete")
+	sh.want(exitAbsent, "receipts ..", "no such receipt")
+	if sh.ok("receipts %s --revision %d --out kept", key, made.Revision); string(sh.read("kept")) != string(made.Receipt) {
+		t.Error("the receipt that was kept is not the one that was given")
+	}
 }

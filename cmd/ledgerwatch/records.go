@@ -55,12 +55,13 @@ type operation struct {
 	*remote
 	method, receiptFile string
 	ifRevision          uint64
-	ifAbsent            bool
+	ifAbsent, confirm   bool
 }
 
 func operationFlags(cmd *cobra.Command, method string) *operation {
 	op := &operation{remote: remoteFlags(reporting(cmd)), method: method}
 	cmd.Flags().StringVar(&op.receiptFile, "receipt", "", "save the reply, which two firms have signed, in this `FILE`, for an audit later")
+	cmd.Flags().BoolVar(&op.confirm, "confirm", false, "wait, for about two seconds, until both other replicas have confirmed the reply")
 	if method != http.MethodGet {
 		cmd.Flags().Uint64Var(&op.ifRevision, "if-revision", 0, "only if the key is at revision `N`")
 	}
@@ -84,6 +85,9 @@ func (op *operation) run(cmd *cobra.Command, key string, value []byte) error {
 		header.Set("If-None-Match", "*")
 	} else if cmd.Flags().Changed("if-revision") {
 		header.Set("If-Match", gateway.ETag(op.ifRevision))
+	}
+	if op.confirm {
+		header.Set(gateway.ConfirmHeader, "true")
 	}
 	a, err := op.call(cmd.Context(), op.method, gateway.KeyPath+url.PathEscape(key), header, value)
 	if err != nil {

@@ -6,11 +6,14 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/gateway/archive"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
@@ -59,11 +62,13 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 	}
 	var cfg gateway.Config
 	var cert, key, ca string
+	var keepFor charter.Duration
 	m, d, flags := memberFlags(cmd, "client"), daemonFlags(cmd), cmd.Flags()
 	required(cmd, &cfg.Dir, "data", "the `DIR` for receipts and evidence")
 	flags.StringVar(&cfg.Etcd, "etcd", gateway.DefaultEtcd, "the `ADDRESS` for etcd's KV API")
 	flags.StringVar(&cfg.HTTP, "http", gateway.DefaultHTTP, "the `ADDRESS` for HTTP")
 	flags.DurationVar(&cfg.Timeout, "timeout", gateway.DefaultTimeout, "how long an operation is retried")
+	flags.TextVar(&keepFor, "keep-receipts", charter.Duration(0), "keep the receipt of every write for this `TIME`, like 30d, for the receipts command")
 	flags.StringVar(&cert, "tls-cert", "", "the `FILE` with the gateway's certificate")
 	flags.StringVar(&key, "tls-key", "", "the `FILE` with that certificate's key")
 	flags.StringVar(&ca, "tls-client-ca", "", "the `FILE` with the CA that signs callers' certificates")
@@ -78,6 +83,16 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 			}
 		}
 		cfg.Routes, cfg.Logger = m.routesFile, d.logger(cmd)
+		if keepFor < 0 {
+			return usageError("--keep-receipts is negative: give a time like 30d")
+		} else if keepFor > 0 {
+			kept, openErr := archive.Open(filepath.Join(cfg.Dir, "kept-receipts"), time.Duration(keepFor), cfg.Logger)
+			if openErr != nil {
+				return openErr
+			}
+			defer func() { err = errors.Join(err, kept.Close()) }()
+			cfg.Archive = kept
+		}
 		return d.profiled(func() error {
 			g, err := gateway.Open(cfg)
 			if err != nil {

@@ -88,3 +88,38 @@ func (e *earlyGet) await(then func(*client.Result)) {
 		then(e.result)
 	}
 }
+
+// turns lets one call at a time read a key and then write it. If n did so at once all
+// but one would lose, and try again: n² operations, with no order among them.
+type turns struct {
+	mu      sync.Mutex
+	waiting map[string][]func() // for each key whose turn is taken
+}
+
+// take calls begin when the key's turn has come. It must be followed by pass.
+func (t *turns) take(key []byte, begin func()) {
+	t.mu.Lock()
+	waiting, taken := t.waiting[string(key)]
+	if t.waiting == nil {
+		t.waiting = map[string][]func(){}
+	}
+	if taken {
+		waiting = append(waiting, begin)
+	}
+	t.waiting[string(key)] = waiting
+	if t.mu.Unlock(); !taken {
+		begin()
+	}
+}
+
+func (t *turns) pass(key []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	waiting := t.waiting[string(key)]
+	if len(waiting) == 0 {
+		delete(t.waiting, string(key))
+		return
+	}
+	go waiting[0]() // it may end at once, and so may thousands behind it
+	waiting[0], t.waiting[string(key)] = nil, waiting[1:]
+}

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"encoding/base64"
 	"encoding/binary"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -31,7 +34,16 @@ const (
 type rpc struct {
 	call
 	*unary.Call
+	wantsReceipt bool
 }
+
+// Metadata of a call. Each is asked for with the value "true".
+const (
+	// ReceiptMetadata asks for a trailer of the same name, with the receipt in base64.
+	ReceiptMetadata = "ledgerwatch-receipt"
+	// ConfirmMetadata holds the answer back until it is confirmed.
+	ConfirmMetadata = "ledgerwatch-confirm"
+)
 
 func (g *Gateway) etcdServer() *unary.Server {
 	s := &unary.Server{
@@ -40,7 +52,14 @@ func (g *Gateway) etcdServer() *unary.Server {
 			pb.KV_Put_FullMethodName:         method(g, (*rpc).put),
 			pb.KV_DeleteRange_FullMethodName: method(g, (*rpc).delete),
 			pb.KV_Txn_FullMethodName:         method(g, (*rpc).txn),
+
+			pb.Watch_Watch_FullMethodName:        method(g, (*rpc).watch),
+			pb.Cluster_MemberList_FullMethodName: method(g, (*rpc).memberList),
+			pb.Maintenance_Status_FullMethodName: method(g, (*rpc).endpointStatus),
+			pb.Maintenance_Alarm_FullMethodName:  method(g, (*rpc).alarms),
+			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
+		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, MetadataPrefix: "ledgerwatch-",
 		Unknown: unknownMethod, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams, MaxHeld: maxHeld,
 	}
 	if g.cfg.TLS != nil {
@@ -55,10 +74,15 @@ func method[T any, Request interface {
 	proto.Message
 }](g *Gateway, serve func(*rpc, Request) error) func(*unary.Call) {
 	return func(c *unary.Call) {
-		q := Request(new(T))
+		q, r := Request(new(T)), &rpc{call: call{Gateway: g, door: etcdDoor, caller: c, deadline: g.deadlineFor(c.Deadline)}, Call: c}
+		var receiptOK, confirmOK bool
+		r.wantsReceipt, receiptOK = parseWish(c.Metadata(ReceiptMetadata))
+		r.confirms, confirmOK = parseWish(c.Metadata(ConfirmMetadata))
 		if err := proto.Unmarshal(c.Request, q); err != nil {
 			c.End(nil, status.Errorf(codes.Internal, "the request cannot be decoded (%v): use version 3 of etcd's API", err))
-		} else if err := serve(&rpc{call{g, etcdDoor, c, g.deadlineFor(c.Deadline)}, c}, q); err != nil {
+		} else if !receiptOK || !confirmOK {
+			c.End(nil, errMetadata)
+		} else if err := serve(r, q); err != nil {
 			c.End(nil, err)
 		}
 	}
@@ -80,7 +104,7 @@ func unsupported(what, instead string) error {
 
 var (
 	errRange    = unsupported("ranges or prefixes of keys", "keys are spread over shards by their hash, so name one key")
-	errPrevious = unsupported("prev_kv", "get the key, then write it in a Txn that compares its mod revision")
+	errMetadata = status.Errorf(codes.InvalidArgument, "give %s and %s as true or false", ReceiptMetadata, ConfirmMetadata)
 )
 
 // A write in doubt must not be sent again unasked, as it could then apply twice.
@@ -90,20 +114,51 @@ var codeOf = map[Outcome]codes.Code{
 	Invalid: codes.InvalidArgument, Denied: codes.PermissionDenied, Refused: codes.Unavailable, Unknown: codes.Unknown,
 }
 
+// fromNode reports whether the caller is npm's etcd3, or another user of Node's gRPC library.
+func (r *rpc) fromNode() bool { return strings.Contains(r.Agent, "grpc-node") }
+
+// fail ends the call with a problem.
+func (r *rpc) fail(problem *Problem) {
+	code := codeOf[problem.Outcome]
+	// npm's etcd3 repeats any call on Unknown too, unless it is told not to.
+	if problem.Outcome == Unknown && r.fromNode() {
+		code = codes.FailedPrecondition
+	}
+	r.End(nil, status.Error(code, problem.Reason))
+}
+
 // perform starts an operation. A problem ends the call, and a result is left to then.
 func (r *rpc) perform(op client.Op, then func(*client.Result)) {
 	r.start(op, func(result *client.Result, problem *Problem) {
 		if problem != nil {
-			r.End(nil, status.Error(codeOf[problem.Outcome], problem.Reason))
+			r.fail(problem)
 		} else {
 			then(result)
 		}
 	})
 }
 
-func (g *Gateway) header(result *client.Result) *pb.ResponseHeader {
+// answer ends the call with a reply that rests on a basis.
+func (r *rpc) answer(reply proto.Message, on basis) {
+	if r.wantsReceipt {
+		r.SetTrailer(ReceiptMetadata, base64.StdEncoding.EncodeToString(on.decisive().Receipt()))
+	}
+	if !r.confirms {
+		r.End(reply, nil)
+		return
+	}
+	go func() {
+		if problem := r.confirm(on); problem != nil {
+			r.fail(problem)
+		} else {
+			r.End(reply, nil)
+		}
+	}()
+}
+
+func (g *Gateway) header(revision uint64) *pb.ResponseHeader {
 	union := g.cfg.Charter.Union()
-	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(result.Index)}
+	return &pb.ResponseHeader{ClusterId: binary.BigEndian.Uint64(union[:]), MemberId: uint64(g.self.ID), Revision: int64(revision)}
 }
 
 // get reads one key. Limits and orders cannot change the answer, and a
@@ -111,7 +166,9 @@ func (g *Gateway) header(result *client.Result) *pb.ResponseHeader {
 func (r *rpc) get(q *pb.RangeRequest) error {
 	op, err := getOp(q)
 	if err == nil {
-		r.perform(op, func(result *client.Result) { r.End(r.got(q, result), nil) })
+		r.perform(op, func(result *client.Result) {
+			r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result})
+		})
 	}
 	return err
 }
@@ -128,25 +185,37 @@ func getOp(q *pb.RangeRequest) (op client.Op, err error) {
 	return client.Op{Kind: client.Get, Key: q.Key}, err
 }
 
-func (g *Gateway) got(q *pb.RangeRequest, result *client.Result) *pb.RangeResponse {
-	response := &pb.RangeResponse{Header: g.header(result)}
-	if !result.Found {
+// recordOf returns what a get found, or nil if the key is absent.
+func recordOf(key []byte, got *client.Result) *mvccpb.KeyValue {
+	if !got.Found {
+		return nil
+	}
+	return &mvccpb.KeyValue{Key: key, Value: got.Value, CreateRevision: int64(got.Created), ModRevision: int64(got.Revision), Version: int64(got.Version)}
+}
+
+func (g *Gateway) got(q *pb.RangeRequest, record *mvccpb.KeyValue, revision uint64) *pb.RangeResponse {
+	response := &pb.RangeResponse{Header: g.header(revision)}
+	if record == nil {
 		return response
 	}
+	if q.KeysOnly {
+		record = &mvccpb.KeyValue{Key: record.Key, CreateRevision: record.CreateRevision, ModRevision: record.ModRevision, Version: record.Version}
+	}
 	if response.Count = 1; !q.CountOnly {
-		record := &mvccpb.KeyValue{Key: q.Key, CreateRevision: int64(result.Created), ModRevision: int64(result.Revision), Version: int64(result.Version)}
-		if !q.KeysOnly {
-			record.Value = result.Value
-		}
 		response.Kvs = []*mvccpb.KeyValue{record}
 	}
 	return response
 }
 
 func (r *rpc) put(q *pb.PutRequest) error {
+	if q.PrevKv {
+		return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponsePut() })
+	}
 	op, err := putOp(q)
 	if err == nil {
-		r.perform(op, func(result *client.Result) { r.End(&pb.PutResponse{Header: r.header(result)}, nil) })
+		r.perform(op, func(result *client.Result) {
+			r.answer(&pb.PutResponse{Header: r.header(result.Index)}, basis{write: result})
+		})
 	}
 	return err
 }
@@ -157,32 +226,30 @@ func putOp(q *pb.PutRequest) (op client.Op, err error) {
 		err = unsupported("leases", "a key stays until it is deleted, so leave the lease out")
 	case q.IgnoreValue:
 		err = unsupported("ignore_value", "send the value")
-	case q.PrevKv:
-		err = errPrevious
 	}
 	return client.Op{Kind: client.Put, Key: q.Key, Value: q.Value}, err
 }
 
 func (r *rpc) delete(q *pb.DeleteRangeRequest) error {
+	if q.PrevKv {
+		return r.alone(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: q}}, func(a *pb.ResponseOp) proto.Message { return a.GetResponseDeleteRange() })
+	}
 	op, err := deleteOp(q)
 	if err == nil {
-		r.perform(op, func(result *client.Result) { r.End(r.deleted(result), nil) })
+		r.perform(op, func(result *client.Result) { r.answer(r.deleted(result), basis{write: result}) })
 	}
 	return err
 }
 
 func deleteOp(q *pb.DeleteRangeRequest) (op client.Op, err error) {
-	switch {
-	case len(q.RangeEnd) > 0:
+	if len(q.RangeEnd) > 0 {
 		err = errRange
-	case q.PrevKv:
-		err = errPrevious
 	}
 	return client.Op{Kind: client.Delete, Key: q.Key}, err
 }
 
 func (g *Gateway) deleted(result *client.Result) *pb.DeleteRangeResponse {
-	response := &pb.DeleteRangeResponse{Header: g.header(result)}
+	response := &pb.DeleteRangeResponse{Header: g.header(result.Index)}
 	if result.Found {
 		response.Deleted = 1
 	}

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"strconv"
@@ -37,6 +36,11 @@ func TestEtcdClient(t *testing.T) {
 	t.Run("swaps", func(t *testing.T) { swaps(t, c) })
 	t.Run("loses no update", func(t *testing.T) { losesNoUpdate(t, c, rival) })
 	t.Run("a failed Txn shows why", func(t *testing.T) { failedTxnShowsWhy(t, c, rival) })
+	t.Run("compares", func(t *testing.T) { compares(t, c) })
+	t.Run("prev_kv is atomic", func(t *testing.T) { prevKVIsAtomic(t, c, rival) })
+	t.Run("counts", func(t *testing.T) { counts(t, c, rival) })
+	t.Run("is a cluster of one", func(t *testing.T) { clusterOfOne(t, c, g) })
+	t.Run("takes gzip", func(t *testing.T) { takesGzip(t, c) })
 	t.Run("refuses the rest", func(t *testing.T) { refusesTheRest(t, c) })
 }
 
@@ -148,31 +152,22 @@ func refusesTheRest(t *testing.T, c *etcd.Client) {
 	txn := func(compare etcd.Cmp, success etcd.Op, failure ...etcd.Op) error {
 		return errorOf(c.Txn(ctx).If(compare).Then(success).Else(failure...).Commit())
 	}
-	watching, cancel := context.WithCancel(ctx)
-	defer cancel()
+	if err := new(<-c.Watch(ctx, "r")).Err(); err == nil || !strings.Contains(err.Error(), "Ledgerwatch does not support watches") {
+		t.Errorf("a watch: %v", err)
+	}
 	for name, err := range map[string]error{
 		"a prefix":               errorOf(c.Get(ctx, "r", etcd.WithPrefix())),
 		"an old revision":        errorOf(c.Get(ctx, "r", etcd.WithRev(1))),
 		"a filter":               errorOf(c.Get(ctx, "r", etcd.WithMinModRev(1))),
 		"a put with a lease":     errorOf(c.Put(ctx, "r", "lost", etcd.WithLease(1))),
-		"a put with prev_kv":     errorOf(c.Put(ctx, "r", "lost", etcd.WithPrevKV())),
 		"a put of no value":      errorOf(c.Put(ctx, "r", "", etcd.WithIgnoreValue())),
 		"deleting a prefix":      errorOf(c.Delete(ctx, "r", etcd.WithPrefix())),
-		"a delete with prev_kv":  errorOf(c.Delete(ctx, "r", etcd.WithPrevKV())),
 		"compaction":             errorOf(c.Compact(ctx, 1)),
 		"a lease":                errorOf(c.Grant(ctx, 5)),
-		"the members":            errorOf(c.MemberList(ctx)),
-		"a watch":                new(<-c.Watch(watching, "r")).Err(),
-		"no comparison":          errorOf(c.Txn(ctx).Then(put).Commit()),
-		"two comparisons":        errorOf(c.Txn(ctx).If(holds, holds).Then(put).Commit()),
 		"two writes":             errorOf(c.Txn(ctx).If(holds).Then(put, put).Commit()),
-		"comparing a value":      txn(etcd.Compare(etcd.Value("r"), "=", "kept"), put),
-		"comparing a version":    txn(etcd.Compare(etcd.Version("r"), "=", 1), put),
-		"an inequality":          txn(etcd.Compare(etcd.ModRevision("r"), ">", 0), put),
+		"a Txn in a Txn":         txn(holds, etcd.OpTxn(nil, []etcd.Op{put}, nil)),
 		"comparing a prefix":     txn(holds.WithPrefix(), put),
 		"comparing another key":  txn(atRevision("other", 0), put),
-		"a get on success":       txn(holds, get),
-		"a put on failure":       txn(holds, put, put),
 		"another key on failure": txn(holds, put, etcd.OpGet("other")),
 		"a prefix on failure":    txn(holds, put, etcd.OpGet("r", etcd.WithPrefix())),
 		"a lease on success":     txn(holds, etcd.OpPut("r", "lost", etcd.WithLease(1)), get),

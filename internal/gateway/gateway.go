@@ -47,6 +47,8 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout is how long an operation is retried.
 	Timeout time.Duration
+	// Archive, if set, gets the receipt of every write. Its owner closes it after [Gateway.Run].
+	Archive Archive
 	Logger  *slog.Logger
 }
 
@@ -60,6 +62,8 @@ type Gateway struct {
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
 	history    *history
 	contention contention
+	turns      turns
+	receipts   *receipts  // nil unless they are kept
 	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
 }
 
@@ -94,6 +98,9 @@ func Open(cfg Config) (*Gateway, error) {
 	g.client, err = client.Open(client.Config{Charter: cfg.Charter, Key: cfg.Key, Dir: cfg.Dir, Routes: cfg.Routes, Watch: true, Logger: cfg.Logger})
 	if err != nil {
 		return nil, errors.Join(err, g.etcd.Close(), g.http.Close())
+	}
+	if cfg.Archive != nil {
+		g.receipts = newReceipts(cfg.Archive)
 	}
 	g.metrics, g.history, g.contention.seed = newMetrics(g), newHistory(), maphash.MakeSeed()
 	g.seen.Store(new(map[charter.ID]sight))
@@ -148,6 +155,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	for range running {
 		<-stopped //nolint:errcheck // it only says that the door was shut
 	}
+	defer g.receipts.close()
 	return errors.Join(err, g.client.Close())
 }
 

@@ -27,13 +27,14 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /{$}":            console.Serve,
 		"GET /console/{file}": console.Serve,
 		// Health is the gateway's own. Whether the union serves is in the status.
-		"GET /healthz":         func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
-		"GET /metrics":         g.metrics.handler.ServeHTTP,
-		"GET /v1/openapi.yaml": func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
-		"GET /v1/status":       func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
-		"GET /v1/charter":      func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
-		"POST /v1/charter":     g.amend,
-		"GET /v1/history":      g.history.serve,
+		"GET /healthz":           func(w http.ResponseWriter, _ *http.Request) { send(w, "text/plain", []byte("ok\n")) },
+		"GET /metrics":           g.metrics.handler.ServeHTTP,
+		"GET /v1/openapi.yaml":   func(w http.ResponseWriter, _ *http.Request) { send(w, "application/yaml", openAPI) },
+		"GET /v1/status":         func(w http.ResponseWriter, r *http.Request) { sendJSON(w, http.StatusOK, g.status(r.Context())) },
+		"GET /v1/charter":        func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
+		"POST /v1/charter":       g.amend,
+		"GET /v1/receipts/{key}": g.serveReceipts,
+		"GET /v1/history":        g.history.serve,
 		"GET /v1/evidence": func(w http.ResponseWriter, _ *http.Request) {
 			sendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))
 		},

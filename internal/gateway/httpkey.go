@@ -25,6 +25,9 @@ const (
 	WriterHeader  = "Ledgerwatch-Writer"  // the client that wrote the value
 )
 
+// ConfirmHeader holds the answer back until it is confirmed, if a request has it as "true".
+const ConfirmHeader = "Ledgerwatch-Confirm"
+
 // ETag returns the entity tag of a revision.
 func ETag(revision uint64) string { return `"` + strconv.FormatUint(revision, 10) + `"` }
 
@@ -42,12 +45,19 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 		sendProblem(w, problem)
 		return
 	}
+	givesUp, _ := r.Context().Deadline()
+	c := &call{Gateway: g, door: httpDoor, caller: webCaller{r.Context()}, deadline: g.deadlineFor(givesUp)}
+	var understood bool
+	if c.confirms, understood = parseWish(r.Header.Get(ConfirmHeader)); !understood {
+		sendProblem(w, errConfirm)
+		return
+	}
 	// A get has no condition of its own, so one in the request is judged here.
 	conditional, expect := op.If, op.Expect
 	if op.Kind == client.Get {
 		op.If, op.Expect = false, 0
 	}
-	result, problem := g.do(r.Context(), op)
+	result, problem := c.do(r.Context(), op)
 	if problem != nil {
 		sendProblem(w, problem)
 		return
@@ -55,6 +65,12 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 
 	h := w.Header()
 	h.Set(ReceiptHeader, base64.StdEncoding.EncodeToString(result.Receipt()))
+	if c.confirms {
+		if problem := c.confirm(basisOf(op.Kind, result)); problem != nil {
+			sendProblem(w, problem)
+			return
+		}
+	}
 	if result.Found {
 		h.Set("ETag", ETag(result.Revision))
 	}
@@ -80,6 +96,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 var (
 	errMethod    = &Problem{Invalid, "a key takes GET, HEAD, PUT or DELETE"}
 	errQuery     = &Problem{Invalid, "a key takes no query: write a question mark in a key as %3F"}
+	errConfirm   = &Problem{Invalid, "give " + ConfirmHeader + " as true or false"}
 	errCondition = &Problem{Invalid, `the condition is not understood: send either If-Match with one revision, like "17", or If-None-Match: * for a key that must be absent`}
 )
 
@@ -152,11 +169,9 @@ type webCaller struct{ context.Context }
 func (w webCaller) Gone() bool { return w.Err() != nil }
 
 // do carries out an operation for the HTTP door, and waits for it.
-func (g *Gateway) do(ctx context.Context, op client.Op) (*client.Result, *Problem) {
+func (c *call) do(ctx context.Context, op client.Op) (*client.Result, *Problem) {
 	var result *client.Result
 	ended := make(chan *Problem, 1)
-	givesUp, _ := ctx.Deadline()
-	c := &call{g, httpDoor, webCaller{ctx}, g.deadlineFor(givesUp)}
 	c.start(op, func(r *client.Result, problem *Problem) {
 		result = r
 		ended <- problem

@@ -33,6 +33,12 @@ paths:
         in: header
         description: Only if the key is absent. Give one condition at most.
         schema: {type: string, enum: ["*"]}
+      - name: Ledgerwatch-Confirm
+        in: header
+        description: |
+          Answer only when both other replicas have confirmed the reply, which takes about two seconds. If they
+          do not, a write gets 504 and a read 503, each with its receipt.
+        schema: {type: boolean}
     get:
       operationId: get
       tags: [records]
@@ -80,6 +86,20 @@ paths:
         "414": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/receipts/{key}:
+    get:
+      operationId: receipts
+      tags: [records]
+      summary: The receipts of this gateway's writes to a key, newest first, if it runs with `--keep-receipts`.
+      parameters:
+        - {name: key, in: path, required: true, description: Percent-encoded., schema: {type: string, minLength: 1}}
+        - {name: before, in: query, description: Only those of a lower revision. Give the last of one page to get the next., schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: Up to 100 receipts.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/KeptReceipt"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
 
   /v1/status:
     get:
@@ -274,6 +294,14 @@ components:
         outcome: {type: string, enum: [absent, conflict, invalid, denied, refused, unknown]}
         error: {type: string, description: "What happened, and what to do."}
 
+    KeptReceipt:
+      type: object
+      required: [revision, op, time, receipt]
+      properties:
+        revision: {type: integer, format: int64, description: That the write wrote.}
+        op: {type: string, enum: [put, delete]}
+        time: {type: string, format: date-time, description: "When the receipt came, by the gateway's clock."}
+        receipt: {type: string, format: byte, description: An evidence file.}
     Adopted:
       type: object
       required: [charter_version]

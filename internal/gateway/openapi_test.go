@@ -32,7 +32,7 @@ func pathOf(request *http.Request) (found string) {
 		return gateway.KeyPath + "{key}"
 	}
 	for path := range described().Paths.Map() {
-		if slices.EqualFunc(strings.Split(path, "/"), strings.Split(request.URL.Path, "/"), func(part, given string) bool {
+		if slices.EqualFunc(strings.Split(path, "/"), strings.Split(request.URL.EscapedPath(), "/"), func(part, given string) bool {
 			return part == given || strings.HasPrefix(part, "{")
 		}) {
 			found = path

@@ -56,10 +56,11 @@ type call struct {
 	door     door
 	caller   interface{ Gone() bool }
 	deadline time.Time
+	confirms bool // the caller wants no answer until it is confirmed
 }
 
 // An ending is told how an operation ended. A conflict or an absent key is a result,
-// with a receipt, and no problem. It runs on the client's goroutine, and must not wait.
+// with a receipt, and no problem. It runs on a goroutine that all calls share, and must not wait.
 type ending func(*client.Result, *Problem)
 
 // deadlineFor bounds a call whose caller gives up at a time, unless that is zero. It
@@ -98,6 +99,9 @@ func (c *call) send(op client.Op, then ending) {
 	if timeout <= 0 || c.caller.Gone() {
 		then(nil, explain(kind, fmt.Errorf("%w (its time ran out before it was sent)", client.ErrRefused)))
 		return
+	}
+	if c.receipts != nil && kind != client.Get {
+		then = c.receipts.keeping(op, then)
 	}
 	c.client.Start(op, timeout, func(result *client.Result, err error) {
 		if err != nil {

@@ -1,130 +1,184 @@
 package gateway
 
 import (
-	"bytes"
+	"fmt"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"quayside.example/ledgerwatch/client"
 )
 
-// maxSwaps bounds the tries of one Txn. Each further one means that other
-// writers changed the key twice meanwhile.
-const maxSwaps = 64
-
-const txnShape = "send one comparison (mod revision = N, or create revision or version = 0), one put or delete on success, and at most one get on failure, all on one key"
-
-// txn is a conditional write, and then a get if the condition did not hold.
+// A shard knows one condition: that a key is at a given revision. That is enough for any Txn on one
+// key, because a key's revisions never repeat. The gateway reads the key and judges the comparisons
+// itself. If the branch that they choose has no write, the Txn happened at that read. Otherwise the write
+// goes out on the condition that the revision is still the one read, and the Txn happens with it.
 //
-// Those are two operations, yet must seem one. A write that conflicts changes
-// nothing, so the Txn can be said to happen at any get that it makes, provided that
-// the comparison is false there too. If it is true at one that came after the write,
-// the write is tried again.
+// A write that conflicts has changed nothing, so the gateway can start over. After any other
+// failure it does not, since the write may have applied.
+
+// A txn is a Txn under way.
+type txn struct {
+	*rpc
+	*plan
+	// unwrap, if set, takes the reply out of the response to a Txn that was made of one request.
+	unwrap  func(*pb.ResponseOp) proto.Message
+	hasTurn bool
+	lost    []*client.Result // its writes that conflicted
+}
+
 func (r *rpc) txn(q *pb.TxnRequest) error {
-	write, orGet, err := parseTxn(q)
+	p, err := parseTxn(q)
 	if err == nil {
-		r.swap(write, orGet, maxSwaps)
+		(&txn{rpc: r, plan: p}).begin()
 	}
 	return err
 }
 
-var errContended = status.Error(codes.Unavailable, "refused, with no effect (other writers kept creating and deleting the key); it is safe to send again")
+// alone serves a write that asks for the record which it replaces.
+func (r *rpc) alone(q *pb.RequestOp, unwrap func(*pb.ResponseOp) proto.Message) error {
+	p, err := parseTxn(&pb.TxnRequest{Success: []*pb.RequestOp{q}})
+	if err == nil {
+		(&txn{rpc: r, plan: p, unwrap: unwrap}).begin()
+	}
+	return err
+}
 
-func (r *rpc) swap(write client.Op, orGet *pb.RangeRequest, tries int) {
-	if tries == 0 {
-		r.End(nil, errContended)
+// begin leaves out the read where it can.
+func (t *txn) begin() {
+	revision, pinned := t.pinned()
+	switch {
+	case t.key == nil:
+		t.End(&pb.TxnResponse{Header: t.header(0), Succeeded: true}, nil)
+	case len(t.compares) == 0 && t.success.blind():
+		t.perform(t.success.write, func(wrote *client.Result) { t.respond(true, basis{write: wrote}) })
+	case pinned && t.success.blind():
+		t.swap(revision)
+	case t.success.writes() || t.failure.writes():
+		t.hasTurn = true
+		t.turns.take(t.key, t.read)
+	default:
+		t.read()
+	}
+}
+
+// swap tries the write of a Txn that can succeed at one revision only.
+func (t *txn) swap(revision uint64) {
+	var early *earlyGet
+	if len(t.failure.requests) > 0 && t.contention.likely(t.key) {
+		early = t.getEarly(t.key)
+	}
+	t.perform(conditional(t.success.write, revision), func(wrote *client.Result) {
+		t.contention.note(t.key, wrote.Conflict)
+		if !wrote.Conflict || len(t.failure.requests) == 0 {
+			early.cancel()
+			t.respond(!wrote.Conflict, basis{write: wrote})
+			return
+		}
+		t.lost = append(t.lost, wrote)
+		early.await(func(got *client.Result) {
+			if got == nil || got.Revision == revision { // it came too early
+				t.read()
+			} else {
+				t.decide(got)
+			}
+		})
+	})
+}
+
+func conditional(write client.Op, revision uint64) client.Op {
+	write.If, write.Expect = true, revision
+	return write
+}
+
+func (t *txn) read() { t.perform(client.Op{Kind: client.Get, Key: t.key}, t.decide) }
+
+// decide carries out the branch that a read calls for.
+func (t *txn) decide(got *client.Result) {
+	succeeded := t.holds(recordOf(t.key, got))
+	b := t.branch(succeeded)
+	if !b.writes() {
+		t.respond(succeeded, basis{read: got})
 		return
 	}
-	respond := func(result *client.Result, succeeded bool, responses ...*pb.ResponseOp) {
-		r.End(&pb.TxnResponse{Header: r.header(result), Succeeded: succeeded, Responses: responses}, nil)
-	}
-	lost := func(got *client.Result) bool {
-		if got == nil || got.Revision == write.Expect {
-			return false
+	began := time.Now()
+	t.perform(conditional(b.write, got.Revision), func(wrote *client.Result) {
+		if !wrote.Conflict {
+			t.respond(succeeded, basis{read: got, write: wrote})
+			return
 		}
-		respond(got, false, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: r.got(orGet, got)}})
-		return true
-	}
-	var early *earlyGet
-	if orGet != nil && r.contention.likely(write.Key) {
-		early = r.getEarly(write.Key)
-	}
-	r.perform(write, func(result *client.Result) {
-		switch r.contention.note(write.Key, result.Conflict); {
-		case !result.Conflict:
-			early.cancel()
-			respond(result, true, r.wrote(write, result))
-		case orGet == nil:
-			respond(result, false)
-		default:
-			early.await(func(got *client.Result) {
-				if !lost(got) {
-					r.perform(client.Op{Kind: client.Get, Key: write.Key}, func(got *client.Result) {
-						if !lost(got) {
-							r.swap(write, orGet, tries-1)
-						}
-					})
-				}
-			})
+		t.lost = append(t.lost, wrote)
+		// A write that was still on its way at the deadline would be in doubt.
+		if time.Until(t.deadline) > 4*time.Since(began) {
+			t.read()
+			return
+		}
+		t.leave()
+		t.fail(&Problem{Refused, fmt.Sprintf("refused, with no effect (other writers changed the key %d times between reading and writing it); it is safe to send again", len(t.lost))})
+	})
+}
+
+// perform is the call's, but for passing on the turn if the operation fails.
+func (t *txn) perform(op client.Op, then func(*client.Result)) {
+	t.start(op, func(result *client.Result, problem *Problem) {
+		if problem != nil {
+			t.leave()
+			t.fail(problem)
+		} else {
+			then(result)
 		}
 	})
 }
 
-func (g *Gateway) wrote(write client.Op, result *client.Result) *pb.ResponseOp {
-	if write.Kind == client.Delete {
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: g.deleted(result)}}
+func (t *txn) leave() {
+	if t.hasTurn {
+		t.turns.pass(t.key)
 	}
-	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: g.header(result)}}}
 }
 
-// parseTxn returns a Txn's conditional write, and its get if it has one.
-func parseTxn(q *pb.TxnRequest) (write client.Op, orGet *pb.RangeRequest, err error) {
-	refuse := func(what string) (client.Op, *pb.RangeRequest, error) {
-		return client.Op{}, nil, unsupported(what, txnShape)
+// respond answers each request of a branch.
+func (t *txn) respond(succeeded bool, on basis) {
+	t.leave()
+	on.lost = t.lost
+	revision := on.decisive().Index
+	response := &pb.TxnResponse{Header: t.header(revision), Succeeded: succeeded}
+	var record *mvccpb.KeyValue // unknown without a read, and then no request needs it
+	if on.read != nil {
+		record = recordOf(t.key, on.read)
 	}
-	if len(q.Compare) != 1 || len(q.Success) != 1 || len(q.Failure) > 1 {
-		return refuse("a Txn of this shape")
-	}
-	compare := q.Compare[0]
-	expect, ok := expected(compare)
-	if !ok {
-		return refuse("this comparison")
-	}
-	switch put, del := q.Success[0].GetRequestPut(), q.Success[0].GetRequestDeleteRange(); {
-	case put != nil:
-		write, err = putOp(put)
-	case del != nil:
-		write, err = deleteOp(del)
-	default:
-		return refuse("this operation on success")
-	}
-	if err == nil && len(q.Failure) == 1 {
-		if orGet = q.Failure[0].GetRequestRange(); orGet == nil {
-			return refuse("this operation on failure")
+	for _, q := range t.branch(succeeded).requests {
+		a := new(pb.ResponseOp)
+		switch q := q.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			a.Response = &pb.ResponseOp_ResponseRange{ResponseRange: t.got(q.RequestRange, record, revision)}
+		case *pb.RequestOp_RequestPut:
+			put := &pb.PutResponse{Header: t.header(revision)}
+			if q.RequestPut.PrevKv {
+				put.PrevKv = record
+			}
+			a.Response, record = &pb.ResponseOp_ResponsePut{ResponsePut: put}, afterPut(record, q.RequestPut, int64(revision))
+		case *pb.RequestOp_RequestDeleteRange:
+			deleted := t.deleted(on.write)
+			if q.RequestDeleteRange.PrevKv && record != nil {
+				deleted.PrevKvs = []*mvccpb.KeyValue{record}
+			}
+			a.Response, record = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deleted}, nil
 		}
-		_, err = getOp(orGet)
+		response.Responses = append(response.Responses, a)
 	}
-	if !bytes.Equal(write.Key, compare.Key) || orGet != nil && !bytes.Equal(orGet.Key, compare.Key) {
-		return refuse("a Txn over several keys")
+	if t.unwrap != nil {
+		t.answer(t.unwrap(response.Responses[0]), on)
+	} else {
+		t.answer(response, on)
 	}
-	write.If, write.Expect = true, expect
-	return write, orGet, err
 }
 
-// expected returns the one revision at which a comparison holds; 0 is absence.
-func expected(c *pb.Compare) (revision uint64, ok bool) {
-	if c.Result != pb.Compare_EQUAL || len(c.RangeEnd) > 0 {
-		return 0, false
+func afterPut(before *mvccpb.KeyValue, q *pb.PutRequest, revision int64) *mvccpb.KeyValue {
+	after := &mvccpb.KeyValue{Key: q.Key, Value: q.Value, CreateRevision: revision, ModRevision: revision, Version: 1}
+	if before != nil {
+		after.CreateRevision, after.Version = before.CreateRevision, before.Version+1
 	}
-	switch c.Target {
-	case pb.Compare_MOD:
-		return uint64(c.GetModRevision()), true // a negative one becomes one that no key reaches
-	case pb.Compare_CREATE:
-		return 0, c.GetCreateRevision() == 0
-	case pb.Compare_VERSION:
-		return 0, c.GetVersion() == 0
-	}
-	return 0, false
+	return after
 }

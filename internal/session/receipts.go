@@ -97,7 +97,8 @@ type queue struct {
 }
 
 // hold keeps a parcel's receipts, on disk too, but without their values.
-func (s *Session) hold(p *frame.Parcel) []held {
+// It fills all, which has room for one each.
+func (s *Session) hold(p *frame.Parcel, all []held) {
 	var ticket uint64
 	if s.Spool != nil {
 		l := &s.ledger
@@ -109,12 +110,15 @@ func (s *Session) hold(p *frame.Parcel) []held {
 		clear(l.bare)
 		l.bare = l.bare[:0]
 	}
-	return s.holdSpooled(p, ticket, false)
+	s.holdSpooled(p, all, ticket, false)
 }
 
 // Hold has a genuine receipt compared, whoever it was given to.
-func (s *Session) Hold(receipt *evidence.Receipt) {
-	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}})[0].accepted = true
+func (s *Session) Hold(receipt *evidence.Receipt) { s.holdAccepted(receipt, make([]held, 1)) }
+
+func (s *Session) holdAccepted(receipt *evidence.Receipt, one []held) {
+	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one)
+	one[0].accepted = true
 }
 
 // Recover holds again the receipts in a record that an earlier run spooled.
@@ -123,18 +127,18 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	from := charter.ID(r.Uint32())
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
 	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
-		s.holdSpooled(p, ticket, true)
+		s.holdSpooled(p, make([]held, len(p.Items)), ticket, true)
 	} else {
 		s.Spool.Done(ticket)
 	}
 }
 
-func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []held {
+func (s *Session) holdSpooled(p *frame.Parcel, all []held, ticket uint64, earlier bool) {
 	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, left: len(p.Items)}
 	if !earlier {
 		parcel.charter = s.charter()
 	}
-	all, now := make([]held, len(p.Items)), s.Host.Now()
+	now := s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
 		*h = held{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
@@ -149,7 +153,6 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 		s.await(&sighted.queues[0], h)
 		s.await(&sighted.queues[1], h)
 	}
-	return all
 }
 
 func (s *Session) sighted(stream chain.Stream) *sighted {
@@ -238,6 +241,13 @@ func (s *Session) Awaits(by time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// Confirmation reports whether a result of this Session still waits for a witness, and if
+// not, whether it was confirmed or given up.
+func (s *Session) Confirmation(r *Result) (waits, confirmed bool) {
+	h := r.held
+	return h.left > 0 && !h.missed, h.left == 0 && !h.missed
 }
 
 // witnessOf returns who is to compare a queue's receipts now.

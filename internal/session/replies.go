@@ -29,7 +29,8 @@ func (s *Session) hear(p *frame.Parcel) {
 		s.hearAcceptedOnly(p)
 		return
 	}
-	receipts := s.hold(p)
+	receipts := make([]held, len(p.Items))
+	s.hold(p, receipts)
 	for i := range receipts {
 		h := &receipts[i]
 		if s.replied(p, h); !h.accepted {
@@ -46,9 +47,9 @@ const maxUnaccepted = 1 << 15
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
 func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
 	for i := range p.Items {
-		h := held{point: i}
-		if s.replied(p, &h); h.accepted {
-			s.Hold(p.Receipt(i))
+		one := []held{{point: i}}
+		if s.replied(p, &one[0]); one[0].accepted {
+			s.holdAccepted(p.Receipt(i), one)
 		}
 	}
 }
@@ -102,7 +103,7 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer), Heads: reply.Heads,
-		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path,
+		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path, held: h,
 	}
 	if !item.Whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.

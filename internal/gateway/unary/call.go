@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -15,13 +16,20 @@ type Call struct {
 	Request []byte
 	// Deadline is when the caller will give up, or zero.
 	Deadline time.Time
+	// Authority is the address by which the caller knows the server, and Agent its gRPC library.
+	Authority, Agent string
 
-	conn   *conn
-	id     uint32
-	handle func(*Call)
-	gone   atomic.Bool
+	conn     *conn
+	id       uint32
+	handle   func(*Call)
+	stream   bool // see Server.Streams
+	gzip     bool // the caller may compress its request
+	gone     atomic.Bool
+	metadata []hpack.HeaderField
+	trailer  []hpack.HeaderField
 
 	// The connection's lock guards these.
+	handled  bool  // the handler has the request
 	heardOut bool  // the caller has sent all that it will
 	window   int64 // bytes of the reply that the caller has room for
 	held     int   // bytes that count towards MaxHeld
@@ -33,15 +41,31 @@ type Call struct {
 // Gone reports whether the caller has given up, or its connection has ended.
 func (c *Call) Gone() bool { return c.gone.Load() }
 
+// Metadata returns the value of a header whose name has the server's MetadataPrefix, or "".
+func (c *Call) Metadata(name string) string {
+	for _, f := range c.metadata {
+		if f.Name == name {
+			return f.Value
+		}
+	}
+	return ""
+}
+
+// SetTrailer adds a header to those that will end the call. It comes before End.
+func (c *Call) SetTrailer(name, value string) {
+	// No two are alike, so it would only push useful ones out of the encoder's table.
+	c.trailer = append(c.trailer, hpack.HeaderField{Name: name, Value: value, Sensitive: true})
+}
+
 // The code must not invite a retry, since the call has had its effect.
 var errUnread = status.Error(codes.Unknown, "the call was carried out, but too many replies are unread to keep this one: make fewer calls at once")
 
-// End answers with a status error, or if that is nil with a reply that must not
-// change afterwards. It never waits for the caller.
+// End answers with a reply that must not change afterwards, or a status error, or
+// the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
 	conn, size := c.conn, proto.Size(reply)
 	conn.mu.Lock()
-	if c.Gone() || err != nil {
+	if c.Gone() {
 		reply = nil
 	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
 		reply, err = nil, errUnread

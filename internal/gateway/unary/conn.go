@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -61,7 +63,7 @@ func (s *Server) greet(socket net.Conn) (c *conn, err error) {
 	c.from, c.to = http2.NewFramer(nil, in), http2.NewFramer(&c.out, nil)
 	c.from.SetReuseFrames()
 	c.from.SetMaxReadFrameSize(frameSize)
-	c.decoder, c.encoder = hpack.NewDecoder(tableSize, c.heading.note), hpack.NewEncoder(&c.block)
+	c.decoder, c.encoder = hpack.NewDecoder(tableSize, c.note), hpack.NewEncoder(&c.block)
 	c.decoder.SetMaxStringLength(maxHeaders)
 
 	_ = c.to.WriteSettings( // nothing that is written to memory fails
@@ -88,6 +90,8 @@ func (c *conn) signal() {
 	}
 }
 
+var errStopping = status.Error(codes.Unavailable, "the server is stopping")
+
 // drain tells the caller which calls will still be answered. It may safely make the
 // others elsewhere.
 func (c *conn) drain(patience time.Duration) {
@@ -95,6 +99,11 @@ func (c *conn) drain(patience time.Duration) {
 	defer c.mu.Unlock()
 	if !c.ended {
 		c.draining = true
+		for _, call := range c.open {
+			if call.stream && !call.handled { // some clients keep one open, with nothing to say
+				c.fail(call, errStopping)
+			}
+		}
 		_ = c.to.WriteGoAway(c.last, http2.ErrCodeNo, nil)
 		_ = c.socket.SetDeadline(time.Now().Add(patience))
 		c.signal()

@@ -1,8 +1,11 @@
 package unary
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/binary"
 	"errors"
+	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -27,7 +30,8 @@ type reader struct {
 	from     *http2.Framer
 	decoder  *hpack.Decoder
 	heading  heading
-	received int // bytes of the connection's window that have not been given back
+	inflater *gzip.Reader // made on first use
+	received int          // bytes of the connection's window that have not been given back
 }
 
 // A heading is what matters of the block of headers that is being read.
@@ -35,10 +39,15 @@ type heading struct {
 	bytes                              int
 	endsStream                         bool
 	method, path, contentType, timeout string
+	authority, agent, encoding         string
+	metadata                           []hpack.HeaderField
 }
 
-func (h *heading) note(f hpack.HeaderField) {
-	switch f.Name {
+// maxMetadata bounds the headers that a call keeps. One byte on the wire can repeat a long one.
+const maxMetadata = 8
+
+func (c *conn) note(f hpack.HeaderField) {
+	switch h := &c.heading; f.Name {
 	case ":method":
 		h.method = f.Value
 	case ":path":
@@ -47,6 +56,16 @@ func (h *heading) note(f hpack.HeaderField) {
 		h.contentType = f.Value
 	case "grpc-timeout":
 		h.timeout = f.Value
+	case "grpc-encoding":
+		h.encoding = f.Value
+	case ":authority":
+		h.authority = f.Value
+	case "user-agent":
+		h.agent = f.Value
+	default:
+		if strings.HasPrefix(f.Name, c.MetadataPrefix) && len(h.metadata) < maxMetadata {
+			h.metadata = append(h.metadata, f)
+		}
 	}
 }
 
@@ -73,9 +92,39 @@ func (c *conn) read() error {
 			return err
 		}
 		if whole != nil {
-			whole.handle(whole)
+			c.dispatch(whole)
 		}
 	}
+}
+
+// dispatch gives a call to its handler. The request still has its prefix.
+func (c *conn) dispatch(call *Call) {
+	compressed := call.Request[0] != 0
+	if call.Request = call.Request[prefixSize:]; compressed {
+		var err error
+		if call.Request, err = c.inflate(call.Request); err != nil {
+			call.End(nil, err)
+			return
+		}
+	}
+	call.handle(call)
+}
+
+// inflate undoes gzip, up to the size that a plain request may have.
+func (c *conn) inflate(compressed []byte) (request []byte, err error) {
+	if c.inflater == nil {
+		c.inflater = new(gzip.Reader)
+	}
+	if err = c.inflater.Reset(bytes.NewReader(compressed)); err == nil {
+		request, err = io.ReadAll(io.LimitReader(c.inflater, int64(c.MaxRequest)+1))
+	}
+	switch {
+	case err != nil:
+		return nil, status.Errorf(codes.Internal, "the request is not valid gzip (%v)", err)
+	case len(request) > c.MaxRequest:
+		return nil, status.Errorf(codes.ResourceExhausted, "uncompressed, the request is over the limit of %d bytes: send less", c.MaxRequest)
+	}
+	return request, nil
 }
 
 // act returns the call whose request a frame completes, if any.
@@ -173,7 +222,10 @@ func (c *conn) headers(id uint32, part []byte, last bool) error {
 }
 
 func (c *conn) begin(id uint32, h *heading) {
-	call := &Call{conn: c, id: id, handle: c.Methods[h.path], window: c.firstWindow, heardOut: h.endsStream}
+	call := &Call{
+		Authority: h.authority, Agent: h.agent, metadata: h.metadata, gzip: h.encoding == "gzip",
+		conn: c, id: id, handle: c.Methods[h.path], stream: c.Streams[h.path], window: c.firstWindow, heardOut: h.endsStream,
+	}
 	c.open[id] = call
 	timeout, ok := parseTimeout(h.timeout)
 	switch {
@@ -215,8 +267,11 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 	if call.heardOut {
 		return nil, http2.ConnectionError(http2.ErrCodeStreamClosed)
 	}
+	if call.heardOut = f.StreamEnded(); call.handled {
+		return nil, nil // a stream's later requests
+	}
 	body := f.Data()
-	if call.heardOut = f.StreamEnded(); call.Request != nil || !call.heardOut {
+	if call.Request != nil || !call.heardOut {
 		call.Request = append(call.Request, body...)
 		body = call.Request
 	}
@@ -225,14 +280,15 @@ func (c *conn) data(call *Call, f *http2.DataFrame) (whole *Call, err error) {
 		size = int64(binary.BigEndian.Uint32(body[1:]))
 	}
 	switch missing := prefixSize + size - int64(len(body)); {
-	case len(body) > 0 && body[0] != 0:
-		c.fail(call, status.Error(codes.Unimplemented, "the request is compressed: send it without compression"))
+	case len(body) > 0 && body[0] != 0 && !call.gzip:
+		call.SetTrailer("grpc-accept-encoding", "gzip")
+		c.fail(call, status.Error(codes.Unimplemented, "the request's compression is unknown: use gzip, or none"))
 	case size > int64(c.MaxRequest):
 		c.fail(call, status.Errorf(codes.ResourceExhausted, "the request has %d bytes and the limit is %d: send less", size, c.MaxRequest))
-	case missing < 0 || missing > 0 && call.heardOut:
+	case missing < 0 && !call.stream || missing > 0 && call.heardOut:
 		c.fail(call, errNotOne)
-	case call.heardOut:
-		call.Request = body[prefixSize:]
+	case call.heardOut || missing <= 0 && call.stream:
+		call.Request, call.handled = body[:prefixSize+size], true
 		c.hold(call, 0)
 		c.handling++
 		return call, nil

@@ -24,6 +24,11 @@ type Server struct {
 	// Methods has a handler for each path, like "/package.Service/Method". It runs on
 	// the connection's goroutine, so it must not wait. It sees to it that the call ends.
 	Methods map[string]func(*Call)
+	// Streams has the paths in Methods whose callers may send many requests, and so never say
+	// that the first is their last. The handler gets the first, and its answer ends the stream.
+	Streams map[string]bool
+	// MetadataPrefix begins the names of the headers that [Call.Metadata] gives.
+	MetadataPrefix string
 	// Unknown returns the status error for any other path.
 	Unknown func(path string) error
 	// Credentials, if set, guard every connection.

@@ -81,7 +81,7 @@ func (c *conn) answer(call *Call) {
 	if call.Gone() {
 		return
 	}
-	if call.err != nil {
+	if call.reply == nil {
 		c.fail(call, call.err)
 		return
 	}
@@ -110,18 +110,29 @@ func (c *conn) send(call *Call) (done bool) {
 		call.unsent, call.window, c.window = call.unsent[n:], call.window-n, c.window-n
 	}
 	if !call.Gone() {
-		c.header("grpc-status", "0")
-		c.finish(call)
+		c.conclude(call, call.err)
 	}
 	return true
 }
 
 // fail ends a call whose reply has not begun.
 func (c *conn) fail(call *Call, err error) {
-	s := status.Convert(err)
 	c.beginReply()
-	c.header("grpc-status", strconv.Itoa(int(s.Code())))
-	c.header("grpc-message", escape(s.Message()))
+	c.conclude(call, err)
+}
+
+// conclude sends a call's status and trailer.
+func (c *conn) conclude(call *Call, err error) {
+	if err == nil {
+		c.header("grpc-status", "0")
+	} else {
+		s := status.Convert(err)
+		c.header("grpc-status", strconv.Itoa(int(s.Code())))
+		c.header("grpc-message", escape(s.Message()))
+	}
+	for _, f := range call.trailer {
+		_ = c.encoder.WriteField(f)
+	}
 	c.finish(call)
 }
 
@@ -135,7 +146,12 @@ func (c *conn) header(name, value string) {
 }
 
 func (c *conn) writeBlock(call *Call, last bool) {
-	_ = c.to.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: last})
+	first := c.block.Next(frameSize)
+	_ = c.to.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: first, EndHeaders: c.block.Len() == 0, EndStream: last})
+	for c.block.Len() > 0 {
+		more := c.block.Next(frameSize)
+		_ = c.to.WriteContinuation(call.id, c.block.Len() == 0, more)
+	}
 	c.block.Reset()
 }
 

@@ -1,0 +1,152 @@
+// Package archive keeps receipts on disk, and finds them by key.
+//
+// It is a Pebble database whose rows are
+//
+//	day[4] key's digest[32] inverted revision[8]  ->  op time[8] receipt
+//
+// The day comes first so that a day's rows expire with one deletion, and so that today's are never
+// merged with older ones. A search therefore looks once in each day that is kept.
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+const (
+	day      = 24 * time.Hour
+	daySize  = 4
+	headSize = 1 + 8 // of a row's value
+)
+
+// An Archive is a [gateway.Archive].
+type Archive struct {
+	keepFor time.Duration
+	today   atomic.Uint32 // as of the last expiry
+
+	mu sync.RWMutex // a search may outlive the gateway's patience
+	db *pebble.DB   // nil once closed
+}
+
+// Open opens the archive in a directory, and makes one if there is none.
+// A receipt is deleted within a day after it has been kept for that long, while others are added.
+func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
+	options := &pebble.Options{Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20}
+	// Keys come in random order, so a row is merged many times. This leaves the receipt itself where it is.
+	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: day, TargetGarbageRatio: 0.5}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot keep receipts: %w", err)
+	}
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("cannot open the receipts in %s: %w", dir, err)
+	}
+	return &Archive{db: db, keepFor: keepFor}, nil
+}
+
+// Close closes the archive.
+func (a *Archive) Close() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	db := a.db
+	a.db = nil
+	return db.Close()
+}
+
+func dayOf(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / int64(day/time.Second)) }
+
+func dayKey(day uint32) []byte { return binary.BigEndian.AppendUint32(nil, day) }
+
+func rowKey(day uint32, key wire.Hash, revision uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(dayKey(day), key[:]...), ^revision)
+}
+
+// Add stores entries, and syncs them.
+func (a *Archive) Add(entries []gateway.KeptReceipt) error {
+	batch := a.db.NewBatch()
+	defer batch.Close()
+	var value []byte
+	for _, e := range entries {
+		if today := dayOf(e.Time); a.today.Swap(today) != today {
+			_ = batch.DeleteRange(dayKey(0), dayKey(dayOf(e.Time.Add(-a.keepFor))), nil)
+		}
+		op := replica.Put
+		if e.Op != op.String() {
+			op = replica.Delete
+		}
+		value = binary.BigEndian.AppendUint64(append(value[:0], byte(op)), uint64(e.Time.UnixMilli()))
+		value = append(value, e.Receipt...)
+		_ = batch.Set(rowKey(dayOf(e.Time), wire.Sum(e.Key), e.Revision), value, nil) // a batch in memory does not fail
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// Find returns up to limit of a key's entries below a revision, the highest first.
+func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.KeptReceipt, err error) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.db == nil {
+		return nil, errors.New("the archive is closed")
+	} else if before == 0 {
+		return nil, nil
+	}
+	rows, err := a.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	digest := wire.Sum(key)
+	for day := uint32(0); rows.SeekGE(dayKey(day)); day++ {
+		day = binary.BigEndian.Uint32(rows.Key())
+		first := rowKey(day, digest, before-1)
+		prefix := first[:daySize+len(digest)]
+		rows.SeekGE(first)
+		for n := 0; n < limit && rows.Valid() && bytes.HasPrefix(rows.Key(), prefix); n++ {
+			value, err := rows.ValueAndErr()
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, gateway.KeptReceipt{
+				Revision: ^binary.BigEndian.Uint64(rows.Key()[len(prefix):]), Op: replica.Op(value[0]).String(),
+				Time: time.UnixMilli(int64(binary.BigEndian.Uint64(value[1:]))).UTC(), Receipt: slices.Clone(value[headSize:]),
+			})
+			rows.Next()
+		}
+		if rows.Error() != nil {
+			return nil, rows.Error()
+		}
+		// A clock can go back, so a later day need not have the higher revisions.
+		slices.SortFunc(found, func(a, b gateway.KeptReceipt) int { return cmp.Compare(b.Revision, a.Revision) })
+		found = found[:min(len(found), limit)]
+	}
+	return found, nil
+}
+
+type pebbleLog struct{ *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return. Pebble calls it when a commit cannot be written or synced.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.Error("cannot keep receipts; check the disk and its free space, and restart", "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+// parseWish reads a header by which a caller asks for something. One that is not understood
+// is refused: a caller must not take an answer for confirmed because of a slip in its spelling.
+func parseWish(text string) (wanted, understood bool) {
+	return text == "true", text == "true" || text == "false" || text == ""
+}
+
+// A basis is the results on which an answer rests.
+type basis struct {
+	read, write *client.Result   // either may be nil
+	lost        []*client.Result // earlier writes of the call, which conflicted
+}
+
+func basisOf(kind client.Kind, result *client.Result) basis {
+	if kind == client.Get {
+		return basis{read: result}
+	}
+	return basis{write: result}
+}
+
+// decisive returns the result whose receipt the caller gets.
+func (b basis) decisive() *client.Result {
+	if b.write != nil {
+		return b.write
+	}
+	return b.read
+}
+
+// confirm waits until the other replicas have confirmed all of a basis. A rogue that forks its
+// log can undo a write that they have not, or apply one that it said had conflicted. So the outcome
+// of such a write is unknown.
+func (c *call) confirm(on basis) *Problem {
+	results := slices.Clone(on.lost)
+	for _, r := range [...]*client.Result{on.read, on.write} {
+		if r != nil {
+			results = append(results, r)
+		}
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), c.deadline)
+	defer cancel()
+	err := c.client.ConfirmResults(ctx, results...)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.New("the other replicas did not both confirm it in time; that takes about two seconds, and all three must be up")
+	}
+	switch {
+	case err == nil:
+		return nil
+	case on.write == nil && len(on.lost) == 0:
+		return &Problem{Refused, fmt.Sprintf("refused, with no effect: the read was answered, but %v; it is safe to send again", err)}
+	}
+	return &Problem{Unknown, fmt.Sprintf("outcome unknown: two firms signed a result at revision %d, but %v; do not send it again, but read the key, and ask to have that confirmed", on.decisive().Index, err)}
+}
