@@ -26,8 +26,10 @@ type steering struct {
 	owed                   uint64
 	tickAt                 time.Duration
 	transferAt, passLeadAt time.Duration
-	rationed               bool // writes are, for a follower that cannot catch up
-	ration                 int  // their weight that is left for this tick
+	transferWait           time.Duration
+	transferTerm           uint64 // in which it last offered the lead to seat 0
+	rationed               bool   // writes are, for a follower that cannot catch up
+	ration                 int    // their weight that is left for this tick
 }
 
 // lagging is a leader's watch on a follower that lacks something.
@@ -162,9 +164,21 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
 	case s.seat != 0 && now >= s.transferAt && first.server.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
-		s.transferAt = now + transferEvery
-		s.logEvent(replica.Transfer, 0)
+		s.handBack(v, now)
 	}
+}
+
+// handBack offers the lead to seat 0, and less often each time that it comes straight back. A rogue that
+// would succeed that seat can tell only its holder that it is ready, who then yields at once.
+func (s *shard) handBack(v *replica.View, now time.Duration) {
+	if cameBack := v.Term != s.transferTerm && now < s.transferAt+transferEvery; cameBack {
+		s.transferWait = min(2*s.transferWait, maxTransferWait)
+	} else {
+		s.transferWait = 0
+	}
+	s.transferWait = max(s.transferWait, transferEvery)
+	s.transferAt, s.transferTerm = now+s.transferWait, v.Term
+	s.logEvent(replica.Transfer, 0)
 }
 
 func (s *shard) third(peer *peerReplica) *peerReplica { return s.peerAt(s.seat.Third(peer.seat)) }

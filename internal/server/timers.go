@@ -54,17 +54,18 @@ const (
 
 // Elections and resending: steer.go.
 const (
-	resendAfter   = 150 * time.Millisecond // a follower has made no progress
-	reofferAfter  = 600 * time.Millisecond // and still none, so it may await a snapshot
-	commitAfter   = time.Second            // a follower lacks only the commit index, which the next append would bring
-	heartbeatGap  = 100 * time.Millisecond // between ticks while requests wait in vain
-	campaignStep  = 200 * time.Millisecond // between the seats' first attempts
-	maxWait       = 1500 * time.Millisecond
-	steadyFor     = 2 * time.Second // before a returned server is handed leadership
-	transferEvery = 4 * time.Second
-	deposeAfter   = 3 * time.Second // time for a returned server to clear itself
-	maxDeposeWait = 5 * time.Minute
-	desperate     = 5 * time.Second // without a leader; then even a suspect will do
+	resendAfter     = 150 * time.Millisecond // a follower has made no progress
+	reofferAfter    = 600 * time.Millisecond // and still none, so it may await a snapshot
+	commitAfter     = time.Second            // a follower lacks only the commit index, which the next append would bring
+	heartbeatGap    = 100 * time.Millisecond // between ticks while requests wait in vain
+	campaignStep    = 200 * time.Millisecond // between the seats' first attempts
+	maxWait         = 1500 * time.Millisecond
+	steadyFor       = 2 * time.Second // before a returned server is handed leadership
+	transferEvery   = 4 * time.Second
+	maxTransferWait = 32 * time.Second
+	deposeAfter     = 3 * time.Second // time for a returned server to clear itself
+	maxDeposeWait   = 5 * time.Minute
+	desperate       = 5 * time.Second // without a leader; then even a suspect will do
 )
 
 // Stopping: leave.go.

@@ -214,6 +214,27 @@ func TestLeaverCannotKeepItsSeatByLeading(t *testing.T) {
 	u.expectSeat(0, spare)
 }
 
+// The successor tells only the leaver that it is ready. So the leaver passes the lead on, and is handed it back.
+func TestSuccessorCannotForceElectionAfterElection(t *testing.T) {
+	u, leaver := movingUnion(t)
+	rogue := u.seats[0] // once it has lost its seat, that is due to come home to it
+	u.switchOff(0)
+	u.expectSeat(0, leaver)
+	u.intercept = func(_, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Progress); ok {
+			p.Ready = to == leaver
+		}
+		return false
+	}
+	u.start(rogue, storage.NewMemory(), uint64(u.now))
+	u.run(time.Minute)
+	before := u.shard(1).replica.Term()
+	u.run(time.Minute)
+	if terms := u.shard(1).replica.Term() - before; terms > 4 {
+		t.Fatalf("there were %d elections in a minute", terms)
+	}
+}
+
 func TestSuccessorCannotKeepAShardShort(t *testing.T) {
 	t.Parallel()
 	for name, answers := range map[string]func(u *union, to charter.ID, p *frame.Progress) bool{
