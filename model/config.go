@@ -1,9 +1,10 @@
 // Package model is an executable model of one shard under rules A to E, and an exhaustive search of it.
 //
 // It shares no code with the servers. Three seats run a small Raft (raft.go), join one another after
-// every start (join.go) and act only on what they have replayed (witness.go). One seat may belong to a
-// rogue (rogue.go). Search tries every order of every step (steps.go) within a Scenario's bounds, and
-// checks each state against the promises (properties.go). README.md says what is left out.
+// every start (join.go) and act only on what they have replayed (witness.go). Two can move the third
+// (move.go). One seat may belong to a rogue (rogue.go). Search tries every order of every step (steps.go)
+// within a Scenario's bounds, and checks each state against the promises (properties.go). README.md says
+// what is left out.
 package model
 
 // A Scenario is a first state, and bounds that count over a whole run.
@@ -18,6 +19,8 @@ type Scenario struct {
 	Delay      bool // one message at a time may be delayed, for any time
 	CutBatches bool // an append may carry any prefix of the leader's log
 	Move       bool // the second seat may move to a successor
+	Rivals     bool // so may the first from the same roster, and a rogue's once it is proven guilty
+	Farewells  bool // a stream may end with a farewell, before a restart or an opening
 
 	Restarts     uint8 // restarts of honest servers
 	Losses       uint8 // how many of those may be on an empty or an old disk
@@ -74,6 +77,14 @@ const (
 	FloorOutlivesProof  // floors still bind when the third seat is proven guilty
 	VoteInJoiningTerm   // a replica that joins may vote in the term of its grants
 
+	// Drafts of the approval of a move, and of the farewell.
+
+	NoThirdSignature      // a move takes effect once both stayers have certified it
+	LeaverNeverRefuses    // a leaver approves a move although it has committed the mark of another
+	MarkedGivesUp         // a replica that has committed a mark may give up its log
+	FarewellBeforeJoining // a replica may say farewell before it holds its grants
+	FarewellToEitherPeer  // after a farewell, the grant of either peer is enough
+
 	// Drafts of rule D.
 
 	AnyFirmCertifies        // an outside witness's signature serves every witness
@@ -85,12 +96,13 @@ const (
 // A Property is a promise that a run can break.
 type Property string
 
-// The first four are the claims that hold against one rogue firm. The last two are the halves of P4.
+// The first five are the claims that hold against one rogue firm. The last two are the halves of P4.
 const (
 	Linearizable   Property = "the history is linearizable, or the rogue is proven guilty"
 	NothingMadeUp  Property = "no invented value is accepted"
 	ConfirmedKept  Property = "no confirmed write is lost"
 	ServesAgain    Property = "honest replicas that reach each other serve again"
+	OneMove        Property = "no two different moves from one roster take effect"
 	NeverFramed    Property = "no proof exists against an honest server"
 	AlwaysClearing Property = "an honest server can answer every challenge"
 )

@@ -1,12 +1,15 @@
 package model
 
-// This file is rule C: streams, lines, join grants, floors and moves.
+// This file is rule C: streams, lines, join grants, floors and farewells.
 
 // openIntact starts a stream that continues from the end of the disk.
 func (r *run) openIntact(p process, number uint8) {
 	me := &r.replicas[p]
 	r.incarnations[me.seat]++
 	me.stream = stream{number, r.incarnations[me.seat]}
+	if me.running() { // only the stream that follows a farewell may use it
+		me.dropFarewell()
+	}
 	me.status = joining
 	me.dropGrants()
 }
@@ -22,6 +25,7 @@ func (r *run) openBlank(p process, number uint8, lostData bool) {
 	for s := range me.peers {
 		me.peers[s].acked = 0
 	}
+	me.dropFarewell()
 	r.openIntact(p, number)
 	me.line = me.stream
 	r.inherit(p, 0)
@@ -74,7 +78,7 @@ func (r *run) onJoinRequest(m *message) (message, bool) {
 	answer.term = 0
 	answer.grant = grant{
 		issuer: me.stream, third: other.hears, through: other.verified, forked: other.forked,
-		term: me.term, floor: r.floorFor(me, from), lostData: me.lostData,
+		term: me.term, floor: r.floorFor(me, from), lostData: me.lostData, joined: r.Farewells && me.serving(),
 	}
 	if r.isRogue(m.to) {
 		answer.grant.through, answer.grant.forked = everyProcess, 0 // it names whatever entry suits it
@@ -137,10 +141,14 @@ func (r *run) onJoinGrant(m *message) bool {
 	known.hears, known.line = m.sender, m.line
 	known.grant = m.grant
 	other := &me.peers[remaining(me.seat, from)]
-	if r.convicted {
+	switch {
+	case r.convicted:
 		r.join(m.to, known.grant, known.grant) // the proof waives the rogue's grant
-	} else if r.grantsCount(m.to, known, other) {
+	case r.grantsCount(m.to, known, other):
 		r.join(m.to, known.grant, other.grant)
+	case known.farewell && m.grant.joined:
+		me.dropGrants()
+		r.join(m.to, m.grant, m.grant)
 	}
 	return true
 }
@@ -194,52 +202,36 @@ func (r *run) join(p process, a, b grant) {
 	}
 	me.floor = max(me.floor, a.floor, b.floor)
 	me.dropGrants()
+	me.dropFarewell()
 	r.tell(p, "holds its grants, with floor %v", me.floor)
 }
 
-// parted reports whether a stayer has stopped hearing the leaver.
-func (r *replica) parted() bool {
-	return r.roster == 0 && r.seat != movingSeat && r.committed().has(moveOrder) && r.log.last() >= r.floor
-}
-
-// mayCertifyMove reports whether every honest stayer has committed the mark. A rogue signs anything.
-func (r *run) mayCertifyMove() bool {
-	needed := moveMark
-	if r.has(NoMark) {
-		needed = moveOrder
+// farewellSteps has a replica end its stream with a farewell to either peer.
+func (r *run) farewellSteps(p process, next func(run)) {
+	me := &r.replicas[p]
+	mayRetire := me.serving() || me.status == joining && r.has(FarewellBeforeJoining)
+	if !r.Farewells || !mayRetire {
+		return
 	}
-	return r.replicas[first].committed().has(needed) && (r.Rogue || r.replicas[third].committed().has(needed))
-}
-
-func (r *run) certifyMove() {
-	r.certified, r.mark = true, r.replicas[first].committed()
-	for r.mark.upTo(r.mark.length() - 1).has(moveMark) { // drop what follows the mark
-		r.mark = r.mark.upTo(r.mark.length() - 1)
+	for s := range noSeat {
+		if s != me.seat {
+			n := *r
+			n.sayFarewell(p, s)
+			next(n)
+		}
 	}
-	r.replicas[successor] = replica{seat: movingSeat, roster: 1}
-	r.openBlank(successor, 1, false)
-	r.tell(successor, "is given the second seat")
 }
 
-// adoptMove has a stayer hear of the certificate. The leaver never does, and carries on as before.
-func (r *run) adoptMove(p process) {
+func (r *run) sayFarewell(p process, to seat) {
 	me := &r.replicas[p]
 	r.logEntry(p)
-	r.tell(p, "hears of the move")
-	me.roster = 1
-	me.peers[movingSeat] = peer{acked: me.peers[movingSeat].acked}
-	me.dropGrants()
-	if r.has(NumbersPerRoster) {
-		me.peers[remaining(me.seat, movingSeat)].hears.number = 0
-	}
-	// It certified the move only when it had committed the mark. If its log lacks that, it has lost data.
-	lacksMark := !me.log.extends(r.mark) && !r.has(NoMark|NoLostData|TwoBlanksStop)
-	excused := r.has(AdoptsWithoutMark)
-	if !me.lineJoined {
-		excused = r.has(WipedStayerIsNew)
-	}
-	if lacksMark && !excused {
-		r.openBlank(p, me.stream.number+1, true)
-		r.tell(p, "has lost data, and opens blank")
+	me.status, me.peers[to].farewell = retired, true
+	me.peers[remaining(me.seat, to)].farewell = r.has(FarewellToEitherPeer)
+	r.tell(p, "says farewell to %s", r.name(r.holder(to, me.roster)))
+}
+
+func (r *replica) dropFarewell() {
+	for s := range r.peers {
+		r.peers[s].farewell = false
 	}
 }

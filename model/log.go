@@ -10,7 +10,7 @@ type value uint8
 
 const (
 	noValue   value = 0  // a new leader's first entry
-	moveOrder value = 13 // vacates the second seat
+	moveOrder value = 11 // vacates the first seat, and the next two values the others
 	moveMark  value = 14 // follows a committed order, and is never sent to the leaver
 	madeUp    value = 15 // written by no client
 )
@@ -74,6 +74,28 @@ func (l raftLog) has(v value) bool {
 	return false
 }
 
+func orderFor(s seat) value { return moveOrder + value(s) }
+
+// vacates returns the seat that a log's order names, or noSeat. A log has at most one order.
+func (l raftLog) vacates() seat {
+	for _, e := range l {
+		if v := e.value(); v >= orderFor(firstSeat) && v <= orderFor(thirdSeat) {
+			return seat(v - moveOrder)
+		}
+	}
+	return noSeat
+}
+
+// through returns a log up to its first entry with a value, or an empty log if it has none.
+func (l raftLog) through(v value) raftLog {
+	for i, e := range l {
+		if e != 0 && e.value() == v {
+			return l.upTo(uint8(i) + 1)
+		}
+	}
+	return raftLog{}
+}
+
 // records returns what a client can see of a log: its writes in order, without their terms.
 // An order to move counts as a write.
 func (l raftLog) records() raftLog {
@@ -89,7 +111,7 @@ func (l raftLog) records() raftLog {
 func (l raftLog) String() string {
 	var words []string
 	for _, e := range l[:l.length()] {
-		word, named := map[value]string{noValue: "-", moveOrder: "order", moveMark: "mark", madeUp: "INVENTED"}[e.value()]
+		word, named := map[value]string{noValue: "-", moveOrder: "move-A", moveOrder + 1: "move-B", moveOrder + 2: "move-R", moveMark: "mark", madeUp: "INVENTED"}[e.value()]
 		if !named {
 			word = fmt.Sprint("w", e.value())
 		}

@@ -21,6 +21,11 @@ var small = map[string]Scenario{
 	"fork-after-move":     {Rogue: true, Start: JustMoved, Terms: 1, Entries: 2, Writes: 2, Copies: 1},
 	"clone-and-move":      {Rogue: true, Start: CloneAndMove, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 1, Numbers: 2},
 	"side-branch":         {Rogue: true, Start: SideBranch, Terms: 2, Entries: 4, Writes: 4, Copies: 1, Move: true},
+	"rival-moves":         {Rogue: true, Start: EmptyLog, Terms: 1, Entries: 2, Copies: 1, Move: true, Rivals: true},
+	"rival-orders":        {Rogue: true, Start: RivalOrders, Terms: 1, Entries: 2, Copies: 1, Move: true, Rivals: true},
+	"mark-and-fork":       {Rogue: true, Start: MarkAndFork, Terms: 3, Entries: 3, Copies: 1, Restarts: 1, Move: true, Rivals: true},
+	"twin-restarts":       {Rogue: true, Start: TwinRestarts, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Farewells: true},
+	"farewell-and-rogue":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Farewells: true},
 	"one-loss":            {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1},
 	"loss-and-restart":    {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 2, Losses: 1},
 	"old-disk":            {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, OldDisks: true},
@@ -51,6 +56,15 @@ var large = map[string]Scenario{
 	"two-forks-after-move":  {Rogue: true, Start: JustMoved, Terms: 1, Entries: 2, Writes: 2, Copies: 2},
 	"two-forks-and-opening": {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 2, Openings: 1, Numbers: 2},
 	"rogue-at-first-boot":   {Rogue: true, Start: FirstBoot, Terms: 1, Entries: 2, Writes: 1, Copies: 1},
+	"rivals-and-write":      {Rogue: true, Start: RivalOrders, Terms: 1, Entries: 3, Writes: 1, Copies: 1, Move: true, Rivals: true},
+	"rivals-and-election":   {Rogue: true, Start: RivalOrders, Terms: 2, Entries: 3, Copies: 1, Move: true, Rivals: true},
+	"rivals-and-restart":    {Rogue: true, Start: RivalOrders, Terms: 1, Entries: 2, Copies: 1, Restarts: 1, Move: true, Rivals: true},
+	"mark-and-restarts":     {Rogue: true, Start: MarkAndFork, Terms: 3, Entries: 4, Writes: 1, Copies: 1, Restarts: 2, Move: true, Rivals: true},
+	"farewell-and-opening":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Openings: 1, Numbers: 2, Restarts: 1, Farewells: true},
+	"farewell-and-twins":    {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 2, Numbers: 2, Farewells: true},
+	"farewell-and-move":     {Rogue: true, Start: EmptyLog, Terms: 2, Entries: 3, Writes: 1, Restarts: 1, Move: true, Farewells: true},
+	"farewell-and-loss":     {Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 1, Farewells: true},
+	"farewell-and-old-disk": {Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 1, Losses: 1, OldDisks: true, Farewells: true},
 	"three-terms":           {Start: FirstLeads, Terms: 3, Entries: 3, Writes: 2, Restarts: 1, Losses: 1, CutBatches: true},
 	"three-restarts":        {Start: FirstLeads, Terms: 1, Entries: 2, Writes: 2, Restarts: 3, Losses: 3},
 	"longer-late-messages":  {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1, Delay: true, CutBatches: true},
@@ -103,6 +117,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"NoLostData", NoLostData, "two-losses", Linearizable},
 		{"NoMark", NoMark, "rogue-and-move", ServesAgain},
 		{"NoFloor", NoFloor, "one-loss", Linearizable},
+		{"NoThirdSignature", NoThirdSignature, "rival-orders", OneMove},
+		{"LeaverNeverRefuses", LeaverNeverRefuses, "rival-orders", OneMove},
+		{"MarkedGivesUp", MarkedGivesUp, "mark-and-fork", ConfirmedKept},
 	})
 }
 
@@ -129,6 +146,8 @@ func TestEachDraftFails(t *testing.T) {
 		{"VoteInJoiningTerm", VoteInJoiningTerm, "one-loss", Linearizable},
 		{"AnyFirmCertifies", AnyFirmCertifies, "fork", Linearizable},
 		{"SwapNewestOnly", SwapNewestOnly, "fork", Linearizable},
+		{"FarewellBeforeJoining", FarewellBeforeJoining, "farewell-and-loss", Linearizable},
+		{"FarewellToEitherPeer", FarewellToEitherPeer, "twin-restarts", ServesAgain},
 	})
 }
 

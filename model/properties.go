@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // acceptResults gives clients the receipts that an acknowledgement completes.
 //
 // A read returns every record. So the history is linearizable exactly if all results are prefixes of one
@@ -25,11 +27,20 @@ func (r *run) acceptResults(m *message) {
 	}
 }
 
-// finishStep confirms what every honest holder has committed. A rogue confirms anything.
+// finishStep certifies what may be, and confirms what every honest holder has committed. A rogue confirms anything.
 func (r *run) finishStep() {
 	r.useOutsider = false
-	everywhere := r.replicas[first].committed()
-	for _, p := range r.honestHolders() {
+	r.certify()
+	r.confirm(r.honestHolders())
+	if r.moved && r.Rivals { // for a client that has not heard of the move
+		r.confirm([]process{first, second})
+	}
+	r.tidy()
+}
+
+func (r *run) confirm(holders []process) {
+	everywhere := r.replicas[holders[0]].committed()
+	for _, p := range holders {
 		everywhere = everywhere.upTo(everywhere.shared(r.replicas[p].committed()))
 	}
 	if records := everywhere.records(); records != r.confirmed && records.extends(r.confirmed) {
@@ -38,11 +49,14 @@ func (r *run) finishStep() {
 			r.story += "  Confirm passes for " + records.String() + "\n"
 		}
 	}
-	r.tidy()
 }
 
 // judge checks the properties that are about a state, and not about a step.
 func (r *run) judge() {
+	if r.certifiedTwice {
+		r.broken = OneMove
+		return
+	}
 	kept := false
 	for _, p := range r.honestHolders() {
 		kept = kept || r.replicas[p].log.records().extends(r.confirmed)
@@ -84,14 +98,18 @@ func (r *run) heal() {
 	}
 	holders := r.honestHolders()
 	for _, p := range holders {
-		if calm.certified && calm.replicas[p].roster == 0 {
+		if me := &calm.replicas[p]; me.status == retired {
+			calm.openIntact(p, me.stream.number+1)
+		}
+		if calm.moved && calm.replicas[p].roster == 0 {
 			calm.adoptMove(p)
 		}
 	}
+	plannedStop := calm.needNoRogue()
 	joined := calm.joinAll()
 	twoFaults := r.lossesClashed || r.Rogue && r.losses > 0
-	grantWithheld := r.Rogue && !calm.convicted && !joined
-	moveUncertified := r.Rogue && calm.replicas[first].parted()
+	grantWithheld := r.Rogue && !calm.convicted && !joined && !plannedStop
+	moveUncertified := r.Rogue && slices.ContainsFunc(holders, calm.awaitsRogue)
 	mayWait := twoFaults || grantWithheld || moveUncertified // for an amendment
 
 	served := false
@@ -121,10 +139,23 @@ func (r *run) heal() {
 	}
 }
 
+// awaitsRogue reports whether a replica is bound to a move of the other honest seat, which only the rogue can complete.
+func (r *run) awaitsRogue(p process) bool {
+	me := &r.replicas[p]
+	return (me.parted() != noSeat || me.marked()) && me.committed().vacates() != thirdSeat
+}
+
+// needNoRogue reports whether one of two honest holders serves, and the other has restarted after a farewell to it.
+func (r *run) needNoRogue() bool {
+	holders := r.honestHolders()
+	a, b := &r.replicas[holders[0]], &r.replicas[holders[1]]
+	return a.serving() && b.peers[a.seat].farewell || b.serving() && a.peers[b.seat].farewell
+}
+
 // joinAll has the honest holders ask one another for grants, and reports whether all end up with theirs.
 func (r *run) joinAll() bool {
 	const rounds = 6 // more than any state needs in which they do
-	for range rounds {
+	for round := range rounds {
 		done := true
 		for _, p := range r.honestHolders() {
 			for _, to := range r.honestHolders() {
@@ -138,7 +169,7 @@ func (r *run) joinAll() bool {
 		if done {
 			return true
 		}
-		if r.Rogue && !r.convicted {
+		if r.Rogue && !r.convicted && (round > 0 || !r.Farewells) { // they wait for the rogue's grant
 			break
 		}
 	}

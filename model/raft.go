@@ -9,7 +9,7 @@ func (r *run) reachesFloor(me *replica, last point) bool {
 
 // hears reports whether a replica exchanges Raft's messages with a stream.
 func (r *replica) hears(s seat, sender stream) bool {
-	return r.peers[s].hears == sender && (s != movingSeat || !r.parted())
+	return r.peers[s].hears == sender && s != r.parted()
 }
 
 // mayAddress reports whether a replica would send Raft's messages to a process.
@@ -119,7 +119,8 @@ func (r *run) onAppend(m *message) (message, bool) {
 func (r *run) giveUpCommitted(m *message) bool {
 	me := &r.replicas[m.to]
 	elected := me.vote == r.replicas[m.from].seat || r.has(GiveUpToAnyLeader)
-	if !r.convicted || !elected {
+	keepsMark := me.marked() && !r.has(MarkedGivesUp) // without it, it could sign a second move
+	if !r.convicted || !elected || keepsMark {
 		return false
 	}
 	r.openBlank(m.to, me.stream.number+1, true)

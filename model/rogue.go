@@ -11,6 +11,7 @@ func (r *run) rogueSteps(p process, next func(run)) {
 	}
 	if r.openings < r.Openings {
 		r.rogueOpenings(p, next)
+		r.farewellSteps(p, next)
 	}
 	me := &r.replicas[p]
 	if r.has(DiscardInStream) && me.serving() && me.log.length() > 0 {
@@ -173,7 +174,7 @@ func (r *run) forgetRogue() {
 
 // meetsBlankWitness reports whether the scenario has an honest replica that knows nothing of the rogue.
 func (r *run) meetsBlankWitness() bool {
-	return r.Move || r.certified || r.Losses > 0 || r.Start == FirstBoot
+	return r.Move || r.moved || r.Losses > 0 || r.Start == FirstBoot
 }
 
 // mayEverBeHeard is false only for a stream of the rogue's that no honest replica will hear from now on.

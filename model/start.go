@@ -18,7 +18,10 @@ const (
 	RivalLeader  // it has forked, and both it and the first seat lead term 2
 	CloneAndMove // it has kept a process that a later stream displaced, and the second seat has moved
 	SideBranch   // as RivalLeader; the first seat has a write confirmed, and the rogue has a longer log without it
+	RivalOrders  // it leads, has forked, and has committed with each honest replica the order to move the other
+	MarkAndFork  // it has committed the mark of B's move with A, and a later term with B, and is proven guilty
 	TwinOpenings // two of its processes have opened blank under one number
+	TwinRestarts // it has said farewell to the first seat, and two of its processes have gone on from there
 )
 
 // begin returns a scenario's first state.
@@ -53,9 +56,7 @@ func begin(s *Scenario, faults Faults) run {
 		for _, p := range []process{first, spare, spare, spare} {
 			r.write(p)
 		}
-		for range 2 { // the second append brings the commit index
-			r.exchange(r.replicate(appendEntries, first, second, 2))
-		}
+		r.commitWith(first, second)
 	case CloneAndMove:
 		r.beginServing(1, first)
 		r.copyProcess(third)
@@ -64,6 +65,29 @@ func begin(s *Scenario, faults Faults) run {
 		r.exchange(r.requestJoin(third, second))
 		r.exchange(r.replicate(appendEntries, first, third, 1))
 		r.moveAtOnce()
+	case RivalOrders:
+		r.beginServing(0, third)
+		r.copyProcess(third)
+		r.propose(third, orderFor(secondSeat))
+		r.propose(spare, orderFor(firstSeat))
+		r.exchange(r.replicate(appendEntries, third, first, 1))
+		r.exchange(r.replicate(appendEntries, spare, second, 1))
+	case MarkAndFork:
+		r.beginServing(0, third)
+		r.copyProcess(third)
+		for _, v := range []value{orderFor(secondSeat), moveMark} {
+			r.propose(third, v)
+			r.commitWith(third, first)
+		}
+		r.exchange(r.campaign(second, spare, 2))
+		r.commitWith(second, spare)
+		r.convict()
+	case TwinRestarts:
+		r.beginServing(1, first)
+		r.sayFarewell(third, firstSeat)
+		r.copyProcess(third)
+		r.openIntact(third, 2)
+		r.openIntact(spare, 2)
 	case TwinOpenings:
 		r.beginServing(1, first)
 		r.copyProcess(third)
@@ -102,6 +126,13 @@ func (r *run) beginServing(writes uint8, leaders ...process) {
 	}
 }
 
+// commitWith has a leader and a follower commit the leader's log.
+func (r *run) commitWith(p, to process) {
+	for range 2 { // the second append brings the commit index
+		r.exchange(r.replicate(appendEntries, p, to, r.replicas[p].log.length()))
+	}
+}
+
 // splitElection forks the rogue. One branch elects the first seat, and the other takes part in a second election.
 func (r *run) splitElection(nominee, voter process) {
 	r.copyProcess(third)
@@ -112,9 +143,10 @@ func (r *run) splitElection(nominee, voter process) {
 // moveAtOnce completes a move. The last committed entry stands for its mark, and the leaver is gone.
 func (r *run) moveAtOnce() {
 	r.replicas[second].status = stopped
-	r.certifyMove()
+	r.certified[secondSeat], r.arbiterApproved = r.replicas[first].committed(), true
+	r.takeEffect(secondSeat, "the arbiter")
 	for p := range processes {
-		if r.replicas[p].running() && r.replicas[p].seat != movingSeat {
+		if r.replicas[p].running() && r.replicas[p].seat != secondSeat {
 			r.adoptMove(p)
 		}
 	}

@@ -7,9 +7,9 @@ type process uint8
 
 const (
 	first     process = iota // A, always honest
-	second                   // B, always honest, and the leaver in a move
+	second                   // B, always honest, and the leaver if there is only one move
 	third                    // C, or the rogue's first process
-	successor                // S, which takes the second seat in a move
+	successor                // S, which takes the seat that a move vacates
 	spare                    // this slot and the next hold the rogue's copies, or an honest backup
 	processes = spare + 2
 )
@@ -25,9 +25,10 @@ func (s processSet) has(p process) bool { return s&only(p) != 0 }
 type seat uint8
 
 const (
-	movingSeat seat = 1
-	thirdSeat  seat = 2
-	noSeat     seat = 3
+	firstSeat seat = iota
+	secondSeat
+	thirdSeat
+	noSeat
 )
 
 func remaining(a, b seat) seat { return 3 - a - b }
@@ -47,6 +48,7 @@ const (
 	follower
 	candidate
 	leader
+	retired // has said farewell, and is yet to open its next stream
 	stopped
 )
 
@@ -81,6 +83,8 @@ type peer struct {
 	granted stream // the last stream that it gave a grant; only two drafts use it
 	acked   point  // the most that it has acknowledged to that seat
 	grant   grant  // from that seat, while it is joining
+	// farewell is set from a farewell that names this peer until the next stream has joined.
+	farewell bool
 
 	// verified stands for the last entry that it has replayed of that seat. The model keeps no positions
 	// or hashes. It keeps instead the processes whose history passes through that entry.
@@ -100,6 +104,7 @@ type grant struct {
 	term     uint8
 	floor    point
 	lostData bool
+	joined   bool // the issuer holds its own grants. It is noted only where a farewell needs it.
 }
 
 // A world is one state of the search. It holds only bytes, so that it can be copied and hashed cheaply.
@@ -109,9 +114,14 @@ type world struct {
 	delayed  message
 
 	incarnations [3]uint8 // how many each seat has used
-	certified    bool     // the move has its certificate
-	mark         raftLog  // which names the point at the end of this log
 	convicted    bool     // the honest replicas hold a proof against the rogue
+
+	// certified holds, for each seat whose stayers have certified its move, the log up to the mark.
+	certified       [3]raftLog
+	certifiedTwice  bool // a stayer has certified two moves. The leaver of one could approve that, and the arbiter the other.
+	arbiterApproved bool
+	moved           bool // a move has its third signature, and so has taken effect
+	vacated         seat // by that move
 
 	// What clients know.
 	accepted  raftLog // the most records that a receipt has shown
@@ -141,8 +151,8 @@ func (r *run) has(f Faults) bool { return r.faults&f != 0 }
 func (r *run) isRogue(p process) bool { return r.Rogue && r.replicas[p].seat == thirdSeat }
 
 // holder returns the honest process that has a seat in a roster.
-func holder(s seat, roster uint8) process {
-	if s == movingSeat && roster == 1 {
+func (r *run) holder(s seat, roster uint8) process {
+	if s == r.vacated && roster == 1 {
 		return successor
 	}
 	return process(s)
@@ -151,8 +161,8 @@ func holder(s seat, roster uint8) process {
 // honestHolders lists the honest processes that hold the shard now.
 func (r *run) honestHolders() []process {
 	holders := &[3]process{first, second, third}
-	if r.certified {
-		holders[1] = successor
+	if r.moved {
+		holders[r.vacated] = successor
 	}
 	if r.Rogue {
 		return holders[:2]

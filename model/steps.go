@@ -3,10 +3,13 @@ package model
 // steps calls next with every state that one step can lead to.
 func (r *run) steps(next func(run)) {
 	for p := range processes {
-		if !r.replicas[p].running() {
+		running := r.replicas[p].running()
+		if !running && r.replicas[p].status != retired {
 			continue
 		}
-		r.localSteps(p, next)
+		if running {
+			r.localSteps(p, next)
+		}
 		if r.isRogue(p) {
 			r.rogueSteps(p, next)
 		} else {
@@ -14,7 +17,7 @@ func (r *run) steps(next func(run)) {
 		}
 		for to := range processes {
 			me, other := &r.replicas[p], &r.replicas[to]
-			if other.running() && other.seat != me.seat && other.roster == me.roster {
+			if running && other.running() && other.seat != me.seat && other.roster == me.roster {
 				r.joinSteps(p, to, next)
 				r.raftSteps(p, to, next)
 			}
@@ -23,11 +26,7 @@ func (r *run) steps(next func(run)) {
 	if r.delayed.kind != noMessage {
 		r.delayedSteps(next)
 	}
-	if r.Move && !r.certified && r.mayCertifyMove() {
-		n := *r
-		n.certifyMove()
-		next(n)
-	}
+	r.approvalSteps(next)
 	if !r.convicted && r.forkIsProvable() {
 		n := *r
 		n.convict()
@@ -42,7 +41,7 @@ func (r *run) convict() {
 
 func (r *run) localSteps(p process, next func(run)) {
 	me := &r.replicas[p]
-	if r.certified && me.roster == 0 && me.seat != movingSeat {
+	if r.moved && me.roster == 0 && me.seat != r.vacated {
 		n := *r
 		n.adoptMove(p)
 		next(n)
@@ -55,24 +54,16 @@ func (r *run) localSteps(p process, next func(run)) {
 		n.write(p)
 		next(n)
 	}
-	if r.Move && me.roster == 0 && !me.log.has(moveOrder) {
-		n := *r
-		n.propose(p, moveOrder)
-		next(n)
-	}
-	if me.parted() && !me.log.has(moveMark) {
-		n := *r
-		n.propose(p, moveMark)
-		next(n)
-	}
+	r.orderSteps(p, next)
 }
 
 // needsToAsk reports whether a replica would send a join request to a process. One that serves does so
-// only if the other hears a rival stream, since any message of its own would then be refused in the same way.
+// only if the other hears a rival stream, since any message of its own would then be refused in the same way,
+// or if it may have joined without the other, after a farewell.
 func (r *run) needsToAsk(p, to process) bool {
 	me := &r.replicas[p]
 	heard := r.replicas[to].peers[me.seat].hears
-	displaced := heard != me.stream && (heard.number >= me.stream.number || r.isRogue(p))
+	displaced := heard != me.stream && (heard.number >= me.stream.number || r.isRogue(p) || r.Farewells)
 	return me.status == joining || me.serving() && displaced && !r.isRogue(to)
 }
 
@@ -143,6 +134,7 @@ func (r *run) restartSteps(p process, next func(run)) {
 		return
 	}
 	me, backup := &r.replicas[p], &r.replicas[spare]
+	r.farewellSteps(p, next)
 	restart := *r
 	restart.restarts++
 
@@ -178,10 +170,13 @@ func (r *run) restartSteps(p process, next func(run)) {
 		n.replicas[spare] = *me
 		n.replicas[spare].status = backedUp
 		n.replicas[spare].dropGrants()
+		if me.status != retired {
+			n.replicas[spare].dropFarewell()
+		}
 		n.inherit(spare, only(p))
 		n.tell(p, "has its disk backed up")
 		next(n)
-	case backup.seat != me.seat || me.seat == movingSeat && backup.roster != me.roster:
+	case backup.seat != me.seat || r.moved && me.seat == r.vacated && backup.roster != me.roster:
 	case !r.OldDisksShow || r.backupShowsAsOld(p):
 		n = restart
 		n.replicas[p] = *backup

@@ -85,7 +85,7 @@ func (r *run) routeTo(p, witness process) route {
 // in the history of a process, beyond its fork from one of some rivals.
 func (r *run) otherWitnessCertifies(p, witness process, rivals processSet) bool {
 	me, audited := &r.replicas[witness], r.replicas[p].seat
-	other := &r.replicas[holder(remaining(me.seat, audited), me.roster)]
+	other := &r.replicas[r.holder(remaining(me.seat, audited), me.roster)]
 	theirs := &other.peers[audited]
 	if !theirs.verified.has(p) || theirs.forked&rivals == 0 || theirs.verified&me.peers[audited].verified != 0 {
 		return false
