@@ -23,6 +23,7 @@ A seed fixes the union and all that befalls it, so a run repeats exactly. One
 seed tells its story; several give a summary, and name those that failed.
 A seed's last digit says who fails: 0 and 5 have lost disks and no rogue, 8 has
 lost disks and a rogue firm, 9 has two rogue firms, and the rest have one.
+In 6 the rogue first forks across a partition that is long enough to move seats.
 Seeds from 1000000 on have larger unions, longer storms and more load.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

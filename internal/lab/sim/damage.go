@@ -15,8 +15,9 @@ import (
 //
 //   - Two failed seats can lose or contradict what has not passed Confirm. Two empty
 //     disks cannot: the shard waits instead.
-//   - Three failed seats can lose anything, and so can two while the third's new holder
-//     has yet to get the records. No honest disk then has them.
+//   - Three failed seats can lose anything.
+//   - With two failed seats, and a new holder of the third that has yet to get the records, no honest
+//     disk has them. Even so, only a waiver or two rogue firms can make the shard go on without them.
 //   - A shard may wait for an amendment in the cases of [world.whyWait]. The firms then
 //     sign it, and the shard must serve.
 //
@@ -98,7 +99,7 @@ func (w *world) assess(shard charter.Shard) {
 	if mayLose {
 		d.unconfirmedUntil = forever
 	}
-	if failed >= 3 || mayLose && !w.anyHasRecords(shard) {
+	if failed >= 3 || mayLose && !w.anyHasRecords(shard) && (d.waived || d.twoRogues) {
 		d.allUntil = forever
 	}
 }

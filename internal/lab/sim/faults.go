@@ -52,6 +52,9 @@ func (w *world) scheduleFaults() {
 		f := pick(w, w.faults...)
 		w.after(at, func() { f.strike(w) })
 	}
+	if w.splits {
+		w.after(w.between(sec, splitBy), w.split)
+	}
 	for at := sec; at < w.storm; at += w.between(0, sec) {
 		w.after(at, func() {
 			if m := w.anyHolder(); m.process != nil {
@@ -70,6 +73,51 @@ func (w *world) partition(out, in bool) {
 		}
 	}
 	w.sunder(c, w.spell())
+}
+
+// halve returns a cut that leaves each side able to move a seat. Each gets one of two replicas,
+// and its share of the spare servers and the clients.
+func (w *world) halve(a, b, third *member) *cut {
+	c := &cut{inside: []*member{a}, out: true, in: true}
+	others := slices.DeleteFunc(shuffled(w, w.members), func(m *member) bool { return m == a || m == b || m == third })
+	for _, dealt := range [][]*member{w.servers, w.clients} {
+		inside := w.chance(0.5)
+		for _, m := range others {
+			if slices.Contains(dealt, m) && !m.rogue {
+				if inside = !inside; inside {
+					c.inside = append(c.inside, m)
+				}
+			}
+		}
+	}
+	return c
+}
+
+// longPartition halves the union for longer than a short absence. A shard's third replica may reach both sides.
+func (w *world) longPartition() {
+	seats := shuffled(w, w.seats(w.anyShard()))
+	c := w.halve(seats[0], seats[1], seats[2])
+	if w.chance(0.5) {
+		c.bridge = seats[2]
+	}
+	w.sunder(c, w.between(6*sec, 18*sec))
+}
+
+// splitBy is the latest that a split begins.
+const splitBy = 3 * sec
+
+// split is a long partition between the honest replicas of a shard whose third is a rogue, which forks across it.
+func (w *world) split() {
+	for _, shard := range w.rand.Perm(w.shards) {
+		seats := shuffled(w, w.seats(charter.Shard(shard)))
+		if i := slices.IndexFunc(seats, func(m *member) bool { return m.rogue }); i >= 0 {
+			c, d := w.halve(seats[(i+1)%3], seats[(i+2)%3], seats[i]), w.between(8*sec, 20*sec)
+			c.bridge = seats[i]
+			seats[i].twins.straddle(c.inside, d)
+			w.sunder(c, d)
+			return
+		}
+	}
 }
 
 func (w *world) sunder(c *cut, d time.Duration) {
@@ -178,8 +226,7 @@ func (w *world) loseDiskBeside(tolerated int, m *member, old bool, down time.Dur
 // commit without the third, and one of them loses its disk. As soon as it has its
 // vouchers, the only replica that still holds those writes is cut off.
 func (w *world) ambush() {
-	seats := w.seats(w.anyShard())
-	w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	seats := shuffled(w, w.seats(w.anyShard()))
 	victim, holder, laggard := seats[0], seats[1], seats[2]
 	apart := w.between(sec, 3*sec)
 	w.sunder(&cut{inside: []*member{laggard}, out: true, in: true}, apart)
@@ -194,11 +241,10 @@ func (w *world) ambush() {
 
 // wipeTwo lets two replicas commit without the third, and then empties both their disks.
 func (w *world) wipeTwo() {
-	seats, apart := w.seats(w.anyShard()), w.between(sec, 3*sec)
+	seats, apart := shuffled(w, w.seats(w.anyShard())), w.between(sec, 3*sec)
 	if !w.chance(0.3) { // the shard then waits for the rest of the storm
 		return
 	}
-	w.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	w.sunder(&cut{inside: seats[:1], out: true, in: true}, apart)
 	w.after(apart, func() {
 		for _, m := range seats[1:] {
@@ -272,19 +318,32 @@ func (w *world) waylay(move *charter.Move) {
 		if w.healedAt != 0 {
 			return
 		}
-		switch w.count("moves waylaid"); w.rand.IntN(4) {
+		switch w.count("moves waylaid"); w.rand.IntN(5) {
 		case 0:
 			w.crash(victim, w.spell())
 		case 1:
 			w.sunder(&cut{inside: []*member{victim}, out: true, in: true}, w.spell())
 		case 2:
 			w.loseDisk(victim, w.chance(0.7), w.spell()/4)
+		case 3: // the successor is left with nobody who remembers the move
+			for _, id := range stayers {
+				w.forget(w.member(id))
+			}
 		default: // a stayer forgets the move, and meets only the old holder and a client
 			w.loseDisk(stayer, true, 0)
 			leaver.start()
 			w.sunder(&cut{inside: []*member{stayer, leaver, pick(w, w.clients...)}, out: true, in: true}, w.between(2*sec, 6*sec))
 		}
 	})
+}
+
+// forget has a server start again on an old or an empty disk. A rogue does that of its own accord.
+func (w *world) forget(m *member) {
+	if m.twins != nil {
+		m.twins.restart(m.twins.anyPastDisk())
+	} else {
+		w.loseDiskBeside(1, m, w.chance(0.3), w.spell()/4)
+	}
 }
 
 // heal ends every fault.

@@ -11,6 +11,7 @@ import (
 // upheavals strike among the faults, in about a third of the seeds.
 var upheavals = []fault{
 	{"long absence", (*world).absent},
+	{"long partition", (*world).longPartition},
 	{"graceful stop", (*world).stop},
 	{"drain", func(w *world) { w.amend(w.naming(charter.DrainServer, pick(w, w.servers...))) }},
 	{"evict", (*world).evict},

@@ -27,6 +27,7 @@ const (
 	level      = "every honest replica catches up"
 	confirms   = "Confirm returns if nobody cheats"
 	oneCharter = "every honest server ends with the same charter"
+	oneMove    = "no two honest members hold different moves from one roster"
 	refilled   = "every seat that should move does"
 	truncated  = "no single firm can fill an honest server's disk"
 	noError    = "no honest member meets an error"
@@ -162,8 +163,11 @@ func (w *world) convicted(shard charter.Shard) bool {
 	})
 }
 
-// checkEvidence judges the proofs and the admissions of loss that a process holds.
+// checkEvidence judges the moves, the proofs and the admissions of loss that a process holds.
 func (w *world) checkEvidence(p *process) {
+	if !p.Server && !p.rogue { // a server's moves count once they are on its disk
+		w.checkMoves(p.member, p.checker.Charter())
+	}
 	for _, f := range p.disputes().Files() {
 		if accused := w.member(f.Server); f.Item.Kind() == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
 			w.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", p, accused)

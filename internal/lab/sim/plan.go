@@ -51,6 +51,8 @@ type scenario struct {
 	losses bool
 	// scripted lets the rogues also use the behaviours of package rogue.
 	scripted bool
+	// splits begins with a long partition in which seats can move on both sides, and the rogue is on both.
+	splits bool
 }
 
 // scenarios is indexed by a seed's last digit.
@@ -61,7 +63,7 @@ var scenarios = [10]scenario{
 	3: {rogueFirms: 1},
 	4: {rogueFirms: 1},
 	5: {losses: true},
-	6: {rogueFirms: 1},
+	6: {rogueFirms: 1, splits: true},
 	7: {rogueFirms: 1, scripted: true},
 	8: {rogueFirms: 1, losses: true},
 	9: {rogueFirms: 2, scripted: true},
@@ -80,6 +82,9 @@ func (w *world) drawPlan() {
 		w.drawHeavyPlan()
 	} else {
 		w.drawLightPlan()
+	}
+	if p.splits {
+		w.allowForSplits()
 	}
 	var names []string
 	for _, f := range p.faults {
@@ -133,6 +138,16 @@ func (w *world) drawHeavyPlan() {
 	p.linger = p.limits.Retention < time.Hour && p.rogueFirms < 2 && w.chance(1.0/3)
 }
 
+// allowForSplits gives the union two spare servers, and the time for an absent server to lose its seat.
+func (w *world) allowForSplits() {
+	p := &w.plan
+	p.firms = max(p.firms, pick(w, 4, 5, 5, 5))
+	p.serverCount = max(p.serverCount, p.firms, pick(w, 5, 6))
+	p.storm = max(p.storm, w.between(12*sec, 20*sec))
+	w.drawLimits()
+	p.limits.Absence, p.limits.Patience = 2*sec, 2*sec
+}
+
 // drawSurroundings draws the network, the disks and the clocks, given the chance of datagrams.
 func (w *world) drawSurroundings(datagrams float64) {
 	p := &w.plan
@@ -158,6 +173,13 @@ func some[T any](w *world, chance float64, list []T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(T) bool { return !w.chance(chance) })
 }
 
+// shuffled returns the items of a list in a random order.
+func shuffled[T any](w *world, list []T) []T {
+	list = slices.Clone(list)
+	w.rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
 // clientCount gives a client to each of the first firms.
 const clientCount = 4
 
@@ -172,6 +194,7 @@ func (w *world) found() {
 	w.founding, w.checker = w.charter, chain.NewChecker(w.charter)
 	w.enrol()
 	w.net, w.firstToKnow, w.damage = newNetwork(), map[moveName]*member{}, make([]damage, w.shards)
+	w.heldMoves, w.markedSeats = map[rosterName]heldMove{}, map[rosterName]int{}
 	w.recruit()
 	w.logf("%s", w.result.Plan)
 	w.steward = pick(w, w.honest(w.clients)...)

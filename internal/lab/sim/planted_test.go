@@ -87,6 +87,14 @@ var plants = []plant{
 	{"challenge-may-reverse-range", noFraming, []edit{{"evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"}}},
 	{"challenge-may-be-badly-signed", noFraming, []edit{{"evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"}}},
 	{"proofs-do-not-spread", spread, []edit{{"internal/dispute/gossip.go", "if line.Exposed && s.proof != nil {", "if false {"}}},
+	{"move-needs-no-third-signature", oneMove, []edit{
+		{"charter/move.go", "if m.Approver != m.Leaver() && ", "if false && "},
+		{"internal/server/moving.go", "\t\ts.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})", "s.n.approve(transport.Peer{Member: id}, *move)"},
+		{"internal/server/moving.go", " || !slices.Contains(n.approvers(&move), n.signer.Member)", ""},
+		{"internal/server/moving.go", "s != nil && s.replica.Marked()", "s != nil && false"},
+	}},
+	{"any-successor-approves", oneMove, []edit{{"internal/server/moving.go", "if n.disputes.State(arbiter) == dispute.Exposed {", "if dispute.Exposed != dispute.Trusted {"}}},
+	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/moving.go", "s != nil && s.replica.Marked()", "s != nil && false"}}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
 	// These were real, and the simulator found them.

@@ -39,6 +39,8 @@ type recovery struct {
 	heldSince time.Duration // all that the phase demands has held since then, or 0
 	unmet     *Breach       // at the present look
 
+	mostStallers int // of any move that has been due since the healing
+
 	probes    []probe // by shard
 	calmReads []*operation
 	anomalies []anomaly
@@ -113,14 +115,26 @@ func (r *recovery) running(members []*member) (processes []*process) {
 	return processes
 }
 
-// moveDelay returns how much longer a move may take, if that is all that is lacking and a rogue may be
-// stalling it. The threat model allows that for ten minutes for each rogue, and the move must then be made.
+// stallers counts the rogues that can stall the move of a shard's seat, whose stayers are honest. The threat
+// model allows each ten minutes. Those are the successors that are invited before an honest one, and are not
+// proven guilty: each can learn the records for ever.
+func (r *recovery) stallers(shard charter.Shard, seat int) (count int) {
+	for _, id := range r.charter.Successors(shard, seat) {
+		if m := r.member(id); !m.rogue {
+			break
+		} else if !m.proven {
+			count++
+		}
+	}
+	return count
+}
+
+// moveDelay returns how much longer a move may take, if that is all that is lacking.
 func (r *recovery) moveDelay() time.Duration {
 	if r.unmet.Promise != refilled {
 		return 0
 	}
-	rogues := len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.rogue }))
-	return time.Duration(rogues) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
+	return time.Duration(r.mostStallers) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
 }
 
 func (r *recovery) look() {
@@ -246,18 +260,24 @@ func (r *recovery) checkServing() {
 			continue
 		}
 		r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), probe.owed)
-		if probe.rescued || r.now-probe.servedAt < rescueAfter {
-			continue
-		}
-		if why := r.whyWait(shard); why != "" {
-			r.logf("shard %d waits: %s", shard, why)
-			r.logReplicas()
-			r.count("shards rescued by an amendment: " + why)
-			r.rescue(shard)
-			probe.rescued, r.deadline, r.settleBy = true, r.now+recoveryLimit, r.now+recoveryLimit
+		if r.now-probe.servedAt >= rescueAfter && r.stepIn(shard) {
 			return // a new server may be yet to start
 		}
 	}
+}
+
+// stepIn has the firms rescue a shard, once, if it may wait. It reports whether they did.
+func (r *recovery) stepIn(shard charter.Shard) bool {
+	why := r.whyWait(shard)
+	if r.probes[shard].rescued || why == "" {
+		return false
+	}
+	r.logf("shard %d waits: %s", shard, why)
+	r.logReplicas()
+	r.count("shards rescued by an amendment: " + why)
+	r.rescue(shard)
+	r.probes[shard].rescued, r.deadline, r.settleBy = true, r.now+recoveryLimit, r.now+recoveryLimit
+	return true
 }
 
 // checkLevel demands that every honest replica has caught up, not only the two that serve, and
@@ -378,11 +398,14 @@ func (r *recovery) checkRefills() {
 				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
 				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue
 				if fits && (due || home) {
-					// The shard may have come to wait after its last write. Another shows that, and the firms then rescue it.
-					if r.probes[shard].owed == 0 && !r.probes[shard].rescued && r.whyWait(shard) != "" {
-						r.ask(session.Op{Kind: replica.Put, Key: r.freshKey(shard)})
+					if due { // only the home server is invited otherwise
+						r.mostStallers = max(r.mostStallers, r.stallers(shard, i))
 					}
 					r.lacks(refilled, "%s, which is %s, keeps seat %d of shard %d, on %v, though %s could take it", holder, holder.standing(), i, shard, seats, m)
+					// A shard that may wait makes no move, whether or not a rogue helps it to serve meanwhile.
+					if r.now > r.settleBy-rescueAfter && r.stepIn(shard) {
+						return
+					}
 				}
 			}
 		}

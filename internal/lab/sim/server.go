@@ -65,11 +65,14 @@ func startServer(p *process) {
 // step runs the reference unchanged, and notices when it commits a move.
 func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	p.replicas[shard] = r
-	moving := r.Vacating() != nil
+	moving, marked := r.Vacating() != nil, r.Marked()
 	outputs, err := r.Step(state, in)
 	if move := r.Vacating(); err == nil && move != nil && !moving {
 		p.w.logf("%s commits the move of seat %d of shard %d to %s", p, move.Seat, shard, p.w.member(move.To))
 		p.w.waylay(move)
+	}
+	if err == nil && r.Marked() && !marked {
+		p.w.noteMark(r.Vacating())
 	}
 	return outputs, err
 }

@@ -89,7 +89,9 @@ type world struct {
 	damage []damage // by shard
 	// firstToKnow holds the first honest server to store each move.
 	firstToKnow map[moveName]*member
-	healedAt    time.Duration // 0 until then
+	heldMoves   map[rosterName]heldMove
+	markedSeats map[rosterName]int // the seat that the last mark from each roster vacates
+	healedAt    time.Duration      // 0 until then
 }
 
 // maxEvents is far beyond what any five simulated minutes take, so reaching it means that something spins.

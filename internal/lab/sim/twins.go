@@ -150,6 +150,9 @@ func (t *twins) begin() {
 		return
 	}
 	t.restart(storage.NewMemory())
+	if t.w.splits { // until then it keeps its good standing
+		t.restUntil = splitBy
+	}
 	t.w.after(t.w.between(0, t.w.storm/2), t.play)
 }
 
@@ -161,7 +164,7 @@ func (t *twins) play() {
 	if len(t.processes) == 0 {
 		t.restart(t.anyPastDisk())
 	}
-	if len(t.processes) > 0 {
+	if len(t.processes) > 0 && w.now >= t.restUntil {
 		trick := pick(w, t.tricks...)
 		w.count("tricks: " + trick.name)
 		w.logf("%s %s", t, trick.name)
@@ -354,6 +357,35 @@ func (t *twins) divide() {
 	}
 	round()
 	t.restUntil = w.now + w.between(0, 6*sec)
+}
+
+// straddle forks a process, and puts one branch on each side of a partition that lasts for d. Neither side
+// can prove that meanwhile. After a time the rogue may let some types of frame cross, or go back to its tricks.
+func (t *twins) straddle(side []*member, d time.Duration) {
+	w := t.w
+	if len(t.processes) == 0 || t.stopped {
+		return
+	}
+	original := cmp.Or(t.shownTo(side[0]), t.anyProcess())
+	t.started++
+	twin := original.replicate(t.started)
+	if twin.ended {
+		return
+	}
+	w.count("tricks: forks across a long partition")
+	t.adopt(twin)
+	t.showAll(original)
+	for _, m := range side {
+		t.shown[m] = twin
+	}
+	t.conduct, t.restUntil = conduct{}, w.now+w.between(d/2, 3*d)
+	t.reconnect()
+	w.after(w.between(d/3, d), func() {
+		if !t.stopped {
+			t.conduct.shared = w.someKinds()
+			t.reconnect()
+		}
+	})
 }
 
 func (t *twins) oldOrNewProcess() *process {
