@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // An amending is the next version while an amendment's changes are made to it.
@@ -75,6 +76,8 @@ func (r *amending) make(ch Change) (err error) {
 		takes.Address, err = ch.Address, r.rotate(ch)
 	case SetAccess:
 		takes, err = Change{Kind: ch.Kind, Rules: ch.Rules}, r.setAccess(ch.Rules)
+	case SetHistory:
+		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.setHistory(ch.Term)
 	case WaiveVoucher:
 		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
 	default:
@@ -150,6 +153,17 @@ func (r *amending) rotate(ch Change) error {
 	}
 	delete(r.taken, [2]string{"name", ch.Name})
 	return r.add(Change{Name: ch.Name, Firm: r.FirmName(old.Firm), Key: ch.Key, Address: cmp.Or(ch.Address, old.Address)}, old.Server)
+}
+
+func (r *amending) setHistory(text string) error {
+	var term Duration
+	if err := term.Set(text); err != nil {
+		return err
+	}
+	if r.limits.History = time.Duration(term); term <= 0 {
+		return errors.New("history must be kept for some time: give a positive one")
+	}
+	return nil
 }
 
 func (r *amending) waive(ch Change) error {

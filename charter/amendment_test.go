@@ -67,7 +67,7 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 		t.Error("an answer for what does not exist")
 	}
 	// Every amendment's signatures depend on this.
-	if got := c.Hash().Short(); got != "31afaf6eecc19a17" {
+	if got := c.Hash().Short(); got != "6bf3fe4270fdb763" {
 		t.Errorf("the encoding of amendments changed: %s", got)
 	}
 }

@@ -16,8 +16,9 @@ const (
 	RevokeClient Kind = "revoke-client" // Name
 	// RotateKey (Name, the new Key, perhaps a new Address) enrols a new ID, which
 	// inherits the old one's name, firm, access and home seats.
-	RotateKey Kind = "rotate-key"
-	SetAccess Kind = "set-access" // Rules, which replace all others
+	RotateKey  Kind = "rotate-key"
+	SetAccess  Kind = "set-access"  // Rules, which replace all others
+	SetHistory Kind = "set-history" // Term, a [Duration]
 	// WaiveVoucher (Shard, Seats) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
@@ -32,13 +33,14 @@ type Change struct {
 	Firm    string   `json:"firm,omitempty"`
 	Key     string   `json:"key,omitempty"`
 	Address string   `json:"address,omitempty"`
+	Term    string   `json:"term,omitempty"`
 	Rules   []Rule   `json:"rules,omitempty"`
 	Shard   Shard    `json:"shard,omitzero"`
 	Seats   []string `json:"seats,omitempty"` // servers' names, or keys
 }
 
 func (ch *Change) texts() []*string {
-	return []*string{(*string)(&ch.Kind), &ch.Name, &ch.Firm, &ch.Key, &ch.Address}
+	return []*string{(*string)(&ch.Kind), &ch.Name, &ch.Firm, &ch.Key, &ch.Address, &ch.Term}
 }
 
 func (ch *Change) append(b []byte) []byte {

@@ -10,9 +10,10 @@
 //	list of clients  (name, firm's number, key)
 //	shards scatter retention grace patience
 //	absence, list of rules (prefix, list of readers, list of writers)
+//	history
 //
-// Keys are fixed fields, times are in nanoseconds, and defaults are filled in. The
-// last line is left out if absence is the default and there are no rules.
+// Keys are fixed fields, times are in nanoseconds, and defaults are filled in. The last
+// line is left out if it is the default, and then so is the one before if absence is too and there are no rules.
 // That hash names the union, however the file is laid out and whichever firms
 // signed it. The 1 also stands for the rule that places shards.
 //
@@ -74,6 +75,7 @@ type Limits struct {
 	Grace     time.Duration // how long before an outside witness may release in a resident's stead
 	Patience  time.Duration // how long a challenger waits before it suspects
 	Absence   time.Duration // how long a server may be unheard before its seats move
+	History   time.Duration // how long a record's version is kept after it has been replaced
 }
 
 // A Charter is a valid, signed charter. It never changes: learning of an amendment

@@ -40,7 +40,7 @@ func TestLookups(t *testing.T) {
 	if m != c.Member(8) || m != c.WithKey(private[8].Public().Bytes()) || m.Server || c.FirmName(m.Firm) != "f2" {
 		t.Errorf("c2 is %+v", m)
 	}
-	if want := (charter.Limits{Retention: time.Hour, Grace: 24 * time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute}); c.Limits() != want {
+	if want := (charter.Limits{Retention: time.Hour, Grace: 24 * time.Hour, Patience: 5 * time.Second, Absence: 10 * time.Minute, History: 720 * time.Hour}); c.Limits() != want {
 		t.Errorf("limits %v", c.Limits())
 	}
 	if c.Member(0) != nil || c.Member(10) != nil || c.Named("f1") != nil || c.WithKey(chartertest.Key("f1").Public().Bytes()) != nil {
@@ -195,4 +195,28 @@ func FuzzParse(f *testing.F) {
 			t.Error("accepted terms that nobody signed")
 		}
 	})
+}
+
+func TestDurationsTakeDays(t *testing.T) {
+	for text, want := range map[string]string{
+		"30d": "30d", "720h": "30d", "1d": "24h0m0s", "1d12h": "36h0m0s", "90m": "1h30m0s",
+		"1.5d": "", "d": "", "1h1d": "", "1d-1h": "", "-1d": "", "99999d2000000h": "",
+	} {
+		var d charter.Duration
+		if err := d.Set(text); (err != nil) != (want == "") || err == nil && d.String() != want {
+			t.Errorf("%s is read as %v: %v", text, d, err)
+		}
+	}
+}
+
+func TestTheHistoryTermIsSignedAndAmended(t *testing.T) {
+	usual, _ := chartertest.New(4, 4, 1, 1)
+	c, _ := chartertest.New(4, 4, 1, 1, func(d *charter.Draft) { d.Limits.History = charter.Duration(time.Hour) })
+	if c.Union() == usual.Union() {
+		t.Fatal("the firms have not signed the term")
+	}
+	amended := chartertest.Amended(c, charter.Change{Kind: charter.SetHistory, Term: "2d"})
+	if amended.Limits().History != 48*time.Hour || amended.At(0).Limits().History != time.Hour {
+		t.Fatalf("the term is %v, and was %v", amended.Limits().History, amended.At(0).Limits().History)
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
+	"strconv"
 	"time"
 
 	"quayside.example/ledgerwatch/keys"
@@ -57,6 +60,7 @@ type DraftLimits struct {
 	Grace     Duration `json:"grace,omitzero"`
 	Patience  Duration `json:"patience,omitzero"`
 	Absence   Duration `json:"absence,omitzero"`
+	History   Duration `json:"history,omitzero"`
 }
 
 // WithDefaults returns the limits with their defaults filled in.
@@ -66,22 +70,46 @@ func (l DraftLimits) WithDefaults() Limits {
 		Grace:     cmp.Or(time.Duration(l.Grace), DefaultGrace),
 		Patience:  cmp.Or(time.Duration(l.Patience), DefaultPatience),
 		Absence:   cmp.Or(time.Duration(l.Absence), DefaultAbsence),
+		History:   cmp.Or(time.Duration(l.History), DefaultHistory),
 	}
 }
 
-// A Duration is written like "1h30m".
+// A Duration is written like "1h30m", or with whole days first, like "30d" or "1d12h".
 type Duration time.Duration
 
+const day = 24 * time.Hour
+
+var leadingDays = regexp.MustCompile(`^([0-9]{1,5})d([0-9.].*)?$`)
+
+// String spells two or more whole days in days.
+func (d Duration) String() string {
+	if t := time.Duration(d); t > day && t%day == 0 && t/day < 100_000 {
+		return fmt.Sprintf("%dd", int64(t/day))
+	}
+	return time.Duration(d).String()
+}
+
+// Set and Type make a Duration a command's flag.
+func (d *Duration) Set(text string) error { return d.UnmarshalText([]byte(text)) }
+
+// Type returns the name of such a flag's argument.
+func (*Duration) Type() string { return "duration" }
+
 // MarshalText implements [encoding.TextMarshaler].
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(string(text))
-	if err != nil {
-		return fmt.Errorf("%q is not a time: write one like 5s or 1h30m", text)
+	days, rest := 0, string(text)
+	if m := leadingDays.FindStringSubmatch(rest); m != nil {
+		days, _ = strconv.Atoi(m[1]) // it has five digits at most
+		rest = cmp.Or(m[2], "0")
 	}
-	*d = Duration(v)
+	v, err := time.ParseDuration(rest)
+	if err != nil || v > math.MaxInt64-time.Duration(days)*day {
+		return fmt.Errorf("%q is not a time: write one like 5s, 1h30m or 30d", text)
+	}
+	*d = Duration(v + time.Duration(days)*day)
 	return nil
 }
 

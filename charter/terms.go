@@ -33,6 +33,7 @@ const (
 	DefaultGrace     = 24 * time.Hour
 	DefaultPatience  = 5 * time.Second
 	DefaultAbsence   = 10 * time.Minute
+	DefaultHistory   = 30 * day
 )
 
 var (
@@ -79,7 +80,7 @@ func (d *Draft) terms() (*terms, error) {
 		return nil, fmt.Errorf("the union has %d shards: choose from 1 to %d", t.shards, MaxShards)
 	case t.scatter < 0 || t.scatter > MaxServers:
 		return nil, fmt.Errorf("scatter is %d: choose from 1 to %d, or leave it out", t.scatter, MaxServers)
-	case t.limits.Retention < 0 || t.limits.Grace < 0 || t.limits.Patience < 0 || t.limits.Absence < 0:
+	case t.limits.Retention < 0 || t.limits.Grace < 0 || t.limits.Patience < 0 || t.limits.Absence < 0 || t.limits.History < 0:
 		return nil, errors.New("a time limit is negative: make it positive, or leave it out")
 	case t.limits.Grace < t.limits.Retention:
 		return nil, fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", t.limits.Grace, t.limits.Retention)
@@ -196,8 +197,11 @@ func (t *terms) encode(servers int) []byte {
 	for _, limit := range []time.Duration{t.limits.Retention, t.limits.Grace, t.limits.Patience} {
 		b = wire.AppendUint(b, uint64(limit))
 	}
-	if t.limits.Absence != DefaultAbsence || len(t.access.list) > 0 {
+	if t.limits.Absence != DefaultAbsence || len(t.access.list) > 0 || t.limits.History != DefaultHistory {
 		b = wire.AppendList(wire.AppendUint(b, uint64(t.limits.Absence)), t.access.list, (*Rule).append)
+	}
+	if t.limits.History != DefaultHistory {
+		b = wire.AppendUint(b, uint64(t.limits.History))
 	}
 	return b
 }

@@ -38,8 +38,9 @@ type Config struct {
 
 // A Client is a connection to a union. It is safe for concurrent use.
 type Client struct {
-	loop *loop.Loop
-	dir  *dir
+	dates *datedStore
+	loop  *loop.Loop
+	dir   *dir
 
 	mu        sync.Mutex
 	started   []started // operations that the client's goroutine has not taken yet
@@ -96,8 +97,10 @@ func Open(cfg Config) (*Client, error) {
 		if c.dir, sc.Files, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
-		sc.Spool, sc.Store = spooler{c.dir}, c.dir
+		sc.Spool = spooler{c.dir}
 	}
+	c.dates = &datedStore{dir: c.dir, since: c.dir.dates()}
+	sc.Store = c.dates
 	c.loop, err = loop.Open(loop.Config{
 		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger, Beside: beside,
 		Closed: func(peer transport.Peer) { c.session.Closed(peer.Member) },
@@ -112,6 +115,7 @@ func Open(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.loop.Close(), c.dir.close())
 	}
+	c.dates.holds = func(id string) bool { item, _ := c.session.Disputes().Find(id); return item != nil }
 	c.session.OnStatus, c.ticker = c.checkWaiters, time.NewTicker(session.TickEvery)
 	go c.run()
 	return c, nil

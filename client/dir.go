@@ -78,6 +78,24 @@ func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][
 
 func (d *dir) evidencePath(id string) string { return filepath.Join(d.path, "evidence", id) }
 
+// dates returns the times of the evidence files. Without a dir there are none.
+func (d *dir) dates() map[string]time.Time {
+	dates := map[string]time.Time{}
+	if d == nil {
+		return dates
+	}
+	entries, err := os.ReadDir(d.evidencePath(""))
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			dates[e.Name()] = info.ModTime().UTC().Truncate(time.Second)
+		}
+	}
+	d.check(err)
+	return dates
+}
+
+func (d *dir) date(id string, at time.Time) { d.check(os.Chtimes(d.evidencePath(id), at, at)) }
+
 func (d *dir) spoolPath(number uint64) string {
 	return filepath.Join(d.path, "receipts", strconv.FormatUint(number, 10))
 }

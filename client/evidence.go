@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -17,6 +19,7 @@ type Evidence struct {
 	Server string
 	// Member tells a server whose key was rotated from the successor of the same name.
 	Member charter.ID
+	Since  time.Time // see [Client.HeldSince]
 }
 
 // Evidence lists the proofs, the admissions of loss, and the challenges that are
@@ -30,10 +33,45 @@ func (c *Client) Cleared() []Evidence { return c.list((*dispute.Tracker).Cleared
 func (c *Client) list(files func(*dispute.Tracker) []dispute.File) (list []Evidence) {
 	c.call(func() {
 		for _, f := range files(c.session.Disputes()) {
-			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server})
+			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server, Since: c.dates.since[f.ID]})
 		}
 	})
 	return list
+}
+
+// HeldSince returns when the client first held the file with that ID, by its own clock. Evidence itself has no time.
+func (c *Client) HeldSince(id string) (since time.Time) {
+	c.call(func() { since = c.dates.since[id] })
+	return since
+}
+
+// A datedStore notes when each piece of evidence is first kept. A directory keeps that as the file's time.
+type datedStore struct {
+	dir   *dir // may be nil
+	since map[string]time.Time
+	holds func(id string) bool
+}
+
+// manyDates is when those of challenges that are long settled are forgotten.
+const manyDates = 1 << 12
+
+func (s *datedStore) Keep(id string, file []byte) {
+	if s.since[id].IsZero() {
+		if len(s.since)%manyDates == manyDates-1 && s.holds != nil {
+			maps.DeleteFunc(s.since, func(id string, _ time.Time) bool { return !s.holds(id) })
+		}
+		s.since[id] = time.Now().UTC().Truncate(time.Second)
+	}
+	if s.dir != nil {
+		s.dir.Keep(id, file)
+		s.dir.date(id, s.since[id])
+	}
+}
+
+func (s *datedStore) Drop(id string) {
+	if s.dir != nil {
+		s.dir.Drop(id)
+	}
 }
 
 // EvidenceFile returns the file with that ID, or nil. A challenge stays available

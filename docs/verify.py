@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Usage: verify.py CHARTER EVIDENCE...
 
-Verifies Ledgerwatch receipts and fork proofs by evidence-format.md, and shares no
+Verifies Ledgerwatch receipts, histories and fork proofs by evidence-format.md, and shares no
 code with ledgerwatch-verify. It does not work out who holds a shard; the document
 says why guilt does not depend on that, and what it leaves unchecked in a receipt.
 It needs Python 3.8 and nothing else.
 
-It prints a line for each file. The exit status is for the last: 0 if guilt is
-proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt.
+It prints a line for each file. A later page of a history goes on from the file
+before it. The exit status is for the last: 0 if guilt is
+proven, 1 if it is invalid, 2 if there is no verdict, 3 for a genuine receipt or history.
 """
 import base64
 import collections
@@ -132,8 +133,8 @@ def check_signature(key, purpose, union, digest, signature):
 # The charter
 
 Member = collections.namedtuple("Member", "name firm key server")
-UNITS = {"h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
-CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access waive-voucher"
+UNITS = {"d": 86400 * 10**9, "h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access set-history waive-voucher"
 
 
 def unique(pairs):
@@ -153,8 +154,9 @@ def unhex(digits, size):
 
 def nanoseconds(limit):
     term = r"([0-9]+\.?[0-9]*|\.[0-9]+)(h|ms|m|s|us|µs|ns)"
-    need(re.fullmatch(f"({term})+|0", limit), "a limit is not a time")
-    return sum(int(fractions.Fraction(n) * UNITS[unit]) for n, unit in re.findall(term, limit))
+    days, rest = re.fullmatch("(?:([0-9]{1,5})d)?(.*)", limit, re.DOTALL).groups()
+    need(re.fullmatch(f"({term})+|0", rest) or days and not rest, "a limit is not a time")
+    return int(days or 0) * UNITS["d"] + sum(int(fractions.Fraction(n) * UNITS[unit]) for n, unit in re.findall(term, rest))
 
 
 def rule(thing):
@@ -163,7 +165,7 @@ def rule(thing):
 
 
 def change(thing):
-    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", rules=[], shard=0, seats=[])
+    *texts, rules, shard, seats = fields(thing, change="", name="", firm="", key="", address="", term="", rules=[], shard=0, seats=[])
     need(texts[0] in CHANGES.split(), "a change is of no known kind")
     return b"".join(map(text, texts)) + listed(rules, rule) + num(shard) + listed(seats, text)
 
@@ -173,15 +175,18 @@ class Charter:
         name, firms, servers, clients, shards, scatter, limits, access, signatures, amendments, _, _ = fields(
             json.loads(file.decode(), object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], shards=0, scatter=4,
             limits={}, access=[], signatures={}, amendments=[], moves=[], pending=None)
-        self.taken, self.firms, self.members = set(), {}, []
+        self.taken, self.firms, self.members, self.shards = set(), {}, [], shards
         need(len(firms) >= 4, "there are fewer than four firms")
         terms = b"ledgerwatch charter 1" + text(name) + listed(firms, self.firm)
         terms += listed(servers, lambda m: self.founder(m, True)) + listed(clients, lambda m: self.founder(m, False))
-        usual = dict(retention="1h", grace="24h", patience="5s", absence="10m")
-        *others, absence = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
+        usual = dict(retention="1h", grace="24h", patience="5s", absence="10m", history="30d")
+        *others, absence, history = [nanoseconds(given) or nanoseconds(default) for given, default in zip(fields(limits, **usual), usual.values())]
         terms += b"".join(map(num, [shards, scatter, *others]))
-        if absence != nanoseconds("10m") or access:
+        kept_as_usual = history == nanoseconds("30d")
+        if absence != nanoseconds("10m") or access or not kept_as_usual:
             terms += num(absence) + listed(access, rule)
+        if not kept_as_usual:
+            terms += num(history)
         self.union = previous = H(terms)
         self.agreed(signatures, b"charter", bytes(32), self.union)
 
@@ -226,6 +231,10 @@ class Charter:
         for firm, digits in signatures.items():
             check_signature(self.firms[firm], purpose, union, digest, unhex(digits, 64))
 
+    def member(self, number):
+        need(1 <= number <= len(self.members), "an ID names no member in the charter")
+        return self.members[number - 1]
+
     def server(self, number):
         need(1 <= number <= len(self.members) and self.members[number - 1].server, "an ID names no server in the charter")
         return self.members[number - 1]
@@ -268,6 +277,7 @@ STATUSES = ["done", "the condition does not hold", "not the leader", "busy", "wa
 GET, PUT, DELETE, HEADS = 1, 2, 3, 7
 OPERATIONS = {GET: "get", PUT: "put", DELETE: "delete", HEADS: "read of the history"}
 Body = collections.namedtuple("Body", "op client key said")
+Reply = collections.namedtuple("Reply", "request said newest")
 
 
 def body(r):
@@ -312,7 +322,7 @@ def reply(r):
         if request.op == GET and revision:
             said += f", value {r.fixed(32).hex()}, created at {r.num()}, version {r.num()}, written by client {r.id()}"
     need(r.ended(), "bytes follow the reply")
-    return request, said, newest
+    return Reply(request, said, newest)
 
 
 def acknowledgement(r):
@@ -343,15 +353,65 @@ def second_signer(charter, r, leader, entry):
     return follower
 
 
-def receipt(charter, r):
+def signed_reply(charter, r):
+    """Reads a receipt, and returns its stream, its reply, its second signer or None, and all that in words."""
     stream, position, digest, _ = authenticator(charter, r)
     entry = r.str(1280)
     need(H(entry) == digest, "the reply is not the one that was signed")
-    deed = f"signed at position {position} a reply to {reply(Reader(entry))[1]}"
+    answer = reply(Reader(entry))
+    deed = f"signed at position {position} a reply to {answer.said}"
     if not r.num(2):
-        return "genuine", stream, f"{deed}; no follower has signed it, so it is no receipt for a result"
+        return stream, answer, None, f"{deed}; no follower has signed it, so it is no receipt for a result"
     follower = second_signer(charter, r, stream, entry)
-    return "genuine", stream, f"{deed}; {follower.name} of firm {follower.firm} has signed that result too"
+    return stream, answer, follower, f"{deed}; {follower.name} of firm {follower.firm} has signed that result too"
+
+
+def receipt(charter, r, _):
+    stream, _, _, deed = signed_reply(charter, r)
+    return "genuine", stream, deed, None
+
+
+Page = collections.namedtuple("Page", "stream key next")
+
+
+def version(charter, r, link, key):
+    """Reads the version that a link names. Returns the link to the key's version before, and the write in words."""
+    start = r.at
+    need(r.fixed(1) == b"V", "a version is malformed")
+    revision, of_key, of_shard = r.num(2**62), version_link(r), version_link(r)
+    need(of_key[0] <= of_shard[0] < revision, "a version names a later one")
+    signed_from = r.at
+    write = body(r)
+    leaf, signature = H(b"\0", r.data[signed_from:r.at]), Reader(r.str(323))
+    need((revision, H(r.data[start:r.at])) == link, "a version has been changed, removed, added or moved")
+    need(write.op in (PUT, DELETE) and write.key == key, "a version is no write to the key")
+    writer = charter.member(write.client)
+    need(not writer.server, "a version's writer is no client")
+    check_signature(writer.key, b"requests", charter.union, climb(signature, leaf), signature.fixed(64))
+    need(signature.ended(), "bytes follow a writer's signature")
+    return of_key, f"revision {revision}, signed by {writer.name} of firm {writer.firm}: {write.said}"
+
+
+def history(charter, r, page):
+    """Reads a page of a history. page is what the file before it has left off at, or None."""
+    first = r.num(2)
+    if first:
+        stream, answer, follower, deed = signed_reply(charter, r)
+        key = answer.request.key
+        need(follower and answer.newest, "a history does not begin with two firms' receipt for a read of heads")
+        need(int.from_bytes(H(key)[-8:], "big") % charter.shards == stream.shard, "the key belongs to another shard")
+        charter.member(answer.request.client)
+        page = Page(stream, key, answer.newest)
+    else:
+        need(page, "a later page of a history lacks the pages before it")
+        deed = "signed for the history that this page goes on with"
+    count, link = r.num(4096 + 1), page.next
+    need(count > 0 or first and link[0] == 0, "a page has no version")
+    for _ in range(count):
+        link, said = version(charter, r, link, page.key)
+        deed += f"; {said}"
+    deed += f"; INCOMPLETE, as it lacks revision {link[0]} and any before" if link[0] else "; COMPLETE"
+    return "genuine", page.stream, deed, page._replace(next=link)
 
 
 def trail(charter, r):
@@ -364,10 +424,10 @@ def trail(charter, r):
     return (stream, *start)
 
 
-def fork(charter, r):
+def fork(charter, r, _):
     (stream, position, one), (stream2, position2, other) = trail(charter, r), trail(charter, r)
     need((stream, position) == (stream2, position2) and one != other, "the trails are not two hashes at one position of one stream")
-    return "guilty", stream, f"signed both {one.hex()} and {other.hex()} at position {position}"
+    return "guilty", stream, f"signed both {one.hex()} and {other.hex()} at position {position}", None
 
 
 def skip_moves(r):
@@ -379,33 +439,33 @@ def skip_moves(r):
         r.fixed(64)
 
 
-def judge(charter, file):
+def judge(charter, file, page):
     if re.fullmatch(rb"[A-Za-z0-9+/=\r\n]+", file.strip()):
         file = base64.b64decode(file)
     r = Reader(file)
     need(len(file) <= 24 << 20 and r.fixed(23) == b"ledgerwatch evidence 2\n", "this is no evidence file")
     need(r.fixed(32) == charter.union, "the file is from another union")
     kind = r.fixed(1)[0]
-    need(1 <= kind <= 6, "the file is of no known kind")
-    if kind not in (1, 3):
-        return "none", "this is neither a fork nor a receipt: use ledgerwatch-verify"
-    verdict, stream, deed = (fork if kind == 1 else receipt)(charter, r)
+    need(1 <= kind <= 7, "the file is of no known kind")
+    if kind not in (1, 3, 7):
+        return "none", "this is no fork, receipt or history: use ledgerwatch-verify", None
+    verdict, stream, deed, page = {1: fork, 3: receipt, 7: history}[kind](charter, r, page)
     if not r.ended():
         skip_moves(r)
     need(r.ended(), "bytes follow the end")
     server = charter.server(stream.server)
     return verdict, (f"{server.name} of firm {server.firm}, in stream {stream.number} of incarnation {stream.incarnation.hex()} "
-                     f"on shard {stream.shard} of union {charter.union.hex()}, {deed}")
+                     f"on shard {stream.shard} of union {charter.union.hex()}, {deed}"), page
 
 
-def verdict_on(charter, path):
+def verdict_on(charter, path, page):
     try:
         with open(path, "rb") as f:
-            return judge(charter, f.read((32 << 20) + 1))
+            return judge(charter, f.read((32 << 20) + 1), page)
     except (Invalid, ValueError) as why:
-        return "invalid", why
+        return "invalid", why, None
     except OSError as why:
-        return "none", why
+        return "none", why, None
 
 
 def main(arguments):
@@ -418,8 +478,9 @@ def main(arguments):
     except (Invalid, OSError, ValueError, TypeError, KeyError, AttributeError) as why:  # JSON may have any shape
         print(f"none: the charter cannot be used: {why}")
         return 2
+    page = None
     for path in arguments[1:]:
-        verdict, why = verdict_on(charter, path)
+        verdict, why, page = verdict_on(charter, path, page)
         print(f"{verdict}: {why}")
     return ["guilty", "invalid", "none", "genuine"].index(verdict)
 

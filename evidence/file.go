@@ -7,7 +7,7 @@
 // by the accused's signature or by the charter; anything missing makes the proof
 // invalid, never the server guilty.
 //
-// A [Receipt], a [Challenge], an [Answer] and a [Loss] are genuine or not, but
+// A [Receipt], a [Challenge], an [Answer], a [Loss] and a [History] are genuine or not, but
 // prove no guilt.
 //
 // A file is the text "ledgerwatch evidence 2\n", the union's hash, one byte for
@@ -42,18 +42,19 @@ const (
 	KindChallenge
 	KindAnswer
 	KindLoss
+	KindHistory
 )
 
 // String returns the kind's name, as the gateway lists it.
 func (k Kind) String() string {
-	if k < KindFork || k > KindLoss {
+	if k < KindFork || k > KindHistory {
 		return "unknown"
 	}
-	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss"}[k-1]
+	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss", "history"}[k-1]
 }
 
 // An Item is what a file holds: a *Fork, a *Segment (as a deviation), a *Receipt,
-// a *Challenge, an *Answer or a *Loss.
+// a *Challenge, an *Answer, a *Loss or a *History.
 type Item interface {
 	Kind() Kind
 	Append(b []byte) []byte
@@ -64,6 +65,14 @@ type Item interface {
 func Encode(union wire.Hash, item Item) []byte {
 	b := append([]byte(magic), union[:]...)
 	return item.Append(append(b, byte(item.Kind())))
+}
+
+// KindOf returns what a file claims to hold, or 0.
+func KindOf(file []byte) Kind {
+	if at := len(magic) + len(wire.Hash{}); len(file) > at && bytes.HasPrefix(file, []byte(magic)) {
+		return Kind(file[at])
+	}
+	return 0
 }
 
 // maxMoves bounds the moves in a file.
@@ -91,6 +100,10 @@ func shardOf(item Item) charter.Shard {
 		return item.Shard
 	case *Loss:
 		return item.Stream.Shard
+	case *History:
+		if item.Receipt != nil {
+			return shardOf(item.Receipt)
+		}
 	case *Answer:
 		switch {
 		case item.Logged != nil:
@@ -155,6 +168,8 @@ func decode(union wire.Hash, file []byte) (item Item, moves []charter.Move, err 
 		item = new(Answer)
 	case KindLoss:
 		item = new(Loss)
+	case KindHistory:
+		item = new(History)
 	default:
 		return nil, nil, errors.New("the file is damaged: it is of no known kind")
 	}

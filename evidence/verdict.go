@@ -33,18 +33,29 @@ type Verdict struct {
 	Guilt  *Guilt     // nil unless guilt is proven
 	// Open is set for a challenge that is not settled.
 	Open bool
-	Text string // the verdict in plain words
+	// Timeline is set for a history.
+	Timeline *Timeline
+	Text     string // the verdict in plain words
 }
 
 // Judge gives the verdict on an evidence file. answer is nil, or the file of an
-// answer to the challenge in the first. An error means that the evidence is
+// answer to the challenge in the first. After the first page of a history, it and
+// more are the pages that follow, in order. An error means that the evidence is
 // invalid, unless it wraps [replica.ErrUnknownRules] or [replica.ErrUnknownCharter].
-func Judge(c *charter.Charter, file, answer []byte) (*Verdict, error) {
+func Judge(c *charter.Charter, file, answer []byte, more ...[]byte) (*Verdict, error) {
 	item, c, err := Open(c, file)
 	if err != nil {
 		return nil, err
 	}
 	j := judge{chain.NewChecker(c)}
+	if h, ok := item.(*History); ok && answer == nil {
+		return j.history(h, nil)
+	} else if ok {
+		return j.history(h, append([][]byte{answer}, more...))
+	}
+	if len(more) > 0 {
+		return nil, fmt.Errorf("only a history has more than two files, and the first is of kind %s", item.Kind())
+	}
 	if ch, ok := item.(*Challenge); ok {
 		return j.challenge(ch, answer)
 	}

@@ -142,9 +142,22 @@ func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte) {
 	}
 }
 
+// giveUp tells the keeper of the acknowledged and uncommitted writes beyond an index, before they are cut from the log.
+func (r *Replica) giveUp(after uint64) {
+	acked := min(max(r.peers[0].acked.index, r.peers[1].acked.index, r.peers[2].acked.index), r.log.lastIndex())
+	for index := max(after, r.commit) + 1; index <= acked && r.keeper != nil; index++ {
+		if q := r.log.at(index).write(); q.Op != 0 {
+			r.keeper.GaveUp(index, q)
+		}
+	}
+}
+
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
 	logHash, root, table := splitSnapshot(s)
+	if s.Metadata.GetTerm() > r.log.last().term { // or else it is of the same leader, and has what the log has
+		r.giveUp(0)
+	}
 	r.table, _ = parseTable(table) // it came through the gate
 	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}, baseHash: logHash}
 	r.commit = r.log.base.index

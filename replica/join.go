@@ -80,6 +80,7 @@ func (r *Replica) open(in *Input) {
 // a committed entry, so a replica that does must join again.
 func (r *Replica) empty(opening *Input) {
 	if r.keeper != nil && r.log.lastIndex() > 0 {
+		r.giveUp(0)
 		if err := r.keeper.Discarded(); err != nil {
 			r.fail(err)
 		}

@@ -81,6 +81,9 @@ func (r *Replica) drain(keep func(*pb.Message) bool) {
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.install(ready.Snapshot)
 		}
+		if len(ready.Entries) > 0 {
+			r.giveUp(ready.Entries[0].GetIndex() - 1)
+		}
 		for _, e := range ready.Entries {
 			if q := r.log.put(e.GetIndex(), LogEntry{e.GetTerm(), e.Data}); q.Op == Put && r.keeper != nil {
 				r.keeper.Appended(e.GetIndex(), q)

@@ -88,6 +88,7 @@ func (r *Replica) reconcile(from Seat, m *Message) bool {
 	case r.log.termAt(p.Index) == term: // Raft sees any other difference for itself
 		r.stepRaft(from, &Message{Type: Round, Term: m.Term})
 		r.drain(nil)
+		r.giveUp(p.Index - 1)
 		r.log.entries = r.log.entries[:p.Index-r.log.base.index-1]
 		r.rebuild()
 	}

@@ -33,6 +33,9 @@ type Keeper interface {
 	// Versioned says that the committed write at a revision has left a version, which replaces
 	// that of an earlier revision, or of 0. A checkpoint says so again. The bytes are not the Keeper's.
 	Versioned(revision, replaced uint64, version []byte)
+	// GaveUp says that an uncommitted write, which this replica may have signed a result for, is
+	// leaving the Raft log at index. After a fork it may have been undone.
+	GaveUp(index uint64, write Request)
 	// Rooted says that the state at index has that root, and that newest version.
 	Rooted(index uint64, root wire.Hash, newest Link) error
 	// Discarded says that the replica starts again from the empty root at index 0.

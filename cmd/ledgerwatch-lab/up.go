@@ -20,10 +20,11 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.IntVar(&t.Shards, "shards", 0, usage("shards", lab.DefaultShards))
 	f.IntVar(&t.Scatter, "scatter", 0, usage("about how many peers a server shares its shards with", charter.DefaultScatter))
 	f.IntVar(&t.Clients, "clients", 0, usage("client identities for load, named c1, c2, …", lab.DefaultClients))
-	f.DurationVar(&t.Retention, "retention", 0, usage("how long audited history is kept", charter.DefaultRetention))
+	f.DurationVar(&t.Retention, "retention", 0, usage("how long audited logs are kept", charter.DefaultRetention))
 	f.DurationVar(&t.Grace, "grace", 0, usage("how long before an outside witness may release history", charter.DefaultGrace))
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
 	f.DurationVar(&t.Absence, "absence", 0, usage("how long a server may be unheard before its seats move", charter.DefaultAbsence))
+	f.Var((*charter.Duration)(&t.History), "history", usage("how long a record's replaced versions are kept", charter.Duration(charter.DefaultHistory)))
 }
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {

@@ -67,6 +67,7 @@ func makeVectors(t *testing.T) *suite {
 	s.deviations()
 	s.challenges()
 	s.openings()
+	s.histories()
 	return s
 }
 
@@ -91,7 +92,7 @@ func (s *suite) add(name string, file []byte, want outcome, about string) *vecto
 // again adds a case for an evidence file that is there already.
 func (s *suite) again(name, charterFile string, want outcome, about string) *vector {
 	v := vector{Charter: charterFile, Evidence: name + ".evidence", Verdict: want.verdict, Server: want.server, About: about, says: want.says}
-	if strings.HasPrefix(name, "receipt") || strings.HasPrefix(name, "fork") {
+	if strings.HasPrefix(name, "receipt") || strings.HasPrefix(name, "fork") || strings.HasPrefix(name, "history") {
 		v.Basic = v.Verdict
 	}
 	s.vectors = append(s.vectors, v)
@@ -236,7 +237,7 @@ func (s *suite) encodings() {
 	s.add("receipt-spare-bit", s.file(changed(s.receipt(read), func(p *evidence.Receipt) { p.Authenticator.Path.Lefts |= 8 })), invalid("out of range"), "a bit set for a sibling that is not there")
 	s.add("receipt-cut", file[:len(file)-1], invalid("damaged"), "without its last byte")
 	s.add("receipt-extended", append(slices.Clip(file), 0), invalid("damaged"), "with a zero after it, as if for an empty list of moves")
-	s.add("receipt-kind", with(file, item-1, 7), invalid("no known kind"), "an unknown kind")
+	s.add("receipt-kind", with(file, item-1, 100), invalid("no known kind"), "an unknown kind")
 	s.add("receipt-format", with(file, item-35, '1'), invalid("not a Ledgerwatch"), "another format's first line")
 	at := s.leader.Authenticator(s.got)
 	s.add("receipt-position-0", s.file(&evidence.Receipt{Authenticator: s.Signer(s.leader.Member).Authenticate(at.Stream, 0, at.Prev, at.Digest), Entry: read}), invalid("position 0"), "signed at position 0")
@@ -336,6 +337,7 @@ func (s *suite) charters() {
 	c, _ := chartertest.New(4, 8, 1, 200, func(d *draft) {
 		d.Name, d.Scatter = "Kaj & Søn", 6
 		d.Limits = charter.DraftLimits{Retention: charter.Duration(90 * time.Minute), Patience: charter.Duration(1500 * time.Millisecond), Absence: charter.Duration(time.Minute)}
+		d.Limits.History = charter.Duration(90 * 24 * time.Hour)
 		d.Access = []charter.Rule{{Prefix: "trade/", Read: []string{charter.Everyone}, Write: []string{"f1", "c1"}}, {Prefix: ""}}
 	})
 	s.files["charter-rules.json"] = c.File()

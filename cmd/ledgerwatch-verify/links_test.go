@@ -65,8 +65,9 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 	}
 	for _, name := range pure {
 		for _, path := range list(t, "-f", `{{join .Imports " "}}`, module+name) {
-			durations := name == "charter" && path == "time" // the charter names time limits, and reads no clock
-			if !durations && !slices.Contains(allowed, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
+			// The charter names time limits, and a history has dates. Neither reads a clock.
+			times := (name == "charter" || name == "evidence") && path == "time"
+			if !times && !slices.Contains(allowed, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
 				t.Errorf("%s imports %s; if that does no I/O and reads no clock or randomness, list it here", name, path)
 			}
 		}

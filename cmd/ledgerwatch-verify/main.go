@@ -18,10 +18,14 @@ import (
 )
 
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
+       ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
 a proof, a challenge, an admission of loss or a receipt; a receipt may be in
 base64, as the Ledgerwatch-Receipt header gives it. ANSWER answers a challenge.
+
+HISTORY is a record's history, and each PAGE goes further back than the file
+before it. With --value, it also says which versions had that file's bytes.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -40,13 +44,15 @@ const (
 
 // A report is the verdict, in the form that --json prints.
 type report struct {
-	Verdict string  `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
-	Kind    string  `json:"kind,omitempty"`
-	Server  string  `json:"server,omitempty"`
-	Firm    string  `json:"firm,omitempty"`
-	Guilt   *guilty `json:"guilt,omitempty"`
-	Text    string  `json:"text"`
-	Exit    int     `json:"exit"`
+	Verdict string             `json:"verdict"` // guilty, genuine, open, cleared, invalid or none
+	Kind    string             `json:"kind,omitempty"`
+	Server  string             `json:"server,omitempty"`
+	Firm    string             `json:"firm,omitempty"`
+	Guilt   *guilty            `json:"guilt,omitempty"`
+	History *evidence.Timeline `json:"history,omitempty"`
+	Holding []uint64           `json:"value_revisions,omitzero"` // with --value
+	Text    string             `json:"text"`
+	Exit    int                `json:"exit"`
 }
 
 type guilty struct {
@@ -64,6 +70,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	flags.SetOutput(stderr)
 	flags.Usage = func() { fmt.Fprint(stderr, usage) }
 	charterPath := flags.String("charter", "", "")
+	valuePath := flags.String("value", "", "")
 	asJSON := flags.Bool("json", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
@@ -75,15 +82,18 @@ func run(args []string, stdout, stderr io.Writer) int {
 		}
 		paths, args = append(paths, flags.Arg(0)), flags.Args()[1:]
 	}
-	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 {
+	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 && !isHistory(paths[0]) {
 		flags.Usage()
 		return exitNoVerdict
 	}
 
 	r := verify(*charterPath, paths)
+	if *valuePath != "" && r.Exit != exitInvalid && r.Exit != exitNoVerdict {
+		r = findValue(r, *valuePath)
+	}
 	switch {
 	case *asJSON:
-		line, _ := json.Marshal(r) // a report holds only strings and numbers
+		line, _ := json.Marshal(r) // a report holds only strings, numbers and times that JSON can spell
 		fmt.Fprintf(stdout, "%s\n", line)
 	case r.Exit == exitNoVerdict:
 		fmt.Fprintln(stderr, r.Text)
@@ -91,6 +101,11 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, r.Text)
 	}
 	return r.Exit
+}
+
+func isHistory(path string) bool {
+	file, _ := read(path, evidence.MaxFile)
+	return evidence.KindOf(file) == evidence.KindHistory
 }
 
 func verify(charterPath string, paths []string) report {
@@ -102,13 +117,13 @@ func verify(charterPath string, paths []string) report {
 	if err != nil {
 		return noVerdict(fmt.Errorf("%s: %w", charterPath, err))
 	}
-	var files [2][]byte
+	files := make([][]byte, max(2, len(paths)))
 	for i, path := range paths {
 		if files[i], err = read(path, evidence.MaxFile); err != nil {
 			return noVerdict(err)
 		}
 	}
-	v, err := evidence.Judge(c, unwrap(files[0]), files[1])
+	v, err := evidence.Judge(c, unwrap(files[0]), files[1], files[2:]...)
 	if errors.Is(err, replica.ErrUnknownRules) || errors.Is(err, replica.ErrUnknownCharter) {
 		return noVerdict(err)
 	} else if err != nil {
@@ -117,7 +132,7 @@ func verify(charterPath string, paths []string) report {
 	}
 
 	server := c.Member(v.Server)
-	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: v.Kind.String(), Server: server.Name, Firm: c.FirmName(server.Firm), Text: v.Text}
+	r := report{Verdict: "genuine", Exit: exitGenuine, Kind: v.Kind.String(), Server: server.Name, Firm: c.FirmName(server.Firm), History: v.Timeline, Text: v.Text}
 	switch g := v.Guilt; {
 	case g != nil:
 		r.Verdict, r.Exit = "guilty", exitGuilty
@@ -126,6 +141,25 @@ func verify(charterPath string, paths []string) report {
 		r.Verdict = "open"
 	case v.Kind == evidence.KindChallenge:
 		r.Verdict = "cleared"
+	}
+	return r
+}
+
+// findValue adds to the report on a history which of its versions had the value in a file.
+func findValue(r report, path string) report {
+	if r.History == nil {
+		return noVerdict(errors.New("--value goes with a history, and this is none"))
+	}
+	value, err := read(path, replica.MaxValue)
+	if err != nil {
+		return noVerdict(err)
+	}
+	r.Holding = append([]uint64{}, r.History.Holding(value)...)
+	for _, revision := range r.Holding {
+		r.Text += fmt.Sprintf("\nThe value in %s is the one that was put at revision %d.", path, revision)
+	}
+	if len(r.Holding) == 0 {
+		r.Text += fmt.Sprintf("\nThe value in %s is that of NONE of these versions. Every byte counts, a final newline too.", path)
 	}
 	return r
 }

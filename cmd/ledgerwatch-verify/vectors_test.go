@@ -105,18 +105,22 @@ func TestVectorsInPython(t *testing.T) {
 			t.Parallel()
 			// The flags keep out every package but the standard library.
 			args := []string{"-I", "-S", secondVerifier, filepath.Join(vectorsDir, name)}
+			var last []int // the line that has each case's verdict
 			for _, v := range vectors {
-				args = append(args, filepath.Join(vectorsDir, v.Evidence))
+				if args = append(args, filepath.Join(vectorsDir, v.Evidence)); v.Answer != "" {
+					args = append(args, filepath.Join(vectorsDir, v.Answer))
+				}
+				last = append(last, len(args)-5)
 			}
 			cmd := exec.CommandContext(t.Context(), python, args...)
 			out, err := cmd.CombinedOutput()
 			lines := strings.Split(strings.TrimSpace(string(out)), "\n")
-			if len(lines) != len(vectors) || cmd.ProcessState.ExitCode() != exits[vectors[len(vectors)-1].Basic] {
+			if len(lines) != len(args)-4 || cmd.ProcessState.ExitCode() != exits[vectors[len(vectors)-1].Basic] {
 				t.Fatalf("%v, with this for %d files:\n%s", err, len(vectors), out)
 			}
 			for i, v := range vectors {
-				if !strings.HasPrefix(lines[i], v.Basic+": "+v.Server) {
-					t.Errorf("%s: %s\nwant %+v", v.Evidence, lines[i], v)
+				if !strings.HasPrefix(lines[last[i]], v.Basic+": "+v.Server) {
+					t.Errorf("%s: %s\nwant %+v", v.Evidence, lines[last[i]], v)
 				}
 			}
 		})

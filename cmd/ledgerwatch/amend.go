@@ -26,6 +26,7 @@ from the newest charter: "charter fetch".
   rotate-key NAME PUBLIC_KEY [--address HOST:PORT]
                                   a server starts afresh, and its old self is drained
   set-access RULES                replace all rules; see "charter set-access --help"
+  set-history TIME                how long replaced versions are kept, such as 90d
   waive-voucher SHARD,... --accept-possible-loss
                                   restart shards of which two replicas have lost data,
                                   on the same servers, from the best copy that is left
@@ -43,7 +44,7 @@ var forms = map[charter.Kind]struct {
 }{
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
-	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, withdraw: {0, ""},
+	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.SetHistory: {1, ""}, withdraw: {0, ""},
 }
 
 func amendCommand() *cobra.Command {
@@ -120,6 +121,8 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 		ch.Name, ch.Key = args[0], args[1]
 	case charter.SetAccess:
 		ch.Rules, err = readRules(args[0])
+	case charter.SetHistory:
+		ch.Term = args[0]
 	case charter.WaiveVoucher:
 		var changes []charter.Change
 		for shard := range strings.SplitSeq(args[0], ",") {

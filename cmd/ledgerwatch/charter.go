@@ -45,10 +45,15 @@ func draftCommand() *cobra.Command {
 	required(cmd, &d.Name, "name", "the union's `NAME`")
 	flags.IntVar(&d.Shards, "shards", 64, "the number of shards")
 	flags.IntVar(&d.Scatter, "scatter", charter.DefaultScatter, "about how many peers a server shares its shards with")
-	flags.DurationVar((*time.Duration)(&d.Limits.Retention), "retention", charter.DefaultRetention, "how long audited history is kept")
-	flags.DurationVar((*time.Duration)(&d.Limits.Grace), "grace", charter.DefaultGrace, "how long before an outside witness may release history")
-	flags.DurationVar((*time.Duration)(&d.Limits.Patience), "patience", charter.DefaultPatience, "how long a challenger waits before it suspects")
-	flags.DurationVar((*time.Duration)(&d.Limits.Absence), "absence", charter.DefaultAbsence, "how long a server may be unheard before its seats move")
+	limit := func(value *charter.Duration, name string, usual time.Duration, usage string) {
+		*value = charter.Duration(usual)
+		flags.Var(value, name, usage)
+	}
+	limit(&d.Limits.Retention, "retention", charter.DefaultRetention, "how long audited logs are kept")
+	limit(&d.Limits.Grace, "grace", charter.DefaultGrace, "how long before an outside witness may release logs")
+	limit(&d.Limits.Patience, "patience", charter.DefaultPatience, "how long a challenger waits before it suspects")
+	limit(&d.Limits.Absence, "absence", charter.DefaultAbsence, "how long a server may be unheard before its seats move")
+	limit(&d.Limits.History, "history", charter.DefaultHistory, "how long a record's version is kept after it has been replaced")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if _, err := os.Lstat(args[0]); err == nil {
 			return fmt.Errorf("%s exists: a charter is never overwritten, so choose another path", args[0])

@@ -39,9 +39,9 @@ func listCommand(name string) *cobra.Command {
 		if len(list) == 0 {
 			return report(cmd, list, none)
 		}
-		rows := []string{"ID\tKIND\tSERVER"}
+		rows := []string{"ID\tKIND\tSERVER\tHELD SINCE"}
 		for _, e := range list {
-			rows = append(rows, e.ID+"\t"+e.Kind+"\t"+e.Server)
+			rows = append(rows, e.ID+"\t"+e.Kind+"\t"+e.Server+"\t"+e.Since.Format(time.RFC3339))
 		}
 		return report(cmd, list, table(rows)+"\n"+next)
 	}

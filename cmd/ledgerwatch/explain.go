@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/trace"
 )
@@ -21,7 +22,9 @@ func showEvidenceCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{
 		Use: "show --charter FILE (FILE | ID)", Short: "Say what a piece of evidence shows, and whom a proof touches", Args: cobra.ExactArgs(1),
 		Long: `Check a file, or the one that the gateway lists under an ID, and say what it shows.
-For a proof, also list the keys and clients that the deviation touches.
+For a proof, also list the keys and clients that the deviation touches, the writes
+that were discarded or may be wrong, and the steps that put them right. Discarded writes
+are known to the shard's replicas and not from the file, so that part needs a gateway.
 
 Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine file.`,
 	})
@@ -42,17 +45,28 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 			return fmt.Errorf("%s shows nothing (%w): check the charter, or get the file again from its source", args[0], err)
 		}
 		shown := struct {
-			Verdict string        `json:"verdict"` // proof, open, cleared or genuine
-			Kind    string        `json:"kind"`
-			Server  string        `json:"server"`
-			Touched *trace.Damage `json:"touched,omitempty"`
-			Text    string        `json:"text"`
+			Verdict   string           `json:"verdict"` // proof, open, cleared or genuine
+			Kind      string           `json:"kind"`
+			Server    string           `json:"server"`
+			Touched   *trace.Damage    `json:"touched,omitempty"`
+			Discarded *client.Discards `json:"discarded,omitempty"`
+			Steps     []string         `json:"steps,omitempty"`
+			Text      string           `json:"text"`
 		}{Verdict: verdictOf(v), Kind: v.Kind.String(), Server: c.Member(v.Server).Name, Text: v.Text + "\n"}
 		if v.Guilt != nil && answer == nil {
 			if shown.Touched, err = trace.Touched(c, file); err != nil {
 				return err
 			}
 			shown.Text += "\n" + describeDamage(shown.Touched, v.Guilt)
+		}
+		if v.Guilt != nil {
+			if err := r.fetchJSON(cmd.Context(), fmt.Sprint("/v1/discarded/", v.Guilt.Stream.Shard), &shown.Discarded); err != nil {
+				shown.Text += fmt.Sprintf("\nIt is not known here whether writes were discarded: %v.\n", err)
+			} else {
+				shown.Text += "\n" + describeDiscards(shown.Discarded)
+			}
+			shown.Steps = trace.Steps(v.Kind, shown.Server)
+			shown.Text += "\n" + describeSteps(shown.Steps)
 		}
 		return cmp.Or(report(cmd, shown, shown.Text), findings[shown.Verdict])
 	}
@@ -105,5 +119,5 @@ func describeDamage(d *trace.Damage, guilt *evidence.Guilt) (text string) {
 	if d.WholeShard {
 		text += fmt.Sprintf("Any key of shard %d may be affected, and any client that used it.\n", guilt.Stream.Shard)
 	}
-	return text + "A proof shows one offence, and there may be more. `ledgerwatch trace KEY` gives a key's true history.\n"
+	return text + "A proof shows one offence, and there may be more. `ledgerwatch history KEY` gives a key's true history.\n"
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -272,6 +273,19 @@ func TestRecords(t *testing.T) {
 	sh.want(exitConflict, fmt.Sprintf("delete %s --json --if-revision %d", key, made.Revision), `"outcome":"conflict"`)
 	sh.want(0, "delete "+key, "deleted")
 	sh.want(exitAbsent, "delete "+key, "absent")
+
+	sh.want(0, "history "+key+" --out page --limit 2 --pages 0", "COMPLETE: these are all the versions that")
+	sh.want(0, "evidence show --charter union.json page", "c1 of firm f1 deleted it")
+	sh.want(exitError, "evidence show --charter union.json page.2", "a later page")
+	shown := decode[evidence.Timeline](sh, sh.ok("history %s --json", key))
+	if len(shown.Writes) != 3 || shown.Writes[0].Revision != made.Revision || time.Since(shown.Writes[0].Time).Abs() > time.Hour {
+		t.Errorf("the history is %+v", shown)
+	}
+	if evidence.KindOf([]byte(sh.ok("history %s", key))) != evidence.KindHistory {
+		t.Error("a pipe does not get the file")
+	}
+	sh.want(exitUsage, "history "+key+" --pages 2", "--out")
+	sh.want(exitError, "history "+key+" --limit 0", "1 to 4096")
 
 	sh.want(0, "receipts "+key, "delete")
 	sh.want(exitAbsent, "receipts ..", "no such receipt")

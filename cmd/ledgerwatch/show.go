@@ -52,9 +52,9 @@ func describeTerms(d *charter.Draft) string {
 		rows = append(rows, plainRow(role, m.Name, m.Firm, m.Address, m.Key))
 	}
 	limits := d.Limits.WithDefaults()
-	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
+	return fmt.Sprintf("%s\n%d shards, scatter %d, retention %v, grace %v, patience %v, absence %v, history %v\n\n%s\n%s", plainRow(d.Name), d.Shards,
 		cmp.Or(d.Scatter, charter.DefaultScatter), limits.Retention, limits.Grace,
-		limits.Patience, limits.Absence, table(rows), describeRules("", d.Access))
+		limits.Patience, limits.Absence, charter.Duration(limits.History), table(rows), describeRules("", d.Access))
 }
 
 func describeRules(indent string, rules []charter.Rule) string {
@@ -102,6 +102,8 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 			fmt.Fprintf(&b, "  Give %s the new key %s.\n", who, ch.Key)
 		case charter.SetAccess:
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
+		case charter.SetHistory:
+			fmt.Fprintf(&b, "  Keep records' replaced versions for %s, where it was %v. A shorter time deletes older ones for good.\n", ch.Term, charter.Duration(c.Limits().History))
 		case charter.WaiveVoucher:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		}

@@ -66,6 +66,9 @@ const (
 	kindApprovalAsk
 	kindBackfillAsk
 	kindBackfill
+	kindVersionsAsk
+	kindDiscardedAsk
+	kindVersions
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -115,6 +118,9 @@ var kinds = [...]struct {
 	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
+	kindVersionsAsk:  {func() Frame { return new(VersionsAsk) }, data, transport.Bulk},
+	kindDiscardedAsk: {func() Frame { return new(DiscardedAsk) }, data, transport.Bulk},
+	kindVersions:     {func() Frame { return new(Versions) }, data, transport.Bulk},
 }
 
 // Lane returns the connection that a frame travels on.

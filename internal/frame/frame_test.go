@@ -144,6 +144,9 @@ func (s *scene) frames() []Frame {
 		&Progress{Shard: 3, Ready: true},
 		&Progress{Shard: 3, Unseconded: true},
 		&Consent{Move: charter.Move{Shard: 3, To: 4}},
+		&VersionsAsk{ID: 9, Shard: 3, From: replica.Link{Revision: 300, Hash: wire.Hash{1}}, Along: replica.AlongShard, Above: 7, Limit: MaxVersions, Replaced: true},
+		&DiscardedAsk{ID: 9, Shard: 3},
+		&Versions{ID: 9, Shard: 3, Versions: [][]byte{value}, ByHash: map[wire.Hash][]byte{wire.Sum(value): value}},
 		&ValueAsk{Key: []byte("k"), Shard: 3, Revision: 300, Digest: wire.Sum(value)},
 		&Value{Value: value, Digest: wire.Sum(value)},
 	}

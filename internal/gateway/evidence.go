@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
@@ -18,6 +19,8 @@ type Evidence struct {
 	ID     string `json:"id"`
 	Kind   string `json:"kind"` // fork, deviation, challenge or loss
 	Server string `json:"server"`
+	// Since is when this gateway first held it, by its own clock. Evidence itself has no time.
+	Since time.Time `json:"since"`
 }
 
 // A Verdict is the body of /v1/evidence/{id}/verdict: what ledgerwatch-verify
@@ -41,6 +44,7 @@ type Guilt struct {
 	Signed      string        `json:"signed"`
 	Required    string        `json:"required"`
 	Touched     *trace.Damage `json:"touched,omitempty"`
+	Steps       []string      `json:"steps"` // that put it right
 }
 
 // An Entry is one position of a stream, in plain words.
@@ -58,7 +62,7 @@ const (
 func (g *Gateway) listed(files []client.Evidence) []Evidence {
 	list := []Evidence{} // none is [], not null
 	for _, e := range files {
-		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: label(g.charter(), e.Member)})
+		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: label(g.charter(), e.Member), Since: e.Since})
 	}
 	return list
 }
@@ -103,7 +107,7 @@ func (g *Gateway) judge(id string) (*Verdict, error) {
 	}
 	server := c.Member(judged.Server)
 	v := &Verdict{
-		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: label(c, server.ID)}, Firm: c.FirmName(server.Firm),
+		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: label(c, server.ID), Since: g.client.HeldSince(id)}, Firm: c.FirmName(server.Firm),
 		Finding: "cleared", Text: judged.Text, Bytes: len(file), Answered: answer != nil,
 	}
 	switch guilt := judged.Guilt; {
@@ -111,6 +115,7 @@ func (g *Gateway) judge(id string) (*Verdict, error) {
 		v.Finding, v.Guilt = "guilty", &Guilt{
 			Shard: guilt.Stream.Shard, Incarnation: guilt.Stream.Incarnation.String(), Position: guilt.Position,
 			Before: leadUp(c, file, guilt.Position), Signed: guilt.Signed, Required: guilt.Required,
+			Steps: trace.Steps(judged.Kind, server.Name),
 		}
 		v.Guilt.Touched, _ = trace.Touched(c, file) // there is none if the guilt is in an answer
 	case judged.Open:

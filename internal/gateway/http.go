@@ -21,7 +21,7 @@ const (
 //go:embed openapi.yaml
 var openAPI []byte
 
-// routes returns all that openapi.yaml describes, apart from keys.
+// routes returns all that openapi.yaml describes, apart from keys and their histories.
 func (g *Gateway) routes() map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"GET /{$}":            console.Serve,
@@ -42,6 +42,7 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /v1/evidence/{id}":         serveFile("evidence", g.client.EvidenceFile, noEvidence),
 		"GET /v1/evidence/{id}/answer":  serveFile("answer", g.client.AnswerFile, noAnswer),
 		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
+		"GET /v1/discarded/{shard}":     g.serveDiscarded,
 	}
 }
 
@@ -77,6 +78,8 @@ func (g *Gateway) httpServer() *http.Server {
 		// Keys go round the router, which would tidy away their slashes and dots.
 		if key, ok := strings.CutPrefix(r.URL.Path, KeyPath); ok {
 			g.serveKey(w, r, key)
+		} else if key, ok := strings.CutPrefix(r.URL.Path, HistoryPath); ok {
+			g.serveHistory(w, r, key)
 		} else {
 			routes.ServeHTTP(w, r)
 		}

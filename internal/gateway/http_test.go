@@ -67,6 +67,30 @@ func TestHTTP(t *testing.T) {
 	t.Parallel()
 	u, g := serving(t, 4)
 
+	t.Run("history", func(t *testing.T) {
+		d, path := door{t, g}, gateway.HistoryPath+"a//disputed%3F"
+		for _, method := range []string{"PUT", "DELETE", "PUT"} {
+			d.want(200, method, gateway.KeyPath+"a//disputed%3F", "")
+		}
+		first := d.want(200, "GET", path+"?limit=2", "")
+		next := first.header.Get(gateway.NextHeader)
+		second := d.want(200, "GET", path+"?from="+next, "")
+		v := must(evidence.Judge(u.Charter, []byte(first.body), []byte(second.body)))
+		if writes := v.Timeline.Writes; len(writes) != 3 || writes[1].Op != "delete" || second.header.Get(gateway.NextHeader) != "" {
+			t.Errorf("the pages say:\n%s", v.Text)
+		}
+		d.want(200, "GET", path+"?format=json&limit=1", "")
+		d.want(200, "GET", gateway.HistoryPath+"never?format=json", "")
+		d.want(404, "GET", path+"?from=1-"+strings.Repeat("0", 64), "")
+		d.want(400, "GET", path+"?from=1", "")
+		d.want(400, "GET", path+"?limit=4097", "")
+		d.want(400, "GET", path+"?other", "")
+		d.want(400, "GET", gateway.HistoryPath, "")
+		d.want(405, "PUT", path, "")
+		d.want(200, "GET", "/v1/discarded/3", "")
+		d.want(400, "GET", "/v1/discarded/4", "")
+	})
+
 	t.Run("records", func(t *testing.T) {
 		d := door{t, g}
 		const k = "/v1/kv/trade/17"

@@ -86,6 +86,32 @@ paths:
         "414": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/history/{key}:
+    get:
+      operationId: keyHistory
+      tags: [records]
+      summary: A key's versions, deletes included, in a file that two firms have signed for.
+      description: "`ledgerwatch-verify` checks it offline, and a later page together with those before it. A key that was never written has a history too, with no versions."
+      parameters:
+        - {name: key, in: path, required: true, description: As for a record., schema: {type: string, minLength: 1}}
+        - {name: limit, in: query, description: The most versions on this page., schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
+        - {name: from, in: query, description: "For a later page: the `Ledgerwatch-Next` of the page before.", schema: {type: string}}
+        - {name: format, in: query, description: "In JSON, with no signatures.", schema: {type: string, enum: [json]}}
+      responses:
+        "200":
+          description: The newest versions, or those from `from` back.
+          headers:
+            Ledgerwatch-Next: {description: Present if the key had earlier versions. They may have expired., schema: {type: string}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+            application/json: {schema: {$ref: "#/components/schemas/Page"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "404":
+          description: No replica that answers keeps the versions of this later page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "414": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/receipts/{key}:
     get:
       operationId: receipts
@@ -198,6 +224,18 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         "404": {$ref: "#/components/responses/Absent"}
         "500": {$ref: "#/components/responses/Invalid"}
+  /v1/discarded/{shard}:
+    get:
+      operationId: discarded
+      tags: [evidence]
+      summary: The signed writes that a shard's replicas have given up, as after a fork, and that its keys' histories lack.
+      parameters: [{name: shard, in: path, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: The list.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Discards"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
 
   /healthz:
     get:
@@ -302,6 +340,44 @@ components:
         op: {type: string, enum: [put, delete]}
         time: {type: string, format: date-time, description: "When the receipt came, by the gateway's clock."}
         receipt: {type: string, format: byte, description: An evidence file.}
+    Page:
+      type: object
+      required: [versions]
+      properties:
+        versions: {type: array, description: Newest first., items: {$ref: "#/components/schemas/SignedWrite"}}
+        next: {type: string, description: As in `Ledgerwatch-Next`.}
+    SignedWrite:
+      type: object
+      required: [revision, op, writer, firm, time, value_bytes]
+      properties:
+        revision: {type: integer}
+        op: {type: string, enum: [put, delete]}
+        writer: {type: string}
+        firm: {type: string}
+        time: {type: string, format: date-time, description: By the writer's own clock.}
+        value_sha256: {type: string}
+        value_bytes: {type: integer}
+        if_revision: {type: integer, description: "Its condition, if it had one. 0 is absent."}
+    Discards:
+      type: object
+      required: [shard, writes, asked, silent, cut]
+      properties:
+        shard: {type: integer}
+        writes: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/DiscardedWrite"}}
+        asked: {type: array, description: The replicas that answered., items: {type: string}}
+        silent: {type: array, description: Those that did not., items: {type: string}}
+        cut: {type: boolean, description: "There are more, and only the newest are listed."}
+    DiscardedWrite:
+      type: object
+      required: [key_base64, write, given_up_by, checked, revision, since]
+      properties:
+        key_base64: {type: string, format: byte}
+        write: {$ref: "#/components/schemas/SignedWrite"}
+        given_up_by: {type: string, description: The replica that says it had the write in its log.}
+        checked: {type: boolean, description: "The key's history was searched, and lacks it."}
+        revision: {type: integer, description: "The key's now, or 0 if it is absent."}
+        since: {type: array, description: "The key's last versions on the surviving branch, which may be wrong.", items: {$ref: "#/components/schemas/SignedWrite"}}
+
     Adopted:
       type: object
       required: [charter_version]
@@ -365,7 +441,7 @@ components:
         seats: {type: integer}
         leads: {type: integer}
         waiting: {type: integer, description: Shards in which it lacks a join grant.}
-        recovering: {type: integer, description: "Shards in which it has not caught up since it started. If it lost its disk, no other disk of those may go yet."}
+        recovering: {type: integer, description: "Shards in which it has not caught up since it started, or is still fetching history. If it lost its disk, no other disk of those may go yet."}
         audit_lag_s: {type: number, description: Of the streams that it witnesses.}
         served: {type: integer, description: Operations since it started.}
         ops_s: {type: number}
@@ -399,19 +475,21 @@ components:
 
     Evidence:
       type: object
-      required: [id, kind, server]
+      required: [id, kind, server, since]
       properties:
         id: {type: string}
         kind: {$ref: "#/components/schemas/Kind"}
         server: {type: string}
+        since: {type: string, format: date-time, description: "When this gateway first held it, by its own clock."}
     Kind: {type: string, enum: [fork, deviation, challenge, loss]}
     Verdict:
       type: object
-      required: [id, kind, server, firm, finding, text, bytes, answered]
+      required: [id, kind, server, since, firm, finding, text, bytes, answered]
       properties:
         id: {type: string}
         kind: {$ref: "#/components/schemas/Kind"}
         server: {type: string}
+        since: {type: string, format: date-time}
         firm: {type: string}
         finding: {type: string, enum: [guilty, open, cleared, loss]}
         text: {type: string, description: What `ledgerwatch-verify` prints.}
@@ -420,7 +498,7 @@ components:
         guilt: {$ref: "#/components/schemas/Guilt"}
     Guilt:
       type: object
-      required: [shard, incarnation, position, signed, required]
+      required: [shard, incarnation, position, signed, required, steps]
       properties:
         shard: {type: integer}
         incarnation: {type: string}
@@ -429,6 +507,7 @@ components:
         signed: {type: string, description: What the server signed.}
         required: {type: string, description: What the rules required.}
         touched: {$ref: "#/components/schemas/Damage"}
+        steps: {type: array, description: What to do about it. Commands are in backquotes., items: {type: string}}
     Entry:
       type: object
       required: [position, input, text]

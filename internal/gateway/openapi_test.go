@@ -31,6 +31,9 @@ func pathOf(request *http.Request) (found string) {
 	if strings.HasPrefix(request.URL.Path, gateway.KeyPath) {
 		return gateway.KeyPath + "{key}"
 	}
+	if strings.HasPrefix(request.URL.Path, gateway.HistoryPath) {
+		return gateway.HistoryPath + "{key}"
+	}
 	for path := range described().Paths.Map() {
 		if slices.EqualFunc(strings.Split(path, "/"), strings.Split(request.URL.EscapedPath(), "/"), func(part, given string) bool {
 			return part == given || strings.HasPrefix(part, "{")
@@ -77,13 +80,13 @@ func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 			listed = append(listed, method+" "+cmp.Or(map[string]string{"/": "/{$}"}[path], path))
 		}
 	}
-	served := append(d.Routes(), "GET /v1/kv/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}")
+	served := append(d.Routes(), "GET /v1/kv/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "GET /v1/history/{key}")
 	slices.Sort(listed)
 	if slices.Sort(served); !slices.Equal(listed, served) {
 		t.Errorf("openapi.yaml has\n%q\nand the gateway serves\n%q", listed, served)
 	}
 	for _, route := range d.Routes() {
 		method, path, _ := strings.Cut(route, " ")
-		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{file}", "main.js").Replace(path), nil)
+		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{shard}", "0", "{file}", "main.js").Replace(path), nil)
 	}
 }

@@ -27,9 +27,9 @@ const (
 // Terms are what goes into a union's charter. A zero field means the default
 // in a new directory, and whatever the charter says in an old one.
 type Terms struct {
-	Firms, Servers, Shards, Scatter     int
-	Clients                             int // identities for load, beside the gateways'
-	Retention, Grace, Patience, Absence time.Duration
+	Firms, Servers, Shards, Scatter              int
+	Clients                                      int // identities for load, beside the gateways'
+	Retention, Grace, Patience, Absence, History time.Duration
 	// Hosts are the machines to which servers are dealt in turn. The default is
 	// this one, on loopback.
 	Hosts []string
@@ -91,7 +91,7 @@ func (t Terms) found(d *Directory, reserved *ports) error {
 	}
 	draft := &charter.Draft{Name: "Ledgerwatch lab", Shards: t.Shards, Scatter: t.Scatter, Limits: charter.DraftLimits{
 		Retention: charter.Duration(t.Retention), Grace: charter.Duration(t.Grace), Patience: charter.Duration(t.Patience),
-		Absence: charter.Duration(t.Absence),
+		Absence: charter.Duration(t.Absence), History: charter.Duration(t.History),
 	}}
 	member := func(name string, turn int) charter.DraftMember {
 		return charter.DraftMember{Name: name, Firm: draft.Firms[turn%t.Firms].Name, Key: enrol(name)}
@@ -165,6 +165,7 @@ func (t Terms) agreeWith(charterFile []byte, path string) error {
 		agree("grace", t.Grace, limits.Grace),
 		agree("patience", t.Patience, limits.Patience),
 		agree("absence", t.Absence, limits.Absence),
+		agree("history", t.History, limits.History),
 	)
 	_, port, _ := net.SplitHostPort(d.Servers[0].Address)
 	first, _ := strconv.Atoi(port) // the charter has checked it

@@ -59,6 +59,9 @@ func (k *keeper) Versioned(revision, replaced uint64, version []byte) {
 	k.PutVersion(revision, replaced, version)
 }
 
+// GaveUp sets a write aside.
+func (k *keeper) GaveUp(index uint64, write replica.Request) { k.SetAsideWrite(index, &write) }
+
 // Rooted stores a root.
 func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error {
 	return k.Keep(index, root, newest)

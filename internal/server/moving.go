@@ -225,6 +225,11 @@ func (s *shard) consent(successor charter.ID) {
 	if !slices.Contains(s.ready, successor) || s.leaver == int(s.seat) || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == s.leaver || s.replica.Vacating() != nil {
 		return
 	}
+	// Or three moves in quick succession would leave nobody with the older versions.
+	now := s.n.Host.Now()
+	if lacksHistory := !s.opening.caughtUp || s.awaitsHistory(now); lacksHistory && s.urgency(s.leaver, now) != missing {
+		return
+	}
 	if s.cosign(move, keys.ForConsent, v.Lead) {
 		s.step(&replica.Input{Kind: replica.KindMove, Move: move}, arrival{})
 	}

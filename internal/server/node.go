@@ -13,7 +13,7 @@
 // (messages.go). Audit replays what no message waits for (witnessing.go).
 //
 // All else is off that way: elections and resending (steer.go, nuisance.go), restarts and
-// lost disks (opening.go), catching up (snapshot.go), answering challenges (defence.go,
+// lost disks (opening.go), catching up (snapshot.go, history.go), answering challenges (defence.go,
 // segments.go), dropping history (certificates.go, truncate.go), and moving seats (moving.go, learning.go).
 package server
 
@@ -100,6 +100,7 @@ type Node struct {
 	invitees map[charter.ID]invitee
 	learning learning
 	refillAt time.Duration // when the next part of a snapshot may be asked for
+	history  history
 	departure
 
 	asked        []*shard // those with requests that wait for the next seal
@@ -136,7 +137,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peerServer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
-		queuedWeight: make([]int, c.Firms()),
+		queuedWeight: make([]int, c.Firms()), history: history{agedAt: cfg.Host.Now(), readings: make([][]reading, c.Firms())},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())
@@ -230,6 +231,12 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.supply(from, f)
 	case *frame.SnapshotPart:
 		n.fetched(from.Member, f)
+	case *frame.VersionsAsk:
+		n.showVersions(from, f)
+	case *frame.DiscardedAsk:
+		n.showDiscarded(from, f)
+	case *frame.Versions:
+		n.fetchedHistory(from.Member, f)
 	case *frame.Invite:
 		n.invited(from, f)
 	case *frame.Progress:
@@ -260,6 +267,9 @@ func (n *Node) Tick() {
 		if s.id.HadTurn(time.Second, n.lastTick, now) {
 			s.truncate(now)
 		}
+		if s.seated {
+			s.fetchHistory(now)
+		}
 	}
 	n.learn(now)
 	n.witness.Tick()
@@ -269,6 +279,7 @@ func (n *Node) Tick() {
 		for _, s := range n.shards {
 			s.planMove(now)
 		}
+		n.age(now)
 		n.forgetPeers(now)
 		n.log.DropSeals()
 		n.abandonLeftFetches(now)

@@ -136,6 +136,9 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	// After a fork each of the two may take the other for its leader. Both must not give way.
 	case v.Vote == leader.seat && v.Term == theirs.Term():
 		s.n.Logger.Error("giving up a log that differs from the leader's; writes that were not confirmed may be undone", "shard", s.id)
+		if err := s.state.SetAsideVersions(); err != nil {
+			s.n.fail(err)
+		}
 		s.openBlank(false)
 	case now >= s.deposeAt:
 		s.deposeAt = now + s.backOff(&s.campaignWait, 2*campaignStep)

@@ -36,6 +36,7 @@ type shard struct {
 	moving
 	churn        churn
 	snapshot     snapshot
+	historyFetch historyFetch
 	certificates certificates
 	retained
 }
@@ -51,6 +52,7 @@ type peerReplica struct {
 	leftOut   leftOut
 	offers    offers
 	nuisance  nuisance
+	supplier  supplier
 	awaits    []awaited // the requests that it has relayed to this leader
 }
 

@@ -16,6 +16,8 @@ import (
 
 const maxSupplying = 4 // parts being read for one peer
 
+const defaultRefillBytes = 64 << 20
+
 // A snapshot is the fetch of one root from one server.
 type snapshot struct {
 	fetch      *storage.Fetch
@@ -99,7 +101,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 		return
 	}
 	// Refilling must leave the disk and the network to the shards that are serving.
-	n.refillAt = max(n.refillAt, now-refillBurst) + time.Duration(len(part.Part))*time.Second/time.Duration(cmp.Or(n.RefillBytes, 64<<20))
+	n.refillAt = max(n.refillAt, now-refillBurst) + time.Duration(len(part.Part))*time.Second/time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
 	if f.askAt = 0; l != nil {
 		l.fetched = n.pull(f, l.shard, now) || l.fetched
 	} else {

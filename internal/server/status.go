@@ -20,7 +20,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if !s.seated {
 			continue
 		}
-		if !s.opening.caughtUp {
+		if !s.opening.caughtUp || s.awaitsHistory(n.Host.Now()) {
 			status.Recovering++
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {

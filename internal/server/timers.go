@@ -117,6 +117,9 @@ const (
 	resumeWithin = 10 * time.Minute
 )
 
+// A peer that had no versions to give is asked again after between these times: history.go.
+const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 10 * time.Minute
+
 // How long things are kept, and how often they are dropped.
 const (
 	builtFor        = 8 * time.Second // a segment that was built for one witness

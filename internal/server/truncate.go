@@ -77,7 +77,7 @@ func (s *shard) remind() {
 	}
 }
 
-// dropValues deletes the values that were already dead when it last did.
+// dropValues deletes the values that were already dead when it last did, and the versions that have expired.
 func (s *shard) dropValues(now time.Duration) {
 	if now < s.dropValuesAt {
 		return
@@ -88,6 +88,9 @@ func (s *shard) dropValues(now time.Duration) {
 			s.n.fail(err)
 		}
 		s.droppedTo = to
+	}
+	if err := s.state.ExpireVersions(s.n.charter().Limits().History); err != nil {
+		s.n.fail(err)
 	}
 	s.deadBy, s.dropValuesAt = v.RootIndex, now+dropValuesEvery+time.Duration(s.n.Host.Random()%uint64(dropValuesEvery/2))
 }

@@ -65,6 +65,7 @@ type Session struct {
 	backlogs
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
+	versions  map[versionsAsk]func(*frame.Versions)
 	inquireAt time.Duration
 	inquired  int
 	// OnStatus, if set, is called after each server's answer to a Poll.
@@ -100,7 +101,7 @@ func New(cfg Config) (*Session, error) {
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		byID:  map[charter.ID]*server{},
-		heads: map[headAsk]*chain.Authenticator{},
+		heads: map[headAsk]*chain.Authenticator{}, versions: map[versionsAsk]func(*frame.Versions){},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -178,6 +179,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		if s.disputes.Consider(from, &f.Summary); s.OnStatus != nil {
 			s.OnStatus()
 		}
+	case *frame.Versions:
+		s.shownVersions(v, f)
 	case *frame.Tip:
 		s.shownHead(v, &f.Authenticator)
 	}

@@ -33,6 +33,7 @@ const (
 //	'n' place                   a node, then the places of its children
 //	'v' shard revision          a value; this key is the revision's slot
 //	'w' shard revision          a version; a second slot
+//	'y' shard age revision      a version of a branch that was given up at that age, in seconds
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
 //	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds
@@ -49,13 +50,14 @@ const (
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
 const (
-	rowNode    = 'n'
-	rowValue   = 'v'
-	rowVersion = 'w'
-	rowRoot    = 'r'
-	rowGarbage = 'g'
-	rowNewest  = 'x'
-	rowStaging = 's'
+	rowNode      = 'n'
+	rowValue     = 'v'
+	rowVersion   = 'w'
+	rowDiscarded = 'y'
+	rowRoot      = 'r'
+	rowGarbage   = 'g'
+	rowNewest    = 'x'
+	rowStaging   = 's'
 )
 
 var placesKey, ageKey = []byte{rowNewest}, []byte{rowNewest, 'a'}

@@ -298,8 +298,7 @@ func (g *staging) moveIn() (revisions []uint64, err error) {
 	s := g.s
 	versions, values := asidePrefix(rowVersion, s.shard), asidePrefix(rowValue, s.shard)
 	if err := each(s.disk, versions, beyond(versions), func(key, version []byte) error {
-		s.disk.Set(slotRow(rowVersion, s.shard, lastNumber(key)), version)
-		return nil
+		return s.overwriteVersion(lastNumber(key), version, s.high)
 	}); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -54,6 +56,9 @@ func (s *State) ExpireVersions(term time.Duration) error {
 		s.gaps = s.gaps[1:]
 		s.saveGaps()
 	}
+	if err := s.expireDiscarded(cutoff); err != nil {
+		return err
+	}
 	s.staleVersions.due = uint64(cutoff / time.Second)
 	return s.work(&s.staleVersions, func(revision uint64) { s.disk.Delete(s.rowKey(rowVersion, revision)) })
 }
@@ -95,8 +100,10 @@ func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Al
 
 // A gap is a stretch of a shard's chain of versions that a snapshot has skipped.
 type gap struct {
-	next  replica.Link // the newest that is still to be fetched
-	end   replica.Link // the newest from before the snapshot
+	next replica.Link // the newest that is still to be fetched
+	end  replica.Link // the newest from before the snapshot
+	// held is the highest revision at which a version from before the snapshot may still be stored.
+	held  uint64
 	since time.Duration
 }
 
@@ -105,7 +112,7 @@ const maxGaps = 64
 
 // skipVersions notes that a snapshot leads from the latest kept root to a newest version.
 func (s *State) skipVersions(newest replica.Link) {
-	g := gap{newest, s.newest, s.store.age}
+	g := gap{newest, s.newest, max(s.versioned, s.latest.index), s.store.age}
 	if g.next == g.end {
 		return
 	}
@@ -126,40 +133,46 @@ func (s *State) Missing() (from replica.Link, above uint64) {
 	return g.next, g.end.Revision
 }
 
-// Backfill stores as much of what is [State.Missing] as it finds among versions, which are by
+// FillGap stores as much of what is [State.Missing] as it finds among versions, which are by
 // their hashes and may come from anybody. It returns how many it has gone back.
 //
 // It takes a version only together with the one that it replaced. That may be far older, beyond
 // where the shard's chain has expired, and its sender could otherwise leave it out unnoticed.
-func (s *State) Backfill(versions map[wire.Hash][]byte) (taken int) {
+func (s *State) FillGap(versions map[wire.Hash][]byte) (taken int, err error) {
 	if len(s.gaps) == 0 {
-		return 0
+		return 0, nil
 	}
 	g := &s.gaps[len(s.gaps)-1]
-	first, earlier := g.next.Revision, []replica.Link(nil)
+	first, earlier, chain := g.next.Revision, []replica.Link(nil), map[uint64][]byte{}
 	for ; g.next.Revision > g.end.Revision && taken < maxPart; taken++ {
 		b := versions[g.next.Hash]
 		v, err := replica.ParseVersion(b)
 		if err != nil || v.Revision != g.next.Revision || v.OfKey.Revision > g.end.Revision && versions[v.OfKey.Hash] == nil {
 			break
 		}
-		s.disk.Set(s.rowKey(rowVersion, v.Revision), b)
-		if g.next = v.OfShard; v.OfKey.Revision != 0 {
+		if chain[v.Revision], g.next = b, v.OfShard; v.OfKey.Revision != 0 {
 			earlier = append(earlier, v.OfKey)
 		}
 	}
 	if taken == 0 {
-		return 0
+		return 0, nil
+	}
+	if err := s.setAsideOthers(chain, g.next.Revision, g.held); err != nil {
+		return 0, err
+	}
+	g.held = min(g.held, g.next.Revision)
+	for _, revision := range slices.Sorted(maps.Keys(chain)) {
+		s.disk.Set(s.rowKey(rowVersion, revision), chain[revision])
 	}
 	replaced := make([]uint64, len(earlier))
 	for i, l := range earlier {
 		if replaced[i] = l.Revision; l.Revision > g.end.Revision && l.Revision <= g.next.Revision {
-			s.disk.Set(s.rowKey(rowVersion, l.Revision), versions[l.Hash])
+			err = cmp.Or(err, s.overwriteVersion(l.Revision, versions[l.Hash], g.held))
 		}
 	}
 	s.listReplaced(first, replaced)
 	s.settleGaps()
-	return taken
+	return taken, err
 }
 
 // settleGaps ends the newest gap if it has been fetched. If it has missed the version at which it
@@ -169,7 +182,7 @@ func (s *State) settleGaps() {
 	if g := s.gaps[last]; g.next == g.end {
 		s.gaps = s.gaps[:last]
 	} else if g.next.Revision <= g.end.Revision {
-		s.gaps = slices.DeleteFunc([]gap{{next: g.next, since: g.since}}, func(g gap) bool { return g.next.Revision == 0 })
+		s.gaps = slices.DeleteFunc([]gap{{next: g.next, held: g.held, since: g.since}}, func(g gap) bool { return g.next.Revision == 0 })
 	}
 	s.saveGaps()
 }
@@ -180,7 +193,7 @@ func (s *State) saveGaps() {
 		return
 	}
 	s.disk.Set(gapsKey(s.shard), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
-		return wire.AppendUint(g.end.Append(g.next.Append(b)), uint64(g.since))
+		return wire.AppendUint(wire.AppendUint(g.end.Append(g.next.Append(b)), g.held), uint64(g.since))
 	}))
 }
 
@@ -188,6 +201,6 @@ func (s *State) readGaps(r *wire.Reader) {
 	s.gaps = wire.ReadList(r, maxGaps, func(g *gap, r *wire.Reader) {
 		g.next.Read(r)
 		g.end.Read(r)
-		g.since = time.Duration(r.Uint())
+		g.held, g.since = r.Uint(), time.Duration(r.Uint())
 	})
 }

@@ -66,8 +66,8 @@ func (w *writer) page(from *writer, limit int) map[wire.Hash][]byte {
 	return page
 }
 
-func (w *writer) backfillFrom(from *writer) {
-	for w.Backfill(w.page(from, 2)) > 0 {
+func (w *writer) fillFrom(from *writer) {
+	for got(w.FillGap(w.page(from, 2))) > 0 {
 		flush(w.disk)
 		w.disk.crash(vfs.CrashCloneCfg{})
 		w.load()
@@ -110,7 +110,7 @@ func TestAVersionIsKeptForTheTermAfterItIsReplaced(t *testing.T) {
 	w.holds(t, w)
 }
 
-func TestASnapshotBringsTheNewestVersionsAndBackfillTheRest(t *testing.T) {
+func TestASnapshotBringsTheNewestVersionsAndTheRestFollow(t *testing.T) {
 	sender, r := newWriter(t).write("aab").write("aBc"), newWriter(t).write("aab")
 	r.installFrom(sender)
 	r.installFrom(sender.write("ccb")) // a second gap
@@ -120,7 +120,7 @@ func TestASnapshotBringsTheNewestVersionsAndBackfillTheRest(t *testing.T) {
 	blank.installFrom(sender)
 	blank.holds(t, sender, 4, 8, 9)
 	for _, w := range []*writer{r, blank} {
-		w.backfillFrom(sender)
+		w.fillFrom(sender)
 		if w.holds(t, sender, 1, 2, 3, 4, 5, 6, 7, 8, 9); len(w.gaps) > 0 {
 			t.Fatalf("gaps are left: %v", w.gaps)
 		}
@@ -128,12 +128,12 @@ func TestASnapshotBringsTheNewestVersionsAndBackfillTheRest(t *testing.T) {
 	}
 }
 
-func TestBackfillTakesNothingThatIsThinnedOut(t *testing.T) {
+func TestAGapTakesNothingThatIsThinnedOut(t *testing.T) {
 	sender, r := newWriter(t).write("abbbbA"), newWriter(t)
 	r.installFrom(sender)
 	for _, withheld := range []uint64{6, 1} { // the delete, and what it replaced
 		page := r.page(sender, 3)
-		if delete(page, wire.Sum(sender.versions[withheld])); r.Backfill(page) != 0 {
+		if delete(page, wire.Sum(sender.versions[withheld])); got(r.FillGap(page)) != 0 {
 			t.Fatalf("it went on without the version at revision %d", withheld)
 		}
 	}
@@ -141,11 +141,11 @@ func TestBackfillTakesNothingThatIsThinnedOut(t *testing.T) {
 }
 
 // The version that a recent delete replaced is older than all that is left of the shard's chain.
-func TestBackfillReachesBeyondWhatHasExpired(t *testing.T) {
+func TestAGapIsFilledBeyondWhatHasExpired(t *testing.T) {
 	const term = 10 * time.Hour
 	sender, r := newWriter(t).write("abbb").after(2*term, term).write("A"), newWriter(t)
 	r.installFrom(sender)
-	r.backfillFrom(sender)
+	r.fillFrom(sender)
 	r.holds(t, sender, 1, 4, 5)
 	if next, _ := r.Missing(); next.Revision != 4 {
 		t.Fatalf("it lacks the versions from %d", next.Revision)
@@ -160,7 +160,25 @@ func TestASnapshotOfAnotherBranchReplacesTheHistory(t *testing.T) {
 	r.branch = "given up"
 	r.write("aa")
 	r.installFrom(sender.write("bb").write("bb"))
-	r.backfillFrom(sender)
+	r.fillFrom(sender)
 	r.holds(t, sender, 1, 2, 3, 4, 5, 6)
+	r.hasDiscarded(t, r.versions[4], r.versions[3])
 	r.after(2*time.Hour, time.Hour).holds(t, sender, 1, 6) // though the other branch had replaced 1
+	r.hasDiscarded(t)
+}
+
+func (w *writer) hasDiscarded(t *testing.T, want ...[]byte) {
+	t.Helper()
+	if have := got(Discarded(w.disk, testShard, 10)); !slices.EqualFunc(have, want, bytes.Equal) {
+		t.Fatalf("it lists %d discarded versions, and not the %d of the branch", len(have), len(want))
+	}
+}
+
+func TestABranchThatIsGivenUpIsListedFromWhereItParted(t *testing.T) {
+	sender, r := newWriter(t).write("aab").write("c"), newWriter(t).write("aab")
+	r.branch = "given up"
+	orPanic(r.write("bA").SetAsideVersions())
+	orPanic(r.Reset())
+	r.installFrom(sender)
+	r.hasDiscarded(t, r.versions[5], r.versions[4])
 }

@@ -58,6 +58,7 @@ func (u *Union) Sign(q replica.Request) replica.Request {
 
 // A Shard is three servers and the network between them.
 type Shard struct {
+	Versions []*replica.Version // see [Shard.Apply]
 	*Union
 	ID      charter.Shard
 	Servers [charter.Seats]*Server

@@ -202,7 +202,16 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	if out := b.verify(u, g); !strings.Contains(out, "GUILTY: server s1") {
 		t.Errorf("the command says: %s", out)
 	}
+	b.await("#story", "This gateway has held it since 20", "None of shard", "evict-server s1")
 	b.inspect(origin, "proof")
+
+	t.Log("the key's history is a click away, and another's can be typed")
+	must(g.Call(ctx, http.MethodDelete, path, nil))
+	b.click(`#story a[href^="#history/"]`)
+	b.await("#record", "Deleted by gateway-f2 of firm f2", wire.Sum([]byte("globalThis.ran = true")).Short(), "the first version")
+	b.inspect(origin, "history")
+	eval[any](b, `$("#key").value = "naïve/.."; $("#key").dispatchEvent(new KeyboardEvent("keydown", {key: "Enter"}))`)
+	b.await("#record", `"na\xc3\xafve/.."`, "never been written")
 
 	t.Log("even a script that went wrong could run no value and parse no markup")
 	if eval[bool](b, fmt.Sprintf(`import(%q).then(() => true, () => !!globalThis.ran)`, path)) ||

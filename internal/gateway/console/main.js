@@ -2,9 +2,10 @@
 // somebody asks for the status, so a hidden or paused page asks for nothing.
 import {addSamples, newest, showCharts} from "./charts.js";
 import {byId, h, show} from "./dom.js";
+import {showRecord} from "./record.js";
 import {showStory} from "./story.js";
 import {showUnion} from "./union.js";
-import {clock} from "./words.js";
+import {clock, keyOf, pathOf} from "./words.js";
 
 const refreshEvery = 2000, patience = 10000;
 let paused = false, timer, turn = 0, shownAt, viewer;
@@ -16,6 +17,9 @@ async function read(path) {
   if (!response.ok) throw new Error(body.error);
   return body;
 }
+
+// ask is read for what may be refused though the gateway is well. A refusal has an error.
+const ask = async path => (await fetch(path, {signal: AbortSignal.timeout(2 * patience)})).json();
 
 // A page reads what it needs, and returns how to draw it and whether it can still change.
 
@@ -29,18 +33,31 @@ async function unionPage() {
 async function storyPage(id) {
   const verdict = await read(`v1/evidence/${id}/verdict`);
   viewer ??= await read("v1/status");
-  return {id: "story", live: verdict?.finding === "open", draw() { showStory(verdict); }};
+  const discards = verdict?.guilt && await ask(`v1/discarded/${verdict.guilt.shard}`);
+  return {id: "story", live: verdict?.finding === "open", draw() { showStory(verdict, discards); }};
+}
+
+async function recordPage(key, from) {
+  const page = await ask(`v1/history/${pathOf(key)}?format=json&limit=100${from ? `&from=${from}` : ""}`);
+  viewer ??= await read("v1/status");
+  return {id: "record", live: false, draw() { showRecord(key, from, page); }};
+}
+
+function pageAt(hash) {
+  const evidence = hash.match(/^#evidence\/(\w+)$/), record = hash.match(/^#history\/([\w%~-]+)(?:\/([\w-]+))?$/);
+  if (evidence) return storyPage(evidence[1]);
+  return record ? recordPage(keyOf(record[1]), record[2]) : unionPage();
 }
 
 async function refresh(arriving) {
   clearTimeout(timer);
-  const mine = ++turn, id = location.hash.match(/^#evidence\/(\w+)$/)?.[1];
+  const mine = ++turn;
   let live = true;
   try {
-    const page = await (id ? storyPage(id) : unionPage());
+    const page = await pageAt(location.hash);
     if (mine !== turn) return;
     page.draw();
-    for (const name of ["union", "story"]) byId(name).hidden = name !== page.id;
+    for (const name of ["union", "story", "record"]) byId(name).hidden = name !== page.id;
     const heading = byId(page.id).querySelector("h1");
     document.title = `${heading.textContent} · Ledgerwatch`;
     show(byId("viewer"), h("b", {}, viewer.name), h("span", {class: "dim", title: `Union ${viewer.union}`}, ` as firm ${viewer.firm} sees it`));
@@ -61,6 +78,11 @@ byId("pause").addEventListener("click", ({target}) => {
   paused = !paused;
   target.textContent = paused ? "Resume" : "Pause";
   refresh();
+});
+
+byId("key").addEventListener("keydown", ({key, target}) => {
+  if (key !== "Enter" || !target.value) return;
+  location.hash = `#history/${pathOf(String.fromCharCode(...new TextEncoder().encode(target.value)))}`;
 });
 
 const themes = ["system", "light", "dark"];

@@ -1,12 +1,12 @@
 // The page for one piece of evidence.
 import {byId, h, show} from "./dom.js";
-import {bytes, number, sign} from "./words.js";
+import {bytes, date, number, pathOf, sign} from "./words.js";
 
 const findings = {
   guilty: {
     mood: "exposed", status: 0, title: v => v.kind === "fork" ? "signed two histories" : "broke the rules",
     meaning: "This is a proof. It rests on the server’s own signature and on nobody’s word, and no honest server can have one against it.",
-    next: "Every member that holds the proof shuns the server. Doubt what it answered until then, and hand the file to the firms’ auditors.",
+    next: "Every member that holds the proof shuns the server. Doubt what it answered until then.",
   },
   open: {
     mood: "suspected", status: 3, title: () => "has not settled a challenge",
@@ -41,7 +41,7 @@ function prose(text, other = text) {
   });
 }
 
-const section = (title, ...content) => h("section", {}, h("div", {class: "bar"}, h("h2", {}, title)), content);
+export const section = (title, ...content) => h("section", {}, h("div", {class: "bar"}, h("h2", {}, title)), content);
 
 function guilt({shard, incarnation, position, before = [], signed, required, touched}) {
   const side = (mood, title, text, other) => h("div", {class: `card side ${mood}`}, h("h3", {}, sign(mood), title), h("p", {}, prose(text, other)));
@@ -60,10 +60,12 @@ function guilt({shard, incarnation, position, before = [], signed, required, tou
 }
 
 // quoted writes a key with all but printable ASCII escaped.
-function quoted(base64) {
+export function quoted(base64) {
   const escape = c => c === '"' || c === "\\" ? `\\${c}` : `\\x${c.charCodeAt(0).toString(16).padStart(2, "0")}`;
   return `"${atob(base64).replace(/[^ -~]|["\\]/g, escape)}"`;
 }
+
+const keyLink = base64 => h("a", {href: `#history/${pathOf(atob(base64))}`}, h("code", {class: "key", dir: "ltr"}, quoted(base64)));
 
 const places = {signed: "in what it signed", required: "in what was required", cause: "in the input before", later: "later in the proof"};
 const maxTouches = 12;
@@ -73,12 +75,32 @@ function damage(shard, {touches, whole_shard}) {
   return section("What it touched", h("ul", {class: "card rows"},
     whole_shard && h("li", {}, `Any key of shard ${shard} may be affected.`),
     rows.slice(0, maxTouches).map(t => h("li", {}, h("span", {},
-      `${t.client}’s ${t.op} of `, h("code", {class: "key", dir: "ltr"}, quoted(t.key_base64)), h("span", {class: "dim"}, ` · firm ${t.firm} · ${places[t.place]}`)))),
+      `${t.client}’s ${t.op} of `, keyLink(t.key_base64), h("span", {class: "dim"}, ` · firm ${t.firm} · ${places[t.place]}`)))),
     more > 0 && h("li", {}, h("span", {}, `And ${number(more)} more, which `, h("code", {}, "ledgerwatch evidence show"), " lists.")),
     h("li", {class: "dim"}, "A proof holds one deviation, and not all that the server ever did.")));
 }
 
-const command = text => h("div", {class: "command"}, h("pre", {}, text),
+const deed = w => `${w.writer}’s ${w.op} at ${date(w.time)}`;
+
+function discarded(d) {
+  if (d.error) return section("Discarded writes", h("p", {class: "card prose"}, `They cannot be listed now: ${d.error}`));
+  const again = w => !w.checked ? "Its history could not be searched from here, so it may have survived."
+    : ["To write it again: ", h("code", {}, w.revision ? `--if-revision ${w.revision}` : "--if-absent")];
+  const more = d.writes.length - maxTouches;
+  return section("Discarded writes", h("ul", {class: "card rows"},
+    d.writes.length === 0 && h("li", {}, `None of shard ${d.shard} so far.`),
+    d.writes.slice(0, maxTouches).map(w => [
+      h("li", {}, h("span", {class: "badge exposed"}, "discarded"), h("span", {}, keyLink(w.key_base64), ` · ${deed(w.write)} · `, h("span", {class: "dim"}, again(w)))),
+      w.since.map(s => h("li", {}, h("span", {class: "badge suspected"}, "may be wrong"), h("span", {}, `Revision ${s.revision} of that key, ${deed(s)}, was decided without it.`))),
+    ]),
+    (more > 0 || d.cut) && h("li", {}, h("span", {}, "There are more, which ", h("code", {}, "ledgerwatch evidence show"), " lists.")),
+    h("li", {class: "dim"}, `This is the word of ${d.asked.join(", ") || "nobody"}.`, d.silent.length > 0 && ` There was no answer from ${d.silent.join(", ")}.`)));
+}
+
+const repair = steps => section("To put it right", h("ol", {class: "card prose steps"},
+  steps.map(step => h("li", {}, step.split("`").map((part, i) => i % 2 ? h("code", {}, part) : part)))));
+
+export const command = text => h("div", {class: "command"}, h("pre", {}, text),
   navigator.clipboard && h("button", {type: "button", "data-copy": text}, "Copy"));
 
 function checking(v) {
@@ -97,24 +119,25 @@ function checking(v) {
     ]));
 }
 
-const back = () => h("p", {class: "back"}, h("a", {href: "#"}, "← The union"));
-const banner = (mood, title, text) => h("div", {class: `banner ${mood}`}, sign(mood), h("div", {}, h("h1", {tabindex: -1}, title), h("p", {}, text)));
+export const back = () => h("p", {class: "back"}, h("a", {href: "#"}, "← The union"));
+export const banner = (mood, title, text) => h("div", {class: `banner ${mood}`}, sign(mood), h("div", {}, h("h1", {tabindex: -1}, title), h("p", {}, text)));
 
 // showStory shows a verdict, or that there is none.
-export function showStory(v) {
+export function showStory(v, discards) {
   if (!v) {
     show(byId("story"), back(), banner("unreachable", "This gateway holds no such evidence", "If it was a challenge, it has been settled since."));
     return;
   }
   const finding = findings[v.finding];
   show(byId("story"), back(),
-    banner(finding.mood, `Server ${v.server} of firm ${v.firm} ${finding.title(v)}`, finding.meaning),
+    banner(finding.mood, `Server ${v.server} of firm ${v.firm} ${finding.title(v)}`, `${finding.meaning} This gateway has held it since ${date(v.since)}.`),
     v.guilt ? guilt(v.guilt) : section("What the verifier says", h("p", {class: "card prose lines"}, prose(v.text))),
     section("What follows", h("p", {class: "card prose"}, finding.next)),
+    v.guilt && [discarded(discards), repair(v.guilt.steps)],
     checking(v));
 }
 
-byId("story").addEventListener("click", async ({target}) => {
+document.querySelector("main").addEventListener("click", async ({target}) => {
   if (!target.dataset.copy) return;
   target.textContent = await navigator.clipboard.writeText(target.dataset.copy).then(() => "Copied", () => "Not allowed");
 });

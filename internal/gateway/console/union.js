@@ -1,7 +1,7 @@
 // The union: its firms, evidence, shards and servers. Every list puts the worst
 // first and stops after a few rows, so that 1,000 servers take no more reading than 8.
 import {byId, h, show} from "./dom.js";
-import {bytes, count, number, sign, signs, moodOf, storyLink, tenths} from "./words.js";
+import {bytes, count, date, moodOf, number, sign, signs, storyLink, tenths} from "./words.js";
 
 const namedUpTo = 48; // servers; beyond that a tile has no room for a name
 const lagLimit = 60, diskLimit = 0.15;
@@ -89,7 +89,7 @@ function evidenceList() {
   const [rows, more] = few("evidence", evidence.toSorted((a, b) => order.indexOf(a.kind) - order.indexOf(b.kind)), 5);
   return [h("ul", {class: "rows"}, rows.map(e => h("li", {}, sign(kinds[e.kind][0]),
     h("span", {}, h("b", {}, e.server), firms.has(e.server) && h("span", {class: "dim"}, ` of ${firms.get(e.server)}`), " · ", storyLink(e, kinds[e.kind][1])),
-    h("code", {class: "aside"}, e.id.slice(0, 8))))), more];
+    h("span", {class: "aside", title: e.id}, date(e.since))))), more];
 }
 
 function shardList() {

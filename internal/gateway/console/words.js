@@ -9,6 +9,11 @@ export const short = n => rough.format(n);
 export const tenths = n => n < 100 ? n.toFixed(1) : number(n);
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const clock = (ms, timeStyle = "medium") => new Date(ms).toLocaleTimeString("en-GB", {timeStyle});
+export const date = iso => `${iso.slice(0, 10)} ${iso.slice(11, 19)} UTC`;
+
+// A key is a string of bytes, which need not be UTF-8. These two escape one for a URL, and undo that.
+export const pathOf = key => key.replace(/[^\w~-]/g, c => `%${c.charCodeAt(0).toString(16).padStart(2, "0")}`);
+export const keyOf = path => path.replace(/%([0-9a-f]{2})/gi, (_, digits) => String.fromCharCode(parseInt(digits, 16)));
 
 export function bytes(n) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(n, 1)) / 10));

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"quayside.example/ledgerwatch/client"
+)
+
+// describeDiscards lists the writes that a shard's replicas have given up.
+func describeDiscards(d *client.Discards) string {
+	text := fmt.Sprintf("No write of shard %d has been discarded so far", d.Shard)
+	if len(d.Writes) > 0 {
+		text = fmt.Sprintf("Writes of shard %d that were DISCARDED", d.Shard)
+	}
+	text += fmt.Sprintf(", by the word of %s.\n", cmp.Or(strings.Join(d.Asked, ", "), "nobody"))
+	for _, w := range d.Writes {
+		text += fmt.Sprintf("  key %q: %s\n", w.Key, w.Write)
+		switch {
+		case !w.Checked:
+			text += "    Its history could not be searched from here, so the write may have survived.\n"
+		case w.Revision == 0:
+			text += "    The key is now absent. To write it again: --if-absent\n"
+		default:
+			text += fmt.Sprintf("    To write it again: --if-revision %d\n", w.Revision)
+		}
+		for _, since := range w.Since {
+			text += fmt.Sprintf("    MAY BE WRONG, as it was decided without that: revision %d: %s\n", since.Revision, since)
+		}
+	}
+	if d.Cut {
+		text += "There are more, and only the newest are listed.\n"
+	}
+	if len(d.Silent) > 0 {
+		text += fmt.Sprintf("There was no answer from %s, which may know of more.\n", strings.Join(d.Silent, ", "))
+	}
+	return text
+}
+
+// describeSteps numbers the steps that follow a proof.
+func describeSteps(steps []string) string {
+	text := "To put this right:\n"
+	for i, step := range steps {
+		text += fmt.Sprintf("  %d. %s\n", i+1, step)
+	}
+	return text
+}

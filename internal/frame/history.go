@@ -1,0 +1,94 @@
+package frame
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// MaxVersions bounds the versions that one ask follows a chain for.
+const MaxVersions = 1024
+
+// A VersionsAsk asks a replica for versions from a link back along a chain, down to just above a
+// revision. Any member may ask, as any may audit the log that they come from.
+type VersionsAsk struct {
+	ID    uint64 // the asker's name for it
+	Shard charter.Shard
+	From  replica.Link
+	Along replica.Along
+	Above uint64
+	Limit uint64
+	// Replaced also asks for the versions above that revision which those have replaced.
+	Replaced bool
+}
+
+func (*VersionsAsk) kind() kind { return kindVersionsAsk }
+
+func (f *VersionsAsk) append(b []byte, _ *coder) []byte {
+	b = append(f.From.Append(wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard)), byte(f.Along))
+	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Above), f.Limit), f.Replaced)
+}
+
+func (f *VersionsAsk) read(r *wire.Reader, c *coder) {
+	f.ID, f.Shard = r.Uint(), readShard(r, c)
+	f.From.Read(r)
+	f.Along = replica.Along(r.UintBelow(uint64(replica.AlongShard) + 1))
+	f.Above, f.Limit, f.Replaced = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool()
+}
+
+// A DiscardedAsk asks a replica for the writes that it has given up after a fork.
+type DiscardedAsk struct {
+	ID    uint64
+	Shard charter.Shard
+}
+
+func (*DiscardedAsk) kind() kind { return kindDiscardedAsk }
+
+func (f *DiscardedAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard)
+}
+
+func (f *DiscardedAsk) read(r *wire.Reader, c *coder) { f.ID, f.Shard = r.Uint(), readShard(r, c) }
+
+// Versions answers either ask. It is unsigned and need not be true: a version is believed only by
+// its hash, and a discarded write only as far as its client has signed it.
+type Versions struct {
+	ID       uint64
+	Shard    charter.Shard
+	Versions [][]byte
+	ByHash   map[wire.Hash][]byte // set by decoding
+}
+
+func (*Versions) kind() kind { return kindVersions }
+
+func (f *Versions) size() (n int) {
+	for _, v := range f.Versions {
+		n += 2 + len(v)
+	}
+	return n
+}
+
+func (f *Versions) append(b []byte, _ *coder) []byte {
+	return wire.AppendStrings(wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard), f.Versions)
+}
+
+func (f *Versions) read(r *wire.Reader, c *coder) {
+	f.ID, f.Shard, f.Versions = r.Uint(), readShard(r, c), r.Strings(2*MaxVersions, replica.MaxVersion)
+	f.ByHash = make(map[wire.Hash][]byte, len(f.Versions))
+	for _, v := range f.Versions {
+		f.ByHash[wire.Sum(v)] = v
+	}
+}
+
+// Follow returns up to limit of the versions, from a link back along a chain and above a revision,
+// and the link that follows them.
+func (f *Versions) Follow(from replica.Link, along replica.Along, above uint64, limit int) (list []*replica.Version, next replica.Link) {
+	for len(list) < limit && from.Revision > above {
+		v, err := replica.ParseVersion(f.ByHash[from.Hash])
+		if err != nil || v.Revision != from.Revision {
+			break
+		}
+		list, from = append(list, v), v.Before(along)
+	}
+	return list, from
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// HistoryPath comes before a key in a URL, as [KeyPath] does.
+const HistoryPath = "/v1/history/"
+
+// NextHeader holds the query's from for the next page of a history, if the key had earlier versions.
+const NextHeader = "Ledgerwatch-Next"
+
+// A Page is a page of a history in JSON, for a reader who trusts the gateway.
+type Page struct {
+	Writes []evidence.SignedWrite `json:"versions"`       // newest first
+	Next   string                 `json:"next,omitempty"` // as in NextHeader
+}
+
+var errHistoryQuery = &Problem{Invalid, fmt.Sprintf("a history takes only limit (1 to %d), from (the %s header of the page before) and format=json: write a question mark in a key as %%3F",
+	evidence.MaxPage, NextHeader)}
+
+func formatLink(l replica.Link) string { return fmt.Sprint(l.Revision, "-", l.Hash) }
+
+func parseLink(text string) (l replica.Link, ok bool) {
+	revision, digits, _ := strings.Cut(text, "-")
+	hash, err := hex.DecodeString(digits)
+	l.Revision, _ = strconv.ParseUint(revision, 10, 62)
+	copy(l.Hash[:], hash)
+	return l, err == nil && l.Revision != 0 && formatLink(l) == text
+}
+
+func parseHistoryQuery(raw string) (options client.HistoryOptions, asJSON, ok bool) {
+	query, err := url.ParseQuery(raw)
+	for name, values := range query {
+		switch ok = false; name {
+		case "limit":
+			options.Limit, _ = strconv.Atoi(values[0])
+			ok = options.Limit >= 1 && options.Limit <= evidence.MaxPage
+		case "from":
+			options.From, ok = parseLink(values[0])
+		case "format":
+			asJSON, ok = true, values[0] == "json"
+		}
+		if !ok || len(values) > 1 {
+			return options, false, false
+		}
+	}
+	return options, asJSON, err == nil
+}
+
+func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key string) {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		w.Header().Set("Allow", "GET, HEAD")
+		fail(w, http.StatusMethodNotAllowed, Invalid, "a history can only be read: PUT or DELETE "+KeyPath+"{key} adds to it")
+		return
+	}
+	options, asJSON, ok := parseHistoryQuery(r.URL.RawQuery)
+	problem := check(client.Op{Key: []byte(key)})
+	if problem == nil && !ok {
+		problem = errHistoryQuery
+	}
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	history, err := g.client.History(ctx, []byte(key), options)
+	if errors.Is(err, client.ErrNotKept) {
+		fail(w, http.StatusNotFound, Absent, "no replica that answers keeps the versions from there back: they have expired, unless `ledgerwatch status` shows servers that are unreachable or recovering")
+		return
+	} else if err != nil {
+		sendProblem(w, explain(client.Get, err))
+		return
+	}
+	page := Page{Writes: []evidence.SignedWrite{}}
+	if next := history.Next(); next.Revision != 0 {
+		page.Next = formatLink(next)
+		w.Header().Set(NextHeader, page.Next)
+	}
+	if !asJSON {
+		send(w, "application/octet-stream", evidence.File(g.charter(), history))
+		return
+	}
+	for _, v := range history.Versions {
+		page.Writes = append(page.Writes, evidence.Show(g.charter(), v))
+	}
+	sendJSON(w, http.StatusOK, page)
+}
+
+func (g *Gateway) serveDiscarded(w http.ResponseWriter, r *http.Request) {
+	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
+	if err != nil {
+		fail(w, http.StatusBadRequest, Invalid, "a shard is a number: a proof's verdict names it")
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
+	defer cancel()
+	if discards, err := g.client.Discarded(ctx, charter.Shard(shard)); err != nil {
+		sendProblem(w, explain(client.Get, err))
+	} else {
+		sendJSON(w, http.StatusOK, discards)
+	}
+}

@@ -1,0 +1,186 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A snapshot brings only each record's newest version. The replica fetches the older ones afterwards,
+// while it serves, by following the shard's chain of versions back from the snapshot.
+//
+// Hashes keep a peer from changing a version or skipping one. It could still say that the rest have
+// expired, or be slow. So the two peers get equal shares of the time, and one that has nothing is
+// asked less often, but is never believed.
+
+// A historyFetch is a replica's fetching of the versions that its snapshots have skipped.
+type historyFetch struct {
+	from    replica.Link // what was missing when it last looked; zero if nothing
+	beganAt time.Duration
+	asked   *peerReplica // nil unless an answer is awaited
+	askedAt time.Duration
+	id      uint64 // of the last ask
+}
+
+// A supplier is what a historyFetch knows of a peer.
+type supplier struct {
+	spent     time.Duration // on waiting for it
+	fruitless int           // asks in a row that brought nothing
+	askAt     time.Duration
+}
+
+// exhaustedAfter is how many fruitless asks it takes before nothing waits for a peer's versions.
+const exhaustedAfter = 3
+
+// fetchHistory asks for the next versions, if any are missing and it is time to.
+func (s *shard) fetchHistory(now time.Duration) {
+	n, b := s.n, &s.historyFetch
+	from, above := s.state.Missing()
+	if from != b.from { // by a snapshot, or a blank opening
+		*b = historyFetch{from: from, beganAt: now, id: b.id}
+		s.peers[0].supplier, s.peers[1].supplier = supplier{}, supplier{}
+	}
+	if b.asked != nil && now-b.askedAt >= askAgainAfter {
+		s.endAsk(0, now)
+	}
+	if from.Revision == 0 || b.asked != nil || now < n.history.fetchAt {
+		return
+	}
+	for i := range s.peers {
+		peer := &s.peers[i]
+		if peer.server.usable() && now >= peer.supplier.askAt && (b.asked == nil || peer.supplier.spent < b.asked.supplier.spent) {
+			b.asked = peer
+		}
+	}
+	if b.asked != nil {
+		b.askedAt, b.id = now, b.id+1
+		n.send(b.asked.server.address(), &frame.VersionsAsk{
+			ID: b.id, Shard: s.id, From: from, Along: replica.AlongShard, Above: above, Limit: frame.MaxVersions, Replaced: true,
+		})
+	}
+}
+
+// endAsk notes how many versions the peer that was asked has brought.
+func (s *shard) endAsk(taken int, now time.Duration) {
+	b := &s.historyFetch
+	p := &b.asked.supplier
+	p.spent, b.asked = p.spent+now-b.askedAt+time.Millisecond, nil
+	if taken > 0 {
+		p.fruitless = 0
+		return
+	}
+	p.askAt = now + min(minVersionsPause<<min(p.fruitless, 16), maxVersionsPause)
+	p.fruitless++
+}
+
+// fetchedHistory takes in a peer's versions, even late ones, and asks for the next.
+func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
+	s, now := n.byShard[f.Shard], n.Host.Now()
+	if s == nil || !s.seated || s.peers[0].server.id != from && s.peers[1].server.id != from {
+		return
+	}
+	taken, err := s.state.FillGap(f.ByHash)
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	b := &s.historyFetch
+	if b.asked != nil && b.asked.server.id == from && f.ID == b.id {
+		s.endAsk(taken, now)
+	}
+	if taken == 0 {
+		return
+	}
+	// History gets half as much as snapshots may. Only what is taken counts, or a rogue could use it all up.
+	const versionBytes = 512
+	cost := time.Duration(2*taken*versionBytes) * time.Second / time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
+	n.history.fetchAt, n.wrote = max(n.history.fetchAt, now-refillBurst)+cost, true
+	b.from, _ = s.state.Missing()
+	s.fetchHistory(now)
+}
+
+// awaitsHistory reports whether versions are missing that a peer may still supply. A rogue
+// could hand over one at a time, so that holds for no longer than grace.
+func (s *shard) awaitsHistory(now time.Duration) bool {
+	from, _ := s.state.Missing()
+	if from.Revision == 0 || from != s.historyFetch.from {
+		return from.Revision != 0
+	}
+	mayHaveMore := func(peer *peerReplica) bool {
+		return peer.supplier.fruitless < exhaustedAfter && !peer.server.shunned() && !peer.server.absent(now)
+	}
+	return now-s.historyFetch.beganAt < s.n.charter().Limits().Grace && (mayHaveMore(&s.peers[0]) || mayHaveMore(&s.peers[1]))
+}
+
+// history is a server's share in all its shards' histories.
+type history struct {
+	fetchAt time.Duration // when versions may next be asked for
+	agedAt  time.Duration
+	// readings holds each firm's asks, of which only the first is being read. So a firm
+	// can take no more than one goroutine, and holds up no other.
+	readings [][]reading
+}
+
+// maxReadings bounds a firm's asks that wait. More are dropped, and their askers try elsewhere.
+const maxReadings = 256
+
+// A reading is the work of answering one ask.
+type reading struct {
+	to     transport.Peer
+	answer *frame.Versions
+	read   func(storage.Reader) ([][]byte, error)
+}
+
+// age has the store count the time that has passed.
+func (n *Node) age(now time.Duration) {
+	n.store.Age(now - n.history.agedAt)
+	n.history.agedAt = now
+}
+
+func (n *Node) showVersions(to transport.Peer, ask *frame.VersionsAsk) {
+	n.queueReading(reading{to, &frame.Versions{ID: ask.ID, Shard: ask.Shard}, func(r storage.Reader) ([][]byte, error) {
+		return storage.Versions(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
+	}})
+}
+
+func (n *Node) showDiscarded(to transport.Peer, ask *frame.DiscardedAsk) {
+	n.queueReading(reading{to, &frame.Versions{ID: ask.ID, Shard: ask.Shard}, func(r storage.Reader) ([][]byte, error) {
+		return storage.Discarded(r, ask.Shard, frame.MaxVersions)
+	}})
+}
+
+func (n *Node) queueReading(r reading) {
+	asker := n.charter().Member(r.to.Member)
+	if asker == nil || n.disputes.Ended(asker.ID) || len(n.history.readings[asker.Firm]) == maxReadings {
+		return
+	}
+	queue := &n.history.readings[asker.Firm]
+	if *queue = append(*queue, r); len(*queue) == 1 {
+		n.readNext(queue)
+	}
+}
+
+// readNext answers the first ask of a queue on another goroutine, and then goes on to the next.
+func (n *Node) readNext(queue *[]reading) {
+	r, view := (*queue)[0], n.Disk.View()
+	n.Host.Go(func() func() {
+		defer view.Close()
+		versions, err := r.read(view)
+		return func() {
+			if err != nil {
+				n.fail(err)
+				return
+			}
+			r.answer.Versions = versions
+			n.send(r.to, r.answer)
+			if *queue = (*queue)[1:]; len(*queue) > 0 {
+				n.readNext(queue)
+			}
+		}
+	})
+}
