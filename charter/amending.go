@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -27,6 +29,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("give it from 1 to %d changes, of at most %d bytes in all", MaxServers, MaxAmendment)
 	}
 	next.members, next.servers, next.clients = slices.Clone(c.members), c.Servers(), c.Clients()
+	next.firms = slices.Clone(c.firms)
 	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
 	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}}
@@ -76,8 +79,14 @@ func (r *amending) make(ch Change) (err error) {
 		takes.Address, err = ch.Address, r.rotate(ch)
 	case SetAccess:
 		takes, err = Change{Kind: ch.Kind, Rules: ch.Rules}, r.setAccess(ch.Rules)
-	case SetHistory:
-		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.setHistory(ch.Term)
+	case AddFirm:
+		err = r.addFirm(ch)
+	case RemoveFirm:
+		takes.Key, err = "", r.removeFirm(ch)
+	case RotateFirmKey:
+		err = r.rotateFirmKey(ch)
+	case SetTerm:
+		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term}, r.setTerm(ch.Name, ch.Term)
 	case WaiveVoucher:
 		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
 	default:
@@ -90,9 +99,9 @@ func (r *amending) make(ch Change) (err error) {
 }
 
 func (r *amending) add(ch Change, server bool) error {
-	firm, ok := r.firmNamed(ch.Firm)
-	if !ok {
-		return fmt.Errorf("there is no firm %q: name one of the union's", ch.Firm)
+	firm, err := r.presentFirm(ch.Firm)
+	if err != nil {
+		return err
 	}
 	key, err := r.taken.identity(ch.Name, ch.Key)
 	if err == nil && server {
@@ -155,13 +164,26 @@ func (r *amending) rotate(ch Change) error {
 	return r.add(Change{Name: ch.Name, Firm: r.FirmName(old.Firm), Key: ch.Key, Address: cmp.Or(ch.Address, old.Address)}, old.Server)
 }
 
-func (r *amending) setHistory(text string) error {
-	var term Duration
-	if err := term.Set(text); err != nil {
+func (r *amending) setTerm(name, value string) error {
+	if name == "rules" {
+		rules, err := strconv.ParseUint(value, 10, 16)
+		if err != nil || int(rules) <= r.rules {
+			return fmt.Errorf("the union goes by version %d of the rules, and cannot go back: give a higher number", r.rules)
+		}
+		r.rules = int(rules)
+		return nil
+	}
+	l := &r.limits
+	limit := map[string]*time.Duration{"retention": &l.Retention, "grace": &l.Grace, "patience": &l.Patience, "absence": &l.Absence, "history": &l.History}[name]
+	if limit == nil {
+		return fmt.Errorf("%q is not a term that can be amended: choose from %s; for more shards, export the records and import them into a new union", name, strings.Join(Terms, ", "))
+	}
+	var d Duration
+	if err := d.UnmarshalText([]byte(value)); err != nil {
 		return err
 	}
-	if r.limits.History = time.Duration(term); term <= 0 {
-		return errors.New("history must be kept for some time: give a positive one")
+	if *limit = time.Duration(d); d <= 0 {
+		return fmt.Errorf("%s must be some time: give a positive one", name)
 	}
 	return nil
 }
@@ -185,6 +207,9 @@ func (r *amending) waive(ch Change) error {
 func (r *amending) check() error {
 	if len(r.servers) > MaxServers || len(r.clients) > MaxClients {
 		return fmt.Errorf("a union can enrol %d servers and %d clients in its life: found another", MaxServers, MaxClients)
+	}
+	if err := r.limits.check(); err != nil {
+		return err
 	}
 	staffed := map[Firm]bool{}
 	for _, id := range r.active() {

@@ -27,8 +27,8 @@ var (
 //	list of changes (kind, name, firm, key, address, list of rules, shard, list of seats)
 //
 // where previous is the [Charter.Hash] of the version before, and all but the
-// numbers is text as in the file. It needs a quorum, which must include the firm
-// of every member that it gives a key. Its encoding is
+// numbers is text as in the file. It needs a quorum of the firms before it, with their keys
+// of then, which must include every firm that it gives a key or a member. Its encoding is
 //
 //	number, list of changes, list of signatures (firm's name, signature) by name
 type Amendment struct {
@@ -133,7 +133,7 @@ func (c *Charter) adopt(a *Amendment) (*Charter, error) {
 		return c, nil
 	}
 	// Signatures come first, so that only a quorum can make anyone place shards.
-	if err := c.agreed(a.Signatures, keys.ForAmendment, c.union, hash); err != nil {
+	if err := before.agreed(a.Signatures, keys.ForAmendment, c.union, hash); err != nil {
 		return nil, err
 	}
 	if before != c {
@@ -143,10 +143,8 @@ func (c *Charter) adopt(a *Amendment) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, m := range next.members[len(c.members):] {
-		if firm := c.FirmName(m.Firm); a.Signatures[firm] == "" {
-			return nil, fmt.Errorf("it gives %s a key, so firm %s must sign it too", m.Name, firm)
-		}
+	if err := c.checkConsent(a, next); err != nil {
+		return nil, err
 	}
 	return next, nil
 }
@@ -165,16 +163,20 @@ func (c *Charter) Preview(a *Amendment) (*Charter, error) {
 	if _, err := c.unsigned(a.Signatures, keys.ForAmendment, c.union, c.hashOf(a)); err != nil {
 		return nil, err
 	}
-	return c.apply(a)
+	next, err := c.apply(a)
+	if err == nil && slices.ContainsFunc(next.members[len(c.members):], func(m Member) bool { return int(m.Firm) >= len(c.firms) }) {
+		return nil, errNewFirm
+	}
+	return next, err
 }
 
 // Sign adds to the next amendment the signatures of the firms that hold the
 // given keys, without judging it.
 func (c *Charter) Sign(a *Amendment, firmKeys ...*keys.Private) error {
 	for _, key := range firmKeys {
-		i := slices.IndexFunc(c.firms, func(f firm) bool { return f.key.Bytes() == key.Public().Bytes() })
+		i := slices.IndexFunc(c.firms, func(f firm) bool { return !f.left && f.key.Bytes() == key.Public().Bytes() })
 		if i < 0 {
-			return noFirm(key)
+			return c.cannotSign(key)
 		}
 		a.Signatures = withSignature(a.Signatures, c.firms[i].name, key.Sign(keys.ForAmendment, c.union, c.hashOf(a)))
 	}

@@ -153,7 +153,7 @@ func TestInvalidChanges(t *testing.T) {
 		changes []change
 	}{
 		{"from 1 to", nil},
-		{"no such change", []change{{Kind: "add-firm"}}},
+		{"no such change", []change{{Kind: "add-shard"}}},
 		{"does not take", []change{{Kind: charter.DrainServer, Name: "s1", Shard: 1}}},
 		{"does not take", []change{{Kind: charter.AddClient, Name: "x", Firm: "f1", Key: key, Address: "x:1"}}},
 		{"name is already", []change{server("s6", "f1", key, "x:1")}},

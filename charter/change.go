@@ -16,14 +16,21 @@ const (
 	RevokeClient Kind = "revoke-client" // Name
 	// RotateKey (Name, the new Key, perhaps a new Address) enrols a new ID, which
 	// inherits the old one's name, firm, access and home seats.
-	RotateKey  Kind = "rotate-key"
-	SetAccess  Kind = "set-access"  // Rules, which replace all others
-	SetHistory Kind = "set-history" // Term, a [Duration]
+	RotateKey     Kind = "rotate-key"
+	SetAccess     Kind = "set-access"      // Rules, which replace all others
+	AddFirm       Kind = "add-firm"        // Name, Key
+	RemoveFirm    Kind = "remove-firm"     // Name
+	RotateFirmKey Kind = "rotate-firm-key" // Name, the new Key
+	// SetTerm gives one of the [Terms] (Name) a new value (Term).
+	SetTerm Kind = "set-term"
 	// WaiveVoucher (Shard, Seats) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
 	WaiveVoucher Kind = "waive-voucher"
 )
+
+// Terms are what [SetTerm] can change. All are a [Duration], but for the version of the rules.
+var Terms = []string{"retention", "grace", "patience", "absence", "history", "rules"}
 
 // A Change is a part of an amendment. Keys are in lower-case
 // hexadecimal, and fields that its kind does not take are empty.

@@ -18,7 +18,7 @@
 // signed it. The 1 also stands for the rule that places shards.
 //
 // Two things happen to a union afterwards. Its firms sign an [Amendment], which
-// changes its members or access rules and so where shards belong; and a shard's
+// changes its firms, members or terms and so where shards belong; and a shard's
 // replicas certify a [Move], which changes who holds it now.
 package charter
 
@@ -151,19 +151,14 @@ func (c *Charter) Servers() []ID { return slices.Clip(c.servers) }
 // Clients returns every client ever enrolled, in order.
 func (c *Charter) Clients() []ID { return slices.Clip(c.clients) }
 
-// Firms returns the number of firms.
-func (c *Charter) Firms() int { return len(c.firms) }
-
-// FirmName returns a firm's name, or "" if there is no such firm.
-func (c *Charter) FirmName(f Firm) string {
-	if uint64(f) >= uint64(len(c.firms)) {
-		return ""
-	}
-	return c.firms[f].name
-}
-
 // Limits returns the union's time limits.
 func (c *Charter) Limits() Limits { return c.limits }
+
+// FirstRules is the version of the rules that a union goes by until an amendment names a later one.
+const FirstRules = 4
+
+// Rules returns the version of the rules that the union goes by.
+func (c *Charter) Rules() int { return c.rules }
 
 // Shards returns the number of shards.
 func (c *Charter) Shards() int { return c.shards }

@@ -215,7 +215,7 @@ func TestTheHistoryTermIsSignedAndAmended(t *testing.T) {
 	if c.Union() == usual.Union() {
 		t.Fatal("the firms have not signed the term")
 	}
-	amended := chartertest.Amended(c, charter.Change{Kind: charter.SetHistory, Term: "2d"})
+	amended := chartertest.Amended(c, charter.Change{Kind: charter.SetTerm, Name: "history", Term: "2d"})
 	if amended.Limits().History != 48*time.Hour || amended.At(0).Limits().History != time.Hour {
 		t.Fatalf("the term is %v, and was %v", amended.Limits().History, amended.At(0).Limits().History)
 	}

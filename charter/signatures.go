@@ -47,7 +47,8 @@ func withSignature(signatures map[string]string, firm string, sig keys.Signature
 // unsigned returns the firms that have not signed, if every signature is genuine.
 func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) ([]string, error) {
 	var missing []string
-	for _, f := range t.firms {
+	signers := t.signers()
+	for _, f := range signers {
 		var sig keys.Signature
 		if text, signed := signatures[f.name]; !signed {
 			missing = append(missing, f.name)
@@ -55,7 +56,7 @@ func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, uni
 			return nil, fmt.Errorf("the signature of firm %s is not on these terms: if they were changed, remove it and have the firm sign again", f.name)
 		}
 	}
-	if len(missing)+len(signatures) != len(t.firms) {
+	if len(missing)+len(signatures) != len(signers) {
 		return nil, fmt.Errorf("the %s has a signature under a name that is not one of its firms: remove it", purpose)
 	}
 	return missing, nil
@@ -64,7 +65,7 @@ func (t *terms) unsigned(signatures map[string]string, purpose keys.Purpose, uni
 // agreed checks that every signature is genuine and that there is a quorum of them.
 func (t *terms) agreed(signatures map[string]string, purpose keys.Purpose, union, digest wire.Hash) error {
 	missing, err := t.unsigned(signatures, purpose, union, digest)
-	if need := quorum(len(t.firms)); err == nil && len(signatures) < need {
+	if need := quorum(len(t.signers())); err == nil && len(signatures) < need {
 		return fmt.Errorf("the %s has %d of the %d signatures that it needs: have more of %v sign it with `ledgerwatch charter`", purpose, len(signatures), need, missing)
 	}
 	return err

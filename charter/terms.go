@@ -52,12 +52,8 @@ type terms struct {
 	withKey         map[[32]byte]ID
 	shards, scatter int
 	limits          Limits
+	rules           int
 	access          access
-}
-
-type firm struct {
-	name string
-	key  *keys.Public
 }
 
 func (d *Draft) terms() (*terms, error) {
@@ -68,6 +64,7 @@ func (d *Draft) terms() (*terms, error) {
 		shards:  d.Shards,
 		scatter: cmp.Or(d.Scatter, DefaultScatter),
 		limits:  d.Limits.WithDefaults(),
+		rules:   FirstRules,
 	}
 	switch {
 	case d.Name == "" || len(d.Name) > 128 || strings.ContainsFunc(d.Name, unprintable):
@@ -80,10 +77,9 @@ func (d *Draft) terms() (*terms, error) {
 		return nil, fmt.Errorf("the union has %d shards: choose from 1 to %d", t.shards, MaxShards)
 	case t.scatter < 0 || t.scatter > MaxServers:
 		return nil, fmt.Errorf("scatter is %d: choose from 1 to %d, or leave it out", t.scatter, MaxServers)
-	case t.limits.Retention < 0 || t.limits.Grace < 0 || t.limits.Patience < 0 || t.limits.Absence < 0 || t.limits.History < 0:
-		return nil, errors.New("a time limit is negative: make it positive, or leave it out")
-	case t.limits.Grace < t.limits.Retention:
-		return nil, fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", t.limits.Grace, t.limits.Retention)
+	}
+	if err := t.limits.check(); err != nil {
+		return nil, err
 	}
 	if err := t.enrol(d); err != nil {
 		return nil, err
@@ -93,6 +89,16 @@ func (d *Draft) terms() (*terms, error) {
 	}
 	t.union = wire.Sum(t.encode(len(d.Servers)))
 	return t, nil
+}
+
+func (l *Limits) check() error {
+	switch {
+	case l.Retention < 0 || l.Grace < 0 || l.Patience < 0 || l.Absence < 0 || l.History < 0:
+		return errors.New("a time limit is negative: make it positive, or leave it out")
+	case l.Grace < l.Retention:
+		return fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", l.Grace, l.Retention)
+	}
+	return nil
 }
 
 func unprintable(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
@@ -107,7 +113,7 @@ func (t *terms) enrol(d *Draft) error {
 			return fmt.Errorf("firm %q: %w", f.Name, err)
 		}
 		firms[f.Name] = Firm(i)
-		t.firms = append(t.firms, firm{f.Name, key})
+		t.firms = append(t.firms, firm{name: f.Name, key: key})
 	}
 	staffed := make([]bool, len(d.Firms))
 	for i, m := range slices.Concat(d.Servers, d.Clients) {

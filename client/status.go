@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
@@ -15,6 +18,9 @@ import (
 
 // Traffic counts bytes sent, as Data, Commitment, Audit and Ping.
 type Traffic = transport.Tally
+
+// A Build names a program's version, and the rules and protocols that it knows.
+type Build = program.Build
 
 // lagFor is how long a server's word on its lag counts. A client that does not watch
 // may have asked only once, at a bad moment.
@@ -38,8 +44,11 @@ type ServerStatus struct {
 	Name, Firm string
 	State      string // "trusted", "suspected" or "exposed"
 	Reachable  bool
-	Leads      int // shards that it leads and can serve
-	Waiting    int // shards on which it lacks a join grant
+	// Build is what it said of its program when it last connected, or zero. Refused says why this client cannot work with that.
+	Build   Build
+	Refused error
+	Leads   int // shards that it leads and can serve
+	Waiting int // shards on which it lacks a join grant
 	// Recovering counts the shards on which it has not caught up, with a leader and with its
 	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
@@ -107,6 +116,9 @@ func (c *Client) status(round uint64) (status Status) {
 	for _, id := range c.Charter().Servers() {
 		m, state := c.Charter().Member(id), c.session.Disputes().State(id)
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}
+		if build, known := c.loop.BuildOf(id); known {
+			server.Build, server.Refused = build, program.This().Admits(build, c.Charter().Rules())
+		}
 		s, age, reachable := c.session.StatusOf(id)
 		if s != nil {
 			server.CPU, server.Sent, server.LogBytes, server.PeakMemory = s.CPU, s.Sent, s.LogBytes, s.PeakMemory
@@ -132,6 +144,42 @@ func (c *Client) status(round uint64) (status Status) {
 		status.Servers = append(status.Servers, server)
 	}
 	return status
+}
+
+// CheckReady returns an error if taking over a charter would switch the union to rules that some server
+// is not known to have. Such a server would stop. It waits until ctx ends for those that do not answer.
+func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
+	if next.Rules() <= c.Charter().Rules() {
+		return nil
+	}
+	var unready []string
+	for _, s := range c.Poll(ctx).Servers {
+		switch m := next.Member(s.ID); {
+		case m == nil || m.Standing == charter.Evicted || next.Retired(s.ID) || s.State == dispute.Exposed.String():
+		case !s.Reachable:
+			unready = append(unready, s.Name+" does not answer")
+		case switched(next, s.Charter):
+			return nil // the switch is spreading already
+		case s.Build.Rules < next.Rules():
+			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", s.Name, s.Build.Rules))
+		}
+	}
+	if len(unready) > 0 {
+		const most = 8
+		return fmt.Errorf("%w: %d servers are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict them in the same amendment",
+			ErrRefused, len(unready), next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
+	}
+	return nil
+}
+
+// switched reports whether a hash is that of a version of the charter that has its newest rules.
+func switched(c *charter.Charter, hash wire.Hash) bool {
+	for v := c.Version(); v >= 0 && c.At(v).Rules() == c.Rules(); v-- {
+		if c.At(v).Hash() == hash {
+			return true
+		}
+	}
+	return false
 }
 
 // Sent returns the bytes that this client has sent.

@@ -134,7 +134,7 @@ def check_signature(key, purpose, union, digest, signature):
 
 Member = collections.namedtuple("Member", "name firm key server")
 UNITS = {"d": 86400 * 10**9, "h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
-CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access set-history waive-voucher"
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access add-firm remove-firm rotate-firm-key set-term waive-voucher"
 
 
 def unique(pairs):
@@ -203,6 +203,14 @@ class Charter:
                     self.enrol(old.name, old.firm, c["key"], old.server)
                 elif c["change"] in ("add-server", "add-client"):
                     self.enrol(c["name"], c["firm"], c["key"], c["change"] == "add-server")
+                elif c["change"] == "add-firm":
+                    self.firms[c["name"]] = self.claim(c["name"], c["key"])
+                elif c["change"] == "remove-firm":
+                    need(self.firms.pop(c["name"], None), "a firm that is not in the union leaves it")
+                elif c["change"] == "rotate-firm-key":
+                    need(c["name"] in self.firms and c["name"] in signatures, "a firm has not signed for its own key")
+                    self.taken.remove(c["name"])
+                    self.firms[c["name"]] = self.claim(c["name"], c["key"])
             need(all(m.firm in signatures for m in self.members[before:]), "a firm has not signed for its own member's key")
 
     def claim(self, name, digits):

@@ -322,7 +322,7 @@ func TestFalseForks(t *testing.T) {
 func TestUnknownRulesConvictNobody(t *testing.T) {
 	h := newHistory(t, union, 0)
 	newer := func(position uint64) []byte {
-		return slices.Concat(h.entry(position)[:1], []byte{replica.Rules + 1}, h.entry(position)[2:], []byte("and more"))
+		return slices.Concat(h.entry(position)[:1], []byte{replica.EntryRules + 1}, h.entry(position)[2:], []byte("and more"))
 	}
 	for name, s := range map[string]*evidence.Segment{
 		"a first opening": h.log.Branch(0, newer(1), h.entry(h.reply)).Segment(1, 2),

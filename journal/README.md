@@ -10,6 +10,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
 - [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
+- [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
 - [third-signature.md](third-signature.md): why a move needs a third server's signature.
 - [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.

@@ -95,7 +95,7 @@ func (r *Replica) execute(t *table, on records, index uint64, entry []byte) (q R
 	if terms := r.gate.terms.At(int(t.version)); terms == nil { // only after an invented checkpoint
 		r.fail(ErrUnknownCharter)
 	} else if res.status = Denied; terms.May(q.Client, true, q.Key) {
-		res = t.once(&q, func() result { return r.write(t, on, index, &q, entry) })
+		res = t.once(&q, func() result { return r.write(t, on, index, &q, entry, terms.Rules()) })
 	}
 	return q, res
 }
@@ -107,7 +107,7 @@ func (res result) reply(q Request) Reply {
 // write is the whole of the key-value rules. A key's revision is the Raft index
 // of its last write, so it only ever rises, across deletes too. To a caller a
 // deleted key is absent, and at revision 0; its tombstone only carries its history on.
-func (r *Replica) write(t *table, on records, index uint64, q *Request, entry []byte) result {
+func (r *Replica) write(t *table, on records, index uint64, q *Request, entry []byte, rules int) result {
 	key := wire.Sum(q.Key)
 	old := on.get(key)
 	res := result{status: OK, index: index}
@@ -127,6 +127,8 @@ func (r *Replica) write(t *table, on records, index uint64, q *Request, entry []
 	record := trie.Record{Key: key, Revision: index, History: t.newest.Hash}
 	if q.Op == Put {
 		record.Value, record.Created, record.Version, record.Writer = q.Value, cmp.Or(old.Created, index), old.Version+1, uint32(q.Client)
+	} else if rules >= rulesNamingDeleters {
+		record.Writer = uint32(q.Client)
 	}
 	on.set(record, old.Revision, r.scratch.version)
 	return res

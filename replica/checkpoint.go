@@ -78,7 +78,7 @@ func (p *logPoint) read(r *wire.Reader) {
 }
 
 func (k *kept) append(b []byte) []byte {
-	b = wire.AppendCount(append(b, byte(KindCheckpoint)), Rules)
+	b = wire.AppendCount(append(b, byte(KindCheckpoint)), EntryRules)
 	b = wire.AppendUint(k.line.Append(k.stream.Append(b)), k.opened)
 	b = k.edition.append(wire.AppendBool(append(b, byte(k.membership), byte(k.farewell)), k.lost))
 	for _, p := range k.peers {
@@ -106,7 +106,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		return k, err
 	}
 	r := wire.NewReader(entry)
-	if Kind(r.Byte()) != KindCheckpoint || r.Uint() != Rules {
+	if Kind(r.Byte()) != KindCheckpoint || r.Uint() != EntryRules {
 		r.Fail("not a checkpoint")
 	}
 	k.stream.Read(r)

@@ -35,6 +35,9 @@ func (e *Edition) Terms(c *charter.Charter, shard charter.Shard) (*charter.Chart
 	if terms == nil || terms.Hash() != e.Hash {
 		return nil, fmt.Errorf("%w: it lacks amendment %d (%s); get the newest from a gateway", ErrUnknownCharter, e.Version, e.Hash.Short())
 	}
+	if err := Knows(terms.Rules()); err != nil {
+		return nil, err
+	}
 	if !c.Knows(shard, e.Roster) {
 		return nil, fmt.Errorf("%w: it lacks roster %d of shard %d; get the newest from a gateway", ErrUnknownCharter, e.Roster.Number, shard)
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	"quayside.example/ledgerwatch/chain"
@@ -70,27 +69,12 @@ type Input struct {
 // Blank reports whether the input opens a stream with an empty Raft log and no records.
 func (in *Input) Blank() bool { return in.Kind == KindOpen && in.Continues == (chain.StreamID{}) }
 
-// ErrUnknownRules reports an entry written under rules that this program lacks.
-var ErrUnknownRules = errors.New("unknown rules version")
-
-// CheckRules returns ErrUnknownRules if the entry names a version other than [Rules].
-func CheckRules(entry []byte) error {
-	if kind := KindOf(entry); kind != KindOpen && kind != KindCheckpoint {
-		return nil
-	}
-	r := wire.NewReader(entry[1:])
-	if version := r.Uint(); r.Err() == nil && version != Rules {
-		return fmt.Errorf("%w %d: this program knows version %d; use one that knows version %[2]d", ErrUnknownRules, version, Rules)
-	}
-	return nil
-}
-
 // Append appends the input's entry.
 func (in *Input) Append(b []byte) []byte {
 	b = append(b, byte(in.Kind))
 	switch in.Kind {
 	case KindOpen:
-		b = wire.AppendCount(b, Rules)
+		b = wire.AppendCount(b, EntryRules)
 		if b = in.Continues.Append(in.Stream.Append(b)); in.Blank() {
 			b = in.Edition.append(wire.AppendBool(b, in.Lost))
 		}
@@ -116,7 +100,7 @@ func ParseInput(entry []byte) (*Input, error) {
 	in := &Input{Kind: Kind(r.Byte())}
 	switch in.Kind {
 	case KindOpen:
-		if r.Uint() != Rules {
+		if r.Uint() != EntryRules {
 			r.Fail("another rules version")
 		}
 		in.Stream.Read(r)

@@ -1,10 +1,5 @@
 package replica
 
-// Rules is the version of the rules that this package implements (R2). Anything
-// that changes an output, the Raft library's version included, needs a new one;
-// the golden traces in testdata hold it to that.
-const Rules = 4
-
 // Limits that clients see.
 const (
 	MaxKey   = 1 << 10 // bytes in a key

@@ -56,7 +56,7 @@ func TestScenarios(t *testing.T) {
 
 // The library's behaviour is part of the rules, and the scenarios cannot reach all of it.
 func TestRaftLibraryIsPinned(t *testing.T) {
-	pinned := map[int]string{3: "go.etcd.io/raft/v3 v3.7.0", 4: "go.etcd.io/raft/v3 v3.7.0"}[replica.Rules]
+	pinned := map[int]string{3: "go.etcd.io/raft/v3 v3.7.0", 4: "go.etcd.io/raft/v3 v3.7.0"}[replica.EntryRules]
 	mod, err := os.ReadFile("../go.mod")
 	if err != nil {
 		t.Fatal(err)
@@ -68,7 +68,7 @@ func TestRaftLibraryIsPinned(t *testing.T) {
 		}
 	}
 	if !slices.Equal(found, []string{pinned}) {
-		t.Fatalf("go.mod has %q, but rules version %d means %q: another library needs another version", found, replica.Rules, pinned)
+		t.Fatalf("go.mod has %q, but rules version %d means %q: another library needs another version", found, replica.EntryRules, pinned)
 	}
 }
 

@@ -62,7 +62,7 @@ var (
 )
 
 // A Record is what the state holds for one key. A key that has been deleted keeps a
-// tombstone, which has only Key, Revision and History.
+// tombstone, which has only Key, Revision, History and, under later rules, Writer.
 type Record struct {
 	Key      wire.Hash // the digest of the key
 	Value    wire.Hash // the digest of the value

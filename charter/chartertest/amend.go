@@ -1,19 +1,35 @@
 package chartertest
 
 import (
+	"strings"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
 )
 
 // KeyOf returns the key of a member that this package enrolled.
 func KeyOf(c *charter.Charter, id charter.ID) *keys.Private {
-	m := c.Member(id)
-	for name, tries := m.Name, 0; tries < int(id); name, tries = name+"'", tries+1 {
-		if Key(name).Public().Bytes() == m.Key.Bytes() {
-			return Key(name)
+	return keyAmong(c.Member(id).Name, c.Member(id).Key)
+}
+
+// keyAmong finds a key among those of a name, which has an apostrophe added for each rotation.
+func keyAmong(name string, public *keys.Public) *keys.Private {
+	for rotations := range charter.MaxServers {
+		if key := Key(name + strings.Repeat("'", rotations)); key.Public().Bytes() == public.Bytes() {
+			return key
 		}
 	}
-	panic("the key of " + m.Name + " is not one of chartertest's")
+	panic("the key of " + name + " is not one of chartertest's")
+}
+
+// AddFirm returns the change that adds a firm with the key of its name.
+func AddFirm(name string) charter.Change {
+	return charter.Change{Kind: charter.AddFirm, Name: name, Key: Key(name).Public().String()}
+}
+
+// RotateFirmKey returns the change that gives a firm the key which it has after so many rotations.
+func RotateFirmKey(name string, rotations int) charter.Change {
+	return charter.Change{Kind: charter.RotateFirmKey, Name: name, Key: Key(name + strings.Repeat("'", rotations)).Public().String()}
 }
 
 // AddServer returns the change that adds a server with the key of its name.
@@ -38,8 +54,11 @@ func RotateKey(c *charter.Charter, name string) charter.Change {
 // Amend returns c's next amendment, valid or not, signed by every firm.
 func Amend(c *charter.Charter, changes ...charter.Change) []byte {
 	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
-	for f := range c.Firms() {
-		if err := c.Sign(a, Key(c.FirmName(charter.Firm(f)))); err != nil {
+	for f := range charter.Firm(c.Firms()) {
+		if c.FirmKey(f) == nil {
+			continue
+		}
+		if err := c.Sign(a, keyAmong(c.FirmName(f), c.FirmKey(f))); err != nil {
 			panic(err)
 		}
 	}

@@ -32,7 +32,7 @@ func main() {
 	}
 	root.SetOut(os.Stdout)
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(demoCommand(), upCommand(), prepareCommand(), faultCommand(), benchCommand(), comebackCommand(), chaosCommand(), outageCommand(), roguesCommand(), serveRogueCommand(), simCommand())
+	root.AddCommand(demoCommand(), upCommand(), prepareCommand(), faultCommand(), benchCommand(), comebackCommand(), chaosCommand(), rehearseCommand(), outageCommand(), roguesCommand(), serveRogueCommand(), simCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, "ledgerwatch-lab:", err)

@@ -49,7 +49,7 @@ func files(t *testing.T) string {
 	write("receipt.txt", []byte(base64.StdEncoding.EncodeToString(receipt)+"\r\n"))
 	write("deviation", segment(reply))
 	write("honest", segment((&replica.Input{Kind: replica.KindOpen, Stream: stream.ID(), Edition: new(replica.EditionOf(c, 0))}).Append(nil)))
-	write("future", segment([]byte{byte(replica.KindOpen), replica.Rules + 1}))
+	write("future", segment([]byte{byte(replica.KindOpen), replica.EntryRules + 1}))
 	write("loss", file(evidence.NewLoss(server, stream, 0)))
 
 	fork := file(&evidence.Fork{A: evidence.TrailOf(first([]byte("a"))), B: evidence.TrailOf(first([]byte("b")))})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,8 +26,12 @@ from the newest charter: "charter fetch".
   revoke-client NAME
   rotate-key NAME PUBLIC_KEY [--address HOST:PORT]
                                   a server starts afresh, and its old self is drained
+  add-firm NAME PUBLIC_KEY        its servers and clients follow in the next amendment
+  remove-firm NAME                drain its servers, revoke its clients, end its vote
+  rotate-firm-key NAME PUBLIC_KEY the firm signs this with its old key
+  set-term TERM VALUE             retention, grace, patience, absence, history: a time;
+                                  rules: a later version, once every server knows it
   set-access RULES                replace all rules; see "charter set-access --help"
-  set-history TIME                how long replaced versions are kept, such as 90d
   waive-voucher SHARD,... --accept-possible-loss
                                   restart shards of which two replicas have lost data,
                                   on the same servers, from the best copy that is left
@@ -44,20 +49,30 @@ var forms = map[charter.Kind]struct {
 }{
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
-	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.SetHistory: {1, ""}, withdraw: {0, ""},
+	charter.AddFirm: {2, ""}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
+	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, withdraw: {0, ""},
+}
+
+func changeKinds() (kinds []string) {
+	for _, kind := range slices.Sorted(maps.Keys(forms)) {
+		kinds = append(kinds, string(kind))
+	}
+	return kinds
+}
+
+// usageOf returns a change with its arguments, as the help has it.
+func usageOf(kind charter.Kind) string {
+	return regexp.MustCompile(`(?m)^  (` + string(kind) + `( [-A-Z\[]\S*)*)`).FindStringSubmatch(aboutAmend)[1]
 }
 
 func amendCommand() *cobra.Command {
 	cmd := reporting(&cobra.Command{
 		Use: "amend FILE CHANGE [ARGUMENT...]", Short: "Propose a change to a union", Long: aboutAmend, Args: cobra.MinimumNArgs(2),
-		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) (kinds []string, _ cobra.ShellCompDirective) {
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
 			if len(args) != 1 {
 				return nil, cobra.ShellCompDirectiveDefault
 			}
-			for _, kind := range slices.Sorted(maps.Keys(forms)) {
-				kinds = append(kinds, string(kind))
-			}
-			return kinds, cobra.ShellCompDirectiveNoFileComp
+			return changeKinds(), cobra.ShellCompDirectiveNoFileComp
 		},
 	})
 	var ch charter.Change
@@ -72,8 +87,11 @@ func amendCommand() *cobra.Command {
 		ch.Kind = charter.Kind(args[1])
 		form, known := forms[ch.Kind]
 		keepsSeats := ch.Kind == charter.WaiveVoucher && len(args) == 3 // it names no server
-		if !known || len(args) != 2+form.args && !keepsSeats {
-			return usageError(fmt.Sprintf("%q is not a change with its arguments", strings.Join(args[1:], " ")))
+		if !known {
+			return usageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
+		}
+		if len(args) != 2+form.args && !keepsSeats {
+			return usageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
 		}
 		for _, flag := range []string{"firm", "address", "old-key", "seats", "accept-possible-loss"} {
 			if flags.Changed(flag) && !slices.Contains(strings.Fields(form.flags), flag) {
@@ -117,12 +135,12 @@ func amendCommand() *cobra.Command {
 // complete fills in a change from its arguments.
 func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter.Change, err error) {
 	switch ch.Kind {
-	case charter.AddServer, charter.AddClient, charter.RotateKey:
+	case charter.AddServer, charter.AddClient, charter.RotateKey, charter.AddFirm, charter.RotateFirmKey:
 		ch.Name, ch.Key = args[0], args[1]
+	case charter.SetTerm:
+		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:
 		ch.Rules, err = readRules(args[0])
-	case charter.SetHistory:
-		ch.Term = args[0]
 	case charter.WaiveVoucher:
 		var changes []charter.Change
 		for shard := range strings.SplitSeq(args[0], ",") {

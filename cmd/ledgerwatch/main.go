@@ -10,13 +10,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/internal/program"
 )
 
 const about = `Ledgerwatch is a key-value store for firms that do not trust each other's machines.
@@ -121,12 +120,11 @@ func versionCommand() *cobra.Command {
 	return reporting(&cobra.Command{
 		Use: "version", Short: "Print the program's version, and that of its rules", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version := "unknown"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
-			return report(cmd, map[string]any{"version": version, "rules": replica.Rules, "go": runtime.Version()},
-				fmt.Sprintf("ledgerwatch %s, rules version %d, built with %s\n", version, replica.Rules, runtime.Version()))
+			build := struct {
+				program.Build
+				Go string `json:"go"`
+			}{program.This(), runtime.Version()}
+			return report(cmd, build, fmt.Sprintf("ledgerwatch %s, built with %s\n", build.Build, build.Go))
 		},
 	})
 }

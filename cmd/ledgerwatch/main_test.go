@@ -219,7 +219,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 		sh.want(exitError, line+" --charter union.json", says)
 	}
 	sh.want(exitRefused, "put k v --gateway "+sh.freeAddress(), "start one with `ledgerwatch gateway`")
-	sh.want(0, "version --json", fmt.Sprint(`"rules":`, replica.Rules))
+	sh.want(0, "version --json", fmt.Sprint(`"rules":`, replica.NewestRules))
 }
 
 func TestAWriteWithNoAnswerIsInDoubt(t *testing.T) {

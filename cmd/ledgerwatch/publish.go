@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -123,6 +124,9 @@ func publishCommand() *cobra.Command {
 		if s := readinessOf(d); s.Pending != nil {
 			return fmt.Errorf("amendment %d is not in force: %s", s.Pending.Number, s.Pending.Problem)
 		}
+		if err := checkReady(cmd, m, timeout); err != nil {
+			return err
+		}
 		_, cl, err := m.openClient(cmd)
 		if err != nil {
 			return err
@@ -134,6 +138,30 @@ func publishCommand() *cobra.Command {
 		}
 		return report(cmd, t, t.String()+".\n")
 	})
+}
+
+// checkReady asks the servers whether they know the rules that a charter switches to. A client spreads
+// the amendments that it has, so this one is opened with those from before the switch.
+func checkReady(cmd *cobra.Command, m *member, timeout time.Duration) error {
+	c, key, err := m.load()
+	if err != nil || c.Rules() == charter.FirstRules {
+		return err
+	}
+	before := c
+	for before.Rules() == c.Rules() {
+		before = c.At(before.Version() - 1)
+	}
+	if before.Owner(key) == nil {
+		return nil // servers admit a client that was enrolled later only once they have switched
+	}
+	cl, err := client.Open(client.Config{Charter: before, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelError)})
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), min(stragglers, timeout))
+	defer cancel()
+	return cl.CheckReady(ctx, c)
 }
 
 func fetchCharterCommand() *cobra.Command {

@@ -67,6 +67,9 @@ func readinessOf(d *charter.Draft) readiness {
 	} else if s.Version, s.Hash = s.now.Version(), s.now.Hash().String(); d.Pending != nil {
 		s.consider(d.Pending)
 	}
+	if s.InForce {
+		s.Quorum = s.now.Quorum()
+	}
 	union, err := d.Union()
 	if err != nil {
 		return s

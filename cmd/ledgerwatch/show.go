@@ -29,7 +29,7 @@ func showCharterCommand() *cobra.Command {
 			for i, a := range d.Amendments {
 				parts = append(parts, fmt.Sprintf("Amendment %d:\n%s", a.Number, describeChanges(s.now.At(i), a.Changes)))
 			}
-			parts = append(parts, describeServers(s.now))
+			parts = append(parts, describePresent(s.now), describeServers(s.now))
 		}
 		if s.proposed != nil {
 			parts = append(parts, describePending(s, d.Pending))
@@ -100,10 +100,19 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 				who += " the address " + ch.Address + " and"
 			}
 			fmt.Fprintf(&b, "  Give %s the new key %s.\n", who, ch.Key)
+		case charter.AddFirm:
+			fmt.Fprintf(&b, "  Add firm %s, with the key %s. It signs amendments from the next one on.\n", ch.Name, ch.Key)
+		case charter.RemoveFirm:
+			fmt.Fprintf(&b, "  Remove firm %s: its servers are drained, its clients revoked, and it signs no later amendment.\n", ch.Name)
+		case charter.RotateFirmKey:
+			fmt.Fprintf(&b, "  Give firm %s the new key %s.\n", ch.Name, ch.Key)
+		case charter.SetTerm:
+			fmt.Fprintf(&b, "  Set %s to %s.\n", ch.Name, ch.Term)
+			if ch.Name == "history" {
+				fmt.Fprintf(&b, "  It was %v. A shorter time deletes older versions for good.\n", charter.Duration(c.Limits().History))
+			}
 		case charter.SetAccess:
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
-		case charter.SetHistory:
-			fmt.Fprintf(&b, "  Keep records' replaced versions for %s, where it was %v. A shorter time deletes older ones for good.\n", ch.Term, charter.Duration(c.Limits().History))
 		case charter.WaiveVoucher:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		}
@@ -146,6 +155,18 @@ func describePending(s readiness, a *charter.Amendment) string {
 		}
 	}
 	return fmt.Sprintf("%s%d of the %d seats would move.\n", text, moving, charter.Seats*s.now.Shards())
+}
+
+func describePresent(c *charter.Charter) string {
+	var firms []string
+	for f := range charter.Firm(c.Firms()) {
+		if c.FirmKey(f) != nil {
+			firms = append(firms, c.FirmName(f))
+		}
+	}
+	l := c.Limits()
+	return fmt.Sprintf("The firms now: %s, of which %d must sign an amendment.\nThe terms now: rules %d, retention %v, grace %v, patience %v, absence %v, history %v.\n",
+		strings.Join(firms, ", "), c.Quorum(), c.Rules(), l.Retention, l.Grace, l.Patience, l.Absence, charter.Duration(l.History))
 }
 
 func describeServers(c *charter.Charter) string {

@@ -17,10 +17,12 @@ func statusCommand() *cobra.Command {
 		if err := r.fetchJSON(cmd.Context(), "/v1/status", &status); err != nil {
 			return err
 		}
-		rows := []string{"SERVER\tFIRM\tSTATE\tLEADS\tAUDIT LAG\tLOG\tNOTE"}
+		rows := []string{"SERVER\tFIRM\tSTATE\tRULES\tLEADS\tAUDIT LAG\tLOG\tNOTE"}
 		for _, s := range status.Servers {
 			figures := fmt.Sprintf("%d\t%.1f s\t%.1f MiB\t", s.Leads, s.AuditLag, float64(s.LogBytes)/(1<<20))
-			if !s.Reachable {
+			if s.Refused != "" {
+				figures = "-\t-\t-\trefused: " + s.Refused
+			} else if !s.Reachable {
 				figures = "-\t-\t-\tunreachable"
 			} else if s.Waiting > 0 {
 				figures += fmt.Sprintf("%d shards wait for a join grant from another replica", s.Waiting)
@@ -31,10 +33,14 @@ func statusCommand() *cobra.Command {
 			if s.Standing != charter.Active.String() {
 				state += ", " + s.Standing
 			}
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", s.Name, s.Firm, state, figures))
+			rules := "-"
+			if s.Build.Rules != 0 {
+				rules = fmt.Sprint("to ", s.Build.Rules)
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
-		return report(cmd, status, fmt.Sprintf("%s (union %.16s), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+remedy(status.Amendment)))
+		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+remedy(status.Amendment)))
 	}
 	return cmd
 }

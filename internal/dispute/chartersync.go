@@ -179,7 +179,7 @@ func (d *Tracker) Learn(changes *frame.News) error {
 	}
 	d.Checker.Learn(c)
 	if c.Version() > before.Version() {
-		d.amendedAt = d.World.Now()
+		d.amendedAt, d.timeouts = d.World.Now(), newTimeouts(c.Limits().Patience)
 		d.Logger.Info("the charter is amended", "version", c.Version(), "hash", c.Hash().Short())
 	}
 	d.saved.catchUp(d.Checker, d.Store)
@@ -229,7 +229,7 @@ func (d *Tracker) loadCharterChanges(files [][]byte) (others [][]byte) {
 	}
 	c, err := applyChanges(d.charter(), &all)
 	d.Checker.Learn(c)
-	if err != nil {
+	if d.timeouts = newTimeouts(c.Limits().Patience); err != nil {
 		d.Logger.Error("the charter's file and the amendments and moves on disk disagree; check --charter", "error", err)
 	} else {
 		d.saved.count(&all)

@@ -52,9 +52,7 @@ type gossipPartners struct {
 
 // dropOneIfDue forgets the partner whose turn it is to be drawn again.
 func (g *gossipPartners) dropOneIfDue(firms int, now time.Duration) {
-	if g.byFirm == nil {
-		g.byFirm = make([]charter.ID, firms)
-	}
+	g.byFirm = append(g.byFirm, make([]charter.ID, firms-len(g.byFirm))...)
 	if now >= g.redrawAt {
 		g.redrawAt = now + redrawEvery
 		g.redraws++

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/client"
 )
 
 // amend adopts and spreads the amendments in a charter's file. It needs no right of
@@ -17,8 +19,8 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusForbidden, Invalid, "another site's page may not do that: use curl, or `ledgerwatch charter publish`")
 		return
 	}
-	switch err := g.adopt(http.MaxBytesReader(w, r.Body, charter.MaxFile)); {
-	case errors.Is(err, charter.ErrConflict):
+	switch err := g.adopt(r.Context(), http.MaxBytesReader(w, r.Body, charter.MaxFile)); {
+	case errors.Is(err, charter.ErrConflict), errors.Is(err, client.ErrRefused):
 		fail(w, http.StatusConflict, Conflict, err.Error())
 	case err != nil:
 		fail(w, http.StatusBadRequest, Invalid, err.Error())
@@ -27,7 +29,7 @@ func (g *Gateway) amend(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (g *Gateway) adopt(body io.Reader) error {
+func (g *Gateway) adopt(ctx context.Context, body io.Reader) error {
 	file, err := io.ReadAll(body)
 	if err != nil {
 		return fmt.Errorf("the charter did not arrive whole (%w): send its file as the body", err)
@@ -43,6 +45,11 @@ func (g *Gateway) adopt(body io.Reader) error {
 	}
 	c, err := draft.Charter()
 	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.charter().Limits().Patience)
+	defer cancel()
+	if err := g.client.CheckReady(ctx, c); err != nil {
 		return err
 	}
 	return g.client.Learn(c)

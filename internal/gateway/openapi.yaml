@@ -385,10 +385,12 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, firm, client, shards, serving, ailing, troubles, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
+      required: [name, union, charter_version, rules, build, firm, client, shards, serving, ailing, troubles, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
+        rules: {type: integer, description: The version of the rules that the union goes by.}
+        build: {$ref: "#/components/schemas/Build"}
         charter_version: {type: integer, description: The number of amendments.}
         firm: {type: string, description: The gateway's.}
         client: {type: string, description: The client as which the gateway speaks.}
@@ -438,6 +440,8 @@ components:
         state: {type: string, enum: [trusted, suspected, exposed]}
         standing: {type: string, enum: [active, draining, evicted]}
         reachable: {type: boolean, description: It answers this gateway.}
+        build: {$ref: "#/components/schemas/Build"}
+        refused: {type: string, description: "Why this gateway cannot work with that build, if it cannot."}
         seats: {type: integer}
         leads: {type: integer}
         waiting: {type: integer, description: Shards in which it lacks a join grant.}
@@ -450,6 +454,16 @@ components:
         disk_free_bytes: {type: integer}
         disk_size_bytes: {type: integer, description: 0 if unknown.}
         sent_bytes: {$ref: "#/components/schemas/Traffic"}
+    Build:
+      type: object
+      description: A program, by its own word.
+      required: [oldest_protocol, protocol, rules, version, commit]
+      properties:
+        oldest_protocol: {type: integer}
+        protocol: {type: integer}
+        rules: {type: integer, description: The newest that it knows.}
+        version: {type: string}
+        commit: {type: string}
     Traffic:
       type: object
       required: [data, commitment, audit, ping]

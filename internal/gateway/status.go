@@ -6,17 +6,20 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/program"
 )
 
 // Status is the body of /v1/status: the union as one firm sees it. A server's
 // state is this gateway's own judgement; its other figures are its own word.
 type Status struct {
-	Name    string `json:"name"`            // the union's
-	Union   string `json:"union"`           // the hash of its charter
-	Version int    `json:"charter_version"` // the number of amendments
-	Firm    string `json:"firm"`            // the gateway's
-	Client  string `json:"client"`
-	Shards  int    `json:"shards"`
+	Name    string       `json:"name"`            // the union's
+	Union   string       `json:"union"`           // the hash of its charter
+	Version int          `json:"charter_version"` // the number of amendments
+	Rules   int          `json:"rules"`           // the version that the union goes by
+	Build   client.Build `json:"build"`           // the gateway's
+	Firm    string       `json:"firm"`            // the gateway's
+	Client  string       `json:"client"`
+	Shards  int          `json:"shards"`
 	// Serving is how many shards the reachable servers say that they lead.
 	Serving int `json:"serving"`
 	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
@@ -36,23 +39,25 @@ type Status struct {
 
 // ServerStatus is one server in a [Status].
 type ServerStatus struct {
-	Name       string  `json:"name"`
-	Firm       string  `json:"firm"`
-	State      string  `json:"state"`    // trusted, suspected or exposed
-	Standing   string  `json:"standing"` // active, draining or evicted
-	Reachable  bool    `json:"reachable"`
-	Seats      int     `json:"seats"`
-	Leads      int     `json:"leads"`
-	Waiting    int     `json:"waiting"`    // shards that lack a join grant
-	Recovering int     `json:"recovering"` // shards on which it has not caught up since it started
-	AuditLag   float64 `json:"audit_lag_s"`
-	Served     uint64  `json:"served"` // operations, since it started
-	Rate       float64 `json:"ops_s"`
-	CPU        float64 `json:"cpu_s"`
-	LogBytes   uint64  `json:"log_bytes"`
-	DiskFree   uint64  `json:"disk_free_bytes"`
-	DiskSize   uint64  `json:"disk_size_bytes"`
-	Sent       Traffic `json:"sent_bytes"`
+	Name       string       `json:"name"`
+	Firm       string       `json:"firm"`
+	State      string       `json:"state"`    // trusted, suspected or exposed
+	Standing   string       `json:"standing"` // active, draining or evicted
+	Reachable  bool         `json:"reachable"`
+	Build      client.Build `json:"build,omitzero"`
+	Refused    string       `json:"refused,omitempty"` // why the gateway cannot work with that build
+	Seats      int          `json:"seats"`
+	Leads      int          `json:"leads"`
+	Waiting    int          `json:"waiting"`    // shards that lack a join grant
+	Recovering int          `json:"recovering"` // shards on which it has not caught up since it started
+	AuditLag   float64      `json:"audit_lag_s"`
+	Served     uint64       `json:"served"` // operations, since it started
+	Rate       float64      `json:"ops_s"`
+	CPU        float64      `json:"cpu_s"`
+	LogBytes   uint64       `json:"log_bytes"`
+	DiskFree   uint64       `json:"disk_free_bytes"`
+	DiskSize   uint64       `json:"disk_size_bytes"`
+	Sent       Traffic      `json:"sent_bytes"`
 }
 
 // Traffic is bytes by class.
@@ -67,7 +72,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	polled := g.client.Refresh(ctx)
 	c, seen := g.charter(), *g.seen.Load()
 	status := Status{
-		Name: c.Name(), Union: c.Union().String(), Version: c.Version(),
+		Name: c.Name(), Union: c.Union().String(), Version: c.Version(), Rules: c.Rules(), Build: program.This(),
 		Firm: c.FirmName(g.self.Firm), Client: g.self.Name, Shards: c.Shards(),
 		Servers: []ServerStatus{}, AuditLag: polled.AuditLag.Seconds(), Receipts: polled.Receipts, Sent: Traffic(g.client.Sent()),
 		GivenUp: polled.GivenUp, GivenUpEarlier: polled.GivenUpEarlier,
@@ -76,7 +81,12 @@ func (g *Gateway) status(ctx context.Context) Status {
 		if c.Retired(s.ID) && s.State != "exposed" {
 			continue
 		}
+		var refused string
+		if s.Refused != nil {
+			refused = s.Refused.Error()
+		}
 		status.Servers = append(status.Servers, ServerStatus{
+			Build: s.Build, Refused: refused,
 			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
 			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),

@@ -22,6 +22,9 @@ func (u *Union) Amend(ctx context.Context, changes ...charter.Change) error {
 	c := u.Current(ctx)
 	a := &charter.Amendment{Number: c.Version() + 1, Changes: changes}
 	for f := range charter.Firm(c.Firms()) {
+		if c.FirmKey(f) == nil {
+			continue
+		}
 		key, err := keyfile.Read(u.KeyFile(c.FirmName(f)))
 		if err == nil {
 			err = c.Sign(a, key)
@@ -57,11 +60,9 @@ func (u *Union) Enrol(ctx context.Context, change charter.Change) (name string, 
 	key := keyfile.Generate()
 	change.Key = key.Public().String()
 	if old := u.Current(ctx).Named(change.Name); change.Kind == charter.AddServer || old != nil && old.Server {
-		port, err := u.ports.pick()
-		if err != nil {
+		if change.Address, err = u.NewAddress(); err != nil {
 			return "", err
 		}
-		change.Address = onLoopback(port)
 	}
 	if err := u.Amend(ctx, change); err != nil {
 		return "", err
@@ -72,24 +73,35 @@ func (u *Union) Enrol(ctx context.Context, change charter.Change) (name string, 
 	if err := keyfile.Write(u.KeyFile(name), key); err != nil || !m.Server {
 		return name, err
 	}
+	return name, u.StartEnrolled(ctx, c, m)
+}
+
+// NewAddress returns an address on loopback for a server that is to be enrolled.
+func (u *Union) NewAddress() (string, error) {
+	port, err := u.ports.pick()
+	return onLoopback(port), err
+}
+
+// StartEnrolled starts a server that an amendment has added. The charter's file must name it, and its key file exist.
+func (u *Union) StartEnrolled(ctx context.Context, c *charter.Charter, m *charter.Member) error {
 	program, err := u.Program(ctx, "ledgerwatch")
 	if err != nil {
-		return "", err
+		return err
 	}
 	u.faults.Lock()
 	defer u.faults.Unlock()
 	if u.ctx.Err() != nil {
-		return "", errClosed
+		return errClosed
 	}
 	n := u.newNode(c, m, program, "serve")
 	n.procs = u.servers[0].procs
 	if err := u.launch(n); err != nil {
-		return "", err
+		return err
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.servers = append(u.servers, n)
-	return name, u.publish()
+	return u.publish()
 }
 
 // labName names a member's process and files. After a rotation two members have one

@@ -20,6 +20,7 @@ type View struct {
 		Name, State string
 		Leads       int
 	}
+	Rules    int
 	Receipts int `json:"unconfirmed_receipts"`
 }
 

@@ -30,7 +30,7 @@ type node struct {
 
 func (u *Union) newNode(c *charter.Charter, m *charter.Member, command ...string) *node {
 	name := labName(c, m)
-	return &node{name: name, firm: u.Charter.FirmName(m.Firm), address: m.Address, command: append(command,
+	return &node{name: name, firm: c.FirmName(m.Firm), address: m.Address, command: append(command,
 		"--charter", u.CharterFile(), "--key", u.KeyFile(name), "--data", u.DataDir(name), "--routes", u.RoutesFile(m.Name))}
 }
 

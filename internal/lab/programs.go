@@ -49,6 +49,22 @@ func (d *Directory) Unaccountable(ctx context.Context, name string) (string, err
 	return path, nil
 }
 
+// Previous returns the path of a program in the directory from. If that is empty, it builds the program
+// as it was before the newest rules, and puts it in the union's directory.
+func Previous(ctx context.Context, from, unionDir, name string) (string, error) {
+	if from != "" {
+		return exec.LookPath(filepath.Join(from, name))
+	}
+	path, err := filepath.Abs(filepath.Join(unionDir, "bin", name+"-previous"))
+	if err == nil {
+		err = build(ctx, name, "previous", path)
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot build the previous %s: run from the source tree with Go installed, or give --previous\n%w", name, err)
+	}
+	return path, nil
+}
+
 // build links a program once for all unions, in the user's cache, and gives
 // each its own copy, so that a later build cannot change a server that restarts.
 func build(ctx context.Context, name, tags, path string) error {

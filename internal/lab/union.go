@@ -28,6 +28,8 @@ type Config struct {
 	// Rogues are servers that run the lab's own program. They behave until told
 	// otherwise.
 	Rogues []string
+	// Program, if set, is the ledgerwatch that honest servers and gateways run.
+	Program string
 	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.
 	Procs int
 	// CacheMiB and MemoryMiB are each honest server's --cache-mib and --memory-mib, unless zero.

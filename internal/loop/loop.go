@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
 )
@@ -121,7 +122,7 @@ func Open(cfg Config) (*Loop, error) {
 	close(l.opened)
 	if err == nil {
 		l.sweeper.changed, l.sweeper.batch = make(chan struct{}, 1), l.Checker.NewBatch()
-		l.sweeper.spent, l.sweeper.keptOut = make([]spent, cfg.Charter.Firms()), map[charter.ID]time.Duration{}
+		l.sweeper.keptOut = map[charter.ID]time.Duration{}
 		l.jobs.Go(l.sweep)
 	}
 	return l, err
@@ -137,6 +138,9 @@ func (l *Loop) Post(e Event) bool {
 		return false
 	}
 }
+
+// BuildOf returns the build that a member named when it last connected, if it ever has.
+func (l *Loop) BuildOf(member charter.ID) (program.Build, bool) { return l.net.BuildOf(member) }
 
 // Now returns the monotonic time.
 func (l *Loop) Now() time.Duration { return time.Since(l.start) }

@@ -30,7 +30,7 @@ type sweeper struct {
 	// These belong to the goroutine that sweeps.
 	batch   *chain.Batch
 	heard   []heard
-	spent   []spent // by firm
+	spent   charter.PerFirm[spent]
 	keptOut map[charter.ID]time.Duration
 }
 
@@ -68,7 +68,7 @@ func (l *Loop) sweep() {
 		} else {
 			sleeper.Sleep(last + every - l.Now())
 			if last = l.Now(); b.every.Load() != 0 && !b.unrun.Load() {
-				clear(b.spent)
+				b.spent.Clear()
 				l.net.Sweep(take, deliver)
 			}
 		}
@@ -83,7 +83,7 @@ func (l *Loop) sweep() {
 // take decodes a frame on the assumption that its signatures are good.
 func (l *Loop) take(from transport.Peer, bytes []byte) bool {
 	b, sender, now := &l.sweeper, l.Checker.Charter().Member(from.Member), l.Now()
-	spent, before := &b.spent[sender.Firm], b.batch.Len()
+	spent, before := b.spent.Of(sender.Firm), b.batch.Len()
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
 		return false
 	}

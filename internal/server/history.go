@@ -123,7 +123,7 @@ type history struct {
 	agedAt  time.Duration
 	// readings holds each firm's asks, of which only the first is being read. So a firm
 	// can take no more than one goroutine, and holds up no other.
-	readings [][]reading
+	readings charter.PerFirm[[]reading]
 }
 
 // maxReadings bounds a firm's asks that wait. More are dropped, and their askers try elsewhere.
@@ -156,10 +156,10 @@ func (n *Node) showDiscarded(to transport.Peer, ask *frame.DiscardedAsk) {
 
 func (n *Node) queueReading(r reading) {
 	asker := n.charter().Member(r.to.Member)
-	if asker == nil || n.disputes.Ended(asker.ID) || len(n.history.readings[asker.Firm]) == maxReadings {
+	if asker == nil || n.disputes.Ended(asker.ID) || len(*n.history.readings.Of(asker.Firm)) == maxReadings {
 		return
 	}
-	queue := &n.history.readings[asker.Firm]
+	queue := n.history.readings.Of(asker.Firm)
 	if *queue = append(*queue, r); len(*queue) == 1 {
 		n.readNext(queue)
 	}

@@ -90,7 +90,7 @@ func TestVersionsExpireAndRootsStayEqual(t *testing.T) {
 	u.losePower(1, 2) // so that the replicas' ages differ
 	u.run(30 * time.Second)
 	u.expectVersions(3, 0, 1, 2)
-	u.amend(charter.Change{Kind: charter.SetHistory, Term: "40s"})
+	u.amend(charter.Change{Kind: charter.SetTerm, Name: "history", Term: "40s"})
 	u.run(40 * time.Second)
 	u.expectVersions(1, 0, 1, 2) // the delete stays for ever
 	u.loseDisk(2, storage.NewMemory(), 7)
@@ -137,7 +137,7 @@ func TestAFirmsAsksForVersionsHoldUpNoOthers(t *testing.T) {
 	for range 10 * maxReadings {
 		n.Handle(transport.Peer{Member: flooder, Conn: 2}, &frame.VersionsAsk{From: newest, Along: replica.AlongShard, Limit: frame.MaxVersions})
 	}
-	if waiting := len(n.history.readings[u.charter.Member(flooder).Firm]); len(u.jobs) != 1 || waiting > maxReadings {
+	if waiting := len(*n.history.readings.Of(u.charter.Member(flooder).Firm)); len(u.jobs) != 1 || waiting > maxReadings {
 		t.Fatalf("%d asks are being read at once, and %d wait", len(u.jobs), waiting)
 	}
 	u.expectVersions(3, 0)

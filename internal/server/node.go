@@ -49,6 +49,8 @@ type NodeConfig struct {
 	Logger      *slog.Logger
 	// Usage returns the processor time and the bytes that the server has used.
 	Usage func() (time.Duration, transport.Tally)
+	// Label, if set, is told the version of the rules before anything is stored under it.
+	Label func(rules int) error
 	// Space, if set, returns the free and the total bytes of the disk.
 	Space func() (free, size uint64)
 	// Load, if set, returns how full the machine's processors have lately been, from 0 to 1.
@@ -103,9 +105,9 @@ type Node struct {
 	history  history
 	departure
 
-	asked        []*shard // those with requests that wait for the next seal
-	queueing     []*shard // those with writes that wait for room
-	queuedWeight []int    // of those writes, by firm
+	asked        []*shard             // those with requests that wait for the next seal
+	queueing     []*shard             // those with writes that wait for room
+	queuedWeight charter.PerFirm[int] // of those writes
 	routes       map[route]transport.Peer
 	outbox       outbox
 	afterCommit  []func()
@@ -137,7 +139,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peerServer{}, routes: map[route]transport.Peer{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
-		queuedWeight: make([]int, c.Firms()), history: history{agedAt: cfg.Host.Now(), readings: make([][]reading, c.Firms())},
+		history: history{agedAt: cfg.Host.Now()},
 	}
 	binary.BigEndian.PutUint64(n.incarnation[:], cfg.Host.Random())
 	binary.BigEndian.PutUint64(n.incarnation[8:], cfg.Host.Random())

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -18,8 +19,8 @@ const maxQueuedWeight = 1 << 15
 
 // A proposalQueue is the writes that wait for room in one shard.
 type proposalQueue struct {
-	lines []proposalLine // by firm
-	level int            // how much the firm that was served last had had
+	lines charter.PerFirm[proposalLine]
+	level int // how much the firm that was served last had had
 }
 
 type proposalLine struct {
@@ -40,7 +41,7 @@ func (s *shard) admit(calls []frame.Call) []frame.Call {
 		if s.fit(calls) {
 			return calls
 		}
-		s.proposals = &proposalQueue{lines: make([]proposalLine, len(s.n.queuedWeight))}
+		s.proposals = new(proposalQueue)
 		s.n.queueing = append(s.n.queueing, s)
 	}
 	now := s.n.Host.Now()
@@ -64,12 +65,12 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 		switch firm := s.n.charter().Member(call.Request.Client).Firm; {
 		case call.Request.Op == replica.Get:
 			reads = append(reads, call)
-		case s.n.queuedWeight[firm] >= maxQueuedWeight:
+		case *s.n.queuedWeight.Of(firm) >= maxQueuedWeight:
 			excess = append(excess, call)
 		default:
-			l := &s.proposals.lines[firm]
+			l := s.proposals.lines.Of(firm)
 			l.waiting, l.had = append(l.waiting, proposal{call, now}), max(l.had, s.proposals.level)
-			s.n.queuedWeight[firm] += proposalWeight(&call)
+			*s.n.queuedWeight.Of(firm) += proposalWeight(&call)
 		}
 	}
 	clear(calls[len(reads):])
@@ -81,8 +82,8 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 	lines := s.proposals.lines
 	take := func(firm int) {
-		l := &lines[firm]
-		s.n.queuedWeight[firm] -= proposalWeight(&l.waiting[0].Call)
+		l := lines[firm]
+		*s.n.queuedWeight[firm] -= proposalWeight(&l.waiting[0].Call)
 		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), proposal{}, l.waiting[1:]
 	}
 	for room := s.room(); ; {
@@ -91,7 +92,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 			s.proposals = nil
 			return calls
 		}
-		l := &lines[firm]
+		l := lines[firm]
 		weight := s.replica.Weigh(&l.waiting[0].Request)
 		if room -= weight; room < 0 {
 			break
@@ -103,7 +104,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 		return calls
 	}
 	for firm := range lines {
-		for l := &lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxProposalWait; {
+		for l := lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxProposalWait; {
 			take(firm)
 		}
 	}
@@ -114,7 +115,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 func (c *proposalQueue) next() (firm int) {
 	firm = -1
 	for i := range c.lines {
-		if l := &c.lines[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.lines[firm].had) {
+		if l := c.lines[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.lines[firm].had) {
 			firm = i
 		}
 	}

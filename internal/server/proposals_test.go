@@ -86,7 +86,7 @@ func TestWritesDoNotWaitForLongAtAStalledShard(t *testing.T) {
 	})
 	u.intercept = count
 	u.await(promised, "the others are answered", func() bool { return fl.answered == fl.sent })
-	if n := u.node(0); len(n.queueing) > 0 || len(n.routes) > 0 || n.queuedWeight[u.charter.Member(fl.id).Firm] != 0 {
+	if n := u.node(0); len(n.queueing) > 0 || len(n.routes) > 0 || *n.queuedWeight.Of(u.charter.Member(fl.id).Firm) != 0 {
 		t.Fatalf("%d queues, %d routes and a weight of %v are left", len(n.queueing), len(n.routes), n.queuedWeight)
 	}
 }

@@ -15,6 +15,12 @@ func (n *Node) keepUp() {
 	if c == n.keptUp || n.err != nil {
 		return
 	}
+	if n.keptUp == nil || n.keptUp.Rules() != c.Rules() {
+		if err := n.goByRules(c.Rules()); err != nil {
+			n.fail(err)
+			return
+		}
+	}
 	n.keptUp = c
 	for _, id := range c.EverHeld(n.signer.Member) {
 		if s := n.byShard[id]; s != nil {
@@ -24,6 +30,18 @@ func (n *Node) keepUp() {
 			return
 		}
 	}
+}
+
+// goByRules moves the disk on to the union's rules. A program that lacks them stops before it has
+// stored the amendment, so its disk stays as it was.
+func (n *Node) goByRules(rules int) error {
+	if err := replica.Knows(rules); err != nil {
+		return fmt.Errorf("keep the data directory, and upgrade the program, as the union has switched to an %w", err)
+	}
+	if n.Label == nil {
+		return nil
+	}
+	return n.Label(rules)
 }
 
 func (s *shard) keepUp() {

@@ -27,11 +27,11 @@ func expectOtherRules(t *testing.T, err error) {
 func TestADirectoryLabelledWithOtherRulesIsNotOpened(t *testing.T) {
 	c, private := chartertest.New(8, 8, 1, 8)
 	dir := t.TempDir()
-	if err := errors.Join(storage.WriteRulesLabel(dir), storage.CheckRulesLabel(dir)); err != nil {
+	if err := errors.Join(storage.WriteRulesLabel(dir, replica.NewestRules), storage.CheckRulesLabel(dir)); err != nil {
 		t.Fatal(err)
 	}
 	label := func(version int) string { return filepath.Join(dir, fmt.Sprint("rules-", version)) }
-	if err := os.Rename(label(replica.Rules), label(replica.Rules+1)); err != nil {
+	if err := os.Rename(label(replica.NewestRules), label(replica.NewestRules+1)); err != nil {
 		t.Fatal(err)
 	}
 	expectOtherRules(t, Run(t.Context(), Config{Charter: c, Key: private[c.Servers()[0]], Dir: dir}))
@@ -47,7 +47,7 @@ func TestALogUnderOtherRulesIsLeftAsItIs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shards[len(shards)-1].AppendOpening(wire.AppendCount([]byte{byte(replica.KindOpen)}, replica.Rules+1), chain.StreamID{Number: 99}, true, 0)
+	shards[len(shards)-1].AppendOpening(wire.AppendCount([]byte{byte(replica.KindOpen)}, replica.EntryRules+1), chain.StreamID{Number: 99}, true, 0)
 	log.EndBatch()
 	rows := func() (all []string) {
 		if err := disk.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {

@@ -70,12 +70,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Host: l, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.load,
+		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})
 	if err != nil {
-		return err
-	}
-	if err := storage.WriteRulesLabel(cfg.Dir); err != nil {
 		return err
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
 
 // A write is said to have had no effect only if it never left the client: a server could sign a
 // refusal and apply it all the same. So the client checks the access rules itself. Its charter may be
@@ -28,7 +32,7 @@ func (s *Session) tickForbidden(now time.Duration) {
 		case s.charter().May(s.signer.Member, true, c.request.Key):
 			s.queueWrite(c)
 		case now-c.startedAt >= forbiddenFor || now >= c.deadline || s.agreeing(c) >= 2:
-			s.finish(c, nil, ErrDenied)
+			s.finish(c, nil, s.denial())
 		default:
 			s.forbidden = append(s.forbidden, c)
 		}
@@ -43,4 +47,25 @@ func (s *Session) agreeing(c *call) (n int) {
 		}
 	}
 	return n
+}
+
+// A revocation is the ErrDenied of a client whose key no longer counts.
+type revocation string
+
+func (r revocation) Error() string { return ErrRefused.Error() + ": " + string(r) }
+func (revocation) Unwrap() error   { return ErrDenied }
+
+// denial says why the charter forbids this client an operation.
+func (s *Session) denial() error {
+	c := s.charter()
+	switch self := c.Member(s.signer.Member); {
+	case self.Standing == charter.Active:
+		return ErrDenied
+	case c.FirmKey(self.Firm) == nil:
+		return revocation("firm " + c.FirmName(self.Firm) + " has left the union, and its clients with it")
+	case c.Named(self.Name).ID != self.ID:
+		return revocation("an amendment has given client " + self.Name + " a new key: use that one")
+	default:
+		return revocation("an amendment has revoked client " + self.Name + ": have the firms add another")
+	}
 }

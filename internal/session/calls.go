@@ -95,6 +95,10 @@ func (c *call) backOff(now time.Duration) {
 
 // Start begins an operation that has passed its Check, and calls done exactly once.
 func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error)) {
+	if err := replica.Knows(s.charter().Rules()); err != nil { // it could not judge a server's log
+		done(nil, fmt.Errorf("%w: the union has switched to an %w", ErrRefused, err))
+		return
+	}
 	if s.underWay >= maxCalls {
 		done(nil, fmt.Errorf("%w: too many operations are under way; send fewer", ErrRefused))
 		return

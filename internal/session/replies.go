@@ -184,7 +184,7 @@ func (s *Session) denied(c *call, v *server) {
 	case q.Op != replica.Get:
 		s.giveUp(c) // it left before the amendment was known, and may have applied
 	default:
-		s.finish(c, nil, ErrDenied)
+		s.finish(c, nil, s.denial())
 	}
 }
 

@@ -10,13 +10,17 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A data directory that was written under other rules is sound, and must be left as it is
-// for a program that knows them. Opening a Disk already rewrites some files. So the directory
-// is labelled by an empty file, such as "rules-2", that is looked for first.
+// What is stored changes only with the rules, and only once the union has switched to them. Until then a server can
+// go back to its earlier program. Rows of earlier rules stay readable, so moving a disk forwards is to label it.
+//
+// A data directory that was written under unknown rules is sound, and must be left as it is for a program that knows
+// them. Opening a Disk already rewrites some files. So the label is an empty file, such as "rules-4", that is looked for first.
 const rulesLabel = "rules-"
 
 func otherRules(cause error) error {
@@ -24,7 +28,7 @@ func otherRules(cause error) error {
 }
 
 // CheckRulesLabel returns an error that wraps [replica.ErrUnknownRules] if dir is labelled
-// with another rules version. It writes nothing. Call it before [OpenDisk].
+// with rules that this program lacks. It writes nothing. Call it before [OpenDisk].
 func CheckRulesLabel(dir string) error {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -32,16 +36,21 @@ func CheckRulesLabel(dir string) error {
 	}
 	for _, file := range files {
 		suffix, isLabel := strings.CutPrefix(file.Name(), rulesLabel)
-		if version, err := strconv.Atoi(suffix); isLabel && err == nil && version != replica.Rules {
-			return otherRules(fmt.Errorf("%w %d: this program knows version %d", replica.ErrUnknownRules, version, replica.Rules))
+		if rules, err := strconv.Atoi(suffix); isLabel && err == nil && replica.Knows(rules) != nil {
+			return otherRules(replica.Knows(rules))
 		}
 	}
 	return nil
 }
 
-// WriteRulesLabel labels dir with this program's rules version, once [CheckRules] has passed.
-func WriteRulesLabel(dir string) error {
-	if err := os.WriteFile(filepath.Join(dir, rulesLabel+strconv.Itoa(replica.Rules)), nil, 0o600); err != nil {
+// WriteRulesLabel durably labels dir with a version of the rules, beside any earlier ones. Call it before
+// anything is stored under them.
+func WriteRulesLabel(dir string, rules int) error {
+	err := os.WriteFile(filepath.Join(dir, rulesLabel+strconv.Itoa(rules)), nil, 0o600)
+	if err == nil {
+		err = syncDir(vfs.Default, dir)
+	}
+	if err != nil {
 		return cannotWrite("the label of the rules version", err)
 	}
 	return nil

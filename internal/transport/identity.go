@@ -5,20 +5,22 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"slices"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/keys"
 )
 
-// certificate wraps a key for TLS. Peers look at nothing in it but the key, so
-// it needs no authority, name or dates. What a key signs for TLS never starts
+// certificate wraps a key for TLS. Peers look at nothing in it but the key and the name, which
+// is that of the program's build. So it needs no authority or dates. What a key signs for TLS never starts
 // like what it signs for the union.
-func certificate(key *keys.Private) (tls.Certificate, error) {
+func certificate(key *keys.Private, build program.Build) (tls.Certificate, error) {
 	private := key.Standard()
-	template := &x509.Certificate{}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: build.Encode()}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("cannot make a TLS certificate: %w", err)
@@ -67,4 +69,21 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 		}
 	}
 	return nil, 0, errors.New("the peer's key is not in the charter: check its key file")
+}
+
+// admit notes the build that a member has named in a finished handshake, and returns why it cannot work with this one, or nil.
+func (t *Transport) admit(member *charter.Member, state tls.ConnectionState) error {
+	build := program.Parse(state.PeerCertificates[0].Subject.CommonName)
+	err := t.cfg.Build.Admits(build, t.charter().Rules())
+	if before, _ := t.builds.Swap(member.ID, build); err != nil && before != build {
+		t.log.Warn("refusing a member", "member", member.Name, "why", err)
+	}
+	return err
+}
+
+// BuildOf returns the build that a member named when it last connected, if it ever has.
+func (t *Transport) BuildOf(member charter.ID) (build program.Build, known bool) {
+	found, known := t.builds.Load(member)
+	build, _ = found.(program.Build)
+	return build, known
 }

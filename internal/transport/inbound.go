@@ -99,6 +99,9 @@ func (t *Transport) serve(s *socket, config *tls.Config, number uint64) error {
 		return err
 	}
 	member, lane, err := t.identify(c.tls.ConnectionState())
+	if err == nil {
+		err = t.admit(member, c.tls.ConnectionState())
+	}
 	if err != nil {
 		return err
 	}

@@ -133,6 +133,9 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	if err := c.tls.HandshakeContext(dialling); err != nil {
 		return failed(err)
 	}
+	if err := t.admit(l.to, c.tls.ConnectionState()); err != nil {
+		return failed(err)
+	}
 	cancel()
 
 	var idle time.Duration // a client keeps its Fast connection, whose end means trouble

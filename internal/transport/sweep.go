@@ -39,8 +39,8 @@ type sweeps struct {
 	lent []*conn
 
 	// These are the sweeper's own.
-	round []*conn         // a copy of lent
-	spent []time.Duration // in this sweep, by firm
+	round []*conn // a copy of lent
+	spent charter.PerFirm[time.Duration]
 }
 
 // A loan is a connection's state while it is lent.
@@ -90,10 +90,10 @@ func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func(
 	s.open.Store(true)
 	s.round = append(s.round[:0], s.lent...)
 	s.mu.Unlock()
-	s.spent = append(s.spent[:0], make([]time.Duration, t.cfg.Charter.Firms())...)
+	s.spent.Clear()
 	now := time.Now()
 	done := slices.DeleteFunc(s.round, func(c *conn) bool {
-		began, spent := now, &s.spent[c.loan.firm]
+		began, spent := now, s.spent.Of(c.loan.firm)
 		c.socket.until = began.Add(timeEach - *spent)
 		stays := c.sweep(now, take)
 		now = time.Now()

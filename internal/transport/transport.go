@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	Amended func() *charter.Charter
 	// Key is that of a member. A server listens and a client does not.
 	Key *keys.Private
+	// Build is [program.This] if zero.
+	Build program.Build
 	// Listen defaults to the server's address in the charter.
 	Listen string
 	// Routes optionally names a JSON file, like {"s3": "host:port"}, that
@@ -97,6 +100,7 @@ type Transport struct {
 	routes     atomic.Pointer[map[string]string]
 	routesFile *routesFile                   // or nil
 	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
+	builds     sync.Map                      // a charter.ID to its program.Build
 	inbound    inbound
 	sweeps     sweeps
 	sent       counters
@@ -118,7 +122,8 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	if self == nil {
 		return nil, fmt.Errorf("no server or client of union %q has the key %s: check that the key file and the charter belong together", cfg.Charter.Name(), cfg.Key.Public())
 	}
-	cert, err := certificate(cfg.Key)
+	cfg.Build = cmp.Or(cfg.Build, program.This())
+	cert, err := certificate(cfg.Key, cfg.Build)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -327,10 +328,34 @@ func TestOpenRefuses(t *testing.T) {
 	}
 }
 
+func TestBuildsThatCannotWorkTogetherAreRefusedAndKnown(t *testing.T) {
+	for name, edit := range map[string]func(*program.Build){
+		"a later protocol": func(b *program.Build) { b.OldestProtocol, b.Protocol = program.Protocol+1, program.Protocol+1 },
+		"earlier rules":    func(b *program.Build) { b.Rules = charter.FirstRules - 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, odd := newUnion(t), program.This()
+			edit(&odd)
+			server, other := u.start(s1), u.start(s2, func(c *Config) { c.Build = odd })
+			eventually(t, "each to know the other's build", func() bool {
+				server.Send(Peer{Member: s2}, Fast, []byte("to the odd one"), Tally{})
+				other.Send(Peer{Member: s1}, Fast, []byte("from the odd one"), Tally{})
+				theirs, _ := server.BuildOf(s2)
+				ours, _ := other.BuildOf(s1)
+				return theirs == odd && ours == program.This()
+			})
+			u.start(s3).Send(Peer{Member: s1}, Fast, []byte("from an equal"), Tally{})
+			if got := next(t, server.got); got.from.Member != s3 || len(other.got) > 0 {
+				t.Errorf("%q has arrived", got.frame)
+			}
+		})
+	}
+}
+
 func TestOnlyMembersGetIn(t *testing.T) {
 	u := newUnion(t)
 	server, client := u.start(s1), u.start(c1)
-	stranger := must(certificate(chartertest.Key("stranger")))
+	stranger := must(certificate(chartertest.Key("stranger"), program.This()))
 	for name, edit := range map[string]func(*tls.Config){
 		"stranger":       func(c *tls.Config) { c.Certificates[0] = stranger },
 		"borrowed name":  func(c *tls.Config) { c.Certificates[0].PrivateKey = stranger.PrivateKey },

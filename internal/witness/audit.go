@@ -54,7 +54,7 @@ type audit struct {
 }
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
-	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: &w.firms[w.charter().Member(gate.Server).Firm]}
+	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: w.shareOf(gate.Server)}
 	a.inbox.share, a.replay.feed.share, a.record = a.share, a.share, record{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk

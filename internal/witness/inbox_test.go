@@ -97,4 +97,4 @@ func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 	}
 }
 
-func newShare() *share { return &newShares(2, 0)[0] }
+func newShare() *share { return &share{maxBytes: maxShareBytes} }

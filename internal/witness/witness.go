@@ -53,7 +53,7 @@ type Witness struct {
 	Config
 	shards  map[charter.Shard]*shard
 	audits  []*audit // in order of creation, so that a simulation repeats
-	firms   []share
+	firms   charter.PerFirm[share]
 	turn    int // the firm whose ready audits are replayed next
 	journal journal
 	rows    rowCache
@@ -108,20 +108,22 @@ const (
 	maxShareSegments             = 4
 )
 
-func newShares(firms, queueBytes int) []share {
-	shares := make([]share, firms)
-	for i := range shares {
-		shares[i].maxBytes = maxShareBytes
-		if queueBytes != 0 {
-			shares[i].maxBytes = min(max(minShareBytes, queueBytes/(firms-1)), maxShareBytes) // a server audits none of its own firm
+// shareOf returns the share of a member's firm.
+func (w *Witness) shareOf(member charter.ID) *share {
+	if firms := w.charter().Firms(); len(w.firms) < firms {
+		w.firms.Of(charter.Firm(firms - 1))
+		for _, s := range w.firms {
+			if s.maxBytes = maxShareBytes; w.QueueBytes != 0 {
+				s.maxBytes = min(max(minShareBytes, w.QueueBytes/(firms-1)), maxShareBytes) // a server audits none of its own firm
+			}
 		}
 	}
-	return shares
+	return w.firms[w.charter().Member(member).Firm]
 }
 
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}, firms: newShares(cfg.Checker.Charter().Firms(), cfg.QueueBytes)}
+	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}}
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
@@ -133,7 +135,7 @@ func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
 func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
 
 func (w *Witness) allowanceOf(member charter.ID) *allowance {
-	return &w.firms[w.charter().Member(member).Firm].allowance
+	return &w.shareOf(member).allowance
 }
 
 func (w *Witness) shard(id charter.Shard) *shard {
@@ -262,7 +264,7 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 func (w *Witness) Replay(budget int) (more bool) {
 	for i := 0; i < len(w.firms) && budget > 0; i++ {
 		w.turn = (w.turn + 1) % len(w.firms)
-		firm, done := &w.firms[w.turn], 0
+		firm, done := w.firms[w.turn], 0
 		for ; done < len(firm.ready) && budget > 0; done++ {
 			a := firm.ready[done]
 			if a.listed = false; a.ready {
@@ -271,7 +273,7 @@ func (w *Witness) Replay(budget int) (more bool) {
 		}
 		firm.ready = slices.Delete(firm.ready, 0, done)
 	}
-	return slices.ContainsFunc(w.firms, func(firm share) bool { return len(firm.ready) > 0 })
+	return slices.ContainsFunc(w.firms, func(firm *share) bool { return len(firm.ready) > 0 })
 }
 
 // Sent tells the witness of a message that this server's own replica has logged, which the

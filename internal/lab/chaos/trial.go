@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -33,6 +34,8 @@ type Load struct {
 	Rate int // calls a second; fewer while earlier ones on the same keys hang
 	// Recovery is how long the union gets to be whole again when the faults are over.
 	Recovery time.Duration
+	// Front, if set, returns what stands between the load and a gateway.
+	Front func(lab.Door) history.Door
 }
 
 // A Trial is a recorded load on a running union, through every load client and
@@ -91,7 +94,11 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 	manifest, _ := dir.ReadManifest() // a host that runs no share has none
 	t.gateways = manifest.Gateways
 	for _, g := range t.gateways {
-		doors = append(doors, lab.Door{Gateway: g, Union: dir.Charter.Union()})
+		if door := (lab.Door{Gateway: g, Union: dir.Charter.Union()}); cfg.Front == nil {
+			doors = append(doors, door)
+		} else {
+			doors = append(doors, cfg.Front(door))
+		}
 	}
 	t.Load = history.Workload{
 		Charter: dir.Charter, Doors: doors, KeysPerShard: keysPerShard, Inserts: insertPercent, Seed: cfg.Seed,
@@ -99,6 +106,12 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 		Every:  max(time.Second*time.Duration(len(doors))/time.Duration(cfg.Rate), 1), Timeout: client.DefaultTimeout,
 	}.Start()
 	return t, nil
+}
+
+// Without has the trial judged without a firm that has left the union.
+func (t *Trial) Without(firm string, servers []string) {
+	t.gateways = slices.DeleteFunc(t.gateways, func(g lab.Gateway) bool { return g.Firm == firm })
+	t.Excused = append(t.Excused, servers...)
 }
 
 // Close stops the load and its clients.

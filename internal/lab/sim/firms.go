@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // upheavals strike among the faults, in about a third of the seeds.
@@ -20,6 +22,9 @@ var upheavals = []fault{
 	{"change of clients", (*world).changeClients},
 	{"access rules", (*world).setAccess},
 	{"waiver", (*world).reseatOne},
+	{"switch of rules", func(w *world) { w.setTerm("rules", replica.NewestRules) }},
+	{"change of terms", (*world).changeTerms},
+	{"change of firms", (*world).changeFirms},
 }
 
 // maxMembers keeps a run short however many amendments it draws.
@@ -35,7 +40,7 @@ func (w *world) amend(changes ...charter.Change) (signed bool) {
 	}
 	w.charter = next
 	for _, ch := range changes {
-		w.logf("amendment %d: %s %s %v %v", next.Version(), ch.Kind, ch.Name, ch.Seats, ch.Rules)
+		w.logf("amendment %d: %s %s %s %v %v", next.Version(), ch.Kind, ch.Name, ch.Term, ch.Seats, ch.Rules)
 		w.count("amendments: " + string(ch.Kind))
 	}
 	for _, m := range w.enrol() {
@@ -94,7 +99,9 @@ func (w *world) dispensable() *member {
 	return pick(w, slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m == w.steward })...)
 }
 
-func (w *world) anyFirm() string { return w.charter.FirmName(charter.Firm(w.rand.IntN(w.firms))) }
+func (w *world) anyFirm() string {
+	return w.charter.FirmName(charter.Firm(w.rand.IntN(w.charter.Firms())))
+}
 
 func (w *world) addServer() {
 	changes := []charter.Change{chartertest.AddServer(fmt.Sprint("s", len(w.members)+1), w.anyFirm())}
@@ -124,6 +131,35 @@ func (w *world) changeClients() {
 		w.amend(w.naming(charter.RevokeClient, m))
 	} else if w.chance(0.5) {
 		w.amend(chartertest.AddClient(fmt.Sprint("c", len(w.members)+1), w.anyFirm()))
+	}
+}
+
+func (w *world) setTerm(name string, value any) {
+	w.amend(charter.Change{Kind: charter.SetTerm, Name: name, Term: fmt.Sprint(value)})
+}
+
+// changeTerms halves or doubles patience, which every member's timers follow.
+func (w *world) changeTerms() {
+	w.setTerm("patience", min(pick[time.Duration](w, 1, 4)*w.charter.At(0).Limits().Patience/2, charter.DefaultPatience))
+}
+
+// changeFirms has a firm join with a server, one change its key, or one leave; and often several of those in turn.
+func (w *world) changeFirms() {
+	if name := fmt.Sprint("f", w.charter.Firms()+1); w.chance(0.7) && w.amend(chartertest.AddFirm(name)) {
+		w.amend(chartertest.AddServer(fmt.Sprint("s", len(w.members)+1), name))
+	}
+	if w.chance(0.3) {
+		w.amend(chartertest.RotateFirmKey(w.anyFirm(), w.charter.Version()+1))
+	}
+	// Three honest firms can always take a shard.
+	leaver, honest := pick(w, w.servers...).Firm, map[charter.Firm]bool{}
+	for _, m := range w.honest(w.servers) {
+		if m.Firm != leaver && w.charter.FirmKey(m.Firm) != nil {
+			honest[m.Firm] = true
+		}
+	}
+	if w.chance(0.7) && leaver != w.steward.Firm && len(honest) >= charter.Seats {
+		w.amend(charter.Change{Kind: charter.RemoveFirm, Name: w.charter.FirmName(leaver)})
 	}
 }
 
@@ -197,7 +233,7 @@ func (w *world) rescue(shard charter.Shard) {
 
 // spareServer returns an honest server of a firm that is not taken, and adds one if need be.
 func (w *world) spareServer(taken map[charter.Firm]bool) *member {
-	eligible := slices.DeleteFunc(slices.Clone(w.servers), func(m *member) bool { return m.rogue || taken[m.Firm] })
+	eligible := slices.DeleteFunc(slices.Clone(w.servers), func(m *member) bool { return m.rogue || taken[m.Firm] || w.charter.FirmKey(m.Firm) == nil })
 	if i := slices.IndexFunc(eligible, func(m *member) bool { return m.standing() == charter.Active }); i >= 0 {
 		return eligible[i]
 	}

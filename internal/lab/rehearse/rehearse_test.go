@@ -1,0 +1,23 @@
+package rehearse_test
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/lab/rehearse"
+)
+
+func play(t *testing.T, procedure func(context.Context, rehearse.Options) error) {
+	if os.Getenv("LEDGERWATCH_LONG") == "" {
+		t.Skip("set LEDGERWATCH_LONG=1")
+	}
+	t.Parallel()
+	if err := procedure(t.Context(), rehearse.Options{Dir: labtest.Dir(t), Out: t.Output()}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLongUpgrade(t *testing.T) { play(t, rehearse.Upgrade) }
+func TestLongFirms(t *testing.T)   { play(t, rehearse.Firms) }

@@ -1,0 +1,193 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The rogue firm has two servers. One lies under the old rules, and one under the new.
+const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
+
+// The verifier's exit statuses.
+const guilty, unknownRules = 0, 2
+
+type upgrade struct {
+	rehearsal
+	old, oldVerifier string
+	earlyProof       string
+}
+
+// Upgrade takes a union from the previous program to this one, a firm at a time, and then switches its rules.
+func Upgrade(ctx context.Context, o Options) (err error) {
+	u := &upgrade{rehearsal: rehearsal{Options: o}}
+	if u.old, err = lab.Previous(ctx, o.Previous, o.Dir, "ledgerwatch"); err != nil {
+		return err
+	}
+	if u.oldVerifier, err = lab.Previous(ctx, o.Previous, o.Dir, "ledgerwatch-verify"); err != nil {
+		return err
+	}
+	return u.play(ctx, lab.Config{Program: u.old, Rogues: []string{earlyLiar, lateLiar}}, []step{
+		{"Firms f1 and f2 upgrade, one server at a time.", func(ctx context.Context) error { return u.install(ctx, u.program, "f1", "f2") }},
+		{"Firm f2 thinks again, and goes back to the previous program.", func(ctx context.Context) error { return u.install(ctx, u.old, "f2") }},
+		{"A server lies while both programs are in use.", u.lieEarly},
+		{"The firms sign the switch of rules too early.", u.switchEarly},
+		{"The other firms upgrade.", func(ctx context.Context) error { return u.install(ctx, u.program, "f2", "f3", "f4", rogueFirm) }},
+		{"The union switches its rules.", u.switchRules},
+		{"Firm f1 tries to go back after the switch.", u.goBackLate},
+		{"A server lies under the new rules.", u.lieLate},
+	})
+}
+
+// install gives the honest servers and the gateway of each firm another program.
+func (u *upgrade) install(ctx context.Context, program string, firms ...string) error {
+	for _, firm := range firms {
+		putBack := u.front.takeOut(firm)
+		err := u.Replace(lab.GatewayOf(firm), program)
+		if putBack(); err != nil {
+			return err
+		}
+		for _, server := range u.serversOf(firm) {
+			if firm == rogueFirm {
+				break
+			}
+			if err := errors.Join(u.Replace(server, program), u.awaitWhole(ctx)); err != nil {
+				return err
+			}
+		}
+	}
+	var known []string
+	for _, s := range u.Status(ctx).Servers {
+		known = append(known, fmt.Sprintf("%s %d", s.Name, s.Build.Rules))
+	}
+	u.say("   The newest rules that each server knows: %s.", strings.Join(known, ", "))
+	return nil
+}
+
+func (u *upgrade) lieEarly(ctx context.Context) (err error) {
+	if u.earlyProof, err = u.convict(ctx, earlyLiar); err != nil {
+		return err
+	}
+	return u.verify(ctx, u.oldVerifier, u.earlyProof, guilty)
+}
+
+func (u *upgrade) switchEarly(ctx context.Context) error {
+	if err := u.propose(ctx, fmt.Sprint("set-term rules ", replica.NewestRules)); err != nil {
+		return err
+	}
+	if err := u.sign(ctx, "f1", "f2", "f3", "f4"); err != nil {
+		return err
+	}
+	return u.refused(ctx, "not ready", u.program, u.asObserver("publish")...)
+}
+
+func (u *upgrade) switchRules(ctx context.Context) error {
+	if err := u.publish(ctx); err != nil {
+		return err
+	}
+	return u.Await(ctx, func() error {
+		return lab.CheckViews(ctx, u.Manifest().Gateways, func(v lab.View) error {
+			if v.Rules != replica.NewestRules {
+				return fmt.Errorf("the rules are still %d", v.Rules)
+			}
+			return nil
+		})
+	})
+}
+
+func (u *upgrade) goBackLate(ctx context.Context) error {
+	const server = "s1"
+	if err := u.Stop(server); err != nil {
+		return err
+	}
+	before, err := describeFiles(u.DataDir(server))
+	if err != nil {
+		return err
+	}
+	serve := []string{"serve", "--charter", u.CharterFile(), "--key", u.KeyFile(server), "--data", u.DataDir(server)}
+	if err := u.refused(ctx, "keep it", u.old, serve...); err != nil {
+		return err
+	}
+	if after, err := describeFiles(u.DataDir(server)); err != nil || after != before {
+		return errors.Join(errors.New("the previous program has changed the data directory"), err)
+	}
+	u.say("   The directory is untouched, and the new program starts from it.")
+	return u.Start(server)
+}
+
+func describeFiles(dir string) (all string, err error) {
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			all += fmt.Sprintln(path, info.Size(), info.ModTime())
+		}
+		return err
+	})
+	return all, err
+}
+
+func (u *upgrade) lieLate(ctx context.Context) error {
+	lateProof, err := u.convict(ctx, lateLiar)
+	if err != nil {
+		return err
+	}
+	verifier, err := u.Program(ctx, "ledgerwatch-verify")
+	if err != nil {
+		return err
+	}
+	return errors.Join(u.verify(ctx, verifier, lateProof, guilty), u.verify(ctx, u.oldVerifier, lateProof, unknownRules), u.verify(ctx, verifier, u.earlyProof, guilty))
+}
+
+// convict has a server lie, and returns the file with the proof once its seats have moved.
+func (u *upgrade) convict(ctx context.Context, liar string) (path string, err error) {
+	u.trial.Excused = append(u.trial.Excused, liar)
+	if err := u.Rogue(liar, "wrong-value"); err != nil {
+		return "", err
+	}
+	gateway, proof := u.Manifest().Gateways[0], client.Evidence{}
+	err = u.Await(ctx, func() error {
+		list, err := gateway.Evidence(ctx)
+		for _, proof = range list {
+			if proof.Server == liar && proof.Kind == "deviation" {
+				return nil
+			}
+		}
+		return errors.Join(fmt.Errorf("there is no proof against %s", liar), err)
+	})
+	if err != nil {
+		return "", err
+	}
+	file, err := gateway.Call(ctx, http.MethodGet, "/v1/evidence/"+proof.ID, nil)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(u.Path, liar+".proof")
+	return path, errors.Join(os.WriteFile(path, file, 0o644), u.awaitVacated(ctx, liar))
+}
+
+// verify runs a verifier on a proof, with the newest charter.
+func (u *upgrade) verify(ctx context.Context, verifier, proof string, want int) error {
+	newest := filepath.Join(u.Path, "newest.json")
+	if err := os.WriteFile(newest, u.Current(ctx).File(), 0o644); err != nil {
+		return err
+	}
+	said, status, err := run(ctx, verifier, "--charter", newest, proof)
+	if err == nil && status != want {
+		return fmt.Errorf("%s exits with %d for %s, not with %d: %s", verifier, status, proof, want, said)
+	}
+	first, _, _ := strings.Cut(said, "\n")
+	u.say("   %s on %s: %s", filepath.Base(verifier), filepath.Base(proof), first)
+	return err
+}

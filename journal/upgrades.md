@@ -1,0 +1,43 @@
+# Upgrading a union that cannot stop
+
+## The problem
+
+With a new rules version every server refused its own disk, so a union could not outlive its first release. And a build that differed without saying so joined, and left
+receipts unconfirmed while `status` showed all well. Guilt is defined by the program, so two programs that disagree can convict an honest server.
+
+## Where the switch takes effect
+
+| Option | What became of it |
+|---|---|
+| Each server switches when it is upgraded, and names its rules in each checkpoint | Dropped on paper. It serves for rules that only change messages. A rule that changes records would give the three replicas different state roots. |
+| Each stream switches where it logs the amendment | Dropped for the same reason: the replicas hear of it at different indexes. |
+| **An amendment names the rules, and they apply from the order that enacts it** | Chosen. Access rules already took effect that way, so the reference gained one argument. |
+
+Versions 4 and 5 differ in one small thing, which changes state roots on purpose. A switch that changed nothing would have tested nothing.
+The build tag `previous` leaves version 5 out, so the rehearsal needs no second checkout. That is a real second build, but not an old one: it cannot show that a year of
+other changes kept to the formats. The pinned formats are for that.
+
+## When the disk moves on
+
+Migrating a disk when the new program first starts is the usual way, and it makes going back impossible from that moment. So what is stored is tied to the rules, and changes only
+at the switch. A server labels its directory just before it stores the amendment. An older program that hears of the amendment stops before storing it.
+
+## How a member names its build
+
+| Option | What became of it |
+|---|---|
+| In the TLS protocol name, as before | A mismatch fails the handshake, and neither side learns what the other has. |
+| A first frame | One more round trip, and a frame that every version must parse. |
+| **In the name on the member's certificate** | Chosen. Both sides see it, under the other's key. The handshake finishes before either refuses, so both can say why. |
+
+## Readiness
+
+"Once every server is ready" could be enforced by having each sign that it is. One rogue could then block every upgrade, and a server can go back after it has signed.
+So it is a check in `charter publish` and in the gateway, and safety does not rest on it: a program that lacks the rules stops, and convicts nobody.
+
+## Firms
+
+A new firm joins by one amendment and brings its servers by the next. Letting it sign the one that adds it would have made a signer of somebody who is not yet a member, in both verifiers.
+A firm's key changes only with its own signature. Otherwise a quorum could take over an honest firm's name, enrol a server under it, and have that server proven guilty.
+
+Six arrays had been sized by the number of firms at start-up, and the first frame from a new firm would have crashed each server. They now grow.
