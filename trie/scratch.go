@@ -1,10 +1,6 @@
 package trie
 
-import (
-	"unsafe"
-
-	"quayside.example/ledgerwatch/wire"
-)
+import "quayside.example/ledgerwatch/wire"
 
 // A Scratch is a State that carries one line of roots forward from a stored one, in memory, and is then
 // thrown away. Only the newest root can be read, so it holds just the nodes that the store lacks.
@@ -76,9 +72,9 @@ func (scratchEditor) Displace(*Record) {}
 
 // bytes is about the memory of a node in a map.
 func (n *Node) bytes() int {
-	const overhead = 128
+	const overhead, refBytes, recordBytes = 128, 48, 128
 	if n.Children != nil {
-		return overhead + int(unsafe.Sizeof(*n.Children))
+		return overhead + Fanout*refBytes
 	}
-	return overhead + cap(n.Records)*int(unsafe.Sizeof(Record{}))
+	return overhead + cap(n.Records)*recordBytes
 }
