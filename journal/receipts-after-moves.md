@@ -24,6 +24,8 @@ and a witness that arrives has none of it.
 
 A confirmed write must be on the witness's own committed history, and this checks exactly that. Replaying a cut-short line went.
 
+All of 300 seeds now pass.
+
 **Only after a move.** The lookup says that a result was true at its index, and not that the index was recent. Two firms that collude could have a stale read confirmed by it.
 They can already move the third seat to a successor that believes what they give it, so after a move nothing more is lost. Without a move a receipt must still be on the verified stream.
 

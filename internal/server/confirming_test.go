@@ -1,12 +1,74 @@
 package server
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"os"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
+
+// Servers crash and members are cut off for so long that seats move again and again, while a client writes and reads.
+// Nobody cheats and no disk is lost, so every receipt must be confirmed in the end.
+func TestEveryReceiptIsConfirmedHoweverSeatsMove(t *testing.T) { confirmWhileSeatsMove(t, 0, 4) }
+
+func TestLongEveryReceiptIsConfirmedHoweverSeatsMove(t *testing.T) {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run this")
+	}
+	confirmWhileSeatsMove(t, 4, 200)
+}
+
+func confirmWhileSeatsMove(t *testing.T, firstSeed, endSeed uint64) {
+	t.Parallel()
+	for seed := firstSeed; seed < endSeed; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			u := bootUnionOf(t, 5, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(4 * time.Second) })
+			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+			members, calm := append(u.charter.Servers()[:5:5], u.client), false
+			cutUntil, downUntil, disks := map[charter.ID]time.Duration{}, map[charter.ID]time.Duration{}, map[charter.ID]*storage.Memory{}
+			u.lose(func(from, to charter.ID, _ frame.Frame) bool { return u.now < max(cutUntil[from], cutUntil[to]) })
+			u.every(TickEvery, func() {
+				for _, id := range members {
+					if disks[id] != nil && u.now >= downUntil[id] {
+						u.start(id, disks[id], random.Uint64())
+						delete(disks, id)
+					}
+				}
+				for i := 0; i < 2 && !calm; i++ {
+					op := session.Op{Kind: replica.Put, Key: fmt.Append(nil, "key ", random.IntN(50)), Value: []byte("v")}
+					if random.IntN(2) == 0 {
+						op.Kind, op.Value = replica.Get, nil
+					}
+					u.session.Start(op, time.Second, func(*session.Result, error) {})
+				}
+			})
+			for range 15 {
+				id, until := members[random.IntN(len(members))], u.now+time.Duration(random.IntN(12000))*time.Millisecond
+				if n := u.nodes[id]; n != nil && random.IntN(2) == 0 {
+					disks[id], downUntil[id] = n.Disk.(*storage.Memory).Crash(), until
+					delete(u.nodes, id)
+				} else {
+					cutUntil[id] = until
+				}
+				u.run(time.Duration(random.IntN(7000)) * time.Millisecond)
+			}
+			calm = true
+			u.run(15 * time.Second)
+			if u.awaitVerdicts(); u.session.Missed() > 0 {
+				t.Errorf("%d receipts were given up, after %d moves", u.session.Missed(), u.newest().Roster(0).Number)
+			}
+		})
+	}
+}
 
 // A witness that is shown a reply confirms it only if its own history of that key says the same.
 func TestWitnessConfirmsOnlyAReplyThatItsHistoryAgreesWith(t *testing.T) {
