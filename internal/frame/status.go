@@ -18,6 +18,8 @@ type Ping struct {
 	Hears       bool   // the sender hears the receiver, so the link works both ways
 	Behind      bool   // the sender cannot keep up with what it is sent
 	Leaving     bool   // it is about to stop
+	Active      bool   // it has work, and will go on pinging often
+	Recovering  bool   // it is catching up with some shard, and had better be given no more to lead
 	Charter     uint64 // the digest of the amendments and moves that it knows
 }
 
@@ -25,12 +27,14 @@ func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
-	return wire.AppendUint(wire.AppendBool(b, f.Leaving), f.Charter)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.Leaving), f.Active), f.Recovering)
+	return wire.AppendUint(b, f.Charter)
 }
 
 func (f *Ping) read(r *wire.Reader, _ *coder) {
 	r.Fill(f.Incarnation[:])
-	f.Hears, f.Behind, f.Leaving, f.Charter = r.Bool(), r.Bool(), r.Bool(), r.Uint()
+	f.Hears, f.Behind, f.Leaving, f.Active, f.Recovering = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	f.Charter = r.Uint()
 }
 
 // A StatusAsk asks a server for its Status.

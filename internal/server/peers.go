@@ -26,7 +26,10 @@ type peerServer struct {
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
+	recovering bool // by its own word
+
 	complaints
+	pulse pulse
 
 	challenged bool // with a message that it left unanswered
 	asks       []*frame.SnapshotAsk
@@ -74,11 +77,40 @@ func (p *peerServer) exposed() bool           { return p.n.disputes.State(p.id) 
 func (p *peerServer) trusted() bool           { return p.n.trusts(p.id) }
 func (p *peerServer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
-// steady reports whether the peer has been usable for so long.
-func (p *peerServer) steady(now, d time.Duration) bool { return p.usable() && now-p.upSince >= d }
+// fitToLead reports whether the peer has been back for long enough to be handed its shards. One that is
+// still catching up on others would serve these slowly, but a refill may take hours.
+func (p *peerServer) fitToLead(now time.Duration) bool {
+	up := now - p.upSince
+	return p.usable() && up >= steadyFor && (!p.recovering || up >= recoversFor)
+}
 
 func (p *peerServer) heard(now time.Duration) bool {
 	return p.heardAt != 0 && now-p.heardAt < deadAfter
+}
+
+// A pulse is how regular a peer's pings have been. A machine that fails closes no connection, so its shards wait
+// for as long as its silence takes to notice. A peer that is at work pings often, and is missed soon. But the less
+// regular it has been, the longer it is given, so that a shortage of processors brings no elections on top.
+type pulse struct {
+	active   bool          // its last ping said so
+	worstGap time.Duration // between two pings, fading with time
+}
+
+func (p *pulse) note(gap time.Duration, active bool) {
+	if p.active {
+		p.worstGap = max(min(gap, deadAfter), p.worstGap-gap/gapFades)
+	}
+	p.active = active
+}
+
+// silent reports whether a peer has missed so many pings that it should lead no longer. It may still be heard.
+func (p *peerServer) silent(now time.Duration) bool {
+	return !p.heard(now) || p.pulse.active && now-p.heardAt > max(silentAfter, 3*p.pulse.worstGap)
+}
+
+// recovering reports whether some shard waits for this server's witness to catch up, or for a snapshot.
+func (n *Node) recovering() bool {
+	return n.witness.CatchingUp() || slices.ContainsFunc(n.shards, func(s *shard) bool { return s.snapshot.fetch != nil })
 }
 
 // wasPaused reports whether the present tick comes far too late.
@@ -87,6 +119,10 @@ func (n *Node) wasPaused(now time.Duration) bool {
 }
 
 func (n *Node) ping(now time.Duration) {
+	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.recovering()
+	if active {
+		every = activePingEvery
+	}
 	for _, p := range n.peers {
 		// If this server was itself held up, its peers' pings are still in a queue.
 		if n.wasPaused(now) && p.heard(n.lastTick) {
@@ -98,9 +134,10 @@ func (n *Node) ping(now time.Duration) {
 			p.expectedAt = now
 		}
 		if now >= p.pingAt {
-			p.pingAt = now + pingEvery - TickEvery/2
+			p.pingAt = now + every - TickEvery/2
 			n.send(p.address(), &frame.Ping{
-				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now), Leaving: n.leaving(), Charter: n.charter().Digest(),
+				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now), Leaving: n.leaving(),
+				Active: active, Recovering: recovering, Charter: n.charter().Digest(),
 			})
 		}
 	}
@@ -131,7 +168,8 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 		}
 		p.former = p.incarnation
 	}
-	p.heardAt, p.incarnation, p.behind, p.leaving = now, ping.Incarnation, ping.Behind, ping.Leaving
+	p.pulse.note(now-p.heardAt, ping.Active)
+	p.heardAt, p.incarnation, p.behind, p.leaving, p.recovering = now, ping.Incarnation, ping.Behind, ping.Leaving, ping.Recovering
 	if !ping.Hears {
 		p.upSince = 0
 	} else if p.upSince == 0 {

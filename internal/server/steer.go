@@ -163,7 +163,7 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		s.passLead(v, now)
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
-	case s.seat != 0 && now >= s.transferAt && first.server.steady(now, steadyFor) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
+	case s.seat != 0 && now >= s.transferAt && first.server.fitToLead(now) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
 		s.handBack(v, now)
 	}
 }
@@ -216,7 +216,7 @@ func (s *shard) follow(v *replica.View, leader *peerReplica, now time.Duration) 
 	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
 	lawful = lawful && !s.yields(leader.seat) && !s.outdated(leader)
 	switch {
-	case !leader.server.usable() && !leader.server.heard(now), leader.server.shunned():
+	case leader.server.silent(now), leader.server.shunned():
 		s.logEvent(replica.Forget, 0)
 	case leader.server.usable() && (leader.server.trusted() && lawful || !third.usable() || !third.trusted()):
 		s.deposeAt, s.deposeWait = 0, 0
@@ -242,7 +242,7 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	for i := range s.peers {
 		peer := &s.peers[i]
 		if peer.server.usable() {
-			if usable++; peer.seat < s.seat && peer.server.trusted() && !peer.server.leaving {
+			if usable++; peer.seat < s.seat && peer.server.trusted() && !peer.server.leaving && !peer.server.silent(now) {
 				ahead++
 			}
 		}

@@ -42,8 +42,13 @@ const (
 	pingEvery = 200 * time.Millisecond
 	// quietPingEvery is for a server with nothing else to wake up for.
 	quietPingEvery = 400 * time.Millisecond
-	deadAfter      = 1100 * time.Millisecond
-	forgetAfter    = 30 * time.Second
+	// A server pings every activePingEvery until activeFor after its last step. It is then given up as a
+	// leader after silentAfter, if it has been regular. A long gap is forgotten in gapFades times its length.
+	activePingEvery, activeFor = 100 * time.Millisecond, 2 * time.Second
+	silentAfter                = 450 * time.Millisecond
+	gapFades                   = 32
+	deadAfter                  = 1100 * time.Millisecond
+	forgetAfter                = 30 * time.Second
 )
 
 // A peer's return: returning.go.
@@ -60,7 +65,8 @@ const (
 	heartbeatGap    = 100 * time.Millisecond // between ticks while requests wait in vain
 	campaignStep    = 200 * time.Millisecond // between the seats' first attempts
 	maxWait         = 1500 * time.Millisecond
-	steadyFor       = 2 * time.Second // before a returned server is handed leadership
+	steadyFor       = 2 * time.Second  // before a returned server is handed leadership
+	recoversFor     = 20 * time.Second // or so long, if it says that it is still catching up
 	transferEvery   = 4 * time.Second
 	maxTransferWait = 32 * time.Second
 	deposeAfter     = 3 * time.Second // time for a returned server to clear itself

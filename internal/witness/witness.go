@@ -356,6 +356,11 @@ func (w *Witness) Behind(server charter.ID, id charter.Shard) bool {
 	return a == nil || a.inbox.first() != nil
 }
 
+// CatchingUp reports whether the feed of some peer that is in reach cannot take its replay to what waits.
+func (w *Witness) CatchingUp() bool {
+	return slices.ContainsFunc(w.audits, func(a *audit) bool { return a.needsSegment() && a.present() && w.Reachable(a.server) })
+}
+
 // Tick does whatever has become due. Call it every few tens of milliseconds.
 func (w *Witness) Tick() {
 	now := w.World.Now()
