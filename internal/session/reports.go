@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -74,8 +73,9 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	}
 	var report *frame.Report
 	var positions int
+	entries := v.entriesEach()
 	for _, q := range v.queues {
-		for _, chunk := range q.dueSightings(now) {
+		for _, chunk := range q.dueSightings(now, entries) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
@@ -101,54 +101,6 @@ func (q *queue) sightingOf(chunk []*held, salt uint64) frame.Sighting {
 		positions[i], hashes[i] = h.position, h.hash
 	}
 	return frame.Sighting{Stream: q.sighted.stream, Positions: positions, Digest: frame.DigestOf(salt, hashes)}
-}
-
-// A witness that has been away replays what it missed at its own pace, and says so with the verdict Later.
-// Reporting all that waits for it in every round would only slow it down. So the client then reports one
-// receipt of that span, and leaves out those before it that the witness has found but cannot confirm yet.
-
-// postponed is what a witness has put off, if probe is set.
-type postponed struct {
-	frame.Span
-	probe *held         // whose verdict says when the span is done
-	since time.Duration // when the oldest receipt came that the witness has not found
-}
-
-func (q *queue) uncheckedSince() time.Duration {
-	if q.later.probe != nil {
-		return max(q.oldest, q.later.since)
-	}
-	return q.oldest
-}
-
-// dueSightings returns the receipts to report now, in sightings.
-func (q *queue) dueSightings(now time.Duration) [][]*held {
-	later := &q.later
-	later.probe, later.since = nil, now
-	var due []*held
-	var list [][]*held
-	for _, h := range q.held {
-		if h.rechecked[q.which] {
-			list = append(list, []*held{h})
-			continue
-		}
-		if h.position < later.From && h.found[q.which] {
-			continue
-		}
-		if later.since = min(later.since, h.at); later.Holds(h.position) {
-			later.probe = h
-		} else if now-h.at >= reportAfter {
-			due = append(due, h)
-		}
-	}
-	if later.probe == nil {
-		*later = postponed{}
-		return append(list, q.sightings(due, now)...)
-	}
-	// Those before the span will be found, and those after it confirmed, so they must not share a sighting.
-	i, _ := slices.BinarySearchFunc(due, later.From, func(h *held, from uint64) int { return cmp.Compare(h.position, from) })
-	list = slices.AppendSeq(list, slices.Chunk(due[:i], frame.MaxOldPositions))
-	return append(append(list, []*held{later.probe}), q.sightings(due[i:], now)...)
 }
 
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
@@ -199,7 +151,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		switch f.Verdicts[i] {
 		case frame.Later:
 			s.inquire(v) // it may have left the shard
-			sent.queue.later.Span = span
+			sent.queue.later.Span, sent.queue.later.draining = span, true
 		case frame.Confirmed, frame.Found:
 			for _, h := range sent.held {
 				h.found[sent.queue.which] = true

@@ -1,0 +1,91 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// A witness that has been away replays what it missed at its own pace, and says so with the verdict Later.
+// Reporting in every round all the receipts that wait for it would only slow it down, since it hashes its
+// way to each old position. So of the span that it has put off the client reports one receipt, and the
+// others a slice at a time as they come out of that span.
+
+// oldEntriesEach is how many entries of its record a witness is made to hash in one round, for all its streams.
+const oldEntriesEach = 1 << 16
+
+// postponed is the state of a queue from the verdict Later until its old receipts are settled.
+type postponed struct {
+	draining bool
+	frame.Span
+	probe    *held         // whose verdict says when the span is done
+	reported uint64        // the position at which the last slice ended
+	since    time.Duration // when the oldest receipt came that the witness has not found
+}
+
+// uncheckedSince returns when the oldest receipt came that the witness has yet to check.
+func (q *queue) uncheckedSince() time.Duration {
+	if q.later.draining {
+		return max(q.oldest, q.later.since)
+	}
+	return q.oldest
+}
+
+// entriesEach divides oldEntriesEach among a witness's queues.
+func (v *server) entriesEach() uint64 {
+	draining := 0
+	for _, q := range v.queues {
+		if q.later.draining {
+			draining++
+		}
+	}
+	return oldEntriesEach / uint64(max(draining, 1))
+}
+
+// dueSightings returns the receipts to report now, in sightings. The old ones of a queue that is
+// draining lie within so many entries.
+func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*held) {
+	later := &q.later
+	later.probe, later.since = nil, now
+	var due, old []*held
+	for _, h := range q.held {
+		if !h.found[q.which] {
+			later.since = min(later.since, h.at)
+		}
+		switch {
+		case now-h.at < reportAfter:
+		case h.rechecked[q.which]:
+			list = append(list, []*held{h})
+		case !later.draining:
+			due = append(due, h)
+		case later.Holds(h.position):
+			later.probe = h
+		case now-h.at <= freshFor:
+			due = append(due, h)
+		case !h.found[q.which] || h.position > later.Through: // or else it cannot be confirmed before the span is done
+			old = append(old, h)
+		}
+	}
+	if later.probe != nil {
+		list = append(list, []*held{later.probe})
+	} else {
+		later.Span, later.draining = frame.Span{}, len(old) > 0 || later.Through != 0
+	}
+	list = slices.AppendSeq(list, slices.Chunk(later.nextSlice(old, entries), frame.MaxOldPositions))
+	return append(list, q.sightings(due, now)...)
+}
+
+// nextSlice returns the old receipts whose turn it is. They take turns so that a server cannot
+// hold them all up with one that is never settled.
+func (p *postponed) nextSlice(old []*held, entries uint64) []*held {
+	if len(old) == 0 {
+		return nil
+	}
+	old = old[max(0, slices.IndexFunc(old, func(h *held) bool { return h.position > p.reported })):]
+	if n := slices.IndexFunc(old, func(h *held) bool { return h.position-old[0].position > entries }); n >= 0 {
+		old = old[:n]
+	}
+	p.reported = old[len(old)-1].position
+	return old
+}
