@@ -27,7 +27,7 @@ serving costs by the beat and hardly by the request. Beats of 30 ms give most of
 p99 during a recovery was 200 ms already.
 
 A server cannot simply slow down whenever it has challenges to answer, or any firm could keep it slow. So it compares the processor time that it gets with
-what its running jobs alone would use ([hunger.go](../internal/server/starvation.go)). On a machine with room it never slows. On one without, a flood of
+what its running jobs alone would use (since removed: see [coming-back.md](coming-back.md)). On a machine with room it never slows. On one without, a flood of
 challenges can hold it to slow beats, which is no worse than what the flood does to it anyway.
 
 ## Counting before tuning

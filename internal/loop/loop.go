@@ -159,9 +159,6 @@ func (l *Loop) Go(job func() func()) {
 	})
 }
 
-// Working returns how many jobs are running.
-func (l *Loop) Working() int { return len(l.workers) }
-
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {
 	close(l.stop)

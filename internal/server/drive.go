@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
@@ -32,7 +31,6 @@ type driver struct {
 	quiet   bool
 	stirred bool // since the last Tick
 	onQuiet func(bool)
-	cpu     cpuStarvation
 
 	batches chan Batch
 	synced  chan error
@@ -88,7 +86,6 @@ func (d *driver) drive(ctx context.Context) error {
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
 			}
-			d.cpu.look(now, tuning.ProcessorTime(), d.loop.Working())
 			d.core.Tick()
 			d.mayAudit()
 		}
@@ -171,13 +168,8 @@ func (d *driver) keepTime(frames int) {
 	if frames > loneFrames {
 		d.busyUntil = now + calmFor
 	}
-	switch {
-	case d.cpu.starving:
-		d.interval = starvedInterval
-	case now < d.busyUntil:
+	if d.interval = 0; now < d.busyUntil {
 		d.interval = d.intervals.Interval(now)
-	default:
-		d.interval = 0
 	}
 	d.swept = false
 	d.loop.SetInterval(d.interval)

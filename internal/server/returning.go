@@ -20,7 +20,7 @@ const worthClosing = 256
 
 // returning is where a peer that has returned is to resume.
 type returning struct {
-	checkpoint uint64            // 0 unless one was made for it
+	checkpoint uint64            // the newest at its return, or 0
 	certifyBy  time.Duration     // when to stop waiting for that one's certificate
 	ask        *frame.SegmentAsk // that waits meanwhile
 }
@@ -35,11 +35,12 @@ func (n *Node) expect(id charter.ID) {
 }
 
 func (s *shard) closeFor(peer *peerReplica, now time.Duration) {
-	open := s.log.Head.Position - s.log.Checkpoints[len(s.log.Checkpoints)-1].Position
-	if !s.seated || open < worthClosing || !s.third(peer).server.usable() {
+	if !s.seated || !s.third(peer).server.usable() {
 		return
 	}
-	s.logEvent(replica.Checkpoint, 0)
+	if s.log.Head.Position-s.log.Checkpoints[len(s.log.Checkpoints)-1].Position >= worthClosing {
+		s.logEvent(replica.Checkpoint, 0)
+	}
 	peer.returning.checkpoint, peer.returning.certifyBy = s.log.Checkpoints[len(s.log.Checkpoints)-1].Position, now+certifyWithin
 }
 
@@ -64,13 +65,13 @@ func (s *shard) resumeAsks(now time.Duration) {
 // Messages from before its return are not worth verifying, as they are sent again.
 func (s *shard) holdsBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
 	r := &peer.returning
-	if ask.Stream != s.stream() || ask.Have >= r.checkpoint {
+	if ask.Stream != s.stream() || ask.Have+frame.FarAway > r.checkpoint {
 		return false
 	}
 	if s.awaitsCertificate(peer, s.n.Host.Now()) {
 		r.ask = ask
 		return true
 	}
-	ask.Need = max(ask.Need, r.checkpoint)
+	ask.Need, ask.Reach = max(ask.Need, r.checkpoint), 0
 	return false
 }

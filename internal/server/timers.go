@@ -105,12 +105,6 @@ const (
 	auditFirst = 20 * time.Millisecond
 )
 
-// Batching when short of processors: starvation.go.
-const (
-	starvedInterval = 30 * time.Millisecond
-	starvationSpan  = 250 * time.Millisecond
-)
-
 // maxProposalWait is well short of the time after which a client tries elsewhere. A write
 // that has waited so long in the proposal queue goes to the reference, to be refused.
 const maxProposalWait = 250 * time.Millisecond

@@ -93,7 +93,12 @@ func (a *audit) needsSegment() bool {
 	if a.inbox.first() == nil {
 		return false
 	}
-	return a.replay.state != following || !a.level() || a.inbox.needed() >= a.replay.head.Position+frame.FarBehind
+	p, last := &a.replay, a.inbox.last()
+	if p.state != following || !a.level() || a.inbox.needed() >= p.head.Position+frame.FarBehind {
+		return true
+	}
+	wasAway := last.at-a.record.tip().movedAt > awayAfter && !(a.ready && p.feed.reaches(p.head.Position+1))
+	return wasAway && last.Position >= p.head.Position+frame.FarAway
 }
 
 // askForFeed asks for the part of the feed that the replay is stuck at, unless that may yet come by itself.

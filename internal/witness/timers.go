@@ -10,6 +10,8 @@ const (
 	feedAskEvery = 100 * time.Millisecond
 	// segmentAfter is how long requests for the feed may get nowhere.
 	segmentAfter = 1500 * time.Millisecond
+	// awayAfter is how long a record has stood still when its witness counts as having been away.
+	awayAfter = 5 * time.Second
 	// idleSegmentEvery is the least time between segments that the shard is not waiting for,
 	// and after one that was of no use.
 	idleSegmentEvery = 2 * time.Second

@@ -70,7 +70,14 @@ func (b *Bench) open(ctx context.Context, cfg Config) (err error) {
 		}
 		b.clients, doors = append(b.clients, c), append(doors, c)
 	}
-	if b.observer, err = b.dir.OpenClient(lab.Observer); err != nil {
+	observer, err := b.dir.ClientConfig(lab.Observer)
+	if err != nil {
+		return err
+	}
+	if cfg.Fault == "cut" { // or else it would carry challenges and their answers across
+		observer.Routes = b.dir.RoutesFile(names[0])
+	}
+	if b.observer, err = client.Open(observer); err != nil {
 		return err
 	}
 	if b.Load, err = NewLoad(cfg, doors, false); err != nil {
