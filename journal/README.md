@@ -12,6 +12,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
 - [third-signature.md](third-signature.md): why a move needs a third server's signature.
+- [coming-back.md](coming-back.md): a firm returns at peak load: skip first, backfill later, and the numbers.
 - [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.

@@ -23,6 +23,9 @@ type Ping struct {
 	Charter     uint64 // the digest of the amendments and moves that it knows
 }
 
+// Refused reports whether the ping only stands for a connection that the peer's machine has refused.
+func (f *Ping) Refused() bool { return f.Incarnation == chain.Incarnation{} }
+
 func (*Ping) kind() kind { return kindPing }
 
 func (f *Ping) append(b []byte, _ *coder) []byte {

@@ -98,6 +98,9 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 		if peer.server.id != from || peer.server.exposed() || peer.reading || now < peer.refeedAt && !goesOn {
 			continue
 		}
+		if now < peer.returning.certifyBy && peer.returning.skips(ask.From) {
+			continue // it asked before it knew how far behind it is
+		}
 		if ask.Inline && now >= peer.inlineUntil {
 			if now > peer.inlineUntil+maxInline {
 				peer.inlineFor = 0

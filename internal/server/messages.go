@@ -56,7 +56,6 @@ func (s *shard) valuesOf(m *replica.Message) (values [][]byte) {
 
 // receive handles a parcel from another server.
 func (n *Node) receive(from charter.ID, p *frame.Parcel) {
-	n.expect(from)
 	for i := range p.Items {
 		item, s := &p.Items[i], n.byShard[p.Seal.Points[i].Shard]
 		switch {

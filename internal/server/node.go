@@ -194,6 +194,9 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	if n.err != nil || n.disputes.Handle(from, f) {
 		return
 	}
+	if ping, is := f.(*frame.Ping); !is || !ping.Refused() {
+		n.expect(from.Member)
+	}
 	switch f := f.(type) {
 	case *frame.Requests:
 		n.request(from, f)

@@ -147,7 +147,7 @@ func (n *Node) ping(now time.Duration) {
 // this server too.
 func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	p, now := n.byPeer[from], n.Host.Now()
-	if ping.Incarnation == (chain.Incarnation{}) {
+	if ping.Refused() {
 		if p != nil && p.upSince != 0 { // its process has ended, so there is no need to wait for silence
 			p.upSince, p.heardAt, n.activeAt = 0, now-deadAfter, now
 		}
@@ -156,7 +156,6 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if n.disputes.Notice(transport.Peer{Member: from}, ping.Charter); p == nil {
 		return
 	}
-	n.expect(from)
 	if !p.heard(now) || p.incarnation != ping.Incarnation {
 		p.upSince, p.pingAt, n.activeAt = 0, 0, now
 	}

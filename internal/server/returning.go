@@ -25,6 +25,9 @@ type returning struct {
 	ask        *frame.SegmentAsk // that waits meanwhile
 }
 
+// skips reports whether a peer that has verified up to a position had better skip to its checkpoint.
+func (r *returning) skips(position uint64) bool { return position+frame.FarAway <= r.checkpoint }
+
 // expect prepares for a server's return, if it has just been heard after a long absence.
 func (n *Node) expect(id charter.ID) {
 	p, now := n.byPeer[id], n.Host.Now()
@@ -65,7 +68,7 @@ func (s *shard) resumeAsks(now time.Duration) {
 // Messages from before its return are not worth verifying, as they are sent again.
 func (s *shard) holdsBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
 	r := &peer.returning
-	if ask.Stream != s.stream() || ask.Have+frame.FarAway > r.checkpoint {
+	if ask.Stream != s.stream() || !r.skips(ask.Have) {
 		return false
 	}
 	if s.awaitsCertificate(peer, s.n.Host.Now()) {
