@@ -176,7 +176,9 @@ func (f *Fetch) accept(r *wire.Reader) error {
 		if !a.hasVersion() {
 			return fmt.Errorf("the version at revision %d does not match its hash", a.Revision)
 		}
-		if a.value == nil && !a.Deleted() {
+		if a.Deleted() {
+			a.value = nil // the sender's slot may still hold a put that was cut from its log
+		} else if a.value == nil {
 			continue
 		}
 		if !a.hasValue() {

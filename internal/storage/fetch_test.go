@@ -85,6 +85,15 @@ func TestRepliesAreBounded(t *testing.T) {
 	}
 }
 
+// A delete that took the place of a put in the sender's log leaves that put's value in its slot.
+func TestLeftoverValueBesideADeleteIsIgnored(t *testing.T) {
+	h := newHistory(1, 10, 10)
+	index := h.write(0, 5).index + 1
+	h.values[index] = []byte("never committed")
+	p := h.add([]trie.Record{{Key: testKey(0), Revision: index, History: wire.Sum(testVersion(index))}})
+	newHolder(t, h, false).install(t, p, newHolder(t, h, false).applyTo(2))
+}
+
 // The sender overwrites and sweeps some values before any attempt can reach them.
 func TestSweptValuesDoNotUndoProgress(t *testing.T) {
 	h := newHistory(1, 5000, 5000)
