@@ -144,6 +144,31 @@ func (u *union) replaceSeat2() {
 
 func movesSoon(d *charter.Draft) { d.Limits.Absence = charter.Duration(10 * time.Second) }
 
+// The witness that left has dropped the start of its record, which was matched, and says so of an old
+// position. Its own report, of the other branch, is late. The one that stays must still have its record then.
+func TestForkIsProvenAlthoughAFormerWitnessHasDroppedAnOldPosition(t *testing.T) {
+	near, far := twoSides(t, shortRetention, movesSoon)
+	near.intercept = nil
+	near.pad(1000)
+	near.replaceSeat2()
+	readStale(near, far)
+	near.shard(0).logEvent(replica.Checkpoint, 0)
+	near.run(shortRetention + 10*time.Second)
+
+	leaver := near.seats[2]
+	near.takeIn(far, leaver)
+	near.switchOff(0)
+	near.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+		if v, ok := f.(*frame.Verdicts); ok && from == leaver && len(v.Verdicts) == 2 { // on the newest position, and an old one
+			v.Verdicts, v.Spans = []frame.Verdict{frame.Ahead, frame.Gone}, []frame.Span{{}}
+		}
+		return from == leaver && (is[*frame.Report](f) || is[*frame.Tip](f))
+	}
+	near.run(2 * patience)
+	near.intercept = nil
+	near.expectExposure()
+}
+
 // Seat 2 is replaced while it is cut off, and goes on signing reads with the rogue's other branch. Those
 // that stay must keep their record for it, although it is no longer a witness.
 func TestForkIsProvenAlthoughOneWitnessHasLostItsSeat(t *testing.T) {

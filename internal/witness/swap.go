@@ -46,6 +46,7 @@ type sentSighting struct {
 	audit  *audit
 	run    *run
 	signed signature
+	newest bool // it was the end of the run
 }
 
 // eagerSwaps is how many reports of a run are sent before they become rarer.
@@ -226,7 +227,7 @@ func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Durat
 }
 
 func (s *sentSwap) add(a *audit, r *run, signed signature) {
-	s.sightings = append(s.sightings, sentSighting{a, r, signed})
+	s.sightings = append(s.sightings, sentSighting{a, r, signed, signed.Position == r.last.Position})
 	s.report.Streams = append(s.report.Streams, frame.Sighting{
 		Stream: signed.stream, Positions: []uint64{signed.Position}, Digest: frame.DigestOf(s.report.Salt, []wire.Hash{signed.Hash}),
 	})
@@ -253,7 +254,8 @@ func (s *sentSighting) judged(by charter.ID, verdict frame.Verdict) {
 	switch verdict {
 	case frame.Confirmed, frame.Found, frame.Gone:
 		p.matched, p.tries, p.nextAt = max(p.matched, s.signed.Position), 0, 0
-		if verdict == frame.Gone && !slices.Contains(s.audit.otherWitnesses(), by) {
+		// An earlier position may be gone only because it was matched, with another branch still to be reported after it.
+		if verdict == frame.Gone && s.newest && !slices.Contains(s.audit.otherWitnesses(), by) {
 			p.matched = chain.MaxPosition // it has left, and will verify no more
 		}
 	case frame.Differs:
