@@ -98,7 +98,8 @@ func (s *shard) reopenIfDue(now time.Duration) {
 		}
 		o.wait = min(max(resendAfter, 2*o.wait), maxReopenWait)
 		o.at = now + o.wait
-		s.openBlank(o.shown != 0 || v.Lost || s.stayed())
+		// A loss from an earlier stay does not count: a successor is expected to have nothing.
+		s.openBlank(o.shown != 0 || s.stayed())
 	}
 }
 

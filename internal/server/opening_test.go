@@ -313,6 +313,41 @@ func TestStayersThatAreWipedJustAfterAMoveDoNotStartEmpty(t *testing.T) {
 	u.expectTruth()
 }
 
+// The proof waives the rogue's grant, which was the only one with a floor.
+func TestSuccessorAndAWipedStayerDoNotStartEmptyAfterAProof(t *testing.T) {
+	u, spare := movingUnion(t)
+	u.switchOff(2)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return (from == spare || to == spare) && is[*frame.Parcel](f)
+	})
+	u.await(absence+promised, "the seat has moved", func() bool { return u.nodes[spare].byShard[0] != nil })
+	u.seats[2] = spare
+	u.lieAt(u.head(0).Position + 1)
+	u.expectProof()
+	u.switchOff(0)
+	u.intercept = nil
+	u.start(u.seats[1], storage.NewMemory(), 8)
+	u.expectNoRead()
+}
+
+// Such a server is a successor like any other, so one more lost disk must not stop the shard.
+func TestServerThatLostDataAndLeftReturnsAsASuccessor(t *testing.T) {
+	u, spare := movingUnion(t)
+	home := u.seats[2]
+	u.switchOff(2)
+	u.expectSeat(2, spare)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return (from == home || to == home) && is[*frame.Parcel](f)
+	})
+	u.start(home, storage.NewMemory(), 7)
+	s := u.nodes[home].byShard[0]
+	s.openBlank(true) // as if it were shown its loss before it heard of the move
+	u.await(absence+promised, "the seat has come home", func() bool { return s.seated && s.roster.Number == 2 })
+	u.seats[2], u.intercept = home, nil
+	u.start(u.seats[1], storage.NewMemory(), 8)
+	u.expectTruth()
+}
+
 func TestOldDiskIsKeptUntilItCanBeRefilled(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)

@@ -6,6 +6,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // The reference has no clock. This file is the server's: it looks at a replica
@@ -262,10 +263,18 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	}
 	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the local event asks for that.
 	condemned := v.Peers[s.peers[0].seat].Condemned || v.Peers[s.peers[1].seat].Condemned
-	if now >= s.campaignAt && usable > 0 && (!v.BelowFloor || condemned) && !s.n.leaving() {
+	mayStand, mayAsk := !v.BelowFloor && s.holdsMark(), v.BelowFloor && condemned
+	if now >= s.campaignAt && usable > 0 && (mayStand || mayAsk) && !s.n.leaving() {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.logEvent(replica.Campaign, 0)
 	}
+}
+
+// holdsMark reports whether the replica has committed all that came before the move that made its roster.
+// Floors usually see to that. But a proof waives the rogue's, and a stayer that has lost its disk
+// gives none. It and the successor would then elect each other, and start the shard again empty.
+func (s *shard) holdsMark() bool {
+	return s.roster.Mark == wire.Hash{} || s.replica.Mark() == s.roster.Mark || s.replica.Marked()
 }
 
 // bars reports whether a candidate is to go without this replica's vote.
