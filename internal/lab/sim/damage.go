@@ -154,8 +154,12 @@ func (w *world) whyWait(shard charter.Shard) string {
 			return "a replica has restarted, and another withholds its voucher"
 		}
 		if r := m.process.replicas[shard]; r != nil && r.Vacating() != nil {
-			if stayers := r.Vacating().Stayers(); slices.ContainsFunc(stayers[:], silent) {
+			move := r.Vacating()
+			if stayers := move.Stayers(); slices.ContainsFunc(stayers[:], silent) {
 				return "a stayer does not certify a committed move"
+			}
+			if arbiter := w.member(w.charter.Arbiter(shard, move.From)); silent(move.Leaver()) && arbiter.rogue && (!arbiter.proven || silent(move.To)) {
+				return "neither the leaver nor the arbiter approves a move"
 			}
 		}
 	}

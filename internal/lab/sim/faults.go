@@ -108,13 +108,17 @@ const splitBy = 3 * sec
 
 // split is a long partition between the honest replicas of a shard whose third is a rogue, which forks across it.
 func (w *world) split() {
-	for _, shard := range w.rand.Perm(w.shards) {
-		seats := shuffled(w, w.seats(charter.Shard(shard)))
+	for _, n := range w.rand.Perm(w.shards) {
+		shard := charter.Shard(n)
+		seats := shuffled(w, w.seats(shard))
 		if i := slices.IndexFunc(seats, func(m *member) bool { return m.rogue }); i >= 0 {
 			c, d := w.halve(seats[(i+1)%3], seats[(i+2)%3], seats[i]), w.between(8*sec, 20*sec)
 			c.bridge = seats[i]
 			seats[i].twins.straddle(c.inside, d)
 			w.sunder(c, d)
+			if arbiter := w.charter.Arbiter(shard, w.charter.Roster(shard)); w.chance(0.3) { // then only a leaver can approve a move
+				w.crash(w.member(arbiter), d+w.spell())
+			}
 			return
 		}
 	}
