@@ -140,7 +140,7 @@ func (w *world) setTerm(name string, value any) {
 
 // changeTerms halves or doubles patience, which every member's timers follow.
 func (w *world) changeTerms() {
-	w.setTerm("patience", min(pick[time.Duration](w, 1, 4)*w.charter.At(0).Limits().Patience/2, charter.DefaultPatience))
+	w.setTerm("patience", min(w.charter.At(0).Limits().Patience*time.Duration(pick(w, 1, 4))/2, charter.DefaultPatience))
 }
 
 // changeFirms has a firm join with a server, one change its key, or one leave; and often several of those in turn.
