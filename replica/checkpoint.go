@@ -46,19 +46,21 @@ func Restore(state trie.State, gate Gate, position uint64, checkpoint []byte) (*
 // since its root.
 func (r *Replica) restore(checkpoint []byte) {
 	k, err := parseCheckpoint(checkpoint)
+	var t table
 	if err == nil {
-		r.table, err = parseTable(k.rootTable)
+		t, err = parseTable(k.rootTable)
 	}
 	if err != nil {
 		r.fail(err)
 		return
 	}
 	r.kept, r.ahead, r.segment = k, nil, segmentSize{start: len(checkpoint)}
-	r.overlay.clear()
+	r.orders = t.obeyed
+	r.startAtRoot(nil)
 	if r.goBy(k.edition); r.err != nil {
 		return
 	}
-	for index := k.rootIndex + 1; index <= k.commit; index++ {
+	for index := k.rootIndex + 1; index <= k.commit && r.err == nil; index++ {
 		r.apply(index)
 	}
 	r.rebuild()

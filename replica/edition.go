@@ -111,7 +111,7 @@ func (r *Replica) membershipUnder(next charter.Roster) membership {
 		return outside
 	case next.Number == next.Waiver()<<32:
 		return joining // a waiver's own roster: the firms have named this server, whatever log it has
-	case next.Number == r.edition.Roster.Number+1 && next.Seats[r.seat] == r.gate.Server && next.Mark == r.table.markHash:
+	case next.Number == r.edition.Roster.Number+1 && next.Seats[r.seat] == r.gate.Server && next.Mark == r.orders.markHash:
 		return r.membership
 	}
 	// A stayer has committed the move's mark, or it would not have certified it. So this log is an

@@ -1,6 +1,9 @@
 package replica
 
-import "quayside.example/ledgerwatch/wire"
+import (
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
 
 // Bounds that tests press against.
 const (
@@ -32,7 +35,9 @@ func (r *Replica) HashAt(index uint64) (hash wire.Hash) {
 func (r *Replica) Reaches(other *Replica) bool { return !other.belowFloor(r.log.last()) }
 
 // Enact sets the amendment in force, as an invented checkpoint can.
-func (r *Replica) Enact(version uint64) { r.table.version = version }
+func (r *Replica) Enact(version uint64) {
+	r.orders.version, r.executions[0].table.version = version, version
+}
 
 // RecodeCheckpoint decodes a checkpoint and encodes it again.
 func RecodeCheckpoint(entry []byte) ([]byte, error) {
@@ -42,6 +47,21 @@ func RecodeCheckpoint(entry []byte) ([]byte, error) {
 	}
 	return k.append(nil), nil
 }
+
+// InventCheckpoint returns a checkpoint with the same log as another, and other records or sessions under it.
+func InventCheckpoint(entry []byte, emptyRoot, emptyTable bool) []byte {
+	k, _ := parseCheckpoint(entry)
+	if emptyRoot {
+		k.root = trie.Empty
+	}
+	if emptyTable {
+		k.rootTable = new(table).encode()
+	}
+	return k.append(nil)
+}
+
+// SharesWith reports whether two replicas have one execution since their root.
+func (r *Replica) SharesWith(other *Replica) bool { return r.executions[0] == other.executions[0] }
 
 // RecodeSessions decodes a table of sessions and encodes it again.
 func RecodeSessions(table []byte) ([]byte, error) {

@@ -45,17 +45,23 @@ func parseOrder(entry []byte) (o order, err error) {
 
 // A table is the replicated state other than the records.
 type table struct {
-	order              // the newest of each kind that is applied
-	markHash wire.Hash // the log's running hash at that mark
-	newest   Link      // the shard's newest version
+	obeyed
+	newest Link // the shard's newest version
 	sessions
 }
 
+// obeyed is what the orders so far have come to.
+type obeyed struct {
+	order              // the newest of each kind that is applied
+	markHash wire.Hash // the log's running hash at that mark
+}
+
 // obey applies an order. Of two moves from one roster, the first stands.
-func (t *table) obey(o order) {
+func (t *obeyed) obey(entry *logged) {
+	o, _ := parseOrder(entry.data) // it came through the gate
 	t.version = max(t.version, o.version)
-	if t.move != nil && o.mark == t.move.From.Number+1 {
-		t.mark = o.mark
+	if t.move != nil && o.mark == t.move.From.Number+1 && o.mark != t.mark {
+		t.mark, t.markHash = o.mark, entry.hash
 	}
 	if o.move != nil && (t.move == nil || o.move.From.Number > t.move.From.Number) {
 		t.move = o.move
@@ -119,7 +125,7 @@ func (r *Replica) soundOrders(m *Message) bool {
 // Vacating returns the committed move from the present roster, if there is one. The
 // other two seats then carry on without the one that it names.
 func (r *Replica) Vacating() *charter.Move {
-	if m := r.table.move; m != nil && m.From == r.edition.Roster {
+	if m := r.orders.move; m != nil && m.From == r.edition.Roster {
 		return m
 	}
 	return nil
@@ -130,11 +136,11 @@ func (r *Replica) Vacating() *charter.Move {
 // mark holds all that was ever committed with the leaver's help, and will never vote for the
 // leaver again. Only then may it certify the move.
 func (r *Replica) Marked() bool {
-	return r.Vacating() != nil && r.table.mark == r.edition.Roster.Number+1
+	return r.Vacating() != nil && r.orders.mark == r.edition.Roster.Number+1
 }
 
 // Mark returns the running hash of the log at the last mark that is committed here.
-func (r *Replica) Mark() wire.Hash { return r.table.markHash }
+func (r *Replica) Mark() wire.Hash { return r.orders.markHash }
 
 // parted reports whether another seat is being vacated, and is no longer needed. A
 // replica below its floor may need it: the two may have committed what the third lacks.
@@ -150,7 +156,7 @@ func (r *Replica) keepOrder() {
 	case r.lead != NoSeat && r.parted(r.lead):
 		r.standDown()
 		r.rebuild()
-	case r.leads() && r.table.version < r.edition.Version:
+	case r.leads() && r.orders.version < r.edition.Version:
 		r.order(wire.AppendUint([]byte{byte(opEnact)}, r.edition.Version), func(o order) bool { return o.version >= r.edition.Version })
 	case r.leads() && r.Vacating() != nil && r.parted(Seat(r.Vacating().Seat)) && !r.Marked():
 		number := r.edition.Roster.Number

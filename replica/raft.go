@@ -77,28 +77,38 @@ func (r *Replica) check(err error) {
 func (r *Replica) drain(keep func(*pb.Message) bool) {
 	for r.err == nil && r.node.HasReady() {
 		ready := r.node.Ready()
-		r.follow(&ready)
-		if !raft.IsEmptySnap(ready.Snapshot) {
-			r.install(ready.Snapshot)
-		}
-		if len(ready.Entries) > 0 {
-			r.giveUp(ready.Entries[0].GetIndex() - 1)
-		}
-		for _, e := range ready.Entries {
-			if q := r.log.put(e.GetIndex(), LogEntry{e.GetTerm(), e.Data}); q.Op == Put && r.keeper != nil {
-				r.keeper.Appended(e.GetIndex(), q)
-			}
-		}
-		for _, e := range ready.CommittedEntries {
-			r.apply(e.GetIndex())
-		}
-		for _, m := range ready.Messages {
-			if keep == nil || keep(m) {
-				r.send(m)
-			}
-		}
-		r.node.Advance(ready)
+		r.keep(&ready)
+		r.act(&ready, keep)
 	}
+}
+
+// keep takes in Raft's state, snapshot and entries.
+func (r *Replica) keep(ready *raft.Ready) {
+	r.follow(ready)
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.install(ready.Snapshot)
+	}
+	if len(ready.Entries) > 0 {
+		r.giveUp(ready.Entries[0].GetIndex() - 1)
+	}
+	for _, e := range ready.Entries {
+		if q := r.log.put(e.GetIndex(), LogEntry{e.GetTerm(), e.Data}); q.Op == Put && r.keeper != nil {
+			r.keeper.Appended(e.GetIndex(), q)
+		}
+	}
+}
+
+// act applies what Raft has committed, and sends its messages.
+func (r *Replica) act(ready *raft.Ready, keep func(*pb.Message) bool) {
+	for i := 0; i < len(ready.CommittedEntries) && r.err == nil; i++ {
+		r.apply(ready.CommittedEntries[i].GetIndex())
+	}
+	for _, m := range ready.Messages {
+		if keep == nil || keep(m) {
+			r.send(m)
+		}
+	}
+	r.node.Advance(*ready)
 }
 
 // follow copies Raft's term, vote and leader, and settles what a leader owed.

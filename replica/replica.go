@@ -53,12 +53,14 @@ type Replica struct {
 	kept // all that a checkpoint holds
 
 	// Derived from the checkpoint and from the inputs since.
-	seat    Seat // 0 unless the roster has this server
-	node    *raft.RawNode
-	table   table
-	overlay overlay
-	ahead   *ahead // nil unless this replica leads, and has served since the checkpoint
-	segment segmentSize
+	seat   Seat // 0 unless the roster has this server
+	node   *raft.RawNode
+	orders obeyed // as of the commit index
+	// executions follow each other from the root on, as far as the replica has looked.
+	executions []*execution
+	shared     *Executions
+	ahead      *ahead // nil unless this replica leads, and has served since the checkpoint
+	segment    segmentSize
 
 	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
 	handedOver uint64

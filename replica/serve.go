@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quayside.example/ledgerwatch/trie"
@@ -30,7 +28,7 @@ func (r *Replica) serve(requests []Request) {
 			r.decline(&Reply{Request: *q, Status: Busy})
 		case q.Op == Get:
 			room -= resultSize(q)
-			results.add(new(r.lookAhead().read(q)))
+			results.add(new(r.read(q, r.lookAhead())))
 		default:
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
 			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
@@ -41,22 +39,29 @@ func (r *Replica) serve(requests []Request) {
 			}
 		}
 	}
-	proposed := len(entries) > 0 && r.propose(entries)
-	for i, q := range writes {
-		if proposed {
-			results.add(new(r.lookAhead().executeNext(q, entries[i].Data)))
-		} else {
-			r.decline(&Reply{Request: *q, Status: Busy})
+	last := r.log.lastIndex()
+	if len(entries) > 0 && r.propose(entries) {
+		// The appends bring the root, so the results are worked out between logging the writes and sending them.
+		ready := r.node.Ready()
+		r.keep(&ready)
+		if r.lookAhead(); r.err != nil {
+			return
 		}
+		for i, q := range writes {
+			results.add(new(r.effectAt(last + 1 + uint64(i)).result.reply(*q)))
+		}
+		r.pending.add(batch{position: asked, index: r.ahead.index}, results)
+		r.act(&ready, nil)
+		r.drain(nil)
+		return
+	}
+	for _, q := range writes {
+		r.decline(&Reply{Request: *q, Status: Busy})
 	}
 	if len(results.leaves) == 0 {
 		return
 	}
 	r.pending.add(batch{position: asked, index: r.ahead.index}, results)
-	if proposed {
-		r.drain(nil) // the appends bring the root
-		return
-	}
 	// One follower makes a quorum, and each message is logged twice and replayed four
 	// times. So only the one that lately answered first is asked, unless it is in arrears.
 	for _, seat := range r.others() {
@@ -74,74 +79,43 @@ const maxArrears = 2
 // write acknowledged, hand out its receipt, never log that acknowledgement, and then answer reads
 // from before the write by a correct run.
 type ahead struct {
-	r       *Replica
-	index   uint64 // of the last entry executed
-	table   table
-	changes []change // by ascending index
-	tags    []byte   // a byte of each one's key, as in an overlay
-	applied int      // how many of those the applied state has by now
+	index uint64 // of the last entry executed
 }
 
-// A change is the record that an entry wrote.
-type change struct {
-	record trie.Record
-	index  uint64
-}
-
-// lookAhead returns the state at the end of the log, or beyond it if this step has added to that.
-func (r *Replica) lookAhead() *ahead {
+// lookAhead executes the log to its end, and returns the index there.
+func (r *Replica) lookAhead() uint64 {
 	if r.ahead == nil {
-		r.ahead = &ahead{r: r, index: r.commit, table: table{order: r.table.order, newest: r.table.newest, sessions: r.table.clone()}}
+		r.ahead = &ahead{index: r.commit}
 	}
-	r.ahead.executeThrough(r.log.lastIndex())
-	return r.ahead
+	r.executeThrough(r.log.lastIndex())
+	return r.ahead.index
 }
 
-func (a *ahead) executeThrough(index uint64) {
-	for a.index < index && a.r.err == nil {
-		a.index++
-		a.r.execute(&a.table, a, a.index, a.r.log.at(a.index).data)
+func (r *Replica) executeThrough(index uint64) {
+	for r.ahead.index < index && r.err == nil {
+		r.ahead.index++
+		if f := r.effectAt(r.ahead.index); f.read {
+			r.segment.touch(f.record.Key)
+		}
 	}
 }
 
-// executeNext executes a write that is about to enter the log, and returns its result.
-func (a *ahead) executeNext(q *Request, entry []byte) Reply {
-	a.index++
-	_, res := a.r.execute(&a.table, a, a.index, entry)
-	return res.reply(*q)
-}
-
-func (a *ahead) read(q *Request) Reply {
-	p := Reply{Request: *q, Status: OK, Index: a.index, Record: a.get(wire.Sum(q.Key))}
+func (r *Replica) read(q *Request, index uint64) Reply {
+	if r.err != nil {
+		return Reply{}
+	}
+	key := wire.Sum(q.Key)
+	r.segment.touch(key)
+	record, err := r.recordAt(r.state, key, index)
+	if err != nil {
+		r.fail(err)
+	}
+	p := Reply{Request: *q, Status: OK, Index: index, Record: record}
 	if q.Heads {
-		p.Heads = &Heads{OfKey: Newest(&p.Record), OfShard: a.table.newest, RootIndex: a.r.rootIndex, Root: a.r.root}
+		p.Heads = &Heads{OfKey: Newest(&p.Record), OfShard: r.newestAt(index), RootIndex: r.rootIndex, Root: r.root}
 	}
 	if q.Heads || p.Record.Deleted() {
 		p.Record = trie.Record{}
 	}
 	return p
-}
-
-func (a *ahead) get(key wire.Hash) trie.Record {
-	a.r.segment.touch(key)
-	for i := len(a.tags) - 1; i >= a.applied; i-- {
-		if a.tags[i] == tagOf(key) && a.changes[i].record.Key == key {
-			return a.changes[i].record
-		}
-	}
-	return applied{a.r}.get(key)
-}
-
-func (a *ahead) set(record trie.Record, _ uint64, _ []byte) {
-	a.changes, a.tags = append(a.changes, change{record, a.index}), append(a.tags, tagOf(record.Key))
-}
-
-// forget drops the change made at an index, which the applied state now has.
-func (a *ahead) forget(index uint64) {
-	if a.applied == len(a.changes) || a.changes[a.applied].index != index {
-		return
-	}
-	if a.applied++; 2*a.applied >= len(a.changes) {
-		a.changes, a.tags, a.applied = slices.Delete(a.changes, 0, a.applied), slices.Delete(a.tags, 0, a.applied), 0
-	}
 }

@@ -157,15 +157,3 @@ func (t *sessions) read(r *wire.Reader) {
 		r.Fail("too many sessions")
 	}
 }
-
-func (t *sessions) clone() sessions {
-	c := sessions{clients: slices.Clone(t.clients), size: t.size}
-	for i := range c.clients {
-		open := slices.Clone(c.clients[i].open)
-		for k := range open {
-			open[k].results = slices.Clone(open[k].results)
-		}
-		c.clients[i].open = open
-	}
-	return c
-}

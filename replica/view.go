@@ -41,7 +41,7 @@ type PeerView struct {
 func (r *Replica) View() View {
 	v := View{
 		Term: r.term, Lead: r.lead, Vote: r.vote, Quick: r.quick,
-		Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(), Root: r.root, Enacted: r.table.version,
+		Base: r.log.base.index, RootIndex: r.rootIndex, Commit: r.commit, Last: r.log.lastIndex(), Root: r.root, Enacted: r.orders.version,
 		Outside: r.membership == outside, Waiting: r.membership != joined, Farewell: r.farewell, Lost: r.lost, BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term

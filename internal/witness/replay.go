@@ -286,6 +286,7 @@ func (a *audit) restart(from *evidence.Replay) {
 		a.pushOutput(&from.Due[i], wire.Sum(from.Due[i].Entry), now)
 	}
 	p.state, p.replica = rootless, from.Replica
+	p.replica.ShareExecutions(&a.shard.executions)
 	if !a.resident() {
 		return
 	}

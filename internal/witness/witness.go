@@ -73,9 +73,10 @@ type Witness struct {
 
 // A shard is what a witness has of one shard.
 type shard struct {
-	id       charter.Shard
-	audits   []*audit
-	hastened uint64 // for which parcel, last
+	id         charter.Shard
+	audits     []*audit
+	hastened   uint64 // for which parcel, last
+	executions replica.Executions
 	// The rest is set only while this server has a seat.
 	seated    bool
 	seat      replica.Seat
@@ -286,6 +287,9 @@ func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 		s.own.add(output{position: point.Position, prev: point.Prev, message: m, at: w.World.Now()})
 	}
 }
+
+// Executions returns those that the replays of a shard share, for this server's own replica to share too.
+func (w *Witness) Executions(id charter.Shard) *replica.Executions { return &w.shard(id).executions }
 
 // Stepped tells the witness that this server's own replica has taken a step.
 func (w *Witness) Stepped(id charter.Shard) {

@@ -101,6 +101,7 @@ func (s *Server) recover() {
 		s.Replica = replay.Replica
 	}
 	s.Share(&s.shard.scratch)
+	s.ShareExecutions(&s.shard.executions)
 }
 
 func (s *Server) step(in *replica.Input, depth int) {

@@ -76,6 +76,8 @@ type Shard struct {
 	serial  uint64
 	numbers map[charter.ID]uint64 // the highest that each server has given a stream
 	scratch replica.Scratch       // shared and reused, as in a live server
+	// executions are shared as by a server and its witness. Audit replays every log without them.
+	executions replica.Executions
 }
 
 // An Envelope is a message on its way, as the input that would log it.

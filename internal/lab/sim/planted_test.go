@@ -35,7 +35,7 @@ var plants = []plant{
 	{"one-signature-is-enough", harm, []edit{{"internal/session/replies.go", "item.Ack != nil && holds(item.Ack.Authenticator.Stream.Server)", "true"}}},
 	{"leader-signs-twice", harm, []edit{{"evidence/receipt.go", " || roster.Seats[m.Seat] == follower.Server", ""}}},
 	{"follower-signs-without-the-log", harm + "|" + noError, []edit{{"replica/receive.go", "if holds && m.Term == r.term && m.Results", "if m.Term == r.term && m.Results"}}},
-	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "r.lookAhead().read(q)", "(&ahead{r: r.lookAhead().r, index: r.commit}).read(q)"}}},
+	{"reads-at-the-commit-index", linearizable, []edit{{"replica/serve.go", "r.read(q, r.lookAhead())", "r.read(q, min(r.lookAhead(), r.commit))"}}},
 	{"logs-compared-by-term-and-index", harm, []edit{
 		{"replica/log.go", " && l.pointAt(p.Index) == p", ""},
 		{"replica/log.go", "l.pointAt(p.Index) != p", "false"},
@@ -65,7 +65,7 @@ var plants = []plant{
 	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
 	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
-	{"stayer-needs-no-mark", harm, []edit{{"replica/edition.go", " && next.Mark == r.table.markHash", ""}}},
+	{"stayer-needs-no-mark", harm, []edit{{"replica/edition.go", " && next.Mark == r.orders.markHash", ""}}},
 	// Clients' receipts show a fork as well as the witnesses' own reports do, and both are compared here.
 	{"witnesses-do-not-compare", harm, []edit{
 		{"internal/witness/witness.go", "\tw.swap(now)\n", ""},
