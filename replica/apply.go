@@ -24,6 +24,7 @@ func (r *Replica) Lookup(state trie.State, key wire.Hash) (trie.Record, error) {
 
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
+	r.log.committed = r.log.landmarkAt(index)
 	if r.ahead != nil {
 		r.executeThrough(index)
 	}

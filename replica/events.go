@@ -44,6 +44,7 @@ func (r *Replica) handleEvent(p LocalEvent, seat Seat) {
 		r.canvass()
 	case p == Transfer && leads:
 		r.node.TransferLeader(raftID(seat))
+		r.transferred = true
 	case p == Reoffer && leads && seat != r.seat:
 		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
 		r.ask(seat, nil, true)

@@ -48,6 +48,14 @@ type raftLog struct {
 	base     logPoint // the last entry dropped
 	baseHash wire.Hash
 	entries  []logged
+	// Nearly every question is about the last entry or the last committed one, and the entries
+	// are seldom in the processor's cache. So these two are copied here. Index 0 stands for none.
+	newest, committed landmark
+}
+
+type landmark struct {
+	Point
+	term uint64
 }
 
 // A logged entry is small and has one pointer, as a server holds a few hundred thousand.
@@ -84,19 +92,22 @@ func (l *raftLog) point(index uint64) logPoint { return logPoint{l.termAt(index)
 
 func (l *raftLog) at(index uint64) *logged { return &l.entries[index-l.base.index-1] }
 
-func (l *raftLog) termAt(index uint64) uint64 {
-	if index == l.base.index {
-		return l.base.term
+func (l *raftLog) landmarkAt(index uint64) landmark {
+	switch index {
+	case l.base.index:
+		return landmark{Point{index, l.baseHash}, l.base.term}
+	case l.newest.Index:
+		return l.newest
+	case l.committed.Index:
+		return l.committed
 	}
-	return l.at(index).term
+	e := l.at(index)
+	return landmark{Point{index, e.hash}, e.term}
 }
 
-func (l *raftLog) pointAt(index uint64) Point {
-	if index == l.base.index {
-		return Point{index, l.baseHash}
-	}
-	return Point{index, l.at(index).hash}
-}
+func (l *raftLog) termAt(index uint64) uint64 { return l.landmarkAt(index).term }
+
+func (l *raftLog) pointAt(index uint64) Point { return l.landmarkAt(index).Point }
 
 // reaches reports whether the log can say what it has at an index.
 func (l *raftLog) reaches(index uint64) bool { return index >= l.base.index && index <= l.lastIndex() }
@@ -118,15 +129,22 @@ func (l *raftLog) weightOf(after, upTo uint64) int {
 
 // put stores an entry, dropping any that it replaces, and returns its write.
 func (l *raftLog) put(index uint64, e LogEntry) Request {
-	l.entries = l.entries[:index-l.base.index-1]
+	l.cutFrom(index)
 	item := logged{term: e.Term, hash: l.pointAt(index - 1).next(e).Hash, data: e.Write}
 	q := item.write()
 	item.size, item.weight = int32(q.Size), int32(weight(e.Write, &q))
 	if item.total = int(item.weight); len(l.entries) > 0 {
 		item.total += l.entries[len(l.entries)-1].total
 	}
-	l.entries = append(l.entries, item)
+	l.entries, l.newest = append(l.entries, item), landmark{Point{index, item.hash}, item.term}
 	return q
+}
+
+// cutFrom drops the entries from an index on, which are not committed.
+func (l *raftLog) cutFrom(index uint64) {
+	if index <= l.lastIndex() {
+		l.entries, l.newest = l.entries[:index-l.base.index-1], landmark{}
+	}
 }
 
 func (l *raftLog) dropThrough(index uint64) {

@@ -214,7 +214,7 @@ func (r *Replica) rebuild() {
 	if r.check(err); err != nil {
 		return
 	}
-	r.node = node
+	r.node, r.transferred = node, false
 	switch lead {
 	case NoSeat:
 	case r.seat:

@@ -89,7 +89,7 @@ func (r *Replica) reconcile(from Seat, m *Message) bool {
 		r.stepRaft(from, &Message{Type: Round, Term: m.Term})
 		r.drain(nil)
 		r.giveUp(p.Index - 1)
-		r.log.entries = r.log.entries[:p.Index-r.log.base.index-1]
+		r.log.cutFrom(p.Index)
 		r.rebuild()
 	}
 	return true

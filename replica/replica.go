@@ -64,6 +64,8 @@ type Replica struct {
 
 	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
 	handedOver uint64
+	// transferred says that this RawNode has been asked to hand over. It only spares View a look at it.
+	transferred bool
 
 	// For the length of one step.
 	state     trie.State

@@ -45,7 +45,7 @@ func (r *Replica) View() View {
 		Outside: r.membership == outside, Waiting: r.membership != joined, Farewell: r.farewell, Lost: r.lost, BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term
-	v.Transferring = r.node != nil && r.leads() && r.node.BasicStatus().LeadTransferee != 0
+	v.Transferring = r.transferred && r.leads() && r.node.BasicStatus().LeadTransferee != 0
 	if len(r.pending.batches) > 0 {
 		v.Owed = r.pending.batches[0].position
 	}
@@ -84,6 +84,9 @@ func (r *Replica) LastCommittedOf(term uint64) (Point, bool) {
 	l := &r.log
 	if l.base.term > term {
 		return Point{}, false
+	}
+	if l.termAt(r.commit) <= term {
+		return l.pointAt(r.commit), true
 	}
 	n := sort.Search(int(r.commit-l.base.index), func(i int) bool { return l.entries[i].term > term })
 	return l.pointAt(l.base.index + uint64(n)), true
