@@ -88,7 +88,7 @@ func TestARogueCannotSteerSharedEffects(t *testing.T) {
 		}
 		// Nor may it pass off the honest replica's results as its own.
 		again := start(rogue.checkpoint, shared)
-		if rogue.state == trie.State(h.State) && !bytes.Equal(serve(again, h.State, rogue.writes), told) {
+		if rogue.state == h.State && !bytes.Equal(serve(again, h.State, rogue.writes), told) {
 			t.Errorf("a replay of %s depends on which came first", name)
 		}
 	}
