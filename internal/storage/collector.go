@@ -29,6 +29,8 @@ const (
 	roundFiles = 16
 	// In a file with less than one live byte in sparse, rows are read one by one.
 	sparse = 32
+	// A page with no more than densePage bytes for each live key is not worth rewriting.
+	densePage = 9
 	// Files that are more than half garbage may together hold one byte of it for so many live ones.
 	tolerance = 8
 )
@@ -171,15 +173,16 @@ type holding struct {
 // A span is the pages from one name to another.
 type span struct{ first, last bulkKey }
 
-// census returns each file's holding. On the way it rewrites the pages that mostly
-// tell of deleted keys.
+// census returns each file's holding. On the way it rewrites the pages that would be
+// a fifth smaller as one chunk.
 func (c *collector) census() (map[uint32]holding, error) {
 	var all []span
 	for _, kind := range slices.Sorted(slices.Values(bulkKinds[:])) {
 		all = append(all, span{bulkKey{uint64(kind) << 32, 0}, bulkKey{uint64(kind)<<32 | math.MaxUint32, math.MaxUint64}})
 	}
 	holdings := map[uint32]holding{}
-	return holdings, c.walk(all, func(b *pebble.Batch, name []byte, list []extent, changes int) (bool, error) {
+	var whole []byte
+	return holdings, c.walk(all, func(b *pebble.Batch, name []byte, list []extent, stored int) (bool, error) {
 		page := parseBulk(name)
 		for rest := list; len(rest) > 0; {
 			number := rest[0].at.file()
@@ -196,8 +199,10 @@ func (c *collector) census() (map[uint32]holding, error) {
 		}
 		if len(list) == 0 {
 			return true, b.Delete(name, nil)
-		} else if changes > 2*len(list) {
-			return true, b.Set(name, appendExtents(nil, list), nil)
+		} else if stored <= densePage*len(list) {
+			return true, nil
+		} else if whole = appendExtents(whole[:0], list); 4*stored > 5*len(whole) {
+			return true, b.Set(name, whole, nil)
 		}
 		return true, nil
 	}, nothingToSync)
@@ -250,9 +255,9 @@ func (c *collector) evacuate(victim uint32, h holding, size int64) error {
 	})
 }
 
-// A pageVisit sees a page's live extents and how many changes are stored for it,
+// A pageVisit sees a page's live extents and how many bytes are stored for it,
 // and may rewrite it. If it is not done, the next step starts with that page again.
-type pageVisit func(b *pebble.Batch, name []byte, live []extent, changes int) (done bool, err error)
+type pageVisit func(b *pebble.Batch, name []byte, live []extent, stored int) (done bool, err error)
 
 // walk visits the pages of the spans, which it uses up, in steps. No layer enters
 // the index within a step, whose batch is committed after prepare.
@@ -301,13 +306,12 @@ func (c *collector) step(b *pebble.Batch, spans []span, visit pageVisit) (_ []sp
 				return spans, nil
 			}
 			var p page
-			changes := 0
 			stored, err := it.ValueAndErr()
-			if err = cmp.Or(err, eachExtent(stored, func(e extent) { p.note(e); changes++ })); err != nil {
+			if err = cmp.Or(err, p.read(stored)); err != nil {
 				return nil, err
 			}
 			list = p.live(list[:0])
-			if done, err := visit(b, it.Key(), list, changes); err != nil || !done {
+			if done, err := visit(b, it.Key(), list, len(stored)); err != nil || !done {
 				return spans, err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"quayside.example/ledgerwatch/charter"
 )
@@ -94,45 +95,91 @@ func (p *page) live(list []extent) []extent {
 	return list
 }
 
-// appendExtents encodes changes to a page:
+// A stored page is any number of chunks, and the later wins. So Pebble's merge, which
+// concatenates, changes a page without reading it.
 //
-//	count, then for each: last byte, size+1 and, unless deleted, the step from the previous address
+//	chunk = count, widths[1], base, each key's last byte, then for each: size+1, address less base
 //
-// A stored page is any number of these, and the later wins. So Pebble's merge,
-// which concatenates, changes a page without reading it.
+// Within a chunk those two have fixed widths, so a key is found without decoding the others.
+type chunk struct {
+	lasts, fields           []byte
+	base                    address
+	sizeWidth, addressWidth int
+}
+
+func widthOf(n uint64) int { return (bits.Len64(n) + 7) / 8 }
+
+// appendExtents encodes changes to a page as one chunk.
 func appendExtents(b []byte, list []extent) []byte {
-	b = binary.AppendUvarint(b, uint64(len(list)))
-	var previous address
+	var top address
+	base, largest := noLimit, int32(deleted)
 	for _, e := range list {
-		if b = binary.AppendUvarint(append(b, e.last), uint64(e.size+1)); e.size != deleted {
-			b, previous = binary.AppendVarint(b, int64(e.at-previous)), e.at
+		if e.size != deleted {
+			base, top, largest = min(base, e.at), max(top, e.at), max(largest, e.size)
 		}
+	}
+	base = min(base, top)
+	sizeWidth, addressWidth := widthOf(uint64(largest+1)), widthOf(uint64(top-base))
+	b = append(binary.AppendUvarint(b, uint64(len(list))), byte(sizeWidth<<4|addressWidth))
+	b = binary.AppendUvarint(b, uint64(base))
+	for _, e := range list {
+		b = append(b, e.last)
+	}
+	for _, e := range list {
+		b = binary.LittleEndian.AppendUint64(b, uint64(e.size+1))[:len(b)+sizeWidth]
+		b = binary.LittleEndian.AppendUint64(b, uint64(e.at-base))[:len(b)+addressWidth]
 	}
 	return b
 }
 
 var errPage = errors.New("a page of the index is malformed")
 
-// eachExtent visits the changes in a stored page, oldest first.
-func eachExtent(b []byte, visit func(extent)) error {
-	in := varints{rest: b}
-	for len(in.rest) > 0 {
-		var previous address
-		for count := in.uint(); count > 0 && !in.failed; count-- {
-			e := extent{last: in.byte(), size: int32(in.uint() - 1)}
-			if e.size != deleted {
-				step := in.uint()
-				previous += address(step>>1 ^ -(step & 1))
-				e.at = previous
-			}
-			if in.failed || e.size < deleted {
-				return errPage
-			}
-			visit(e)
+// eachChunk visits the chunks of a stored page, oldest first.
+func eachChunk(stored []byte, visit func(chunk)) error {
+	for in := (varints{rest: stored}); len(in.rest) > 0; {
+		count, widths := in.uint(), int(in.byte())
+		c := chunk{base: address(in.uint()), lasts: in.take(count), sizeWidth: widths >> 4, addressWidth: widths & 15}
+		c.fields = in.take(uint64(len(c.lasts) * (c.sizeWidth + c.addressWidth)))
+		if in.failed || c.sizeWidth > 4 || c.addressWidth > 8 {
+			return errPage
 		}
-	}
-	if in.failed {
-		return errPage
+		visit(c)
 	}
 	return nil
+}
+
+func (c *chunk) extent(i int) extent {
+	fields := c.fields[i*(c.sizeWidth+c.addressWidth):]
+	e := extent{last: c.lasts[i], size: int32(littleEndian(fields, c.sizeWidth)) - 1}
+	if e.size != deleted {
+		e.at = c.base + address(littleEndian(fields[c.sizeWidth:], c.addressWidth))
+	}
+	return e
+}
+
+func littleEndian(b []byte, width int) uint64 {
+	if len(b) < 8 {
+		var whole [8]byte
+		b = append(whole[:0], b...)[:8]
+	}
+	return binary.LittleEndian.Uint64(b) & (1<<(8*width) - 1)
+}
+
+// findExtent returns what a stored page has for the key that ends in a byte.
+func findExtent(stored []byte, last byte) (found extent, err error) {
+	err = eachChunk(stored, func(c chunk) {
+		if i := bytes.LastIndexByte(c.lasts, last); i >= 0 {
+			found = c.extent(i)
+		}
+	})
+	return found, err
+}
+
+// read applies the changes in a stored page.
+func (p *page) read(stored []byte) error {
+	return eachChunk(stored, func(c chunk) {
+		for i := range c.lasts {
+			p.note(c.extent(i))
+		}
+	})
 }

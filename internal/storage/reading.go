@@ -143,12 +143,9 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 			return extent{}, nil
 		}
 	}
-	err = r.fromIndex(owned(name), func(stored []byte) error {
-		return eachExtent(stored, func(e extent) {
-			if e.last == byte(k.number) {
-				found = e
-			}
-		})
+	err = r.fromIndex(owned(name), func(stored []byte) (err error) {
+		found, err = findExtent(stored, byte(k.number))
+		return err
 	})
 	return found, err
 }
@@ -257,7 +254,7 @@ func (r *reading) visit(name, stored, lo, hi []byte, each func(key, value []byte
 		return stored == nil || each(name, stored), nil
 	}
 	var p page
-	if err := eachExtent(stored, p.note); err != nil {
+	if err := p.read(stored); err != nil {
 		return false, err
 	}
 	first := parseBulk(name)
