@@ -193,12 +193,62 @@ func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, valu
 		}
 		if slow && !asked {
 			asked = true
-			for _, e := range list[i+1:] {
-				r.d.files.prefetch(e.at, int64(e.size)+checksumSize)
-			}
+			r.prefetch(list[i+1:])
 		}
 	}
 	return true, nil
+}
+
+// getAll visits bulk rows in the order given, until each returns false. A value is nil if its
+// key is absent, and is valid only during the call.
+func getAll(r Reader, keys []bulkKey, each func(k bulkKey, value []byte) bool) error {
+	if r, onFiles := r.(*reading); onFiles {
+		return r.d.cannotRead(r.getAll(keys, each))
+	}
+	for _, k := range keys {
+		if value, err := r.Get(k.append(nil)); err != nil || !each(k, value) {
+			return err
+		}
+	}
+	return nil
+}
+
+// readsAtOnce is how many scattered rows the device is asked for together. More would hold up the log's syncs.
+const readsAtOnce = 32
+
+// getAll asks the device for a group of rows together, once one of them has had to wait.
+func (r *reading) getAll(keys []bulkKey, each func(k bulkKey, value []byte) bool) (err error) {
+	room := make([]byte, roomSize)
+	var extents [readsAtOnce]extent
+	for group := range slices.Chunk(keys, readsAtOnce) {
+		for i, k := range group {
+			if extents[i], err = r.find(k); err != nil {
+				return err
+			}
+		}
+		asked := false
+		for i, k := range group {
+			var value []byte
+			slow := false
+			if extents[i].at != 0 {
+				value, slow, err = r.load(k, extents[i], room)
+			}
+			if err != nil || !each(k, value) {
+				return err
+			}
+			if slow && !asked {
+				asked = true
+				r.prefetch(extents[i+1 : len(group)])
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reading) prefetch(list []extent) {
+	for _, e := range list {
+		r.d.files.prefetch(e.at, int64(e.size)+checksumSize)
+	}
 }
 
 func (r *reading) Scan(lo, hi []byte, each func(key, value []byte) bool) error {

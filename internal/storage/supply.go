@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 
 	"quayside.example/ledgerwatch/charter"
@@ -20,8 +21,9 @@ const (
 	gone
 	refused
 
-	maxWantNodes  = 1024 // at most 2.1 MiB
-	maxWantValues = 4096
+	// The asker stores a reply in one go, while its other shards wait: about 10 µs for each value.
+	maxWantNodes  = 256
+	maxWantValues = 1024
 	// maxReply is exceeded only by a reply that holds one value, its version and nothing else.
 	maxReply = 4 << 20
 )
@@ -91,19 +93,36 @@ func supply(b []byte, v Reader, shard charter.Shard, request []byte) ([]byte, er
 		b = wire.AppendBytes(b, scratch)
 	}
 
-	var values []arrival
-	size := len(b)
-	for i, revision := range w.revisions {
-		version, value, err := readSlots(v, shard, revision)
-		if err != nil {
-			return nil, err
-		}
-		if size += len(version) + len(value) + 16; size > maxReply && i+len(w.paths) > 0 {
-			break
-		}
-		values = append(values, arrival{version: version, value: value})
+	return appendSlots(b, v, shard, w.revisions, len(w.paths) == 0)
+}
+
+// appendSlots appends the versions and values of as many revisions as fit a reply.
+func appendSlots(b []byte, v Reader, shard charter.Shard, revisions []uint64, atLeastOne bool) ([]byte, error) {
+	keys := make([]bulkKey, 0, 2*len(revisions))
+	for _, revision := range revisions {
+		keys = append(keys, bulkOf(rowVersion, shard, revision), bulkOf(rowValue, shard, revision))
 	}
-	return wire.AppendList(b, values, (*arrival).append), nil
+	var slots []byte
+	var a arrival
+	count := 0
+	err := getAll(v, keys, func(k bulkKey, row []byte) bool {
+		if k.kind() == rowVersion {
+			a.version = bytes.Clone(row)
+			return true
+		}
+		if a.value = row; a.version == nil {
+			a.value = nil
+		}
+		if size := len(b) + len(slots) + len(a.version) + len(a.value) + 16; size > maxReply && (count > 0 || !atLeastOne) {
+			return false
+		}
+		if len(slots) == 0 { // a guess at the rest
+			slots = make([]byte, 0, min(len(revisions)*(len(a.version)+len(a.value)+16), maxReply))
+		}
+		slots, count = a.append(slots), count+1
+		return true
+	})
+	return append(wire.AppendCount(b, count), slots...), err
 }
 
 // readSlots returns the version and the value at a revision. Either may be nil.
