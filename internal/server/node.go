@@ -102,6 +102,7 @@ type Node struct {
 	invitees map[charter.ID]invitee
 	learning learning
 	refillAt time.Duration // when the next part of a snapshot may be asked for
+	refills  refillQueue
 	history  history
 	departure
 

@@ -27,12 +27,16 @@ type snapshot struct {
 	root       wire.Hash
 	askAt      time.Duration
 	gone       bool // its sender has moved on
+
+	fromNothing bool // the shard has no records here
+	place       *refillPlace
 }
 
 func (f *snapshot) abandon() {
 	if f.fetch != nil {
 		f.fetch.Abandon()
 	}
+	f.place.leave()
 	*f = snapshot{}
 }
 
@@ -43,7 +47,8 @@ func (n *Node) aim(f *snapshot, id charter.Shard, from charter.ID, index uint64,
 	}
 	state, err := n.store.State(id)
 	if err == nil {
-		*f = snapshot{from: from, index: index, root: root}
+		latest, _ := state.Latest()
+		*f = snapshot{from: from, index: index, root: root, place: f.place, fromNothing: latest == 0}
 		f.fetch, err = state.Fetch(index, root)
 	}
 	if n.wrote = true; err != nil {
@@ -55,11 +60,22 @@ func (n *Node) aim(f *snapshot, id charter.Shard, from charter.ID, index uint64,
 // pull asks for the next part if it is time to, and reports whether none is left.
 func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole bool) {
 	want := f.fetch.Want()
-	if want != nil && now >= max(f.askAt, n.refillAt) {
+	if want == nil {
+		f.place.leave()
+		return true
+	}
+	if f.askAt != 0 && now >= f.askAt {
+		if !f.gone { // a sender that is silent must hold up no other
+			f.place.leave()
+		}
+		f.askAt, f.gone = 0, false
+	}
+	f.place = n.refills.stand(f.place, refillLine{n.charter().Member(f.from).Firm, f.fromNothing}, now)
+	if f.askAt == 0 && now >= n.refillAt && n.refills.ahead(f.place, now) < n.refillsAtOnce() {
 		f.askAt = now + askAgainAfter
 		n.send(transport.Peer{Member: f.from}, &frame.SnapshotAsk{Shard: id, Want: want})
 	}
-	return want == nil
+	return false
 }
 
 // fetchSnapshot fetches the state that the replica was offered. The offer is logged

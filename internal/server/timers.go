@@ -113,6 +113,8 @@ const maxProposalWait = 250 * time.Millisecond
 const (
 	askAgainAfter = 2 * time.Second
 	refillBurst   = 200 * time.Millisecond // of unused allowance that may be saved up
+	// placeKeptFor is how long a snapshot that is no longer asked for keeps others waiting.
+	placeKeptFor = 3 * time.Second
 	// resumeWithin is how long after a start a half-fetched snapshot waits to be offered again.
 	resumeWithin = 10 * time.Minute
 )

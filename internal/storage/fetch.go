@@ -275,7 +275,7 @@ func (f *Fetch) compare(arrivals []arrival) ([]arrival, error) {
 		for ; sized < len(arrivals); sized++ {
 			size += len(arrivals[sized].version) + len(arrivals[sized].value)
 		}
-		if len(f.todo) == 0 || f.requestIsFull() || len(arrivals) >= maxCompare || size > 2*maxReply {
+		if len(f.todo) == 0 || f.requestIsFull() || len(arrivals) >= maxCompare || size > 2*MaxSnapshotPart {
 			break
 		}
 		t := f.todo[len(f.todo)-1]

@@ -58,7 +58,7 @@ func TestFetchGoesOnAfterARestart(t *testing.T) {
 	p := h.write(0, 3000)
 	sender, r := newHolder(t, h, false).applyTo(1), newHolder(t, h, false)
 	first := 0
-	for f := got(r.Fetch(p.index, p.root)); first < 2*maxReply-1<<20; {
+	for f := got(r.Fetch(p.index, p.root)); first < 2*MaxSnapshotPart-1<<20; {
 		reply := Supply(sender.disk, testShard, f.Want())
 		first += len(reply)
 		orPanic(f.Receive(reply))
@@ -79,7 +79,7 @@ func TestRepliesAreBounded(t *testing.T) {
 	sender, r := newHolder(t, h, false).applyTo(1), newHolder(t, h, false)
 	for f := got(r.Fetch(p.index, p.root)); f.Want() != nil; {
 		reply := Supply(sender.disk, testShard, f.Want())
-		if orPanic(f.Receive(reply)); len(reply) > maxReply {
+		if orPanic(f.Receive(reply)); len(reply) > MaxSnapshotPart {
 			t.Fatalf("a reply of %d bytes", len(reply))
 		}
 	}
@@ -219,7 +219,7 @@ func FuzzSupply(f *testing.F) {
 	f.Add((&want{p.root, []trie.Path{{}, trie.Path{}.Child(10)}, []uint64{1, 1 << 63}}).append(nil))
 	f.Add((&want{p.root, []trie.Path{{Depth: trie.MaxDepth}}, nil}).append(nil))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		if reply := Supply(sender.disk, testShard, request); len(reply) > maxReply {
+		if reply := Supply(sender.disk, testShard, request); len(reply) > MaxSnapshotPart {
 			t.Fatalf("a reply of %d bytes", len(reply))
 		}
 	})

@@ -24,8 +24,8 @@ const (
 	// The asker stores a reply in one go, while its other shards wait: about 10 µs for each value.
 	maxWantNodes  = 256
 	maxWantValues = 1024
-	// maxReply is exceeded only by a reply that holds one value, its version and nothing else.
-	maxReply = 4 << 20
+	// MaxSnapshotPart is exceeded only by a reply that holds one value, its version and nothing else.
+	MaxSnapshotPart = 4 << 20
 )
 
 type want struct {
@@ -113,11 +113,11 @@ func appendSlots(b []byte, v Reader, shard charter.Shard, revisions []uint64, at
 		if a.value = row; a.version == nil {
 			a.value = nil
 		}
-		if size := len(b) + len(slots) + len(a.version) + len(a.value) + 16; size > maxReply && (count > 0 || !atLeastOne) {
+		if size := len(b) + len(slots) + len(a.version) + len(a.value) + 16; size > MaxSnapshotPart && (count > 0 || !atLeastOne) {
 			return false
 		}
 		if len(slots) == 0 { // a guess at the rest
-			slots = make([]byte, 0, min(len(revisions)*(len(a.version)+len(a.value)+16), maxReply))
+			slots = make([]byte, 0, min(len(revisions)*(len(a.version)+len(a.value)+16), MaxSnapshotPart))
 		}
 		slots, count = a.append(slots), count+1
 		return true
