@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,10 +28,11 @@ func serveCommand() *cobra.Command {
 	m, d := memberFlags(cmd, "server"), daemonFlags(cmd)
 	required(cmd, &cfg.Dir, "data", "the `DIR` for the server's log and records")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "the `ADDRESS` to listen on, if not the one in the charter")
-	cacheMiB := cmd.Flags().Uint32("cache-mib", 128, "memory for cached records, with a quarter more for their index, in `MiB`")
+	cacheMiB := cmd.Flags().Uint32("cache-mib", 0, "memory for cached records, with a quarter more for their index, in `MiB` (default a quarter of --memory-mib, or 128)")
 	refillMiB := cmd.Flags().Uint32("refill-mib", 64, "how much of other replicas' records to fetch in a second, in `MiB`")
 	memoryMiB := cmd.Flags().Uint32("memory-mib", 0, "the most memory to use, caches included, in `MiB` (default no limit)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		*cacheMiB = cmp.Or(*cacheMiB, defaultCacheMiB(*memoryMiB))
 		if least := leastMemoryMiB(*cacheMiB); *memoryMiB != 0 && uint64(*memoryMiB) < least {
 			return fmt.Errorf("--memory-mib %d leaves too little beside the caches: give at least %d, or lower --cache-mib", *memoryMiB, least)
 		}
@@ -49,7 +51,17 @@ func serveCommand() *cobra.Command {
 }
 
 // leastMemoryMiB is the lowest limit that leaves room beside the caches for a server's work and its garbage.
-func leastMemoryMiB(cacheMiB uint32) uint64 { return 320 + 3*uint64(cacheMiB)/2 }
+func leastMemoryMiB(cacheMiB uint32) uint64 { return workMiB + 3*uint64(cacheMiB)/2 }
+
+const workMiB = 320
+
+// defaultCacheMiB gives the caches a quarter of the limit, or what fits beside the work.
+func defaultCacheMiB(memoryMiB uint32) uint32 {
+	if memoryMiB == 0 {
+		return 128
+	}
+	return max(16, min(memoryMiB/4, (max(memoryMiB, workMiB)-workMiB)/3*2))
+}
 
 func gatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
