@@ -15,10 +15,11 @@ import (
 // An amending is the next version while an amendment's changes are made to it.
 type amending struct {
 	*Charter
-	taken  claims
-	heirs  map[ID]ID // of the servers whose keys were rotated
-	added  []ID
-	waived map[Shard][Seats]ID
+	taken    claims
+	heirs    map[ID]ID // of the servers whose keys were rotated
+	added    []ID
+	waived   map[Shard][Seats]ID
+	restores bool
 }
 
 // apply returns the version that an amendment's changes make. It checks no signature.
@@ -43,6 +44,9 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 		if err := r.make(ch); err != nil {
 			return nil, fmt.Errorf("change %d (%q): %w", i+1, ch.Kind, err)
 		}
+	}
+	for s := 0; r.restores && s < r.shards; s++ {
+		r.waived[Shard(s)] = cmp.Or(r.waived[Shard(s)], c.Home(Shard(s)))
 	}
 	if err := r.check(); err != nil {
 		return nil, err
@@ -87,6 +91,8 @@ func (r *amending) make(ch Change) (err error) {
 		err = r.rotateFirmKey(ch)
 	case SetTerm:
 		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term}, r.setTerm(ch.Name, ch.Term)
+	case Restore:
+		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.restore(ch.Term)
 	case WaiveVoucher:
 		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
 	default:
@@ -184,6 +190,14 @@ func (r *amending) setTerm(name, value string) error {
 	}
 	if *limit = time.Duration(d); d <= 0 {
 		return fmt.Errorf("%s must be some time: give a positive one", name)
+	}
+	return nil
+}
+
+func (r *amending) restore(term string) (err error) {
+	r.restores = true
+	if r.restoredTo, err = time.Parse(time.RFC3339, term); err != nil {
+		return fmt.Errorf("%q is not a time like 2027-01-31T09:00:00Z", term)
 	}
 	return nil
 }

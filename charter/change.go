@@ -27,6 +27,9 @@ const (
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
 	WaiveVoucher Kind = "waive-voucher"
+	// Restore is a waiver for every shard that the amendment has no other for, on the servers of its home.
+	// Term is a time, after which the firms accept that acknowledged writes may be lost.
+	Restore Kind = "restore"
 )
 
 // Terms are what [SetTerm] can change. All are a [Duration], but for the version of the rules.

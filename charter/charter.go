@@ -89,6 +89,7 @@ type Charter struct {
 	hash             wire.Hash
 	signed           []byte  // the last amendment
 	layout           *layout // shared by versions that do not differ in it
+	restoredTo       time.Time
 	rosters
 }
 
@@ -159,6 +160,9 @@ const FirstRules = 4
 
 // Rules returns the version of the rules that the union goes by.
 func (c *Charter) Rules() int { return c.rules }
+
+// RestoredTo returns the time that the last [Restore] names, or the zero time.
+func (c *Charter) RestoredTo() time.Time { return c.restoredTo }
 
 // Shards returns the number of shards.
 func (c *Charter) Shards() int { return c.shards }

@@ -134,7 +134,7 @@ def check_signature(key, purpose, union, digest, signature):
 
 Member = collections.namedtuple("Member", "name firm key server")
 UNITS = {"d": 86400 * 10**9, "h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "µs": 1000, "ns": 1}
-CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access add-firm remove-firm rotate-firm-key set-term waive-voucher"
+CHANGES = "add-server add-client rotate-key drain-server evict-server revoke-client set-access add-firm remove-firm rotate-firm-key set-term waive-voucher restore"
 
 
 def unique(pairs):

@@ -41,3 +41,22 @@ A new firm joins by one amendment and brings its servers by the next. Letting it
 A firm's key changes only with its own signature. Otherwise a quorum could take over an honest firm's name, enrol a server under it, and have that server proven guilty.
 
 Six arrays had been sized by the number of firms at start-up, and the first frame from a new firm would have crashed each server. They now grow.
+
+## Backups
+
+| Option | What became of it |
+|---|---|
+| Link or copy the files | Dropped on paper. The log's files are written over once they are collected, so a copy of them is of no one moment. |
+| The server writes a second data directory | Dropped on paper. If the index cannot write, the process exits, so a full backup disk would stop the server. |
+| A socket in the data directory | Dropped on paper. Its path may be too long, and tools that copy directories trip over it. |
+| **The command leaves a request in the directory, and the server sends it the rows of one view** | Chosen. The command builds the copy, so it is compact, and every row has been read and checked. |
+
+## Restoring
+
+Restoring by hand had left every server suspected, since each witness had verified more of its peers than their copies held. A waiver already lets a shard's servers start from any disk. So a restore is a waiver for
+every shard, and the servers needed no new rule.
+
+The danger was in choosing the seats. A shard whose seats had moved would restart on servers that have no copy of it, and come up empty. So the command reads the copies' manifests, and
+demands two for each shard from one roster. Any two include one that has each acknowledged write, which is also what gives the time in the amendment.
+
+A gateway had kept one receipt for each key, revision and day. After a restore a revision comes again, and the new receipt would have replaced that of the lost write. The time is now part of the row's key.

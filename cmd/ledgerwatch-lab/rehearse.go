@@ -13,6 +13,7 @@ import (
 
 var procedures = map[string]func(context.Context, rehearse.Options) error{
 	"upgrade": rehearse.Upgrade,
+	"restore": rehearse.Restore,
 	"firms":   rehearse.Firms,
 }
 

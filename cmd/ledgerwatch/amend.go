@@ -38,6 +38,9 @@ from the newest charter: "charter fetch".
   waive-voucher SHARD,... SERVER --accept-possible-loss
                                   restart shards that wait for a server that is gone
                                   for good, with the next in line in its seat
+  restore COPY... --accept-possible-loss
+                                  restart every shard from copies that "backup" made;
+                                  each COPY is one's directory, or just its backup.json
   withdraw                        drop the pending amendment`
 
 const withdraw charter.Kind = "withdraw"
@@ -50,7 +53,7 @@ var forms = map[charter.Kind]struct {
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
 	charter.AddFirm: {2, ""}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
-	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, withdraw: {0, ""},
+	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.Restore: {1, "accept-possible-loss"}, withdraw: {0, ""},
 }
 
 func changeKinds() (kinds []string) {
@@ -81,7 +84,7 @@ func amendCommand() *cobra.Command {
 	flags.StringVar(&ch.Address, "address", "", "the `HOST:PORT` at which the other firms reach the server")
 	flags.StringVar(&ch.Key, "old-key", "", "evict the server's former self, which had this `PUBLIC_KEY` before it was rotated")
 	flags.StringSliceVar(&ch.Seats, "seats", nil, "the three `SERVERS` that a waiver seats, if not as described above")
-	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver loses any acknowledged write that only the missing server or disks had")
+	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver or a restore loses any acknowledged write that only the missing server or disks had")
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ch.Kind = charter.Kind(args[1])
@@ -90,7 +93,7 @@ func amendCommand() *cobra.Command {
 		if !known {
 			return usageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
 		}
-		if len(args) != 2+form.args && !keepsSeats {
+		if manyCopies := ch.Kind == charter.Restore && len(args) > 3; len(args) != 2+form.args && !keepsSeats && !manyCopies {
 			return usageError(fmt.Sprintf("%s takes %d arguments, not %d: write %s", ch.Kind, form.args, len(args)-2, usageOf(ch.Kind)))
 		}
 		for _, flag := range []string{"firm", "address", "old-key", "seats", "accept-possible-loss"} {
@@ -100,6 +103,9 @@ func amendCommand() *cobra.Command {
 		}
 		if ch.Kind == charter.WaiveVoucher && !*accepted {
 			return usageError("a waiver loses any acknowledged write that only the missing server or disks had: bring them back if you can, or give --accept-possible-loss")
+		}
+		if ch.Kind == charter.Restore && !*accepted {
+			return usageError("a restore loses the writes that were acknowledged after the copies were taken: give --accept-possible-loss")
 		}
 		d, c, err := readInForce(args[0])
 		if err != nil {
@@ -137,6 +143,8 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 	switch ch.Kind {
 	case charter.AddServer, charter.AddClient, charter.RotateKey, charter.AddFirm, charter.RotateFirmKey:
 		ch.Name, ch.Key = args[0], args[1]
+	case charter.Restore:
+		return restoring(c, args)
 	case charter.SetTerm:
 		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:

@@ -66,7 +66,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		commands []*cobra.Command
 	}{
 		{"Found a union:", []*cobra.Command{keygenCommand(), charterCommand()}},
-		{"Run a firm's part:", []*cobra.Command{serveCommand(), gatewayCommand()}},
+		{"Run a firm's part:", []*cobra.Command{serveCommand(), gatewayCommand(), backupCommand(), missingCommand()}},
 		{"Use records:", []*cobra.Command{getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand()}},
 		{"Hold servers to account:", []*cobra.Command{statusCommand(), evidenceCommand(), auditCommand(), traceCommand()}},
 	} {

@@ -113,6 +113,8 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 			}
 		case charter.SetAccess:
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
+		case charter.Restore:
+			fmt.Fprintf(&b, "  Restart every shard from whatever disks its servers have. WRITES ACKNOWLEDGED AFTER %s MAY BE LOST.\n", ch.Term)
 		case charter.WaiveVoucher:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		}

@@ -34,6 +34,7 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /v1/charter":        func(w http.ResponseWriter, _ *http.Request) { send(w, "application/json", g.charter().File()) },
 		"POST /v1/charter":       g.amend,
 		"GET /v1/receipts/{key}": g.serveReceipts,
+		"GET " + MissingPath:     g.serveMissing,
 		"GET /v1/history":        g.history.serve,
 		"GET /v1/evidence": func(w http.ResponseWriter, _ *http.Request) {
 			sendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))

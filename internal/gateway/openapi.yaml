@@ -127,6 +127,21 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
 
+  /v1/missing:
+    get:
+      operationId: missing
+      tags: [records]
+      summary: Which of the writes whose receipts this gateway has kept are not in their keys' histories, as after a restore.
+      parameters:
+        - {name: since, in: query, description: "From when to look. After a restore the default is an hour before the time that it names.", schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: What was found among up to 2,048 receipts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Missing"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Refused"}
+
   /v1/status:
     get:
       operationId: status
@@ -464,6 +479,24 @@ components:
         rules: {type: integer, description: The newest that it knows.}
         version: {type: string}
         commit: {type: string}
+    Missing:
+      type: object
+      required: [since, checked, missing]
+      properties:
+        since: {type: string, format: date-time}
+        checked: {type: integer}
+        next: {type: string, description: Absent on the last page.}
+        missing:
+          type: array
+          items:
+            type: object
+            required: [key, revision, op, time, unsure]
+            properties:
+              key: {type: string, format: byte}
+              revision: {type: integer}
+              op: {type: string, enum: [put, delete]}
+              time: {type: string, format: date-time, description: By the gateway's clock.}
+              unsure: {type: boolean, description: "No replica that answers keeps the key's history that far back, so it may be there."}
     Traffic:
       type: object
       required: [data, commitment, audit, ping]

@@ -19,7 +19,7 @@ const ReceiptsPage = 100
 
 // A KeptReceipt is the receipt of one of the gateway's writes.
 type KeptReceipt struct {
-	Key      []byte    `json:"-"` // not set by Find
+	Key      []byte    `json:"-"` // not set by Find and Since
 	Revision uint64    `json:"revision"`
 	Op       string    `json:"op"`
 	Time     time.Time `json:"time"` // by the gateway's clock
@@ -32,6 +32,9 @@ type Archive interface {
 	Add([]KeptReceipt) error
 	// Find returns up to limit of a key's receipts below a revision, the highest first.
 	Find(key []byte, before uint64, limit int) ([]KeptReceipt, error)
+	// Since returns up to limit of the receipts from a time on, in no order, and where to go on from, or nil at the end.
+	// It starts from such a place, or from the beginning if that is empty.
+	Since(t time.Time, from []byte, limit int) (found []KeptReceipt, next []byte, err error)
 }
 
 // receipts keeps the receipt of every write that takes effect. A caller hears of its write only

@@ -77,6 +77,9 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 	for _, n := range slices.Concat(u.servers, u.gateways) {
 		n.procs = cmp.Or(cfg.Procs, share)
 	}
+	for _, n := range u.gateways {
+		n.command = append(n.command, cfg.GatewayFlags...)
+	}
 	for _, n := range u.servers {
 		if cfg.CacheMiB > 0 && !n.rogue {
 			n.command = append(n.command, "--cache-mib", fmt.Sprint(cfg.CacheMiB))

@@ -30,6 +30,8 @@ type Config struct {
 	Rogues []string
 	// Program, if set, is the ledgerwatch that honest servers and gateways run.
 	Program string
+	// GatewayFlags are added to each gateway's command.
+	GatewayFlags []string
 	// Procs is each server's and gateway's GOMAXPROCS. The default shares out this machine.
 	Procs int
 	// CacheMiB and MemoryMiB are each honest server's --cache-mib and --memory-mib, unless zero.

@@ -25,6 +25,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -51,6 +52,8 @@ type NodeConfig struct {
 	Usage func() (time.Duration, transport.Tally)
 	// Label, if set, is told the version of the rules before anything is stored under it.
 	Label func(rules int) error
+	// Backups, if set, brings functions that want a snapshot of the disk.
+	Backups <-chan func(backup.Snapshot)
 	// Space, if set, returns the free and the total bytes of the disk.
 	Space func() (free, size uint64)
 	// Load, if set, returns how full the machine's processors have lately been, from 0 to 1.
@@ -318,6 +321,7 @@ func (n *Node) Seal() (Batch, error) {
 		n.fail(err)
 		return Batch{}, err
 	}
+	n.giveSnapshot()
 	waiting := n.afterCommit
 	n.afterCommit = nil
 	for _, f := range waiting {

@@ -64,10 +64,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
+	backups, stopBackups := serveBackups(&cfg)
+	defer stopBackups()
 	d := newDriver(l, cfg.Quiet)
 	d.core, err = cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
-		Host: l, Logger: cfg.Logger,
+		Host: l, Backups: backups, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.load,
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },

@@ -2,10 +2,11 @@
 //
 // It is a Pebble database whose rows are
 //
-//	day[4] key's digest[32] inverted revision[8]  ->  op time[8] receipt
+//	day[4] key's digest[32] inverted revision[8] time[8]  ->  op time[8] receipt
 //
 // The day comes first so that a day's rows expire with one deletion, and so that today's are never
-// merged with older ones. A search therefore looks once in each day that is kept.
+// merged with older ones. A search therefore looks once in each day that is kept. The time is in
+// the key too, since after a restore a revision may be written again.
 package archive
 
 import (
@@ -94,7 +95,7 @@ func (a *Archive) Add(entries []gateway.KeptReceipt) error {
 		}
 		value = binary.BigEndian.AppendUint64(append(value[:0], byte(op)), uint64(e.Time.UnixMilli()))
 		value = append(value, e.Receipt...)
-		_ = batch.Set(rowKey(dayOf(e.Time), wire.Sum(e.Key), e.Revision), value, nil) // a batch in memory does not fail
+		_ = batch.Set(append(rowKey(dayOf(e.Time), wire.Sum(e.Key), e.Revision), value[1:headSize]...), value, nil) // a batch in memory does not fail
 	}
 	return batch.Commit(pebble.Sync)
 }
@@ -104,7 +105,7 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.Ke
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.db == nil {
-		return nil, errors.New("the archive is closed")
+		return nil, errClosed
 	} else if before == 0 {
 		return nil, nil
 	}
@@ -120,14 +121,11 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.Ke
 		prefix := first[:daySize+len(digest)]
 		rows.SeekGE(first)
 		for n := 0; n < limit && rows.Valid() && bytes.HasPrefix(rows.Key(), prefix); n++ {
-			value, err := rows.ValueAndErr()
+			kept, err := receiptAt(rows)
 			if err != nil {
 				return nil, err
 			}
-			found = append(found, gateway.KeptReceipt{
-				Revision: ^binary.BigEndian.Uint64(rows.Key()[len(prefix):]), Op: replica.Op(value[0]).String(),
-				Time: time.UnixMilli(int64(binary.BigEndian.Uint64(value[1:]))).UTC(), Receipt: slices.Clone(value[headSize:]),
-			})
+			found = append(found, kept)
 			rows.Next()
 		}
 		if rows.Error() != nil {
@@ -138,6 +136,47 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.Ke
 		found = found[:min(len(found), limit)]
 	}
 	return found, nil
+}
+
+// Since returns up to limit of the receipts from a time on, starting from a row's key, and the key of the row after those.
+func (a *Archive) Since(t time.Time, from []byte, limit int) (found []gateway.KeptReceipt, next []byte, err error) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.db == nil {
+		return nil, nil, errClosed
+	}
+	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: dayKey(dayOf(t))})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	for rows.SeekGE(from); rows.Valid(); rows.Next() {
+		if len(found) == limit {
+			return found, slices.Clone(rows.Key()), nil
+		}
+		if key := rows.Key(); int64(binary.BigEndian.Uint64(key[len(key)-8:])) < t.UnixMilli() {
+			continue
+		}
+		kept, err := receiptAt(rows)
+		if err != nil {
+			return nil, nil, err
+		}
+		found = append(found, kept)
+	}
+	return found, nil, rows.Error()
+}
+
+var errClosed = errors.New("the archive is closed")
+
+func receiptAt(row *pebble.Iterator) (gateway.KeptReceipt, error) {
+	value, err := row.ValueAndErr()
+	if err != nil {
+		return gateway.KeptReceipt{}, err
+	}
+	return gateway.KeptReceipt{
+		Revision: ^binary.BigEndian.Uint64(row.Key()[daySize+len(wire.Hash{}):]), Op: replica.Op(value[0]).String(),
+		Time: time.UnixMilli(int64(binary.BigEndian.Uint64(value[1:]))).UTC(), Receipt: slices.Clone(value[headSize:]),
+	}, nil
 }
 
 type pebbleLog struct{ *slog.Logger }

@@ -15,6 +15,11 @@ import (
 // insertMark is in the keys that are written only once.
 const insertMark = "once/"
 
+// IsOnlyWrite reports whether the operation writes a key that nothing else does.
+func (o *Operation) IsOnlyWrite() bool {
+	return o.Kind == client.Put && strings.Contains(o.Key, insertMark)
+}
+
 // readBackWindow bounds the reads that ReadBack has under way.
 const readBackWindow = 128
 

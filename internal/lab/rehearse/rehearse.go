@@ -4,6 +4,7 @@ package rehearse
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/chaos"
-	"quayside.example/ledgerwatch/internal/lab/history"
 )
 
 const (
@@ -68,10 +67,10 @@ func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err
 	for f := range charter.Firm(r.Charter.Firms()) {
 		r.keys[r.Charter.FirmName(f)] = r.KeyFile(r.Charter.FirmName(f))
 	}
-	if r.trial, err = chaos.Begin(r.Directory, chaos.Load{Seed: 1, Rate: rate, Front: r.front.before}); err != nil {
+	if err := r.startLoad(); err != nil {
 		return err
 	}
-	defer r.trial.Close()
+	defer func() { r.trial.Close() }() // a step may start another
 	for i, s := range steps {
 		r.say("\n%d. %s", i+1, s.title)
 		r.trial.Note(s.title)
@@ -80,6 +79,12 @@ func (r *rehearsal) play(ctx context.Context, cfg lab.Config, steps []step) (err
 		}
 	}
 	return r.judge(ctx)
+}
+
+func (r *rehearsal) startLoad() error {
+	trial, err := chaos.Begin(r.Directory, chaos.Load{Seed: 1, Rate: rate, Front: r.front.before})
+	r.trial = cmp.Or(trial, r.trial)
+	return err
 }
 
 func (r *rehearsal) take(ctx context.Context, s step) error {
@@ -102,12 +107,21 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	if err := report.Err(); err != nil {
 		return err
 	}
-	calls := r.trial.History().Operations
-	if i := slices.IndexFunc(calls, func(o history.Operation) bool { return o.Outcome != history.Answered }); i >= 0 {
-		return fmt.Errorf("calls have failed (%v), the first of them %v after %v: %s", report.Outcomes, &calls[i], calls[i].Call, calls[i].Error)
+	if err := r.allAnswered(); err != nil {
+		return err
 	}
 	r.say("\nAll %d calls were answered, 99%% within %v. The history is linearizable, no write is lost, and every honest server is trusted.",
-		len(calls), report.P99.Round(time.Millisecond))
+		len(r.trial.History().Operations), report.P99.Round(time.Millisecond))
+	return nil
+}
+
+// allAnswered returns an error if any call has ended without an answer.
+func (r *rehearsal) allAnswered() error {
+	for _, o := range r.trial.History().Operations {
+		if o.Error != "" {
+			return fmt.Errorf("%v has failed after %v: %s", &o, o.Call, o.Error)
+		}
+	}
 	return nil
 }
 

@@ -20,4 +20,5 @@ func play(t *testing.T, procedure func(context.Context, rehearse.Options) error)
 }
 
 func TestLongUpgrade(t *testing.T) { play(t, rehearse.Upgrade) }
+func TestLongRestore(t *testing.T) { play(t, rehearse.Restore) }
 func TestLongFirms(t *testing.T)   { play(t, rehearse.Firms) }

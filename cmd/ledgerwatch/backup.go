@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/gateway"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "backup --data DIR COPY", Short: "Take a consistent copy of a running server's disk", Args: cobra.ExactArgs(1),
+		Long: `Copy the disk of the server that runs in DIR, as of one moment, to the new directory COPY.
+Run this on the server's machine, as its user. The server goes on serving. COPY is a data
+directory for that server, and has no private key. See "Restoring" in docs/changing.md.`,
+	})
+	var dataDir string
+	required(cmd, &dataDir, "data", "the running server's data `DIR`")
+	rate := cmd.Flags().Uint32("mib-per-second", 64, "how fast to copy, in `MiB`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *rate == 0 {
+			return usageError("--mib-per-second is 0: give at least 1")
+		}
+		m, err := backup.Take(cmd.Context(), dataDir, args[0], int(*rate)<<20)
+		if err != nil {
+			return err
+		}
+		return report(cmd, m, fmt.Sprintf("%s holds %s as of %s, with its replicas of %d shards.\n", args[0], m.Server, m.Time.Format(time.RFC3339), len(m.Shards)))
+	}
+	return cmd
+}
+
+// restoring returns the changes that restore a union from the copies at some paths.
+func restoring(c *charter.Charter, paths []string) ([]charter.Change, error) {
+	var manifests []*backup.Manifest
+	for _, path := range paths {
+		m, err := backup.ReadManifest(path)
+		if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, m)
+	}
+	return backup.Restoring(c, manifests)
+}
+
+func missingCommand() *cobra.Command {
+	cmd := reporting(&cobra.Command{
+		Use: "missing", Short: "List a gateway's acknowledged writes that the union no longer has", Args: cobra.NoArgs,
+		Long: `Look for each write whose receipt the gateway has kept in the history of its key, as after a
+restore. The gateway must have run with --keep-receipts. The exit status is 1 if any is missing.`,
+	})
+	r := remoteFlags(cmd)
+	since := cmd.Flags().String("since", "", "look at the writes from this `TIME` on, like 2027-01-31T09:00:00Z (default: an hour before the time that the last restore names)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		all := gateway.Missing{Writes: []gateway.MissingWrite{}}
+		for more := true; more; more = all.Next != "" {
+			var page gateway.Missing
+			if err := r.fetchJSON(cmd.Context(), gateway.MissingPath+"?"+url.Values{"since": {*since}, "after": {all.Next}}.Encode(), &page); err != nil {
+				return err
+			}
+			all.Since, all.Next, all.Checked, all.Writes = page.Since, page.Next, all.Checked+page.Checked, append(all.Writes, page.Writes...)
+		}
+		text := fmt.Sprintf("Of %d writes that this gateway has acknowledged since %s, %d are missing.\n", all.Checked, all.Since.Format(time.RFC3339), len(all.Writes))
+		if len(all.Writes) == 0 {
+			return report(cmd, all, text)
+		}
+		slices.SortStableFunc(all.Writes, func(a, b gateway.MissingWrite) int { return a.Time.Compare(b.Time) })
+		rows := []string{"TIME\tOPERATION\tKEY\tREVISION\tNOTE"}
+		for _, w := range all.Writes {
+			note := ""
+			if w.Unsure {
+				note = "its history is not kept that far back, so it may be there"
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%+q\t%d\t%s", w.Time.Format(time.RFC3339), w.Op, w.Key, w.Revision, note))
+		}
+		return cmp.Or[error](report(cmd, all, text+"\n"+table(rows)), finding(exitError))
+	}
+	return cmd
+}

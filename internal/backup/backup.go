@@ -1,0 +1,259 @@
+// Package backup copies the disk of a running server, as of one commit.
+//
+// The command that wants a copy listens on loopback, and leaves its address in the server's data directory.
+// The server looks there every second, connects, and sends its rows. So a server opens no port for this,
+// only somebody who can write its directory can ask, and a full backup disk cannot stop it.
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/storage"
+)
+
+// The files that a copy has beside those of a data directory.
+const (
+	ManifestFile = "backup.json"
+	CharterFile  = "charter.json"
+)
+
+const (
+	requestFile = "backup-request"
+
+	lookEvery = time.Second
+	// patience is how long either side waits for the other.
+	patience = time.Minute
+	// answerWithin is how long a request waits for the server to connect.
+	answerWithin = 10 * time.Second
+
+	// chunkBytes is about how much is sent, and then synced, at a time.
+	chunkBytes = 4 << 20
+)
+
+// A Manifest says what a copy holds. It is the server's own word, and nothing secret.
+type Manifest struct {
+	Union  string    `json:"union"`
+	Server string    `json:"server"`
+	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
+	Rules  int       `json:"rules"`
+	Shards []Shard   `json:"shards"` // in which its replica was taking part
+}
+
+// A Shard is one replica in a copy.
+type Shard struct {
+	Shard  charter.Shard             `json:"shard"`
+	Roster uint64                    `json:"roster"`
+	Seats  [charter.Seats]charter.ID `json:"seats"`
+}
+
+// A Snapshot is a server's disk as of one commit. Whoever receives it closes the view.
+type Snapshot struct {
+	View    storage.View
+	Charter *charter.Charter
+	Shards  []Shard
+}
+
+type request struct {
+	Address netip.AddrPort
+	Secret  string
+}
+
+// A header comes first, and then chunks, of which only the last has no rows.
+type header struct {
+	Secret   string
+	Manifest Manifest
+	Charter  []byte
+}
+
+type chunk struct{ Keys, Values [][]byte }
+
+// Serve answers the requests that appear in a server's data directory, until ctx ends. take returns a
+// snapshot, or false if the server is stopping.
+func Serve(ctx context.Context, dir, server string, take func() (Snapshot, bool), logger *slog.Logger) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for path := filepath.Join(dir, requestFile); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var r request
+		if file, err := os.ReadFile(path); err != nil || json.Unmarshal(file, &r) != nil || os.Remove(path) != nil {
+			continue
+		}
+		if err := send(ctx, r, server, take); err != nil {
+			logger.Warn("a backup has failed", "why", err)
+		}
+	}
+}
+
+func send(ctx context.Context, r request, server string, take func() (Snapshot, bool)) error {
+	if !r.Address.Addr().IsLoopback() {
+		return fmt.Errorf("%s is not on this machine", r.Address)
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", r.Address.String())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	manifest := Manifest{Server: server, Time: time.Now().UTC()}
+	snapshot, ok := take()
+	if !ok {
+		return errors.New("the server is stopping")
+	}
+	defer snapshot.View.Close()
+	manifest.Union, manifest.Rules, manifest.Shards = snapshot.Charter.Union().String(), snapshot.Charter.Rules(), snapshot.Shards
+	encoder := gob.NewEncoder(conn)
+	write := func(v any) error {
+		return errors.Join(conn.SetWriteDeadline(time.Now().Add(patience)), encoder.Encode(v))
+	}
+	if err := write(header{r.Secret, manifest, snapshot.Charter.File()}); err != nil {
+		return err
+	}
+	return sendRows(snapshot.View, write)
+}
+
+func sendRows(view storage.View, write func(any) error) error {
+	var next chunk
+	var size int
+	var failed error
+	err := view.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		next.Keys, next.Values = append(next.Keys, slices.Clone(key)), append(next.Values, slices.Clone(value))
+		if size += len(key) + len(value); size >= chunkBytes {
+			failed, next, size = write(next), chunk{}, 0
+		}
+		return failed == nil
+	})
+	if err = errors.Join(err, failed); err == nil && len(next.Keys) > 0 {
+		err = write(next)
+	}
+	if err != nil {
+		return err
+	}
+	return write(chunk{})
+}
+
+// Take copies the disk of the server that runs in a data directory to a new directory, at up to so many bytes a second.
+// That directory appears only when the copy is whole and synced. It is a data directory for the same server.
+func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (_ *Manifest, err error) {
+	to = filepath.Clean(to)
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is there already: name a new directory for the copy", to)
+	}
+	conn, secret, err := ask(ctx, dataDir)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	decoder := gob.NewDecoder(bufio.NewReader(conn))
+	read := func(v any) error {
+		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(patience)), decoder.Decode(v)); err != nil {
+			return fmt.Errorf("the server stopped sending (%w): see its log, and try again", err)
+		}
+		return nil
+	}
+	var h header
+	if err := read(&h); err != nil {
+		return nil, err
+	} else if h.Secret != secret {
+		return nil, errors.New("something other than the server has connected: try again")
+	}
+	partial, err := os.MkdirTemp(filepath.Dir(to), filepath.Base(to)+".partial-")
+	if err != nil {
+		return nil, fmt.Errorf("cannot make the copy's directory: %w", err)
+	}
+	defer os.RemoveAll(partial)
+	if err := receiveRows(partial, read, bytesPerSecond); err != nil {
+		return nil, err
+	}
+	manifest, _ := json.Marshal(h.Manifest)
+	err = errors.Join(
+		writeSynced(filepath.Join(partial, ManifestFile), manifest), writeSynced(filepath.Join(partial, CharterFile), h.Charter),
+		storage.WriteRulesLabel(partial, h.Manifest.Rules), // which syncs the directory
+	)
+	if err == nil {
+		err = errors.Join(os.Rename(partial, to), syncPath(filepath.Dir(to)))
+	}
+	return &h.Manifest, err
+}
+
+// ask leaves a request in a data directory, and returns the connection that the server then makes.
+func ask(ctx context.Context, dataDir string) (conn net.Conn, secret string, err error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, "", err
+	}
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	r, path := request{listener.Addr().(*net.TCPAddr).AddrPort(), rand.Text()}, filepath.Join(dataDir, requestFile)
+	file, _ := json.Marshal(r)
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		return nil, "", fmt.Errorf("cannot ask the server for a copy (%w): check --data, and run this as the server's user", err)
+	}
+	if err = listener.SetDeadline(time.Now().Add(answerWithin)); err == nil {
+		conn, err = listener.Accept()
+	}
+	if err != nil {
+		_ = os.Remove(path) // if it stays, a server finds nobody listening
+		return nil, "", fmt.Errorf("no server in %s has answered: it must run on this machine as this user, and send no other copy just now", dataDir)
+	}
+	return conn, r.Secret, nil
+}
+
+func receiveRows(dir string, read func(any) error, bytesPerSecond int) (err error) {
+	disk, err := storage.OpenDisk(dir, storage.Options{Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	for due := time.Now(); ; time.Sleep(time.Until(due)) {
+		var next chunk
+		if err := read(&next); err != nil || len(next.Keys) == 0 {
+			return err
+		}
+		for i, key := range next.Keys {
+			disk.Set(key, next.Values[i])
+		}
+		synced, err := disk.Commit()
+		if err == nil {
+			err = synced()
+		}
+		if err != nil {
+			return err
+		}
+		due = due.Add(chunkBytes * time.Second / time.Duration(bytesPerSecond))
+	}
+}
+
+func writeSynced(path string, content []byte) error {
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	return syncPath(path)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// ReadManifest reads the manifest of a copy, given that file or the copy's directory.
+func ReadManifest(path string) (*Manifest, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, ManifestFile)
+	}
+	file, err := os.ReadFile(path)
+	m := new(Manifest)
+	if err == nil {
+		err = json.Unmarshal(file, m)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the %s of a copy that `ledgerwatch backup` made: %w", path, ManifestFile, err)
+	}
+	return m, nil
+}
+
+// A copy of one replica.
+type replicaCopy struct {
+	Shard
+	time time.Time
+}
+
+// Restoring returns the changes that restore a union from copies of its servers. Each shard goes
+// back to the servers that held it when its newest copies were taken.
+//
+// An acknowledged write is on two of three replicas, and so in one of any two copies that were taken
+// after it. A shard therefore needs two, and keeps all that was written before the older of them.
+func Restoring(c *charter.Charter, manifests []*Manifest) ([]charter.Change, error) {
+	copies, err := copiesByShard(c, manifests)
+	if err != nil {
+		return nil, err
+	}
+	var whole time.Time
+	var waivers []charter.Change
+	for shard := range charter.Shard(c.Shards()) {
+		list := copies[shard]
+		if len(list) < 2 {
+			return nil, fmt.Errorf("shard %d is in %d of the copies, and needs two from servers that held it together: add more, or "+
+				"reseat the shards one by one with waive-voucher, which promises nothing", shard, len(list))
+		}
+		if whole.IsZero() || list[1].time.Before(whole) {
+			whole = list[1].time
+		}
+		if seats := list[0].Seats; seats != c.Home(shard) {
+			waivers = append(waivers, c.Waiver(shard, seats))
+		}
+	}
+	return append([]charter.Change{{Kind: charter.Restore, Term: whole.UTC().Format(time.RFC3339)}}, waivers...), nil
+}
+
+// copiesByShard returns each shard's copies from the newest roster that has two, the newest first.
+func copiesByShard(c *charter.Charter, manifests []*Manifest) (map[charter.Shard][]replicaCopy, error) {
+	all, seen := map[charter.Shard][]replicaCopy{}, map[string]bool{}
+	for _, m := range manifests {
+		switch {
+		case m.Union != c.Union().String():
+			return nil, fmt.Errorf("the copy of %s is from another union: leave it out", m.Server)
+		case seen[m.Server]:
+			return nil, fmt.Errorf("there are two copies of %s: name only the one that it will start from", m.Server)
+		}
+		seen[m.Server] = true
+		for _, s := range m.Shards {
+			if slices.ContainsFunc(s.Seats[:], func(id charter.ID) bool { return c.Member(id) == nil }) {
+				return nil, fmt.Errorf("the copy of %s names a server that this charter lacks: begin from the newest %s among the copies", m.Server, CharterFile)
+			}
+			all[s.Shard] = append(all[s.Shard], replicaCopy{s, m.Time})
+		}
+	}
+	for shard, list := range all {
+		slices.SortFunc(list, func(a, b replicaCopy) int { return cmp.Or(cmp.Compare(b.Roster, a.Roster), b.time.Compare(a.time)) })
+		for len(list) > 1 && list[0].Roster != list[1].Roster {
+			list = list[1:]
+		}
+		all[shard] = list
+	}
+	return all, nil
+}

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// MissingPath is where a gateway says which of its acknowledged writes are not in their keys' histories.
+const MissingPath = "/v1/missing"
+
+const (
+	missingPage = 2048 // receipts that one request looks at
+	keysAtOnce  = 64
+	// clockMargin allows for a gateway's clock that is behind the servers'.
+	clockMargin = time.Hour
+)
+
+// Missing is one page of the search for missing writes.
+type Missing struct {
+	Since   time.Time      `json:"since"`
+	Checked int            `json:"checked"`
+	Writes  []MissingWrite `json:"missing"`
+	Next    string         `json:"next,omitempty"` // what to give as after, unless this page is the last
+}
+
+// A MissingWrite was acknowledged, and is not in its key's history.
+type MissingWrite struct {
+	Key      []byte    `json:"key"`
+	Revision uint64    `json:"revision"`
+	Op       string    `json:"op"`
+	Time     time.Time `json:"time"`
+	Unsure   bool      `json:"unsure"` // no replica that answers keeps the history that far back
+}
+
+// A keptWrite is a kept receipt with the reply in it.
+type keptWrite struct {
+	KeptReceipt
+	reply *replica.Reply
+}
+
+func (g *Gateway) serveMissing(w http.ResponseWriter, r *http.Request) {
+	page, problem := g.findMissing(r.Context(), r.URL.Query().Get("since"), r.URL.Query().Get("after"))
+	if problem != nil {
+		sendProblem(w, problem)
+		return
+	}
+	sendJSON(w, http.StatusOK, page)
+}
+
+func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missing, *Problem) {
+	if g.receipts == nil {
+		return nil, errNotKept
+	}
+	page, restored := &Missing{Writes: []MissingWrite{}}, g.charter().RestoredTo()
+	cursor, err := hex.DecodeString(after)
+	if page.Since = restored.Add(-clockMargin); since != "" && err == nil {
+		page.Since, err = time.Parse(time.RFC3339, since)
+	}
+	if err != nil || since == "" && restored.IsZero() {
+		return nil, &Problem{Invalid, "give since as a time like 2027-01-31T09:00:00Z, unless the union has been restored; and after as the last page gave it"}
+	}
+	kept, next, err := g.cfg.Archive.Since(page.Since, cursor, missingPage)
+	if err == nil {
+		page.Checked, page.Next = len(kept), hex.EncodeToString(next)
+		err = g.lookUp(ctx, kept, page)
+	}
+	if err != nil {
+		return nil, &Problem{Refused, fmt.Sprintf("cannot look for the writes: %v", err)}
+	}
+	return page, nil
+}
+
+// lookUp adds to a page the writes that are missing.
+func (g *Gateway) lookUp(ctx context.Context, kept []KeptReceipt, page *Missing) (failed error) {
+	byKey := map[string][]keptWrite{}
+	for _, k := range kept {
+		item, err := evidence.Decode(g.charter().Union(), k.Receipt)
+		receipt, ok := item.(*evidence.Receipt)
+		if !ok {
+			return errors.Join(errors.New("a kept receipt is damaged"), err)
+		}
+		reply, err := replica.ParseReply(receipt.Entry)
+		if err != nil {
+			return err
+		}
+		if changedNothing := reply.Request.Op == replica.Delete && reply.Record.Revision == 0; !changedNothing {
+			byKey[string(reply.Request.Key)] = append(byKey[string(reply.Request.Key)], keptWrite{k, reply})
+		}
+	}
+	var mu sync.Mutex
+	var looking sync.WaitGroup
+	turns := make(chan struct{}, keysAtOnce)
+	for key, writes := range byKey {
+		turns <- struct{}{}
+		looking.Go(func() {
+			missing, err := g.missingOf(ctx, []byte(key), writes)
+			<-turns
+			mu.Lock()
+			defer mu.Unlock()
+			page.Writes, failed = append(page.Writes, missing...), cmp.Or(failed, err)
+		})
+	}
+	looking.Wait()
+	return failed
+}
+
+// missingOf follows a key's history back past some writes, and returns those that it does not meet.
+func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite) (missing []MissingWrite, err error) {
+	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+	defer cancel()
+	result, err := g.client.Do(ctx, client.Op{Kind: client.Get, Key: key, Heads: true})
+	if err != nil {
+		return nil, err
+	}
+	oldest := slices.MinFunc(writes, func(a, b keptWrite) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
+	link := result.Heads.OfKey
+	for link.Revision >= oldest {
+		versions, err := g.client.Versions(ctx, g.charter().ShardOf(wire.Sum(key)), link, replica.AlongKey, oldest-1, evidence.MaxPage)
+		if err != nil {
+			return nil, err
+		} else if len(versions) == 0 {
+			break
+		}
+		writes = slices.DeleteFunc(writes, func(w keptWrite) bool { return w.isAmong(versions) })
+		link = versions[len(versions)-1].OfKey
+	}
+	for _, w := range writes {
+		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= link.Revision})
+	}
+	return missing, nil
+}
+
+// isAmong reports whether the write left one of some versions, which are newest first. After a restore another may have its revision.
+func (w keptWrite) isAmong(versions []*replica.Version) bool {
+	i, found := slices.BinarySearchFunc(versions, w.Revision, func(v *replica.Version, revision uint64) int { return cmp.Compare(revision, v.Revision) })
+	return found && bytes.Equal(versions[i].Write.AppendBody(nil), w.reply.Request.AppendBody(nil))
+}
