@@ -94,3 +94,6 @@ func (c *Charter) May(client ID, write bool, key []byte) bool {
 	}
 	return true
 }
+
+// Access returns the access rules. The caller must not change their lists of names.
+func (c *Charter) Access() []Rule { return slices.Clone(c.access.list) }

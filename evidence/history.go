@@ -98,8 +98,14 @@ type SignedWrite struct {
 
 // Show returns a version as people read it. The charter has its writer.
 func Show(c *charter.Charter, v *replica.Version) SignedWrite {
-	q, writer := &v.Write, c.Member(v.Write.Client)
-	w := SignedWrite{Revision: v.Revision, Op: q.Op.String(), Writer: writer.Name, Firm: c.FirmName(writer.Firm), Time: timeOf(q), Size: q.Size}
+	writer := c.Member(v.Write.Client)
+	return ShowAs(writer.Name, c.FirmName(writer.Firm), v)
+}
+
+// ShowAs is Show for a writer whose names are known otherwise.
+func ShowAs(writer, firm string, v *replica.Version) SignedWrite {
+	q := &v.Write
+	w := SignedWrite{Revision: v.Revision, Op: q.Op.String(), Writer: writer, Firm: firm, Time: timeOf(q), Size: q.Size}
 	if q.Op == replica.Put {
 		w.Digest = q.Value.String()
 	}

@@ -37,6 +37,9 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [one-follower.md](one-follower.md): a read's quorum round, and replaying less.
 - [connections.md](connections.md): the transport.
 - [gateway.md](gateway.md): etcd's API and HTTP.
+- [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
+- [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
+- [export.md](export.md): reading a whole shard while it changes, and importing with history.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.

@@ -1,6 +1,10 @@
 package trie
 
-import "quayside.example/ledgerwatch/wire"
+import (
+	"bytes"
+
+	"quayside.example/ledgerwatch/wire"
+)
 
 // A Source supplies nodes. It answers for their hashes; this package checks
 // that each stands where it may.
@@ -47,4 +51,38 @@ func Lookup(src Source, root Ref, key wire.Hash) (Record, error) {
 		}
 	}
 	return Record{}, nil
+}
+
+// Walk visits the records at or after a key, in order, until each returns false. It loads only the
+// nodes on the way to those, parents first, and reports whether it came to the end.
+func Walk(src Source, root Ref, from wire.Hash, each func(*Record) bool) (ended bool, err error) {
+	return walk(src, root, Path{}, &from, each)
+}
+
+func walk(src Source, ref Ref, at Path, from *wire.Hash, each func(*Record) bool) (ended bool, err error) {
+	if ref.IsEmpty() {
+		return true, nil
+	}
+	n, err := load(src, ref, at)
+	if err != nil {
+		return false, err
+	}
+	for i := range n.Records {
+		if c := &n.Records[i]; bytes.Compare(c.Key[:], from[:]) >= 0 && !each(c) {
+			return false, nil
+		}
+	}
+	if n.Children == nil {
+		return true, nil
+	}
+	first := 0
+	if at.Holds(from) {
+		first = Nibble(from, at.Depth)
+	}
+	for i := first; i < Fanout; i++ {
+		if ended, err = walk(src, n.Children[i], at.Child(i), from, each); !ended {
+			return false, err
+		}
+	}
+	return true, nil
 }

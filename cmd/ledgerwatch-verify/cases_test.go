@@ -68,6 +68,7 @@ func makeVectors(t *testing.T) *suite {
 	s.challenges()
 	s.openings()
 	s.histories()
+	s.exports()
 	return s
 }
 

@@ -14,7 +14,7 @@ import (
 const module = "quayside.example/ledgerwatch/"
 
 // pure lists the packages on which a verdict rests.
-var pure = []string{"wire", "keys", "charter", "chain", "trie", "replica", "evidence"}
+var pure = []string{"wire", "keys", "charter", "chain", "trie", "replica", "evidence", "export"}
 
 // impure matches the I/O, clocks and goroutines that the allowed imports would still let in.
 var impure = regexp.MustCompile(`\bfmt\.(Print|Scan)|\btime\.(Now|Since|Until|Sleep|After|Tick|New)|(?m)^\s*go \w`)
@@ -66,8 +66,10 @@ func TestVerdictRestsOnNoIO(t *testing.T) {
 	for _, name := range pure {
 		for _, path := range list(t, "-f", `{{join .Imports " "}}`, module+name) {
 			// The charter names time limits, and a history has dates. Neither reads a clock.
-			times := (name == "charter" || name == "evidence") && path == "time"
-			if !times && !slices.Contains(allowed, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
+			times := (name == "charter" || name == "evidence" || name == "export") && path == "time"
+			// An export is too large to hold, so it comes from a reader that the caller has opened.
+			streams := name == "export" && (path == "io" || path == "hash/crc32")
+			if !times && !streams && !slices.Contains(allowed, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
 				t.Errorf("%s imports %s; if that does no I/O and reads no clock or randomness, list it here", name, path)
 			}
 		}

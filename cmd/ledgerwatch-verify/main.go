@@ -14,11 +14,13 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/replica"
 )
 
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
+       ledgerwatch-verify --charter FILE [--json] [--key KEY [--value FILE]] EXPORT...
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
 a proof, a challenge, an admission of loss or a receipt; a receipt may be in
@@ -26,6 +28,8 @@ base64, as the Ledgerwatch-Receipt header gives it. ANSWER answers a challenge.
 
 HISTORY is a record's history, and each PAGE goes further back than the file
 before it. With --value, it also says which versions had that file's bytes.
+
+Each EXPORT continues the one before it. With --key, it also lists that key's versions.
 
 Exit status:
   0  guilt is proven, and the server is named
@@ -50,6 +54,7 @@ type report struct {
 	Firm    string             `json:"firm,omitempty"`
 	Guilt   *guilty            `json:"guilt,omitempty"`
 	History *evidence.Timeline `json:"history,omitempty"`
+	Exports []*export.Report   `json:"exports,omitempty"`
 	Holding []uint64           `json:"value_revisions,omitzero"` // with --value
 	Text    string             `json:"text"`
 	Exit    int                `json:"exit"`
@@ -71,6 +76,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	flags.Usage = func() { fmt.Fprint(stderr, usage) }
 	charterPath := flags.String("charter", "", "")
 	valuePath := flags.String("value", "", "")
+	key := flags.String("key", "", "")
 	asJSON := flags.Bool("json", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
@@ -82,12 +88,12 @@ func run(args []string, stdout, stderr io.Writer) int {
 		}
 		paths, args = append(paths, flags.Arg(0)), flags.Args()[1:]
 	}
-	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 && !isHistory(paths[0]) {
+	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Magic) {
 		flags.Usage()
 		return exitNoVerdict
 	}
 
-	r := verify(*charterPath, paths)
+	r := verify(*charterPath, paths, *key)
 	if *valuePath != "" && r.Exit != exitInvalid && r.Exit != exitNoVerdict {
 		r = findValue(r, *valuePath)
 	}
@@ -108,7 +114,7 @@ func isHistory(path string) bool {
 	return evidence.KindOf(file) == evidence.KindHistory
 }
 
-func verify(charterPath string, paths []string) report {
+func verify(charterPath string, paths []string, key string) report {
 	text, err := read(charterPath, charter.MaxFile)
 	if err != nil {
 		return noVerdict(err)
@@ -117,18 +123,28 @@ func verify(charterPath string, paths []string) report {
 	if err != nil {
 		return noVerdict(fmt.Errorf("%s: %w", charterPath, err))
 	}
+	switch isExport := begins(paths[0], export.Magic); {
+	case isExport && key != "":
+		return verifyExports(c, paths, []byte(key))
+	case isExport:
+		return verifyExports(c, paths, nil)
+	case key != "":
+		return noVerdict(errors.New("--key goes with an export, and this is none"))
+	}
 	files := make([][]byte, max(2, len(paths)))
 	for i, path := range paths {
 		if files[i], err = read(path, evidence.MaxFile); err != nil {
 			return noVerdict(err)
 		}
 	}
+	if bytes.HasPrefix(files[0], []byte(export.ImportedMagic)) && len(paths) == 1 {
+		return verifyImported(c, files[0])
+	}
 	v, err := evidence.Judge(c, unwrap(files[0]), files[1], files[2:]...)
 	if errors.Is(err, replica.ErrUnknownRules) || errors.Is(err, replica.ErrUnknownCharter) {
 		return noVerdict(err)
 	} else if err != nil {
-		return report{Verdict: "invalid", Exit: exitInvalid, Text: fmt.Sprintf(
-			"INVALID: %v.\nThis shows nothing about any server. Check the charter, or get the file again from its source.", err)}
+		return notValid(err)
 	}
 
 	server := c.Member(v.Server)
@@ -162,6 +178,11 @@ func findValue(r report, path string) report {
 		r.Text += fmt.Sprintf("\nThe value in %s is that of NONE of these versions. Every byte counts, a final newline too.", path)
 	}
 	return r
+}
+
+func notValid(err error) report {
+	return report{Verdict: "invalid", Exit: exitInvalid, Text: fmt.Sprintf(
+		"INVALID: %v.\nThis shows nothing about any server. Check the charter, or get the file again from its source.", err)}
 }
 
 func noVerdict(err error) report {

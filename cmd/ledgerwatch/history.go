@@ -12,6 +12,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 )
 
@@ -52,8 +53,11 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		}
 		shown := struct {
 			*evidence.Timeline
-			Files []string `json:"files,omitempty"`
+			Files    []string       `json:"files,omitempty"`
+			Imported []importedPast `json:"imported,omitempty"`
 		}{Timeline: v.Timeline}
+		var before string
+		shown.Imported, before = r.importedHistory(cmd.Context(), args[0])
 		for i := 0; i < len(files) && *out != ""; i++ {
 			path := *out
 			if i > 0 {
@@ -70,7 +74,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		} else if v.Timeline.Earlier != 0 {
 			text += "--pages asks for them.\n"
 		}
-		if *out == "" {
+		if text += before; *out == "" {
 			return report(cmd, shown, text+"\n--out FILE saves this with its signatures.\n")
 		}
 		return report(cmd, shown, fmt.Sprintf("%s\nSaved. Anyone can check it with: ledgerwatch-verify --charter FILE %s\n", text, strings.Join(shown.Files, " ")))
@@ -118,4 +122,32 @@ func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Ve
 		return nil, fmt.Errorf("the gateway's answer is no valid history (%w): nothing was saved; report this", err)
 	}
 	return v, nil
+}
+
+// An importedPast is a key's versions in a union that it was imported from.
+type importedPast struct {
+	Name     string                 `json:"name"`
+	Union    string                 `json:"union"`
+	Versions []evidence.SignedWrite `json:"versions"`
+}
+
+// importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them.
+func (r *remote) importedHistory(ctx context.Context, key string) (pasts []importedPast, text string) {
+	name := string(export.HistoryKey([]byte(key)))
+	a, err := r.call(ctx, http.MethodGet, gateway.KeyPath+name, nil, nil)
+	if err != nil || a.problem != nil && (a.problem.Outcome == gateway.Absent || a.problem.Outcome == gateway.Denied) {
+		return nil, ""
+	} else if a.problem != nil {
+		return nil, fmt.Sprintf("\nWhether it has versions from another union could not be read: %v\n", a.problem)
+	}
+	history, err := export.ParseImported(a.body)
+	if err != nil {
+		return nil, fmt.Sprintf("\nThe key %s should hold its versions from other unions, but %v.\n", name, err)
+	}
+	for _, p := range history {
+		pasts = append(pasts, importedPast{p.Name, p.Union.String(), p.Writes()})
+		text += fmt.Sprintf("\nBefore it was imported, it had these versions in union %q (%s):\n%s", p.Name, p.Union.Short(), &p)
+	}
+	return pasts, text + fmt.Sprintf("That is the word of %s, and not in this history's file. To check the writers' signatures, save\n"+
+		"`ledgerwatch get %s` and give it to ledgerwatch-verify, with that union's charter.\n", a.header.Get(gateway.WriterHeader), name)
 }

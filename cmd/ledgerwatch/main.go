@@ -68,6 +68,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		{"Found a union:", []*cobra.Command{keygenCommand(), charterCommand()}},
 		{"Run a firm's part:", []*cobra.Command{serveCommand(), gatewayCommand(), backupCommand(), missingCommand()}},
 		{"Use records:", []*cobra.Command{getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand()}},
+		{"Move records in bulk:", []*cobra.Command{listKeysCommand(), exportCommand(), importCommand()}},
 		{"Hold servers to account:", []*cobra.Command{statusCommand(), evidenceCommand(), auditCommand(), traceCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -69,6 +69,8 @@ const (
 	kindVersionsAsk
 	kindDiscardedAsk
 	kindVersions
+	kindPageAsk
+	kindPage
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -120,6 +122,8 @@ var kinds = [...]struct {
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
 	kindVersionsAsk:  {func() Frame { return new(VersionsAsk) }, data, transport.Bulk},
 	kindDiscardedAsk: {func() Frame { return new(DiscardedAsk) }, data, transport.Bulk},
+	kindPageAsk:      {func() Frame { return new(PageAsk) }, data, transport.Bulk},
+	kindPage:         {func() Frame { return new(Page) }, data, transport.Bulk},
 	kindVersions:     {func() Frame { return new(Versions) }, data, transport.Bulk},
 }
 

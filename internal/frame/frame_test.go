@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
@@ -145,6 +146,8 @@ func (s *scene) frames() []Frame {
 		&Progress{Shard: 3, Unseconded: true},
 		&Consent{Move: charter.Move{Shard: 3, To: 4}},
 		&VersionsAsk{ID: 9, Shard: 3, From: replica.Link{Revision: 300, Hash: wire.Hash{1}}, Along: replica.AlongShard, Above: 7, Limit: MaxVersions, Replaced: true},
+		&PageAsk{ID: 9, Shard: 3, Ask: export.Ask{Part: export.Changes, Links: []replica.Link{{Revision: 300, Hash: wire.Hash{1}}}, Above: 7, Values: true, Prefix: []byte("k")}},
+		&Page{ID: 9, Page: value},
 		&DiscardedAsk{ID: 9, Shard: 3},
 		&Versions{ID: 9, Shard: 3, Versions: [][]byte{value}, ByHash: map[wire.Hash][]byte{wire.Sum(value): value}},
 		&ValueAsk{Key: []byte("k"), Shard: 3, Revision: 300, Digest: wire.Sum(value)},

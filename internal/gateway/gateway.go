@@ -62,6 +62,7 @@ type Gateway struct {
 	seen       atomic.Pointer[map[charter.ID]sight] // at the last look
 	history    *history
 	contention contention
+	paging     chan struct{} // a token for each page that is being fetched
 	turns      turns
 	receipts   *receipts  // nil unless they are kept
 	judging    sync.Mutex // checking evidence or a charter can take a core and megabytes
@@ -74,7 +75,7 @@ func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
 func Open(cfg Config) (*Gateway, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key)}
+	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key), paging: make(chan struct{}, maxPages)}
 	listen := ListenOnLoopback
 	switch {
 	case g.self == nil || g.self.Server:

@@ -126,6 +126,35 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/KeptReceipt"}}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/shards/{shard}/heads:
+    get:
+      operationId: heads
+      tags: [records]
+      summary: Two firms' receipt for a shard's state root and newest version. `ledgerwatch list` and `export` begin with it.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer}}
+        - {name: prefix, in: query, description: The gateway's client must be allowed to read it., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/shards/{shard}/page:
+    post:
+      operationId: page
+      tags: [records]
+      summary: A page of a shard's records or versions, checked against the hashes in the request. It changes nothing.
+      parameters: [{name: shard, in: path, required: true, schema: {type: integer}}]
+      requestBody:
+        required: true
+        description: An Ask, as Go's package `export` encodes it.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {description: The page., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "404": {$ref: "#/components/responses/Absent"}
+        "503": {$ref: "#/components/responses/Refused"}
 
   /v1/missing:
     get:

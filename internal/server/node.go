@@ -107,6 +107,7 @@ type Node struct {
 	refillAt time.Duration // when the next part of a snapshot may be asked for
 	refills  refillQueue
 	history  history
+	pages    pages
 	departure
 
 	asked        []*shard             // those with requests that wait for the next seal
@@ -240,6 +241,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 		n.supply(from, f)
 	case *frame.SnapshotPart:
 		n.fetched(from.Member, f)
+	case *frame.PageAsk:
+		n.askedForPage(from, f)
 	case *frame.VersionsAsk:
 		n.showVersions(from, f)
 	case *frame.DiscardedAsk:
@@ -281,6 +284,7 @@ func (n *Node) Tick() {
 		}
 	}
 	n.learn(now)
+	n.readPage(now)
 	n.witness.Tick()
 	n.disputes.Tick()
 	if now >= n.choresAt {

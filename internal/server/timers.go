@@ -131,3 +131,6 @@ const (
 
 // dragsAfter is how long a move may take before others are tried as well, or instead.
 const dragsAfter = 10 * time.Minute
+
+// pageAskLasts is how long an ask for a page may wait: pages.go. Its sender has long since asked the other replicas too.
+const pageAskLasts = 5 * time.Second

@@ -66,6 +66,7 @@ type Session struct {
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
 	versions  map[versionsAsk]func(*frame.Versions)
+	pages     map[versionsAsk]func([]byte)
 	inquireAt time.Duration
 	inquired  int
 	// OnStatus, if set, is called after each server's answer to a Poll.
@@ -102,6 +103,7 @@ func New(cfg Config) (*Session, error) {
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		byID:  map[charter.ID]*server{},
 		heads: map[headAsk]*chain.Authenticator{}, versions: map[versionsAsk]func(*frame.Versions){},
+		pages: map[versionsAsk]func([]byte){},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -181,6 +183,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		}
 	case *frame.Versions:
 		s.shownVersions(v, f)
+	case *frame.Page:
+		s.shownPage(v, f)
 	case *frame.Tip:
 		s.shownHead(v, &f.Authenticator)
 	}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+)
+
+// Listings and exports read whole shards, and must hold up nobody. So a server reads one page at a time, off
+// its own goroutine, and then rests for as long as that took. A busy processor or disk makes the reading slower,
+// and so the rest longer too. Firms take turns. The server keeps nothing for a walk between two pages.
+type pages struct {
+	waiting charter.PerFirm[[]pageAsk]
+	turn    int
+	reading bool
+	readAt  time.Duration
+}
+
+type pageAsk struct {
+	*frame.PageAsk
+	from transport.Peer
+	at   time.Duration
+}
+
+// maxPageAsks bounds a firm's asks that wait. More are dropped, and their askers try elsewhere.
+const maxPageAsks = 64
+
+func (n *Node) askedForPage(from transport.Peer, ask *frame.PageAsk) {
+	asker := n.charter().Member(from.Member)
+	if asker == nil || asker.Server || asker.Standing != charter.Active {
+		return
+	}
+	if queue := n.pages.waiting.Of(asker.Firm); len(*queue) < maxPageAsks {
+		*queue = append(*queue, pageAsk{ask, from, n.Host.Now()})
+	}
+	n.readPage(n.Host.Now())
+}
+
+// next takes the next firm's oldest ask whose sender may still be waiting.
+func (p *pages) next(now time.Duration) (pageAsk, bool) {
+	for range p.waiting {
+		p.turn = (p.turn + 1) % len(p.waiting)
+		for queue := p.waiting[p.turn]; len(*queue) > 0; {
+			ask := (*queue)[0]
+			if (*queue)[0], *queue = (pageAsk{}), (*queue)[1:]; now-ask.at < pageAskLasts {
+				return ask, true
+			}
+		}
+	}
+	return pageAsk{}, false
+}
+
+// readPage answers the next ask, if there is one and it is time to.
+func (n *Node) readPage(now time.Duration) {
+	p := &n.pages
+	if p.reading || now < p.readAt {
+		return
+	}
+	ask, ok := p.next(now)
+	if !ok {
+		return
+	}
+	p.reading = true
+	view, terms := n.Disk.View(), n.charter()
+	n.Host.Go(func() func() {
+		defer view.Close()
+		page, err := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
+		if err != nil {
+			return func() { n.fail(err) }
+		}
+		answer := &frame.Page{ID: ask.ID, Page: page.Append(nil)}
+		return func() {
+			n.send(ask.from, answer)
+			// Only a tick ends a rest, so what it comes late is made up for.
+			ended := n.Host.Now()
+			p.reading, p.readAt = false, max(p.readAt, now-TickEvery)+2*(ended-now)
+			n.readPage(ended)
+		}
+	})
+}

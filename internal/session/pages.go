@@ -1,0 +1,40 @@
+package session
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
+)
+
+// AskPage asks a server for a page of a shard. It calls done with the answer, which is unchecked,
+// unless forget is called first.
+func (s *Session) AskPage(server charter.ID, shard charter.Shard, ask *export.Ask, done func(page []byte)) (forget func()) {
+	key := versionsAsk{server, s.Host.Random()}
+	s.pages[key] = done
+	s.send(server, &frame.PageAsk{ID: key.id, Shard: shard, Ask: *ask})
+	return func() { delete(s.pages, key) }
+}
+
+func (s *Session) shownPage(v *server, f *frame.Page) {
+	key := versionsAsk{v.id, f.ID}
+	if done := s.pages[key]; done != nil {
+		delete(s.pages, key)
+		done(f.Page)
+	}
+}
+
+// Suppliers returns a shard's holders that are not shunned, in a random order, by whether they seem to be up.
+func (s *Session) Suppliers(shard charter.Shard) (up, down []charter.ID) {
+	seats, first := s.charter().Seats(shard), s.Host.Random()%charter.Seats
+	for i := range uint64(charter.Seats) {
+		id := seats[(first+i)%charter.Seats]
+		switch _, _, reachable := s.StatusOf(id); {
+		case s.shunned(id):
+		case s.server(id).silent || s.Watch && !reachable:
+			down = append(down, id)
+		default:
+			up = append(up, id)
+		}
+	}
+	return up, down
+}

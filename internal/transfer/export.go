@@ -1,0 +1,282 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+)
+
+// PartialSuffix is added to an export's name until it is complete.
+const PartialSuffix = ".partial"
+
+// ExportOptions say what to export.
+type ExportOptions struct {
+	Path   string
+	Prefix []byte
+	// Since is the path of an earlier export, or "". This one then has the changes since, of the same keys.
+	Since string
+	// Resume goes on with an export that was interrupted, whose file says what it is of.
+	Resume bool
+	// Parallel is how many shards are read at once.
+	Parallel int
+}
+
+// An exporter writes the blocks of several shards to one file.
+type exporter struct {
+	*Gateway
+	meter    *Meter
+	header   *export.Header
+	sections []*export.Section
+	terms    atomic.Pointer[charter.Charter] // the newest in the file
+
+	mu   sync.Mutex
+	file *os.File
+	at   export.Position
+}
+
+// Export writes an export. If it fails, what it has written is kept for resuming.
+func (g *Gateway) Export(ctx context.Context, o ExportOptions, meter *Meter) (*export.Report, error) {
+	if _, err := os.Lstat(o.Path); err == nil {
+		return nil, fmt.Errorf("%s exists, and an export is never overwritten: choose another name", o.Path)
+	}
+	x, open := &exporter{Gateway: g, meter: meter}, (*exporter).create
+	if o.Resume {
+		open = (*exporter).reopen
+	}
+	defer func() { _ = x.file.Close() }() // all that matters has been synced
+	if err := open(x, ctx, o); err != nil {
+		return nil, err
+	}
+	meter.begin("shards", int64(len(x.sections)))
+	shards := newPool(ctx, o.Parallel)
+	for _, s := range x.sections {
+		meter.add(0, s.Records)
+		shards.run(func(ctx context.Context) error { return x.walk(ctx, s) })
+	}
+	err := shards.wait()
+	if err == nil {
+		err = x.finish(o.Path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nWhat was exported so far is in %s: run the command again with --resume, or delete that file", err, x.file.Name())
+	}
+	return export.Summarize(x.terms.Load(), x.header, x.sections), nil
+}
+
+func (x *exporter) create(ctx context.Context, o ExportOptions) error {
+	var earlier *charter.Charter
+	if x.header = (&export.Header{Scope: export.Scope{Prefix: o.Prefix}}); o.Since != "" {
+		var err error
+		if x.header, earlier, err = sequel(o.Since); err != nil {
+			return fmt.Errorf("%s: %w", o.Since, err)
+		}
+	}
+	c, readable, err := x.scope(ctx, x.header.Scope.Prefix)
+	if err != nil {
+		return err
+	}
+	if earlier == nil {
+		x.header.Scope = readable
+	} else if err := continues(c, earlier, readable, x.header.Scope); err != nil {
+		return fmt.Errorf("%s: %w", o.Since, err)
+	}
+	if x.file, err = os.OpenFile(o.Path+PartialSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s is left from an export that was interrupted: go on with --resume, or delete it", o.Path+PartialSuffix)
+	} else if err != nil {
+		return err
+	}
+	x.terms.Store(c)
+	for shard := range c.Shards() {
+		x.sections = append(x.sections, export.NewSection(x.header, charter.Shard(shard)))
+	}
+	return errors.Join(x.write(export.Block{Kind: export.KindHeader, Body: x.header.Append(nil)}), x.write(export.Block{Kind: export.KindCharter, Body: c.File()}))
+}
+
+func sequel(path string) (*export.Header, *charter.Charter, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	return export.Sequel(file, info.Size())
+}
+
+// continues checks that a gateway can add to an export that was begun earlier.
+func continues(c, earlier *charter.Charter, readable, scope export.Scope) error {
+	if c.Union() != earlier.Union() {
+		return fmt.Errorf("it is of union %s, but the gateway is of union %s", earlier.Union().Short(), c.Union().Short())
+	}
+	for _, r := range slices.Concat(readable.Rules, scope.Rules) {
+		if scope.Has(r.Prefix) && !readable.Has(r.Prefix) {
+			return &gateway.Problem{Outcome: gateway.Denied, Reason: fmt.Sprintf("it has the keys that begin with %q, which this gateway may not read: take a new, full export", r.Prefix)}
+		}
+	}
+	return nil
+}
+
+// reopen reads what was written, which leaves each section where it stopped, and cuts off any torn end.
+func (x *exporter) reopen(ctx context.Context, o ExportOptions) (err error) {
+	path := o.Path + PartialSuffix
+	if x.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+		return fmt.Errorf("there is nothing to resume (%w): leave out --resume", err)
+	}
+	r, err := readExport(ctx, x.file, nil, x.meter, "bytes reread")
+	if err != nil {
+		return fmt.Errorf("%s cannot be resumed (%w): delete it, and start again", path, err)
+	}
+	if len(o.Prefix) > 0 && !bytes.Equal(o.Prefix, r.Header.Scope.Prefix) || o.Since != "" && r.Header.Since == nil {
+		return fmt.Errorf("%s was begun with another --prefix or --since: leave those out, or delete it", path)
+	}
+	c, readable, err := x.scope(ctx, r.Header.Scope.Prefix)
+	if err == nil {
+		err = continues(c, r.Charter(), readable, r.Header.Scope)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	r.Defer = func(func() error) {} // as when they were first written, writers' signatures are left to the verifier
+	if _, err := r.ReadAll(); err != nil && !errors.Is(err, export.ErrCut) && !errors.Is(err, export.ErrDamaged) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	x.header, x.sections, x.at = &r.Header, r.Sections, r.Position
+	x.terms.Store(r.Charter())
+	_, err = x.file.Seek(x.at.Offset, io.SeekStart)
+	return errors.Join(err, x.file.Truncate(x.at.Offset))
+}
+
+func (x *exporter) write(b export.Block) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.at.Write(x.file, b)
+}
+
+func (x *exporter) finish(path string) error {
+	if err := errors.Join(x.write(export.End(export.NewestOf(x.sections))), x.file.Sync()); err != nil {
+		return err
+	}
+	if err := os.Rename(x.file.Name(), path); err != nil {
+		return err
+	}
+	if dir, err := os.Open(filepath.Dir(path)); err == nil {
+		_, _ = dir.Sync(), dir.Close() // not every system can sync a directory
+	}
+	return nil
+}
+
+// Reasons to try a step again.
+var (
+	errWithheld = errors.New("replicas keep leaving out values that exist")
+	errExpired  = errors.New("no replica keeps the changes since the earlier export, or since this one began; they last for the charter's `history`, so take a new, full export")
+	errAmended  = errors.New("the gateway's charter lacks one of the writers")
+	errRootGone = errors.New("no replica keeps the state root that was signed for")
+)
+
+// walk completes a section.
+func (x *exporter) walk(ctx context.Context, s *export.Section) error {
+	for movedAt := time.Now(); !s.Complete(); {
+		var err error
+		if s.Want() == nil {
+			err = x.takeHeads(ctx, s)
+		} else if err = x.takePage(ctx, s); errors.Is(err, errRootGone) {
+			err = errors.Join(x.takeHeads(ctx, s), err)
+		}
+		passing := errors.Is(err, errWithheld) || errors.Is(err, errExpired) || errors.Is(err, errAmended) || errors.Is(err, errRootGone)
+		switch {
+		case err == nil:
+			movedAt = time.Now()
+		case !passing || time.Since(movedAt) > x.Patience || pause(ctx) != nil:
+			return fmt.Errorf("shard %d: %w", s.Shard, err)
+		}
+	}
+	x.meter.add(1, 0)
+	return nil
+}
+
+func (x *exporter) takeHeads(ctx context.Context, s *export.Section) error {
+	receipt, err := x.heads(ctx, s.Shard, x.header.Scope.Prefix)
+	if err != nil {
+		return err
+	}
+	if s.TakeHeads(x.terms.Load(), receipt) != nil { // a signer may have joined since
+		if err := x.amend(ctx); err != nil {
+			return err
+		} else if err := s.TakeHeads(x.terms.Load(), receipt); err != nil {
+			return err
+		}
+	}
+	return x.write(export.Block{Kind: export.KindHeads, Shard: s.Shard, Body: receipt})
+}
+
+// amend writes the gateway's charter, if that has more amendments than the file's.
+func (x *exporter) amend(ctx context.Context) error {
+	c, err := x.charter(ctx)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if err != nil || c.Version() <= x.terms.Load().Version() {
+		return err
+	}
+	x.terms.Store(c)
+	return x.at.Write(x.file, export.Block{Kind: export.KindCharter, Body: c.File()})
+}
+
+func (x *exporter) takePage(ctx context.Context, s *export.Section) error {
+	page, encoded, err := x.page(ctx, s.Shard, s.Want())
+	switch {
+	case is(err, gateway.Absent) && s.Want().Part == export.Records:
+		return errRootGone
+	case is(err, gateway.Absent):
+		return errExpired
+	case err != nil:
+		return err
+	}
+	opened, err := s.Open(page)
+	if err != nil {
+		return err
+	}
+	if c := x.terms.Load(); slices.ContainsFunc(page.Entries, func(e export.Entry) bool { return c.Member(e.Write.Client) == nil }) {
+		return errors.Join(errAmended, x.amend(ctx))
+	}
+	if err := x.checkReplaced(ctx, s.Lacking(opened)); err != nil {
+		return err
+	}
+	before := s.Records
+	if err := s.Take(opened, new(export.Visitor)); err != nil {
+		return err
+	}
+	x.meter.add(0, s.Records-before)
+	return x.write(export.Block{Kind: export.KindPage, Shard: s.Shard, Body: encoded})
+}
+
+// checkReplaced checks that the values which a page lacks have indeed been replaced. Otherwise a rogue could
+// leave one out, and the section would owe it for ever. The next try is likely to go to another replica.
+func (x *exporter) checkReplaced(ctx context.Context, lacking []*export.Entry) error {
+	const atOnce = 16
+	reads := newPool(ctx, atOnce)
+	for _, e := range lacking {
+		reads.run(func(ctx context.Context) error {
+			_, revision, err := x.get(ctx, e.Write.Key)
+			if revision == e.Revision {
+				return errWithheld
+			}
+			return err
+		})
+	}
+	return reads.wait()
+}

@@ -1,0 +1,273 @@
+// Package transfer lists, exports and imports a union's records, through a gateway's HTTP door.
+//
+// Package export says which page of a shard comes next, and checks it. This one fetches the pages, tries
+// again, writes the file and resumes. All its state is here and in the file: neither a gateway nor a server keeps any.
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// retryPause is the time between two tries of anything.
+const retryPause = 200 * time.Millisecond
+
+// A Gateway is where a gateway is, and how to call it.
+type Gateway struct {
+	URL       string
+	Transport http.RoundTripper
+	// Patience is how long one step may keep failing before the whole is given up.
+	Patience time.Duration
+}
+
+// call makes a request, and makes it again while it is refused or unanswered. That is safe even for a write whose outcome
+// is unknown, because each has a condition on the key's revision. Any other outcome but OK is a [gateway.Problem].
+func (g *Gateway) call(ctx context.Context, method, path string, header http.Header, body []byte) (http.Header, []byte, error) {
+	limited, cancel := context.WithTimeout(ctx, g.Patience)
+	defer cancel()
+	var last error
+	for {
+		got, answer, err := g.try(limited, method, path, header, body)
+		problem, _ := errors.AsType[*gateway.Problem](err)
+		if err == nil || problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown {
+			return got, answer, err
+		}
+		if last == nil || limited.Err() == nil {
+			last = err
+		}
+		if pause(limited) == nil {
+			continue
+		} else if ctx.Err() != nil {
+			return nil, nil, context.Cause(ctx)
+		}
+		return nil, nil, &gateway.Problem{Outcome: gateway.Refused, Reason: fmt.Sprintf("gave up after trying for %v: %v", g.Patience, last)}
+	}
+}
+
+func (g *Gateway) try(ctx context.Context, method, path string, header http.Header, body []byte) (http.Header, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, g.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	if header != nil {
+		request.Header = header
+	}
+	response, err := g.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	answer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), export.MaxPage)+bytes.MinRead))
+	if _, err := answer.ReadFrom(io.LimitReader(response.Body, charter.MaxFile)); err != nil {
+		return nil, nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Header, answer.Bytes(), nil
+	}
+	problem := new(gateway.Problem)
+	if json.Unmarshal(answer.Bytes(), problem) != nil || problem.Outcome == "" {
+		return nil, nil, fmt.Errorf("something other than a gateway said %s", response.Status)
+	}
+	return response.Header, nil, problem
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(retryPause):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func is(err error, outcome gateway.Outcome) bool {
+	problem, ok := errors.AsType[*gateway.Problem](err)
+	return ok && problem.Outcome == outcome
+}
+
+func (g *Gateway) charter(ctx context.Context) (*charter.Charter, error) {
+	_, file, err := g.call(ctx, http.MethodGet, "/v1/charter", nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return charter.Parse(file)
+}
+
+// identify returns the gateway's charter and its client. It tries only once, so that a wrong address is told at once.
+func (g *Gateway) identify(ctx context.Context) (*charter.Charter, *charter.Member, error) {
+	limited, cancel := context.WithTimeout(ctx, g.Patience)
+	defer cancel()
+	var status gateway.Status
+	_, body, err := g.try(limited, http.MethodGet, "/v1/status", nil, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	if err != nil {
+		return nil, nil, &gateway.Problem{Outcome: gateway.Refused, Reason: fmt.Sprintf("no gateway at %s answered (%v): give its HTTP address with --gateway", g.URL, err)}
+	}
+	c, err := g.charter(ctx)
+	if err != nil {
+		return nil, nil, err
+	} else if c.Named(status.Client) == nil {
+		return nil, nil, fmt.Errorf("the gateway's client %q is not in its charter", status.Client)
+	}
+	return c, c.Named(status.Client), nil
+}
+
+// scope returns the gateway's charter, and the keys with a prefix that it may read.
+func (g *Gateway) scope(ctx context.Context, prefix []byte) (*charter.Charter, export.Scope, error) {
+	c, self, err := g.identify(ctx)
+	if err != nil {
+		return nil, export.Scope{}, err
+	}
+	scope, ok := export.ScopeOf(c, self.ID, prefix)
+	if !ok {
+		return nil, scope, &gateway.Problem{Outcome: gateway.Denied, Reason: fmt.Sprintf(
+			"the charter's access rules do not let %s read keys that begin with %q: give a prefix that it may read, or ask the firms for an amendment", self.Name, prefix)}
+	}
+	return c, scope, nil
+}
+
+func (g *Gateway) heads(ctx context.Context, shard charter.Shard, prefix []byte) ([]byte, error) {
+	_, file, err := g.call(ctx, http.MethodGet, fmt.Sprintf("/v1/shards/%d/heads?prefix=%s", shard, url.QueryEscape(string(prefix))), nil, nil)
+	return file, err
+}
+
+// page returns a page and its encoding. Its outcome is Absent if no replica has it.
+func (g *Gateway) page(ctx context.Context, shard charter.Shard, ask *export.Ask) (*export.Page, []byte, error) {
+	_, encoded, err := g.call(ctx, http.MethodPost, fmt.Sprintf("/v1/shards/%d/page", shard), nil, ask.Append(nil))
+	if err != nil {
+		return nil, nil, err
+	}
+	page, fields := new(export.Page), wire.NewReader(encoded)
+	page.Read(fields)
+	return page, encoded, fields.Done()
+}
+
+// get returns a key's value and revision, which is 0 if it is absent.
+func (g *Gateway) get(ctx context.Context, key []byte) (value []byte, revision uint64, err error) {
+	header, value, err := g.call(ctx, http.MethodGet, gateway.KeyPath+url.PathEscape(string(key)), nil, nil)
+	if is(err, gateway.Absent) {
+		return nil, 0, nil
+	}
+	revision, _ = gateway.ParseETag(header.Get("ETag"))
+	return value, revision, err
+}
+
+// swap puts or deletes a key if it is at a revision, and reports whether it is known to have done so.
+func (g *Gateway) swap(ctx context.Context, method string, key, value []byte, revision uint64) (bool, error) {
+	_, _, err := g.call(ctx, method, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(revision)}}, value)
+	if is(err, gateway.Conflict) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// A pool runs a bounded number of jobs at once, until one fails.
+type pool struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tokens chan struct{}
+	jobs   sync.WaitGroup
+}
+
+func newPool(ctx context.Context, size int) *pool {
+	p := &pool{tokens: make(chan struct{}, max(size, 1))}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	return p
+}
+
+// run waits for room, and starts a job.
+func (p *pool) run(job func(context.Context) error) {
+	if p.tokens <- struct{}{}; p.ctx.Err() != nil {
+		<-p.tokens
+		return
+	}
+	p.jobs.Go(func() {
+		if err := job(p.ctx); err != nil {
+			p.cancel(err)
+		}
+		<-p.tokens
+	})
+}
+
+// wait returns the first failure. If there is none, every job has run.
+func (p *pool) wait() error {
+	p.jobs.Wait()
+	defer p.cancel(nil)
+	return context.Cause(p.ctx)
+}
+
+// Progress is how far a listing, an export or an import has come.
+type Progress struct {
+	Stage       string // what Done and Total count
+	Done, Total int64
+	Records     int64
+}
+
+// A Meter holds the progress of work under way, for another goroutine to show.
+type Meter struct {
+	mu       sync.Mutex
+	progress Progress
+}
+
+// Read returns the progress so far.
+func (m *Meter) Read() Progress {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.progress
+}
+
+func (m *Meter) begin(stage string, total int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.progress = Progress{Stage: stage, Total: total}
+}
+
+func (m *Meter) add(done, records int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.progress.Done += done
+	m.progress.Records += records
+}
+
+// metered counts the bytes that are read from a file, and stops when it is told to.
+type metered struct {
+	ctx   context.Context
+	from  io.Reader
+	meter *Meter
+}
+
+func (m metered) Read(b []byte) (int, error) {
+	if m.ctx.Err() != nil {
+		return 0, context.Cause(m.ctx)
+	}
+	n, err := m.from.Read(b)
+	m.meter.add(int64(n), 0)
+	return n, err
+}
+
+// readExport opens an export from its beginning, and counts its bytes under the name of a stage.
+func readExport(ctx context.Context, file *os.File, trusted *charter.Charter, meter *Meter, stage string) (*export.Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	meter.begin(stage, info.Size())
+	return export.Open(bufio.NewReader(metered{ctx, io.NewSectionReader(file, 0, info.Size()), meter}), trusted)
+}

@@ -1,0 +1,338 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+	"sync"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// ImportOptions say what to import.
+type ImportOptions struct {
+	Path string
+	// Charter, if set, is of the union that the export must be from.
+	Charter *charter.Charter
+	// Overwrite lets a full export replace and delete what the union holds. One that continues another always does.
+	Overwrite bool
+	// Parallel is how many writes are under way at once.
+	Parallel int
+}
+
+// Imported says what an import did, with its interrupted runs.
+type Imported struct {
+	Export  *export.Report `json:"export"`
+	Already bool           `json:"already"` // it had been imported before, so nothing was done
+	Tally
+}
+
+// A Tally counts keys.
+type Tally struct {
+	Written int64 `json:"written"`
+	Deleted int64 `json:"deleted"`
+	Same    int64 `json:"same"`      // that were as in the export already
+	Kept    int64 `json:"conflicts"` // that hold another value, and were left alone
+	// Examples has the first few of those.
+	Examples []string `json:"conflict_examples,omitempty"`
+	// Shortened counts the times that a key's history did not fit in one value, so that its oldest versions are only in the export.
+	Shortened int64 `json:"histories_shortened"`
+}
+
+const maxExamples = 10
+
+// A bookmark is the record in which the importing union notes how far it has come with one union's keys in one scope. It keeps
+// exports in order, and lets an import resume from any machine.
+type bookmark struct {
+	ID       string `json:"id"`    // of the export
+	Since    string `json:"since"` // as in its report
+	Complete bool   `json:"complete"`
+	// All before Offset is imported, of a file that ends at End.
+	Offset int64           `json:"offset"`
+	End    export.Position `json:"end"`
+	Tally  Tally           `json:"tally"`
+}
+
+// Bounds on a batch, which is all that an import holds of the records. The bookmark moves after each.
+const (
+	batchWrites = 1 << 14
+	batchBytes  = 32 << 20
+)
+
+type importer struct {
+	*Gateway
+	ImportOptions
+	meter *Meter
+	file  *os.File
+
+	report    *export.Report
+	end       export.Position
+	overtaken map[shardRevision]bool // during the export, so they are few
+
+	markKey      []byte
+	markRevision uint64
+	mu           sync.Mutex // guards the tally while a batch is written
+	mark         bookmark
+
+	records   []record
+	histories map[string][]export.Past // by the key of their record
+	size      int
+}
+
+type shardRevision struct {
+	shard    charter.Shard
+	revision uint64
+}
+
+// A record is what a key is to hold.
+type record struct {
+	key, value []byte
+	deleted    bool
+}
+
+// Import loads an export, or the rest of one. It first checks the whole file, and writes nothing if that fails.
+func (g *Gateway) Import(ctx context.Context, o ImportOptions, meter *Meter) (*Imported, error) {
+	file, err := os.Open(o.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	m := &importer{Gateway: g, ImportOptions: o, meter: meter, file: file, overtaken: map[shardRevision]bool{}, histories: map[string][]export.Past{}}
+	if err = m.check(ctx); err == nil {
+		err = m.findPlace(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w\nNothing was written", o.Path, err)
+	}
+	already := m.mark.Complete
+	if !already {
+		if err := m.load(ctx); err != nil {
+			return nil, fmt.Errorf("%w\nPart of the export may be loaded: run the same command again, and it goes on from there", err)
+		}
+	}
+	return &Imported{Export: m.report, Already: already, Tally: m.mark.Tally}, nil
+}
+
+// check reads the file for the first time.
+func (m *importer) check(ctx context.Context) error {
+	target, self, err := m.identify(ctx)
+	if err != nil {
+		return err
+	}
+	may := func(key []byte) error {
+		if target.May(self.ID, true, key) && target.May(self.ID, false, key) {
+			return nil
+		}
+		return &gateway.Problem{Outcome: gateway.Denied, Reason: fmt.Sprintf("the access rules of union %q do not let %s read and write the key %q", target.Name(), self.Name, key)}
+	}
+	signatures := newPool(ctx, runtime.GOMAXPROCS(0))
+	r, err := readExport(signatures.ctx, m.file, m.Charter, m.meter, "bytes checked")
+	if err != nil {
+		return errors.Join(err, signatures.wait())
+	}
+	r.Defer = func(check func() error) { signatures.run(func(context.Context) error { return check() }) }
+	r.Visitor.Overtaken = func(shard charter.Shard, revision uint64) { m.overtaken[shardRevision{shard, revision}] = true }
+	r.Visitor.Version = func(_ charter.Shard, e *export.Entry, newest bool) error {
+		if !newest || export.IsReserved(e.Write.Key) {
+			return nil
+		}
+		m.meter.add(0, 1)
+		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)))
+	}
+	m.report, err = r.ReadAll()
+	if err = cmp.Or(signatures.wait(), err); err != nil {
+		return err
+	}
+	m.Charter, m.end = r.Charter(), r.Position
+	m.markKey = fmt.Appendf(nil, "%sfrom/%s/%s", export.ReservedPrefix, m.Charter.Union().Short(), wire.Sum([]byte(m.report.Scope)).Short())
+	return may(m.markKey)
+}
+
+// findPlace reads the bookmark, and refuses an export that does not follow what has been imported.
+func (m *importer) findPlace(ctx context.Context) error {
+	value, revision, err := m.get(ctx, m.markKey)
+	if err != nil {
+		return err
+	}
+	var last bookmark
+	if m.markRevision = revision; revision != 0 && json.Unmarshal(value, &last) != nil {
+		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
+	}
+	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end}
+	same, full := last.ID == m.mark.ID, m.mark.Since == ""
+	switch {
+	case same && last.Complete && !m.Overwrite, same && !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite):
+		m.mark = last
+	case full && (revision == 0 || same || m.Overwrite):
+	case full:
+		return fmt.Errorf("export %.16s of the same keys has been imported here, and this may be an older one: import one taken with --since, or give --overwrite", last.ID)
+	case same && last.Since == m.mark.Since, last.ID == m.mark.Since && last.Complete:
+	case last.ID == m.mark.Since:
+		return fmt.Errorf("it continues export %.16s, whose import was interrupted: finish that first", last.ID)
+	case revision == 0:
+		return fmt.Errorf("it has only the changes since export %.16s: import that first", m.mark.Since)
+	default:
+		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)
+	}
+	return nil
+}
+
+// load reads the file again, and writes its records. The hashes are checked anew, in case it has changed.
+func (m *importer) load(ctx context.Context) error {
+	r, err := readExport(ctx, m.file, m.Charter, m.meter, "bytes loaded")
+	if err != nil {
+		return err
+	}
+	if err := m.saveMark(ctx); err != nil {
+		return err
+	}
+	resumeAt := m.mark.Offset
+	r.Defer = func(func() error) {}
+	r.Visitor.Version = func(shard charter.Shard, e *export.Entry, newest bool) error {
+		if r.Position.Offset < resumeAt {
+			return nil
+		}
+		// A block is not divided between batches, so none is counted twice after an interruption.
+		if (len(m.records)+len(m.histories) >= batchWrites || m.size >= batchBytes) && r.Position.Offset > m.mark.Offset {
+			if err := m.flush(ctx, r.Position.Offset, false); err != nil {
+				return err
+			}
+		}
+		m.mark.Offset = r.Position.Offset
+		return m.add(e, newest && !m.overtaken[shardRevision{shard, e.Revision}])
+	}
+	report, err := r.ReadAll()
+	if err != nil {
+		return err
+	} else if report.ID != m.report.ID {
+		return errors.New("the file has changed since it was checked")
+	}
+	return m.flush(ctx, r.Position.Offset, true)
+}
+
+// add puts a version in the batch. It copies it, as it would otherwise keep its whole page.
+func (m *importer) add(e *export.Entry, newest bool) error {
+	v, err := replica.ParseVersion(bytes.Clone(e.Encoded))
+	if err != nil || m.Charter.Member(v.Write.Client) == nil {
+		return errors.New("the file has changed since it was checked")
+	}
+	key := v.Write.Key
+	m.size += e.Size()
+	if export.IsReserved(key) {
+		// Histories from a yet earlier union go on. Bookmarks do not.
+		if earlier, err := export.ParseImported(bytes.Clone(e.Value)); err == nil && newest && bytes.HasPrefix(key, []byte(export.HistoryPrefix)) {
+			m.histories[string(key)] = append(m.histories[string(key)], earlier...)
+		}
+		return nil
+	}
+	name := string(export.HistoryKey(key))
+	m.histories[name] = append(m.histories[name], export.PastOf(m.Charter, v))
+	if newest {
+		m.records = append(m.records, record{key, bytes.Clone(e.Value), v.Write.Op == replica.Delete})
+	}
+	return nil
+}
+
+// flush writes the batch, which holds all before an offset. A key is in no other batch but for its history, so the order is free.
+func (m *importer) flush(ctx context.Context, offset int64, complete bool) error {
+	writes := newPool(ctx, m.Parallel)
+	for _, r := range m.records {
+		writes.run(func(ctx context.Context) error { return m.set(ctx, r) })
+	}
+	for key, pasts := range m.histories {
+		writes.run(func(ctx context.Context) error { return m.merge(ctx, []byte(key), pasts) })
+	}
+	if err := writes.wait(); err != nil {
+		return err
+	}
+	clear(m.records)
+	clear(m.histories)
+	m.records, m.size, m.mark.Offset, m.mark.Complete = m.records[:0], 0, offset, complete
+	return m.saveMark(ctx)
+}
+
+func (m *importer) saveMark(ctx context.Context) error {
+	value, _ := json.Marshal(m.mark) // it has only strings and numbers
+	if _, err := m.swap(ctx, http.MethodPut, m.markKey, value, m.markRevision); err != nil {
+		return err
+	}
+	held, revision, err := m.get(ctx, m.markKey)
+	if m.markRevision = revision; err == nil && !bytes.Equal(held, value) {
+		return errors.New("another import of the same keys is running")
+	}
+	return err
+}
+
+func (m *importer) count(n *int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	*n++
+}
+
+// set gives a key the export's record. Most keys are absent, so it tries that first.
+func (m *importer) set(ctx context.Context, r record) error {
+	defer m.meter.add(0, 1)
+	replaces, t := m.Overwrite || m.mark.Since != "", &m.mark.Tally
+	method, done := http.MethodPut, &t.Written
+	if r.deleted {
+		method, done = http.MethodDelete, &t.Deleted
+	}
+	for revision := uint64(0); ; {
+		if !r.deleted || revision != 0 {
+			if swapped, err := m.swap(ctx, method, r.key, r.value, revision); err != nil {
+				return err
+			} else if swapped {
+				m.count(done)
+				return nil
+			}
+		}
+		value, found, err := m.get(ctx, r.key)
+		switch revision = found; {
+		case err != nil:
+			return err
+		case r.deleted == (revision == 0) && bytes.Equal(value, r.value):
+			m.count(&t.Same)
+			return nil
+		case revision != 0 && !replaces:
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if t.Kept++; len(t.Examples) < maxExamples {
+				t.Examples = append(t.Examples, string(r.key))
+			}
+			return nil
+		}
+	}
+}
+
+// merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
+func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past) error {
+	var held []byte
+	for revision := uint64(0); ; {
+		before, _ := export.ParseImported(held) // anything else there is replaced
+		after, whole := before.Merge(pasts...)
+		value := after.File()
+		done, err := bytes.Equal(value, held), error(nil)
+		if !done {
+			done, err = m.swap(ctx, http.MethodPut, key, value, revision)
+		}
+		if done && !whole {
+			m.count(&m.mark.Tally.Shortened)
+		}
+		if done || err != nil {
+			return err
+		}
+		if held, revision, err = m.get(ctx, key); err != nil {
+			return err
+		}
+	}
+}

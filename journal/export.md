@@ -1,0 +1,34 @@
+# Reading a whole shard while it changes
+
+**The problem.** Records could be neither listed nor moved out. With [versions](../replica/version.go), a record leads to its key, and two firms sign for a shard's root and newest version in an ordinary read. What is hard is time. A shard of the
+intended size has 2 GB, so a walk takes a minute or more, and a value is deleted ten seconds after it is replaced. A root lasts for `retention`, which an interrupted export can outlast.
+
+## Holding nothing still
+
+1. **Pin a view of the disk for each walk.** It is the usual way. But a pin keeps garbage for as long as another firm's client likes, dies with its server, and ties the walk to one replica, which may be the rogue.
+2. **Have the reference sign each page**, as a read. Then every page is replayed by two witnesses, on the path of all other requests, and the pages are of different moments.
+3. **Walk at a root, and then roll forward.** A value that has gone is owed. The walk reads heads again and takes the changes since, until all that is owed has been replaced.
+
+Only the third was built. Servers and gateways keep nothing, so any page comes from any replica. It brought three things that we had not asked of it. An export since an earlier one is the same rolling forward, with no walk. A record that has not
+changed is the same under every later root, so a walk goes on under a new root when its own has gone. And the code that checks a file knows which page must come next, so it also steers the export, and resuming is checking the file so far.
+
+A rogue could leave out a value that is not replaced, and it would be owed for ever. So the exporter reads each key whose value is missing, and asks for the page again if that is still its revision. Our first plan was to fill such values in. That needs
+a bound on the page's new size, and a way to cut a page, for a case that only a rogue brings about.
+
+One file with the shards' blocks interleaved was preferred to a file for each shard. An auditor gets one thing, and several servers still read at once.
+
+## What a prefix cannot hide
+
+Keys are placed by hash. To show that no key with a prefix is missing, a file must show that every other key lacks it, and the shard's chain of versions cannot be followed past a version that is hidden. The alternative was a file that is complete on the exporter's
+word. Members can already read every key in the logs, so we kept the proof, and say what the file shows. For the same reason a listing reads every key.
+
+## Importing history
+
+Old versions cannot be written again: their values are gone, and their signatures are for another union.
+
+1. Leave them in the file. It costs nothing, but the new union then knows nothing of who wrote what.
+2. Add a field to the imported write, naming its last old version. That changes the reference, and still needs the file.
+3. Keep each key's proof in the new union, with the receipt and the path of nodes: about 5 KB for a record of 1 KB.
+4. Keep each key's signed versions in a second record. That doubles keys and writes, and adds about 400 bytes.
+
+We chose the fourth. Merging into that record is idempotent, so resuming and later exports need nothing special.
