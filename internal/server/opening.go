@@ -135,7 +135,8 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	case s.replica.Marked():
 		s.warnOfWaiver("one of its replicas has certified a move that the other's log lacks") // without that log it could certify a second
 	// After a fork each of the two may take the other for its leader. Both must not give way.
-	case v.Vote == leader.seat && v.Term == theirs.Term():
+	// One that is below its floor can neither be the other's leader nor call an election.
+	case v.Vote == leader.seat && v.Term == theirs.Term(), v.BelowFloor:
 		s.n.Logger.Error("giving up a log that differs from the leader's; writes that were not confirmed may be undone", "shard", s.id)
 		if err := s.state.SetAsideVersions(); err != nil {
 			s.n.fail(err)
