@@ -53,6 +53,8 @@ type scenario struct {
 	scripted bool
 	// splits begins with a long partition in which seats can move on both sides, and the rogue is on both.
 	splits bool
+	// waylays has seats move often in half of its runs, with a fault aimed at many of the moves.
+	waylays bool
 }
 
 // scenarios is indexed by a seed's last digit.
@@ -62,7 +64,7 @@ var scenarios = [10]scenario{
 	2: {rogueFirms: 1},
 	3: {rogueFirms: 1},
 	4: {rogueFirms: 1},
-	5: {losses: true},
+	5: {losses: true, waylays: true},
 	6: {rogueFirms: 1, splits: true},
 	7: {rogueFirms: 1, scripted: true},
 	8: {rogueFirms: 1, losses: true},
@@ -85,6 +87,10 @@ func (w *world) drawPlan() {
 	}
 	if p.splits {
 		w.allowForSplits()
+	}
+	if p.waylays && w.chance(0.5) {
+		p.limits.Absence, p.waylaying = 2*sec, 0.4
+		p.faults = append(some(w, 0.3, p.faults), fault{"long absence", (*world).absent})
 	}
 	var names []string
 	for _, f := range p.faults {
@@ -146,6 +152,7 @@ func (w *world) allowForSplits() {
 	p.storm = max(p.storm, w.between(12*sec, 20*sec))
 	w.drawLimits()
 	p.limits.Absence, p.limits.Patience = 2*sec, 2*sec
+	p.linger = p.linger && p.limits.Retention < time.Hour
 }
 
 // drawSurroundings draws the network, the disks and the clocks, given the chance of datagrams.

@@ -65,7 +65,10 @@ var plants = []plant{
 	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
 	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
-	{"stayer-needs-no-mark", harm, []edit{{"replica/edition.go", " && next.Mark == r.orders.markHash", ""}}},
+	{"stayer-needs-no-mark", harm, []edit{
+		{"replica/edition.go", " && next.Mark == r.orders.markHash", ""},
+		{"internal/server/steer.go", " && s.holdsMark()", ""},
+	}},
 	// Clients' receipts show a fork as well as the witnesses' own reports do, and both are compared here.
 	{"witnesses-do-not-compare", harm, []edit{
 		{"internal/witness/witness.go", "\tw.swap(now)\n", ""},
