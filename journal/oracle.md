@@ -107,7 +107,54 @@ At 3aecf96, 15 failed otherwise, as did one of 480 seeds with larger unions:
 At 5983134 one seed failed: a witness kept challenging a server that had left its seat on an old disk. Giving that stream up broke seed 7,287 at da28614, where the server came back and went on with it.
 At a0675fd all 20,000 pass.
 
-The oracle allows a rogue ten minutes to delay a move, as the threat model does, and then demands the move. It has never made rival moves with one rogue, which tests by hand did.
+## Rival moves
+
+Tests by hand had found that one rogue can bring about two moves from one roster ([third-signature.md](third-signature.md)). The simulator never had. That takes a fork, a partition
+longer than `absence` that nothing crosses, and a spare server on each side, all at once, and it drew each of those on its own.
+
+| Option | Seeds of 40 with rival moves, before the third signature |
+|---|---:|
+| A long partition that deals the spare servers evenly, with the rogue forking across it if it has a seat there | 6 |
+| The same, aimed at a shard of the rogue's, which keeps its good standing until then and rests meanwhile. Chosen | 19 |
+
+Seeds that end in 6 now begin so, and the rogue then goes back to its tricks. The oracle demands that no two honest members, clients included, ever hold different moves from one roster.
+In 20,000 seeds the honest replicas committed the marks of rival moves 1,056 times.
+
+We also read two concessions against the promises, and narrowed both.
+
+- **Ten minutes for each rogue to delay a move.** The threat model allows that, and none of the four claims is about moves. But it was granted for any rogue anywhere. It now goes only to one that is invited before any honest server.
+- **Any loss, with two failed seats and a successor that lacks the records.** That went too far, since the design lets a lost disk and a rogue undo only what is not confirmed. It now takes a waiver, or two rogue firms.
+
+The first sweep of 20,000 seeds, and a trial before it, found these. Each has a test now.
+
+| Symptom | The rule that failed | Mended at |
+|---|---|---|
+| A fork was never proven | A witness that had left said that an old position was gone. The other took that to mean that it would report no more, and dropped its record | 8d8dee0 |
+| A shard started again empty, and lost confirmed writes | Only floors kept a successor from being elected. A proof waived the rogue's, and the other stayer was wiped. The wider concession had hidden this | dd717b7 |
+| One lost disk stopped a shard | A server that came back as a successor still said that it had lost data | dd717b7 |
+| A refill never ended | A put that was cut from the log left its value beside the delete that took its place, and the receiver refused the pair | 822fadb |
+| Thirty elections a minute, for ever | A successor told only the leaver that it was ready. That passed the lead on, and was handed it back | e04640e |
+
+The oracle was wrong twice. It demanded a move of a shard that may wait, if a rogue helped it to serve meanwhile. And it did not know that a move now waits while both its leaver and its arbiter
+are rogues. In both cases the firms now step in, and the shard must then heal. We had also let some of the new seeds wait for an hour's `retention` to pass, and they ran out of real time.
+
+**Still open.** A second sweep, with those mends, had 13 other failures, and the oracle excuses none of them.
+
+| Seeds | Symptom |
+|--:|---|
+| 5 | Rival moves, after the firms drained or evicted the arbiter during the partition. The threat model states that limit |
+| 1 | A fork is not proven, after the firms evicted an honest replica that had seen one branch |
+| 3 | `Confirm` waits for ever after a waiver. The witness fetches the same segment again and again |
+| 2 | After lost disks, a server never drops its first segment |
+| 2 | With a rogue in a seat, a replica stays behind, or waits for a grant and names the wrong peer |
+
+The first sweep also had two seeds in which an old disk, after several losses, showed a good one to be old. The shard waited, and the oracle did not know why.
+
+We then had the arbiter crash in three of ten such partitions, so that the two sides often meet with no move made. Seeds 1 to 5,000 then found two more faults.
+
+- **A shard did not serve again after a proof.** A follower had restarted, and held what its leader lacked. It would give that up only after an election, and below its floor it could call none. It now gives way at once.
+- **`Confirm` passed for a write that was erased (2 seeds). This is open, and breaks claim 3.** An honest leader of one branch later installed the other branch's snapshot over what it had committed, within one stream.
+  Its witness took the later commits of that stream to cover its earlier replies.
 
 ### Planted bugs
 
@@ -116,4 +163,12 @@ The oracle allows a rogue ten minutes to delay a move, as the threat model does,
     LEDGERWATCH_PLANTS=1 go test -timeout 2h -run PlantedBugs ./internal/lab/sim
 
 At 5983134, 33 of its 34 plants were noticed, most within 500 seeds and the slowest at seed 4,390. A stayer that needs no mark was not, in 10,000 seeds.
-That takes a fork or two lost disks at one exact moment of a move, and is left to the model in `model/`.
+The shortest way to harm is for both stayers to lose their disks before the successor has heard from them, and faults that were aimed at a move had struck one server at a time.
+Now both stayers may forget it at once, and a rogue among them goes back to a past disk. The other way, by a fork and a skip, is still left to the model (`AdoptsWithoutMark`).
+
+| Plant | Seeds that notice it |
+|---|---|
+| `stayer-needs-no-mark`, now taken out of both places that enforce it | 3 of 5,000 |
+| `move-needs-no-third-signature` | About 80 of 2,000 |
+| `any-successor-approves` | 46 of 1,000 |
+| `leaver-approves-a-rival` | 1 of 2,000 in one build, and none in another. The arbiter must be away, and the rogue must let just the right frame cross |

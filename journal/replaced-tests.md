@@ -76,7 +76,7 @@ A test with no package is in `internal/server`.
 
 | Check | What it expected | What happens |
 |---|---|---|
-| The simulator, with a rogue | A seat moves within 60 s | Each rogue is allowed ten minutes by a slow clock, even one with no seat in that shard. What follows the move has 60 s more |
+| The simulator, with a rogue | A seat moves within 60 s | Ten minutes by a slow clock are allowed for each rogue that is not proven guilty, and is invited to that seat before any honest server. What follows the move has 60 s more. Where a shard may wait, the firms sign the amendment after 50 s, even if it serves |
 | Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
 | `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | A signature that waits to be compared outlasts a restart | It is forgotten. Nobody has acted on it, but no proof follows |
