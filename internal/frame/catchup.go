@@ -37,20 +37,24 @@ type SegmentAsk struct {
 	Reach uint64
 	// AnyCertificate says that a former or an outside witness's will do.
 	AnyCertificate bool
+	// Skip says that the witness is far behind, and would rather start at the present than have Need.
+	Skip bool
 }
 
 func (*SegmentAsk) kind() kind { return kindSegmentAsk }
 
 func (f *SegmentAsk) append(b []byte, _ *coder) []byte {
 	b = f.HaveStream.Append(wire.AppendUint(f.Stream.Append(b), f.Need))
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Have), f.Reach), f.AnyCertificate)
+	b = wire.AppendUint(wire.AppendUint(b, f.Have), f.Reach)
+	return wire.AppendBool(wire.AppendBool(b, f.AnyCertificate), f.Skip)
 }
 
 func (f *SegmentAsk) read(r *wire.Reader, _ *coder) {
 	f.Stream.Read(r)
 	f.Need = chain.ReadPosition(r)
 	f.HaveStream.Read(r)
-	f.Have, f.Reach, f.AnyCertificate = r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition), r.Bool()
+	f.Have, f.Reach = r.UintBelow(chain.MaxPosition), r.UintBelow(chain.MaxPosition)
+	f.AnyCertificate, f.Skip = r.Bool(), r.Bool()
 }
 
 // A Segment answers a SegmentAsk. Decoding checks only the certificate.

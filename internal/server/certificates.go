@@ -94,7 +94,7 @@ func (n *Node) certified(list []evidence.Certificate) {
 		start, _, retained := s.log.SegmentAt(t.Checkpoint.Position)
 		if retained && start.Position == t.Checkpoint.Position && start.Hash() == t.Checkpoint.Hash && s.certificates.add(t) {
 			n.Disk.Set(storage.Row(storage.RowCertificates, s.id), wire.AppendList(nil, s.certificates.list, (*evidence.Certificate).Append))
-			s.resumeAsks(n.Host.Now())
+			s.resumeAsks()
 		}
 	}
 }

@@ -19,7 +19,8 @@ import (
 //
 // A feed points into the third replica's, and may lose a part with its connection. A witness that is
 // stuck asks for it again, and if need be has the third's messages inlined for a while. So a
-// third replica that is cut off, dead or a rogue costs bytes and not a stall.
+// third replica that is cut off, dead or a rogue costs bytes and not a stall. The messages of one that has
+// just come back, or says that it is behind, are inlined unasked: it must not hold up the two that are well.
 
 // feeding is the state of one stream's feed to one witness.
 type feeding struct {
@@ -42,7 +43,7 @@ func (s *shard) feed(peer *peerReplica, in *replica.Input, from arrival, heard b
 	}
 	source := witness.Source{Current: heard, Sender: from.sender, Keys: s.keys}
 	if from.seal != nil && in.Seat != peer.seat {
-		if source.Hash = from.seal.Hash(from.index); now < peer.inlineUntil {
+		if source.Hash = from.seal.Hash(from.index); now < peer.inlineUntil || s.third(peer).server.unsteady(now) {
 			source.Sender = evidence.SenderOf(from.seal.Authenticator(from.index))
 		}
 	}
@@ -98,9 +99,6 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 		if peer.server.id != from || peer.server.exposed() || peer.reading || now < peer.refeedAt && !goesOn {
 			continue
 		}
-		if now < peer.returning.certifyBy && peer.returning.skips(ask.From) {
-			continue // it asked before it knew how far behind it is
-		}
 		if ask.Inline && now >= peer.inlineUntil {
 			if now > peer.inlineUntil+maxInline {
 				peer.inlineFor = 0
@@ -115,7 +113,7 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 
 // feedFromDisk feeds a witness from a position to the end of that segment, and signs the end.
 func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
-	n, stream, from := s.n, s.stream(), ask.From
+	n, stream, from, began := s.n, s.stream(), ask.From, s.n.Host.Now()
 	first, _, _ := s.log.Span(stream.ID())
 	start, end, retained := s.log.SegmentAt(from)
 	if !retained || from <= first || from > end.Position {
@@ -133,6 +131,9 @@ func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
 			defer view.Close()
 			run, err := again.read(view, start, end.Position)
 			return func() {
+				// Requests that were made while this one waited must not be answered as well.
+				now := n.Host.Now()
+				peer.refeedAt = max(peer.refeedAt, now+now-began)
 				if peer.reading = false; err != nil {
 					return // the witness will ask for a segment
 				}

@@ -199,9 +199,6 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	if n.err != nil || n.disputes.Handle(from, f) {
 		return
 	}
-	if ping, is := f.(*frame.Ping); !is || !ping.Refused() {
-		n.expect(from.Member)
-	}
 	switch f := f.(type) {
 	case *frame.Requests:
 		n.request(from, f)
@@ -275,7 +272,7 @@ func (n *Node) Tick() {
 		s.steer(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
-		s.resumeAsks(now)
+		s.resumeAsks()
 		if s.id.HadTurn(time.Second, n.lastTick, now) {
 			s.truncate(now)
 		}

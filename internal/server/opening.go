@@ -184,6 +184,10 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 	}
 	for i := range s.peers {
 		peer, third := &s.peers[i], v.Peers[s.peers[1-i].seat]
+		if s.n.witness.FarBehind(peer.server.id, s.id) { // its grant would be skipped, so ask as soon as that is done
+			s.rejoinAt, s.rejoinWait = min(s.rejoinAt, now+resendAfter), 0
+			continue
+		}
 		if p := v.Peers[peer.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == peer.seat) && !p.Condemned && peer.server.upSince != 0 {
 			s.logEvent(replica.Rejoin, peer.seat)
 		}

@@ -22,7 +22,6 @@ type peerServer struct {
 	heardAt         time.Duration
 	pingAt          time.Duration
 	upSince         time.Duration // 0 unless each hears the other
-	expectedAt      time.Duration // when it was last up, or its return was prepared for
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
@@ -77,6 +76,11 @@ func (p *peerServer) exposed() bool           { return p.n.disputes.State(p.id) 
 func (p *peerServer) trusted() bool           { return p.n.trusts(p.id) }
 func (p *peerServer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
+// unsteady reports whether the peer's feed is likely to reach its other witness late, or not at all.
+func (p *peerServer) unsteady(now time.Duration) bool {
+	return p.upSince == 0 || now-p.upSince < steadyFor || p.recovering || p.behind
+}
+
 // fitToLead reports whether the peer has been back for long enough to be handed its shards. One that is
 // still catching up on others would serve these slowly, but a refill may take hours.
 func (p *peerServer) fitToLead(now time.Duration) bool {
@@ -130,13 +134,11 @@ func (n *Node) ping(now time.Duration) {
 		}
 		if !p.heard(now) {
 			p.upSince = 0
-		} else if p.upSince != 0 {
-			p.expectedAt = now
 		}
 		if now >= p.pingAt {
 			p.pingAt = now + every - TickEvery/2
 			n.send(p.address(), &frame.Ping{
-				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now), Leaving: n.leaving(),
+				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now) && !recovering, Leaving: n.leaving(),
 				Active: active, Recovering: recovering, Charter: n.charter().Digest(),
 			})
 		}

@@ -242,7 +242,7 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	usable, ahead := 0, 0
 	for i := range s.peers {
 		peer := &s.peers[i]
-		if peer.server.usable() {
+		if peer.server.usable() && !s.n.witness.FarBehind(peer.server.id, s.id) { // or else its answer would wait
 			if usable++; peer.seat < s.seat && peer.server.trusted() && !peer.server.leaving && !peer.server.silent(now) {
 				ahead++
 			}

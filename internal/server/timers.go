@@ -51,9 +51,9 @@ const (
 	forgetAfter                = 30 * time.Second
 )
 
-// A peer's return: returning.go.
+// A witness that skips: returning.go.
 const (
-	longAbsence   = 5 * time.Second
+	closeEvery    = 2 * time.Second
 	certifyWithin = 500 * time.Millisecond
 )
 

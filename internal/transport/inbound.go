@@ -131,7 +131,7 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 
 	for lane := range lanes {
 		if l := t.links[c.peer.Member][lane].Load(); l != nil {
-			signal(l.retry)
+			l.hurry()
 		}
 	}
 	select {

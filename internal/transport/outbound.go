@@ -34,6 +34,7 @@ type link struct {
 	mu      sync.Mutex
 	address string                  // of the latest attempt
 	abort   context.CancelCauseFunc // ends the latest attempt
+	calling time.Time               // since when that has had no answer from the server's machine, or zero
 }
 
 // startLink returns nil if the transport is closed.
@@ -111,7 +112,7 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	defer end(nil)
 	l.mu.Lock()
 	address := t.route(l.to)
-	l.address, l.abort = address, end
+	l.address, l.abort, l.calling = address, end, time.Now()
 	l.mu.Unlock()
 	failed := func(err error) (time.Duration, error) {
 		end(err)
@@ -121,6 +122,9 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	dialling, cancel := context.WithTimeout(ctx, t.timing.handshake)
 	defer cancel()
 	raw, err := new(net.Dialer).DialContext(dialling, "tcp", address)
+	l.mu.Lock()
+	l.calling = time.Time{}
+	l.mu.Unlock()
 	if err != nil {
 		return failed(err)
 	}
@@ -147,6 +151,17 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	began := time.Now()
 	why = c.exchange(l.queue, idle)
 	return max(time.Since(began), 1), why
+}
+
+// hurry says that the server has just connected, so the way to it is open. A call that was made while
+// it was not is begun again: the kernel repeats one only after seconds, and its frames would be lost with it.
+func (l *link) hurry() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.calling.IsZero() && time.Since(l.calling) > maxBackoff/2 {
+		l.abort(errRerouted)
+	}
+	signal(l.retry)
 }
 
 // reroute ends the connection or the back-off, if the route has changed.

@@ -114,6 +114,9 @@ func (a *audit) level() bool {
 // hear takes in a pending authenticator that came from the server itself.
 func (a *audit) hear(c pendingAuth) {
 	a.heardAt = c.at
+	if c.message != nil {
+		a.shard.noteUrgency(c.message.Input.Message, c.at)
+	}
 	rejoins := c.message != nil && c.message.Input.Message.Type.Joins() && a.waived()
 	switch {
 	case c.stream == a.target.stream:
@@ -329,7 +332,7 @@ func (a *audit) stop() {
 	a.replay.feed.clear()
 	a.leaveTip()
 	a.replay.becomeAbsent()
-	a.grant, a.strays = nil, nil
+	a.grant, a.strays, a.catching.unanswered, a.catching.queued = nil, nil, false, false
 	a.endRequest()
 }
 

@@ -176,7 +176,7 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 // mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other
 // peer's gap is worth waiting for.
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
-	settled := a.share.segments == 0 && !a.needsSegment() && !a.third().needsSegment()
+	settled := len(a.w.turns.holding) == 0 && a.share.segments == 0 && !a.needsSegment() && !a.third().needsSegment()
 	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > backfillAfter)
 }
 
@@ -320,12 +320,8 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 
 // backfillShare returns in how many parts of the time backfilling gets one.
 func (w *Witness) backfillShare() float64 {
-	const roomyLoad, fullLoad, roomyShare, fullShare = 0.7, 0.95, 2, 10
-	if w.Load == nil {
-		return roomyShare
-	}
-	fullness := min(max((w.Load()-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
-	return roomyShare + fullness*(fullShare-roomyShare)
+	const roomyShare, fullShare = 2, 10
+	return roomyShare + w.fullness()*(fullShare-roomyShare)
 }
 
 // fillGap adds what a replay has verified to the record.

@@ -36,10 +36,15 @@ const (
 // catching is an audit's attempts to reach the pending authenticators in its inbox.
 type catching struct {
 	request      requestState
+	unanswered   bool          // the last request for a segment is, though its time may be up
+	queued       bool          // it awaits its turn
 	lacksRoot    bool          // the last segment or input could not be replayed on this server's records
 	progressAt   time.Duration // when the record last grew
 	stalledAt    time.Duration // when the server was first asked for something since, or 0
 	feedAskAt    time.Duration // the earliest time for the next request of each kind
+	feedAskWait  time.Duration // between requests for the feed that get nowhere
+	answeredAt   time.Duration // when one of those was first answered, or 0
+	gapAt        time.Duration // when a part of the feed was last missing
 	segmentAt    time.Duration
 	restartedAt  time.Duration // when the replay last came from a segment
 	refedAt      time.Duration // when the feed was last asked for
@@ -52,7 +57,18 @@ type catching struct {
 	seenAt map[charter.ID]time.Duration
 }
 
-func (c *catching) progressed(now time.Duration) { c.progressAt, c.stalledAt, c.feedAskAt = now, 0, 0 }
+func (c *catching) progressed(now time.Duration) {
+	c.progressAt, c.stalledAt, c.feedAskAt, c.feedAskWait, c.answeredAt = now, 0, 0, 0, 0
+}
+
+// feedFails reports whether to stop asking for the feed. It has been fed again in vain, or the server has been
+// silent for so long that it can hardly just be slow. A slow one would take far longer over a segment.
+func (c *catching) feedFails(now, patience time.Duration) bool {
+	if c.answeredAt != 0 {
+		return now-max(c.answeredAt, c.restartedAt) >= segmentAfter
+	}
+	return c.stalledAt != 0 && now-max(c.stalledAt, c.restartedAt) >= patience*4/5
+}
 
 func (c *catching) asking(now time.Duration) { c.stalledAt = cmp.Or(c.stalledAt, now) }
 
@@ -70,18 +86,24 @@ func (a *audit) catchUp(now time.Duration) {
 	if a.present() && a.w.Reachable(a.third().server) {
 		c.thirdSeenAt, c.seenAt[a.third().server] = now, now
 	}
-	if c.request == asked && now-c.askedAt > a.w.charter().Limits().Patience/2 {
+	patience := a.w.charter().Limits().Patience
+	if c.request == asked && now-c.askedAt > patience/2 {
 		a.endRequest()
 	}
+	if c.queued = a.awaitsTurn(now); c.queued {
+		a.replay.feed.clear()
+		c.challengedAt = now
+		return
+	}
 	if first == nil {
-		c.stalledAt = 0
+		c.stalledAt, c.answeredAt, c.feedAskWait = 0, 0, 0
 		return
 	}
 	waited := now - max(first.at, c.progressAt)
 	canFollow := !a.needsSegment()
 	switch {
 	case a.ready && canFollow:
-	case canFollow && (c.stalledAt == 0 || now-max(c.stalledAt, c.restartedAt) < segmentAfter):
+	case canFollow && !c.feedFails(now, patience):
 		a.askForFeed(now, waited)
 	case c.request == idle && now >= c.segmentAt && !a.canWait(now, waited):
 		a.askForSegment(now)
@@ -111,15 +133,23 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	// The feed comes ahead of an authenticator, so no waiting mends a gap in it.
 	gap := p.mayStep() && !p.feed.reaches(p.head.Position+1)
 	thirdHelps := a.resident() && a.third() != nil && a.w.Reachable(a.third().server) && a.third().keepsUp(now)
+	if gap {
+		c.gapAt = now
+	}
+	// Two streams that are both fed again wait for each other. One that is up to date waits for no other.
+	together := thirdHelps && a.third().refeeding(now) && now-c.gapAt < 2*feedAskLater
 	switch {
 	case now < c.feedAskAt:
 		return
 	case gap || urgent && !thirdHelps:
-	case waited < wait || thirdHelps && a.third().refeeding(now) && waited < feedAskLater:
+	case waited < wait || together && waited < feedAskLater:
 		return
 	}
-	c.asking(now)
-	c.feedAskAt, c.refedAt = now+max(wait, feedAskEvery), now
+	if c.asking(now); now-a.heardAt > awayAfter {
+		return // by the time that the server heard this, a skip would be better
+	}
+	c.feedAskWait = min(max(wait, feedAskEvery, 2*c.feedAskWait), maxFeedAskWait)
+	c.feedAskAt, c.refedAt = now+c.feedAskWait, now
 	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: !thirdHelps || !gap && p.mayStep()})
 }
 
@@ -143,7 +173,11 @@ func (a *audit) canWait(now, waited time.Duration) bool {
 		return false
 	}
 	unhurried := a.inbox.messages == 0 || a.own().View().Offer != nil
-	return unhurried && (waited < feedAskLater || now-a.catching.askedAt < idleSegmentEvery)
+	every := idleSegmentEvery
+	if a.own().View().Offer != nil && now >= a.shard.urgentUntil {
+		every = snapshotSegmentEvery
+	}
+	return unhurried && (waited < feedAskLater || now-max(a.catching.askedAt, a.catching.restartedAt) < every)
 }
 
 func (a *audit) askForSegment(now time.Duration) {
@@ -153,20 +187,21 @@ func (a *audit) askForSegment(now time.Duration) {
 		return
 	}
 	// Those that no message waits for leave room for those that one does.
-	if room := maxShareSegments - a.share.segments; room == 0 || room == 1 && a.inbox.messages == 0 {
+	if room := maxShareSegments - a.share.segments; room <= 0 || room == 1 && a.inbox.messages == 0 {
+		c.challengedAt = now // it is not the server that keeps it waiting
 		return
 	}
 	c.asking(now)
-	c.request, c.askedAt = asked, now
+	c.request, c.askedAt, c.unanswered = asked, now, true
 	a.share.segments++
-	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.record.tip() == nil)}
+	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.record.tip() == nil), Skip: a.farBehind(now)}
 	if tip := a.record.tip(); tip != nil {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {
 			a.remind(&tip.last, now)
 		} else if !a.hasRoom(maxRuns / 2) {
 			// Each skip is a run, and the other witness can cause any number. The rest of the record is for restarts.
-			ask.Need = tip.last.Position
+			ask.Need, ask.Skip = tip.last.Position, false
 		}
 		if a.resident() && (a.replay.state == absent || a.replay.state == following && !a.level()) && !c.lacksRoot {
 			ask.Reach = a.own().View().RootIndex + rootsAhead*replica.RootEvery
@@ -186,10 +221,13 @@ func (a *audit) endRequest() {
 func (w *Witness) Segment(from charter.ID, f *frame.Segment) {
 	stream := f.Segment.End.Stream
 	a := w.find(stream.Server, stream.Shard)
-	if a == nil || from != stream.Server || a.catching.request != asked || f.Segment.Full == nil {
+	if a == nil || from != stream.Server || !a.catching.unanswered || f.Segment.Full == nil {
 		return
 	}
-	a.catching.request = checking
+	if a.catching.request == idle { // it is late, but to ask again would cost both sides as much again
+		a.share.segments++
+	}
+	a.catching.request, a.catching.unanswered = checking, false
 	if tip := a.record.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
 		f.Segment.End = tip.last.authenticator()
 	}

@@ -111,7 +111,12 @@ func (a *audit) admittedLost(stream chain.Stream, position uint64) bool {
 
 func (a *audit) challengeStall(now time.Duration) bool {
 	c := &a.catching
-	if c.stalledAt == 0 || a.inbox.first() == nil || now < max(c.stalledAt, c.challengedAt)+a.w.charter().Limits().Patience/2 || c.request == checking || !a.mayChallenge() {
+	// A server that is there, and slow, would be slower still for a challenge.
+	wait := a.w.charter().Limits().Patience / 2
+	if a.w.Reachable(a.server) {
+		wait *= 4
+	}
+	if c.stalledAt == 0 || a.inbox.first() == nil || now < max(c.stalledAt, c.challengedAt)+wait || c.request == checking || !a.mayChallenge() {
 		return false
 	}
 	from, stream := uint64(0), a.target.stream
@@ -135,9 +140,9 @@ func (a *audit) challengeStall(now time.Duration) bool {
 // does reach it, or is given up.
 func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
 	switch waited := now - c.at; {
-	case waited < strayWait, a.gaps(c.stream).Holds(c.Position):
+	case waited < strayWait, a.catching.queued, a.gaps(c.stream).Holds(c.Position):
 		return false
-	case a.postponed(c.stream).Holds(c.Position):
+	case a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.record.tip().last.Position && a.w.Reachable(a.server):
 		return waited >= postponedStrayWait
 	}
 	return true

@@ -127,7 +127,11 @@ func (a *audit) pushOutput(out *replica.Output, digest wire.Hash, now time.Durat
 // hearFeed queues a run of the feed, for advance to replay.
 func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
 	a.heardAt = now
-	for _, item := range a.replay.feed.add(run, a.shard.seat, salt, now) {
+	items := a.replay.feed.add(run, a.shard.seat, salt, now)
+	if c := &a.catching; c.stalledAt != 0 && c.answeredAt == 0 && len(items) > 0 && items[0].position <= a.replay.head.Position+1 {
+		c.answeredAt = now
+	}
+	for _, item := range items {
 		for i := range item.input.Requests {
 			if key := item.input.Requests[i].Key; key != nil { // or else it is a pointer, to something that was expected before
 				a.shard.state.Expect(key, false)

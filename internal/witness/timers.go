@@ -7,14 +7,19 @@ import "time"
 const (
 	feedAskSoon, feedAskLater = 20 * time.Millisecond, 500 * time.Millisecond
 	// feedAskEvery is the least time between two requests for the same part of a feed.
-	feedAskEvery = 100 * time.Millisecond
-	// segmentAfter is how long requests for the feed may get nowhere.
+	// It doubles up to maxFeedAskWait.
+	feedAskEvery, maxFeedAskWait = 100 * time.Millisecond, time.Second
+	// segmentAfter is how long answers to requests for the feed may get nowhere.
 	segmentAfter = 1500 * time.Millisecond
 	// awayAfter is how long a record has stood still when its witness counts as having been away.
 	awayAfter = 5 * time.Second
 	// idleSegmentEvery is the least time between segments that the shard is not waiting for,
 	// and after one that was of no use.
 	idleSegmentEvery = 2 * time.Second
+	// snapshotSegmentEvery is the same while the records that the last one lacked are being fetched.
+	snapshotSegmentEvery = 4 * time.Second
+	// longestTurn bounds a shard's turn to catch up, or a rogue would never let it end.
+	longestTurn = 3 * time.Second
 	// Each new stream costs a segment. A server that keeps opening them waits longer each
 	// time, up to maxNewStreamWait, until it has opened none for newStreamsForgotten.
 	minNewStreamWait, maxNewStreamWait = 50 * time.Millisecond, 2 * time.Second
@@ -28,7 +33,7 @@ const (
 	outputLife = 4 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
 	strayWait = 1500 * time.Millisecond
-	// postponedStrayWait is the same for one that the witness is skipping to. Its server could drag that out for ever.
+	// postponedStrayWait is the same for one that the replay is on its way to. Its server could drag that out for ever.
 	postponedStrayWait = 30 * time.Second
 	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
 	overdueEvery = 15 * time.Second

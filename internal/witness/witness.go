@@ -61,6 +61,7 @@ type Witness struct {
 	parcels uint64 // heard so far
 
 	challenges challenges
+	turns      turns
 	backfills  backfills
 	swaps      swaps
 	presence   presence
@@ -77,6 +78,8 @@ type shard struct {
 	audits     []*audit
 	hastened   uint64 // for which parcel, last
 	executions replica.Executions
+	// When its turn to catch up ends, and until when it needs none.
+	turnEnds, urgentUntil time.Duration
 	// The rest is set only while this server has a seat.
 	seated    bool
 	seat      replica.Seat
@@ -222,7 +225,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 	}
 	for _, feed := range p.Feeds {
 		stream := chain.Stream{Server: p.Seal.Server, Incarnation: p.Seal.Incarnation, Shard: feed.Shard, Number: feed.Number}
-		if a := w.residentAudit(stream); a != nil && a.follows(stream) {
+		if a := w.residentAudit(stream); a != nil && a.follows(stream) && !a.catching.queued {
 			a.hearFeed(feed.Run, p.Salt, now)
 		}
 	}
@@ -360,6 +363,12 @@ func (w *Witness) Behind(server charter.ID, id charter.Shard) bool {
 	return a == nil || a.inbox.first() != nil
 }
 
+// FarBehind reports whether this witness is to skip much of a server's stream, and the messages in it.
+func (w *Witness) FarBehind(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && a.farBehind(w.World.Now())
+}
+
 // CatchingUp reports whether the feed of some peer that is in reach cannot take its replay to what waits.
 func (w *Witness) CatchingUp() bool {
 	return slices.ContainsFunc(w.audits, func(a *audit) bool { return a.needsSegment() && a.present() && w.Reachable(a.server) })
@@ -369,6 +378,7 @@ func (w *Witness) CatchingUp() bool {
 func (w *Witness) Tick() {
 	now := w.World.Now()
 	w.presence.tick(now, w.inTouch())
+	w.giveTurns(now)
 	var certificates certificateBatch
 	for _, a := range w.audits {
 		a.tick(now, &certificates)

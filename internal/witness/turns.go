@@ -1,0 +1,80 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A server that has been away is far behind on all its shards at once. Catching up with one takes several
+// steps: a segment, an offer, a snapshot, the feed since. The shard moves on meanwhile, so a step that comes late
+// spoils those before it. If all shards shared the processors, all steps would come late, and be made again, for
+// ever. So the shards take turns, a few at a time. One that waits asks for nothing, keeps no feed and times nobody.
+//
+// A shard that cannot serve without this replica does not wait.
+
+// How many shards have a turn at once, on a machine with room and on a full one.
+const roomyTurns, fullTurns = 8, 2
+
+// turns are the shards that are far behind.
+type turns struct{ holding, waiting []*shard }
+
+// farBehind reports whether an audit's next step is to skip. One that has just skipped, and has no
+// records yet, is still on its way.
+func (a *audit) farBehind(now time.Duration) bool {
+	tip := a.record.tip()
+	if tip == nil || !a.present() || !a.needsSegment() || a.replay.state == rootless && now-a.catching.restartedAt < awayAfter {
+		return false
+	}
+	return a.inbox.last().Position >= max(tip.last.Position, a.replay.head.Position)+frame.FarAway
+}
+
+// noteUrgency looks at a message for a sign that the shard waits for this replica. A leader that has lost
+// its other follower soon steps down, and stands for election.
+func (s *shard) noteUrgency(m *replica.Message, now time.Duration) {
+	if m.Type == replica.JoinRequest || m.Type == replica.PreVote || m.Type == replica.Vote {
+		s.urgentUntil = now + messageLife
+	}
+}
+
+// awaitsTurn reports whether an audit is far behind, and must wait. Its shard is then in the queue.
+func (a *audit) awaitsTurn(now time.Duration) bool {
+	s, all := a.shard, &a.w.turns
+	if !a.farBehind(now) || slices.Contains(all.holding, s) || now < s.urgentUntil {
+		return false
+	}
+	if !slices.Contains(all.waiting, s) {
+		all.waiting = append(all.waiting, s)
+	}
+	a.w.giveTurns(now)
+	return !slices.Contains(all.holding, s)
+}
+
+// giveTurns ends the turns that are over, and gives their places to the shards that have waited longest.
+func (w *Witness) giveTurns(now time.Duration) {
+	all := &w.turns
+	all.holding = slices.DeleteFunc(all.holding, func(s *shard) bool { return now >= s.turnEnds || s.caughtUp(now) })
+	places := roomyTurns - int(w.fullness()*(roomyTurns-fullTurns)+0.5)
+	for len(all.waiting) > 0 && len(all.holding) < places {
+		s := all.waiting[0]
+		s.turnEnds, all.holding, all.waiting = now+longestTurn, append(all.holding, s), all.waiting[1:]
+	}
+}
+
+// caughtUp reports whether nothing is under way that the shard's turn is for.
+func (s *shard) caughtUp(now time.Duration) bool {
+	return !slices.ContainsFunc(s.peers[:], func(a *audit) bool {
+		return a != nil && (a.catching.request != idle || a.farBehind(now) || a.inbox.messages > 0 && a.needsSegment() || a.own().View().Offer != nil)
+	})
+}
+
+// fullness returns 0 while the machine has processors to spare, and rises to 1 as they run out.
+func (w *Witness) fullness() float64 {
+	const roomyLoad, fullLoad = 0.6, 0.85
+	if w.Load == nil {
+		return 0
+	}
+	return min(max((w.Load()-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
+}
