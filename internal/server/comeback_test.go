@@ -210,3 +210,26 @@ func stepHonestly(_ charter.Shard, r *replica.Replica, state trie.State, in *rep
 }
 
 func headOf(c storage.Checkpoint) chain.Head { return chain.Head{Position: c.Position, Hash: c.Hash()} }
+
+func TestLeaderIsNotBlamedForHandingBack(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.shard(0).logEvent(replica.Transfer, 1)
+	u.await(patience, "seat 1 leads", func() bool { return u.view(0).Lead == 1 })
+	u.await(promised, "seat 0 leads again", func() bool { return u.view(0).Lead == 0 })
+	if faults := u.shard(0).peerAt(1).nuisance.faults; faults > 0 {
+		t.Errorf("seat 0 holds %d faults against seat 1", faults)
+	}
+}
+
+func TestSilentLeaderOfABusyShardIsReplacedWithinASecond(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.keepBusy()
+	u.run(promised / 2)
+	u.cutOff(0)
+	began := u.now
+	if u.expectTruth(); u.now-began > time.Second {
+		t.Errorf("the shard answered after %v", u.now-began)
+	}
+}

@@ -83,7 +83,7 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)
-	if s.replica.Term() > term && !in.Message.Type.Joins() {
+	if s.replica.Term() > term && !in.Message.Type.Joins() && !invitesToStand(in.Message) {
 		s.termEndedBy(peer, in.Message, now)
 	}
 }

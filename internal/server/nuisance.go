@@ -92,6 +92,12 @@ func (s *shard) termEndedBy(peer *peerReplica, m *replica.Message, now time.Dura
 	}
 }
 
+// invitesToStand reports whether a message has its receiver start a term. That is no fault of its sender's: a leader
+// that hands over, or a replica that gives its pre-vote, would otherwise be blamed for the very term that it gives away.
+func invitesToStand(m *replica.Message) bool {
+	return m.Type == replica.TakeOver || m.Type == replica.PreVoteAck && !m.Rejected
+}
+
 // wantsRidOf reports whether this replica ignores a peer, or soon will for giving no receipts. It
 // cannot then hold an election against the third replica, which has only come to the same view.
 func (s *shard) wantsRidOf(peer *peerReplica, now time.Duration) bool {

@@ -49,7 +49,7 @@ const (
 	// linksFor is how long verified hashes stay in memory, for the reports that are to come.
 	linksFor = 4 * time.Second
 	// replayFor is how long the replay of a server that has left the shard outlasts its last word.
-	replayFor = time.Minute
+	replayFor = 30 * time.Second
 	// swapEvery is how often two witnesses compare the streams that have moved, and maxSwapWait
 	// how seldom if one does not answer.
 	swapEvery, maxSwapWait = time.Second, 8 * time.Second
