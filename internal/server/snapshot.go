@@ -132,7 +132,10 @@ func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 		return
 	}
 	p := n.peer(to.Member)
-	if len(p.asks) < len(n.shards) {
+	// An ask that is repeated takes the place of the last, or a slow disk would be given ever more to read.
+	if i := slices.IndexFunc(p.asks, func(other *frame.SnapshotAsk) bool { return other.Shard == ask.Shard }); i >= 0 {
+		p.asks[i] = ask
+	} else {
 		p.asks = append(p.asks, ask)
 	}
 	n.supplyNext(p)
