@@ -37,6 +37,12 @@ func fileName(file uint32) string {
 	return fmt.Sprintf("%08d.survivors", file)
 }
 
+func parseFileName(name string) (file uint32, isOurs bool) {
+	digits, _, _ := strings.Cut(name, ".")
+	n, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(n), err == nil && name == fileName(uint32(n))
+}
+
 // files are the files of a data directory other than the index's, all open. Any
 // goroutine may read them, and one may append to each.
 type files struct {
@@ -67,10 +73,9 @@ func (f *files) openAll() error {
 		return err
 	}
 	for _, name := range names {
-		digits, _, _ := strings.Cut(name, ".")
-		if n, err := strconv.ParseUint(digits, 10, 32); err != nil || name != fileName(uint32(n)) {
+		if number, isOurs := parseFileName(name); !isOurs {
 			continue
-		} else if err := f.openOne(uint32(n)); err != nil {
+		} else if err := f.openOne(number); err != nil {
 			return err
 		}
 	}
