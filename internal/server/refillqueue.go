@@ -54,14 +54,18 @@ func (q *refillQueue) ahead(p *refillPlace, now time.Duration) (n int) {
 	return n
 }
 
-// The parts that are on their way may take one part in refillsPart of a server's memory.
-const refillsPart = 8
+const (
+	// With two snapshots from a firm, one's part is read while the other's is stored. More only delay the first.
+	maxRefills = 2
+	// The parts that are on their way may take one part in refillsPart of a server's memory.
+	refillsPart = 8
+)
 
 // refillsAtOnce returns how many snapshots of a line are fetched together.
 func (n *Node) refillsAtOnce() int {
 	if n.MemoryBytes == 0 {
-		return maxSupplying
+		return maxRefills
 	}
 	lines := 2 * (n.charter().Firms() - 1)
-	return min(max(1, n.MemoryBytes/refillsPart/lines/storage.MaxSnapshotPart), maxSupplying)
+	return min(max(1, n.MemoryBytes/refillsPart/lines/storage.MaxSnapshotPart), maxRefills)
 }
