@@ -82,10 +82,9 @@ func (p *peerServer) unsteady(now time.Duration) bool {
 }
 
 // fitToLead reports whether the peer has been back for long enough to be handed its shards. One that is
-// still catching up on others would serve these slowly, but a refill may take hours.
+// still catching up on others would serve these slowly, or not at all until its witness has caught up too.
 func (p *peerServer) fitToLead(now time.Duration) bool {
-	up := now - p.upSince
-	return p.usable() && up >= steadyFor && (!p.recovering || up >= recoversFor)
+	return p.usable() && now-p.upSince >= steadyFor && !p.recovering
 }
 
 func (p *peerServer) heard(now time.Duration) bool {

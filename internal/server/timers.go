@@ -65,8 +65,7 @@ const (
 	heartbeatGap    = 100 * time.Millisecond // between ticks while requests wait in vain
 	campaignStep    = 200 * time.Millisecond // between the seats' first attempts
 	maxWait         = 1500 * time.Millisecond
-	steadyFor       = 2 * time.Second  // before a returned server is handed leadership
-	recoversFor     = 20 * time.Second // or so long, if it says that it is still catching up
+	steadyFor       = 2 * time.Second // before a returned server is handed leadership
 	transferEvery   = 4 * time.Second
 	maxTransferWait = 32 * time.Second
 	deposeAfter     = 3 * time.Second // time for a returned server to clear itself
