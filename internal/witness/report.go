@@ -183,6 +183,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			if f.Verdicts[i] = frame.Ahead; mayRead {
 				f.Verdicts[i] = w.recheck(s.Stream.Shard, s.Reply, &budget)
 			}
+		case a != nil && !w.charter().Member(from).Server && a.refilling():
+			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
 		case a != nil:
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Later:
@@ -213,6 +215,17 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		}
 	}
 	return f
+}
+
+// refilling reports whether this server is fetching a shard's records from nothing. It can confirm no receipt
+// until it has them, and clients would report ever more of them again and again, which slows the refill.
+// The other witness compares them meanwhile, and the two witnesses still compare with each other.
+func (a *audit) refilling() bool {
+	if !a.present() {
+		return false
+	}
+	index, _ := a.shard.state.Latest()
+	return index == 0 && a.own().View().Offer != nil
 }
 
 // judge compares one sighting with the record.
