@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"quayside.example/ledgerwatch/internal/program"
 )
 
 // errReported fails the program when a command has already said why.
@@ -27,6 +29,7 @@ func main() {
 	root := &cobra.Command{
 		Use:           "ledgerwatch-lab",
 		Short:         "Run a Ledgerwatch union on this machine, load it, and break it",
+		Version:       program.This().String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

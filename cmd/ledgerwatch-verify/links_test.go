@@ -43,7 +43,7 @@ func TestLinksNoNetworkOrStorage(t *testing.T) {
 	}
 	for _, path := range list(t, "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".") {
 		name, ours := strings.CutPrefix(path, module)
-		if ours && !slices.Contains(pure, name) && name != "cmd/ledgerwatch-verify" || !ours && !under(path, libraries...) {
+		if ours && !slices.Contains(pure, name) && name != "cmd/ledgerwatch-verify" && name != "internal/program" || !ours && !under(path, libraries...) {
 			t.Errorf("the verifier links %s", path)
 		}
 	}

@@ -15,12 +15,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/replica"
 )
 
 const usage = `Usage: ledgerwatch-verify --charter FILE [--json] EVIDENCE [ANSWER]
        ledgerwatch-verify --charter FILE [--json] [--value FILE] HISTORY [PAGE...]
        ledgerwatch-verify --charter FILE [--json] [--key KEY [--value FILE]] EXPORT...
+       ledgerwatch-verify --version
 
 Says who did what, from the union's charter and the evidence alone. EVIDENCE is
 a proof, a challenge, an admission of loss or a receipt; a receipt may be in
@@ -38,7 +40,7 @@ Exit status:
   3  the evidence is genuine, but proves no guilt
 `
 
-// Scripts take 0 for a conviction, so nothing else may exit with it: not even --help.
+// Scripts take 0 for a conviction, so nothing else may exit with it: not even --help or --version.
 const (
 	exitGuilty = iota
 	exitInvalid
@@ -78,6 +80,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 	valuePath := flags.String("value", "", "")
 	key := flags.String("key", "", "")
 	asJSON := flags.Bool("json", false, "")
+	version := flags.Bool("version", false, "")
 	var paths []string
 	for { // package flag stops at the first file, but flags may follow it
 		if flags.Parse(args) != nil {
@@ -87,6 +90,10 @@ func run(args []string, stdout, stderr io.Writer) int {
 			break
 		}
 		paths, args = append(paths, flags.Arg(0)), flags.Args()[1:]
+	}
+	if *version {
+		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
+		return exitNoVerdict
 	}
 	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Magic) {
 		flags.Usage()

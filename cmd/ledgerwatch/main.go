@@ -60,7 +60,7 @@ func main() {
 }
 
 func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := &cobra.Command{Use: "ledgerwatch", Long: about, SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{Use: "ledgerwatch", Long: about, Version: program.This().String(), SilenceErrors: true, SilenceUsage: true}
 	for _, group := range []struct {
 		title    string
 		commands []*cobra.Command
