@@ -156,4 +156,7 @@ func (f *Certificates) read(r *wire.Reader, c *coder) {
 
 // These are the distances in entries beyond which a skip is cheaper than the feed: for a witness that is keeping
 // at it, and for one that has been away, since the third replica's feed is then missing too.
-const FarBehind, FarAway = 1 << 13, 1 << 9
+const (
+	FarBehind = 1 << 13
+	FarAway   = 1 << 9
+)
