@@ -14,7 +14,7 @@ their logs, a witness that had left confirmed for the losing side. Each time we 
 |---|---|
 | Let rivals exist, and confirm nothing until a third party has stored the move | Built, and last seen at 03a5866. A move never waited. But both sides went on serving after the proof, each leaver had to guess whether the other had left too, and every such case needed a waiver. |
 | Most of the outside witnesses sign each move | Dropped on paper. It would survive a dead arbiter, but each must promise before the move is complete, and promises that are split two and two, with one server dead, block both moves. |
-| The arbiter is a fourth seat, without data, which only a move can change | Dropped on paper. It closes the one gap that is left, below. But draining a server would take a second kind of move for each shard that it is the arbiter of. |
+| The arbiter is a fourth seat, without data, which only a move can change | Dropped on paper. It would need no waiting when an arbiter is replaced. But draining a server would take a second kind of move for each shard that it is the arbiter of. |
 | **The leaver or one fixed server of a fourth firm signs last** | Chosen. |
 
 This is the usual quorum against one liar: three of four, so that any two quorums share an honest member. The third server signs only a move that has both other signatures, and
@@ -32,4 +32,15 @@ The wait for approval before `Confirm` went, and so did the leaver's guess. What
 
 A move takes one more round trip and 65 more bytes. While the leaver and the arbiter are both down, the shard serves on two copies and does not heal. Before, it healed and confirmed nothing.
 
-One gap is left. If the firms replace an arbiter that is cut off, the old one and the new one can each approve a move. That takes an amendment, a rogue replica and a partition longer than `absence`, all at once.
+## When the arbiter is replaced
+
+If the firms drain or evict an arbiter that is cut off, the old one and the new one can each approve a move. We first wrote that down as a limit, since it takes an amendment, a rogue and a long partition
+at once. Then the simulator learnt to fork across long partitions, and met it in 4 such runs of 1,700. The oracle would have needed an excuse.
+
+| Option | What became of it |
+|---|---|
+| The old arbiter hands over | Dropped on paper. One that is evicted is usually dead, so its shards would never get another. |
+| The stayers name the arbiter, and change it only once they have seen all three know the amendment | Dropped on paper. It is Raft's joint consensus over again, with state on disk for each shard, and a rogue leaver can block it. |
+| **The new arbiter waits for `grace`** | Chosen. The promises already suppose that honest servers meet within that time. |
+
+The price is that, for a day after such an amendment, the seat of a dead server in one of that arbiter's shards moves only by a waiver.

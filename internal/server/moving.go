@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/keys"
@@ -283,42 +282,5 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 	}
 	for _, id := range s.n.approvers(move) {
 		s.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})
-	}
-}
-
-// approvers returns the servers that may approve a move, as far as this one knows.
-func (n *Node) approvers(move *charter.Move) []charter.ID {
-	arbiter := n.charter().Arbiter(move.Shard, move.From)
-	if n.disputes.State(arbiter) == dispute.Exposed {
-		// Its firm is the rogue one, so the stayers are honest and certify no rival.
-		return []charter.ID{move.Leaver(), move.To}
-	}
-	return []charter.ID{move.Leaver(), arbiter}
-}
-
-// approve gives a move its third signature. The move is on this server's disk before the signature leaves,
-// and the roster that it starts from is then no longer the newest, so no rival is ever approved here.
-func (n *Node) approve(from transport.Peer, move charter.Move) {
-	c := n.charter()
-	if move.From != c.Roster(move.Shard) {
-		n.disputes.Inquire(from) // one of the two lacks a move
-		return
-	}
-	if c.CheckProposed(&move, keys.ForMoved) != nil || !slices.Contains(n.approvers(&move), n.signer.Member) {
-		return
-	}
-	// A leaver that has committed the mark of another move may have certified that one.
-	if s := n.byShard[move.Shard]; s != nil && s.replica.Marked() {
-		return
-	}
-	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Digest())
-	news := &frame.News{Moves: []charter.Move{move}}
-	if err := n.disputes.Learn(news); err != nil {
-		n.fail(err)
-	}
-	for _, id := range append(move.From.Seats[:], move.To) {
-		if id != n.signer.Member {
-			n.send(transport.Peer{Member: id}, news)
-		}
 	}
 }

@@ -104,6 +104,7 @@ type Node struct {
 
 	invitees map[charter.ID]invitee
 	learning learning
+	settled  settledCharter
 	refillAt time.Duration // when the next part of a snapshot may be asked for
 	refills  refillQueue
 	history  history
@@ -161,6 +162,9 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		return nil, err
 	}
 	if err := n.openWitness(); err != nil {
+		return nil, err
+	}
+	if err := n.settled.load(cfg.Disk, n.charter()); err != nil {
 		return nil, err
 	}
 	if n.log, _, err = storage.OpenLog(cfg.Disk, nil); err != nil {
@@ -290,6 +294,7 @@ func (n *Node) Tick() {
 			s.planMove(now)
 		}
 		n.age(now)
+		n.settled.tick(n.Disk, n.charter(), now)
 		n.forgetPeers(now)
 		n.log.DropSeals()
 		n.abandonLeftFetches(now)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -85,6 +86,25 @@ func TestLeaverApprovesAMoveWhileTheArbiterIsAway(t *testing.T) {
 		return len(moves) > 0 && moves[0].Approver == u.seats[1] && moves[0].To == successor
 	})
 	u.expectTruth()
+}
+
+// The firms evict an arbiter that is cut off, and that has approved a move. The next must not approve a rival at once.
+func TestNewArbiterApprovesNothingUntilTheOldOneMustHaveBeenHeard(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	old, next := u.outside(), u.charter.Outside(0)[1]
+	u.switchOff(1)
+	delete(u.nodes, old)
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(old).Name})
+	grace := u.charter.Limits().Grace
+	u.keep(grace-time.Second, "no seat has moved", func() bool { return u.shard(2).roster.Number == 0 })
+	u.await(patience, "the seat has moved", func() bool { return u.shard(2).roster.Seats[1] == next })
+	u.start(next, u.nodes[next].Disk.(*storage.Memory).Crash(), 2)
+	if u.nodes[next].settled.version != 1 {
+		t.Error("it would wait again after every restart")
+	}
 }
 
 // An arbiter that is proven guilty shows that the stayers are honest. Nothing less lets the successor approve.

@@ -26,6 +26,7 @@ const (
 	RowEvidence     = 'j' // evidence files
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is
+	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 
 // The keys of the [Store]:
