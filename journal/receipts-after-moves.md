@@ -30,3 +30,11 @@ All of 300 seeds now pass.
 They can already move the third seat to a successor that believes what they give it, so after a move nothing more is lost. Without a move a receipt must still be on the verified stream.
 
 **Its limit.** The lookup walks back from the key's newest version, and stops after 2,048. A receipt for a very hot key, or one that asks for a history, is still given up.
+
+## The same lookup, after a snapshot
+
+The simulator then found that `Confirm` could pass for a write that was undone, with one rogue and no lost disk. An honest replica led one branch of a fork. After the proof it was offered the other
+branch's snapshot, and could not see that this replaced entries which it had committed. Its witness took the commits that followed to cover its earlier replies.
+
+The rule that failed was "a stream never gives up a committed entry". We could have made it true, by opening a blank stream for every snapshot. A follower that is merely behind would then lose its vote until both
+peers answered. Instead a checkpoint says where the stream last installed a snapshot, and a commit vouches for no reply before that. The witness looks such a reply up in the key's history.

@@ -81,6 +81,7 @@ func (r *Replica) giveUp(after uint64) {
 
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
+	r.installed = r.position
 	logHash, root, encoded := splitSnapshot(s)
 	if s.Metadata.GetTerm() > r.log.last().term { // or else it is of the same leader, and has what the log has
 		r.giveUp(0)

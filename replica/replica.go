@@ -82,6 +82,7 @@ type kept struct {
 	stream     chain.StreamID
 	line       Line
 	opened     uint64 // position of the stream's first entry
+	installed  uint64 // see [Replica.Installed]
 	membership membership
 	farewell   Seat // the peer whose grant is enough alone, or NoSeat
 	lost       bool // the server has lost data, and has not joined since

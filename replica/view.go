@@ -116,3 +116,7 @@ func (r *Replica) HandedOver() uint64 { return r.handedOver }
 
 // Term returns the replica's term.
 func (r *Replica) Term() uint64 { return r.term }
+
+// Installed returns the position at which the replica last replaced its log by a snapshot, or 0. It cannot tell
+// whether a snapshot continues what it had committed, and after a fork one may not.
+func (r *Replica) Installed() uint64 { return r.installed }

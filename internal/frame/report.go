@@ -2,6 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"math"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -123,6 +124,9 @@ type Span struct {
 	// although it is in the span, so the client asks again with the reply itself.
 	Roster uint64
 }
+
+// AnyRoster is the Roster of a span that is on the verified stream, and so may be asked about again whatever its age.
+const AnyRoster = math.MaxUint64
 
 // Holds reports whether a position is in the span.
 func (s Span) Holds(position uint64) bool { return s.From <= position && position <= s.Through }

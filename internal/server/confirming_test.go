@@ -124,3 +124,37 @@ func TestWitnessConfirmsOnlyAReplyThatItsHistoryAgreesWith(t *testing.T) {
 		}
 	}
 }
+
+// An honest replica leads each branch of a fork. After the proof one installs the other's snapshot, which it cannot
+// tell from a continuation of its own log. What it commits from then on must confirm nothing that it said before.
+func TestCommitAfterASnapshotConfirmsNoEarlierReply(t *testing.T) {
+	t.Parallel()
+	side := func(leader replica.Seat) *union {
+		u := bootUnion(t, longRetention, firstSeeds)
+		u.put(theKey, truth)
+		u.readOften(10)
+		u.rogue(0)
+		u.switchOff(3 - leader)
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Ping](f) })
+		u.shard(0).logEvent(replica.Transfer, leader)
+		u.await(patience, "the honest replica leads", func() bool { return u.view(leader).Lead == leader })
+		return u
+	}
+	near, far := side(2), side(1)
+	near.writeMuch()
+	near.shard(2).logEvent(replica.Checkpoint, 0)
+	receipt := far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("far")}).Signed()
+	if receipt.Authenticator.Stream.Server != far.seats[1] {
+		t.Fatal("the rogue has taken the lead back")
+	}
+	near.takeIn(far, near.seats[1])
+	near.switchOff(0)
+	near.expectExposure()
+	near.expectTruth()
+	near.readOften(10)
+	if near.shard(1).replica.Installed() == 0 || near.stream(1).Number != 1 {
+		t.Fatalf("it has not installed a snapshot in the same stream\n%s", near)
+	}
+	near.session.Hold(receipt)
+	near.keep(promised, "the undone write is not confirmed", func() bool { return near.session.Awaits(near.now) || near.session.Missed() > 0 })
+}

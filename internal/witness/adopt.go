@@ -196,7 +196,7 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 		before := a.record.insert(slices.Index(a.record.runs, r), stretches[0].from(stretches[0].end.Position), origin)
 		before.wanted, r.origin = r.wanted, joined
 		a.lengthen(before, &stretches[0])
-		a.record.commitThrough(r, r.committed)
+		a.record.commitThrough(r, r.committed, 0)
 	}
 	return true
 }
@@ -211,7 +211,7 @@ func (a *audit) lengthen(r *run, s *stretch) (met bool) {
 	a.record.storeUnder(r, r.first, s.from(from))
 	if r.first = from; met {
 		r.origin = joined
-		a.record.commitThrough(r, r.committed)
+		a.record.commitThrough(r, r.committed, 0)
 	}
 	return met
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -47,6 +49,8 @@ type run struct {
 	// committed is the position up to which this server's replica has committed all that the
 	// stream had. A reply up to there can no longer be undone.
 	committed uint64
+	// doubted are positions up to there for which that is not known, since the stream installed a snapshot after them.
+	doubted frame.Span
 	// swaps has the other witnesses. Only who they are is stored, so a restart compares the run again.
 	swaps []swapProgress
 
@@ -328,16 +332,30 @@ func (c *record) trail(r *run, position uint64) (t evidence.Trail, ok bool) {
 	return evidence.Trail{From: chain.Head{Position: position, Hash: row.hashes[skip]}, Digests: row.trail.Digests[skip:], To: row.trail.To}, true
 }
 
-// commitThrough notes that a run is committed up to a position, and with it those that lead up to it.
-func (c *record) commitThrough(r *run, position uint64) {
-	r.committed = max(r.committed, position)
+// commitThrough notes that a run is committed up to a position, and with it those that lead up to it. installed is
+// where the stream had last installed a snapshot by then. It reports whether any more positions are doubted.
+func (c *record) commitThrough(r *run, position, installed uint64) (doubts bool) {
+	doubts = r.commitThrough(position, installed)
 	for i := slices.Index(c.runs, r); i > 0 && c.runs[i].origin == joined && c.runs[i].committed >= c.runs[i].first; i-- {
-		before := c.runs[i-1]
+		before, after := c.runs[i-1], c.runs[i]
 		if before.committed >= before.last.Position {
-			return
+			break
 		}
-		before.committed = before.last.Position
+		if installed = 0; after.doubted.From <= after.first {
+			installed = after.doubted.Through
+		}
+		doubts = before.commitThrough(before.last.Position, installed) || doubts
 	}
+	return doubts
+}
+
+func (r *run) commitThrough(position, installed uint64) (doubts bool) {
+	if doubts = installed > r.committed; doubts {
+		from := min(cmp.Or(r.doubted.From, chain.MaxPosition), r.committed+1)
+		r.doubted = frame.Span{From: from, Through: max(r.doubted.Through, installed)}
+	}
+	r.committed = max(r.committed, position)
+	return doubts
 }
 
 // dropBefore forgets all that precedes a position of a run.
@@ -359,6 +377,7 @@ func (c *record) append(b []byte) []byte {
 	return wire.AppendList(c.line.Append(b), c.runs, func(each **run, b []byte) []byte {
 		r := *each
 		b = wire.AppendUint(wire.AppendUint(append(wire.AppendUint(b, r.id), byte(r.origin)), r.first), min(r.committed, r.last.Position))
+		b = wire.AppendUint(wire.AppendUint(b, r.doubted.From), r.doubted.Through)
 		b = wire.AppendList(b, r.swaps, func(p *swapProgress, b []byte) []byte { return wire.AppendUint(b, p.witness) })
 		return new(r.last.authenticator()).Append(b)
 	})
@@ -368,6 +387,7 @@ func (c *record) read(in *wire.Reader) {
 	c.line.Read(in)
 	c.runs = wire.ReadList(in, maxRuns, func(each **run, in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}
+		r.doubted = frame.Span{From: in.Uint(), Through: in.Uint()}
 		r.swaps = wire.ReadList(in, len(in.Rest()), func(p *swapProgress, in *wire.Reader) { p.witness = charter.ID(in.Uint32()) })
 		r.gap = gap{began: r.movedAt, ended: r.movedAt}
 		last := new(chain.Authenticator)

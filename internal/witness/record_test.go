@@ -181,7 +181,7 @@ func TestSkippedHistoryIsFilledInBackwards(t *testing.T) {
 func TestCommitReachesBackOnlyOverRunsThatAreJoined(t *testing.T) {
 	b := newBench(t)
 	first, second, third := b.record.tip(), b.open(4, skipped), b.open(4, joined)
-	if b.record.commitThrough(third, third.first); second.committed != second.last.Position || first.committed != 0 {
+	if b.record.commitThrough(third, third.first, 0); second.committed != second.last.Position || first.committed != 0 {
 		t.Errorf("the runs before are committed up to %d and %d", first.committed, second.committed)
 	}
 }

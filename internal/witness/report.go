@@ -14,14 +14,16 @@ import (
 
 // A receipt is confirmed when it is on the verified stream, and this server's replica has itself
 // committed a point that the stream had committed at or after the reply. Being on the stream is not
-// enough: if its server has forked, that branch may be the one that is given up.
+// enough: if its server has forked, that branch may be the one that is given up. Nor does a later commit
+// count for a reply if the stream has installed a snapshot in between, as that may be of the other branch.
 
 // A commit says that a run had committed a point of the Raft log by a position.
 type commit struct {
-	run      *run
-	position uint64
-	point    replica.Point
-	term     uint64 // that the stream was in
+	run       *run
+	position  uint64
+	point     replica.Point
+	term      uint64 // that the stream was in
+	installed uint64 // the position of its last snapshot
 }
 
 // commits are those of an audit that this server's replica has yet to reach.
@@ -62,17 +64,21 @@ func (a *audit) noteCommit() {
 
 // noteCommitOf notes what a run had committed by a position, at which its replica was as given.
 func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
-	if led := a.commits.led; led.Index >= theirs.Committed().Index && theirs.Holds(led) {
-		a.committed(r, position)
+	c := commit{r, position, theirs.Committed(), theirs.Term(), theirs.Installed()}
+	if led := a.commits.led; led.Index >= c.point.Index && theirs.Holds(led) {
+		a.committed(&c)
 	} else {
-		a.commits.add(commit{r, position, theirs.Committed(), theirs.Term()})
+		a.commits.add(c)
 	}
 	a.noteOwnProgress()
 }
 
-func (a *audit) committed(r *run, position uint64) {
-	a.record.commitThrough(r, position)
-	a.record.changed = a.record.changed || r != a.record.tip() || !a.present() // a stream that goes on shows it again
+func (a *audit) committed(c *commit) {
+	doubts := a.record.commitThrough(c.run, c.position, c.installed)
+	a.record.changed = a.record.changed || doubts || c.run != a.record.tip() || !a.present() // a stream that goes on shows it again
+	if doubts {
+		a.save() // before the journal has the commit without them
+	}
 }
 
 // noteLeadership keeps commits.led up to date. It is stored once the term is over.
@@ -105,7 +111,7 @@ func (a *audit) noteOwnProgress() {
 				kept = append(kept, c)
 			}
 		case own.HasCommitted(c.point):
-			a.committed(c.run, c.position)
+			a.committed(&c)
 		}
 	}
 	a.commits.waiting = kept
@@ -188,6 +194,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case a != nil:
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Later:
+			case f.Verdicts[i] == frame.Found && spans[i].Roster == frame.AnyRoster && a.resident() && !w.charter().Member(from).Server:
+				f.Verdicts[i] = frame.Gone // so that the client brings the reply itself
 			case f.Verdicts[i] == frame.Ahead:
 				a.showFormer(from, s.Stream)
 			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
@@ -210,7 +218,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	}
 	for i, verdict := range f.Verdicts {
 		if verdict.HasSpan() {
-			spans[i].Roster = w.charter().Roster(report.Streams[i].Stream.Shard).Number
+			spans[i].Roster = max(spans[i].Roster, w.charter().Roster(report.Streams[i].Stream.Shard).Number)
 			f.Spans = append(f.Spans, spans[i])
 		}
 	}
@@ -254,7 +262,9 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 		if *budget -= cost; !ok {
 			return frame.Ahead, gone
 		}
-		if position > r.committed && verdict == frame.Confirmed {
+		if position <= r.committed && r.doubted.Holds(position) && verdict == frame.Confirmed {
+			verdict, gone = frame.Found, frame.Span{From: position, Through: r.doubted.Through, Roster: frame.AnyRoster}
+		} else if position > r.committed && verdict == frame.Confirmed {
 			if verdict = frame.Found; !a.mayCommit(r) {
 				verdict, gone = frame.Gone, frame.Span{From: position, Through: r.last.Position}
 			}
