@@ -83,7 +83,7 @@ It reads every key of the union, however few have the prefix.`,
 	}
 	b, l := bulkFlags(cmd, 8, "shards are read"), new(transfer.Listing)
 	prefix := cmd.Flags().String("prefix", "", "only keys that begin with `P`")
-	cmd.Flags().TextVar(&l.Next, "resume", transfer.Cursor{}, "go on from the `PLACE` that an interrupted listing printed")
+	cmd.Flags().TextVar(&l.Place, "resume", transfer.Place{}, "go on from the `PLACE` that an interrupted listing printed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		l.Prefix, l.Parallel = []byte(*prefix), b.parallel
 		out := bufio.NewWriter(cmd.OutOrStdout())
@@ -98,7 +98,7 @@ It reads every key of the union, however few have the prefix.`,
 		if len(l.Scope.Rules) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "By the access rules, this lists %s.\n", l.Scope)
 		}
-		if place, _ := l.Next.MarshalText(); err != nil && l.Next != (transfer.Cursor{}) {
+		if place, _ := l.Place.MarshalText(); err != nil && l.Place.Begun() {
 			return fmt.Errorf("%w\nThe listing is incomplete: go on with --resume %s", err, place)
 		}
 		return err

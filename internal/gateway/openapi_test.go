@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -69,7 +70,9 @@ func (d door) conform(request *http.Request, got response) {
 
 func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 	t.Parallel()
-	d := door{t, open(t, newUnion(t, 1).config(t, "c1"))}
+	cfg := newUnion(t, 1).config(t, "c1")
+	cfg.Timeout = 100 * time.Millisecond // no server runs
+	d := door{t, open(t, cfg)}
 	spec := must(openapi3.NewLoader().LoadFromData([]byte(d.want(200, "GET", "/v1/openapi.yaml", "").body)))
 	if err := spec.Validate(t.Context()); err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -20,86 +21,84 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A Cursor is a place in a listing, whose order is by shard and then by the keys' hashes.
-type Cursor struct {
-	Shard charter.Shard
-	From  wire.Hash
+// A Place is how far a listing has come. The zero Place is its beginning.
+type Place struct {
+	// Shards from next on are not begun. Those before it are done, but for the open ones, each of which is up to a key's hash.
+	next charter.Shard
+	open map[charter.Shard]wire.Hash
 }
 
 // MarshalText implements [encoding.TextMarshaler].
-func (c Cursor) MarshalText() ([]byte, error) {
-	if c.From == (wire.Hash{}) {
-		return fmt.Append(nil, c.Shard), nil
+func (p Place) MarshalText() ([]byte, error) {
+	text := fmt.Append(nil, p.next)
+	for _, shard := range slices.Sorted(maps.Keys(p.open)) {
+		from := p.open[shard]
+		text = fmt.Appendf(text, ",%d:%x", shard, bytes.TrimRight(from[:], "\x00"))
 	}
-	return fmt.Appendf(nil, "%d:%s", c.Shard, c.From), nil
+	return text, nil
 }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
-func (c *Cursor) UnmarshalText(text []byte) error {
-	number, hash, _ := strings.Cut(string(text), ":")
-	shard, badNumber := strconv.ParseUint(number, 10, 32)
-	from, badHash := hex.DecodeString(hash)
-	if badNumber != nil || badHash != nil || len(from) != 0 && len(from) != len(c.From) {
-		return errors.New("give it as the interrupted listing printed it")
+func (p *Place) UnmarshalText(text []byte) error {
+	*p = Place{open: map[charter.Shard]wire.Hash{}}
+	for i, part := range strings.Split(string(text), ",") {
+		number, hash, isOpen := strings.Cut(part, ":")
+		shard, badNumber := strconv.ParseUint(number, 10, 32)
+		digits, badHash := hex.DecodeString(hash)
+		var from wire.Hash
+		if errors.Join(badNumber, badHash) != nil || isOpen != (i > 0) || copy(from[:], digits) < len(digits) || isOpen && charter.Shard(shard) >= p.next {
+			return errors.New("give it as the interrupted listing printed it")
+		}
+		if isOpen {
+			p.open[charter.Shard(shard)] = from
+		} else {
+			p.next = charter.Shard(shard)
+		}
 	}
-	*c = Cursor{Shard: charter.Shard(shard)}
-	copy(c.From[:], from)
 	return nil
 }
+
+// Begun reports whether the listing is past its beginning.
+func (p Place) Begun() bool { return p.next > 0 }
 
 // A Listing is the state of one listing.
 type Listing struct {
 	Prefix []byte
-	// Next is where it goes on. All keys before that have been given.
-	Next Cursor
+	// Place is where it goes on. All keys before that have been given.
+	Place Place
 	// Parallel is how many shards are read at once.
 	Parallel int
 	// Scope is set by List: the keys with the prefix that the gateway may read.
 	Scope export.Scope
+
+	mu sync.Mutex // is held while keys are given and the place moves past them
 }
 
-// A stretch is some keys of a listing, and the place after them.
-type stretch struct {
-	keys [][]byte
-	next Cursor
-}
-
-// stretchesAhead is how far a shard is read before its turn has come.
-const stretchesAhead = 64
-
-// List calls each with the keys that exist, a stretch at a time. Each shard's are checked against a state that two firms have signed for.
+// List calls each with the keys that exist, a page at a time. Each shard's are checked against a state that two firms have signed for.
 func (g *Gateway) List(ctx context.Context, l *Listing, meter *Meter, each func(keys [][]byte) error) error {
 	c, scope, err := g.scope(ctx, l.Prefix)
 	if err != nil {
 		return err
-	} else if int64(l.Next.Shard) >= int64(c.Shards()) {
-		return fmt.Errorf("there is no shard %d to resume at", l.Next.Shard)
+	} else if int64(l.Place.next) > int64(c.Shards()) {
+		return fmt.Errorf("that place is in a listing of another union: this one has %d shards", c.Shards())
 	}
-	l.Scope = scope
+	resumed := l.Place
+	l.Scope, l.Place.open = scope, map[charter.Shard]wire.Hash{}
+	maps.Copy(l.Place.open, resumed.open)
 	meter.begin("shards", int64(c.Shards()))
-	meter.add(int64(l.Next.Shard), 0)
-	readers, shards := newPool(ctx, l.Parallel), make(chan chan stretch, max(l.Parallel, 1))
-	go func(at Cursor) {
-		defer close(shards)
-		for ; int(at.Shard) < c.Shards() && readers.ctx.Err() == nil; at = (Cursor{Shard: at.Shard + 1}) {
-			found := make(chan stretch, stretchesAhead)
-			lister := &lister{Gateway: g, terms: c, scope: &scope, at: at, found: found}
-			readers.run(lister.run)
-			shards <- found
+	readers := newPool(ctx, l.Parallel)
+	for shard := range charter.Shard(c.Shards()) {
+		from, isOpen := resumed.open[shard]
+		if shard < resumed.next && !isOpen {
+			meter.add(1, 0)
+			continue
 		}
-	}(l.Next)
-	for found := range shards {
-		for shard := l.Next.Shard; l.Next.Shard == shard && readers.ctx.Err() == nil; {
-			select {
-			case s := <-found:
-				if err := each(s.keys); err != nil {
-					readers.cancel(err)
-					break
-				}
-				meter.add(int64(s.next.Shard-shard), int64(len(s.keys)))
-				l.Next = s.next
-			case <-readers.ctx.Done():
-			}
+		l.mu.Lock()
+		l.Place.open[shard], l.Place.next = from, max(l.Place.next, shard+1)
+		l.mu.Unlock()
+		readers.run((&lister{Gateway: g, Listing: l, terms: c, shard: shard, from: from, meter: meter, each: each}).run)
+		if readers.ctx.Err() != nil {
+			break
 		}
 	}
 	return readers.wait()
@@ -108,24 +107,42 @@ func (g *Gateway) List(ctx context.Context, l *Listing, meter *Meter, each func(
 // A lister lists one shard.
 type lister struct {
 	*Gateway
+	*Listing
 	terms *charter.Charter
-	scope *export.Scope
-	at    Cursor
-	found chan<- stretch
+	shard charter.Shard
+	from  wire.Hash
+	meter *Meter
+	each  func(keys [][]byte) error
+}
+
+// give passes on the keys that come before the rest of the shard, which may be nil.
+func (l *lister) give(keys [][]byte, rest *export.Ask) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.each(keys); err != nil {
+		return err
+	}
+	if l.meter.add(0, int64(len(keys))); rest == nil {
+		l.meter.add(1, 0)
+		delete(l.Place.open, l.shard)
+	} else {
+		l.from, l.Place.open[l.shard] = rest.From, rest.From
+	}
+	return nil
 }
 
 // run takes new heads if the old ones' root is dropped before it is done.
 func (l *lister) run(ctx context.Context) error {
-	for shard, movedAt := l.at.Shard, time.Now(); ; {
-		before := l.at
+	for movedAt := time.Now(); ; {
+		before := l.from
 		err := l.walk(ctx)
-		if l.at != before {
+		if l.from != before {
 			movedAt = time.Now()
 		}
 		if err == nil {
 			return nil
 		} else if !is(err, gateway.Absent) || time.Since(movedAt) > l.Patience || pause(ctx) != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
+			return fmt.Errorf("shard %d: %w", l.shard, err)
 		}
 	}
 }
@@ -139,49 +156,43 @@ func (l *lister) walk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for ask := (&export.Ask{Part: export.Records, Root: heads.Root, From: l.at.From, Prefix: l.scope.Prefix}); ask != nil; {
+	for ask := (&export.Ask{Part: export.Records, Root: heads.Root, From: l.from, Prefix: l.Prefix}); ask != nil; {
 		page := new(export.Page)
 		if heads.Root != trie.Empty {
-			if page, _, err = l.page(ctx, l.at.Shard, ask); err != nil {
+			if page, _, err = l.page(ctx, l.shard, ask); err != nil {
 				return err
 			}
 		}
 		if ask, err = ask.Open(page); err != nil {
 			return err
 		}
-		next, newest := Cursor{Shard: l.at.Shard + 1}, map[wire.Hash]*replica.Request{}
-		if ask != nil {
-			next = Cursor{l.at.Shard, ask.From}
-		}
+		newest := map[wire.Hash]*replica.Request{}
 		for _, e := range page.Entries {
-			if l.scope.Has(e.Write.Key) {
+			if l.Scope.Has(e.Write.Key) {
 				newest[wire.Sum(e.Write.Key)] = &e.Write
 			}
 		}
 		for hash, write := range changed {
-			if bytes.Compare(hash[:], l.at.From[:]) >= 0 && (ask == nil || bytes.Compare(hash[:], next.From[:]) < 0) {
+			if bytes.Compare(hash[:], l.from[:]) >= 0 && (ask == nil || bytes.Compare(hash[:], ask.From[:]) < 0) {
 				newest[hash] = write
 			}
 		}
-		select {
-		case l.found <- stretch{l.existing(newest), next}:
-			l.at = next
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := l.give(l.existing(newest), ask); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (l *lister) readHeads(ctx context.Context) (*replica.Heads, error) {
-	receipt, err := l.heads(ctx, l.at.Shard, l.scope.Prefix)
+	receipt, err := l.heads(ctx, l.shard, l.Prefix)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := export.OpenHeads(l.terms, l.at.Shard, receipt)
+	reply, err := export.OpenHeads(l.terms, l.shard, receipt)
 	if err != nil { // a signer may have joined since
 		if l.terms, err = l.charter(ctx); err == nil {
-			reply, err = export.OpenHeads(l.terms, l.at.Shard, receipt)
+			reply, err = export.OpenHeads(l.terms, l.shard, receipt)
 		}
 	}
 	if err != nil {
@@ -193,9 +204,9 @@ func (l *lister) readHeads(ctx context.Context) (*replica.Heads, error) {
 // changes returns the newest write of each key in scope that has changed since the heads' root. They are few.
 func (l *lister) changes(ctx context.Context, heads *replica.Heads) (map[wire.Hash]*replica.Request, error) {
 	changed := map[wire.Hash]*replica.Request{}
-	ask := &export.Ask{Part: export.Changes, Links: []replica.Link{heads.OfShard}, Above: heads.RootIndex, Prefix: l.scope.Prefix}
+	ask := &export.Ask{Part: export.Changes, Links: []replica.Link{heads.OfShard}, Above: heads.RootIndex, Prefix: l.Prefix}
 	for ask != nil && heads.OfShard.Revision > heads.RootIndex {
-		page, _, err := l.page(ctx, l.at.Shard, ask)
+		page, _, err := l.page(ctx, l.shard, ask)
 		if err == nil {
 			ask, err = ask.Open(page)
 		}
@@ -203,7 +214,7 @@ func (l *lister) changes(ctx context.Context, heads *replica.Heads) (map[wire.Ha
 			return nil, err
 		}
 		for _, e := range page.Entries {
-			if hash := wire.Sum(e.Write.Key); changed[hash] == nil && l.scope.Has(e.Write.Key) {
+			if hash := wire.Sum(e.Write.Key); changed[hash] == nil && l.Scope.Has(e.Write.Key) {
 				changed[hash] = &e.Write
 			}
 		}
@@ -213,9 +224,9 @@ func (l *lister) changes(ctx context.Context, heads *replica.Heads) (map[wire.Ha
 
 // existing returns the keys whose newest write is a put. Those that imports keep for themselves must be asked for by their prefix.
 func (l *lister) existing(newest map[wire.Hash]*replica.Request) (keys [][]byte) {
-	for _, hash := range slices.SortedFunc(maps.Keys(newest), func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) }) {
-		if q := newest[hash]; q.Op == replica.Put && (!export.IsReserved(q.Key) || export.IsReserved(l.scope.Prefix)) {
-			keys = append(keys, bytes.Clone(q.Key)) // and not the page with it
+	for _, q := range newest {
+		if q.Op == replica.Put && (!export.IsReserved(q.Key) || export.IsReserved(l.Prefix)) {
+			keys = append(keys, q.Key)
 		}
 	}
 	return keys

@@ -303,9 +303,9 @@ func TestListingsAndExportsObeyTheAccessRules(t *testing.T) {
 	listing := new(transfer.Listing)
 	var keys []string
 	for err, runs := errors.New("not begun"), 0; err != nil; runs++ {
-		stretches := 0
+		pages := 0
 		err = outsider.List(ctx, listing, meter, func(found [][]byte) error {
-			if stretches++; stretches > 1 {
+			if pages++; pages > 1 {
 				return errors.New("interrupted")
 			}
 			for _, key := range found {
@@ -313,8 +313,8 @@ func TestListingsAndExportsObeyTheAccessRules(t *testing.T) {
 			}
 			return nil
 		})
-		place := must(listing.Next.MarshalText())
-		if listing = new(transfer.Listing); listing.Next.UnmarshalText(place) != nil || runs > 10 || err == nil && runs < 3 {
+		place := must(listing.Place.MarshalText())
+		if listing = (&transfer.Listing{Parallel: 2}); listing.Place.UnmarshalText(place) != nil || runs > 10 || err == nil && runs < 3 {
 			t.Fatalf("at %s, after %d runs: %v", place, runs, err)
 		}
 	}
