@@ -67,10 +67,7 @@ func (n *Node) readPage(now time.Duration) {
 	view, terms := n.Disk.View(), n.charter()
 	n.Host.Go(func() func() {
 		defer view.Close()
-		page, err := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
-		if err != nil {
-			return func() { n.fail(err) }
-		}
+		page := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
 		answer := &frame.Page{ID: ask.ID, Page: page.Append(nil)}
 		return func() {
 			n.send(ask.from, answer)

@@ -24,9 +24,12 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -37,7 +40,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A union is real servers on loopback. Only firm f1 may touch the keys that begin with "f1/".
+// A union is real servers on loopback, one of them a liar. Only firm f1 may touch the keys that begin with "f1/".
 type union struct {
 	*testing.T
 	*charter.Charter
@@ -75,6 +78,26 @@ func freeAddress(t *testing.T) string {
 	}
 }
 
+// A liar never gives the page that was asked for: it skips records or versions, leaves out values, or has nothing.
+type liar struct {
+	*server.Node
+	lies int
+}
+
+func (l *liar) Handle(from transport.Peer, f frame.Frame) {
+	if f, ok := f.(*frame.PageAsk); ok {
+		switch l.lies++; l.lies % 3 {
+		case 0:
+			f.Ask.From[0], f.Ask.Links = f.Ask.From[0]|0xf0, append(f.Ask.Links[len(f.Ask.Links)/2:], replica.Link{})
+		case 1:
+			f.Ask.Values = false
+		case 2:
+			f.Shard++
+		}
+	}
+	l.Node.Handle(from, f)
+}
+
 func start(t *testing.T, shards int) *union {
 	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
 		d.Access = []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}
@@ -85,6 +108,12 @@ func start(t *testing.T, shards int) *union {
 	u := &union{T: t, Charter: c, stop: map[charter.ID]func(){}, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))}
 	for _, id := range c.Servers() {
 		cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: t.TempDir(), Logger: u.logger}
+		if id == c.Seats(0)[2] {
+			cfg.NewCore = func(c server.NodeConfig) (server.Core, error) {
+				node, err := server.NewNode(c)
+				return &liar{Node: node}, err
+			}
+		}
 		u.stop[id] = background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
 	}
 	u.client = must(client.Open(client.Config{Charter: c, Key: chartertest.Key("c1"), Logger: u.logger}))
@@ -95,9 +124,9 @@ func start(t *testing.T, shards int) *union {
 func (u *union) gateway(name string) *transfer.Gateway {
 	g := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key(name), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Logger: u.logger}))
 	background(u.T, g.Run)
-	transport := &http.Transport{MaxIdleConnsPerHost: 64}
-	u.Cleanup(transport.CloseIdleConnections)
-	return &transfer.Gateway{URL: "http://" + g.HTTPAddress(), Transport: transport, Patience: time.Minute}
+	web := &http.Transport{MaxIdleConnsPerHost: 64}
+	u.Cleanup(web.CloseIdleConnections)
+	return &transfer.Gateway{URL: "http://" + g.HTTPAddress(), Transport: web, Patience: time.Minute}
 }
 
 // each calls do with every key at once.
@@ -218,7 +247,7 @@ func TestRecordsMoveToAUnionWithOtherShards(t *testing.T) {
 		t.Fatal(report)
 	}
 
-	// A replica is down for the changes since.
+	// The liar is down for the changes since.
 	from.stop[from.Seats(0)[2]]()
 	later := map[string]string{"trade/1": "third", "new": "y"}
 	from.put(later)
