@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // A batch of requests costs a signature here, and a verification at every replica that its
@@ -18,6 +19,8 @@ const (
 	busyFrom = 12                    // operations under way
 	calmFor  = 24 * time.Millisecond // with fewer, and batching stops
 )
+
+var tBusy = trial.Int("BUSY", busyFrom, true)
 
 // NextBatch returns a channel that is closed when a busy client is about to send a
 // batch, or nil if it sends each operation at once. Whoever starts many operations
@@ -42,7 +45,15 @@ func (c *Client) announceBatch(another bool) {
 	}
 }
 
-func (c *Client) runBatch(e loop.Event) {
+// runSweep hears a sweep's replies, and sends a batch if one is due. There may be several sweeps in an interval.
+func (c *Client) runSweep(e loop.Event) {
+	defer trial.Since("run", time.Now())
+	trial.Note("T", c.interval)
+	if c.loop.Now() < c.batchedAt+c.interval*2/3 {
+		e.Run(c.session.Handle)
+		return
+	}
+	c.batchedAt = c.loop.Now()
 	c.announceBatch(true)
 	e.Run(c.session.Handle)
 	runtime.Gosched() // on one processor, those that were woken have yet to run
@@ -54,9 +65,9 @@ func (c *Client) runBatch(e loop.Event) {
 
 // flush sends what waits, and starts or stops batching.
 func (c *Client) flush() {
-	c.loop.SendAll(c.session.Flush())
+	c.loop.SendSoon(c.session.Flush())
 	now, was := c.loop.Now(), c.interval
-	if c.session.UnderWay() >= busyFrom {
+	if c.session.UnderWay() >= tBusy {
 		c.busyUntil = now + calmFor
 	}
 	if c.interval = 0; now < c.busyUntil {

@@ -15,6 +15,7 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -54,6 +55,7 @@ type Client struct {
 	session   *session.Session
 	intervals loop.Pace
 	interval  time.Duration // 0 while each operation is sent at once
+	batchedAt time.Duration
 	busyUntil time.Duration // when batching stops, unless many operations are under way by then
 	spare     []started
 	ticker    *time.Ticker // stopped while the client batches
@@ -89,7 +91,7 @@ func Open(cfg Config) (*Client, error) {
 		beside = cfg.Beside.loop.Checker
 	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
-	c.intervals = loop.Pace{Shortest: shortestInterval, Longest: longestInterval}
+	c.intervals = loop.Pace{Shortest: trial.Micros("CMIN", shortestInterval), Longest: trial.Micros("CMAX", longestInterval)}
 	sc := session.Config{Key: cfg.Key, Logger: logger, Clock: time.Now, Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // run is the client's one goroutine, which owns the session.
@@ -17,7 +19,7 @@ func (c *Client) run() {
 			c.take()
 		case e := <-c.loop.Events:
 			if e.Sweep && c.interval != 0 {
-				c.runBatch(e)
+				c.runSweep(e)
 			} else {
 				e.Run(handle)
 			}
@@ -35,6 +37,7 @@ func (c *Client) run() {
 }
 
 func (c *Client) tick() {
+	defer trial.Since("tick", time.Now())
 	c.tickedAt = c.loop.Now()
 	c.session.Tick()
 	c.checkWaiters()

@@ -4,6 +4,7 @@ import (
 	"net"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -19,6 +20,9 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
+	}
+	if !trial.On("PACED") {
+		return tuning.Conn(conn), nil
 	}
 	return tuning.Paced(conn, l.client.NextBatch), nil
 }

@@ -19,6 +19,9 @@ import (
 // takes the flags of `ledgerwatch serve`, and --orders.
 const RogueCommand = "serve-rogue"
 
+// gatewayProcs is about as many processors as a gateway can use.
+const gatewayProcs = 8
+
 // plan works out this host's nodes and their command lines.
 func (u *Union) plan(ctx context.Context, cfg Config) error {
 	hosts := u.Hosts()
@@ -74,10 +77,11 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 	// they own the machine waste much of it. Twice a fair share allows for bursts.
 	cores := runtime.GOMAXPROCS(0)
 	share := min(cores, max(2, (2*cores+len(u.servers)-1)/len(u.servers)))
-	for _, n := range slices.Concat(u.servers, u.gateways) {
+	for _, n := range u.servers {
 		n.procs = cmp.Or(cfg.Procs, share)
 	}
 	for _, n := range u.gateways {
+		n.procs = cmp.Or(cfg.Procs, max(share, min(cores, gatewayProcs)))
 		n.command = append(n.command, cfg.GatewayFlags...)
 	}
 	for _, n := range u.servers {

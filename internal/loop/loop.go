@@ -36,13 +36,13 @@ type Event struct {
 	source *source // at a server, if a frame
 	large  bool
 	events []Event // of a sweep
-	unrun  *atomic.Bool
+	unrun  <-chan struct{}
 }
 
 // A Handler acts on a frame.
 type Handler func(from transport.Peer, f frame.Frame)
 
-// Run calls the event's function, or has its frame handled. A server's owner must
+// Run calls the event's function, or has its frame handled. The owner must
 // run every event that it takes.
 func (e Event) Run(handle Handler) {
 	if e.source != nil {
@@ -53,7 +53,7 @@ func (e Event) Run(handle Handler) {
 		for _, each := range e.events {
 			each.Run(handle)
 		}
-		e.unrun.Store(false)
+		<-e.unrun
 	case e.Call != nil:
 		e.Call()
 	default:
@@ -74,8 +74,10 @@ type Loop struct {
 	self      *charter.Member
 	logger    *slog.Logger
 	admission admissionQueue
-	sweeper   sweeper
-	sources   sync.Map // a sourceName to its *source
+	sweepers  []*sweeper
+	interval  atomic.Int64   // a time.Duration
+	sending   sync.WaitGroup // what SendSoon has left to another goroutine
+	sources   sync.Map       // a sourceName to its *source
 	bad       rateLimit
 	start     time.Time
 	random    *rand.ChaCha8
@@ -109,7 +111,7 @@ func Open(cfg Config) (*Loop, error) {
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
-		Receive: l.receive,
+		Receive: l.receive, Sweepers: sweepersFor(l.self, cfg.Charter),
 	}
 	if cfg.Closed != nil {
 		net.Closed = func(peer transport.Peer) { l.Post(Event{Call: func() { cfg.Closed(peer) }}) }
@@ -121,9 +123,9 @@ func Open(cfg Config) (*Loop, error) {
 	l.net, err = transport.Open(net)
 	close(l.opened)
 	if err == nil {
-		l.sweeper.changed, l.sweeper.batch = make(chan struct{}, 1), l.Checker.NewBatch()
-		l.sweeper.keptOut = map[charter.ID]time.Duration{}
-		l.jobs.Go(l.sweep)
+		for _, conns := range l.net.Sweepers() {
+			l.startSweeper(conns)
+		}
 	}
 	return l, err
 }
@@ -162,6 +164,7 @@ func (l *Loop) Go(job func() func()) {
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {
 	close(l.stop)
+	l.sending.Wait()
 	err := l.net.Close()
 	l.jobs.Wait()
 	return err

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -13,12 +14,16 @@ import (
 // The interval therefore follows the load of the machine, whoever causes it. All the members
 // on one machine see the same load, so none lives at the others' expense.
 const (
-	// Up to roomyLoad the interval is the shortest, and from fullLoad the longest.
-	roomyLoad, fullLoad = 0.45, 0.90
 	// The load is read this often, and each reading has this weight. A longer interval
 	// lowers the load in turn, so with much more weight the two would swing.
 	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
 )
+
+// Up to roomyLoad the interval is the shortest, and from fullLoad the longest.
+var roomyLoad, fullLoad = float64(trial.Int("ROOMY", 45, true)) / 100, float64(trial.Int("FULL", 90, true)) / 100
+
+// Below this, sleeping for the interval costs as much as waking for each frame.
+var leastInterval = trial.Micros("ZERO", 0)
 
 // A Pace chooses the batch interval, between two bounds. It is for one goroutine.
 type Pace struct {
@@ -35,7 +40,11 @@ func (p *Pace) Interval(now time.Duration) time.Duration {
 		p.readAt = now
 		p.note(p.meter.Read())
 	}
-	return p.interval()
+	trial.Note("load", time.Duration(p.load*100)*time.Microsecond)
+	if interval := p.interval(); interval >= leastInterval {
+		return interval
+	}
+	return 0
 }
 
 // Load returns how full the processors have lately been, from about roomyLoad up to 1.

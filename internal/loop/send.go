@@ -3,9 +3,11 @@ package loop
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // Send encodes and sends a frame, from any goroutine.
@@ -15,7 +17,27 @@ func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 }
 
 // SendAll encodes and sends frames, from any goroutine.
-func (l *Loop) SendAll(frames []frame.Outgoing) {
+func (l *Loop) SendAll(frames []frame.Outgoing) { l.encode(frames).send() }
+
+// manyFrames take longer to write than another thread takes to wake.
+var manyFrames = trial.Int("MANY", 12, true)
+
+// SendSoon is SendAll for the owner, who need not wait while many frames are written. They
+// are encoded before it returns, and keep their order.
+func (l *Loop) SendSoon(frames []frame.Outgoing) {
+	if len(frames) == 0 {
+		return
+	}
+	l.sending.Wait()
+	if b := l.encode(frames); len(frames) < manyFrames {
+		b.send()
+	} else {
+		l.sending.Go(b.send)
+	}
+}
+
+// encode returns a burst with the frames, less any that it had to send to make room.
+func (l *Loop) encode(frames []frame.Outgoing) *burst {
 	b := bursts.Get().(*burst)
 	room := b.room[:]
 	for _, out := range frames {
@@ -31,6 +53,11 @@ func (l *Loop) SendAll(frames []frame.Outgoing) {
 		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
 		room = b.room[:]
 	}
+	return b
+}
+
+func (b *burst) send() {
+	defer trial.Since("write", time.Now())
 	b.Flush()
 	bursts.Put(b)
 }

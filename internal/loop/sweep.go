@@ -1,13 +1,13 @@
 package loop
 
 import (
-	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -22,10 +22,25 @@ const (
 	keptOutFor = 10 * time.Second
 )
 
+// A client of a large union finds one or two signatures with each reply, as few replies share a
+// seal. That is more than one processor can check, so the firms are dealt to several sweepers.
+const serversEach, maxSweepers = 48, 4
+
+func sweepersFor(self *charter.Member, c *charter.Charter) int {
+	n := 1
+	for self != nil && !self.Server && n < maxSweepers && n*serversEach <= len(c.Servers()) {
+		n *= 2
+	}
+	return trial.Int("SWEEPERS", n, self != nil && !self.Server)
+}
+
 type sweeper struct {
-	every   atomic.Int64
-	changed chan struct{}
-	unrun   atomic.Bool // the owner has yet to run the last one
+	*Loop
+	conns *transport.Sweeper
+	begun chan struct{} // signalled when the interval stops being 0
+	// unrun has a token for each sweep that the owner has yet to run. A server's sweeps wait for
+	// it, so that its senders are held back. A client's may be one ahead, and overlap with its work.
+	unrun chan struct{}
 
 	// These belong to the goroutine that sweeps.
 	batch   *chain.Batch
@@ -42,61 +57,80 @@ type heard struct {
 
 type spent struct{ bytes, signatures int }
 
-// SetInterval has most frames come together, in an event with Sweep set, once in every so
-// long. Such an event comes even if it is empty. With 0, frames come as they arrive.
-func (l *Loop) SetInterval(every time.Duration) {
-	if was := l.sweeper.every.Swap(int64(every)); was == 0 && every != 0 {
+func (l *Loop) startSweeper(conns *transport.Sweeper) {
+	ahead := trial.Int("AHEAD", 2, true)
+	if l.self.Server {
+		ahead = 1
+	}
+	b := &sweeper{
+		Loop: l, conns: conns, begun: make(chan struct{}, 1), unrun: make(chan struct{}, ahead),
+		batch: l.Checker.NewBatch(), keptOut: map[charter.ID]time.Duration{},
+	}
+	l.sweepers = append(l.sweepers, b)
+	l.jobs.Go(b.run)
+}
+
+// SetInterval has most frames come together, in events with Sweep set. Each sweeper posts one
+// in every interval, even if it is empty. With 0, frames come as they arrive.
+func (l *Loop) SetInterval(interval time.Duration) {
+	if was := l.interval.Swap(int64(interval)); was != 0 || interval == 0 {
+		return
+	}
+	for _, b := range l.sweepers {
 		select {
-		case l.sweeper.changed <- struct{}{}:
+		case b.begun <- struct{}{}:
 		default:
 		}
 	}
 }
 
-func (l *Loop) sweep() {
-	defer l.net.EndSweeps()
-	b, sleeper, take, deliver := &l.sweeper, tuning.NewSleeper(), l.take, l.deliver
+func (b *sweeper) run() {
+	defer b.conns.End()
+	sleeper, take, deliver := tuning.NewSleeper(), b.take, b.deliver
 	defer sleeper.Close()
-	for last := l.Now(); ; {
-		if every := time.Duration(b.every.Load()); every == 0 {
-			l.net.EndSweeps()
+	for last := b.Now(); ; {
+		interval := time.Duration(b.interval.Load())
+		if interval == 0 {
+			b.conns.End()
 			select {
-			case <-l.stop:
-			case <-b.changed:
-				last = l.Now()
-			}
-		} else {
-			sleeper.Sleep(last + every - l.Now())
-			if last = l.Now(); b.every.Load() != 0 && !b.unrun.Load() {
-				b.spent.Clear()
-				l.net.Sweep(take, deliver)
+			case <-b.stop:
+				return
+			case <-b.begun:
+				last = b.Now()
+				continue
 			}
 		}
+		sleeper.Sleep(last + interval - b.Now())
 		select {
-		case <-l.stop:
+		case <-b.stop:
 			return
-		default:
+		case b.unrun <- struct{}{}:
 		}
+		trial.Note("late", b.Now()-last-interval)
+		last = b.Now()
+		b.spent.Clear()
+		b.conns.Sweep(take, deliver)
+		trial.Note("sweep", b.Now()-last)
 	}
 }
 
 // take decodes a frame on the assumption that its signatures are good.
-func (l *Loop) take(from transport.Peer, bytes []byte) bool {
-	b, sender, now := &l.sweeper, l.Checker.Charter().Member(from.Member), l.Now()
+func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
+	sender, now := b.Checker.Charter().Member(from.Member), b.Now()
 	spent, before := b.spent.Of(sender.Firm), b.batch.Len()
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
 		return false
 	}
-	f, err := frame.Decode(b.batch.Checker(), sender.ID, l.self.ID, bytes)
+	f, err := frame.Decode(b.batch.Checker(), sender.ID, b.self.ID, bytes)
 	h := heard{waiter: waiter{Event: Event{From: from, Frame: f}, since: now}, bytes: bytes}
 	spent.signatures += b.batch.Len() - before
 	ok := err == nil && spent.signatures <= signaturesEach
-	if requests, is := f.(*frame.Requests); ok && l.self.Server && is {
+	if requests, is := f.(*frame.Requests); ok && b.self.Server && is {
 		h.weight = weight(len(requests.Calls), len(bytes))
-		h.line = l.admission.reserve(sender.Firm, h.weight, now)
+		h.line = b.admission.reserve(sender.Firm, h.weight, now)
 		ok = h.line != nil
-	} else if ok && l.self.Server {
-		h.source = l.sourceOf(sender)
+	} else if ok && b.self.Server {
+		h.source = b.sourceOf(sender)
 		ok = h.source.enterNow()
 	}
 	if !ok {
@@ -108,17 +142,16 @@ func (l *Loop) take(from transport.Peer, bytes []byte) bool {
 }
 
 // deliver checks the signatures that take assumed, before anything is acted on.
-func (l *Loop) deliver() {
-	b := &l.sweeper
+func (b *sweeper) deliver() {
 	good, events := b.batch.Verify(), make([]Event, 0, len(b.heard))
 	for i := range b.heard {
 		h := &b.heard[i]
 		if !good {
-			l.decodeAgain(h)
+			b.decodeAgain(h)
 		}
 		switch {
 		case h.line != nil:
-			l.admission.join(h.line, h.waiter)
+			b.admission.join(h.line, h.waiter)
 		case h.Frame != nil:
 			events = append(events, h.Event)
 		case h.source != nil:
@@ -127,14 +160,13 @@ func (l *Loop) deliver() {
 	}
 	clear(b.heard)
 	b.heard = b.heard[:0]
-	b.unrun.Store(true)
-	l.Post(Event{Sweep: true, events: events, unrun: &b.unrun})
+	b.Post(Event{Sweep: true, events: events, unrun: b.unrun})
 }
 
-func (l *Loop) decodeAgain(h *heard) {
-	sender := l.Checker.Charter().Member(h.From.Member)
-	h.Frame = l.decode(sender, h.bytes)
+func (b *sweeper) decodeAgain(h *heard) {
+	sender := b.Checker.Charter().Member(h.From.Member)
+	h.Frame = b.decode(sender, h.bytes)
 	if !frame.Sound(h.Frame) {
-		l.sweeper.keptOut[sender.ID] = l.Now() + keptOutFor
+		b.keptOut[sender.ID] = b.Now() + keptOutFor
 	}
 }

@@ -33,12 +33,14 @@ var (
 	errHurried = errors.New("the peer's TLS called for an answer during a sweep")
 )
 
-type sweeps struct {
+// A Sweeper reads the busy connections of some firms, for one goroutine.
+type Sweeper struct {
+	t    *Transport
 	open atomic.Bool // changed under mu
 	mu   sync.Mutex
 	lent []*conn
 
-	// These are the sweeper's own.
+	// These are its goroutine's own.
 	round []*conn // a copy of lent
 	spent charter.PerFirm[time.Duration]
 }
@@ -52,11 +54,15 @@ type loan struct {
 	err     error  // or to end with
 }
 
+// Sweepers returns as many as Config asked for. Each firm has one of them.
+func (t *Transport) Sweepers() []*Sweeper { return t.sweepers }
+
 // lend waits while sweeps read the connection, if any are wanted. It returns what
 // the last one left.
 func (c *conn) lend() (frame []byte, err error) {
-	s := &c.t.sweeps
-	if !s.open.Load() || c.lane != Fast || c.socket.behind || c.in.Buffered() > 0 || !s.admit(c) {
+	firm := c.t.charter().Member(c.peer.Member).Firm
+	s := c.t.sweepers[int(firm)%len(c.t.sweepers)]
+	if !s.open.Load() || c.lane != Fast || c.socket.behind || c.in.Buffered() > 0 || !s.admit(c, firm) {
 		return nil, nil
 	}
 	<-c.loan.back
@@ -64,7 +70,7 @@ func (c *conn) lend() (frame []byte, err error) {
 	return c.loan.frame, c.loan.err
 }
 
-func (s *sweeps) admit(c *conn) bool {
+func (s *Sweeper) admit(c *conn, firm charter.Firm) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	same := 0
@@ -76,16 +82,15 @@ func (s *sweeps) admit(c *conn) bool {
 	if !s.open.Load() || same == maxLentEach || !tuning.WakeAt(c.socket.raw, maxSwept/4) {
 		return false
 	}
-	c.loan, s.lent = loan{back: make(chan struct{}), heardAt: time.Now(), firm: c.t.charter().Member(c.peer.Member).Firm}, append(s.lent, c)
+	c.loan, s.lent = loan{back: make(chan struct{}), heardAt: time.Now(), firm: firm}, append(s.lent, c)
 	return true
 }
 
 // Sweep reads the frames that have come on busy connections, and never waits for a
 // peer. It offers each to take, and then calls deliver. A frame that is not taken goes
 // to Config.Receive after that, so a connection's frames keep their order. One goroutine
-// sweeps, every few milliseconds until it calls EndSweeps, which Close waits for.
-func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func()) {
-	s := &t.sweeps
+// sweeps, every few milliseconds until it calls End, which Close waits for.
+func (s *Sweeper) Sweep(take func(from Peer, frame []byte) bool, deliver func()) {
 	s.mu.Lock()
 	s.open.Store(true)
 	s.round = append(s.round[:0], s.lent...)
@@ -109,9 +114,8 @@ func (t *Transport) Sweep(take func(from Peer, frame []byte) bool, deliver func(
 	giveBack(done)
 }
 
-// EndSweeps gives every connection back to its own goroutine.
-func (t *Transport) EndSweeps() {
-	s := &t.sweeps
+// End gives every connection back to its own goroutine.
+func (s *Sweeper) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open.Store(false)

@@ -18,10 +18,10 @@ func (n *node) sweepAll(t *testing.T, want func([]byte) bool) (sweeps, taken *at
 	t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
-		defer n.EndSweeps()
+		defer n.sweepers[0].End()
 		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			var heard []arrival
-			n.Sweep(func(from Peer, frame []byte) bool {
+			n.sweepers[0].Sweep(func(from Peer, frame []byte) bool {
 				if !want(frame) {
 					return false
 				}
@@ -33,7 +33,7 @@ func (n *node) sweepAll(t *testing.T, want func([]byte) bool) (sweeps, taken *at
 				}
 			})
 			if taken.Add(int64(len(heard))); sweeps.Add(1)%100 == 0 {
-				n.EndSweeps()
+				n.sweepers[0].End()
 			}
 		}
 	}()

@@ -75,6 +75,8 @@ type Config struct {
 	// Refused is optional. It is called when a server's machine says that nothing
 	// listens for a Fast connection.
 	Refused func(charter.ID)
+	// Sweepers is how many goroutines will sweep, if more than one.
+	Sweepers int
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -102,7 +104,7 @@ type Transport struct {
 	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
 	builds     sync.Map                      // a charter.ID to its program.Build
 	inbound    inbound
-	sweeps     sweeps
+	sweepers   []*Sweeper
 	sent       counters
 
 	ctx      context.Context
@@ -131,6 +133,9 @@ func open(cfg Config, timing timing) (*Transport, error) {
 		cfg: cfg, timing: timing, self: self, cert: cert,
 		log:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		links: make([][lanes]atomic.Pointer[link], 1+charter.MaxServers+charter.MaxClients),
+	}
+	for range max(1, cfg.Sweepers) {
+		t.sweepers = append(t.sweepers, &Sweeper{t: t})
 	}
 	if self.Server {
 		address := cmp.Or(cfg.Listen, self.Address)

@@ -5,6 +5,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // The collector runs whenever the heap has doubled, which for a small heap is many
@@ -21,8 +23,10 @@ var (
 // as it is now becomes the most processors that are used.
 func ForGateway() {
 	once.Do(func() {
-		ballast = make([]byte, ballastBytes)
-		if ProcessorTime() > 0 {
+		if trial.On("BALLAST") {
+			ballast = make([]byte, ballastBytes)
+		}
+		if ProcessorTime() > 0 && trial.On("FIT") {
 			go follow()
 		}
 	})
