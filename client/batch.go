@@ -14,7 +14,7 @@ import (
 // for the batch interval, hears every reply that has come, and sends all that was started.
 const (
 	// The batch interval lies between these, by the machine's load.
-	shortestInterval, longestInterval = 700 * time.Microsecond, 4 * time.Millisecond
+	shortestInterval, longestInterval = 700 * time.Microsecond, 5 * time.Millisecond
 
 	busyFrom = 12                    // operations under way
 	calmFor  = 24 * time.Millisecond // with fewer, and batching stops

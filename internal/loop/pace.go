@@ -19,9 +19,6 @@ const (
 	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
 )
 
-// Up to roomyLoad the interval is the shortest, and from fullLoad the longest.
-var roomyLoad, fullLoad = float64(trial.Int("ROOMY", 45, true)) / 100, float64(trial.Int("FULL", 90, true)) / 100
-
 // Below this, sleeping for the interval costs as much as waking for each frame.
 var leastInterval = trial.Micros("ZERO", 0)
 
@@ -29,9 +26,9 @@ var leastInterval = trial.Micros("ZERO", 0)
 type Pace struct {
 	Shortest, Longest time.Duration
 
-	meter  tuning.LoadMeter
-	readAt time.Duration
-	load   float64
+	meter           tuning.LoadMeter
+	readAt          time.Duration
+	share, crowding float64 // of the load, smoothed
 }
 
 // Interval returns the batch interval that suits the machine now.
@@ -40,27 +37,26 @@ func (p *Pace) Interval(now time.Duration) time.Duration {
 		p.readAt = now
 		p.note(p.meter.Read())
 	}
-	trial.Note("load", time.Duration(p.load*100)*time.Microsecond)
+	trial.Note("load", time.Duration(p.crowding*100)*time.Microsecond)
 	if interval := p.interval(); interval >= leastInterval {
 		return interval
 	}
 	return 0
 }
 
-// Load returns how full the processors have lately been, from about roomyLoad up to 1.
+// Load returns how full the processors have lately been, from 0 to 1.
 func (p *Pace) Load(now time.Duration) float64 {
 	p.Interval(now)
-	return p.load
+	return p.share
 }
 
-// note never lets the load fall below roomyLoad, so that a surge is followed at once.
-func (p *Pace) note(load float64) {
-	p.load = max(p.load, roomyLoad)
-	p.load += readingWeight * (load - p.load)
+// note saves up no credit for a roomy past, so that a surge is followed at once.
+func (p *Pace) note(load tuning.Load) {
+	p.share += readingWeight * (load.Share - p.share)
+	p.crowding = max(0, p.crowding+readingWeight*(load.Crowding()-p.crowding))
 }
 
-// interval grows by the same factor for each further point of load.
+// interval grows by the same factor for each step in crowding.
 func (p *Pace) interval() time.Duration {
-	fullness := min(max((p.load-roomyLoad)/(fullLoad-roomyLoad), 0), 1)
-	return time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), fullness))
+	return time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), min(p.crowding, 1)))
 }

@@ -3,6 +3,8 @@ package loop
 import (
 	"testing"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // The machine here has some work that no batching saves, and some for each batch.
@@ -18,7 +20,7 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 		{0.1, 0.2, time.Millisecond, time.Millisecond},
 	} {
 		for reading := range 30 {
-			p.note(min(1, c.work+c.batchMillis/(1000*p.interval().Seconds())))
+			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*p.interval().Seconds())), Processors: 32})
 			if got := p.interval(); reading >= 10 && (got < c.least || got > c.most) {
 				t.Fatalf("%+v: the interval is %v after %d readings", c, got, reading)
 			}
