@@ -15,7 +15,6 @@ import (
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -43,13 +42,13 @@ type Client struct {
 	loop  *loop.Loop
 	dir   *dir
 
-	mu        sync.Mutex
-	started   []started // operations that the client's goroutine has not taken yet
-	closed    bool
-	wake      chan struct{}
-	stop      chan struct{}
-	stopped   chan struct{}
-	nextBatch chan struct{} // closed at the next batch; nil if there is to be none
+	mu       sync.Mutex
+	started  []started // operations that the client's goroutine has not taken yet
+	closed   bool
+	wake     chan struct{}
+	stop     chan struct{}
+	stopped  chan struct{}
+	batching bool // so an operation that is started need wake nobody
 
 	// These belong to the client's goroutine.
 	session   *session.Session
@@ -91,7 +90,7 @@ func Open(cfg Config) (*Client, error) {
 		beside = cfg.Beside.loop.Checker
 	}
 	c := &Client{wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{})}
-	c.intervals = loop.Pace{Shortest: trial.Micros("CMIN", shortestInterval), Longest: trial.Micros("CMAX", longestInterval)}
+	c.intervals = loop.Pace{Shortest: shortestInterval, Longest: longestInterval}
 	sc := session.Config{Key: cfg.Key, Logger: logger, Clock: time.Now, Watch: cfg.Watch}
 	var err error
 	if cfg.Dir != "" {

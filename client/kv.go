@@ -171,7 +171,7 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(*Result, error)) 
 			err = fmt.Errorf("%w: the client is overloaded; send fewer operations", ErrRefused)
 		default:
 			c.started = append(c.started, started{op, timeout, done})
-			first = len(c.started) == 1 && c.nextBatch == nil
+			first = len(c.started) == 1 && !c.batching
 		}
 		c.mu.Unlock()
 	}

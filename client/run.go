@@ -2,16 +2,13 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"quayside.example/ledgerwatch/internal/loop"
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // run is the client's one goroutine, which owns the session.
 func (c *Client) run() {
 	defer close(c.stopped)
-	defer c.announceBatch(false)
 	defer c.ticker.Stop()
 	for handle := c.session.Handle; ; {
 		select {
@@ -37,7 +34,6 @@ func (c *Client) run() {
 }
 
 func (c *Client) tick() {
-	defer trial.Since("tick", time.Now())
 	c.tickedAt = c.loop.Now()
 	c.session.Tick()
 	c.checkWaiters()

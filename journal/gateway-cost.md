@@ -89,7 +89,7 @@ In the two middle columns every gateway had one processor. The first two count s
 - **Dozing** put the whole process to sleep between batches, holding its only processor, so that no packet could wake it. It has
   the fewest wake-ups, but works only on one processor and stops the HTTP door and the collector too.
 - **Beats** ([`batch.go`](../client/batch.go)) get the same from the kernel, on any number of processors: sockets that are busy wake
-  nobody, and are all read every 3 ms, callers' included ([`thrift.Paced`](../internal/tuning/paced_linux.go)). The seals of one
+  nobody, and are all read every 3 ms, callers' included (`thrift.Paced`, since removed). The seals of one
   beat are verified as a batch. A reply now waits for the beat too, which added about 1.5 ms to the median. At first a caller's word that it had
   room for more waited as well: at 25,000 a second on one connection a tenth of the replies were held up by that. A reply that lacks room now ends the wait
   (b6f9d2c); the machine was too busy to show what that gains.

@@ -25,6 +25,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -130,7 +131,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	web, patience := g.httpServer(), g.cfg.Timeout+time.Second
 	ctx, shut := context.WithCancel(ctx)
 	stopped := make(chan error, 2)
-	go func() { stopped <- g.etcdServer().Serve(ctx, pacedListener{g.etcd, g.client}, patience) }()
+	go func() { stopped <- g.etcdServer().Serve(ctx, tuning.Listener{Listener: g.etcd}, patience) }()
 	go func() {
 		if web.TLSConfig != nil {
 			stopped <- web.ServeTLS(g.http, "", "")

@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -81,7 +80,6 @@ func (c *call) start(op client.Op, then ending) {
 	began := time.Now()
 	end := func(result *client.Result, problem *Problem) {
 		took := time.Since(began)
-		trial.Note("op", took)
 		c.metrics.observe(c.door, op.Kind, outcomeOf(op.Kind, result, problem), took)
 		c.history.observe(op.Kind, problem, took)
 		then(result, problem)

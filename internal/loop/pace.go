@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
@@ -17,10 +16,10 @@ const (
 	// The load is read this often, and each reading has this weight. A longer interval
 	// lowers the load in turn, so with much more weight the two would swing.
 	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
+	// Under this much crowding there is no interval at all. Each frame is handled as it
+	// comes, and a batch is whatever came during the last sync.
+	leastCrowding = 0.05
 )
-
-// Below this, sleeping for the interval costs as much as waking for each frame.
-var leastInterval = trial.Micros("ZERO", 0)
 
 // A Pace chooses the batch interval, between two bounds. It is for one goroutine.
 type Pace struct {
@@ -31,17 +30,13 @@ type Pace struct {
 	share, crowding float64 // of the load, smoothed
 }
 
-// Interval returns the batch interval that suits the machine now.
+// Interval returns the batch interval that suits the machine now, which may be 0.
 func (p *Pace) Interval(now time.Duration) time.Duration {
 	if now-p.readAt >= readLoadEvery {
 		p.readAt = now
 		p.note(p.meter.Read())
 	}
-	trial.Note("load", time.Duration(p.crowding*100)*time.Microsecond)
-	if interval := p.interval(); interval >= leastInterval {
-		return interval
-	}
-	return 0
+	return p.interval()
 }
 
 // Load returns how full the processors have lately been, from 0 to 1.
@@ -58,5 +53,8 @@ func (p *Pace) note(load tuning.Load) {
 
 // interval grows by the same factor for each step in crowding.
 func (p *Pace) interval() time.Duration {
+	if p.crowding < leastCrowding {
+		return 0
+	}
 	return time.Duration(float64(p.Shortest) * math.Pow(float64(p.Longest)/float64(p.Shortest), min(p.crowding, 1)))
 }

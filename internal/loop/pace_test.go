@@ -14,13 +14,13 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 		work, batchMillis float64
 		least, most       time.Duration
 	}{
-		{0.1, 0.2, time.Millisecond, time.Millisecond},
+		{0.1, 0.2, 0, 0},
 		{0.3, 2, 3 * time.Millisecond, 5 * time.Millisecond},
 		{0.9, 1, 10 * time.Millisecond, 10 * time.Millisecond},
-		{0.1, 0.2, time.Millisecond, time.Millisecond},
+		{0.1, 0.2, 0, 0},
 	} {
 		for reading := range 30 {
-			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*p.interval().Seconds())), Processors: 32})
+			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.interval(), p.Shortest).Seconds())), Processors: 32})
 			if got := p.interval(); reading >= 10 && (got < c.least || got > c.most) {
 				t.Fatalf("%+v: the interval is %v after %d readings", c, got, reading)
 			}

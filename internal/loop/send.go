@@ -3,11 +3,9 @@ package loop
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // Send encodes and sends a frame, from any goroutine.
@@ -20,7 +18,7 @@ func (l *Loop) Send(to transport.Peer, f frame.Frame) {
 func (l *Loop) SendAll(frames []frame.Outgoing) { l.encode(frames).send() }
 
 // manyFrames take longer to write than another thread takes to wake.
-var manyFrames = trial.Int("MANY", 12, true)
+const manyFrames = 12
 
 // SendSoon is SendAll for the owner, who need not wait while many frames are written. They
 // are encoded before it returns, and keep their order.
@@ -57,7 +55,6 @@ func (l *Loop) encode(frames []frame.Outgoing) *burst {
 }
 
 func (b *burst) send() {
-	defer trial.Since("write", time.Now())
 	b.Flush()
 	bursts.Put(b)
 }

@@ -7,11 +7,10 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
-// A busy owner answers in batches, so it may as well hear in batches. Once in each batch
+// A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
 // interval, one goroutine sweeps: it reads all that has come, and checks its signatures together. It does
 // a bounded amount for each firm. The rest is left to the connections' own goroutines,
 // where it holds up nobody else.
@@ -27,11 +26,14 @@ const (
 const serversEach, maxSweepers = 48, 4
 
 func sweepersFor(self *charter.Member, c *charter.Charter) int {
+	if self == nil || self.Server {
+		return 1
+	}
 	n := 1
-	for self != nil && !self.Server && n < maxSweepers && n*serversEach <= len(c.Servers()) {
+	for n < maxSweepers && n*serversEach <= len(c.Servers()) {
 		n *= 2
 	}
-	return trial.Int("SWEEPERS", n, self != nil && !self.Server)
+	return n
 }
 
 type sweeper struct {
@@ -58,7 +60,7 @@ type heard struct {
 type spent struct{ bytes, signatures int }
 
 func (l *Loop) startSweeper(conns *transport.Sweeper) {
-	ahead := trial.Int("AHEAD", 2, true)
+	ahead := 2
 	if l.self.Server {
 		ahead = 1
 	}
@@ -106,11 +108,9 @@ func (b *sweeper) run() {
 			return
 		case b.unrun <- struct{}{}:
 		}
-		trial.Note("late", b.Now()-last-interval)
 		last = b.Now()
 		b.spent.Clear()
 		b.conns.Sweep(take, deliver)
-		trial.Note("sweep", b.Now()-last)
 	}
 }
 

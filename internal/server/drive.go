@@ -7,12 +7,11 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
-// however little it covers. So a lone client is served at once, and many in batches: the
-// server sleeps for the batch interval, reads all that has come, and answers it under one seal.
+// however little it covers. So on a crowded machine many clients are served in batches:
+// the server sleeps for the batch interval, reads all that has come, and answers it under one seal.
 const (
 	loneFrames = 3 // as many as a lone client causes between two seals
 
@@ -21,8 +20,6 @@ const (
 	// maxHandled bounds a batch. If the disk stalls, the server stops reading.
 	maxHandled = 4096
 )
-
-var tLone = trial.Int("LONE", loneFrames, true)
 
 // A driver is the server's one goroutine. Other servers' frames come first, then
 // the audit, and clients' requests get the room that is left. It builds the next
@@ -58,7 +55,7 @@ type driver struct {
 func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
 	return &driver{
 		loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1),
-		intervals: loop.Pace{Shortest: trial.Micros("SMIN", shortestInterval), Longest: trial.Micros("SMAX", longestInterval)},
+		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
 	}
 }
 
@@ -89,9 +86,7 @@ func (d *driver) drive(ctx context.Context) error {
 			if ctx.Err() != nil && d.core.Leave() {
 				return nil
 			}
-			t := time.Now()
 			d.core.Tick()
-			trial.Since("tick", t)
 			d.mayAudit()
 		}
 		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
@@ -110,11 +105,9 @@ func (d *driver) drive(ctx context.Context) error {
 			continue
 		}
 		if d.unauditedSince != 0 {
-			t := time.Now()
 			if !d.core.Audit() {
 				d.unauditedSince = 0
 			}
-			trial.Since("audit", t)
 			continue
 		}
 		timer.Reset(max(wakeAt-now, time.Millisecond))
@@ -148,7 +141,6 @@ func (d *driver) events() <-chan loop.Event {
 }
 
 func (d *driver) handle(e loop.Event) {
-	defer trial.Since(map[bool]string{true: "run", false: "one"}[e.Sweep], time.Now())
 	e.Run(d.handleFrame)
 	if d.swept = d.swept || e.Sweep; e.Call != nil {
 		d.handled++
@@ -173,7 +165,7 @@ func (d *driver) handleFrame(from transport.Peer, f frame.Frame) {
 // keepTime starts or stops batching, by how many frames a seal has just answered.
 func (d *driver) keepTime(frames int) {
 	now := d.loop.Now()
-	if frames > tLone {
+	if frames > loneFrames {
 		d.busyUntil = now + calmFor
 	}
 	if d.interval = 0; now < d.busyUntil {
@@ -204,8 +196,6 @@ func (d *driver) auditTime(now time.Duration) time.Duration {
 
 // seal takes in as many requests as there is room for, and hands the batch to dispatch.
 func (d *driver) seal(now time.Duration) error {
-	defer trial.Since("seal", time.Now())
-	trial.Note("T", d.interval)
 	room := d.room
 	if d.auditTime(now) == auditFirst {
 		room = minRoom // so that it takes other servers' traffic to leave this one behind
@@ -250,13 +240,9 @@ func (d *driver) pace(p Pace) {
 func (d *driver) dispatch() {
 	defer close(d.synced)
 	for batch := range d.batches {
-		t := time.Now()
 		err := batch.Synced()
-		trial.Since("sync", t)
-		t = time.Now()
 		if d.synced <- err; err == nil {
 			d.loop.SendAll(batch.Frames)
-			trial.Since("send", t)
 		}
 	}
 }

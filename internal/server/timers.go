@@ -96,7 +96,7 @@ const (
 // Batching: drive.go.
 const (
 	// The batch interval lies between these, by the machine's load.
-	shortestInterval, longestInterval = time.Millisecond, 12 * time.Millisecond
+	shortestInterval, longestInterval = 500 * time.Microsecond, 12 * time.Millisecond
 	// calmFor is how long a server goes on batching after its last busy seal.
 	calmFor = 56 * time.Millisecond
 	// An unfinished audit gets, between two seals, a quarter of the time for which it has

@@ -5,8 +5,6 @@ package tuning
 import (
 	"net"
 	"syscall"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // Conn returns a connection that reads and writes without telling the runtime. Go
@@ -15,7 +13,7 @@ import (
 // never block. Only one Read and one Write may be under way at a time.
 func Conn(c net.Conn) net.Conn {
 	tcp, ok := c.(*net.TCPConn)
-	if !ok || !trial.On("RAW") {
+	if !ok {
 		return c
 	}
 	raw, _ := tcp.SyscallConn() // it fails only for a nil connection

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -57,36 +56,6 @@ func TestAConnReportsDeadlinesAndEnds(t *testing.T) {
 	}
 	if _, err := far.Read(b); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("reading after Close: %v", err)
-	}
-}
-
-func TestAPacedConnIsReadWithBeatsAndWithout(t *testing.T) {
-	var beating atomic.Bool
-	near, far := connected(t)
-	paced := Paced(far, func() <-chan struct{} {
-		if !beating.Load() {
-			return nil
-		}
-		batch := make(chan struct{})
-		time.AfterFunc(time.Millisecond, func() { close(batch) })
-		return batch
-	})
-	echoed := make(chan error)
-	go func() { _, err := io.Copy(paced, paced); echoed <- err }()
-	near.SetDeadline(time.Now().Add(time.Minute))
-	for i := range 48 {
-		beating.Store(i/4%3 > 0)
-		time.Sleep(time.Duration(i%4) * 5 * time.Millisecond) // some pauses outlast the idle batches
-		sent := make([]byte, 1<<(i%21))
-		rand.Read(sent)
-		go near.Write(sent)
-		got := make([]byte, len(sent))
-		if _, err := io.ReadFull(near, got); err != nil || !bytes.Equal(got, sent) {
-			t.Fatalf("round %d: %v", i, err)
-		}
-	}
-	if near.Close(); <-echoed != nil {
-		t.Error("the end was not seen as one")
 	}
 }
 

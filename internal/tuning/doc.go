@@ -3,7 +3,7 @@
 //
 // [ForGateway] and [ForServer] choose how many processors to run on. The rest keeps threads
 // from being woken in vain: sockets that are read and written without the scheduler ([Conn],
-// [ReadNow], [WriteNow]) or only once in a batch interval ([Paced], [WakeAt]), and a timer for that interval
+// [ReadNow], [WriteNow]) or only once in a batch interval ([WakeAt]), and a timer for that interval
 // ([Sleeper]). Only Linux has those; elsewhere they fall back on Go's ordinary ways. A [LoadMeter]
 // says how much batching the machine needs.
 package tuning

@@ -5,8 +5,6 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // The collector runs whenever the heap has doubled, which for a small heap is many
@@ -23,10 +21,8 @@ var (
 // as it is now becomes the most processors that are used.
 func ForGateway() {
 	once.Do(func() {
-		if trial.On("BALLAST") {
-			ballast = make([]byte, ballastBytes)
-		}
-		if ProcessorTime() > 0 && trial.On("FIT") {
+		ballast = make([]byte, ballastBytes)
+		if ProcessorTime() > 0 {
 			go follow()
 		}
 	})

@@ -2,12 +2,11 @@ package tuning
 
 import (
 	"math"
+	"runtime"
 	"time"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
-// A supply is some processors that this process shares, and how long they have worked so far.
+// A supply is some processors that this process uses, and how long they have worked so far.
 type supply struct {
 	processors float64 // 0 if the system does not say
 	worked     time.Duration
@@ -16,28 +15,27 @@ type supply struct {
 // A LoadMeter tells how full the processors are that this process may use, with
 // anybody's work. The zero value is ready.
 type LoadMeter struct {
-	at             time.Time
-	machine, quota supply
-	scratch        []byte
+	at       time.Time
+	supplies [3]supply
+	scratch  []byte
 }
 
 // A Load is the share of some processors' time that was used, from 0 to 1.
 type Load struct{ Share, Processors float64 }
 
-// Read returns the load since the last Read, of the machine or of the container's quota, whichever
-// is more crowded. Where the system tells neither, it is this process's, as if on one processor.
-func (m *LoadMeter) Read() Load {
+// Read returns the load since the last Read: of the machine, of the container's quota, or of
+// this process on as many processors as it can use, whichever is the most crowded.
+func (m *LoadMeter) Read() (load Load) {
 	now := time.Now()
-	machine, quota := m.supplies(now)
-	if machine.processors == 0 {
-		machine = supply{1, ProcessorTime()}
+	machine, quota := m.shared(now)
+	supplies := [...]supply{machine, quota, {float64(max(serverProcs, runtime.GOMAXPROCS(0))), ProcessorTime()}}
+	for i, s := range supplies {
+		each := Load{s.share(m.supplies[i], now.Sub(m.at)), s.processors}
+		if s.processors > 0 && (load.Processors == 0 || each.Crowding() > load.Crowding()) {
+			load = each
+		}
 	}
-	elapsed := now.Sub(m.at)
-	load, ofQuota := Load{machine.share(m.machine, elapsed), machine.processors}, Load{quota.share(m.quota, elapsed), quota.processors}
-	if quota.processors > 0 && ofQuota.Crowding() > load.Crowding() {
-		load = ofQuota
-	}
-	m.at, m.machine, m.quota = now, machine, quota
+	m.at, m.supplies = now, supplies
 	return load
 }
 
@@ -47,9 +45,6 @@ func (m *LoadMeter) Read() Load {
 func (l Load) Crowding() float64 {
 	roomy := min(max(1-2/math.Sqrt(l.Processors), 0.25), 0.65)
 	full := min(max(1-0.7/math.Sqrt(l.Processors), 0.6), 0.9)
-	if r := trial.Int("ROOMY", 0, true); r != 0 {
-		roomy, full = float64(r)/100, float64(trial.Int("FULL", 90, true))/100
-	}
 	return (l.Share - roomy) / (full - roomy)
 }
 

@@ -17,7 +17,7 @@ const statTick = 10 * time.Millisecond
 
 var started = time.Now()
 
-func (m *LoadMeter) supplies(now time.Time) (machine, quota supply) {
+func (m *LoadMeter) shared(now time.Time) (machine, quota supply) {
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) == nil {
 		machine = machineSupply(m.read("/proc/stat"), allowed.IsSet, now.Sub(started))

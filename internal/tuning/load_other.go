@@ -4,4 +4,4 @@ package tuning
 
 import "time"
 
-func (*LoadMeter) supplies(time.Time) (machine, quota supply) { return machine, quota }
+func (*LoadMeter) shared(time.Time) (machine, quota supply) { return machine, quota }

@@ -3,8 +3,6 @@ package tuning
 import (
 	"os"
 	"runtime"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // serverProcs is as many processors as a server can use: one goroutine decides, and
@@ -16,14 +14,12 @@ const serverProcs = 4
 // processor, a ping wakes fewer threads. Unlike ForGateway it never wakes an idle process.
 func ForServer() (quiet func(bool)) {
 	procs := runtime.GOMAXPROCS(0)
-	if n := trial.Int("SPROCS", 0, true); n > 0 {
-		procs = n
-	} else if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" {
 		procs = min(procs, serverProcs)
 	}
 	runtime.GOMAXPROCS(procs)
 	return func(quiet bool) {
-		if quiet && trial.On("QUIET") {
+		if quiet {
 			runtime.GOMAXPROCS(1)
 		} else {
 			runtime.GOMAXPROCS(procs)

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // A Sleeper lets one goroutine sleep for a few milliseconds, and wakes it on time. The
@@ -22,7 +20,7 @@ type Sleeper struct {
 // NewSleeper returns a Sleeper, which must be closed.
 func NewSleeper() *Sleeper {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil || !trial.On("SLEEPER") {
+	if err != nil {
 		return new(Sleeper)
 	}
 	s := &Sleeper{timer: os.NewFile(uintptr(fd), "timer")}

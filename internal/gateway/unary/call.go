@@ -19,7 +19,6 @@ type Call struct {
 	// Authority is the address by which the caller knows the server, and Agent its gRPC library.
 	Authority, Agent string
 
-	ended    chan struct{} // only under gRPC's own server
 	conn     *conn
 	id       uint32
 	handle   func(*Call)
@@ -64,11 +63,6 @@ var errUnread = status.Error(codes.Unknown, "the call was carried out, but too m
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
 func (c *Call) End(reply proto.Message, err error) {
-	if c.ended != nil {
-		c.reply, c.err = reply, err
-		close(c.ended)
-		return
-	}
 	conn, size := c.conn, proto.Size(reply)
 	conn.mu.Lock()
 	if c.Gone() {

@@ -33,9 +33,8 @@ const (
 // A conn is a caller's connection.
 type conn struct {
 	*Server
-	socket  net.Conn
-	wake    chan struct{} // for the writer
-	hurrier Hurrier       // or nil
+	socket net.Conn
+	wake   chan struct{} // for the writer
 	reader
 
 	mu       sync.Mutex
@@ -50,14 +49,13 @@ type conn struct {
 
 // greet shakes hands, and queues the server's settings.
 func (s *Server) greet(socket net.Conn) (c *conn, err error) {
-	hurrier, _ := socket.(Hurrier)
 	if err = socket.SetDeadline(time.Now().Add(s.Handshake)); err == nil && s.Credentials != nil {
 		socket, _, err = s.Credentials.ServerHandshake(socket)
 	}
 	if err != nil {
 		return nil, err
 	}
-	c = &conn{Server: s, socket: socket, hurrier: hurrier, wake: make(chan struct{}, 1), open: map[uint32]*Call{}}
+	c = &conn{Server: s, socket: socket, wake: make(chan struct{}, 1), open: map[uint32]*Call{}}
 	c.window, c.firstWindow = defaultWindow, defaultWindow
 	in := bufio.NewReaderSize(socket, readSize)
 	c.from, c.to = http2.NewFramer(nil, in), http2.NewFramer(&c.out, nil)

@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/credentials"
-
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // acceptPause is how long to wait for files to be closed, when there are too many.
@@ -44,16 +42,9 @@ type Server struct {
 	MaxHeld int
 }
 
-// A Hurrier is a connection that may put off reading. It is told when replies wait for
-// the caller to say that it has room.
-type Hurrier interface{ Hurry() }
-
 // Serve answers calls until ctx ends or the listener fails. Then it takes no more,
 // and gives those under way up to patience to finish.
 func (s *Server) Serve(ctx context.Context, l net.Listener, patience time.Duration) error {
-	if !trial.On("OWN") {
-		return s.serveWithGRPC(ctx, l)
-	}
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	ctx, cancel := context.WithCancel(ctx)

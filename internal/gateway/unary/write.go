@@ -46,9 +46,6 @@ func (c *conn) write() {
 	for done := false; !done; {
 		c.mu.Lock()
 		more := c.compose()
-		if !more && len(c.unsent) > 0 && c.hurrier != nil {
-			c.hurrier.Hurry()
-		}
 		done = c.ended || c.draining && len(c.open) == 0
 		sending, c.out = c.out, sending
 		c.mu.Unlock()

@@ -21,9 +21,6 @@ const (
 
 var errOverrun = errors.New("not sent, because too many operations were unanswered")
 
-// A pacedDoor has the NextBatch of [client.Client].
-type pacedDoor interface{ NextBatch() <-chan struct{} }
-
 // A driver sends one client's share of the load.
 type driver struct {
 	*Load
@@ -56,23 +53,6 @@ func (d *driver) drain(to int64) {
 	}
 }
 
-// sleep returns the time since start, once that is due or later. A door that sends in
-// batches is given at each all that is due by then.
-func (d *driver) sleep(start time.Time, now, due time.Duration) time.Duration {
-	for paced, _ := d.door.(pacedDoor); now < due; now = time.Since(start) {
-		var batch <-chan struct{}
-		if paced != nil {
-			batch = paced.NextBatch()
-		}
-		if batch != nil {
-			<-batch
-		} else {
-			time.Sleep(max(due-now, leastSleep))
-		}
-	}
-	return now
-}
-
 // follow sends every operation of the schedule whose number is turn modulo the
 // number of drivers, and returns how far into the schedule it came. A driver that
 // falls behind catches up and skips nothing, and its lateness counts as wait.
@@ -85,7 +65,8 @@ func (d *driver) follow(ctx context.Context, o *outcomes, turn int) (reached tim
 		due := time.Duration(float64(n) * gap)
 		if due > now {
 			if now = time.Since(o.start); due > now {
-				now = d.sleep(o.start, now, due)
+				time.Sleep(max(due-now, leastSleep))
+				now = time.Since(o.start)
 			}
 			select {
 			case <-ctx.Done():
