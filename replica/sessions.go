@@ -84,6 +84,14 @@ func (t *sessions) once(q *Request, apply func() result) result {
 	return res
 }
 
+// spent reports whether once would no longer apply a write.
+func (t *sessions) spent(q *Request) bool {
+	i := slices.IndexFunc(t.clients, func(c clientSessions) bool { return c.id == q.Client })
+	return i >= 0 && (q.Session <= t.clients[i].closed || slices.ContainsFunc(t.clients[i].open, func(s session) bool {
+		return s.id == q.Session && (q.Seq < s.done || slices.ContainsFunc(s.results, func(r result) bool { return r.seq == q.Seq }))
+	}))
+}
+
 func (t *sessions) closeOldest(c *clientSessions) {
 	c.closed = c.open[0].id
 	t.size -= 1 + len(c.open[0].results)

@@ -27,6 +27,8 @@ const (
 	jobInputs = 256
 	// maxBackfillsAsking is how many shards may await a feed at once, and maxBackfillAsks how often one is asked for.
 	maxBackfillsAsking, maxBackfillAsks = 3, 3
+	// maxAskingOneFirm leaves a place for the others, since a rogue can feed a gap an entry at a time.
+	maxAskingOneFirm = maxBackfillsAsking - 1
 )
 
 // A gap is what a witness knows of the entries that it skipped to begin a run. It is not stored.
@@ -159,7 +161,7 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 	since := now + 1
 	for _, a := range w.audits {
 		before, after := a.nextGap(0)
-		if before == nil || after.loggedAt(before.last.Position) >= since {
+		if before == nil || after.loggedAt(before.last.Position) >= since || all.awaitsEnoughOf(a) || all.awaitsEnoughOf(a.third()) {
 			continue
 		}
 		b := all.of(a)
@@ -171,6 +173,19 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 		all.openFor(oldest).ask(now)
 	}
 	return nil
+}
+
+// awaitsEnoughOf reports whether as many shards await a feed from an audited server's firm as may.
+func (all *backfills) awaitsEnoughOf(a *audit) bool {
+	awaited := 0
+	for _, b := range all.open {
+		for i, p := range b.replays {
+			if p != nil && p.state == awaitsFeed && b.audits[i].share == a.share {
+				awaited++
+			}
+		}
+	}
+	return awaited >= maxAskingOneFirm
 }
 
 // mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other

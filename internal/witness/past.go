@@ -50,12 +50,13 @@ type pastReplay struct {
 	itemBytes int
 	end       *chain.Authenticator // that those lead up to
 
-	replica *replica.Replica // nil until the first answer
-	records trie.Scratch
-	keys    RecentKeys
-	outputs outputs // for the other peer's feed to point to
-	head    chain.Head
-	links   []evidence.Link // up to head, from the last signature that agreed
+	replica     *replica.Replica // nil until the first answer
+	records     trie.Scratch
+	keys        RecentKeys
+	outputs     outputs // for the other peer's feed to point to
+	head        chain.Head
+	checkpoints int             // that it has passed, the first included
+	links       []evidence.Link // up to head, from the last signature that agreed
 	// verified is what has met a signature, until the record takes it.
 	verified *stretch
 }
@@ -127,6 +128,7 @@ func (p *pastReplay) run(job *pastJob, third *pastReplay) {
 
 // load takes in an answer. The inputs that come with the first are not checked: they precede an
 // entry that this witness has verified, and nothing counts unless the replay passes through that.
+// They are stepped in one go, so they must be of one segment, which bounds the work.
 func (p *pastReplay) load(job *pastJob) (ok bool) {
 	f := p.answer
 	p.answer, p.end = nil, &f.End
@@ -145,7 +147,7 @@ func (p *pastReplay) load(job *pastJob) (ok bool) {
 	p.push(f.Start[0], outputs)
 	for _, entry := range f.Start[1:] {
 		in, err := replica.ParseInput(entry)
-		if err != nil || p.head.Position+1 >= p.from || !p.step(job, in) {
+		if err != nil || p.head.Position+1 >= p.from || p.checkpoints > 1 || !p.step(job, in) {
 			return false
 		}
 	}
@@ -264,5 +266,6 @@ func (p *pastReplay) link(entry []byte) {
 	p.links = append(p.links, evidence.Link{Digest: digest, Hash: p.head.Hash})
 	if replica.KindOf(entry) == replica.KindCheckpoint {
 		p.keys.Forget()
+		p.checkpoints++
 	}
 }

@@ -20,6 +20,8 @@ const (
 	maxVersionsBack = 1 << 11
 	// versionCost is what reading one version costs, in hashes.
 	versionCost = 64
+	// bytesPerHash is how much of a table of sessions is parsed in the time of one hash.
+	bytesPerHash = 16
 )
 
 // recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
@@ -38,6 +40,16 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 	} else if v.Commit < reply.Index {
 		return frame.Gone
 	}
+	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided
+	// only on another branch of a fork, a rogue could still have it applied here, over a later write.
+	changedNothing := reply.Status == replica.Conflict || reply.Request.Op == replica.Delete && reply.Record.Revision == 0
+	if changedNothing {
+		spent, read := own.Spent(&reply.Request)
+		if *budget -= read / bytesPerHash; !spent {
+			return frame.Gone
+		}
+	}
+	*budget -= versionCost // for the record
 	record, err := own.Lookup(s.state, wire.Sum(reply.Request.Key))
 	if err != nil {
 		w.Fail(err)
@@ -55,6 +67,9 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 			if missing, _ := s.state.Missing(); missing.Revision != 0 {
 				return frame.Ahead
 			}
+			break
+		}
+		if changedNothing && leftBy(version, &reply.Request) {
 			break
 		}
 		if before := link.Revision < reply.Index || link.Revision == reply.Index && reply.Request.Op == replica.Get; before {
@@ -75,6 +90,11 @@ func (w *Witness) version(s *shard, link replica.Link) *replica.Version {
 	return version
 }
 
+// leftBy reports whether a version, which may be nil, is that of a write.
+func leftBy(v *replica.Version, q *replica.Request) bool {
+	return v != nil && bytes.Equal(v.Write.AppendBody(nil), q.AppendBody(nil))
+}
+
 // verdictOn compares a reply with the version of its key that the request found, and the one after that. Either may be nil.
 func verdictOn(reply *replica.Reply, found, next *replica.Version) frame.Verdict {
 	var record trie.Record
@@ -82,19 +102,16 @@ func verdictOn(reply *replica.Reply, found, next *replica.Version) frame.Verdict
 		record = trie.Record{Revision: found.Revision, Value: found.Write.Value, Writer: uint32(found.Write.Client)}
 	}
 	q, said := &reply.Request, &reply.Record
-	isThisWrite := func(v *replica.Version) bool {
-		return v != nil && bytes.Equal(v.Write.AppendBody(nil), q.AppendBody(nil))
-	}
 	agrees := said.Revision == record.Revision
 	switch {
 	case q.Op == replica.Get:
 		agrees = agrees && said.Value == record.Value && said.Writer == record.Writer
 	case reply.Status == replica.Conflict:
-		agrees = agrees && q.If && q.Expect != record.Revision && !isThisWrite(found) && !isThisWrite(next)
+		agrees = agrees && q.If && q.Expect != record.Revision
 	case q.Op == replica.Delete && record.Revision == 0: // it leaves no version
 		agrees = agrees && (!q.If || q.Expect == 0)
 	default:
-		agrees = agrees && isThisWrite(next) && next.Revision == reply.Index
+		agrees = agrees && leftBy(next, q) && next.Revision == reply.Index
 	}
 	if agrees {
 		return frame.Confirmed

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// forkAroundAMove returns two branches of the rogue's stream. On the near one seat 2 has been replaced, the key
+// has a newer value that is confirmed, and the rogue has restarted. On the far one seat 2 has heard of none of that.
+func forkAroundAMove(t *testing.T) (near, far *union) {
+	side := func(without replica.Seat) *union {
+		u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.readOften(10)
+		u.confirm()
+		u.rogue(0)
+		u.switchOff(without)
+		return u
+	}
+	near, far = side(2), side(1)
+	delete(far.nodes, far.outside())
+	// The rogue challenges nobody, which would show its signature to the other side.
+	far.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == far.seats[0] && challengeIn(f) != nil })
+	near.replaceSeat2()
+	near.startClient(11)
+	near.put(theKey, "newer")
+	near.confirm()
+	end := near.head(0).Position
+	near.start(near.seats[0], near.node(0).Disk.(*storage.Memory).Clone(), 2)
+	near.await(promised, "it leads again", func() bool { return near.view(0).Lead == 0 && near.view(0).CaughtUp })
+	near.readOften(3)
+	far.lengthen(func() bool { return far.head(0).Position > end+100 })
+	return near, far
+}
+
+// confirmsAfterCrossing lets seat 2 judge a result of the far side, and then brings its client to the near side.
+func confirmsAfterCrossing(near, far *union, result *session.Result) bool {
+	far.run(2 * patience)
+	near.now = max(near.now, far.now)
+	near.session, near.checkers[near.client] = far.session, far.checkers[far.client]
+	near.every(moment, func() { far.now = near.now }) // the client's clock
+	for end := near.now + promised; near.now < end; near.step() {
+		if waits, confirmed := near.session.Confirmation(result); !waits {
+			return confirmed
+		}
+	}
+	return false
+}
+
+// A delete of nothing leaves no version, so a key's history agrees with it even if it is not in the log.
+// If that were confirmed, the rogue could apply it afterwards, to a value that was written later.
+func TestConfirmedDeleteOfNothingCannotEraseALaterWrite(t *testing.T) {
+	t.Parallel()
+	near, far := forkAroundAMove(t)
+	var signed *frame.Requests
+	far.observe(func(_, _ charter.ID, f frame.Frame) {
+		if requests, ok := f.(*frame.Requests); ok {
+			signed = requests
+		}
+	})
+	key := []byte("lock")
+	if !confirmsAfterCrossing(near, far, far.do(session.Op{Kind: replica.Delete, Key: key})) {
+		return
+	}
+	near.startClient(13)
+	near.put(string(key), "held")
+	near.confirm()
+	near.node(0).request(transport.Peer{Member: near.client, Conn: 1}, signed)
+	near.run(patience)
+	if !near.do(session.Op{Kind: replica.Get, Key: key}).Found {
+		t.Fatalf("a confirmed write is erased by a delete that was confirmed before it began\n%s", near)
+	}
+}
+
+// A reply about a key that was never written has no version to read, but still costs a walk of the trie.
+func TestLookingUpRepliesIsPaidFor(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	report := &frame.Report{}
+	for i := range 1000 {
+		reply := replica.Reply{Request: replica.Request{Op: replica.Get, Client: u.client, Key: fmt.Append(nil, i)}, Status: replica.OK, Index: 1}
+		report.Streams = append(report.Streams, frame.Sighting{Stream: u.head(0).Stream, Reply: reply.Append(nil)})
+	}
+	looked := 0
+	for range 100 {
+		for _, verdict := range u.node(2).witness.Report(u.client, report).Verdicts {
+			if verdict == frame.Confirmed {
+				looked++
+			}
+		}
+	}
+	if looked == 0 || looked > 20_000 {
+		t.Fatalf("one firm has had %d keys looked up in one moment", looked)
+	}
+}
