@@ -233,3 +233,14 @@ func TestSilentLeaderOfABusyShardIsReplacedWithinASecond(t *testing.T) {
 		t.Errorf("the shard answered after %v", u.now-began)
 	}
 }
+
+func TestFollowerIsRefilledAlthoughItsLeaderWithholdsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.cutOff(2)
+	for range 3 {
+		u.writeMuch()
+	}
+	u.intercept = func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.SnapshotPart](f) }
+	u.await(2*patience, "it has caught up", func() bool { return u.view(2).Commit == u.view(0).Commit })
+}

@@ -19,7 +19,7 @@ import (
 
 const (
 	maxBuilding = 2  // segments being built
-	maxRecent   = 16 // answers kept, as many members may deliver one challenge
+	maxRecent   = 16 // answers kept, as many members may deliver one challenge; and no more than about maxBuiltBytes
 )
 
 // defence is a server's queue of the segments that others want, and its latest answers.
@@ -46,6 +46,7 @@ type demand struct {
 
 type recentAnswer struct {
 	answer *evidence.Answer
+	bytes  int
 	at     time.Duration
 }
 
@@ -123,7 +124,13 @@ func (n *Node) give(to transport.Peer, challenge wire.Hash, answer *evidence.Ans
 	}
 	if d := &n.defence; n.recentAnswer(challenge) == nil {
 		answer.Challenge = challenge
-		d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, n.Host.Now()})
+		d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, frame.Size(&frame.Evidence{Item: answer}), n.Host.Now()})
+		for bytes, i := 0, len(d.recent)-1; i > 0; i-- {
+			if bytes += d.recent[i].bytes; bytes > maxBuiltBytes {
+				d.recent = slices.Delete(d.recent, 0, i)
+				break
+			}
+		}
 	}
 	n.send(to, &frame.Evidence{Item: n.recentAnswer(challenge)})
 }

@@ -26,7 +26,9 @@ type snapshot struct {
 	index      uint64
 	root       wire.Hash
 	askAt      time.Duration
-	gone       bool // its sender has moved on
+	gone       bool       // its sender has moved on
+	before     charter.ID // the sender before this one, whose answer may only be late
+	stalls     int        // requests that have brought nothing
 
 	fromNothing bool // the shard has no records here
 	place       *refillPlace
@@ -42,13 +44,16 @@ func (f *snapshot) abandon() {
 
 // aim turns a snapshot to a root, keeping what has arrived.
 func (n *Node) aim(f *snapshot, id charter.Shard, from charter.ID, index uint64, root wire.Hash) (ok bool) {
+	if f.from != from {
+		f.before = f.from
+	}
 	if f.from = from; f.fetch != nil && f.index == index && f.root == root {
 		return true
 	}
 	state, err := n.store.State(id)
 	if err == nil {
 		latest, _ := state.Latest()
-		*f = snapshot{from: from, index: index, root: root, place: f.place, fromNothing: latest == 0}
+		*f = snapshot{from: from, before: f.before, stalls: f.stalls, index: index, root: root, place: f.place, fromNothing: latest == 0}
 		f.fetch, err = state.Fetch(index, root)
 	}
 	if n.wrote = true; err != nil {
@@ -68,7 +73,8 @@ func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole boo
 		if !f.gone { // a sender that is silent must hold up no other
 			f.place.leave()
 		}
-		f.askAt, f.gone = 0, false
+		f.askAt, f.gone, f.stalls = 0, false, f.stalls+1
+		return false // the next may go to another
 	}
 	f.place = n.refills.stand(f.place, refillLine{n.charter().Member(f.from).Firm, f.fromNothing}, now)
 	if f.askAt == 0 && now >= n.refillAt && n.refills.ahead(f.place, now) < n.refillsAtOnce() {
@@ -88,7 +94,13 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		}
 		return
 	}
-	if m := v.Offer.Message; n.aim(f, s.id, s.peerAt(v.Offer.Seat).server.id, m.Index, m.Root) && n.pull(f, s.id, now) {
+	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
+	// replica behind by withholding them, which looks like a long refill.
+	sender := s.peerAt(v.Offer.Seat)
+	if third := s.third(sender); f.stalls%2 == 1 && third.server.usable() {
+		sender = third
+	}
+	if m := v.Offer.Message; n.aim(f, s.id, sender.server.id, m.Index, m.Root) && n.pull(f, s.id, now) {
 		s.logEvent(replica.Install, 0)
 		f.abandon()
 	}
@@ -104,7 +116,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	} else if s != nil {
 		f = &s.snapshot
 	}
-	if f == nil || f.fetch == nil || f.from != from {
+	if f == nil || f.fetch == nil || from != f.from && from != f.before {
 		return
 	}
 	before := string(f.fetch.Want())
