@@ -26,8 +26,9 @@ type opening struct {
 	shown    uint64 // the highest number under which it was shown to have lost data, or 0
 	shownBy  [charter.Seats]bool
 	at, wait time.Duration
-	caughtUp bool // with a leader, in this stream and roster
-	warned   bool // that the shard needs an amendment
+	askedAt  time.Duration // for join grants, last
+	caughtUp bool          // with a leader, in this stream and roster
+	warned   bool          // that the shard needs an amendment
 }
 
 // open logs the opening of the next stream.
@@ -169,6 +170,19 @@ func (s *shard) warnOfWaiver(why string) {
 	}
 }
 
+// catchesUpToJoin reports whether asking for the grants again would only make more work for the witness.
+// One that is about to skip would skip them, and one that is on its way to the last would have further to go.
+func (s *shard) catchesUpToJoin(now time.Duration) bool {
+	w, since := s.n.witness, now-s.opening.askedAt
+	for i := range s.peers {
+		id := s.peers[i].server.id
+		if w.FarBehind(id, s.id) && since < desperate || w.Verifies(id, s.id) && since < maxWait {
+			return true
+		}
+	}
+	return false
+}
+
 // rejoin asks again, less and less often, for the join grants that the replica lacks. Two that do
 // not name each other's issuers are both asked for again.
 func (s *shard) rejoin(v *replica.View, now time.Duration) {
@@ -176,6 +190,10 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 		return
 	}
 	first := s.rejoinAt == 0
+	if !first && s.catchesUpToJoin(now) {
+		return
+	}
+	s.opening.askedAt = now
 	if s.rejoinAt = now + s.backOff(&s.rejoinWait, TickEvery); first {
 		return // the opening has just asked
 	}
@@ -184,10 +202,6 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 	}
 	for i := range s.peers {
 		peer, third := &s.peers[i], v.Peers[s.peers[1-i].seat]
-		if s.n.witness.FarBehind(peer.server.id, s.id) { // its grant would be skipped, so ask as soon as that is done
-			s.rejoinAt, s.rejoinWait = min(s.rejoinAt, now+resendAfter), 0
-			continue
-		}
 		if p := v.Peers[peer.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == peer.seat) && !p.Condemned && peer.server.upSince != 0 {
 			s.logEvent(replica.Rejoin, peer.seat)
 		}

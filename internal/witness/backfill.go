@@ -335,7 +335,7 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 
 // backfillShare returns in how many parts of the time backfilling gets one.
 func (w *Witness) backfillShare() float64 {
-	const roomyShare, fullShare = 2, 10
+	const roomyShare, fullShare = 1.5, 2.5
 	return roomyShare + w.fullness()*(fullShare-roomyShare)
 }
 

@@ -35,24 +35,26 @@ const (
 
 // catching is an audit's attempts to reach the pending authenticators in its inbox.
 type catching struct {
-	request      requestState
-	unanswered   bool          // the last request for a segment is, though its time may be up
-	queued       bool          // it awaits its turn
-	lacksRoot    bool          // the last segment or input could not be replayed on this server's records
-	progressAt   time.Duration // when the record last grew
-	stalledAt    time.Duration // when the server was first asked for something since, or 0
-	feedAskAt    time.Duration // the earliest time for the next request of each kind
-	feedAskWait  time.Duration // between requests for the feed that get nowhere
-	answeredAt   time.Duration // when one of those was first answered, or 0
-	gapAt        time.Duration // when a part of the feed was last missing
-	segmentAt    time.Duration
-	restartedAt  time.Duration // when the replay last came from a segment
-	refedAt      time.Duration // when the feed was last asked for
-	askedAt      time.Duration // for a segment, last
-	challengedAt time.Duration // when a challenge was last answered to no effect
-	streamAt     time.Duration // when the server last opened a stream
-	streamWait   time.Duration
-	thirdSeenAt  time.Duration // when the other present witness was last reachable
+	request       requestState
+	unanswered    bool          // the last request for a segment is, though its time may be up
+	queued        bool          // it awaits its turn
+	lacksRoot     bool          // the last segment or input could not be replayed on this server's records
+	progressAt    time.Duration // when the record last grew
+	stalledAt     time.Duration // when the server was first asked for something since, or 0
+	feedAskAt     time.Duration // the earliest time for the next request of each kind
+	feedAskWait   time.Duration // between requests for the feed that get nowhere
+	answeredAt    time.Duration // when one that asked for inlining was first answered, or 0
+	inlined       bool          // the last asked for that
+	unreachableAt time.Duration // when the server last was
+	gapAt         time.Duration // when a part of the feed was last missing
+	segmentAt     time.Duration
+	restartedAt   time.Duration // when the replay last came from a segment
+	refedAt       time.Duration // when the feed was last asked for
+	askedAt       time.Duration // for a segment, last
+	challengedAt  time.Duration // when a challenge was last answered to no effect
+	streamAt      time.Duration // when the server last opened a stream
+	streamWait    time.Duration
+	thirdSeenAt   time.Duration // when the other present witness was last reachable
 	// seenAt is the same for each server that has been that witness.
 	seenAt map[charter.ID]time.Duration
 }
@@ -85,6 +87,9 @@ func (a *audit) catchUp(now time.Duration) {
 	c, first := &a.catching, a.inbox.first()
 	if a.present() && a.w.Reachable(a.third().server) {
 		c.thirdSeenAt, c.seenAt[a.third().server] = now, now
+	}
+	if !a.w.Reachable(a.server) {
+		c.unreachableAt = now
 	}
 	patience := a.w.charter().Limits().Patience
 	if c.request == asked && now-c.askedAt > patience/2 {
@@ -137,7 +142,8 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 		c.gapAt = now
 	}
 	// Two streams that are both fed again wait for each other. One that is up to date waits for no other.
-	together := thirdHelps && a.third().refeeding(now) && now-c.gapAt < 2*feedAskLater
+	// Nor is it the server's fault if this witness has yet to replay what it has of the third's.
+	together := thirdHelps && (a.third().ready || a.third().refeeding(now) && now-c.gapAt < 2*feedAskLater)
 	switch {
 	case now < c.feedAskAt:
 		return
@@ -150,7 +156,9 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	}
 	c.feedAskWait = min(max(wait, feedAskEvery, 2*c.feedAskWait), maxFeedAskWait)
 	c.feedAskAt, c.refedAt = now+c.feedAskWait, now
-	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: !thirdHelps || !gap && p.mayStep()})
+	forgotten := thirdHelps && now-a.record.tip().movedAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
+	c.inlined = !thirdHelps || !gap && p.mayStep() || forgotten
+	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: c.inlined})
 }
 
 // keepsUp reports whether the replay is following its feed, or may soon be.
@@ -172,9 +180,11 @@ func (a *audit) canWait(now, waited time.Duration) bool {
 	if a.replay.state != rootless || !a.resident() || !a.level() {
 		return false
 	}
-	unhurried := a.inbox.messages == 0 || a.own().View().Offer != nil
-	every := idleSegmentEvery
-	if a.own().View().Offer != nil && now >= a.shard.urgentUntil {
+	// A replica that has not joined would refuse any other message. The third's grant waits for this stream too.
+	v := a.own().View()
+	awaited := a.inbox.joins > 0 || a.inbox.messages > 0 && !v.Waiting || a.present() && a.third().grant != nil
+	unhurried, every := !awaited || v.Offer != nil, idleSegmentEvery
+	if v.Offer != nil && now >= a.shard.urgentUntil {
 		every = snapshotSegmentEvery
 	}
 	return unhurried && (waited < feedAskLater || now-max(a.catching.askedAt, a.catching.restartedAt) < every)

@@ -68,6 +68,7 @@ const pointBytes = 256
 type inbox struct {
 	pending  []pendingAuth
 	messages int // how many of them have one
+	joins    int // and one that asks or grants a join
 	share    *share
 }
 
@@ -110,6 +111,9 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 func (b *inbox) count(c *pendingAuth, sign int) {
 	if b.share.bytes += sign * c.size(); c.message != nil {
 		b.messages += sign
+		if c.message.joins() {
+			b.joins += sign
+		}
 	}
 	if p := c.pin; p != nil {
 		b.share.bytes -= min(p.pending, 1) * p.bytes

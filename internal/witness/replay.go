@@ -128,7 +128,7 @@ func (a *audit) pushOutput(out *replica.Output, digest wire.Hash, now time.Durat
 func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
 	a.heardAt = now
 	items := a.replay.feed.add(run, a.shard.seat, salt, now)
-	if c := &a.catching; c.stalledAt != 0 && c.answeredAt == 0 && len(items) > 0 && items[0].position <= a.replay.head.Position+1 {
+	if c := &a.catching; c.stalledAt != 0 && c.inlined && c.answeredAt == 0 && len(items) > 0 && items[0].position <= a.replay.head.Position+1 {
 		c.answeredAt = now
 	}
 	for _, item := range items {

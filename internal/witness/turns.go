@@ -16,7 +16,7 @@ import (
 // A shard that cannot serve without this replica does not wait.
 
 // How many shards have a turn at once, on a machine with room and on a full one.
-const roomyTurns, fullTurns = 8, 2
+const roomyTurns, fullTurns = 4, 2
 
 // turns are the shards that are far behind.
 type turns struct{ holding, waiting []*shard }

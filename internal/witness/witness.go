@@ -48,6 +48,8 @@ type Message struct {
 	third *chain.Authenticator // with a join grant
 }
 
+func (m *Message) joins() bool { return m.Input != nil && m.Input.Message.Type.Joins() }
+
 // A Witness audits the logs of other servers.
 type Witness struct {
 	Config
@@ -367,6 +369,12 @@ func (w *Witness) Behind(server charter.ID, id charter.Shard) bool {
 func (w *Witness) FarBehind(server charter.ID, id charter.Shard) bool {
 	a := w.find(server, id)
 	return a != nil && a.farBehind(w.World.Now())
+}
+
+// Verifies reports whether this witness is fetching what it takes to deliver a server's join grant or request.
+func (w *Witness) Verifies(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && (a.grant != nil || a.inbox.joins > 0 && a.needsSegment())
 }
 
 // CatchingUp reports whether the feed of some peer that is in reach cannot take its replay to what waits.
