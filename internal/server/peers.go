@@ -87,6 +87,12 @@ func (p *peerServer) fitToLead(now time.Duration) bool {
 	return p.usable() && now-p.upSince >= steadyFor && !p.recovering
 }
 
+// returning reports whether the peer's own absence explains why its replicas are behind. A leader could keep it
+// catching up for ever, so its word counts only for a while.
+func (p *peerServer) returning(now time.Duration) bool {
+	return !p.usable() || !p.fitToLead(now) && now-p.upSince < returningFor
+}
+
 func (p *peerServer) heard(now time.Duration) bool {
 	return p.heardAt != 0 && now-p.heardAt < deadAfter
 }

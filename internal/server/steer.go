@@ -51,7 +51,7 @@ type leftOut struct {
 func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
 	l, theirs := &third.leftOut, s.n.witness.Replica(third.server.id, s.id)
 	switch {
-	case theirs == nil || !third.server.fitToLead(now) || s.ignores(third, now) || theirs.Committed().Index >= v.Commit:
+	case theirs == nil || third.server.returning(now) || s.ignores(third, now) || theirs.Committed().Index >= v.Commit:
 		*l = leftOut{}
 	case l.since == 0 || theirs.Committed().Index != l.commit || v.Term != l.term:
 		*l = leftOut{v.Term, theirs.Committed().Index, now}

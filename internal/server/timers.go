@@ -19,6 +19,8 @@ const (
 // A replica that its leader leaves out: steer.go.
 const (
 	leftOutAfter = 10 * time.Second
+	// returningFor is how long a server that is back may be behind because its shards catch up in turn.
+	returningFor = 30 * time.Second
 	// takeOverEvery is longer than faultsForgotten, so a rogue that only pretends
 	// cannot make one honest replica a nuisance to the other.
 	takeOverEvery = faultsForgotten + 5*time.Second
