@@ -98,8 +98,8 @@ func (c *Charter) CheckApproved(m *Move) error {
 	if err := c.checkStayers(m, keys.ForMoved); err != nil {
 		return err
 	}
-	// The successor approves only in place of an arbiter that is proven guilty, which a charter cannot know.
-	if m.Approver != m.Leaver() && m.Approver != m.To && !slices.Contains(c.arbiters(c.Version(), m.Shard, m.From), m.Approver) {
+	// The successor approves only if the leaver or an arbiter is proven guilty, which a charter cannot know.
+	if m.Approver != m.Leaver() && m.Approver != m.To && !slices.Contains(c.Arbiters(m.Shard, m.From), m.Approver) {
 		return errors.New("the move is approved by neither its leaver nor its arbiter")
 	}
 	if approver := c.Member(m.Approver); !approver.Key.Verify(keys.ForMoved, c.union, m.Digest(), m.Approval) {

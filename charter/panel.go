@@ -42,16 +42,16 @@ func (c *Charter) unseated(servers []ID, r Roster) []ID {
 // Arbiter returns the server of a fourth firm that approves a move from one of a shard's rosters.
 // Two servers that both took themselves for it could approve rival moves, so it changes only when an
 // amendment removes it from service.
-func (c *Charter) Arbiter(s Shard, from Roster) ID { return c.ArbiterAt(c.Version(), s, from) }
-
-// ArbiterAt returns the arbiter by the amendments up to a version.
-func (c *Charter) ArbiterAt(version int, s Shard, from Roster) ID {
-	arbiters := c.arbiters(version, s, from)
+func (c *Charter) Arbiter(s Shard, from Roster) ID {
+	arbiters := c.Arbiters(s, from)
 	return arbiters[len(arbiters)-1]
 }
 
-// arbiters returns a roster's arbiter, after any that it has replaced.
-func (c *Charter) arbiters(version int, s Shard, from Roster) (ids []ID) {
+// Arbiters returns a roster's arbiter, after any that it has replaced.
+func (c *Charter) Arbiters(s Shard, from Roster) []ID { return c.ArbitersAt(c.Version(), s, from) }
+
+// ArbitersAt is Arbiters by the amendments up to a version.
+func (c *Charter) ArbitersAt(version int, s Shard, from Roster) (ids []ID) {
 	for v := range version + 1 {
 		then := c.At(v)
 		if len(ids) > 0 && then.Member(ids[len(ids)-1]).Standing == Active {

@@ -25,7 +25,7 @@ The wait for approval before `Confirm` went, and so did the leaver's guess. What
 ## What we got wrong on the way
 
 - **We meant the successor to approve when the leaver is proven guilty,** as both stayers are then honest. But an honest replica that had certified one move could give up its log after that proof, forget the move,
-  and certify another. The rogue would then approve its own removal, and take the first move to the arbiter. Now a replica that has certified a move keeps its log, and the successor stands in only for an arbiter that is proven guilty.
+  and certify another. The rogue would then approve its own removal, and take the first move to the arbiter. Now a replica that has certified a move keeps its log. The model shows that this rule is needed, and with it the successor may approve after all.
 - **The arbiter was the first outside witness.** Adding a server can change that, and after a move it is the absent server that has just left. Now it changes only when an amendment takes it out of service, and the shard's home servers come last.
 
 ## What it costs
@@ -39,8 +39,9 @@ at once. Then the simulator learnt to fork across long partitions, and met it in
 
 | Option | What became of it |
 |---|---|
-| The old arbiter hands over | Dropped on paper. One that is evicted is usually dead, so its shards would never get another. |
+| The old arbiter hands over | Not enough alone. One that is evicted is usually dead, so its shards would never get another. |
 | The stayers name the arbiter, and change it only once they have seen all three know the amendment | Dropped on paper. It is Raft's joint consensus over again, with state on disk for each shard, and a rogue leaver can block it. |
-| **The new arbiter waits for `grace`** | Chosen. The promises already suppose that honest servers meet within that time. |
+| The new arbiter waits for `grace` | Safe, since the promises already suppose that honest servers meet within that time. But at 7429eeb it left a seat unmoved in 35 seeds of 20,000. |
+| **Whichever of the first and the last comes sooner** | Chosen. Handing over needs no state: the old arbiter passes the move on in place of approving it. |
 
-The price is that, for a day after such an amendment, the seat of a dead server in one of that arbiter's shards moves only by a waiver.
+The price is that, for a day after a dead arbiter is evicted, the seat of another dead server in one of its shards moves only by a waiver. The simulator's firms now sign one in that case.

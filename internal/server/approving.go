@@ -13,29 +13,58 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// approvers returns the servers that may approve a move, as far as this one knows.
+// approvers returns the servers to ask for a move's approval: the leaver, the arbiter and any that it has replaced.
 func (n *Node) approvers(move *charter.Move) []charter.ID {
-	arbiter := n.charter().Arbiter(move.Shard, move.From)
-	if n.disputes.State(arbiter) == dispute.Exposed {
-		// Its firm is the rogue one, so the stayers are honest and certify no rival.
-		return []charter.ID{move.Leaver(), move.To}
+	approvers := append(n.charter().Arbiters(move.Shard, move.From), move.Leaver())
+	if n.anyExposed(move) {
+		return append(approvers, move.To)
 	}
-	return []charter.ID{move.Leaver(), arbiter}
+	return approvers
+}
+
+// anyExposed reports whether there is a proof against the leaver or an arbiter. Its firm is then the rogue
+// one, so both stayers are honest, and certify no rival.
+func (n *Node) anyExposed(move *charter.Move) bool {
+	exposed := func(id charter.ID) bool { return n.disputes.State(id) == dispute.Exposed }
+	return exposed(move.Leaver()) || slices.ContainsFunc(n.charter().Arbiters(move.Shard, move.From), exposed)
+}
+
+// mayApprove reports whether no rival of a move can have been approved elsewhere. An arbiter that is replaced approves
+// nothing more, but passes the move on, and so tells the next that it has approved none. Failing that, the next waits.
+func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo charter.ID) {
+	c, self := n.charter(), n.signer.Member
+	if !slices.Contains(n.approvers(move), self) {
+		return false, 0
+	} else if self == move.Leaver() || n.anyExposed(move) {
+		return true, 0
+	}
+	arbiters := c.Arbiters(move.Shard, move.From)
+	i := slices.Index(arbiters, self)
+	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && from != arbiters[i-1] {
+		return false, 0
+	}
+	if i+1 < len(arbiters) {
+		return false, arbiters[i+1]
+	}
+	return true, 0
 }
 
 // approve gives a move its third signature. The move is on this server's disk before the signature leaves,
 // and the roster that it starts from is then no longer the newest, so no rival is ever approved here.
 func (n *Node) approve(from transport.Peer, move charter.Move) {
-	c := n.charter()
-	if move.From != c.Roster(move.Shard) {
+	if move.From != n.charter().Roster(move.Shard) {
 		n.disputes.Inquire(from) // one of the two lacks a move
 		return
 	}
-	if c.CheckProposed(&move, keys.ForMoved) != nil || !slices.Contains(n.approvers(&move), n.signer.Member) {
+	if n.charter().CheckProposed(&move, keys.ForMoved) != nil {
 		return
 	}
-	if c.Arbiter(move.Shard, move.From) == n.signer.Member && c.ArbiterAt(n.settled.version, move.Shard, move.From) != n.signer.Member {
-		return // the arbiter before it may not have heard that it is replaced
+	may, passTo := n.mayApprove(from.Member, &move)
+	if passTo != 0 {
+		n.send(transport.Peer{Member: passTo}, &frame.ApprovalAsk{Move: move})
+	}
+	if !may {
+		return
 	}
 	// A leaver that has committed the mark of another move may have certified that one.
 	if s := n.byShard[move.Shard]; s != nil && s.replica.Marked() {

@@ -280,7 +280,7 @@ func (s *shard) certify(v *replica.View, now time.Duration) {
 	if !s.cosign(move, keys.ForMoved, v.Lead) {
 		return
 	}
-	for _, id := range s.n.approvers(move) {
+	for _, id := range slices.DeleteFunc(s.n.approvers(move), s.n.disputes.Ended) {
 		s.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})
 	}
 }

@@ -107,6 +107,19 @@ func TestNewArbiterApprovesNothingUntilTheOldOneMustHaveBeenHeard(t *testing.T) 
 	}
 }
 
+func TestArbiterThatIsDrainedHandsOverAtOnce(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, movesSoon)
+	old, next := u.outside(), u.charter.Outside(0)[1]
+	u.switchOff(1)
+	u.start(next, storage.NewMemory(), firstBoot)
+	u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(old).Name})
+	u.awaitMove(2)
+	if approver := u.node(2).charter().Moves(0)[0].Approver; approver != next {
+		t.Errorf("member %d has approved the move", approver)
+	}
+}
+
 // An arbiter that is proven guilty shows that the stayers are honest. Nothing less lets the successor approve.
 func TestSuccessorApprovesOnlyInPlaceOfAnExposedArbiter(t *testing.T) {
 	t.Parallel()

@@ -135,6 +135,7 @@ func (w *world) whyWait(shard charter.Shard) string {
 	honest := w.honest(seats)
 	// A rogue may say nothing, and an evicted server may be switched off.
 	silent := func(id charter.ID) bool { return !slices.Contains(w.honest(w.servers), w.member(id)) }
+	unproven := func(id charter.ID) bool { return silent(id) && !w.member(id).proven }
 	switch failed, _ := w.failedSeats(shard); {
 	case len(honest) < 2:
 		return "it has no two honest replicas"
@@ -160,6 +161,9 @@ func (w *world) whyWait(shard charter.Shard) string {
 			}
 			if arbiter := w.member(w.charter.Arbiter(shard, move.From)); silent(move.Leaver()) && arbiter.rogue && (!arbiter.proven || silent(move.To)) {
 				return "neither the leaver nor the arbiter approves a move"
+			}
+			if arbiters := w.charter.Arbiters(shard, move.From); unproven(move.Leaver()) && slices.ContainsFunc(arbiters[:len(arbiters)-1], unproven) {
+				return "the leaver approves no move, and an arbiter that is replaced does not hand over"
 			}
 		}
 	}

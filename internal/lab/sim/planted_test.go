@@ -93,10 +93,10 @@ var plants = []plant{
 	{"move-needs-no-third-signature", oneMove, []edit{
 		{"charter/move.go", "if m.Approver != m.Leaver() && ", "if false && "},
 		{"internal/server/moving.go", "\t\ts.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})", "s.n.approve(transport.Peer{Member: id}, *move)"},
-		{"internal/server/approving.go", " || !slices.Contains(n.approvers(&move), n.signer.Member)", ""},
+		{"internal/server/approving.go", "\tif !may {", "if !may && false {"},
 		{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"},
 	}},
-	{"any-successor-approves", oneMove, []edit{{"internal/server/approving.go", "if n.disputes.State(arbiter) == dispute.Exposed {", "if dispute.Exposed != dispute.Trusted {"}}},
+	{"any-successor-approves", oneMove, []edit{{"internal/server/approving.go", "return exposed(move.Leaver()) || ", "return true || "}}},
 	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"}}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
