@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -249,6 +250,9 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 			if place, span := a.locate(s.Stream, position); place != coming {
 				return frame.Gone, span
 			}
+			if span, lost := a.lostEnd(s.Stream, s.Positions[i:]); lost {
+				return frame.Gone, span
+			}
 			if span := a.postponed(s.Stream); span.Holds(position) {
 				return frame.Later, span
 			}
@@ -274,6 +278,16 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 		return frame.Differs, gone
 	}
 	return verdict, gone
+}
+
+// lostEnd returns the span of the last of some positions, if those are off the line. A client shows
+// only a sighting's last receipt, so that must be one which can still be verified.
+func (a *audit) lostEnd(stream chain.Stream, positions []uint64) (span frame.Span, lost bool) {
+	first := sort.Search(len(positions), func(i int) bool {
+		place, _ := a.locate(stream, positions[i])
+		return place == offLine
+	})
+	return frame.Span{From: positions[min(first, len(positions)-1)], Through: chain.MaxPosition}, first < len(positions)
 }
 
 // mayCommit reports whether more of a run may yet be found to be committed here.
