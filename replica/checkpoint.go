@@ -56,7 +56,10 @@ func (r *Replica) restore(checkpoint []byte) {
 	}
 	r.kept, r.ahead, r.segment = k, nil, segmentSize{start: len(checkpoint)}
 	r.orders = t.obeyed
-	r.startAtRoot(nil)
+	// A leader that has looked beyond the next root keeps those effects. effectAt checks each against the log.
+	if len(r.executions) < 2 || r.executions[0].from != r.origin() {
+		r.startAtRoot(nil)
+	}
 	if r.goBy(k.edition); r.err != nil {
 		return
 	}
@@ -88,6 +91,7 @@ func (k *kept) append(b []byte) []byte {
 			b = p.grant.Append(b)
 		}
 		b = wire.AppendUint(wire.AppendUint(p.acked.append(wire.AppendBool(b, p.condemned)), p.match), p.commit)
+		b = wire.AppendBool(wire.AppendUint(b, p.sent), p.short)
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
@@ -127,7 +131,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		}
 		p.condemned = r.Bool()
 		p.acked.read(r)
-		p.match, p.commit = r.Uint(), r.Uint()
+		p.progress = progress{match: r.Uint(), commit: r.Uint(), sent: r.Uint(), short: r.Bool()}
 	}
 	k.floor.read(r)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))

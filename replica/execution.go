@@ -101,9 +101,13 @@ func (r *Replica) newExecution(encodedTable []byte) *execution {
 	return &execution{first: t.newest, table: t}
 }
 
+func (r *Replica) origin() origin {
+	return origin{r.log.pointAt(r.rootIndex), r.root, string(r.rootTable)}
+}
+
 // startAtRoot finds the execution that follows the replica's root. It may have looked ahead into one already.
 func (r *Replica) startAtRoot(ahead []*execution) {
-	from := origin{r.log.pointAt(r.rootIndex), r.root, string(r.rootTable)}
+	from := r.origin()
 	found := r.shared.find(from)
 	if len(ahead) == 0 {
 		if ahead = append(ahead, found); found == nil {

@@ -71,7 +71,7 @@ func (r *Replica) open(in *Input) {
 	r.lead, r.quick, r.offer, r.pending = NoSeat, NoSeat, nil, pending{}
 	for seat := range r.peers {
 		p := &r.peers[seat]
-		p.grant, p.match, p.commit = nil, 0, 0
+		p.grant, p.progress = nil, progress{}
 	}
 	r.checkpoint()
 }

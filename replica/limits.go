@@ -25,7 +25,7 @@ const LongTail = maxTail / 4
 const (
 	segmentEntries = 4096
 	segmentBytes   = 1 << 20
-	segmentKeys    = 1280 // each needs a proof node
+	segmentKeys    = 2048 // each needs a proof node
 	// Reached together, the three above would allow a proof of 10 MB. This bounds
 	// their sum, and leaves room under 8 MiB for the step that crosses it.
 	segmentCost = 5 << 20

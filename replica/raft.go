@@ -137,7 +137,16 @@ func (r *Replica) send(msg *pb.Message) {
 	switch msg.GetType() {
 	case pb.MsgApp:
 		m.Type = Append
-		r.sendEntries(to, m, msg.Entries)
+		entries := msg.Entries
+		// Raft starts again from what was acknowledged. On a busy shard a checkpoint comes in every round
+		// trip, so all would be sent twice. What was lost after all is asked for by a rejection, as ever.
+		if sent := r.peers[to].sent; r.rebuilt && sent > m.Index {
+			if sent-m.Index >= uint64(len(entries)) {
+				return
+			}
+			entries, m.Index, m.LogTerm = entries[sent-m.Index:], sent, r.log.termAt(sent)
+		}
+		r.sendEntries(to, m, entries)
 		return
 	case pb.MsgHeartbeat:
 		r.ask(to, nil, true)
@@ -186,7 +195,7 @@ func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 // sendAppend names the log that an append continues. An append that ends where the newest
 // results rest brings their root, so they need no round.
 func (r *Replica) sendAppend(to Seat, m *Message) {
-	m.LogHash = r.log.pointAt(m.Index).Hash
+	m.LogHash, r.peers[to].sent = r.log.pointAt(m.Index).Hash, m.Index+uint64(len(m.Entries))
 	if b := r.pending.newest(); b != nil && b.askedAt[to] == 0 && b.index == m.Index+uint64(len(m.Entries)) {
 		m.Results, b.askedAt[to] = b.root, r.position+1
 	}
@@ -235,13 +244,19 @@ func (r *Replica) reelect(term uint64) {
 		}
 		r.stepRaft(r.others()[0], &Message{Type: grant, Term: term})
 	}
-	r.drain(func(m *pb.Message) bool { return r.peers[seatOf(m.GetTo())].match == 0 })
+	r.drain(func(m *pb.Message) bool { p := &r.peers[seatOf(m.GetTo())]; return p.match == 0 && !p.short })
 	for _, seat := range r.others() {
-		if match := r.peers[seat].match; match > 0 {
-			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: match})
+		if p := &r.peers[seat]; p.match > 0 {
+			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: p.match})
+		} else if p.short {
+			// Raft heeds only the rejection of its latest probe. If checkpoints come faster than
+			// answers, that never arrives, and the follower would never be offered a snapshot.
+			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: r.log.lastIndex() - 1, Rejected: true})
 		}
 	}
+	r.rebuilt = true
 	r.drain(nil)
+	r.rebuilt = false
 }
 
 // silent is a raft.Logger that does no I/O.

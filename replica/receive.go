@@ -226,6 +226,7 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 	p := &r.peers[from]
 	matched, endorses := p.match, m.Results != wire.Hash{}
 	p.commit = max(p.commit, m.Commit)
+	p.short = p.short || m.Rejected && m.Hint < r.log.base.index
 	switch {
 	case m.Rejected && m.Index <= p.match:
 		// It is late. Raft would resend at once, and be rejected again.

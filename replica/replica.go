@@ -72,6 +72,7 @@ type Replica struct {
 	keeper    Keeper
 	answering uint64    // position of the message being handled, in its sender's stream
 	endorsing wire.Hash // the root of results that the append being handled brings
+	rebuilt   bool      // Raft has just forgotten what it has sent: see send
 	quiet     bool      // an acknowledgement is being handled: see send
 	scratch   *Scratch
 	err       error
@@ -111,7 +112,14 @@ type peer struct {
 	condemned bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
 
-	match, commit uint64 // as acknowledged in this term, while we lead
+	progress // while we lead
+}
+
+// progress is what a leader knows of a follower in its term. Raft forgets it at every checkpoint.
+type progress struct {
+	match, commit uint64 // as acknowledged
+	sent          uint64 // the end of the last append
+	short         bool   // it has said that its log ends before ours begins
 }
 
 // New returns the replica with which every chain begins. Its first input must be

@@ -205,7 +205,7 @@ func (r *Replica) resign() {
 		}
 	}
 	for _, seat := range r.others() {
-		r.peers[seat].match, r.peers[seat].commit = 0, 0
+		r.peers[seat].progress = progress{}
 	}
 	r.pending, r.ahead, r.quick = pending{}, nil, NoSeat
 }

@@ -26,7 +26,7 @@ func (s *shard) post(out *replica.Output, now time.Duration) {
 	case m.Type == replica.PreVoteAck && !m.Rejected:
 		peer.nuisance.invited = m.Term
 	case m.Type == replica.Offer:
-		peer.offers.note(m.Index, now)
+		peer.offers.index = m.Index
 	case m.Type.Acknowledges() && third.server.usable():
 		s.urge(third) // the leader's feed will point to this message
 	}

@@ -143,6 +143,11 @@ func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.disputes.Shunned(to.Member) {
 		return
 	}
+	for i := range s.peers {
+		if peer := &s.peers[i]; peer.server.id == to.Member {
+			peer.offers.asked(storage.WantedRoot(ask.Want), n.Host.Now())
+		}
+	}
 	p := n.peer(to.Member)
 	// An ask that is repeated takes the place of the last, or a slow disk would be given ever more to read.
 	if i := slices.IndexFunc(p.asks, func(other *frame.SnapshotAsk) bool { return other.Shard == ask.Shard }); i >= 0 {

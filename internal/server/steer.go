@@ -131,10 +131,8 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 	for i := range s.peers {
 		peer := &s.peers[i]
 		l, p := &peer.lagging, v.Peers[peer.seat]
-		if p.Match > max(v.Base, peer.offers.index) {
-			peer.offers.level()
-		}
-		if now < peer.offers.rationUntil && peer.server.usable() {
+		peer.offers.note(p.Match >= v.Base && p.Match > peer.offers.index, now)
+		if peer.offers.rations(now) && peer.server.usable() {
 			s.rationed, s.ration = true, rationedWeight
 		}
 		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {

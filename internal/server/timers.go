@@ -37,6 +37,8 @@ const (
 	faultsForgotten        = 30 * time.Second
 	relayEvery             = 500 * time.Millisecond
 	rationFor, rationEvery = 5 * time.Second, 30 * time.Second
+	quickFetch             = 1500 * time.Millisecond
+	settleFor              = 500 * time.Millisecond
 )
 
 // Pings: peers.go.

@@ -22,7 +22,7 @@ const (
 	refused
 
 	// The asker stores a reply in one go, while its other shards wait: about 10 µs for each value.
-	maxWantNodes  = 256
+	maxWantNodes  = 1024
 	maxWantValues = 1024
 	// MaxSnapshotPart is exceeded only by a reply that holds one value, its version and nothing else.
 	MaxSnapshotPart = 4 << 20
@@ -49,6 +49,9 @@ func (w *want) read(r *wire.Reader) {
 	})
 	w.revisions = wire.ReadList(r, maxWantValues, func(n *uint64, r *wire.Reader) { *n = r.Uint() })
 }
+
+// WantedRoot returns the root of the snapshot that a request is for.
+func WantedRoot(request []byte) wire.Hash { return wire.NewReader(request).Hash() }
 
 // Supply answers a request that [Fetch.Want] made. It keeps no state, and
 // whatever the request, it reads only the given shard and answers in about

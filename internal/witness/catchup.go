@@ -177,7 +177,7 @@ func (a *audit) refeeding(now time.Duration) bool {
 // canWait reports whether to put off another segment for a replay that lacks only its root. That
 // may soon come, and the shard is not waiting if no message is, or if this replica is fetching a snapshot.
 func (a *audit) canWait(now, waited time.Duration) bool {
-	if a.replay.state != rootless || !a.resident() || !a.level() {
+	if a.replay.state != rootless || !a.resident() || !a.level() || a.awaitedByGrant() != 0 {
 		return false
 	}
 	// A replica that has not joined would refuse any other message. The third's grant waits for this stream too.
@@ -188,6 +188,18 @@ func (a *audit) canWait(now, waited time.Duration) bool {
 		every = snapshotSegmentEvery
 	}
 	return unhurried && (waited < feedAskLater || now-max(a.catching.askedAt, a.catching.restartedAt) < every)
+}
+
+// awaitedByGrant returns the position in this stream that the other peer's join grant waits for, or 0.
+// If the replay skipped it, that grant would never count.
+func (a *audit) awaitedByGrant() uint64 {
+	if !a.present() || a.third().grant == nil {
+		return 0
+	}
+	if signed := a.third().grant.third; signed != nil && a.follows(signed.Stream) && (!a.level() || signed.Position > a.record.tip().last.Position) {
+		return signed.Position
+	}
+	return 0
 }
 
 func (a *audit) askForSegment(now time.Duration) {
@@ -205,6 +217,9 @@ func (a *audit) askForSegment(now time.Duration) {
 	c.request, c.askedAt, c.unanswered = asked, now, true
 	a.share.segments++
 	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.record.tip() == nil), Skip: a.farBehind(now)}
+	if position := a.awaitedByGrant(); position != 0 {
+		ask.Need, ask.Skip = min(ask.Need, position), false
+	}
 	if tip := a.record.tip(); tip != nil {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {

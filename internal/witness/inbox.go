@@ -72,6 +72,9 @@ type inbox struct {
 	share    *share
 }
 
+// maxChase is as many entries as a segment can have.
+const maxChase = 1 << 12
+
 // maxPending bounds an inbox.
 const maxPending = 1 << 14
 
@@ -133,11 +136,16 @@ func (b *inbox) first() *pendingAuth {
 func (b *inbox) last() *pendingAuth { return &b.pending[len(b.pending)-1] }
 
 // needed returns the position that catching up should aim at: that of the first message, or else the last.
+// A busy stream grows faster than segments can be fetched, so Raft's messages are given up when they
+// are far behind the newest. Their sender repeats them unasked.
 func (b *inbox) needed() uint64 {
-	if i := slices.IndexFunc(b.pending, func(c pendingAuth) bool { return c.message != nil }); i >= 0 {
-		return b.pending[i].Position
+	last := b.last().Position
+	for i := range b.pending {
+		if c := &b.pending[i]; c.message != nil && (last < c.Position+maxChase || c.message.Input.Message.Type.Joins()) {
+			return c.Position
+		}
 	}
-	return b.last().Position
+	return last
 }
 
 func (b *inbox) pop() pendingAuth {

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
 )
 
 func claimAt(position uint64, at time.Duration, message bool) pendingAuth {
@@ -98,3 +99,17 @@ func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 }
 
 func newShare() *share { return &share{maxBytes: maxShareBytes} }
+
+func TestCatchingUpGivesUpOldMessagesButThoseOfJoining(t *testing.T) {
+	for kind, want := range map[replica.Type]uint64{replica.Append: 10 + maxChase, replica.JoinGrant: 10} {
+		b := inbox{share: newShare()}
+		for _, position := range []uint64{10, 10 + maxChase, 20 + maxChase} {
+			c := claimAt(position, 0, true)
+			c.message.Input = &replica.Input{Message: &replica.Message{Type: kind}}
+			b.add(c)
+		}
+		if b.needed() != want {
+			t.Errorf("with messages of type %d it aims at %d, not %d", kind, b.needed(), want)
+		}
+	}
+}
