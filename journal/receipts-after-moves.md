@@ -29,6 +29,10 @@ All of 300 seeds now pass.
 **Only after a move.** The lookup says that a result was true at its index, and not that the index was recent. Two firms that collude could have a stale read confirmed by it.
 They can already move the third seat to a successor that believes what they give it, so after a move nothing more is lost. Without a move a receipt must still be on the verified stream.
 
+**What an attack on it found.** A key's history shows only what left a version. A delete of nothing, or a failed swap, could be confirmed on one branch of a fork and applied on the other.
+So the witness also demands that the write can no longer apply, and follows the history back to the revision that it expected. A stale read from a fork is confirmed too. We had written that
+`Confirm` rules those out, and it never did: a read that an honest leader of the losing branch answers at a shared index passes the ordinary way as well. The documents now say so.
+
 **Its limit.** The lookup walks back from the key's newest version, and stops after 2,048. A receipt for a very hot key, or one that asks for a history, is still given up.
 
 ## The same lookup, after a snapshot

@@ -100,3 +100,36 @@ func TestLookingUpRepliesIsPaidFor(t *testing.T) {
 		t.Fatalf("one firm has had %d keys looked up in one moment", looked)
 	}
 }
+
+// The rogue pads the far branch, so that a swap fails there at a high index. It has the same signed write applied on
+// the near branch, at a lower one. Once that is overwritten, the key's history agrees with the conflict.
+func TestConflictIsNotConfirmedIfItsWriteWasApplied(t *testing.T) {
+	t.Parallel()
+	near, far := forkAroundAMove(t)
+	key := []byte("lock")
+	for range 2 {
+		far.writeMuch()
+	}
+	// The far branch has the key at the revision at which the near one will have it last.
+	last := far.do(session.Op{Kind: replica.Put, Key: key, Value: []byte("other")}).Index
+	var signed *frame.Requests
+	far.observe(func(_, _ charter.ID, f frame.Frame) {
+		if requests, ok := f.(*frame.Requests); ok {
+			signed = requests
+		}
+	})
+	swap := far.do(session.Op{Kind: replica.Put, Key: key, Value: []byte("mine"), If: true})
+	near.node(0).request(transport.Peer{Member: near.client, Conn: 1}, signed)
+	near.run(patience)
+	seen := string(near.do(session.Op{Kind: replica.Get, Key: key}).Value)
+	for near.view(0).Commit+1 < last {
+		near.put("padding", "v")
+	}
+	near.put(string(key), "other")
+	near.put("padding", "v")
+	near.put("padding", "v")
+	near.confirm()
+	if confirmsAfterCrossing(near, far, swap) && seen == "mine" {
+		t.Fatalf("a swap is confirmed to have failed, and a confirmed read has seen its value\n%s", near)
+	}
+}

@@ -55,29 +55,31 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 		w.Fail(err)
 		return frame.Ahead
 	}
+	// The walk ends at the version that the request found. But a swap that failed may have applied before that, at any
+	// time since its condition held, and the condition that a key is absent can hold again and again.
+	floor := reply.Index
+	if reply.Request.Op == replica.Get {
+		floor++
+	}
+	var found, next *replica.Version
 	link := replica.Newest(&record)
-	var later *replica.Version // the oldest that has been passed
-	for range maxVersionsBack {
-		if link.Revision == 0 {
-			return verdictOn(reply, nil, later)
-		}
+	for walked := 0; link.Revision != 0 && (found == nil || reply.Status == replica.Conflict && link.Revision > reply.Request.Expect); walked++ {
 		*budget -= versionCost
 		version := w.version(s, link)
-		if version == nil {
-			if missing, _ := s.state.Missing(); missing.Revision != 0 {
-				return frame.Ahead
-			}
-			break
+		if missing, _ := s.state.Missing(); version == nil && missing.Revision != 0 {
+			return frame.Ahead
 		}
-		if changedNothing && leftBy(version, &reply.Request) {
-			break
+		switch {
+		case version == nil, walked == maxVersionsBack, changedNothing && leftBy(version, &reply.Request):
+			return frame.Gone
+		case link.Revision >= floor:
+			next = version
+		case found == nil:
+			found = version
 		}
-		if before := link.Revision < reply.Index || link.Revision == reply.Index && reply.Request.Op == replica.Get; before {
-			return verdictOn(reply, version, later)
-		}
-		link, later = version.OfKey, version
+		link = version.OfKey
 	}
-	return frame.Gone
+	return verdictOn(reply, found, next)
 }
 
 // version returns the version that a link names, or nil if it is not on this disk.
