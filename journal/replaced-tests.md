@@ -61,6 +61,19 @@ A test with no package is in `internal/server`.
 | `TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs` | Both leave, and keep their logs for a waiver | Under that name: at most one leaves |
 | `TestHonestSignerOfARivalMoveIsNotSuspected` | One rogue makes the rivals | Under that name, with the arbiter's key as well |
 
+A reader who had not written these found the third too weak, as it no longer read the value back after a loss of power. It now does.
+
+## The oracle's time for a move
+
+Claims 1 to 4 are judged as before. The demand that seats move within a minute goes beyond them, and had one allowance: ten minutes for every rogue, even one with nothing to do with the shard.
+
+| Case | What the oracle now demands |
+|---|---|
+| No rogue is invited before an honest successor, and no rogue leaver has another seat's move to stall | The move within a minute |
+| One is, or has | Ten minutes for each, and again for the next move |
+| Neither the leaver nor an arbiter is honest, and none is proven guilty | The shard serves. The firms sign a waiver, and the seat must then be filled |
+| A rogue is proven guilty late in the run | The proof reaches everyone within a minute of that |
+
 ## Weakened, and put back
 
 | Check | What had happened | Now |
@@ -76,7 +89,6 @@ A test with no package is in `internal/server`.
 
 | Check | What it expected | What happens |
 |---|---|---|
-| The simulator, with a rogue | A seat moves within 60 s | Ten minutes by a slow clock are allowed for each rogue that is not proven guilty, and is invited to that seat before any honest server. What follows the move has 60 s more. Where a shard may wait, the firms sign the amendment after 50 s, even if it serves |
 | Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
 | `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | A signature that waits to be compared outlasts a restart | It is forgotten. Nobody has acted on it, but no proof follows |

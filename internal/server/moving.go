@@ -46,7 +46,7 @@ type churn struct {
 }
 
 func (c *churn) note(now, absence time.Duration) {
-	const free, maxDoublings = charter.Seats, 3
+	const free, maxDoublings = charter.Seats, 7
 	if now > max(c.movedAt, c.homeAt)+4*absence {
 		c.moves = 0
 	}

@@ -215,6 +215,12 @@ func TestRivalMovesCannotMakeBothHonestReplicasGiveUpTheirLogs(t *testing.T) {
 	near.intercept = nil
 	near.await(promised, "the first has gone through", func() bool { return near.shard(1).roster == removesSecond.Next() && !near.shard(2).seated })
 	near.keep(promised, "seat 1 has its log", func() bool { return near.shard(1).seated && near.view(1).Last > 0 })
+	near.losePower(1, 20)
+	spares := near.charter.Outside(0)
+	near.start(spares[1], storage.NewMemory(), firstBoot)
+	delete(near.nodes, arbiter)
+	near.amend(near.node(1).charter().Waiver(0, [...]charter.ID{spares[1], near.seats[1], near.seats[2]}))
+	near.expectTruth()
 }
 
 // A second rogue firm that has the arbiter can approve rival moves. Each side's streams then name a roster that the other

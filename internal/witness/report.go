@@ -201,7 +201,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 				a.showFormer(from, s.Stream)
 			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
 				f.Verdicts[i] = frame.Ahead
-			case f.Verdicts[i] == frame.Gone && !a.resident() && !w.charter().Member(from).Server:
+			case (f.Verdicts[i] == frame.Gone || f.Verdicts[i] == frame.Found) && !a.resident() && !w.charter().Member(from).Server:
 				// The client has not heard that this witness's seat has moved. What never reached this
 				// one is not gone: the client will ask for the charter, and turn to the successor.
 				f.Verdicts[i] = frame.Ahead

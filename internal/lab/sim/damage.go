@@ -133,9 +133,6 @@ func (w *world) recovered(m *member) {
 func (w *world) whyWait(shard charter.Shard) string {
 	d, seats := &w.damage[shard], w.seats(shard)
 	honest := w.honest(seats)
-	// A rogue may say nothing, and an evicted server may be switched off.
-	silent := func(id charter.ID) bool { return !slices.Contains(w.honest(w.servers), w.member(id)) }
-	unproven := func(id charter.ID) bool { return silent(id) && !w.member(id).proven }
 	switch failed, _ := w.failedSeats(shard); {
 	case len(honest) < 2:
 		return "it has no two honest replicas"
@@ -144,28 +141,56 @@ func (w *world) whyWait(shard charter.Shard) string {
 	case failed >= 2 || len(d.losses) > 0 && len(honest) < len(seats):
 		return "one replica has lost its records, and another has failed too"
 	}
-	for _, m := range honest {
+	return w.whyHeldUp(shard)
+}
+
+// silent reports whether a server may say nothing: it is a rogue, or is evicted and may be switched off.
+func (w *world) silent(id charter.ID) bool {
+	return !slices.Contains(w.honest(w.servers), w.member(id))
+}
+
+// whyHeldUp says what an honest replica of a shard is waiting for from a silent server, without which it cannot serve.
+func (w *world) whyHeldUp(shard charter.Shard) string {
+	for _, m := range w.honest(w.seats(shard)) {
 		if m.process == nil { // an amendment has only just added it
 			continue
 		}
 		withheld := func(wait frame.Wait) bool {
-			return wait.Shard == shard && silent(wait.For) && !w.member(wait.For).proven // a proof waives the voucher
+			return wait.Shard == shard && w.silent(wait.For) && !w.member(wait.For).proven // a proof waives the voucher
 		}
 		if slices.ContainsFunc(m.process.status().Waits, withheld) {
 			return "a replica has restarted, and another withholds its voucher"
 		}
-		if r := m.process.replicas[shard]; r != nil && r.Vacating() != nil {
-			move := r.Vacating()
-			if stayers := move.Stayers(); slices.ContainsFunc(stayers[:], silent) {
-				return "a stayer does not certify a committed move"
-			}
-			if arbiter := w.member(w.charter.Arbiter(shard, move.From)); silent(move.Leaver()) && arbiter.rogue && (!arbiter.proven || silent(move.To)) {
-				return "neither the leaver nor the arbiter approves a move"
-			}
-			if arbiters := w.charter.Arbiters(shard, move.From); unproven(move.Leaver()) && slices.ContainsFunc(arbiters[:len(arbiters)-1], unproven) {
-				return "the leaver approves no move, and an arbiter that is replaced does not hand over"
-			}
+	}
+	if move := w.committedMove(shard); move != nil && slices.ContainsFunc(new(move.Stayers())[:], w.silent) {
+		return "a stayer does not certify a committed move"
+	}
+	return ""
+}
+
+// committedMove returns the move that an honest replica of a shard has committed, or nil.
+func (w *world) committedMove(shard charter.Shard) *charter.Move {
+	for _, m := range w.honest(w.seats(shard)) {
+		if m.process != nil && m.process.replicas[shard] != nil && m.process.replicas[shard].Vacating() != nil {
+			return m.process.replicas[shard].Vacating()
 		}
+	}
+	return nil
+}
+
+// whyNoMove says why a shard's seat may stay where it is until the firms step in. That excuses nothing else.
+func (w *world) whyNoMove(shard charter.Shard) string {
+	move := w.committedMove(shard)
+	if why := w.whyHeldUp(shard); why != "" || move == nil || !w.silent(move.Leaver()) {
+		return why
+	}
+	arbiters := w.charter.Arbiters(shard, move.From)
+	proven := func(id charter.ID) bool { return w.member(id).proven }
+	if successorMay := proven(move.Leaver()) || slices.ContainsFunc(arbiters, proven); successorMay && !w.silent(move.To) {
+		return ""
+	}
+	if slices.ContainsFunc(arbiters, w.silent) {
+		return "neither the leaver nor an arbiter approves a move"
 	}
 	return ""
 }

@@ -41,6 +41,9 @@ type recovery struct {
 
 	mostStallers int // of any move that has been due since the healing
 
+	moves, proofs int           // as of the last look
+	spreadBy      time.Duration // by when the last proof must have reached everyone
+
 	probes    []probe // by shard
 	calmReads []*operation
 	anomalies []anomaly
@@ -115,10 +118,15 @@ func (r *recovery) running(members []*member) (processes []*process) {
 	return processes
 }
 
-// stallers counts the rogues that can stall the move of a shard's seat, whose stayers are honest. The threat
-// model allows each ten minutes. Those are the successors that are invited before an honest one, and are not
-// proven guilty: each can learn the records for ever.
+// stallers counts the ways in which rogues can stall the move of a shard's seat, whose stayers are honest. The threat
+// model allows ten minutes for each. A successor that is invited before an honest one, and is not proven guilty, can learn
+// the records for ever. And a leaver can refuse its consent to another seat's move, whose turn comes first.
 func (r *recovery) stallers(shard charter.Shard, seat int) (count int) {
+	seats := r.seats(shard)
+	alsoDue := func(m *member) bool { return m != seats[seat] && m.standing() != charter.Active }
+	if seats[seat].rogue && !seats[seat].proven && slices.ContainsFunc(seats, alsoDue) {
+		count++
+	}
 	for _, id := range r.charter.Successors(shard, seat) {
 		if m := r.member(id); !m.rogue {
 			break
@@ -134,6 +142,10 @@ func (r *recovery) moveDelay() time.Duration {
 	if r.unmet.Promise != refilled {
 		return 0
 	}
+	return r.stallTime()
+}
+
+func (r *recovery) stallTime() time.Duration {
 	return time.Duration(r.mostStallers) * 10 * time.Minute * 4 / 3 // a server's clock may run a quarter slow
 }
 
@@ -145,10 +157,13 @@ func (r *recovery) look() {
 	if r.unmet == nil {
 		r.checkAll()
 	}
+	r.allowForNews()
 	if r.unmet != nil && r.now > r.settleBy && r.now < r.settleBy+r.moveDelay() {
 		r.deadline = r.now + recoveryLimit // for all that must follow the move
 	}
 	switch {
+	case r.unmet != nil && r.unmet.Promise == spread && r.now <= r.spreadBy:
+		r.heldSince, r.deadline = 0, max(r.deadline, r.spreadBy)
 	case r.unmet != nil && r.now > r.deadline, r.unmet != nil && r.unmet.Promise == refilled && r.now > r.settleBy+r.moveDelay():
 		r.fail()
 	case r.unmet != nil || r.now < r.net.strayUntil:
@@ -160,6 +175,19 @@ func (r *recovery) look() {
 		r.advance()
 	}
 	r.after(lookEvery, r.look)
+}
+
+// allowForNews starts the time for a move again when a stalled one has been made, as the next may be stalled too.
+// And a rogue may lie at any time, so a proof has its own minute to spread in.
+func (r *recovery) allowForNews() {
+	moves, proofs := len(r.charter.AllMoves()), len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.proven }))
+	if moves > r.moves && r.now > r.settleBy && r.now < r.settleBy+r.stallTime() {
+		r.settleBy, r.deadline, r.mostStallers = r.now+recoveryLimit, r.now+recoveryLimit, 0
+	}
+	if proofs > r.proofs {
+		r.spreadBy = r.now + recoveryLimit
+	}
+	r.moves, r.proofs = moves, proofs
 }
 
 func (r *recovery) checkAll() {
@@ -260,15 +288,14 @@ func (r *recovery) checkServing() {
 			continue
 		}
 		r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), probe.owed)
-		if r.now-probe.servedAt >= rescueAfter && r.stepIn(shard) {
+		if r.now-probe.servedAt >= rescueAfter && r.stepIn(shard, r.whyWait(shard)) {
 			return // a new server may be yet to start
 		}
 	}
 }
 
-// stepIn has the firms rescue a shard, once, if it may wait. It reports whether they did.
-func (r *recovery) stepIn(shard charter.Shard) bool {
-	why := r.whyWait(shard)
+// stepIn has the firms rescue a shard, once, if there is a reason why it may wait. It reports whether they did.
+func (r *recovery) stepIn(shard charter.Shard, why string) bool {
 	if r.probes[shard].rescued || why == "" {
 		return false
 	}
@@ -403,7 +430,7 @@ func (r *recovery) checkRefills() {
 					}
 					r.lacks(refilled, "%s, which is %s, keeps seat %d of shard %d, on %v, though %s could take it", holder, holder.standing(), i, shard, seats, m)
 					// A shard that may wait makes no move, whether or not a rogue helps it to serve meanwhile.
-					if r.now > r.settleBy-rescueAfter && r.stepIn(shard) {
+					if r.now > r.settleBy-rescueAfter && r.stepIn(shard, r.whyNoMove(shard)) {
 						return
 					}
 				}
