@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -19,8 +18,6 @@ const (
 	// maxUnwritten bounds the bytes of receipts that wait for a slow disk. Beyond it the
 	// client waits too.
 	maxUnwritten = 64 << 20
-	// A file goes to the disk in pieces of this size, and not all at its sync.
-	piece = 128 << 10
 )
 
 // A dir is where a client keeps evidence, a file each, and unconfirmed receipts,
@@ -44,7 +41,6 @@ type dir struct {
 	writing, syncing chan struct{}
 	written          []byte
 	current          *os.File
-	size             int64 // of current
 }
 
 type spool struct {
@@ -179,7 +175,7 @@ func (d *dir) write(last bool) {
 			return
 		}
 		file := d.current
-		d.current, d.size = nil, 0
+		d.current = nil
 		<-d.writing
 		d.check(finish(file, spent))
 		<-d.syncing
@@ -195,11 +191,7 @@ func (d *dir) appendTo(path string) (err error) {
 			return err
 		}
 	}
-	n, err := d.current.Write(d.written)
-	from := d.size / piece * piece
-	if d.size += int64(n); d.size >= from+piece {
-		tuning.WriteBehind(d.current, from, d.size/piece*piece)
-	}
+	_, err = d.current.Write(d.written)
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
@@ -88,8 +87,7 @@ func (l *Loop) SetInterval(interval time.Duration) {
 
 func (b *sweeper) run() {
 	defer b.conns.End()
-	sleeper, take, deliver := tuning.NewSleeper(), b.take, b.deliver
-	defer sleeper.Close()
+	take, deliver := b.take, b.deliver
 	for last := b.Now(); ; {
 		interval := time.Duration(b.interval.Load())
 		if interval == 0 {
@@ -102,7 +100,7 @@ func (b *sweeper) run() {
 				continue
 			}
 		}
-		sleeper.Sleep(last + interval - b.Now())
+		time.Sleep(last + interval - b.Now())
 		select {
 		case <-b.stop:
 			return

@@ -58,14 +58,3 @@ func TestAConnReportsDeadlinesAndEnds(t *testing.T) {
 		t.Errorf("reading after Close: %v", err)
 	}
 }
-
-func TestASleeperNeverWakesEarly(t *testing.T) {
-	s := NewSleeper()
-	defer s.Close()
-	for i := range 40 {
-		d, began := time.Duration(i%8-1)*300*time.Microsecond, time.Now()
-		if s.Sleep(d); time.Since(began) < d {
-			t.Fatalf("woke after %v of %v", time.Since(began), d)
-		}
-	}
-}

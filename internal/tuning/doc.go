@@ -1,9 +1,8 @@
 // Package tuning fits Go's runtime to a process that handles many small events.
 // It changes nothing but speed.
 //
-// [ForGateway] and [ForServer] choose how many processors to run on. The rest keeps threads
-// from being woken in vain: sockets that are read and written without the scheduler ([Conn],
-// [ReadNow], [WriteNow]) or only once in a batch interval ([WakeAt]), and a timer for that interval
-// ([Sleeper]). Only Linux has those; elsewhere they fall back on Go's ordinary ways. A [LoadMeter]
-// says how much batching the machine needs.
+// [ForGateway] and [ForServer] choose how many processors to run on, and a [LoadMeter] says how much
+// batching the machine needs. The rest keeps threads from being woken in vain: sockets that are read
+// and written without the scheduler ([Conn], [ReadNow], [WriteNow]) or only once in a batch interval
+// ([WakeAt]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
 package tuning

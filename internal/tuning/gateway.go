@@ -7,21 +7,12 @@ import (
 	"time"
 )
 
-// The collector runs whenever the heap has doubled, which for a small heap is many
-// times a second. Ballast counts as heap, but is never touched and takes no memory.
-// Unlike a higher GOGC it does not multiply a heap that has grown large.
-const ballastBytes = 64 << 20
-
-var (
-	once    sync.Once
-	ballast []byte //nolint:unused // it only has to be alive
-)
+var once sync.Once
 
 // ForGateway fits the runtime to the load, for as long as the process lives. GOMAXPROCS
 // as it is now becomes the most processors that are used.
 func ForGateway() {
 	once.Do(func() {
-		ballast = make([]byte, ballastBytes)
 		if ProcessorTime() > 0 {
 			go follow()
 		}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package tuning
-
-import "os"
-
-// WriteBehind does nothing.
-func WriteBehind(*os.File, int64, int64) {}
