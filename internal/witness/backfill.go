@@ -23,9 +23,9 @@ import (
 const (
 	// Above maxBackfillBytes only the largest backfill goes on, and one replay may hold maxPastBytes.
 	maxBackfillBytes, maxPastBytes = 48 << 20, 48 << 20
-	// jobInputs makes a job a few milliseconds long, so that it keeps no processor from a message.
-	jobInputs = 256
-	// maxBackfillsAsking is how many shards may await a feed at once, and maxBackfillAsks how often one is asked for.
+	// jobInputs makes a job about ten milliseconds long. Shorter ones spend most of their time being handed over.
+	jobInputs = 1024
+	// maxBackfillsAsking is how many shards may await or hold a feed at once, and maxBackfillAsks how often one is asked for.
 	maxBackfillsAsking, maxBackfillAsks = 3, 3
 	// maxAskingOneFirm leaves a place for the others, since a rogue can feed a gap an entry at a time.
 	maxAskingOneFirm = maxBackfillsAsking - 1
@@ -122,17 +122,26 @@ func (w *Witness) backfill(now time.Duration) {
 	if !slices.Contains(all.open, all.current) {
 		all.current = nil
 	}
-	if now < all.paidAt {
-		return
-	}
-	if b := w.nextBackfill(now); b != nil {
+	w.askForBackfill(now)
+	if b := all.next(); b != nil && now >= all.paidAt {
 		w.startJob(b, now)
 	}
 }
 
-// nextBackfill returns one that can be stepped, or nil, and asks for the feeds of those that are next.
-// The oldest history goes first, so that the audit lag falls steadily, for as long as memory allows.
-func (w *Witness) nextBackfill(now time.Duration) *backfill {
+// next returns a backfill that can be stepped, or nil.
+func (all *backfills) next() *backfill {
+	if all.current != nil && all.current.has(hasFeed) { // it has the records at hand
+		return all.current
+	}
+	if i := slices.IndexFunc(all.open, func(b *backfill) bool { return b.has(hasFeed) }); i >= 0 {
+		return all.open[i]
+	}
+	return nil
+}
+
+// askForBackfill asks for the feed of the shard that is next, so that it travels while another is replayed.
+// The oldest history goes first, for as long as memory allows.
+func (w *Witness) askForBackfill(now time.Duration) {
 	all := &w.backfills
 	bytes, asking := 0, 0
 	var largest *backfill
@@ -140,7 +149,7 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 		if bytes += b.bytes; largest == nil || b.bytes > largest.bytes {
 			largest = b
 		}
-		if b.has(awaitsFeed) {
+		if b.has(awaitsFeed) || b.has(hasFeed) {
 			asking++
 		}
 	}
@@ -148,14 +157,8 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 	if bytes > maxBackfillBytes {
 		candidates = []*backfill{largest}
 	}
-	if all.current != nil && all.current.has(hasFeed) { // it has the records at hand
-		return all.current
-	}
-	if i := slices.IndexFunc(all.open, func(b *backfill) bool { return b.has(hasFeed) }); i >= 0 {
-		return all.open[i]
-	}
 	if asking >= maxBackfillsAsking && bytes <= maxBackfillBytes {
-		return nil
+		return
 	}
 	var oldest *audit
 	since := now + 1
@@ -172,7 +175,6 @@ func (w *Witness) nextBackfill(now time.Duration) *backfill {
 	if oldest != nil {
 		all.openFor(oldest).ask(now)
 	}
-	return nil
 }
 
 // awaitsEnoughOf reports whether as many shards await a feed from an audited server's firm as may.
@@ -191,7 +193,9 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 // mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other
 // peer's gap is worth waiting for.
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
-	settled := len(a.w.turns.holding) == 0 && a.share.segments == 0 && !a.needsSegment() && !a.third().needsSegment()
+	theirs := a.third().record.tip()
+	thirdIsBack := theirs == nil || after.gap.ended-theirs.movedAt < awayAfter && !a.third().needsSegment()
+	settled := len(a.w.turns.holding) == 0 && a.share.segments == 0 && !a.needsSegment() && thirdIsBack
 	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > backfillAfter)
 }
 
@@ -227,10 +231,14 @@ func (a *audit) newPastReplay() *pastReplay {
 		after.gap.challenged = true
 		return nil
 	}
-	return &pastReplay{stream: before.last.stream, gate: a.gate, seat: a.seat, witness: a.shard.seat, from: min(before.committed, before.last.Position)}
+	return &pastReplay{stream: before.last.stream, gate: a.gate, seat: a.seat, witness: a.shard.seat, from: min(before.committed, before.last.Position), gapEnd: after.first}
 }
 
+// mayAsk reports whether to ask for more. Not while either replay can be stepped, or the other would run too far ahead.
 func (b *backfill) mayAsk() bool {
+	if b.has(hasFeed) {
+		return false
+	}
 	for i, p := range b.replays {
 		if p != nil && p.state == needsFeed && b.audits[i].w.Reachable(p.stream.Server) {
 			return true
@@ -296,6 +304,9 @@ func (b *backfill) follow(a *audit, p *pastReplay, answer *frame.Backfill, now t
 	switch {
 	// Skips that came soon after each other are filled in one go, as only the first has records to start from.
 	case before == nil || a.over() || before.last.stream != p.stream || p.replica != nil && before.committed > position+frame.FarBehind:
+		p.finish(filled)
+	// Alone it would need the next gap inlined. It starts afresh once the other peer's is known.
+	case position >= p.gapEnd && before.committed > before.first && !b.replays[1-slices.Index(b.audits[:], a)].active():
 		p.finish(filled)
 	case p.bytes() > maxPastBytes:
 		p.state = failed

@@ -39,6 +39,7 @@ type pastReplay struct {
 	gate    replica.Gate
 	seat    replica.Seat
 	witness replica.Seat
+	gapEnd  uint64 // where the gap ends that it was started for
 
 	from    uint64 // where the feed was last asked for
 	inline  bool   // with the third replica's messages
