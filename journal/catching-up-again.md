@@ -31,3 +31,5 @@ A witness that goes on from where it stopped makes the missing roots as it repla
 2. It then asks for the compact feed, a segment at a time, from both peers at once, so that each one's pointers find the other's messages.
 3. The third replica's messages are inlined only if that replica cannot help.
 4. A witness with no records, or far behind, skips, and replays the gap backwards by challenges. That still fetches the open segment several times, and the gap in full.
+
+This did not hold at the intended peak. [coming-back.md](coming-back.md) says what replaced the last point.

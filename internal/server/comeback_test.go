@@ -118,6 +118,41 @@ func TestComebackFetchesNothingTwice(t *testing.T) {
 	}
 }
 
+// The answers are lost at first, so that no shard's turn ends early.
+func TestShardsThatAreFarBehindCatchUpAFewAtATime(t *testing.T) {
+	t.Parallel()
+	const turns = 4
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards = 16 })
+	u.put(theKey, truth)
+	away := u.node(2)
+	u.cutOff(2)
+	for range 8 {
+		for _, s := range away.shards {
+			for _, id := range s.roster.Seats {
+				for i := 0; id != u.seats[2] && i < frame.FarAway/4; i++ {
+					u.nodes[id].byShard[s.id].logEvent(replica.Install, 0)
+				}
+			}
+		}
+		u.run(time.Second)
+	}
+	u.intercept = nil
+	asked := map[charter.Shard]bool{}
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		if ask, ok := f.(*frame.SegmentAsk); ok && from == u.seats[2] {
+			asked[ask.Stream.Shard] = true
+		}
+		return is[*frame.Segment](f)
+	})
+	u.await(promised, "it asks", func() bool { return len(asked) > 0 })
+	if u.run(2750 * time.Millisecond); len(asked) > turns {
+		t.Errorf("%d of %d shards catch up at once", len(asked), len(away.shards))
+	}
+	u.intercept = nil
+	u.awaitBackfill(promised)
+	u.expectHealth()
+}
+
 // In a slowWorld each of a witness's jobs takes a fifth of a second.
 type slowWorld struct {
 	world

@@ -13,8 +13,9 @@
 // (accuse.go).
 //
 // A replay that cannot follow the feed asks for it again, or for a self-contained segment, which
-// may skip to a certified checkpoint (catchup.go, adopt.go). If that gets nowhere the server is
-// challenged, and so it is for history that was skipped (challenges.go).
+// may skip to a certified checkpoint (catchup.go, adopt.go). Shards that are far behind take turns
+// at that (turns.go). What was skipped is replayed afterwards, in the background (backfill.go,
+// past.go). If any of this gets nowhere, the server is challenged (challenges.go).
 //
 // The record is what others' authenticators are compared with: those that clients report
 // (report.go), and the other witness's (swap.go). A receipt that a moved seat has cut off from
