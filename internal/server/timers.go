@@ -123,7 +123,7 @@ const (
 )
 
 // A peer that had no versions to give is asked again after between these times: history.go.
-const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 10 * time.Minute
+const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 15 * time.Second
 
 // How long things are kept, and how often they are dropped.
 const (

@@ -25,6 +25,7 @@ const (
 
 	spread     = "a proof reaches everyone"
 	level      = "every honest replica catches up"
+	versioned  = "every confirmed write is in its key's history, in order"
 	confirms   = "Confirm returns if nobody cheats"
 	oneCharter = "every honest server ends with the same charter"
 	oneMove    = "no two honest members hold different moves from one roster"

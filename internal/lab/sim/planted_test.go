@@ -100,6 +100,10 @@ var plants = []plant{
 	{"leaver-approves-a-rival", oneMove, []edit{{"internal/server/approving.go", "s != nil && s.replica.Marked()", "s != nil && false"}}},
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
+	// Histories.
+	{"delete-breaks-the-chain", versioned, []edit{{"replica/apply.go", "OfKey: Newest(&old), OfShard: t.newest}", "OfKey: Newest(&old), OfShard: t.newest}\nif old.Deleted() {\nversion.OfKey = Link{}\n}"}}},
+	{"refill-skips-old-versions", versioned, []edit{{"internal/storage/staging.go", "\ts.skipVersions(newest)\n", ""}}},
+
 	// These were real, and the simulator found them.
 	{"hand-over-never-ends", serves, []edit{{"internal/server/steer.go", " && !v.Transferring", ""}}},
 	{"status-blames-the-honest-peer", serves, []edit{{"internal/witness/witness.go", "return a != nil && a.grant != nil", "return a != nil && false"}}},

@@ -44,7 +44,8 @@ type recovery struct {
 	moves, proofs int           // as of the last look
 	spreadBy      time.Duration // by when the last proof must have reached everyone
 
-	probes    []probe // by shard
+	probes    []probe        // by shard
+	versions  []versionCheck // by shard
 	calmReads []*operation
 	anomalies []anomaly
 	closed    map[seat]uint64 // where each honest log's last segment began when truncating did
@@ -63,7 +64,7 @@ type seat struct {
 }
 
 func (w *world) demandRecovery() {
-	r := &recovery{world: w, deadline: w.now + recoveryLimit, settleBy: w.now + recoveryLimit, probes: make([]probe, w.shards), closed: map[seat]uint64{}}
+	r := &recovery{world: w, deadline: w.now + recoveryLimit, settleBy: w.now + recoveryLimit, probes: make([]probe, w.shards), versions: make([]versionCheck, w.shards), closed: map[seat]uint64{}}
 	w.after(afterglow, func() {
 		for shard := range charter.Shard(w.shards) {
 			r.ask(session.Op{Kind: replica.Put, Key: w.freshKey(shard)})
@@ -203,6 +204,7 @@ func (r *recovery) checkAll() {
 	}
 	if r.phase == readingBack {
 		r.checkCalmReads()
+		r.checkVersions()
 	}
 	if r.phase == truncating {
 		r.checkTruncation()
