@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"quayside.example/ledgerwatch/charter"
@@ -16,13 +17,13 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Discards is what a shard's replicas say that they have given up, and its keys' histories lack.
+// Discards is what some shards' replicas say that they have given up, and their keys' histories lack.
 type Discards struct {
-	Shard  charter.Shard    `json:"shard"`
-	Writes []DiscardedWrite `json:"writes"` // oldest first
+	Shards int              `json:"shards"` // how many were looked at
+	Writes []DiscardedWrite `json:"writes"` // by shard, and then oldest first
 	Asked  []string         `json:"asked"`  // the replicas that answered
 	Silent []string         `json:"silent"` // and those that did not
-	// Cut says that a replica has more than it may send. The newest are listed.
+	// Cut says that a branch was so long that its oldest writes may be missing.
 	Cut bool `json:"cut"`
 }
 
@@ -30,6 +31,7 @@ type Discards struct {
 // is only that replica's word.
 type DiscardedWrite struct {
 	Key       []byte               `json:"key_base64"`
+	Shard     charter.Shard        `json:"shard"`
 	Write     evidence.SignedWrite `json:"write"`
 	GivenUpBy string               `json:"given_up_by"`
 	// Checked says that the key's history was searched for it, and lacks it. It is false
@@ -43,48 +45,121 @@ type DiscardedWrite struct {
 }
 
 const (
-	maxSince     = 5
-	maxSearching = 16 // keys at once
+	maxSince      = 5
+	manyDiscarded = 16 << 10 // a replica sets aside the versions of twice as many revisions
+	maxSearching  = 32       // shards at once, and keys of each
 )
 
-// Discarded lists the writes of a shard that a fork, or a waiver, has undone. A proven liar is not asked.
-func (c *Client) Discarded(ctx context.Context, shard charter.Shard) (*Discards, error) {
-	if int(shard) >= c.Charter().Shards() {
-		return nil, fmt.Errorf("%w: there is no shard %d", ErrInvalid, shard)
+// Discarded lists the writes that a fork, or a waiver, has undone in any shard that a server has
+// held. A proof is about one shard, and its server may have forked others. A proven liar is not asked.
+func (c *Client) Discarded(ctx context.Context, server charter.ID) (*Discards, error) {
+	shards := c.Charter().EverHeld(server)
+	each, errs := make([]*Discards, len(shards)), make([]error, len(shards))
+	atOnce(len(shards), func(i int) { each[i], errs[i] = c.discardedIn(ctx, shards[i]) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
-	d := &Discards{Shard: shard, Writes: []DiscardedWrite{}, Asked: []string{}, Silent: []string{}}
-	byKey, listed := map[string]*discards{}, map[string]bool{}
-	for _, server := range c.holders(shard) {
-		name := c.Charter().Member(server).Name
-		answer, err := c.askVersions(ctx, server, func(id uint64) frame.Frame { return &frame.DiscardedAsk{ID: id, Shard: shard} })
-		if err != nil {
-			return nil, err
-		} else if answer == nil {
-			d.Silent = append(d.Silent, name)
-			continue
-		}
-		d.Asked, d.Cut = append(d.Asked, name), d.Cut || len(answer.Versions) >= frame.MaxVersions
-		for _, b := range answer.Versions {
-			v, err := replica.ParseVersion(b)
-			if err != nil || listed[bodyOf(v)] || c.Charter().ShardOf(wire.Sum(v.Write.Key)) != shard || !v.Write.Signed(c.loop.Checker) {
-				continue
-			}
-			key := string(v.Write.Key)
-			listed[bodyOf(v)], byKey[key] = true, cmp.Or(byKey[key], new(discards))
-			byKey[key].writes = append(byKey[key].writes, discard{v, name})
-		}
+	all := &Discards{Shards: len(shards), Writes: []DiscardedWrite{}, Asked: []string{}, Silent: []string{}}
+	for _, d := range each {
+		all.Writes, all.Cut = append(all.Writes, d.Writes...), all.Cut || d.Cut
+		all.Asked, all.Silent = append(all.Asked, d.Asked...), append(all.Silent, d.Silent...)
 	}
+	slices.Sort(all.Asked)
+	slices.Sort(all.Silent)
+	all.Asked, all.Silent = slices.Compact(all.Asked), slices.Compact(all.Silent)
+	return all, nil
+}
 
-	var searching sync.WaitGroup
+// atOnce calls do for each number below n, a few at a time, and waits for them all.
+func atOnce(n int, do func(int)) {
+	var running sync.WaitGroup
 	turns := make(chan struct{}, maxSearching)
-	for _, k := range byKey {
+	for i := range n {
 		turns <- struct{}{}
-		searching.Go(func() {
-			k.search(ctx, c)
+		running.Go(func() {
+			do(i)
 			<-turns
 		})
 	}
-	searching.Wait()
+	running.Wait()
+}
+
+// maxDiscardedPages bounds what is taken from one server for one shard.
+const maxDiscardedPages = 32
+
+// setAsideBy returns the versions that a server has set aside, newest first, and whether it has answered.
+func (c *Client) setAsideBy(ctx context.Context, server charter.ID, shard charter.Shard) (list []*replica.Version, answered bool) {
+	for page := range uint32(maxDiscardedPages) {
+		answer, _ := c.askVersions(ctx, server, func(id uint64) frame.Frame {
+			return &frame.DiscardedAsk{ID: id, Shard: shard, Skip: page * frame.MaxVersions}
+		})
+		if answer == nil {
+			return list, false
+		}
+		for _, b := range answer.Versions {
+			if v, err := replica.ParseVersion(b); err == nil && c.Charter().ShardOf(wire.Sum(v.Write.Key)) == shard {
+				list = append(list, v)
+			}
+		}
+		if len(answer.Versions) < frame.MaxVersions {
+			break
+		}
+	}
+	return list, true
+}
+
+// dropShared drops the versions that the surviving branch has too. A server that has left the
+// shard cannot tell. If one version of a chain is shared, so are all before it.
+func (c *Client) dropShared(ctx context.Context, shard charter.Shard, list []*replica.Version) (own []*replica.Version) {
+	shared := func(v *replica.Version) bool {
+		found, _ := c.Versions(ctx, shard, v.Link(), replica.AlongShard, 0, 1)
+		return len(found) > 0
+	}
+	for len(list) > 0 {
+		n := 1
+		for n < len(list) && list[n-1].OfShard == list[n].Link() {
+			n++
+		}
+		if chain := list[:n]; n == 1 { // the search of its key's history will do
+			own = append(own, chain...)
+		} else if !shared(chain[0]) {
+			own = append(own, chain[:sort.Search(n, func(i int) bool { return shared(chain[i]) })]...)
+		}
+		list = list[n:]
+	}
+	return own
+}
+
+func (c *Client) discardedIn(ctx context.Context, shard charter.Shard) (*Discards, error) {
+	servers := c.Charter().Holders(shard)
+	if !c.call(func() { servers = slices.DeleteFunc(servers, c.session.Disputes().Shunned) }) {
+		return nil, errClosed
+	}
+	lists, answered, full := make([][]*replica.Version, len(servers)), make([]bool, len(servers)), make([]bool, len(servers))
+	atOnce(len(servers), func(i int) {
+		lists[i], answered[i] = c.setAsideBy(ctx, servers[i], shard)
+		lists[i] = c.dropShared(ctx, shard, lists[i])
+		full[i] = len(lists[i]) >= manyDiscarded
+	})
+	d := &Discards{Cut: slices.Contains(full, true)}
+	byKey, listed := map[string]*discards{}, map[string]bool{}
+	for i, server := range servers {
+		name := c.Charter().Member(server).Name
+		if answered[i] {
+			d.Asked = append(d.Asked, name)
+		} else {
+			d.Silent = append(d.Silent, name)
+		}
+		for _, v := range lists[i] {
+			if key := string(v.Write.Key); !listed[bodyOf(v)] && v.Write.Signed(c.loop.Checker) {
+				listed[bodyOf(v)], byKey[key] = true, cmp.Or(byKey[key], new(discards))
+				byKey[key].writes = append(byKey[key].writes, discard{v, name})
+			}
+		}
+	}
+
+	keys := slices.Collect(maps.Values(byKey))
+	atOnce(len(keys), func(i int) { keys[i].search(ctx, c) })
 	parted := uint64(math.MaxUint64) // the branches had parted by this revision
 	for _, k := range byKey {
 		for _, w := range k.writes {
@@ -141,7 +216,8 @@ func (k *discards) describe(c *charter.Charter, parted uint64) (list []Discarded
 		}
 	}
 	for _, w := range k.writes {
-		each.Key, each.Write, each.GivenUpBy = w.Write.Key, evidence.Show(c, w.Version), w.server
+		each.Key, each.Shard = w.Write.Key, c.ShardOf(wire.Sum(w.Write.Key))
+		each.Write, each.GivenUpBy = evidence.Show(c, w.Version), w.server
 		list = append(list, each)
 	}
 	return list

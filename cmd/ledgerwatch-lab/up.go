@@ -25,6 +25,7 @@ func termsFlags(f *pflag.FlagSet, t *lab.Terms) {
 	f.DurationVar(&t.Patience, "patience", 0, usage("how long a challenger waits before it suspects", charter.DefaultPatience))
 	f.DurationVar(&t.Absence, "absence", 0, usage("how long a server may be unheard before its seats move", charter.DefaultAbsence))
 	f.Var((*charter.Duration)(&t.History), "history", usage("how long a record's replaced versions are kept", charter.Duration(charter.DefaultHistory)))
+	f.Lookup("history").DefValue = "" // or the help would name two
 }
 
 func hostsFlag(f *pflag.FlagSet, t *lab.Terms) {

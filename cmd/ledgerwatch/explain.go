@@ -15,6 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/trace"
 )
 
@@ -24,7 +25,7 @@ func showEvidenceCommand() *cobra.Command {
 		Long: `Check a file, or the one that the gateway lists under an ID, and say what it shows.
 For a proof, also list the keys and clients that the deviation touches, the writes
 that were discarded or may be wrong, and the steps that put them right. Discarded writes
-are known to the shard's replicas and not from the file, so that part needs a gateway.
+are known to the replicas and not from the file, so that part needs a gateway.
 
 Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine file.`,
 	})
@@ -60,7 +61,7 @@ Exit status: 7 for a proof, 8 for an open challenge, and 0 for any other genuine
 			shown.Text += "\n" + describeDamage(shown.Touched, v.Guilt)
 		}
 		if v.Guilt != nil {
-			if err := r.fetchJSON(cmd.Context(), fmt.Sprint("/v1/discarded/", v.Guilt.Stream.Shard), &shown.Discarded); err != nil {
+			if err := r.fetchJSON(cmd.Context(), "/v1/discarded/"+url.PathEscape(gateway.Label(c, v.Server)), &shown.Discarded); err != nil {
 				shown.Text += fmt.Sprintf("\nIt is not known here whether writes were discarded: %v.\n", err)
 			} else {
 				shown.Text += "\n" + describeDiscards(shown.Discarded)

@@ -8,13 +8,13 @@ import (
 	"quayside.example/ledgerwatch/client"
 )
 
-// describeDiscards lists the writes that a shard's replicas have given up.
+// describeDiscards lists the writes that replicas have given up.
 func describeDiscards(d *client.Discards) string {
-	text := fmt.Sprintf("No write of shard %d has been discarded so far", d.Shard)
+	text := "No write has been discarded so far"
 	if len(d.Writes) > 0 {
-		text = fmt.Sprintf("Writes of shard %d that were DISCARDED", d.Shard)
+		text = "These writes were DISCARDED"
 	}
-	text += fmt.Sprintf(", by the word of %s.\n", cmp.Or(strings.Join(d.Asked, ", "), "nobody"))
+	text += fmt.Sprintf(" in the %d shards that it has held, by the word of %s.\n", d.Shards, cmp.Or(strings.Join(d.Asked, ", "), "nobody"))
 	for _, w := range d.Writes {
 		text += fmt.Sprintf("  key %q: %s\n", w.Key, w.Write)
 		switch {
@@ -30,7 +30,7 @@ func describeDiscards(d *client.Discards) string {
 		}
 	}
 	if d.Cut {
-		text += "There are more, and only the newest are listed.\n"
+		text += "A branch was so long that its oldest writes may be missing here.\n"
 	}
 	if len(d.Silent) > 0 {
 		text += fmt.Sprintf("There was no answer from %s, which may know of more.\n", strings.Join(d.Silent, ", "))

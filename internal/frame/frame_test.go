@@ -148,7 +148,7 @@ func (s *scene) frames() []Frame {
 		&VersionsAsk{ID: 9, Shard: 3, From: replica.Link{Revision: 300, Hash: wire.Hash{1}}, Along: replica.AlongShard, Above: 7, Limit: MaxVersions, Replaced: true},
 		&PageAsk{ID: 9, Shard: 3, Ask: export.Ask{Part: export.Changes, Links: []replica.Link{{Revision: 300, Hash: wire.Hash{1}}}, Above: 7, Values: true, Prefix: []byte("k")}},
 		&Page{ID: 9, Page: value},
-		&DiscardedAsk{ID: 9, Shard: 3},
+		&DiscardedAsk{ID: 9, Shard: 3, Skip: 300},
 		&Versions{ID: 9, Shard: 3, Versions: [][]byte{value}, ByHash: map[wire.Hash][]byte{wire.Sum(value): value}},
 		&ValueAsk{Key: []byte("k"), Shard: 3, Revision: 300, Digest: wire.Sum(value)},
 		&Value{Value: value, Digest: wire.Sum(value)},

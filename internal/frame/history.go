@@ -36,19 +36,23 @@ func (f *VersionsAsk) read(r *wire.Reader, c *coder) {
 	f.Above, f.Limit, f.Replaced = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool()
 }
 
-// A DiscardedAsk asks a replica for the writes that it has given up after a fork.
+// A DiscardedAsk asks a replica for the writes that it has given up after a fork: the next
+// MaxVersions of them, after skipping so many of the newest.
 type DiscardedAsk struct {
 	ID    uint64
 	Shard charter.Shard
+	Skip  uint32
 }
 
 func (*DiscardedAsk) kind() kind { return kindDiscardedAsk }
 
 func (f *DiscardedAsk) append(b []byte, _ *coder) []byte {
-	return wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard), f.Skip)
 }
 
-func (f *DiscardedAsk) read(r *wire.Reader, c *coder) { f.ID, f.Shard = r.Uint(), readShard(r, c) }
+func (f *DiscardedAsk) read(r *wire.Reader, c *coder) {
+	f.ID, f.Shard, f.Skip = r.Uint(), readShard(r, c), r.Uint32()
+}
 
 // Versions answers either ask. It is unsigned and need not be true: a version is believed only by
 // its hash, and a discarded write only as far as its client has signed it.

@@ -62,7 +62,7 @@ const (
 func (g *Gateway) listed(files []client.Evidence) []Evidence {
 	list := []Evidence{} // none is [], not null
 	for _, e := range files {
-		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: label(g.charter(), e.Member), Since: e.Since})
+		list = append(list, Evidence{ID: e.ID, Kind: e.Kind, Server: Label(g.charter(), e.Member), Since: e.Since})
 	}
 	return list
 }
@@ -107,7 +107,7 @@ func (g *Gateway) judge(id string) (*Verdict, error) {
 	}
 	server := c.Member(judged.Server)
 	v := &Verdict{
-		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: label(c, server.ID), Since: g.client.HeldSince(id)}, Firm: c.FirmName(server.Firm),
+		Evidence: Evidence{ID: id, Kind: judged.Kind.String(), Server: Label(c, server.ID), Since: g.client.HeldSince(id)}, Firm: c.FirmName(server.Firm),
 		Finding: "cleared", Text: judged.Text, Bytes: len(file), Answered: answer != nil,
 	}
 	switch guilt := judged.Guilt; {

@@ -45,7 +45,7 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"GET /v1/evidence/{id}":         serveFile("evidence", g.client.EvidenceFile, noEvidence),
 		"GET /v1/evidence/{id}/answer":  serveFile("answer", g.client.AnswerFile, noAnswer),
 		"GET /v1/evidence/{id}/verdict": g.serveVerdict,
-		"GET /v1/discarded/{shard}":     g.serveDiscarded,
+		"GET /v1/discarded/{server}":    g.serveDiscarded,
 	}
 }
 

@@ -87,8 +87,8 @@ func TestHTTP(t *testing.T) {
 		d.want(400, "GET", path+"?other", "")
 		d.want(400, "GET", gateway.HistoryPath, "")
 		d.want(405, "PUT", path, "")
-		d.want(200, "GET", "/v1/discarded/3", "")
-		d.want(400, "GET", "/v1/discarded/4", "")
+		d.want(200, "GET", "/v1/discarded/s1", "")
+		d.want(404, "GET", "/v1/discarded/nobody", "")
 	})
 
 	t.Run("records", func(t *testing.T) {

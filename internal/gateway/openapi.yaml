@@ -268,17 +268,17 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         "404": {$ref: "#/components/responses/Absent"}
         "500": {$ref: "#/components/responses/Invalid"}
-  /v1/discarded/{shard}:
+  /v1/discarded/{server}:
     get:
       operationId: discarded
       tags: [evidence]
-      summary: The signed writes that a shard's replicas have given up, as after a fork, and that its keys' histories lack.
-      parameters: [{name: shard, in: path, required: true, schema: {type: integer}}]
+      summary: The signed writes that replicas have given up, as after a fork, in any shard that a server has held.
+      parameters: [{name: server, in: path, required: true, schema: {type: string}}]
       responses:
         "200":
           description: The list.
           content: {application/json: {schema: {$ref: "#/components/schemas/Discards"}}}
-        "400": {$ref: "#/components/responses/Invalid"}
+        "404": {$ref: "#/components/responses/Absent"}
         "503": {$ref: "#/components/responses/Refused"}
 
   /healthz:
@@ -404,18 +404,19 @@ components:
         if_revision: {type: integer, description: "Its condition, if it had one. 0 is absent."}
     Discards:
       type: object
-      required: [shard, writes, asked, silent, cut]
+      required: [shards, writes, asked, silent, cut]
       properties:
-        shard: {type: integer}
-        writes: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/DiscardedWrite"}}
+        shards: {type: integer, description: How many were looked at.}
+        writes: {type: array, description: "Those that their keys' histories lack, by shard and then oldest first.", items: {$ref: "#/components/schemas/DiscardedWrite"}}
         asked: {type: array, description: The replicas that answered., items: {type: string}}
         silent: {type: array, description: Those that did not., items: {type: string}}
-        cut: {type: boolean, description: "There are more, and only the newest are listed."}
+        cut: {type: boolean, description: "A branch was so long that its oldest writes may be missing."}
     DiscardedWrite:
       type: object
-      required: [key_base64, write, given_up_by, checked, revision, since]
+      required: [key_base64, shard, write, given_up_by, checked, revision, since]
       properties:
         key_base64: {type: string, format: byte}
+        shard: {type: integer}
         write: {$ref: "#/components/schemas/SignedWrite"}
         given_up_by: {type: string, description: The replica that says it had the write in its log.}
         checked: {type: boolean, description: "The key's history was searched, and lacks it."}

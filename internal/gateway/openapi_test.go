@@ -90,6 +90,6 @@ func TestTheOpenAPIFileDescribesEveryRoute(t *testing.T) {
 	}
 	for _, route := range d.Routes() {
 		method, path, _ := strings.Cut(route, " ")
-		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{shard}", "0", "{file}", "main.js").Replace(path), nil)
+		d.send(method, strings.NewReplacer("{$}", "", "{id}", "none", "{server}", "s1", "{file}", "main.js").Replace(path), nil)
 	}
 }

@@ -85,7 +85,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 		var all []charter.Shard
 		for _, cause := range causes {
 			if cause.condition == condition {
-				troubles = append(troubles, Trouble{condition, label(c, cause.server), distinct(found[cause])})
+				troubles = append(troubles, Trouble{condition, Label(c, cause.server), distinct(found[cause])})
 				all = append(all, troubles[len(troubles)-1].Shards...)
 			}
 		}

@@ -87,7 +87,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 		}
 		status.Servers = append(status.Servers, ServerStatus{
 			Build: s.Build, Refused: refused,
-			Name: label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
+			Name: Label(c, s.ID), Firm: s.Firm, State: s.State, Standing: c.Member(s.ID).Standing.String(), Reachable: s.Reachable,
 			Seats: len(c.ShardsOf(s.ID)), Leads: s.Leads, Waiting: s.Waiting, Recovering: s.Recovering, AuditLag: s.AuditLag.Seconds(),
 			Served: s.Served, Rate: seen[s.ID].rates.served, CPU: s.CPU.Seconds(),
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
@@ -99,8 +99,8 @@ func (g *Gateway) status(ctx context.Context) Status {
 	return status
 }
 
-// label tells a server whose key was rotated from the successor that has its name.
-func label(c *charter.Charter, id charter.ID) string {
+// Label tells a server whose key was rotated from the successor that has its name.
+func Label(c *charter.Charter, id charter.ID) string {
 	name := c.Member(id).Name
 	if c.Named(name).ID != id {
 		return fmt.Sprint(name, "#", id)

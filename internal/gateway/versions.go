@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -101,14 +102,15 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 }
 
 func (g *Gateway) serveDiscarded(w http.ResponseWriter, r *http.Request) {
-	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 31)
-	if err != nil {
-		fail(w, http.StatusBadRequest, Invalid, "a shard is a number: a proof's verdict names it")
+	c := g.charter()
+	i := slices.IndexFunc(c.Servers(), func(id charter.ID) bool { return Label(c, id) == r.PathValue("server") })
+	if i < 0 {
+		fail(w, http.StatusNotFound, Absent, "there is no such server: GET /v1/status names them")
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)
 	defer cancel()
-	if discards, err := g.client.Discarded(ctx, charter.Shard(shard)); err != nil {
+	if discards, err := g.client.Discarded(ctx, c.Servers()[i]); err != nil {
 		sendProblem(w, explain(client.Get, err))
 	} else {
 		sendJSON(w, http.StatusOK, discards)

@@ -117,6 +117,20 @@ func (s *shard) awaitsHistory(now time.Duration) bool {
 	return now-s.historyFetch.beganAt < s.n.charter().Limits().Grace && (mayHaveMore(&s.peers[0]) || mayHaveMore(&s.peers[1]))
 }
 
+// setAside keeps the last versions of a log that is about to be given up, as they may be those of a
+// fork's losing branch. Such a replica is usually not told so: it only finds that its seat has moved.
+// But a fork lasts only while the honest replicas are apart, so one that leaves in calm keeps few.
+func (s *shard) setAside() {
+	revisions, since := uint64(storage.MaxDiscarded), s.n.Host.Now()-s.n.charter().Limits().Absence
+	steady := func(peer *peerReplica) bool { return peer.server.usable() && peer.server.upSince < since }
+	if !s.seated && steady(&s.peers[0]) && steady(&s.peers[1]) {
+		revisions = frame.MaxVersions
+	}
+	if err := s.state.SetAsideVersions(revisions); err != nil {
+		s.n.fail(err)
+	}
+}
+
 // history is a server's share in all its shards' histories.
 type history struct {
 	fetchAt time.Duration // when versions may next be asked for
@@ -150,7 +164,7 @@ func (n *Node) showVersions(to transport.Peer, ask *frame.VersionsAsk) {
 
 func (n *Node) showDiscarded(to transport.Peer, ask *frame.DiscardedAsk) {
 	n.queueReading(reading{to, &frame.Versions{ID: ask.ID, Shard: ask.Shard}, func(r storage.Reader) ([][]byte, error) {
-		return storage.Discarded(r, ask.Shard, frame.MaxVersions)
+		return storage.Discarded(r, ask.Shard, int(ask.Skip), frame.MaxVersions)
 	}})
 }
 

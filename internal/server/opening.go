@@ -51,6 +51,7 @@ func (s *shard) open(in *replica.Input) {
 func (s *shard) openIntact() { s.open(&replica.Input{Continues: s.replica.Stream()}) }
 
 func (s *shard) openBlank(lost bool) {
+	s.setAside()
 	s.open(&replica.Input{Lost: lost, Edition: new(replica.EditionOf(s.n.charter(), s.id))})
 }
 
@@ -139,9 +140,6 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	// One that is below its floor can neither be the other's leader nor call an election.
 	case v.Vote == leader.seat && v.Term == theirs.Term(), v.BelowFloor:
 		s.n.Logger.Error("giving up a log that differs from the leader's; writes that were not confirmed may be undone", "shard", s.id)
-		if err := s.state.SetAsideVersions(); err != nil {
-			s.n.fail(err)
-		}
 		s.openBlank(false)
 	case now >= s.deposeAt:
 		s.deposeAt = now + s.backOff(&s.campaignWait, 2*campaignStep)

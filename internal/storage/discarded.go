@@ -12,9 +12,8 @@ import (
 // After a fork one branch is given up. Its signed writes are set aside, for as long as versions
 // are kept, so that their writers can be told. A Reset leaves them.
 
-// maxSetAside is how many of the last revisions are set aside when a whole log is given up. Where
-// its branch began is not known then.
-const maxSetAside = 1 << 14
+// MaxDiscarded bounds the versions that are set aside at once, and those that are listed.
+const MaxDiscarded = 1 << 15
 
 func discardedPrefix(shard charter.Shard, age time.Duration) []byte {
 	return numbered(Row(rowDiscarded, shard), uint64(age/time.Second))
@@ -25,10 +24,14 @@ func (s *State) SetAsideWrite(index uint64, write *replica.Request) {
 	s.setAside(index, (&replica.Version{Revision: index, Write: *write}).Append(nil))
 }
 
-// SetAsideVersions keeps the last versions, before a Reset that gives up a branch.
-func (s *State) SetAsideVersions() error {
+// SetAsideVersions keeps the versions of the last so many revisions, before a Reset that may
+// give up a branch. Where that branch began is not known then.
+func (s *State) SetAsideVersions(revisions uint64) error {
 	last := max(s.versioned, s.latest.index)
-	return s.scanSlots(rowVersion, last-min(last, maxSetAside), last, s.setAside)
+	if last == 0 {
+		return nil
+	}
+	return s.scanSlots(rowVersion, last-min(last, revisions), last, s.setAside)
 }
 
 func (s *State) setAside(revision uint64, version []byte) {
@@ -73,9 +76,9 @@ func (s *State) expireDiscarded(cutoff time.Duration) error {
 	})
 }
 
-// Discarded returns the newest limit of the versions that a shard's replica has set aside, newest
-// first, but for those that the branch which it now follows has too.
-func Discarded(r Reader, shard charter.Shard, limit int) (list [][]byte, err error) {
+// Discarded returns up to limit of the versions that a shard's replica has set aside, newest first,
+// after skipping so many. It leaves out those that the branch which it now follows has too.
+func Discarded(r Reader, shard charter.Shard, skip, limit int) (list [][]byte, err error) {
 	type row struct {
 		age, revision uint64
 		version       []byte
@@ -83,14 +86,14 @@ func Discarded(r Reader, shard charter.Shard, limit int) (list [][]byte, err err
 	var rows []row
 	prefix := Row(rowDiscarded, shard)
 	if err := r.Scan(prefix, append(numbered(owned(prefix), 1<<64-1), 0xff), func(key, version []byte) bool {
-		rows = append(rows[max(0, len(rows)-2*maxSetAside):], row{lastNumber(key[:len(key)-8]), lastNumber(key), owned(version)})
+		rows = append(rows[max(0, len(rows)-MaxDiscarded+1):], row{lastNumber(key[:len(key)-8]), lastNumber(key), owned(version)})
 		return true
 	}); err != nil {
 		return nil, err
 	}
 	var shared *row // a version that both branches have, and so all that was set aside with it from before
 	for _, w := range slices.Backward(rows) {
-		if len(list) == limit || shared != nil && shared.age == w.age {
+		if len(list) == skip+limit || shared != nil && shared.age == w.age {
 			continue
 		}
 		kept, err := Version(r, shard, w.revision)
@@ -103,5 +106,5 @@ func Discarded(r Reader, shard charter.Shard, limit int) (list [][]byte, err err
 			list = append(list, w.version)
 		}
 	}
-	return list, nil
+	return list[min(skip, len(list)):], nil
 }

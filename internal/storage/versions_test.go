@@ -169,7 +169,7 @@ func TestASnapshotOfAnotherBranchReplacesTheHistory(t *testing.T) {
 
 func (w *writer) hasDiscarded(t *testing.T, want ...[]byte) {
 	t.Helper()
-	if have := got(Discarded(w.disk, testShard, 10)); !slices.EqualFunc(have, want, bytes.Equal) {
+	if have := got(Discarded(w.disk, testShard, 0, 10)); !slices.EqualFunc(have, want, bytes.Equal) {
 		t.Fatalf("it lists %d discarded versions, and not the %d of the branch", len(have), len(want))
 	}
 }
@@ -177,7 +177,7 @@ func (w *writer) hasDiscarded(t *testing.T, want ...[]byte) {
 func TestABranchThatIsGivenUpIsListedFromWhereItParted(t *testing.T) {
 	sender, r := newWriter(t).write("aab").write("c"), newWriter(t).write("aab")
 	r.branch = "given up"
-	orPanic(r.write("bA").SetAsideVersions())
+	orPanic(r.write("bA").SetAsideVersions(MaxDiscarded))
 	orPanic(r.Reset())
 	r.installFrom(sender)
 	r.hasDiscarded(t, r.versions[5], r.versions[4])

@@ -202,7 +202,7 @@ func TestTheConsoleFollowsAUnion(t *testing.T) {
 	if out := b.verify(u, g); !strings.Contains(out, "GUILTY: server s1") {
 		t.Errorf("the command says: %s", out)
 	}
-	b.await("#story", "This gateway has held it since 20", "None of shard", "evict-server s1")
+	b.await("#story", "This gateway has held it since 20", "None so far", "evict-server s1")
 	b.inspect(origin, "proof")
 
 	t.Log("the key's history is a click away, and another's can be typed")

@@ -33,7 +33,7 @@ async function unionPage() {
 async function storyPage(id) {
   const verdict = await read(`v1/evidence/${id}/verdict`);
   viewer ??= await read("v1/status");
-  const discards = verdict?.guilt && await ask(`v1/discarded/${verdict.guilt.shard}`);
+  const discards = verdict?.guilt && await ask(`v1/discarded/${encodeURIComponent(verdict.server)}`);
   return {id: "story", live: verdict?.finding === "open", draw() { showStory(verdict, discards); }};
 }
 

@@ -1,6 +1,6 @@
 // The page for one piece of evidence.
 import {byId, h, show} from "./dom.js";
-import {bytes, date, number, pathOf, sign} from "./words.js";
+import {bytes, count, date, number, pathOf, sign} from "./words.js";
 
 const findings = {
   guilty: {
@@ -88,7 +88,7 @@ function discarded(d) {
     : ["To write it again: ", h("code", {}, w.revision ? `--if-revision ${w.revision}` : "--if-absent")];
   const more = d.writes.length - maxTouches;
   return section("Discarded writes", h("ul", {class: "card rows"},
-    d.writes.length === 0 && h("li", {}, `None of shard ${d.shard} so far.`),
+    d.writes.length === 0 && h("li", {}, `None so far, in the ${count(d.shards, "shard")} that it has held.`),
     d.writes.slice(0, maxTouches).map(w => [
       h("li", {}, h("span", {class: "badge exposed"}, "discarded"), h("span", {}, keyLink(w.key_base64), ` · ${deed(w.write)} · `, h("span", {class: "dim"}, again(w)))),
       w.since.map(s => h("li", {}, h("span", {class: "badge suspected"}, "may be wrong"), h("span", {}, `Revision ${s.revision} of that key, ${deed(s)}, was decided without it.`))),

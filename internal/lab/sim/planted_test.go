@@ -102,6 +102,7 @@ var plants = []plant{
 
 	// Histories.
 	{"delete-breaks-the-chain", versioned, []edit{{"replica/apply.go", "OfKey: Newest(&old), OfShard: t.newest}", "OfKey: Newest(&old), OfShard: t.newest}\nif old.Deleted() {\nversion.OfKey = Link{}\n}"}}},
+	{"leaver-forgets-its-branch", versioned, []edit{{"internal/server/opening.go", "\ts.setAside()\n", "if s.seated {\ns.setAside()\n}\n"}}},
 	{"refill-skips-old-versions", versioned, []edit{{"internal/storage/staging.go", "\ts.skipVersions(newest)\n", ""}}},
 
 	// These were real, and the simulator found them.

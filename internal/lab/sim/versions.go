@@ -69,11 +69,13 @@ func (r *recovery) judgeVersions(shard charter.Shard, read *session.Result, bega
 			}
 		}
 	}
+	operations := slices.DeleteFunc(slices.Clone(r.load.operations), func(o *operation) bool { return o.shard != shard })
+	err := errors.Join(findUnlinked(longest), findUnsent(longest, operations), findLeftOut(longest, behind, operations, d, began))
 	if behind.Revision != 0 {
 		r.count("histories cut short by two failed seats")
+		return err
 	}
-	operations := slices.DeleteFunc(slices.Clone(r.load.operations), func(o *operation) bool { return o.shard != shard })
-	return errors.Join(findUnlinked(longest), findUnsent(longest, operations), findLeftOut(longest, behind, operations, d, began))
+	return errors.Join(err, r.findUnlisted(shard, longest, operations))
 }
 
 // storedVersions follows a chain on a server's disk, and returns the link at which that ends.
@@ -149,5 +151,32 @@ func findLeftOut(versions []*replica.Version, behind replica.Link, operations []
 			return fmt.Errorf("the versions do not agree with a confirmed write: %s", o.describe())
 		}
 	}
+	return nil
+}
+
+// findUnlisted looks for an acknowledged put that a fork has undone, and that no honest server lists as discarded.
+func (r *recovery) findUnlisted(shard charter.Shard, versions []*replica.Version, operations []*operation) error {
+	kept, listed := map[deed]bool{}, map[deed]bool{}
+	for _, v := range versions {
+		kept[deedOf(&v.Write)] = true
+	}
+	for _, p := range r.running(r.servers) {
+		stored, _ := storage.Discarded(p.disk, shard, 0, storage.MaxDiscarded)
+		for _, b := range stored {
+			if v, err := replica.ParseVersion(b); err == nil {
+				listed[deedOf(&v.Write)] = true
+			}
+		}
+	}
+	undone := 0
+	for _, o := range operations {
+		if o.Kind != replica.Put || !o.wrote() || kept[o.deed()] || r.damage[shard].concedes(o) {
+			continue
+		}
+		if undone++; !listed[o.deed()] {
+			return fmt.Errorf("a write is undone, and not listed as discarded: %s", o.describe())
+		}
+	}
+	r.result.Counts["puts undone, and listed as discarded"] += undone
 	return nil
 }
