@@ -16,7 +16,15 @@ import (
 const MaxDiscarded = 1 << 15
 
 func discardedPrefix(shard charter.Shard, age time.Duration) []byte {
-	return numbered(Row(rowDiscarded, shard), uint64(age/time.Second))
+	return numbered(Row(rowDiscarded, shard), uint64(age))
+}
+
+// newDiscardedPrefix returns the prefix for versions that are set aside together. It is never given
+// out again, not even after a crash has cost the Store some of its age.
+func (s *State) newDiscardedPrefix() []byte {
+	s.store.age++
+	s.store.saveAge()
+	return discardedPrefix(s.shard, s.store.age)
 }
 
 // SetAsideWrite keeps a write that has been cut from the Raft log, as a version with no links.
@@ -31,11 +39,14 @@ func (s *State) SetAsideVersions(revisions uint64) error {
 	if last == 0 {
 		return nil
 	}
-	return s.scanSlots(rowVersion, last-min(last, revisions), last, s.setAside)
+	prefix := s.newDiscardedPrefix()
+	return s.scanSlots(rowVersion, last-min(last, revisions), last, func(revision uint64, version []byte) {
+		s.disk.Set(numbered(prefix, revision), version)
+	})
 }
 
 func (s *State) setAside(revision uint64, version []byte) {
-	s.disk.Set(numbered(discardedPrefix(s.shard, s.store.age), revision), version)
+	s.disk.Set(numbered(s.newDiscardedPrefix(), revision), version)
 }
 
 // A replica can also leave its branch by a snapshot of the other. That shows only when the other's

@@ -211,7 +211,7 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	}
 	walk(r.latest.Ref, trie.Path{})
 	orPanic(r.disk.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
-		if isHistory := key[0] == rowVersion || bytes.HasPrefix(key, Row(rowGarbage, testShard, versionGarbage)); isHistory {
+		if isHistory := key[0] == rowVersion || key[0] == rowDiscarded || bytes.Equal(key, ageKey) || bytes.HasPrefix(key, Row(rowGarbage, testShard, versionGarbage)); isHistory {
 			return true // versions_test.go has their expiry
 		}
 		if _, ok := want[string(key)]; !ok {

@@ -34,7 +34,7 @@ const (
 //	'n' place                   a node, then the places of its children
 //	'v' shard revision          a value; this key is the revision's slot
 //	'w' shard revision          a version; a second slot
-//	'y' shard age revision      a version of a branch that was given up at that age, in seconds
+//	'y' shard age revision      a version of a branch that was given up at that age
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
 //	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds

@@ -23,9 +23,11 @@ const ageSavedEvery = time.Minute
 func (s *Store) Age(elapsed time.Duration) {
 	before := s.age
 	if s.age += elapsed; s.age/ageSavedEvery > before/ageSavedEvery {
-		s.disk.Set(ageKey, wire.AppendUint(nil, uint64(s.age)))
+		s.saveAge()
 	}
 }
+
+func (s *Store) saveAge() { s.disk.Set(ageKey, wire.AppendUint(nil, uint64(s.age))) }
 
 // PutVersion stores the version that a committed write has left, unless it has it already.
 // It replaces the version of an earlier revision, or of 0.

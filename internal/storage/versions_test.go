@@ -182,3 +182,17 @@ func TestABranchThatIsGivenUpIsListedFromWhereItParted(t *testing.T) {
 	r.installFrom(sender)
 	r.hasDiscarded(t, r.versions[5], r.versions[4])
 }
+
+func TestALaterLogThatIsGivenUpHidesNoBranch(t *testing.T) {
+	sender, r := newWriter(t).write("ab"), newWriter(t).write("a")
+	r.branch = "given up"
+	r.write("b")
+	for range 2 { // at the same age, but for the first's own
+		orPanic(r.SetAsideVersions(MaxDiscarded))
+		orPanic(r.Reset())
+		r.installFrom(sender)
+		flush(r.disk)
+		r.load()
+	}
+	r.hasDiscarded(t, r.versions[2])
+}

@@ -156,6 +156,10 @@ func findLeftOut(versions []*replica.Version, behind replica.Link, operations []
 
 // findUnlisted looks for an acknowledged put that a fork has undone, and that no honest server lists as discarded.
 func (r *recovery) findUnlisted(shard charter.Shard, versions []*replica.Version, operations []*operation) error {
+	// The firms may have evicted the one honest server that had the branch, and it is then asked nothing.
+	if slices.ContainsFunc(r.charter.Holders(shard), func(id charter.ID) bool { return !r.member(id).rogue && r.member(id).standing() == charter.Evicted }) {
+		return nil
+	}
 	kept, listed := map[deed]bool{}, map[deed]bool{}
 	for _, v := range versions {
 		kept[deedOf(&v.Write)] = true
