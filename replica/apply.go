@@ -99,7 +99,7 @@ func (r *Replica) giveUp(after uint64) {
 func (r *Replica) install(s *pb.Snapshot) {
 	r.installed = r.position
 	logHash, root, encoded := splitSnapshot(s)
-	if s.Metadata.GetTerm() > r.log.last().term { // or else it is of the same leader, and has what the log has
+	if r.term > r.log.last().term { // or else it is from the leader that sent the log, and has what that has
 		r.giveUp(0)
 	}
 	t, _ := parseTable(encoded) // it came through the gate
