@@ -26,6 +26,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [farewell.md](farewell.md): a planned stop needs one grant.
 - [at-most-once.md](at-most-once.md): sessions for signed writes.
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
+- [history.md](history.md): versions that outlive the logs, and the writes that a fork discards.
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
 - [one-log.md](one-log.md): Pebble's log as the only one, since replaced by
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.

@@ -14,7 +14,7 @@ func describeDiscards(d *client.Discards) string {
 	if len(d.Writes) > 0 {
 		text = "These writes were DISCARDED"
 	}
-	text += fmt.Sprintf(" in the %d shards that it has held, by the word of %s.\n", d.Shards, cmp.Or(strings.Join(d.Asked, ", "), "nobody"))
+	text += fmt.Sprintf(" in the shards that it has held, by the word of %s.\n", cmp.Or(strings.Join(d.Asked, ", "), "nobody"))
 	for _, w := range d.Writes {
 		text += fmt.Sprintf("  key %q: %s\n", w.Key, w.Write)
 		switch {

@@ -18,7 +18,7 @@ func Steps(kind evidence.Kind, server string) []string {
 		"Wait until `ledgerwatch status` shows no shard waiting, recovering or moving, and then look at the discarded writes again. " +
 			"A replica lists its branch only when it gives that up.",
 		"Tell the writer of each discarded write. It compares the key's history with its own books, and if the write is still wanted makes it again, " +
-			"with `ledgerwatch put KEY` and the condition shown. Only the value's digest was kept.",
+			"with `ledgerwatch put` or `delete` and the condition shown. Only the value's digest was kept.",
 		doubt,
 		fmt.Sprintf("Its seats move by themselves. To remove it for good: `ledgerwatch charter amend FILE evict-server %s`.", server),
 	}
