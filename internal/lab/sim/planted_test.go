@@ -101,7 +101,7 @@ var plants = []plant{
 	{"draining-keeps-its-seats", refilled, []edit{{"internal/server/moving.go", "\t\treturn draining\n", "return settled\n"}}},
 
 	// Histories.
-	{"delete-breaks-the-chain", versioned, []edit{{"replica/apply.go", "OfKey: Newest(&old), OfShard: t.newest}", "OfKey: Newest(&old), OfShard: t.newest}\nif old.Deleted() {\nversion.OfKey = Link{}\n}"}}},
+	{"delete-breaks-the-chain", versioned, []edit{{"replica/execution.go", "f.before = true, Newest(&old)\n", "f.before = true, Newest(&old)\nif old.Deleted() {\nf.before = Link{}\n}\n"}}},
 	{"leaver-forgets-its-branch", versioned, []edit{{"internal/server/opening.go", "\ts.setAside()\n", "if s.seated {\ns.setAside()\n}\n"}}},
 	{"refill-skips-old-versions", versioned, []edit{{"internal/storage/staging.go", "\ts.skipVersions(newest)\n", ""}}},
 
