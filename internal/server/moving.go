@@ -41,12 +41,12 @@ type moving struct {
 // churn slows down a seat that keeps going home and leaving again. Its home server may be
 // doing that on purpose, to keep the shard on two copies and use up the moves that the charter allows.
 type churn struct {
-	moves           int // in quick succession
+	moves           int // away from home, in quick succession
 	movedAt, homeAt time.Duration
 }
 
 func (c *churn) note(now, absence time.Duration) {
-	const free, maxDoublings = charter.Seats, 7
+	const free, maxDoublings = 2, 7
 	if now > max(c.movedAt, c.homeAt)+4*absence {
 		c.moves = 0
 	}

@@ -114,7 +114,7 @@ func (s *shard) canBeRefilled() bool {
 		if !p.usable() && !p.shunned() {
 			return false
 		}
-		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() {
+		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() && r.Stream().Incarnation == p.incarnation { // an earlier process may have had another disk
 			v := r.View()
 			// One that has not joined may have an old disk too, and be about to give that up for this one's.
 			newer := !v.Waiting || s.opening.shown == 0 || s.opening.shownBy[s.peers[i].seat]

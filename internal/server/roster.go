@@ -47,8 +47,12 @@ func (n *Node) goByRules(rules int) error {
 func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster != s.roster {
+		for seat, home := range s.n.charter().Home(s.id) {
+			if s.roster.Seats[seat] == home && edition.Roster.Seats[seat] != home {
+				s.churn.note(s.n.Host.Now(), s.n.charter().Limits().Absence)
+			}
+		}
 		s.reseat(edition.Roster)
-		s.churn.note(s.n.Host.Now(), s.n.charter().Limits().Absence)
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}
 	if edition != s.replica.Edition() {
