@@ -28,6 +28,9 @@ type Scenario struct {
 	Copies   uint8 // further processes that the rogue starts from its own state, at most 2
 	Openings uint8 // streams that the rogue opens
 	Numbers  uint8 // the highest number that it gives them
+
+	// NeverAwaitsClaims asks for what three hops give: replicas that have joined serve again, whatever the rogue has claimed.
+	NeverAwaitsClaims bool
 }
 
 // Faults is a set of switches. Each takes out a rule, or puts an earlier draft in its place.
@@ -46,10 +49,18 @@ const (
 
 	ReadsAtCommitIndex  // a read leaves out the leader's uncommitted entries
 	RoundCommitsNothing // a follower acknowledges results without holding the log that they rest on
-	RoundIsHalfAReceipt // the leader's signature on its round stands for its reply
 	NoHashInPoints      // logs are compared by term and index alone
 	DiscardInStream     // a replica may drop its log without opening a new stream
 	GiveUpToAnyLeader   // committed entries are given up for a leader that had no vote from this replica
+
+	// Drafts of the receipt in two hops.
+
+	NoRegressionProof     // a term that goes back proves nothing
+	ClientShowsNothing    // the client never reports the follower's half of a receipt
+	ClaimNamesAnyStream   // a claim may name a stream that the leader has not seen to join
+	FloorOmitsClaims      // a floor covers only what was acknowledged to a replica
+	ClaimedFloorStays     // a floor that covers claims is never replaced
+	LostDataForgetsClaims // it is replaced even if its holder had lost data
 
 	// Drafts of rule C.
 

@@ -20,7 +20,7 @@ func (r *run) openBlank(p process, number uint8, lostData bool) {
 	}
 	*me = replica{seat: me.seat, roster: me.roster, peers: me.peers, lostData: lostData}
 	for s := range me.peers {
-		me.peers[s].acked = 0
+		me.peers[s].acked, me.peers[s].claimed, me.peers[s].owed = 0, 0, 0
 	}
 	r.openIntact(p, number)
 	me.line = me.stream
@@ -74,7 +74,7 @@ func (r *run) onJoinRequest(m *message) (message, bool) {
 	answer.term = 0
 	answer.grant = grant{
 		issuer: me.stream, third: other.hears, through: other.verified, forked: other.forked,
-		term: me.term, floor: r.floorFor(me, from), lostData: me.lostData,
+		term: me.term, floor: r.floorFor(me, from), claimed: r.claimedFor(me, from), lostData: me.lostData,
 	}
 	if r.isRogue(m.to) {
 		answer.grant.through, answer.grant.forked = everyProcess, 0 // it names whatever entry suits it
@@ -130,11 +130,16 @@ func (r *run) onJoinRefusal(m *message) {
 func (r *run) onJoinGrant(m *message) bool {
 	me, from := &r.replicas[m.to], r.replicas[m.from].seat
 	known := &me.peers[from]
-	if me.status != joining || !r.verifiable(m) || !r.outranks(m.sender, known) {
+	lowered := max(m.grant.floor, m.grant.claimed)
+	if me.status != joining && lowered >= known.owed || !r.verifiable(m) || !r.outranks(m.sender, known) {
 		return false
 	}
 	r.verify(m)
 	known.hears, known.line = m.sender, m.line
+	if me.status != joining {
+		known.owed = lowered
+		return true
+	}
 	known.grant = m.grant
 	other := &me.peers[remaining(me.seat, from)]
 	if r.convicted {
@@ -187,6 +192,9 @@ func (r *run) join(p process, a, b grant) {
 			}
 		}
 	}
+	for s := range noSeat {
+		r.takeClaims(me, s)
+	}
 	me.status, me.lineJoined, me.lostData = follower, true, false
 	me.term, me.vote = max(me.term, a.term, b.term), me.seat // no vote is left in that term
 	if r.has(VoteInJoiningTerm) {
@@ -194,12 +202,12 @@ func (r *run) join(p process, a, b grant) {
 	}
 	me.floor = max(me.floor, a.floor, b.floor)
 	me.dropGrants()
-	r.tell(p, "holds its grants, with floor %v", me.floor)
+	r.tell(p, "holds its grants, with floor %v", me.wholeFloor())
 }
 
 // parted reports whether a stayer has stopped hearing the leaver.
 func (r *replica) parted() bool {
-	return r.roster == 0 && r.seat != movingSeat && r.committed().has(moveOrder) && r.log.last() >= r.floor
+	return r.roster == 0 && r.seat != movingSeat && r.committed().has(moveOrder) && r.log.last() >= r.wholeFloor()
 }
 
 // mayCertifyMove reports whether every honest stayer has committed the mark. A rogue signs anything.
@@ -227,7 +235,7 @@ func (r *run) adoptMove(p process) {
 	r.logEntry(p)
 	r.tell(p, "hears of the move")
 	me.roster = 1
-	me.peers[movingSeat] = peer{acked: me.peers[movingSeat].acked}
+	me.peers[movingSeat] = peer{acked: me.peers[movingSeat].acked, claimed: me.peers[movingSeat].claimed}
 	me.dropGrants()
 	if r.has(NumbersPerRoster) {
 		me.peers[remaining(me.seat, movingSeat)].hears.number = 0

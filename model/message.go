@@ -37,6 +37,7 @@ type message struct {
 	// An append of the leader's whole log carries the results of its writes, and of a read that returns
 	// every record. The acknowledgement repeats them.
 	hasResults bool
+	claim      bool    // the follower may give clients these results itself
 	read       uint8   // the index at which the read is answered
 	accepted   raftLog // what clients had accepted when the read was sent
 
@@ -131,7 +132,8 @@ func (m message) String() string {
 	case joinRequest:
 		return fmt.Sprintf("a join request (line %v, lost data %t)", m.line, m.grant.lostData)
 	case joinGrant:
-		return fmt.Sprintf("a join grant (term %d, floor %v, lost data %t)", m.grant.term, m.grant.floor, m.grant.lostData)
+		return fmt.Sprintf("a join grant (term %d, floor %v, claimed %v, lost data %t)",
+			m.grant.term, m.grant.floor, m.grant.claimed, m.grant.lostData)
 	case joinRefusal:
 		return fmt.Sprintf("a refusal that shows number %d", m.shown)
 	case voteRequest:

@@ -11,6 +11,8 @@ import (
 var small = map[string]Scenario{
 	"rogue-follows":       {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Delay: true},
 	"rogue-leads":         {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Delay: true},
+	"rogue-reopens":       {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Openings: 1, Numbers: 2},
+	"rogue-and-restart":   {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 2, Restarts: 1},
 	"fork":                {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 3, Writes: 3, Copies: 1},
 	"two-forks":           {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 3, Copies: 2},
 	"fork-and-restart":    {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1},
@@ -101,7 +103,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"NoRuleE", NoRuleE, "one-loss", AlwaysClearing},
 		{"NoLineCheck", NoLineCheck, "old-and-empty-disks", Linearizable},
 		{"NoLostData", NoLostData, "two-losses", Linearizable},
-		{"NoMark", NoMark, "rogue-and-move", ServesAgain},
+		{"NoMark", NoMark, "rogue-and-move", Linearizable},
 		{"NoFloor", NoFloor, "one-loss", Linearizable},
 	})
 }
@@ -110,7 +112,6 @@ func TestEachDraftFails(t *testing.T) {
 	allFail(t, []failing{
 		{"ReadsAtCommitIndex", ReadsAtCommitIndex, "rogue-leads", Linearizable},
 		{"RoundCommitsNothing", RoundCommitsNothing, "rogue-follows", Linearizable},
-		{"RoundIsHalfAReceipt", RoundIsHalfAReceipt, "rogue-follows", Linearizable},
 		{"NoHashInPoints", NoHashInPoints, "fork", ServesAgain},
 		{"DiscardInStream", DiscardInStream, "rogue-leads", Linearizable},
 		{"BlankKeepsName", BlankKeepsName, "one-loss", NeverFramed},
@@ -128,7 +129,7 @@ func TestEachDraftFails(t *testing.T) {
 		{"FloorIsEndOfLog", FloorIsEndOfLog, "loss-and-restart", ServesAgain},
 		{"VoteInJoiningTerm", VoteInJoiningTerm, "one-loss", Linearizable},
 		{"AnyFirmCertifies", AnyFirmCertifies, "fork", Linearizable},
-		{"SwapNewestOnly", SwapNewestOnly, "fork", Linearizable},
+		{"SwapNewestOnly", SwapNewestOnly, "fork", ServesAgain},
 	})
 }
 
@@ -142,6 +143,25 @@ func TestEachDraftThatTheModelBrokeFails(t *testing.T) {
 		{"WipedStayerIsNew", WipedStayerIsNew, "two-lost-after-move", Linearizable},
 		{"AdoptsWithoutMark", AdoptsWithoutMark, "side-branch", ConfirmedKept},
 	})
+}
+
+func TestEachSafeguardOfTwoHopsIsNeeded(t *testing.T) {
+	allFail(t, []failing{
+		{"NoRegressionProof", NoRegressionProof, "rogue-follows", Linearizable},
+		{"ClientShowsNothing", ClientShowsNothing, "rogue-follows", Linearizable},
+		{"ClaimNamesAnyStream", ClaimNamesAnyStream, "fork-and-opening", Linearizable},
+		{"FloorOmitsClaims-rogue", FloorOmitsClaims, "rogue-reopens", Linearizable},
+		{"FloorOmitsClaims-one-loss", FloorOmitsClaims, "one-loss", Linearizable},
+		{"ClaimedFloorStays", ClaimedFloorStays, "loss-and-restart", ServesAgain},
+		{"LostDataForgetsClaims", LostDataForgetsClaims, "two-losses", Linearizable},
+	})
+}
+
+// With three hops this scenario passes. A follower cannot show that it never acknowledged what a leader claimed.
+func TestTwoHopsLetALeaderStopReplicasThatHaveJoined(t *testing.T) {
+	scenario := small["rogue-and-restart"]
+	scenario.NeverAwaitsClaims = true
+	expectBroken(t, Search(scenario, 0), ServesAgain)
 }
 
 func allFail(t *testing.T, cases []failing) {
@@ -162,7 +182,7 @@ func allFail(t *testing.T, cases []failing) {
 // The rules do not promise to survive these, and the model agrees that they do not.
 func TestWhereThePromisesStop(t *testing.T) {
 	for name, scenario := range map[string]Scenario{
-		"a lost disk and a rogue": {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1},
+		"a lost disk and a rogue": {Rogue: true, Start: ThirdLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, Copies: 1, Openings: 1, Numbers: 2},
 		"a lost disk and an old one that nobody can show to be old": {
 			Start: EmptyLog, Terms: 1, Entries: 1, Writes: 1, Restarts: 2, Losses: 2, LossesClash: true, OldDisks: true,
 		},

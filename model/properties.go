@@ -92,7 +92,8 @@ func (r *run) heal() {
 	twoFaults := r.lossesClashed || r.Rogue && r.losses > 0
 	grantWithheld := r.Rogue && !calm.convicted && !joined
 	moveUncertified := r.Rogue && calm.replicas[first].parted()
-	mayWait := twoFaults || grantWithheld || moveUncertified // for an amendment
+	claimWithheld := calm.awaitsClaimed() && !r.NeverAwaitsClaims
+	mayWait := twoFaults || grantWithheld || moveUncertified || claimWithheld // for an amendment
 
 	served := false
 	for _, nominee := range holders {
@@ -114,7 +115,7 @@ func (r *run) heal() {
 	case !mayWait && (!served || !joined):
 		for _, p := range holders {
 			if me := &calm.replicas[p]; r.telling {
-				calm.tell(p, "ends with log %v and floor %v (holds its grants: %t)", me.log, me.floor, me.serving())
+				calm.tell(p, "ends with log %v and floor %v (holds its grants: %t)", me.log, me.wholeFloor(), me.serving())
 			}
 		}
 		r.broken, r.story = ServesAgain, calm.story

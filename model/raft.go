@@ -4,7 +4,7 @@ package model
 
 // reachesFloor reports whether a replica may stand with, or vote for, a log that ends at a point.
 func (r *run) reachesFloor(me *replica, last point) bool {
-	return last >= me.floor || r.convicted && !r.has(FloorOutlivesProof)
+	return last >= me.wholeFloor() || r.convicted && !r.has(FloorOutlivesProof)
 }
 
 // hears reports whether a replica exchanges Raft's messages with a stream.
@@ -49,6 +49,9 @@ func (r *run) replicate(k kind, p, to process, index uint8) message {
 		return m
 	}
 	m.hasResults, m.read, m.accepted = true, index, r.accepted
+	if s := r.replicas[to].seat; r.claims(me, s) {
+		m.claim, me.peers[s].claimed = true, m.log.last()
+	}
 	if r.has(ReadsAtCommitIndex) && me.log.termAt(me.commit) == me.term {
 		m.read = me.commit
 	}
@@ -61,6 +64,8 @@ func (r *run) onRaftMessage(m *message) (message, bool) {
 		return message{}, false
 	}
 	r.verify(m)
+	r.noteTerm(m)
+	me.peers[from].joined = m.sender
 	if m.term > me.term {
 		me.status, me.term, me.vote = follower, m.term, noSeat
 	}
@@ -131,8 +136,9 @@ func (r *run) acknowledge(m *message) message {
 	answer := r.compose(acknowledgement, m.to, m.from)
 	answer.log, answer.commit = m.log, m.log.length()
 	answer.hasResults, answer.read, answer.accepted = m.hasResults, m.read, m.accepted
-	if r.isRogue(m.from) {
-		// That is the honest half of a receipt. A rogue signs the other half without logging anything.
+	if m.claim || r.isRogue(m.from) {
+		// That completes a receipt. With no claim, a rogue leader signs the other half without logging anything.
+		r.noteClientHolds(m.to)
 		r.acceptResults(&answer)
 		answer.hasResults, answer.read, answer.accepted = false, 0, raftLog{}
 	}

@@ -168,6 +168,7 @@ func (r *run) forgetRogue() {
 		r.replicas[p].peers[thirdSeat] = peer{}
 	}
 	r.branches = [processes]branch{}
+	clear(r.rogueTerms[:])
 	r.incarnations[thirdSeat], r.openings, r.copies = 0, 0, 0
 }
 

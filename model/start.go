@@ -93,7 +93,7 @@ func (r *run) beginServing(writes uint8, leaders ...process) {
 		}
 		for other := range successor {
 			if other != p {
-				me.peers[other] = peer{hears: opening, line: opening, granted: opening, verified: only(other)}
+				me.peers[other] = peer{hears: opening, line: opening, granted: opening, joined: opening, verified: only(other)}
 			}
 		}
 	}

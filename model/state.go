@@ -80,6 +80,9 @@ type peer struct {
 	line    stream // where that stream's line began
 	granted stream // the last stream that it gave a grant; only two drafts use it
 	acked   point  // the most that it has acknowledged to that seat
+	joined  stream // the last stream that it has seen take part in Raft
+	claimed point  // the most that it has let that seat acknowledge to clients
+	owed    point  // the part of its floor that is from that seat's claims
 	grant   grant  // from that seat, while it is joining
 
 	// verified stands for the last entry that it has replayed of that seat. The model keeps no positions
@@ -99,6 +102,7 @@ type grant struct {
 	forked   processSet // and as in peer.forked
 	term     uint8
 	floor    point
+	claimed  point
 	lostData bool
 }
 
@@ -107,6 +111,8 @@ type world struct {
 	replicas [processes]replica
 	branches [processes]branch
 	delayed  message
+
+	rogueTerms [6]terms // by incarnation
 
 	incarnations [3]uint8 // how many each seat has used
 	certified    bool     // the move has its certificate
@@ -196,6 +202,15 @@ func (r *run) tidy() {
 			other := &me.peers[s]
 			if other.acked <= committed {
 				other.acked = 0
+			}
+			if other.claimed <= committed {
+				other.claimed = 0
+			}
+			if other.owed <= committed {
+				other.owed = 0
+			}
+			if other.joined != other.hears {
+				other.joined = stream{}
 			}
 			if r.isRogue(p) {
 				other.verified = 0 // a rogue need not check anything

@@ -7,6 +7,7 @@ func (r *run) steps(next func(run)) {
 			continue
 		}
 		r.localSteps(p, next)
+		r.claimSteps(p, next)
 		if r.isRogue(p) {
 			r.rogueSteps(p, next)
 		} else {
@@ -37,7 +38,11 @@ func (r *run) steps(next func(run)) {
 
 func (r *run) convict() {
 	r.convicted = true
-	r.tell(first, "and the other witness swap hashes, and prove the fork")
+	for p := range r.replicas { // its claims are waived with its grant
+		known := &r.replicas[p].peers[thirdSeat]
+		known.owed, known.grant.claimed = 0, 0
+	}
+	r.tell(first, "and the other witness compare what they hold, and prove the rogue guilty")
 }
 
 func (r *run) localSteps(p process, next func(run)) {
@@ -68,12 +73,15 @@ func (r *run) localSteps(p process, next func(run)) {
 }
 
 // needsToAsk reports whether a replica would send a join request to a process. One that serves does so
-// only if the other hears a rival stream, since any message of its own would then be refused in the same way.
+// only if the other hears a rival stream, since any message of its own would then be refused in the same way,
+// or if a new grant would lower its floor.
 func (r *run) needsToAsk(p, to process) bool {
 	me := &r.replicas[p]
 	heard := r.replicas[to].peers[me.seat].hears
 	displaced := heard != me.stream && (heard.number >= me.stream.number || r.isRogue(p))
-	return me.status == joining || me.serving() && displaced && !r.isRogue(to)
+	owed := me.peers[r.replicas[to].seat].owed
+	overstated := owed > me.log.last() && owed > r.floorWithClaims(&r.replicas[to], me.seat)
+	return me.status == joining || me.serving() && (displaced && !r.isRogue(to) || overstated)
 }
 
 func (r *run) joinSteps(p, to process, next func(run)) {
@@ -108,11 +116,6 @@ func (r *run) raftSteps(p, to process, next func(run)) {
 		n := *r
 		m := n.replicate(appendEntries, p, to, index)
 		n.send(m, next)
-		if r.has(RoundIsHalfAReceipt) && r.isRogue(to) {
-			n.tell(to, "adds an acknowledgement that it never logs to a round of %s", r.name(p))
-			n.acceptResults(&m)
-			next(n)
-		}
 		if !r.CutBatches {
 			break
 		}

@@ -148,10 +148,13 @@ func (r *run) leaveBranch(old processSet, to process) {
 }
 
 // forkIsProvable reports whether honest replicas hold two entries for one position of one stream,
-// so that swapping positions and hashes yields a proof.
+// so that swapping positions and hashes yields a proof. A term that goes back counts as well.
 func (r *run) forkIsProvable() bool {
-	if r.convicted || r.copies == 0 {
-		return r.convicted
+	if r.convicted || r.regressionIsProvable() {
+		return true
+	}
+	if r.copies == 0 {
+		return false
 	}
 	for p := third; p < processes; p++ {
 		for q := p + 1; q < processes; q++ {
