@@ -1,8 +1,8 @@
 // Package evidence defines what can be shown against a server, or in its defence,
 // and gives the verdict on each. Only this code convicts (R8), whoever runs it.
 //
-// There are two kinds of proof and no more (R10). A [Fork] shows two signed hashes
-// at one position of one stream. A deviation is a signed [Segment] in which the
+// There are three kinds of proof and no more (R10). A [Fork] shows two signed hashes
+// at one position of one stream. A [Regression] is a term that goes back. A deviation is a signed [Segment] in which the
 // reference does something else. Every byte that bears on either verdict is bound
 // by the accused's signature or by the charter; anything missing makes the proof
 // invalid, never the server guilty.
@@ -43,14 +43,15 @@ const (
 	KindChallenge
 	KindAnswer
 	KindLoss
+	KindRegression
 )
 
 // String returns the kind's name, as the gateway lists it.
 func (k Kind) String() string {
-	if k < KindFork || k > KindLoss {
+	if k < KindFork || k > KindRegression {
 		return "unknown"
 	}
-	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss"}[k-1]
+	return [...]string{"fork", "deviation", "receipt", "challenge", "answer", "loss", "regression"}[k-1]
 }
 
 // An Item is what a file holds: a *Fork, a *Segment (as a deviation), a *Receipt,
@@ -84,6 +85,8 @@ func shardOf(item Item) charter.Shard {
 	switch item := item.(type) {
 	case *Fork:
 		return item.A.To.Stream.Shard
+	case *Regression:
+		return item.Ack.Authenticator.Stream.Shard
 	case *Segment:
 		return item.End.Stream.Shard
 	case *Receipt:
@@ -146,6 +149,8 @@ func decode(union wire.Hash, file []byte) (item Item, moves []charter.Move, err 
 	switch Kind(r.Byte()) {
 	case KindFork:
 		item = new(Fork)
+	case KindRegression:
+		item = new(Regression)
 	case KindDeviation:
 		item = new(Segment)
 	case KindReceipt:

@@ -340,39 +340,39 @@ func TestUnknownRulesConvictNobody(t *testing.T) {
 var hashes = regexp.MustCompile(`hash \w{16} there(.* with) \w{16}`)
 
 const plainWords = `GUILTY: server s1 of firm f1, by a deviation.
-At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  after:              the arrival from s2, in term 2, an answer to the round at position 179, for the results with root 9c3ebf2b7f6e5446
+At position 185 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+  after:              the arrival from s2, in term 2, an answer to the round at position 183, for the results with root 9c3ebf2b7f6e5446
   it signed:          a reply to c1's get of key "k0.2": absent, as of index 130
   the rules required: a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
 
 GUILTY: server s1 of firm f1, by a fork.
-At position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
-  it signed:          two histories: one with the hash H there (under its seal on position 181), and one with H (under its seal on position 183)
+At position 185 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+  it signed:          two histories: one with the hash H there (under its seal on position 185), and one with H (under its seal on position 187)
   the rules required: one history, the same for everyone
 
 A genuine receipt, which proves no guilt.
-Server s1 of firm f1 signed, at position 181 of s1's stream for shard 0, number 1 (incarnation a00000000001),
+Server s1 of firm f1 signed, at position 185 of s1's stream for shard 0, number 1 (incarnation a00000000001),
   a reply to c1's get of key "k0.2": value digest cba06b5736faf67e, revision 122, written by c2, as of index 130
-Server s2 of firm f2 signed for that result too, at position 32 of s2's stream for shard 0, number 1 (incarnation a00000000002).
+Server s2 of firm f2 signed for that result too, at position 36 of s2's stream for shard 0, number 1 (incarnation a00000000002).
 
 A genuine reply with one signature, which is no receipt and proves no guilt.
 Server s1 of firm f1 signed, at position 6 of s1's stream for shard 0, number 1 (incarnation a00000000001),
   a reply to c1's get of key "k0.2": refused, waiting for a join grant
 
 A genuine admission of loss, which is a fault but proves no guilt.
-Server s1 of firm f1 has nothing beyond position 167 of s1's stream for shard 0, number 1 (incarnation a00000000001).
+Server s1 of firm f1 has nothing beyond position 169 of s1's stream for shard 0, number 1 (incarnation a00000000001).
 
 OPEN: a valid challenge with no answer. Silence proves no guilt.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
+  to show its log after position 169, on the way to its own seal on position 185
 These members signed that they delivered it and waited: s3 of firm f3.
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 183 of its log, which replay cleanly.
+CLEARED: server s1 of firm f1 answered the challenge, with positions 169 to 187 of its log, which replay cleanly.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
+  to show its log after position 169, on the way to its own seal on position 185
 These members signed that they delivered it and waited: s3 of firm f3.
 
-CLEARED: server s1 of firm f1 answered the challenge, with positions 167 to 178 of its log, which replay cleanly, and an admission that it lost the rest.
+CLEARED: server s1 of firm f1 answered the challenge, with positions 169 to 182 of its log, which replay cleanly, and an admission that it lost the rest.
 s2 of firm f2 challenged server s1 of firm f1, on shard 0,
-  to show its log after position 167, on the way to its own seal on position 181
+  to show its log after position 169, on the way to its own seal on position 185
 These members signed that they delivered it and waited: s3 of firm f3.`

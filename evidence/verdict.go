@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A Proof is a *Fork or a *Segment.
+// A Proof is a *Fork, a *Segment or a *Regression.
 type Proof interface {
 	Item
 	// Convict returns the guilt that is proven, or why none is.

@@ -86,6 +86,7 @@ func (k *kept) append(b []byte) []byte {
 			b = p.grant.Append(b)
 		}
 		b = wire.AppendUint(wire.AppendUint(p.acked.append(wire.AppendBool(b, p.condemned)), p.match), p.commit)
+		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(p.owed.append(p.claimed.append(b)), p.seen), p.retired), p.followsFarewell)
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
@@ -125,6 +126,9 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		p.condemned = r.Bool()
 		p.acked.read(r)
 		p.match, p.commit = r.Uint(), r.Uint()
+		p.claimed.read(r)
+		p.owed.read(r)
+		p.seen, p.retired, p.followsFarewell = r.UintBelow(chain.MaxPosition), r.Bool(), r.Bool()
 	}
 	k.floor.read(r)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))

@@ -46,6 +46,7 @@ var (
 		Tick: "tick", Campaign: "campaign", Depose: "depose the leader", Forget: "forget the leader", Transfer: "hand over leadership",
 		Reoffer: "offer the snapshot again", Install: "install the snapshot", Rejoin: "ask again to join", Checkpoint: "take a checkpoint",
 		Condemn: "do without a replica that is proven guilty", Farewell: "say farewell", Canvass: "ask both followers",
+		Witnessed: "note how far a stream is verified",
 	}
 	statuses = [...]string{
 		OK: "done", Conflict: "the condition does not hold", NotLeader: "refused, not the leader", Busy: "refused, busy",
@@ -140,6 +141,10 @@ func (d describer) message(m *Message) string {
 		text = fmt.Sprintf("a snapshot at index %d with state root %s", m.Index, m.Root.Short())
 	case TakeOver:
 		text = "an order to campaign"
+	case Claim:
+		text = "a claim"
+	case FarewellNotice:
+		text = "its farewell"
 	case JoinRequest:
 		return "a request to join"
 	case JoinGrant:

@@ -122,12 +122,15 @@ func (r *Replica) acceptLoss() {
 	// Any seat may now stand for the one that this replica acknowledged.
 	acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
 	r.peers[0].acked, r.peers[1].acked, r.peers[2].acked = acked, acked, acked
+	for seat := range r.peers {
+		r.peers[seat].owed = logPoint{}
+	}
 }
 
 // reseat treats a seat's new holder as that seat come back with an empty disk. Its
 // floor covers all that was acknowledged to the old one, who is heard no more.
 func (r *Replica) reseat(seat Seat) {
-	r.peers[seat] = peer{acked: r.peers[seat].acked}
+	r.peers[seat] = peer{acked: r.peers[seat].acked, claimed: r.peers[seat].claimed}
 	if r.lead == seat {
 		r.lead = NoSeat
 	}

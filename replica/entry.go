@@ -64,7 +64,7 @@ type Input struct {
 
 	Edition *Edition      // KindEdition: the charter to go by from here on
 	Move    *charter.Move // KindMove: one that both staying seats consent to
-	Event   LocalEvent    // KindLocalEvent, with Seat
+	Event   LocalEvent    // KindLocalEvent, with Seat, and for Witnessed with Position
 }
 
 // Blank reports whether the input opens a stream with an empty Raft log and no records.
@@ -105,7 +105,9 @@ func (in *Input) Append(b []byte) []byte {
 	case KindMove:
 		b = in.Move.Append(b)
 	case KindLocalEvent:
-		b = append(b, byte(in.Event), byte(in.Seat))
+		if b = append(b, byte(in.Event), byte(in.Seat)); in.Event == Witnessed {
+			b = wire.AppendUint(b, in.Position)
+		}
 	}
 	return b
 }
@@ -140,10 +142,12 @@ func ParseInput(entry []byte) (*Input, error) {
 		in.Move = new(charter.Move)
 		in.Move.Read(r)
 	case KindLocalEvent:
-		if in.Event = LocalEvent(r.Byte()); in.Event < Tick || in.Event > Canvass {
+		if in.Event = LocalEvent(r.Byte()); in.Event < Tick || in.Event > Witnessed {
 			r.Fail("an unknown local event")
 		}
-		in.Seat = readSeat(r)
+		if in.Seat = readSeat(r); in.Event == Witnessed {
+			in.Position = chain.ReadPosition(r)
+		}
 	default:
 		r.Fail("not an input")
 	}

@@ -20,11 +20,13 @@ const (
 	Condemn                          // a seat's holder is proven guilty: hear it no more, and need no join grant from it
 	Farewell                         // end this stream, so that the next needs only that seat's join grant
 	Canvass                          // a leader asks both followers for its rounds, until one has answered
+	Witnessed                        // a seat's stream is verified up to the input's position
 )
 
 // handleEvent handles one of the server's own decisions. One that makes no sense just
 // now does nothing.
-func (r *Replica) handleEvent(p LocalEvent, seat Seat) {
+func (r *Replica) handleEvent(in *Input) {
+	p, seat := in.Event, in.Seat
 	if r.membership == outside {
 		return
 	}
@@ -40,6 +42,8 @@ func (r *Replica) handleEvent(p LocalEvent, seat Seat) {
 	switch leads := r.leads(); {
 	case p == Tick && leads:
 		r.node.Tick()
+	case p == Witnessed && r.peers[seat].seen != 0:
+		r.peers[seat].seen = max(r.peers[seat].seen, in.Position)
 	case p == Canvass && leads:
 		r.canvass()
 	case p == Transfer && leads:

@@ -17,10 +17,15 @@ import (
 // floor: a place in the Raft log at or beyond every entry that was committed with its help. It
 // never votes for a log that is behind its floor.
 //
+// The floor also covers all that a leader has claimed for that seat, which it may have acknowledged to clients
+// alone. But that may be on the leader's disk and no other. So it is kept apart, is never passed on, and is
+// replaced by the leader's next grant. A replica that has lost data may itself have held it, and so keeps it.
+//
 // A planned stop needs only one grant, so that one firm can restart while another is down. A replica
 // that has joined may end its stream with a farewell that names a peer. The stream that continues it
 // knows that its disk lacks nothing, unless an earlier one continued from there too. That peer would have
-// had to let the earlier one join, and then will not hear this one. So its grant is enough, if it has joined itself.
+// had to let the earlier one join, and then will not hear this one. So its grant is enough, if it has joined itself,
+// and has had the farewell: the third replica may still hear the old stream, and claim results for it.
 
 // membership is a replica's standing in its shard.
 type membership byte
@@ -90,7 +95,16 @@ func (r *Replica) empty(opening *Input) {
 	}
 }
 
-func (r *Replica) belowFloor(candidate logPoint) bool { return candidate.behind(r.floor) }
+func (r *Replica) belowFloor(candidate logPoint) bool {
+	return candidate.behind(r.floor) || r.owes(0, candidate) || r.owes(1, candidate) || r.owes(2, candidate)
+}
+
+// owes reports whether a log is behind the part of the floor that is from a seat's claims.
+func (r *Replica) owes(seat Seat, candidate logPoint) bool {
+	return candidate.behind(r.peers[seat].owed)
+}
+
+func (m *Message) claimed() logPoint { return logPoint{m.ClaimedTerm, m.ClaimedIndex} }
 
 func (r *Replica) requestJoin(seat Seat) { r.tell(seat, &Message{Type: JoinRequest}) }
 
@@ -101,7 +115,7 @@ func (r *Replica) hear(seat Seat, stream chain.StreamID) bool {
 	if stream.Number <= p.stream.Number {
 		return stream == p.stream
 	}
-	*p = peer{stream: stream, acked: p.acked}
+	*p = peer{stream: stream, acked: p.acked, claimed: p.claimed, owed: p.owed, followsFarewell: p.retired}
 	if r.offer != nil && r.offer.Seat == seat {
 		r.offer = nil
 	}
@@ -119,10 +133,11 @@ func (r *Replica) grantJoin(in *Input) {
 		r.refuse(NotCurrent)
 		return
 	}
-	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
+	floor, claimed, third := r.floorFor(in.Seat), r.claimedFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
 	r.tell(in.Seat, &Message{
 		Type: JoinGrant, Answers: in.Position, Term: r.term, Index: floor.index, LogTerm: floor.term,
-		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined,
+		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined && r.peers[in.Seat].followsFarewell,
+		ClaimedTerm: claimed.term, ClaimedIndex: claimed.index,
 	})
 }
 
@@ -139,7 +154,7 @@ func (r *Replica) floorFor(seat Seat) logPoint {
 		acked = last // what was overwritten was never committed
 	}
 	floor := r.log.point(r.commit).orLater(acked)
-	if r.peers[r.seat.Third(seat)].condemned && r.belowFloor(r.log.last()) {
+	if r.peers[r.seat.Third(seat)].condemned && r.log.last().behind(r.floor) {
 		return floor // this replica's own may be the rogue's work: see questionFloor
 	}
 	return floor.orLater(r.floor)
@@ -147,7 +162,7 @@ func (r *Replica) floorFor(seat Seat) logPoint {
 
 func (r *Replica) granted(in *Input) {
 	switch m := in.Message; {
-	case m.LogTerm > m.Term:
+	case max(m.LogTerm, m.ClaimedTerm) > m.Term:
 		r.refuse(Unsound)
 	case !r.hear(in.Seat, in.Stream):
 		r.refuse(NotCurrent)
@@ -155,7 +170,11 @@ func (r *Replica) granted(in *Input) {
 		r.peers[in.Seat].grant = m
 		r.tryJoin()
 	case r.waives(in.Seat, m) && !m.Lost:
-		r.floor = logPoint{m.LogTerm, m.Index}
+		r.floor, r.peers[r.seat.Third(in.Seat)].owed, r.peers[in.Seat].owed = logPoint{m.LogTerm, m.Index}, logPoint{}, m.claimed()
+	default: // what was claimed may have been committed since
+		if p, lower := &r.peers[in.Seat], m.claimed().orLater(logPoint{m.LogTerm, m.Index}); lower.behind(p.owed) {
+			p.owed = lower
+		}
 	}
 }
 
@@ -192,7 +211,7 @@ func (r *Replica) questionFloor() {
 		return
 	}
 	for _, seat := range r.others() {
-		if !r.peers[seat].condemned && r.peers[r.seat.Third(seat)].condemned {
+		if !r.peers[seat].condemned && (r.peers[r.seat.Third(seat)].condemned || r.owes(seat, r.log.last())) {
 			r.requestJoin(seat)
 		}
 	}
@@ -208,20 +227,24 @@ func (r *Replica) tryJoin() {
 	switch {
 	// Each grant must name the other's issuer, or one could be from a process that the other has stopped hearing.
 	case r.counts(first) && r.counts(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
-		r.join(a.grant, b.grant)
+		r.join(first, second)
 	case r.farewell != NoSeat && r.counts(r.farewell) && r.peers[r.farewell].grant.Joined:
-		r.join(r.peers[r.farewell].grant)
+		r.join(r.farewell)
 	case r.counts(first) && r.waives(first, a.grant):
-		r.floor = logPoint{}
-		r.join(a.grant)
+		r.floor, b.owed = logPoint{}, logPoint{}
+		r.join(first)
 	case r.counts(second) && r.waives(second, b.grant):
-		r.floor = logPoint{}
-		r.join(b.grant)
+		r.floor, a.owed = logPoint{}, logPoint{}
+		r.join(second)
 	}
 }
 
-func (r *Replica) join(grants ...*Message) {
-	for _, grant := range grants {
+func (r *Replica) join(issuers ...Seat) {
+	for _, seat := range issuers {
+		grant := r.peers[seat].grant
+		if r.peers[seat].owed = grant.claimed(); r.lost {
+			r.floor = r.floor.orLater(grant.claimed())
+		}
 		r.term, r.floor = max(r.term, grant.Term), r.floor.orLater(logPoint{grant.LogTerm, grant.Index})
 	}
 	r.membership, r.lost, r.farewell = joined, false, NoSeat
@@ -236,5 +259,8 @@ func (r *Replica) join(grants ...*Message) {
 func (r *Replica) sayFarewell(to Seat) {
 	r.standDown()
 	r.membership, r.farewell = retired, to
+	for _, seat := range r.others() {
+		r.tell(seat, &Message{Type: FarewellNotice, Term: r.term})
+	}
 	r.rebuild()
 }

@@ -42,6 +42,11 @@ const (
 	Offer
 	// TakeOver tells a follower to campaign at once.
 	TakeOver
+	// Claim lets the receiver give clients the results that the next append brings (claim.go). It is
+	// for them alone, and is never logged by the receiver.
+	Claim
+	// FarewellNotice says that the sender's stream does nothing more.
+	FarewellNotice
 	// JoinRequest asks the receiver to hear the sender's stream, and none of its earlier ones.
 	JoinRequest
 	// JoinGrant agrees to that, and gives the issuer's term and a floor for the newcomer (join.go).
@@ -108,6 +113,8 @@ type Message struct {
 	// Results is zero, or the Merkle root of some results that the leader has worked out
 	// (results.go). A Round or an Append brings it, and the acknowledgement repeats it.
 	Results wire.Hash
+	// Beyond, with Results in a Round or a Claim, is zero or a position in To. An acknowledgement beyond it completes a receipt.
+	Beyond uint64
 
 	Heartbeat bool // Round, RoundAck: Raft's heartbeat, whose answer has the leader resend what is missing
 	Rejected  bool // AppendAck, PreVoteAck, VoteAck
@@ -119,7 +126,9 @@ type Message struct {
 	Root    wire.Hash      // Offer
 	Table   []byte         // Offer: the sessions and orders at Index
 	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
-	Joined  bool           // JoinGrant: the issuer has joined
+	Joined  bool           // JoinGrant: the issuer has joined, and had the farewell of the stream before
+
+	ClaimedTerm, ClaimedIndex uint64 // JoinGrant: the end of all that the issuer has claimed for that seat
 }
 
 // flags lists the message's booleans in the order of their bits, lowest first. The next
@@ -155,12 +164,14 @@ func (m *Message) Append(b []byte) []byte {
 		b[bits] |= hasResults
 	}
 	switch m.Type {
+	case Round, Claim:
+		b = wire.AppendUint(b, m.Beyond)
 	case Append:
 		b = wire.AppendList(b, m.Entries, (*LogEntry).append)
 	case Offer:
 		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
 	case JoinGrant:
-		b = wire.AppendBool(m.Third.Append(b), m.Joined)
+		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(m.Third.Append(b), m.Joined), m.ClaimedTerm), m.ClaimedIndex)
 	}
 	return b
 }
@@ -193,6 +204,8 @@ func (m *Message) read(r *wire.Reader) {
 	}
 	m.LogHash, m.Results = readHashIf(r, bits&hasLogHash != 0), readHashIf(r, bits&hasResults != 0)
 	switch m.Type {
+	case Round, Claim:
+		m.Beyond = r.UintBelow(maxNumber)
 	case Append:
 		m.Entries = wire.ReadList(r, MaxRequests, (*LogEntry).read)
 	case Offer:
@@ -203,7 +216,7 @@ func (m *Message) read(r *wire.Reader) {
 		}
 	case JoinGrant:
 		m.Third.Read(r)
-		m.Joined = r.Bool()
+		m.Joined, m.ClaimedTerm, m.ClaimedIndex = r.Bool(), r.UintBelow(maxNumber), r.UintBelow(maxNumber)
 	}
 }
 

@@ -175,6 +175,9 @@ func (r *Replica) sendEntries(to Seat, m *Message, entries []*pb.Entry) {
 func (r *Replica) sendAppend(to Seat, m *Message) {
 	m.LogHash = r.log.pointAt(m.Index).Hash
 	if b := r.pending.newest(); b != nil && b.askedAt[to] == 0 && b.index == m.Index+uint64(len(m.Entries)) {
+		if claim := (&Message{Type: Claim, Term: m.Term, Results: b.tree.Root()}); r.claim(to, b, claim) {
+			r.tell(to, claim)
+		}
 		m.Results, b.askedAt[to] = b.tree.Root(), r.position+1
 	}
 	r.tell(to, m)

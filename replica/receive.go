@@ -29,6 +29,8 @@ func (r *Replica) receive(in *Input) {
 		r.granted(in)
 	case !r.hear(in.Seat, in.Stream):
 		r.refuse(NotCurrent)
+	case m.Type == FarewellNotice:
+		r.peers[in.Seat].retired, r.peers[in.Seat].seen = true, 0
 	case r.parted(in.Seat):
 		r.refuse(Barred)
 	case r.membership != joined:
@@ -36,6 +38,7 @@ func (r *Replica) receive(in *Input) {
 	case !r.sound(m):
 		r.refuse(Unsound)
 	default:
+		r.peers[in.Seat].seen = max(r.peers[in.Seat].seen, in.Position)
 		r.stepMessage(in)
 	}
 }
@@ -130,7 +133,7 @@ func (r *Replica) asked(m *Message) bool {
 // sound reports whether Raft can take the message without panicking, looping or
 // growing a checkpoint past its bound.
 func (r *Replica) sound(m *Message) bool {
-	if m.Term == 0 || m.LogTerm > m.Term {
+	if m.Term == 0 || m.LogTerm > m.Term || m.Type == Claim {
 		return false
 	}
 	if m.Term < r.term {

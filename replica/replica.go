@@ -99,6 +99,12 @@ type peer struct {
 	grant     *Message       // its newest join grant, while this replica is joining
 	condemned bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
+	claimed   logPoint // the furthest that we have let it acknowledge to clients
+	owed      logPoint // the part of our floor that is from its claims
+	// seen is the last position of its stream that is verified, or 0 until that stream has taken part in Raft.
+	seen uint64
+	// retired says that its stream has given us its farewell, and followsFarewell that the stream before had.
+	retired, followsFarewell bool
 
 	match, commit uint64 // as acknowledged in this term, while we lead
 }
@@ -139,7 +145,7 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 		case KindMove:
 			r.vacate(in.Move)
 		case KindLocalEvent:
-			r.handleEvent(in.Event, in.Seat)
+			r.handleEvent(in)
 		}
 		if r.err == nil {
 			r.keepOrder()

@@ -121,6 +121,7 @@ func (r *Replica) ask(seat Seat, b *batch, heartbeat bool) {
 	m := &Message{Type: Round, Term: r.term, Index: max(r.peers[seat].match, r.log.base.index), Heartbeat: heartbeat}
 	if b != nil {
 		m.Index, m.Results, b.askedAt[seat] = max(m.Index, b.index), b.tree.Root(), r.position+1
+		r.claim(seat, b, m)
 	}
 	m.LogHash, m.Commit = r.log.pointAt(m.Index).Hash, min(r.commit, m.Index)
 	r.tell(seat, m)

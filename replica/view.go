@@ -34,6 +34,7 @@ type PeerView struct {
 	Granted       bool // the replica holds its join grant, but has not joined
 	Lost          bool // that grant says that its issuer has lost data
 	Condemned     bool
+	Owed          bool   // the replica is below the part of its floor that is from that seat's claims
 	Match, Commit uint64 // while the replica leads
 }
 
@@ -53,7 +54,7 @@ func (r *Replica) View() View {
 		v.Offer = r.offer
 	}
 	for seat, p := range r.peers {
-		v.Peers[seat] = PeerView{Granted: p.grant != nil, Lost: p.grant != nil && p.grant.Lost, Condemned: p.condemned, Match: p.match, Commit: p.commit}
+		v.Peers[seat] = PeerView{Granted: p.grant != nil, Lost: p.grant != nil && p.grant.Lost, Condemned: p.condemned, Owed: r.log.last().behind(p.owed), Match: p.match, Commit: p.commit}
 	}
 	return v
 }

@@ -236,7 +236,7 @@ func (s *suite) encodings() {
 	s.add("receipt-spare-bit", s.file(changed(s.receipt(read), func(p *evidence.Receipt) { p.Authenticator.Path.Lefts |= 8 })), invalid("out of range"), "a bit set for a sibling that is not there")
 	s.add("receipt-cut", file[:len(file)-1], invalid("damaged"), "without its last byte")
 	s.add("receipt-extended", append(slices.Clip(file), 0), invalid("damaged"), "with a zero after it, as if for an empty list of moves")
-	s.add("receipt-kind", with(file, item-1, 7), invalid("no known kind"), "an unknown kind")
+	s.add("receipt-kind", with(file, item-1, 8), invalid("no known kind"), "an unknown kind")
 	s.add("receipt-format", with(file, item-35, '1'), invalid("not a Ledgerwatch"), "another format's first line")
 	at := s.leader.Authenticator(s.got)
 	s.add("receipt-position-0", s.file(&evidence.Receipt{Authenticator: s.Signer(s.leader.Member).Authenticate(at.Stream, 0, at.Prev, at.Digest), Entry: read}), invalid("position 0"), "signed at position 0")

@@ -38,11 +38,15 @@ type ackCoder struct {
 
 func (c *ackCoder) append(b []byte, item *Item) []byte {
 	ack := cmp.Or(item.Ack, item.badAck)
-	switch ack {
-	case nil:
+	if ack == nil {
 		return append(b, noAck)
-	case c.last:
-		return item.Path.Append(append(b, sameAck))
+	}
+	return item.Path.Append(c.appendAck(b, ack))
+}
+
+func (c *ackCoder) appendAck(b []byte, ack *evidence.Ack) []byte {
+	if ack == c.last {
+		return append(b, sameAck)
 	}
 	a := &ack.Authenticator
 	if back := c.findSeal(a); back > 0 {
@@ -53,7 +57,7 @@ func (c *ackCoder) append(b []byte, item *Item) []byte {
 	}
 	c.last = ack
 	b = append(wire.AppendUint(wire.AppendUint(b, a.Stream.Number), a.Position), a.Prev[:]...)
-	return item.Path.Append(wire.AppendBytes(a.Path.Append(b), ack.Entry))
+	return wire.AppendBytes(a.Path.Append(b), ack.Entry)
 }
 
 // findSeal returns how far back an authenticator's seal was spelt out, or 0.
@@ -67,17 +71,22 @@ func (c *ackCoder) findSeal(a *chain.Authenticator) int {
 }
 
 func (c *ackCoder) read(r *wire.Reader, item *Item, shard charter.Shard) {
+	if item.Ack = c.readShared(r, shard); item.Ack != nil {
+		item.Path.Read(r)
+	}
+}
+
+func (c *ackCoder) readShared(r *wire.Reader, shard charter.Shard) *evidence.Ack {
 	switch form := int(r.Byte()); {
 	case form == noAck:
-		return
+		return nil
 	case form == sameAck && c.last != nil:
 	case form >= newAck && form-newAck <= min(len(c.seals), sharedSeals):
 		c.last = c.readAck(r, form-newAck, shard)
 	default:
 		r.Fail("a reference to an acknowledgement that the parcel lacks")
 	}
-	item.Ack = c.last
-	item.Path.Read(r)
+	return c.last
 }
 
 func (c *ackCoder) readAck(r *wire.Reader, back int, shard charter.Shard) *evidence.Ack {

@@ -24,6 +24,7 @@ const MaxCalls = 4096
 type Call struct {
 	Request replica.Request
 	Value   []byte
+	Inbox   Inbox
 	Shard   charter.Shard // set by decoding
 }
 
@@ -43,7 +44,7 @@ func (f *Requests) append(b []byte, c *coder) []byte {
 
 func (call *Call) append(b []byte, c *coder) []byte {
 	c.tally.Commitment += uint64(len(call.Request.Signature))
-	return append(call.Request.Append(b), call.Value...)
+	return wire.AppendUint(append(call.Request.Append(b), call.Value...), uint32(call.Inbox))
 }
 
 func (f *Requests) read(r *wire.Reader, c *coder) {
@@ -55,7 +56,7 @@ func (f *Requests) read(r *wire.Reader, c *coder) {
 func (call *Call) read(r *wire.Reader, c *coder, relayed bool) {
 	q := &call.Request
 	q.Read(r)
-	call.Value = r.Fixed(int(q.Size))
+	call.Value, call.Inbox = r.Fixed(int(q.Size)), Inbox(r.Uint32())
 	must(r, func() error {
 		if q.Client != c.from && !relayed || !q.Carries(call.Value) {
 			return errors.New("a request in another's name, or with the wrong value")
@@ -98,8 +99,8 @@ func (f *Relayed) read(r *wire.Reader, c *coder) {
 	f.Receipt.Read(r)
 	f.Values = r.Strings(1, replica.MaxValue)
 	must(r, func() error {
-		if f.Receipt.Ack == nil {
-			return errors.New("a relayed reply has one signature")
+		if f.Receipt.Ack == nil || f.Receipt.Claim != nil {
+			return errors.New("a relayed reply is not a receipt from the leader")
 		}
 		_, err := f.Receipt.Check(c.checker)
 		return err

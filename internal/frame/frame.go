@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -64,6 +65,7 @@ const (
 	kindRelay
 	kindRelayed
 	kindApproval
+	kindListen
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -111,6 +113,7 @@ var kinds = [...]struct {
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},
 	kindRelayed:      {func() Frame { return new(Relayed) }, data, transport.Fast},
 	kindApproval:     {func() Frame { return new(Approval) }, audit, transport.Fast},
+	kindListen:       {func() Frame { return new(Listen) }, data, transport.Fast},
 }
 
 // Lane returns the connection that a frame travels on.
@@ -181,7 +184,9 @@ func Routine(b []byte) bool {
 // Sound reports whether a frame was decoded, and no message in it failed the gate, nor any acknowledgement its check.
 func Sound(f Frame) bool {
 	if p, ok := f.(*Parcel); ok {
-		return !slices.ContainsFunc(p.Items, func(item Item) bool { return item.Message != nil && item.Input == nil || item.badAck != nil })
+		return !slices.ContainsFunc(p.Items, func(item Item) bool {
+			return item.Message != nil && item.Input == nil && item.Message.Type != replica.Claim || item.badAck != nil
+		})
 	}
 	return f != nil
 }

@@ -34,7 +34,7 @@ func newScene(t testing.TB) *scene {
 	s := &scene{Shard: h, leader: h.Servers[0].Member, follower: h.Servers[1].Member, client: h.Client(0)}
 	s.put, s.get = h.Put(h.Key(0, 0), string(value)), h.Get(h.Key(0, 0))
 	h.Servers[0].Serve(s.put)
-	s.append = h.Flight[slices.IndexFunc(h.Flight, func(e replicatest.Envelope) bool { return e.Message.Seat == 1 })].Position
+	s.append = h.Flight[slices.IndexFunc(h.Flight, func(e replicatest.Envelope) bool { return e.Message.Seat == 1 && e.Message.Type == replica.Append })].Position
 	h.Settle()
 	h.Servers[0].Serve(s.get)
 	h.Settle()
@@ -97,7 +97,7 @@ func (s *scene) frames() []Frame {
 	nextShard, nextServer := a.Stream, a.Stream
 	nextShard.Shard, nextServer.Server = 3, 5
 	return []Frame{
-		&Requests{Calls: []Call{{Request: s.put, Value: value}, {Request: s.get, Value: []byte{}}}},
+		&Requests{Calls: []Call{{Request: s.put, Value: value}, {Request: s.get, Value: []byte{}, Inbox: 300}}},
 		s.parcel(feeds, s.item(s.append, value), Item{}, s.item(s.reply, value)),
 		s.parcel(feeds),
 		s.parcel(nil, s.result(), s.item(s.reply, value), s.grant(s.Servers[2].Authenticator(2))),
@@ -106,6 +106,7 @@ func (s *scene) frames() []Frame {
 		&Ping{Incarnation: l.Stream().Incarnation, Hears: true},
 		&Ping{Behind: true},
 		&Busy{Batch: 300},
+		&Listen{Inbox: 300},
 		&StatusAsk{Round: 300},
 		&Status{Round: 1, Leads: 2, Waiting: 3, LogBytes: 4, AuditLag: time.Second, CPU: time.Hour, Sent: transport.Tally{Data: 5, Commitment: 6, Audit: 7, Ping: 8}, Summary: summary},
 		&Status{Served: 9, Charter: wire.Hash{12}, DiskFree: 10, DiskSize: 11, Waits: []Wait{{Shard: 3, For: 5, Lost: true}}, Moves: []Wait{{Shard: 1, For: 4}}, Summary: summary},

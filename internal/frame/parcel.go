@@ -44,6 +44,11 @@ type Item struct {
 	// With a join grant: the last authenticator that its issuer has verified of the third
 	// replica's stream. Once decoded it is genuine.
 	Third *chain.Authenticator
+	// With a claim: none, or an inbox for each of its results. With an acknowledgement: for the leader, whether the
+	// follower has answered all of those, and for a client, its results.
+	Inboxes  []Inbox
+	Answered bool
+	Direct   *Direct
 
 	// The entry, decoded; nil if it is malformed.
 	Message *replica.Message
@@ -76,6 +81,9 @@ func (item *Item) Size() int {
 	}
 	if item.Ack != nil || item.Third != nil {
 		n += 640
+	}
+	if n += 4 * len(item.Inboxes); item.Direct != nil {
+		n += item.Direct.size()
 	}
 	return n
 }
@@ -134,6 +142,9 @@ func (f *Parcel) append(b []byte, c *coder) []byte {
 				b = item.Third.Append(b)
 			}
 			count(&c.tally.Audit)
+		} else {
+			b = acks.appendDirect(b, item, &c.tally.Commitment)
+			start = len(b)
 		}
 		if item.Message != nil {
 			for _, e := range item.Message.Entries {
@@ -185,6 +196,8 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 			item.Third = new(chain.Authenticator)
 			item.Third.Read(r)
 			must(r, func() error { return item.Third.Check(c.checker) })
+		} else {
+			acks.readDirect(r, item, point.Shard)
 		}
 		f.Seal.Points = append(f.Seal.Points, point)
 	})
@@ -203,7 +216,11 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	for i := range f.Items {
 		switch item := &f.Items[i]; replica.KindOf(item.Entry) {
 		case replica.KindMessage:
-			item.admit(f.Seal, &f.Seal.Points[i], c)
+			if item.Direct != nil {
+				f.checkDirect(r, i, c.checker)
+			} else {
+				item.admit(f.Seal, &f.Seal.Points[i], c)
+			}
 		case replica.KindReply:
 			item.readReply()
 			if item.Ack != nil && !acks.covers(c.checker, item, f.Seal.Stream(i)) {
@@ -227,7 +244,7 @@ func (item *Item) readReply() {
 func (item *Item) admit(seal *chain.Parcel, point *chain.Point, c *coder) {
 	item.Message, _ = replica.ParseMessage(item.Entry)
 	gate, err := replica.NewGate(c.checker, point.Shard, c.self)
-	if item.Message == nil || err != nil {
+	if item.Message == nil || err != nil || item.Message.Type == replica.Claim {
 		return
 	}
 	// One of another roster than the receiver's would only be refused.

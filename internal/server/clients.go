@@ -31,7 +31,7 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 			s.state.Expect(call.Request.Key, true)
 		}
 		n.queue(s)
-		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), from
+		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), caller{from, call.Inbox}
 	}
 }
 
@@ -71,6 +71,7 @@ func (s *shard) serve(calls []frame.Call) {
 				s.ration -= s.replica.Weigh(&calls[0].Request)
 			}
 		}
+		s.noteWitnessed()
 		s.stepWith(in, arrival{}, values)
 		clear(in.Requests)
 		clear(values)
@@ -78,12 +79,18 @@ func (s *shard) serve(calls []frame.Call) {
 	}
 }
 
-// reply sends the reply that was just logged. A result goes with the acknowledgement that let it go.
-func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
+// reply sends the reply that was just logged. A result goes with the acknowledgement that let it go,
+// unless the follower has answered.
+func (s *shard) reply(out *replica.Output, ack *evidence.Ack, answered bool) {
 	route := s.routeOf(&out.Reply.Request)
 	to, routed := s.n.routes[route]
+	if routed && answered && to.inbox != 0 {
+		delete(s.n.routes, route)
+		s.n.replies++
+		routed = false
+	}
 	if !routed && len(s.peers[0].awaits)+len(s.peers[1].awaits) == 0 {
-		return // it came in a challenge, or twice
+		return // it came in a challenge, or twice, or has been answered
 	}
 	item := frame.Item{Entry: out.Entry, Reply: out.Reply}
 	if out.Results != nil && ack != nil {
@@ -102,7 +109,7 @@ func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	if out.Reply.Status.Succeeded() {
 		s.n.replies++
 	}
-	s.n.outbox.add(to, &s.log.Last, item)
+	s.n.outbox.add(to.peer, &s.log.Last, item)
 }
 
 // showValue supplies a value that a reply named, to whoever may read its key.

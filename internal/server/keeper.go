@@ -17,7 +17,6 @@ type keeper struct {
 	requests []replica.Request
 	values   [][]byte
 	next     int
-	leads    bool          // they are from clients, and not from the leader
 	stored   []storedValue // by this step
 }
 
@@ -32,9 +31,7 @@ func (k *keeper) Appended(index uint64, put replica.Request) {
 	for ; k.next < len(k.requests); k.next++ {
 		if q := &k.requests[k.next]; q.Op == replica.Put && q.Value == put.Value {
 			k.PutValue(index, k.values[k.next])
-			if k.leads { // and so answers reads
-				k.CacheValue(put.Key, index, k.values[k.next])
-			}
+			k.CacheValue(put.Key, index, k.values[k.next])
 			k.stored = append(k.stored, storedValue{index, k.values[k.next]})
 			return
 		}

@@ -12,13 +12,20 @@ import (
 // Messages between the replicas of a shard: out by post, and in by deliver once the witness has verified them.
 
 // post sends the message that was just logged, behind the feed that its receiver will verify it by.
-func (s *shard) post(out *replica.Output, now time.Duration) {
+func (s *shard) post(out *replica.Output, from *arrival, now time.Duration) {
 	m, peer := out.Message, s.peerAt(out.Message.Seat)
-	s.n.witness.Sent(&s.log.Last, m)
+	if m.Type != replica.Claim {
+		s.n.witness.Sent(&s.log.Last, m)
+	}
 	if m.Roster != s.roster.Number || peer.server.shunned() && !m.Type.Joins() {
 		return
 	}
 	item := frame.Item{Entry: out.Entry, Message: m, Values: s.valuesOf(m)}
+	if m.IsClaim() {
+		item.Inboxes = s.inboxesOf(m.Results)
+	} else if m.Type.Acknowledges() {
+		item.Answered = s.answer(out, peer, from)
+	}
 	third := s.third(peer)
 	switch {
 	case m.Type == replica.JoinGrant:
@@ -82,7 +89,10 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 	s.noteElection(peer, in.Message)
 	term := s.replica.Term()
 	in.Verified = true
-	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)
+	s.stepWith(in, arrival{
+		beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index,
+		claim: verified.Claim, claimIndex: verified.ClaimIndex, answered: verified.Answered,
+	}, verified.Values)
 	if s.replica.Term() > term && !in.Message.Type.Joins() {
 		s.termEndedBy(peer, in.Message, now)
 	}
@@ -91,7 +101,7 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 // heeds reports whether to act on a verified message.
 func (s *shard) heeds(peer *peerReplica, m *replica.Message, now time.Duration) bool {
 	switch {
-	case m.Type.Joins(): // even an evicted server's grants are needed, until its seats are refilled
+	case m.Type.Joins(), m.Type == replica.FarewellNotice: // even an evicted server's grants are needed, until its seats are refilled
 		return true
 	case peer.server.shunned(), s.ignores(peer, now):
 		return false

@@ -101,7 +101,8 @@ type Node struct {
 	asked        []*shard // those with requests that wait for the next seal
 	queueing     []*shard // those with writes that wait for room
 	queuedWeight []int    // of those writes, by firm
-	routes       map[route]transport.Peer
+	routes       map[route]caller
+	listeners    map[charter.ID][]caller // newest first
 	outbox       outbox
 	afterCommit  []func()
 	scratch      []byte
@@ -130,7 +131,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n := &Node{
 		NodeConfig: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peerServer{}, routes: map[route]transport.Peer{},
+		byShard: map[charter.Shard]*shard{}, byPeer: map[charter.ID]*peerServer{}, routes: map[route]caller{}, listeners: map[charter.ID][]caller{},
 		invitees: map[charter.ID]invitee{}, learning: learning{of: map[charter.Shard]*learner{}},
 		queuedWeight: make([]int, c.Firms()),
 	}
@@ -190,6 +191,8 @@ func (n *Node) Handle(from transport.Peer, f frame.Frame) {
 	switch f := f.(type) {
 	case *frame.Requests:
 		n.request(from, f)
+	case *frame.Listen:
+		n.listen(from, f.Inbox)
 	case *frame.Parcel:
 		n.receive(from.Member, f)
 	case *frame.Ping:

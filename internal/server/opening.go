@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -40,7 +39,7 @@ func (s *shard) open(in *replica.Input) {
 		}
 		peer.sent, peer.awaits = watched{}, nil
 	}
-	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
+	maps.DeleteFunc(s.n.routes, func(r route, _ caller) bool { return r.shard == s.id })
 	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}
 	s.opening.shown, s.opening.shownBy = 0, [charter.Seats]bool{}
 	s.opening.caughtUp, s.rejoinAt, s.rejoinWait = false, 0, 0

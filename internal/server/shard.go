@@ -84,6 +84,10 @@ type arrival struct {
 	// Otherwise it is at this index of this seal, for a witness that asks.
 	seal  *chain.Parcel
 	index int
+
+	claim      *frame.Item // on the results that it brings, or nil
+	claimIndex int
+	answered   bool // its sender has given clients the results that it acknowledges
 }
 
 // alone returns the arrival of a message that the other witness has perhaps never
@@ -102,7 +106,7 @@ func (a *arrival) ack(in *replica.Input) *evidence.Ack {
 
 // stepWith is step for an input that has values beside its requests or writes.
 func (s *shard) stepWith(in *replica.Input, from arrival, values [][]byte) chain.Point {
-	if s.state.requests, s.state.values, s.state.leads = in.Requests, values, in.Message == nil; in.Message != nil {
+	if s.state.requests, s.state.values = in.Requests, values; in.Message != nil {
 		s.n.writes = in.Message.AppendWrites(s.n.writes[:0])
 		s.state.requests = s.n.writes
 	}
@@ -160,12 +164,12 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		s.log.Append(out.Entry, nil)
 		switch {
 		case out.Message != nil:
-			s.post(out, now)
+			s.post(out, &from, now)
 		case out.Reply != nil:
 			if ack == nil && out.Results != nil {
 				ack = from.ack(in)
 			}
-			s.reply(out, ack)
+			s.reply(out, ack, from.answered && out.Results != nil)
 		}
 	}
 	n.witness.Stepped(s.id)

@@ -246,9 +246,11 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	if v.Term != s.term { // an election is under way
 		s.term, s.campaignAt = v.Term, max(s.campaignAt, turn+campaignStep)
 	}
-	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the local event asks for that.
-	condemned := v.Peers[s.peers[0].seat].Condemned || v.Peers[s.peers[1].seat].Condemned
-	if now >= s.campaignAt && usable > 0 && (!v.BelowFloor || condemned) && !s.n.leaving() {
+	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, as can one
+	// from claims, and the local event asks for that.
+	a, b := v.Peers[s.peers[0].seat], v.Peers[s.peers[1].seat]
+	replaceable := a.Condemned || b.Condemned || a.Owed || b.Owed
+	if now >= s.campaignAt && usable > 0 && (!v.BelowFloor || replaceable) && !s.n.leaving() {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.logEvent(replica.Campaign, 0)
 	}

@@ -80,7 +80,7 @@ func (s *Session) dispatch() {
 			s.send(v.id, v.batch)
 		}
 		c.batch = v.batch.Batch
-		v.batch.Calls = append(v.batch.Calls, frame.Call{Request: c.request, Value: c.value, Shard: c.shard.id})
+		v.batch.Calls = append(v.batch.Calls, frame.Call{Request: c.request, Value: c.value, Inbox: s.inboxFor(c.shard, now), Shard: c.shard.id})
 		v.batchBytes += len(c.value) + len(c.request.Key)
 		if v.picked--; v.picked == 0 {
 			v.batch = nil

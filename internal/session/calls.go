@@ -20,15 +20,16 @@ const (
 
 // shard is a client's knowledge of one shard.
 type shard struct {
-	id          charter.Shard
-	seats       [charter.Seats]charter.ID
-	leader      int // a guess
-	down        bool
-	tryAt       time.Duration // while it is down
-	flow        flow
-	servedAt    time.Duration // when a receipt last came
-	relayAt     time.Duration // when a call may next be relayed
-	relayCredit int           // calls that may be relayed before then
+	id            charter.Shard
+	seats         [charter.Seats]charter.ID
+	leader        int // a guess
+	down          bool
+	tryAt         time.Duration // while it is down
+	flow          flow
+	indirectUntil time.Duration // the leader itself is to answer
+	servedAt      time.Duration // when a receipt last came
+	relayAt       time.Duration // when a call may next be relayed
+	relayCredit   int           // calls that may be relayed before then
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -263,6 +264,7 @@ func (s *Session) tickCalls(now time.Duration) {
 func (s *Session) Closed(id charter.ID) {
 	v := s.server(id)
 	v.disconnected(s.Host.Now())
+	v.listening = listening{closedAt: s.Host.Now()}
 	for _, c := range s.active {
 		if c.done != nil && c.at == v {
 			s.unanswered(c, true)

@@ -71,9 +71,15 @@ type Result struct {
 	entry   []byte
 	ack     *evidence.Ack
 	path    chain.Path
+	// directAck is set if the follower gave the receipt. It is then the entry at the point, and ack is the claim.
+	directAck []byte
 }
 
 // Receipt returns the reply with both of its signatures, as an evidence file.
 func (r *Result) Receipt() []byte {
+	if r.directAck != nil {
+		ack := &evidence.Ack{Authenticator: r.parcel.Authenticator(r.point), Entry: r.directAck}
+		return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.ack.Authenticator, Claim: r.ack.Entry, Entry: r.entry, Ack: ack, Path: r.path})
+	}
 	return evidence.File(r.charter, &evidence.Receipt{Authenticator: r.parcel.Authenticator(r.point), Entry: r.entry, Ack: r.ack, Path: r.path})
 }

@@ -101,6 +101,10 @@ func (s *Session) hold(p *frame.Parcel) []held {
 
 // Hold has a genuine receipt compared, whoever it was given to.
 func (s *Session) Hold(receipt *evidence.Receipt) {
+	if receipt.Claim != nil {
+		s.Hold(&evidence.Receipt{Authenticator: receipt.Authenticator, Entry: receipt.Claim})
+		receipt = &evidence.Receipt{Authenticator: receipt.Ack.Authenticator, Entry: receipt.Ack.Entry}
+	}
 	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}})[0].accepted = true
 }
 
@@ -122,8 +126,8 @@ func (s *Session) holdSpooled(p *frame.Parcel, ticket uint64, earlier bool) []he
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
 		*h = held{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
-		if reply := p.Items[i].Reply; earlier && reply != nil {
-			h.accepted = reply.Status.Succeeded() // for all that this run knows
+		if item := &p.Items[i]; earlier {
+			h.accepted = item.Message != nil || item.Reply != nil && item.Reply.Status.Succeeded() // for all that this run knows
 		}
 		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
 			h.entry = entry

@@ -65,16 +65,18 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	i := h.point
 	item, v := &p.Items[i], s.server(p.Seal.Server)
 	reply := item.Reply
+	if item.Direct != nil {
+		s.answeredDirectly(p, h)
+	}
 	if reply == nil {
 		return
 	}
-	q, id := &reply.Request, p.Seal.Points[i].Shard
-	c := s.calls[callKey{id, q.Nonce, q.Session, q.Seq}]
+	id := p.Seal.Points[i].Shard
 	if item.Ack != nil || !reply.Status.Succeeded() || !chain.Accountable {
 		s.noteFlow(id, v, reply) // even if it comes too late, as under overload all may
 	}
-	var mine, theirs [160]byte
-	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
+	c := s.callOf(id, reply)
+	if c == nil {
 		return
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
@@ -91,9 +93,25 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 		}
 		return
 	}
-	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
 	h.accepted = true
 	s.spot(p, i)
+	s.accept(c, v, reply, item.Whole, item.Values, Result{parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path})
+}
+
+// callOf returns the call that a reply answers, or nil.
+func (s *Session) callOf(id charter.Shard, reply *replica.Reply) *call {
+	q := &reply.Request
+	c := s.calls[callKey{id, q.Nonce, q.Session, q.Seq}]
+	var mine, theirs [160]byte
+	if c == nil || !bytes.Equal(c.request.AppendBody(mine[:0]), q.AppendBody(theirs[:0])) {
+		return nil
+	}
+	return c
+}
+
+// accept ends a call with the reply of leader v. signed has the fields that make its receipt.
+func (s *Session) accept(c *call, v *server, reply *replica.Reply, whole bool, values [][]byte, signed Result) {
+	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
 	if c.shard.down {
 		c.shard.down, s.sendable = false, true
 	}
@@ -102,18 +120,18 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	result := &Result{
 		Conflict: reply.Status == replica.Conflict, Found: reply.Record.Revision != 0, Revision: reply.Record.Revision, Index: reply.Index,
 		Created: reply.Record.Created, Version: reply.Record.Version, Writer: charter.ID(reply.Record.Writer),
-		charter: s.charter(), parcel: p.Seal, point: i, entry: item.Entry, ack: item.Ack, path: item.Path,
+		charter: s.charter(), parcel: signed.parcel, point: signed.point, entry: signed.entry, ack: signed.ack, path: signed.path, directAck: signed.directAck,
 	}
-	if !item.Whole {
+	if !whole {
 		// Bytes that miss their digest are no value at all, but any replica may have it.
 		c.partial, c.digest, c.why = result, reply.Record.Value, "no replica supplied the value that the reply named"
 		for _, id := range c.shard.seats {
-			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Key: q.Key, Revision: result.Revision, Digest: c.digest})
+			s.send(id, &frame.ValueAsk{Shard: c.shard.id, Key: reply.Request.Key, Revision: result.Revision, Digest: c.digest})
 		}
 		return
 	}
 	if reply.Found() {
-		result.Value = item.Values[0]
+		result.Value = values[0]
 	}
 	s.finish(c, result, nil)
 }
@@ -203,6 +221,7 @@ func (s *Session) unanswered(c *call, silent bool) {
 	v := c.at
 	s.land(c)
 	c.why = s.name(v) + " did not answer"
+	c.shard.indirectUntil = s.Host.Now() + indirectFor
 	c.shard.moveOnFrom(v)
 	v.silent = v.silent || silent
 	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter

@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -196,16 +197,24 @@ func (s *Session) strikeCompared(q *queue) {
 }
 
 // giveUpSpan gives up the receipts that a witness says it will never confirm. It returns the last of
-// them, with which that witness can make the server show its log, or admit that it has lost it.
+// them, with which that witness can make the server show its log, or admit that it has lost it. It also returns
+// every acknowledgement that was accepted, as any one may prove that its term had gone back.
 func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*held) {
 	missed := s.miss(q, func(h *held) bool {
 		if span.Holds(h.position) {
-			last = append(last[:0], h)
+			if len(last) > 0 && !last[len(last)-1].acceptedMessage() {
+				last = last[:len(last)-1]
+			}
+			last = append(last, h)
 		}
 		return span.Holds(h.position)
 	})
 	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
 	return last
+}
+
+func (h *held) acceptedMessage() bool {
+	return h.accepted && replica.KindOf(h.entry) == replica.KindMessage
 }
 
 func (s *Session) handOver(v *server, show []*held) {

@@ -51,7 +51,8 @@ type Session struct {
 	servers  []*server // in order of first use
 	byID     map[charter.ID]*server
 	shards   []*shard // made on first use
-	first    uint64   // the session number that every shard starts with
+	inbox    frame.Inbox
+	first    uint64 // the session number that every shard starts with
 
 	calls     map[callKey]*call
 	active    []*call // new, in flight or pausing; Tick removes the others
@@ -81,6 +82,7 @@ type server struct {
 	unaccepted         int // its authenticators that are held, and are not of an accepted result
 
 	window
+	listening
 	polled
 	reports
 }
@@ -103,6 +105,7 @@ func New(cfg Config) (*Session, error) {
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Started.UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
+	s.inbox = frame.Inbox(1 + s.first%(1<<20) + s.first>>20%127<<20)
 	s.drawSpot()
 	if cfg.Store == nil {
 		cfg.Store = noStore{}

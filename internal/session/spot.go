@@ -14,7 +14,11 @@ import (
 // Replicas that all collude can keep everything from that witness but this.
 func (s *Session) spot(p *frame.Parcel, i int) {
 	item := &p.Items[i]
-	s.toSpot -= len(item.Entry) + int(item.Reply.Request.Size)
+	if item.Direct != nil {
+		s.toSpot -= item.Size()
+	} else {
+		s.toSpot -= len(item.Entry) + int(item.Reply.Request.Size)
+	}
 	for _, value := range item.Values {
 		s.toSpot -= len(value)
 	}
@@ -44,7 +48,7 @@ func (s *Session) tipStandIn(q *queue) {
 	})
 	results := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool {
 		reply, err := replica.ParseReply(h.entry)
-		return err != nil || !reply.Status.Succeeded()
+		return !h.acceptedMessage() && (err != nil || !reply.Status.Succeeded())
 	})
 	if len(standIns) == 0 || len(results) == 0 {
 		return

@@ -22,6 +22,7 @@ const (
 	RowAudit        = 'i' // shard, server → what a witness has verified of that server's log
 	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
 	RowVerified     = 'P' // batch → the same for what that batch acted on, until RowDigests has it
+	RowTerm         = 'T' // run → its first message of its highest term, or its farewell
 	RowEvidence     = 'j' // evidence files
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is

@@ -52,6 +52,11 @@ func Touched(c *charter.Charter, file []byte) (*Damage, error) {
 		_, err = fork.Convict(chain.NewChecker(c))
 		return d, err
 	}
+	if regression, ok := item.(*evidence.Regression); ok {
+		d.WholeShard = true
+		_, err = regression.Convict(chain.NewChecker(c))
+		return d, err
+	}
 	s, ok := item.(*evidence.Segment)
 	if !ok {
 		return nil, errors.New("the file is no proof")

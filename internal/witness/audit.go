@@ -268,6 +268,7 @@ func (a *audit) deliver(c *pendingAuth) {
 		return
 	}
 	a.replay.delivered = c.Position
+	a.noteTerm(c)
 	kind := c.message.Input.Message.Type
 	if kind.Joins() && a.waived() {
 		a.waiver, a.record.changed = a.w.charter().Roster(a.shard.id).Waiver(), true

@@ -44,6 +44,7 @@ type run struct {
 	swaps []swapProgress
 
 	// The rest is not stored.
+	term    uint64        // of the message in its RowTerm
 	wanted  uint64        // the lowest position before first that anyone has asked about, or 0
 	movedAt time.Duration // when last changed
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
@@ -298,6 +299,7 @@ func (c *record) dropBefore(r *run, position uint64) {
 	i := slices.Index(c.runs, r)
 	for _, old := range c.runs[:i] {
 		c.w.Disk.DeleteRange(old.row(0), old.row(chain.MaxPosition))
+		c.w.Disk.Delete(old.termRow())
 	}
 	c.w.Disk.DeleteRange(r.row(0), r.row(position))
 	c.runs, r.first, r.origin, c.changed = slices.Delete(c.runs, 0, i), position, beginning, true

@@ -112,7 +112,7 @@ func (p *replay) push(entry []byte, digest wire.Hash) {
 func (a *audit) pushOutput(out *replica.Output, digest wire.Hash, now time.Duration) {
 	p := &a.replay
 	prev := p.head.Hash
-	if p.push(out.Entry, digest); out.Message != nil && out.Message.Seat != a.shard.seat {
+	if p.push(out.Entry, digest); out.Message != nil && out.Message.Seat != a.shard.seat && out.Message.Type != replica.Claim {
 		p.outputs.add(output{position: p.head.Position, prev: prev, hash: p.head.Hash, message: out.Message, at: now})
 	}
 }

@@ -13,10 +13,11 @@ import (
 )
 
 // A receipt is confirmed when it is on the verified stream, and this server's replica has itself
-// committed a point that the stream had committed at or after the reply. Being on the stream is not
+// committed the whole log that the stream held at or after that position. What the stream had committed would
+// not do, as a claim and its acknowledgement both come before the commit. Being on the stream is not
 // enough: if its server has forked, that branch may be the one that is given up.
 
-// A commit says that a run had committed a point of the Raft log by a position.
+// A commit says that the Raft log of a run ended at a point, at a position.
 type commit struct {
 	run      *run
 	position uint64
@@ -52,20 +53,19 @@ func (c *commits) capAt(r *run) {
 	}
 }
 
-// noteCommit notes how far the replay has committed. It may be beyond the record, but any correct
-// run from there only adds to what was committed.
+// noteCommit notes where the log of the replay ends. It may be beyond the record.
 func (a *audit) noteCommit() {
 	if p := &a.replay; p.replica != nil && a.resident() {
 		a.noteCommitOf(a.record.tip(), p.head.Position, p.replica)
 	}
 }
 
-// noteCommitOf notes what a run had committed by a position, at which its replica was as given.
+// noteCommitOf notes where the log of a run ended at a position, at which its replica was as given.
 func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
-	if led := a.commits.led; led.Index >= theirs.Committed().Index && theirs.Holds(led) {
+	if led := a.commits.led; led.Index >= theirs.Last().Index && theirs.Holds(led) {
 		a.committed(r, position)
 	} else {
-		a.commits.add(commit{r, position, theirs.Committed(), theirs.Term()})
+		a.commits.add(commit{r, position, theirs.Last(), theirs.Term()})
 	}
 	a.noteOwnProgress()
 }

@@ -42,6 +42,11 @@ type Message struct {
 	// Its signature is that of point Index of Seal.
 	Seal  *chain.Parcel
 	Index int
+	// Claim is the item with the claim on the results that it brings, or nil. That is point ClaimIndex.
+	Claim      *frame.Item
+	ClaimIndex int
+	// Answered says, of an acknowledgement, that its sender has given clients the results.
+	Answered bool
 
 	third *chain.Authenticator // with a join grant
 }
@@ -204,7 +209,10 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		item := &p.Items[i]
 		var m *Message
 		if item.Input != nil {
-			m = &Message{Input: item.Input, Values: item.Values, Seal: p.Seal, Index: i, third: item.Third}
+			m = &Message{Input: item.Input, Values: item.Values, Seal: p.Seal, Index: i, Answered: item.Answered, third: item.Third}
+			if claim := p.ClaimFor(i); claim >= 0 {
+				m.Claim, m.ClaimIndex = &p.Items[claim], claim
+			}
 		}
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
@@ -305,6 +313,9 @@ func (w *Witness) compare(signed *chain.Authenticator, entry []byte, payer *allo
 		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
 	if a != nil && !a.over() {
+		if replica.KindOf(entry) == replica.KindMessage {
+			a.compareTerm(evidence.Ack{Authenticator: *signed, Entry: entry}, payer)
+		}
 		a.compare(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
 	}
 }
@@ -327,6 +338,14 @@ func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticat
 		return new(a.record.tip().last.authenticator())
 	}
 	return nil
+}
+
+// Verified returns the last position that this witness has verified of a peer's stream, or 0.
+func (w *Witness) Verified(id charter.Shard, seat replica.Seat, stream chain.StreamID) uint64 {
+	if a := w.shard(id).peers[seat]; a != nil && a.record.tip() != nil && a.record.tip().last.stream.ID() == stream {
+		return a.record.tip().last.Position
+	}
+	return 0
 }
 
 // HoldsGrant reports whether a server's join grant is verified, and waits for the third replica's stream.
