@@ -33,6 +33,9 @@ type twins struct {
 	// A patient rogue keeps what a process and a member say while they are apart, and delivers it when they meet.
 	patient bool
 	kept    []keptFrame
+
+	inboxes  map[inbox]transport.Peer
+	invented uint64 // acknowledgements so far
 }
 
 // A keptFrame waits for its process to be shown to its member.
@@ -47,14 +50,15 @@ const maxKept = 512
 
 // conduct is how the rogue treats frames, until its next trick changes that.
 type conduct struct {
-	overhear bool    // every process hears everything
-	shared   kindSet // any process may send these to anyone
-	withheld kindSet // these do not leave
-	ignored  kindSet // these do not arrive
-	delayed  kindSet // these leave up to delay late
-	delay    time.Duration
-	forging  float64 // the chance that a frame to a victim is altered, and signed anew
-	victims  []*member
+	overhear  bool    // every process hears everything
+	shared    kindSet // any process may send these to anyone
+	withheld  kindSet // these do not leave
+	ignored   kindSet // these do not arrive
+	delayed   kindSet // these leave up to delay late
+	delay     time.Duration
+	forging   float64 // the chance that a frame to a victim is altered, and signed anew
+	victims   []*member
+	inventing bool // it answers clients for honest leaders
 }
 
 // A kindSet has a bit for each type of frame, which is the first byte of its encoding.
@@ -132,7 +136,7 @@ func (w *world) recruit() {
 
 func newTwins(m *member) *twins {
 	w := m.w
-	t := &twins{member: m, shown: map[*member]*process{}, gap: pick(w, 500*ms, sec, 2*sec, 4*sec), patient: w.chance(0.5)}
+	t := &twins{member: m, shown: map[*member]*process{}, inboxes: map[inbox]transport.Peer{}, gap: pick(w, 500*ms, sec, 2*sec, 4*sec), patient: w.chance(0.5)}
 	t.tricks = slices.Concat(basicTricks, some(w, 0.35, quietTricks), some(w, 0.25, boldTricks))
 	switch {
 	case w.scripted:
@@ -140,6 +144,9 @@ func newTwins(m *member) *twins {
 		t.gap *= 2 // a script needs time to strike
 	case w.chance(0.2): // without twins it stays in good standing, and is often the leader
 		t.tricks = append(some(w, 0.1, quietTricks), pick(w, boldTricks...))
+	}
+	if w.result.Seed >= InventingFrom && !w.heavy() {
+		t.tricks = slices.Concat(some(w, 0.6, t.tricks), inventingTricks, inventingTricks[1:2])
 	}
 	return t
 }
@@ -378,7 +385,7 @@ func (t *twins) swap() {
 
 // hear passes a frame that came for the rogue to the processes that it chooses.
 func (t *twins) hear(sender *process, peer transport.Peer, b []byte) {
-	if t.conduct.ignored.has(b) || t.retired {
+	if t.invent(sender, peer, b); t.conduct.ignored.has(b) || t.retired {
 		return
 	}
 	for _, p := range slices.Clone(t.processes) {
