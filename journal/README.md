@@ -23,6 +23,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 **The store**
 
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
+- [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.
 - [farewell.md](farewell.md): a planned stop needs one grant.
 - [at-most-once.md](at-most-once.md): sessions for signed writes.
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
