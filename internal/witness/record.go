@@ -339,7 +339,7 @@ func (c *record) commitThrough(r *run, position, installed uint64) (doubts bool)
 	for i := slices.Index(c.runs, r); i > 0 && c.runs[i].origin == joined && c.runs[i].committed >= c.runs[i].first; i-- {
 		before, after := c.runs[i-1], c.runs[i]
 		if before.committed >= before.last.Position {
-			break
+			continue // by its own commits, perhaps before it was joined to a run that still needs them
 		}
 		if installed = 0; after.doubted.From <= after.first {
 			installed = after.doubted.Through

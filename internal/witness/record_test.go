@@ -186,6 +186,15 @@ func TestCommitReachesBackOnlyOverRunsThatAreJoined(t *testing.T) {
 	}
 }
 
+func TestCommitReachesBackPastARunThatIsCommittedAlready(t *testing.T) {
+	b := newBench(t)
+	first, second, third := b.record.tip(), b.open(4, joined), b.open(4, joined)
+	second.committed = second.last.Position
+	if b.record.commitThrough(third, third.first, 0); first.committed != first.last.Position {
+		t.Errorf("the first run is committed up to %d of %d", first.committed, first.last.Position)
+	}
+}
+
 func (b *bench) rows(kind byte) (n int) {
 	if err := storage.Each(b.disk, kind, func(_, _ []byte) error { n++; return nil }); err != nil {
 		b.t.Fatal(err)
