@@ -94,6 +94,10 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		}
 		return
 	}
+	if s.replica.WouldUnmark(v.Offer.Message) { // without its log it could sign a second move
+		s.warnOfWaiver("one of its replicas has certified a move that its leader's snapshot lacks")
+		return
+	}
 	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
 	// replica behind by withholding them, which looks like a long refill.
 	sender := s.peerAt(v.Offer.Seat)

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// onlyThrough loses all frames but those from and to some members.
+func (u *union) onlyThrough(members ...charter.ID) {
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return !slices.Contains(members, from) && !slices.Contains(members, to)
+	})
+}
+
+func (u *union) isolate(id charter.ID) {
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == id || to == id })
+}
+
+// The rogue has seat 1 certify the removal of seat 2, and keeps that move to itself. It then starts blank, is refilled
+// from seat 2's branch, and offers that to seat 1 as a snapshot. If seat 1 installed it, it would forget what it had
+// certified, and approve its own removal. The arbiter approves the first move, and both honest replicas leave.
+func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
+	t.Parallel()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	rogue, arbiter, spare := near.seats[0], near.outside(), near.charter.Outside(0)[1]
+	delete(far.nodes, spare)
+	removesSecond := near.withholdMove()
+	near.switchOff(0)
+	far.writeMuch()
+	far.shard(2).logEvent(replica.Checkpoint, 0)
+	far.switchOff(0)
+	near.takeIn(far, near.seats[2])
+	near.onlyThrough(rogue)
+	near.isolate(arbiter)
+	near.start(rogue, storage.NewMemory(), 5)
+	near.await(promised, "seat 1 is offered the other branch", func() bool { return near.view(1).Offer != nil })
+	near.run(patience)
+
+	var removesFirst *charter.Move
+	near.intercept = func(_, _ charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.ApprovalAsk)
+		if ok {
+			removesFirst = new(ask.Move)
+		}
+		return ok
+	}
+	near.onlyThrough(rogue, spare)
+	near.isolate(arbiter)
+	near.cutOff(1)
+	near.start(spare, storage.NewMemory(), firstBoot)
+	near.await(promised, "the rival is certified", func() bool { return removesFirst != nil })
+
+	near.switchOff(0)
+	near.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from != arbiter || to != near.seats[2] }
+	near.deliver(rogue, near.seats[1], &frame.ApprovalAsk{Move: *removesFirst})
+	near.deliver(rogue, arbiter, &frame.ApprovalAsk{Move: *removesSecond})
+	near.run(patience)
+	near.intercept = nil
+	if near.run(promised); !near.shard(1).seated && !near.shard(2).seated {
+		t.Fatalf("both honest replicas have given up their logs, for rival moves\n%s", near)
+	}
+	near.expectTruth()
+}
+
+// The arbiter approves a move while it reaches only the rogue, and is evicted. It is back long before `grace` is over.
+// The next arbiter must have heard of that move by then, or it would approve a rival.
+func TestMoveThatAnEvictedArbiterApprovedBecomesKnown(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 6, shortRetention, firstSeeds, movesSoon)
+	u.put(theKey, truth)
+	old, next := u.outside(), u.charter.Outside(0)[1]
+	u.switchOff(2)
+	move, cut := u.withholdMove(), u.nodes[old]
+	u.switchOff(0)
+	u.isolate(old)
+	u.deliver(u.seats[0], old, &frame.ApprovalAsk{Move: *move})
+	u.run(patience)
+	u.start(next, storage.NewMemory(), firstBoot)
+	delete(u.nodes, old)
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(old).Name})
+	u.nodes[old], u.intercept = cut, nil
+	u.await(u.charter.Limits().Grace/2, "the next arbiter knows the move", func() bool { return len(u.nodes[next].charter().Moves(0)) > 0 })
+}
