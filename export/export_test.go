@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/export/exporttest"
 	"quayside.example/ledgerwatch/replica"
@@ -254,4 +255,55 @@ func FuzzImported(f *testing.F) {
 		}
 		h.Merge(history...)
 	})
+}
+
+// A rogue exporter has many true receipts for heads, and can make any true page. It offers them in any order, and
+// leaves out any values. Whatever file it completes is the shard as of the last heads in it.
+func TestHeadsInAnyOrderMakeNoFalseExport(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 0))
+	u, write := churning(t, r)
+	type moment struct {
+		receipt []byte
+		values  map[string]string
+	}
+	var moments []moment
+	for range 8 {
+		moments = append(moments, moment{evidence.File(u.Charter(), u.Heads(0)), maps.Clone(u.Values)})
+		write(r.IntN(replica.RootEvery / 2))
+	}
+	moments = append(moments, moment{evidence.File(u.Charter(), u.Heads(0)), u.Values})
+	u.PageSize = 12
+	completed := 0
+	for range 40 {
+		header := new(export.Header)
+		s, last := export.NewSection(header, 0), moments[0]
+		blocks := []export.Block{{Kind: export.KindHeader, Body: header.Append(nil)}, {Kind: export.KindCharter, Body: u.Charter().File()}}
+		for step := 0; step < 300 && !s.Complete(); step++ {
+			if m := moments[r.IntN(len(moments))]; s.Want() == nil || r.IntN(4) == 0 {
+				if s.TakeHeads(u.Charter(), m.receipt) == nil {
+					blocks, last = append(blocks, export.Block{Kind: export.KindHeads, Body: m.receipt}), m
+				}
+				continue
+			}
+			page := u.Page(0, s.Want())
+			if len(page.Entries) > 0 && r.IntN(20) == 0 {
+				e := &page.Entries[r.IntN(len(page.Entries))]
+				e.HasValue, e.Value = false, nil
+			}
+			if opened, err := s.Open(page); err == nil && s.Take(opened, new(export.Visitor)) == nil {
+				blocks = append(blocks, export.Block{Kind: export.KindPage, Body: page.Append(nil)})
+			}
+		}
+		got, err := read(exporttest.File(append(blocks, export.End([]replica.Link{s.Newest}))), u.Charter())
+		if err != nil {
+			continue
+		}
+		completed++
+		if values := map[string]string{}; !got.applyTo(values) || !maps.Equal(values, last.values) {
+			t.Fatalf("%v\n got %v\nwant %v", got.Report, values, last.values)
+		}
+	}
+	if completed == 0 {
+		t.Fatal("no export was completed")
+	}
 }

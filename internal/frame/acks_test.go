@@ -157,3 +157,26 @@ func FuzzAckCoder(f *testing.F) {
 		}
 	})
 }
+
+// Whatever a rogue leader does to the bytes after its replies, an acknowledgement that decoding lets
+// through completes a receipt that the verifier accepts.
+func TestNoDamagedAcknowledgementCompletesAReceipt(t *testing.T) {
+	s := newScene(t)
+	sound, _ := Encode(s.Checker, s.parcelOfAcks())
+	for i := range sound {
+		for _, b := range []byte{sound[i] + 1, sound[i] - 1, sameAck, newAck + 1} {
+			damaged := bytes.Clone(sound)
+			damaged[i] = b
+			f, _ := s.decode(damaged)
+			p, _ := f.(*Parcel)
+			for k := 0; p != nil && k < len(p.Items); k++ {
+				if p.Items[k].Ack == nil {
+					continue
+				}
+				if _, err := p.Receipt(k).Check(s.Checker); err != nil {
+					t.Fatalf("with byte %d as %d, receipt %d is let through: %v", i, b, k, err)
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,9 @@ func FuzzRogueUnderAmendments(f *testing.F) {
 		m := &mutator{Rand: r, u: u, seat: replica.Seat(r.IntN(charter.Seats)), signsLies: r.IntN(4) == 0, rarity: 10 + r.IntN(200)}
 		m.id, m.disks = u.rogue(m.seat).signer.Member, []*storage.Memory{storage.NewMemory()}
 		u.everyMoment = m.act
-		u.intercept = func(from, to charter.ID, f frame.Frame) bool { return u.checkers[to] == nil || m.intercept(from, to, f) }
+		u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+			return u.checkers[to] == nil || m.intercept(from, to, f)
+		}
 		u.every(moment, m.write)
 		u.every(moment, m.ask)
 		u.every(2*time.Second, m.amend)
@@ -103,10 +106,13 @@ func (u *union) expectCorrectLog(seat replica.Seat) {
 	u.t.Helper()
 	s := u.shard(seat)
 	s.log.Flush()
-	for i, start := range s.log.Checkpoints {
-		end := s.log.Last
-		if i+1 < len(s.log.Checkpoints) {
-			end = s.log.Checkpoints[i+1].Point
+	checkpoints, last := slices.Clone(s.log.Checkpoints), s.log.Last
+	_, err := s.n.Seal()
+	u.must(err)
+	for i, start := range checkpoints {
+		end := last
+		if i+1 < len(checkpoints) {
+			end = checkpoints[i+1].Point
 		}
 		segment := s.signSegment(start, end, 0)
 		u.must(s.n.fill(segment, s.n.Disk, start, 0))

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -85,4 +86,20 @@ func TestMoveThatAnEvictedArbiterApprovedBecomesKnown(t *testing.T) {
 	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(old).Name})
 	u.nodes[old], u.intercept = cut, nil
 	u.await(u.charter.Limits().Grace/2, "the next arbiter knows the move", func() bool { return len(u.nodes[next].charter().Moves(0)) > 0 })
+}
+
+// A leaver must know what it has certified from the moment that it starts.
+func TestLeaverThatRestartsApprovesNoRival(t *testing.T) {
+	t.Parallel()
+	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	near.withholdMove()
+	rival := far.withholdMove()
+	near.switchOff(0)
+	ask := func() { near.deliver(near.seats[0], near.seats[1], &frame.ApprovalAsk{Move: *rival}) }
+	near.every(moment, ask)
+	for seed := range uint64(3) {
+		near.losePower(1, 2+seed)
+		ask()
+		near.keep(time.Second, "it has approved nothing", func() bool { return near.node(1).charter().Roster(0).Number == 0 })
+	}
 }

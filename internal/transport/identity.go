@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/program"
@@ -75,7 +76,12 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 func (t *Transport) admit(member *charter.Member, state tls.ConnectionState) error {
 	build := program.Parse(state.PeerCertificates[0].Subject.CommonName)
 	err := t.cfg.Build.Admits(build, t.charter().Rules())
-	if before, _ := t.builds.Swap(member.ID, build); err != nil && before != build {
+	if t.builds.Store(member.ID, build); err == nil {
+		return nil
+	}
+	// Once an hour, whatever it names: a rogue could otherwise fill the log.
+	hour := time.Now().Truncate(time.Hour).Unix()
+	if before, _ := t.refusedIn.Swap(member.ID, hour); before != hour {
 		t.log.Warn("refusing a member", "member", member.Name, "why", err)
 	}
 	return err

@@ -103,6 +103,7 @@ type Transport struct {
 	routesFile *routesFile                   // or nil
 	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
 	builds     sync.Map                      // a charter.ID to its program.Build
+	refusedIn  sync.Map                      // a charter.ID to the hour in which its refusal was last logged
 	inbound    inbound
 	sweepers   []*Sweeper
 	sent       counters

@@ -3,11 +3,13 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -625,5 +627,32 @@ func benchmarkIdle(b *testing.B, size int) {
 		for _, c := range clients {
 			_ = c.Close()
 		}
+	}
+}
+
+type countedRecords struct {
+	slog.Handler
+	atomic.Int64
+}
+
+func (c *countedRecords) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo
+}
+
+func (c *countedRecords) Handle(context.Context, slog.Record) error {
+	c.Add(1)
+	return nil
+}
+
+// A member chooses the build that it names, and can name another each time that it connects.
+func TestChangingBuildsDoNotFillTheLog(t *testing.T) {
+	u, logged := newUnion(t), &countedRecords{Handler: slog.DiscardHandler}
+	server, rogue := u.start(s1, func(c *Config) { c.Logger = slog.New(logged) }), u.start(s2)
+	for i := range 20 {
+		cert := must(certificate(u.keys[s2], program.Build{Version: fmt.Sprint(i), Commit: "unknown"}))
+		hangsUp(t, rogue.dial(t, server, func(c *tls.Config) { c.Certificates = []tls.Certificate{cert} }), nil)
+	}
+	if n := logged.Load(); n == 0 || n > 2 { // an hour may end meanwhile
+		t.Errorf("it has logged %d lines", n)
 	}
 }
