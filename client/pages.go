@@ -14,7 +14,8 @@ import (
 )
 
 // pageWait is how long one replica has to itself, before the next is asked as well.
-const pageWait = time.Second
+// It allows for a few asks before it at a busy server.
+const pageWait = 3 * time.Second
 
 // MaxPrefix bounds the prefix of a listing or an export.
 const MaxPrefix = replica.MaxKey - 8

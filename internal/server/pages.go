@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -10,8 +11,8 @@ import (
 )
 
 // Listings and exports read whole shards, and must hold up nobody. So a server reads one page at a time, off
-// its own goroutine, and then rests for as long as that took. A busy processor or disk makes the reading slower,
-// and so the rest longer too. Firms take turns. The server keeps nothing for a walk between two pages.
+// its own goroutine, and then rests: for as long as that took, and far longer if its processors are filling up.
+// Firms take turns. The server keeps nothing for a walk between two pages.
 type pages struct {
 	waiting charter.PerFirm[[]pageAsk]
 	turn    int
@@ -73,8 +74,23 @@ func (n *Node) readPage(now time.Duration) {
 			n.send(ask.from, answer)
 			// Only a tick ends a rest, so what it comes late is made up for.
 			ended := n.Host.Now()
-			p.reading, p.readAt = false, max(p.readAt, now-TickEvery)+2*(ended-now)
+			p.reading, p.readAt = false, max(p.readAt, now-TickEvery)+ended-now+n.restAfter(ended-now)
 			n.readPage(ended)
 		}
 	})
+}
+
+// The rest grows by the same factor for each step of load between these.
+const (
+	roomyLoad, fullLoad = 0.5, 0.75
+	fullRest            = 64 // times the reading
+)
+
+// restAfter returns how long to rest after reading for a time.
+func (n *Node) restAfter(took time.Duration) time.Duration {
+	if n.Load == nil {
+		return took
+	}
+	fullness := min(max(n.Load()-roomyLoad, 0)/(fullLoad-roomyLoad), 1)
+	return max(took, min(time.Duration(float64(took)*math.Pow(fullRest, fullness)), longPageRest))
 }

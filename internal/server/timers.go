@@ -135,5 +135,10 @@ const (
 // dragsAfter is how long a move may take before others are tried as well, or instead.
 const dragsAfter = 10 * time.Minute
 
-// pageAskLasts is how long an ask for a page may wait: pages.go. Its sender has long since asked the other replicas too.
-const pageAskLasts = 5 * time.Second
+// Listings and exports: pages.go.
+const (
+	// pageAskLasts is how long an ask may wait. By then its sender has asked the other replicas too.
+	pageAskLasts = 8 * time.Second
+	// longPageRest lets an export go on however busy the machine is.
+	longPageRest = 400 * time.Millisecond
+)
