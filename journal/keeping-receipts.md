@@ -1,5 +1,7 @@
 # Receipts and confirmation for every caller
 
+> **Current.**
+
 **The problem.** Only HTTP and the Go client gave receipts, and only the Go client could wait for confirmation. Most programs use etcd's API, and keep nothing that it returns. All of this is c320621.
 
 **Confirming one result.** The client's `Confirm` waits for every receipt so far. In a gateway that would tie each caller to all 2,000 shards: one replica down anywhere, and nothing is ever confirmed. A result now points to its own
