@@ -19,6 +19,19 @@ a bound on the page's new size, and a way to cut a page, for a case that only a 
 
 One file with the shards' blocks interleaved was preferred to a file for each shard. An auditor gets one thing, and several servers still read at once.
 
+## What it costs
+
+`docs/export.sh 200000 1024 2000` runs four servers, their gateways, 2,000 operations a second of the peak mix, and one export after another, all on three shared cores. Each row is three runs of a minute.
+
+| | A read's median, ms | Its p99, ms | One export, s |
+|---|---|---|---|
+| No export | 5 to 9 | 15 to 22 | |
+| A server rests for as long as it has read (9ed321a) | 22 to 23 | 71 to 74 | 5 to 10 |
+| And up to 64 times as long, as its processors fill | 22 | 42 to 43 | 9 to 15 |
+
+We had thought that half a core for each server was modest. On this machine it is two cores of three. Resting by the load mends the tail, and not the median. That is probably the batch interval, which lengthens when the processors are crowded,
+whoever crowds them; the gateway and the command use the same cores here, and do not rest. No call failed or was wrong.
+
 ## What a prefix cannot hide
 
 Keys are placed by hash. To show that no key with a prefix is missing, a file must show that every other key lacks it, and the shard's chain of versions cannot be followed past a version that is hidden. The alternative was a file that is complete on the exporter's
