@@ -1,12 +1,15 @@
 package server
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -101,5 +104,48 @@ func TestLeaverThatRestartsApprovesNoRival(t *testing.T) {
 		near.losePower(1, 2+seed)
 		ask()
 		near.keep(time.Second, "it has approved nothing", func() bool { return near.node(1).charter().Roster(0).Number == 0 })
+	}
+}
+
+// As in TestCommitAfterASnapshotConfirmsNoEarlierReply, but the one that replied, or its witness, loses power on the way.
+func TestRestartsAroundASnapshotConfirmNoUndoneWrite(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		side := func(leader replica.Seat) *union {
+			u := bootUnion(t, longRetention, firstSeeds)
+			u.put(theKey, truth)
+			u.readOften(10)
+			u.rogue(0)
+			u.switchOff(3 - leader)
+			u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Ping](f) })
+			u.shard(0).logEvent(replica.Transfer, leader)
+			u.await(patience, "the honest replica leads", func() bool { return u.view(leader).Lead == leader })
+			return u
+		}
+		near, far, r := side(2), side(1), rand.New(rand.NewPCG(seed, 0))
+		near.writeMuch()
+		near.shard(2).logEvent(replica.Checkpoint, 0)
+		receipt := far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("far")}).Signed()
+		near.takeIn(far, near.seats[1])
+		near.switchOff(0)
+		near.expectExposure()
+		for i := range uint64(1 + r.IntN(5)) {
+			if r.IntN(2) == 0 {
+				for end := near.now + patience; near.now < end && near.shard(1).replica.Installed() == 0; {
+					near.step()
+				}
+			}
+			near.run(time.Duration(r.IntN(1<<r.IntN(9))) * moment)
+			seat := replica.Seat(1 + r.IntN(2))
+			if r.IntN(3) == 0 {
+				near.shard(seat).logEvent(replica.Checkpoint, 0)
+			}
+			near.losePower(seat, 30+i)
+		}
+		near.expectTruth()
+		near.readOften(10)
+		near.confirm()
+		near.session.Hold(receipt)
+		near.keep(promised, fmt.Sprint("the undone write is not confirmed, with seed ", seed), func() bool { return near.session.Awaits(near.now) || near.session.Missed() > 0 })
 	}
 }
