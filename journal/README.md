@@ -3,8 +3,44 @@
 One file for each design decision: the problem, the options with their numbers and commits, and what we got wrong.
 A figure is measured unless it is marked as arithmetic.
 
-Entries keep the words of their day. A *fellow* is now a peer, a *prompt* a local event, an *exhibit* a proof node, a *full form* a self-contained segment, the *lobby*
-the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join request and grant, a *beat* the batch interval, and package `thrift` is `tuning`.
+Each entry is marked at its top as *current*, *partly superseded* or *superseded*, and by what. Apart from that mark, an entry says what we believed when we wrote it.
+
+## Ten to read first
+
+Read [the concepts](../docs/concepts.md), and then these in order.
+
+1. [who-audits.md](who-audits.md): why the witnesses are the shard's own replicas, and are sent only inputs.
+2. [replayable-raft.md](replayable-raft.md): how etcd's Raft became a pure function that anyone can replay.
+3. [vouchers.md](vouchers.md): why a server that restarts must ask to join, and what it may then vote for.
+4. [verify-then-act.md](verify-then-act.md): the present design, what it replaced, and what it costs.
+5. [oracle.md](oracle.md): why tens of thousands of passing runs had shown so little, and how runs are judged now.
+6. [third-signature.md](third-signature.md): three rounds of patches to moving a seat, and the one rule that replaced them.
+7. [two-hops.md](two-hops.md): a faster design, built and measured, and dropped because it broke two promises.
+8. [coming-back.md](coming-back.md): how being slow made more work, when a firm returned at peak load.
+9. [history.md](history.md): how a record's history outlives the logs, on no single firm's word.
+10. [own-log.md](own-log.md): why we wrote a log of our own, after trying not to.
+
+## How the first design failed
+
+The first design (last at f721e62) followed PeerReview closely. A replica acted on each message at once, a client accepted the leader's signature alone, and witnesses replayed the log afterwards.
+But an honest server can lose its disk, and must then be able to clear itself. So any server could answer a demand for its log by saying that it was lost. Together those gave a rogue a way out: **act, and then plead loss**.
+
+We met that one case at a time, and mended each with a mechanism of its own: for [a lost log](lost-logs.md), for [a lie signed at an old position](choosing-a-position.md), for [a restart from an invented disk](agreement.md),
+for [two lost disks in turn](testimony.md), and for [a witness with no records](second-opinion.md). Each review found new holes in the gaps between them. We wrote then that we had "mended each attack, and not its kind", and went on doing so.
+
+Meanwhile [the simulator](simulator.md) passed tens of thousands of runs. It judged the rogue's conduct, and not what clients were told. It skipped the history of any shard that was lied on, and about half of its runs ended in an excuse that we had added
+when some seed failed. Its rogues did only what we had thought of.
+
+**A review from outside found the failure, with tests.** One firm could erase a shard, plant records under an honest client's name, stop a shard for good, serve stale reads, or have a write applied twice. It stayed trusted, and left no proof.
+We then rewrote the simulator to [judge by outcomes, with a rogue that has no script](oracle.md). In 1,200 runs of the unchanged protocol it found split brains and erased writes by itself.
+
+The [second design](verify-then-act.md) removes the cause. Nothing is acted on until it has been replayed, and two firms sign every result. A lie that nobody has acted on does no harm, so the plea of loss needs no conditions, and all those mechanisms went.
+[traps.md](../docs/traps.md) lists each attack with the test that now holds it off.
+
+## All entries
+
+Entries keep the words of their day. A *fellow* is now a peer, a *hail* and a *voucher* a join request and grant, a *full form* a self-contained segment, a *beat* the interval between batches, and package `thrift` is `tuning`.
+A *prompt* is an input that logs one of a server's own decisions, such as a time-out. An *exhibit* is a node of the state trie in a proof. The *lobby* and a *crowd* are the queues in which requests wait, for a server and for a shard.
 
 **Accountability**
 
@@ -16,7 +52,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [catching-up-again.md](catching-up-again.md): a witness that is behind, now that its replica waits for it.
 - [who-audits.md](who-audits.md): replicas as witnesses, and a feed of inputs.
 - [replayable-raft.md](replayable-raft.md): etcd's Raft as a pure function with checkpoints.
-- [catching-up.md](catching-up.md): what that costs on a busy machine, and the cheaper remedies that now come first.
+- [catching-up.md](catching-up.md): what catching up cost the first design on a busy machine, and the remedies that we tried.
 - [abusing-moves.md](abusing-moves.md): what rogues could do with amendments and moves.
 - [gossip.md](gossip.md): who hears of suspicions and proofs in a large union.
 
@@ -29,7 +65,7 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [state-trie.md](state-trie.md): state roots, their storage, and snapshots.
 - [history.md](history.md): versions that outlive the logs, and the writes that a fork discards.
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
-- [one-log.md](one-log.md): Pebble's log as the only one, since replaced by
+- [one-log.md](one-log.md): Pebble's log as the only one, since replaced.
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes.
 - [placement.md](placement.md): which servers hold a shard.
@@ -57,14 +93,14 @@ the admission queue, a *crowd* a proposal queue, a *hail* and a *voucher* a join
 - [oracle.md](oracle.md): judging runs by their outcome, and a rogue that follows no script.
 - [replaced-tests.md](replaced-tests.md): which tests the second design replaced, and what holds their promises now.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
-- [baseline.md](baseline.md): the figures that later versions are measured against.
+- [baseline.md](baseline.md): the first figures, of the first design.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
 - [beats.md](beats.md): reading all connections at once, and not as frames come.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
 - [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
 
-**Superseded: mechanisms of the first design**
+**Mechanisms of the first design, all superseded**
 
 - [one-remedy.md](one-remedy.md): the full form, whatever has stopped an audit.
 - [stamps.md](stamps.md): a wiped or new witness does not replay what others have.

@@ -1,5 +1,7 @@
 # Abusing amendments and moves
 
+> **Partly superseded** by [third-signature.md](third-signature.md) and [verify-then-act.md](verify-then-act.md): one firm can no longer make rival moves, and a stream's age and backing a snapshot are gone. The other mends stand, and what members do about two firms' rivals is now in `internal/dispute/conflicts.go`.
+
 Amendments and moves were attacked by someone who had not written them, first as one firm and then as two. No attack gave
 a proof against an honest server. Each row has a test that failed before its fix, in
 [usurping_test.go](../internal/server/usurping_test.go) unless it says otherwise.

@@ -1,6 +1,6 @@
 # Attacks on founding by agreement
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): a witness now starts only at a certified checkpoint, so no stream is founded by agreement. The code that this describes is at f721e62.
 
 ## The problem
 

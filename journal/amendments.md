@@ -1,5 +1,7 @@
 # Amending a charter
 
+> **Partly superseded** by [third-signature.md](third-signature.md) and [upgrades.md](upgrades.md): a move now takes a third signature, and the firms, their keys and the time limits can be amended.
+
 ## The problem
 
 Servers come and go, keys leak, and a shard can wait for a server that will never return. Yet there is no master to

@@ -1,5 +1,7 @@
 # A signed write applies at most once
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): a client now never signs a write anew. The table of sessions stands.
+
 ## The problem
 
 A client must be able to retry blindly, and a rogue must not be able to play an old signed write again, ever. The

@@ -1,5 +1,7 @@
 # Data beyond memory, and what storage costs
 
+> **Partly superseded** by [files.go](../internal/storage/files.go): recycled files, which this turns down, are now built. Reading ahead and the caches stand.
+
 ## The problem
 
 With data larger than memory a union served 40% of what it did when empty ([own-log.md](own-log.md)), and that was without a cap on

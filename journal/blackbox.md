@@ -1,5 +1,7 @@
 # Checking from outside
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): no lie is excused any more, and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
+
 ## The problem
 
 The tests share code and assumptions with the store. An earlier checker did not, but it was never kept, its search timed out on a hot

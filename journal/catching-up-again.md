@@ -1,5 +1,7 @@
 # Catching up, when the replica waits for its witness
 
+> **Partly superseded** by [coming-back.md](coming-back.md): a witness that has been away now skips first, and replays the gap later from the feed. The first three steps of "What it does now" stand for one that has missed little.
+
 ## The problem
 
 A replica now acts only on what its witness has replayed. So after a restart or an absence the shard is short of it until the witness has caught up, and that was background work before.

@@ -1,5 +1,7 @@
 # Catching up on a busy machine
 
+> **Partly superseded** by [catching-up-again.md](catching-up-again.md) and [coming-back.md](coming-back.md): stamps, slow beats and challenges as the way to catch up have gone. Asking for the feed again stands.
+
 ## The problem
 
 Whatever stops an audit, the remedy is the full form ([one-remedy.md](one-remedy.md)). We had only timed that on machines with room to

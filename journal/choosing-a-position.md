@@ -1,6 +1,6 @@
 # The liar chooses where to sign
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): a result now needs a second firm's signature, so clients check no ages and witnesses keep no deadlines. The code that this describes is at f721e62.
 
 ## The problem
 

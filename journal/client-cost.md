@@ -1,5 +1,7 @@
 # What the Go client costs
 
+> **Partly superseded** by [pace.go](../internal/loop/pace.go) and cfbdce3: the fixed 3 ms, the kernel's timer and writing receipts ahead of their sync have gone.
+
 ## The problem
 
 On one machine the load generator shares the servers' cores, and an operation's wait includes whatever its client adds. At 190,000

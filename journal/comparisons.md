@@ -1,5 +1,7 @@
 # Comparing with etcd, and with no accountability
 
+> **Current.** The gateway has since learnt to return the old value ([any-txn.md](any-txn.md)).
+
 Measurements are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was busy with other work. They show
 that the instruments work, and are not results.
 

@@ -1,5 +1,7 @@
 # Connections
 
+> **Current.**
+
 ## The problem
 
 Every message crosses the transport, so its cost per frame is part of the number that matters. Its peers may be

@@ -1,5 +1,7 @@
 # The console and monitoring
 
+> **Current.**
+
 ## The problem
 
 An operator must see at a glance whether any of 1,000 servers is in trouble, and an auditor must be able to read a proof.

@@ -1,5 +1,7 @@
 # Trying the units and the dashboard
 
+> **Current.** The trial was of the first design.
+
 **Problem.** The files in `deploy/` had been written and never run. A unit that takes away nearly every privilege can fail in ways that
 no test of the program shows: ours makes raw system calls, sets timers in the kernel, and locks and preallocates files.
 

@@ -1,5 +1,7 @@
 # A planned stop needs one grant
 
+> **Current.** The model has since gained the farewell.
+
 ## The problem
 
 Every start needed both other seats' grants. So while one firm was down, no other could restart a server without stopping each shard that the two share.

@@ -1,5 +1,7 @@
 # What a gateway costs
 
+> **Partly superseded** by cfbdce3 and [pace.go](../internal/loop/pace.go): the ballast, the pacing of callers and the fixed 3 ms have gone. Our own gRPC server, the raw socket calls and the early get stand.
+
 ## The problem
 
 The comparison with etcd counts the gateways' processor time. At 30,000 operations a second each of eight gateways

@@ -1,5 +1,7 @@
 # The gateway
 
+> **Partly superseded** by [any-txn.md](any-txn.md): `prev_kv` and every Txn on one key now work, and Node's callers get another code for an unknown outcome.
+
 ## The problem
 
 Applications written for etcd must work unchanged, on a store that has no transactions, and must never apply a

@@ -1,5 +1,7 @@
 # Gossip and suspicion in a large union
 
+> **Current.** The figures are of the first design.
+
 ## The problem
 
 Suspicion is first-hand (R12), and at first every server wanted it: each fetched every overdue challenge that it heard of,

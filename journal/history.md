@@ -1,5 +1,7 @@
 # History that outlives the logs
 
+> **Current.**
+
 ## The problem
 
 We tried the store as a clearing union would. One firm deleted another's record, and an hour later, when the logs had been released, the key looked exactly like one that had never

@@ -1,5 +1,7 @@
 # The lab: faults, load and checking
 
+> **Current.**
+
 Measurements are from a 32-core AMD EPYC virtual machine (128 GiB, one virtual disk) that was also doing other work.
 
 ## Partitions are routes

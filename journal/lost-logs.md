@@ -1,6 +1,6 @@
 # Lost logs, and restarts from invented ones
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): nobody acts on a message before replaying it, so an admission of loss needs no bearing out, and pledges and founding have gone. The code that this describes is at f721e62.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One remedy for a stuck audit
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): a stuck witness now asks for the feed or a segment, and challenges only as a last resort ([coming-back.md](coming-back.md)). The code that this describes is at f721e62.
 
 ## The problem
 

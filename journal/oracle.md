@@ -1,5 +1,7 @@
 # An oracle without excuses, and a rogue without a script
 
+> **Partly superseded** by [receipts-after-moves.md](receipts-after-moves.md) and [third-signature.md](third-signature.md): two faults that this leaves open are mended there: `Confirm` after a snapshot, and rival moves when an arbiter is replaced. The oracle and the rogue stand.
+
 ## The problem
 
 Tens of thousands of seeds had passed, and yet one firm could erase a shard and stay trusted. The simulator could not see that, for two reasons.

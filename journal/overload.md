@@ -1,5 +1,7 @@
 # Overload
 
+> **Current.** The figures before the last section are of the first design.
+
 ## The problem
 
 Past saturation the union collapsed, and stayed down after the load had ended. Requests were read as fast as they came

@@ -1,5 +1,7 @@
 # Placing shards
 
+> **Current.**
+
 ## The problem
 
 One signature and one write cover everything that a server has for a peer, so batching pays only if a server

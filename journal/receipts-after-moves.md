@@ -1,5 +1,7 @@
 # Confirming a receipt after seats have moved
 
+> **Current.**
+
 ## The problem
 
 `chaos --seed 2 --absence 5s` failed in most runs at 03a5866. No write was lost, but clients gave up true receipts, so `Confirm` failed with no loss to explain it.

@@ -1,5 +1,7 @@
 # Tests that the second design replaced
 
+> **Current.**
+
 A fault test may be replaced only by one as strict. The replacements were checked by someone who did not write them,
 against the first design at f721e62:
 

@@ -1,5 +1,7 @@
 # A Raft that can be replayed
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): a read now waits for an acknowledgement that repeats the root of its result, and not for any later one. The rest stands.
+
 ## The problem
 
 A witness must get, byte for byte, the outputs that the server got, starting from any checkpoint. If it ever does not,

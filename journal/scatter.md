@@ -1,5 +1,7 @@
 # Narrow against wide scatter
 
+> **Current.** The figures are of the first design.
+
 ## The problem
 
 `scatter` is about how many peers a server shares its shards with ([placement.md](placement.md)). With few, one frame and

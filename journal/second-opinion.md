@@ -1,6 +1,6 @@
 # A second opinion for a witness with no records
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): a witness with no records now starts at a certified checkpoint, and takes nothing on trust. The code that this describes is at f721e62.
 
 ## The problem
 

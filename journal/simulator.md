@@ -1,5 +1,7 @@
 # The simulator
 
+> **Partly superseded** by [oracle.md](oracle.md): all that this says of judging and of excuses has gone, and its findings are of the first design. The simulator itself stands.
+
 ## The problem
 
 P3 and P4 are about every order in which crashes, lost disks and lies can meet. Tests on real processes try a few

@@ -1,6 +1,6 @@
 # Stamps: not replaying what others have replayed
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): certificates on checkpoints have replaced stamps. The code that this describes is at f721e62.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The state trie, its storage, and snapshots
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): an offer is now replayed before any record is fetched, so a rogue has no way to offer the snapshot under "Limits". The trie, its storage and the fetch stand.
+
 ## The problem
 
 A witness must compare a root with its own, and a verifier must replay from a root with a few exhibits. Any root of

@@ -1,6 +1,6 @@
 # Two lost disks in turn
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): no reply needs bearing out, so there are no testimonies. The code that this describes is at f721e62.
 
 ## The problem
 

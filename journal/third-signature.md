@@ -1,5 +1,7 @@
 # A move takes a third signature
 
+> **Current.**
+
 ## The problem
 
 Two of a shard's three replicas could move the third's seat. Two such pairs may have only the rogue in common. So a rogue that forked during a partition could join each

@@ -1,5 +1,7 @@
 # The trie's shape, and how often to take roots
 
+> **Current.**
+
 ## The problem
 
 Every root rewrites the path to each key that changed. At a million keys that logged twice as many bytes as the 1 KiB

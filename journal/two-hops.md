@@ -1,5 +1,7 @@
 # Receipts in two hops or three
 
+> **Current.**
+
 ## The problem
 
 A result crosses between firms three times after it reaches the leader: to a follower, back, and to the client. Each crossing costs a

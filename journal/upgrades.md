@@ -1,5 +1,7 @@
 # Upgrading a union that cannot stop
 
+> **Current.**
+
 ## The problem
 
 With a new rules version every server refused its own disk, so a union could not outlive its first release. And a build that differed without saying so joined, and left

@@ -1,5 +1,7 @@
 # The second design: nothing on one firm's word
 
+> **Partly superseded** by [third-signature.md](third-signature.md) and [journal.go](../internal/witness/journal.go): only in how a move is approved, and in how a witness stores its digests. This is the present design.
+
 ## The problem
 
 At f721e62 one rogue firm could do each of these, stay trusted, and leave no proof:

@@ -1,5 +1,7 @@
 # Restarts, vouchers and floors
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md), [moving-seats.md](moving-seats.md) and [farewell.md](farewell.md): streams are now numbered in place of displacing each other, a proof does waive a grant, and a planned stop needs only one. The floor stands.
+
 ## The problem
 
 A server cannot tell that its disk is an old copy. If it signs on from there it forks its own log, and if it votes it

@@ -1,6 +1,6 @@
 # Authenticators that wait while their witness restarts
 
-*Superseded by [verify-then-act.md](verify-then-act.md). The code that this describes is at f721e62.*
+> **Superseded** by [verify-then-act.md](verify-then-act.md): nothing is acted on before it is verified, so an authenticator that waits is no longer kept across a restart. The code that this describes is at f721e62.
 
 ## The problem
 

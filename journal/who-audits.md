@@ -1,5 +1,7 @@
 # Who audits, and from what
 
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): a follower's feed now goes with each acknowledgement too, as the leader replays it first. Replicas as witnesses, and the feed of inputs, stand.
+
 ## The problem
 
 PeerReview (Haeberlen, Kouznetsov and Druschel, SOSP 2007) has each witness download a server's whole log and keep a
