@@ -56,7 +56,10 @@ Six arrays had been sized by the number of firms at start-up, and the first fram
 ## Restoring
 
 Restoring by hand had left every server suspected, since each witness had verified more of its peers than their copies held. A waiver already lets a shard's servers start from any disk. So a restore is a waiver for
-every shard, and the servers needed no new rule.
+every shard, and we thought that the servers needed no new rule.
+
+They needed one. A rogue keeps signatures from after the backup, and could show one to each honest replica at any later time: both took it for a lost disk, and gave up their logs together.
+A signature does not say when it was made, so streams under a waiver are now numbered from that waiver's roster, and a lower number shows no loss. That costs four more bytes wherever such a stream is named.
 
 The danger was in choosing the seats. A shard whose seats had moved would restart on servers that have no copy of it, and come up empty. So the command reads the copies' manifests, and
 demands two for each shard from one roster. Any two include one that has each acknowledged write, which is also what gives the time in the amendment.

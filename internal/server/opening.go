@@ -42,11 +42,15 @@ func (s *shard) open(in *replica.Input) {
 		peer.sent, peer.awaits = watched{}, nil
 	}
 	maps.DeleteFunc(s.n.routes, func(r route, _ transport.Peer) bool { return r.shard == s.id })
-	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown) + 1, Incarnation: s.n.incarnation}
+	in.Kind, in.Stream = replica.KindOpen, chain.StreamID{Number: max(s.replica.Stream().Number, s.opening.shown, s.numbersFrom()) + 1, Incarnation: s.n.incarnation}
 	s.opening.shown, s.opening.shownBy = 0, [charter.Seats]bool{}
 	s.opening.caughtUp, s.rejoinAt, s.rejoinWait = false, 0, 0
 	s.step(in, arrival{})
 }
+
+// numbersFrom returns the number above which streams are opened under the last waiver. A waiver accepts a disk as
+// it is, so a signature from before it shows no loss. Only its stream's number can tell that it is from before.
+func (s *shard) numbersFrom() uint64 { return s.roster.Waiver() << 32 }
 
 func (s *shard) openIntact() { s.open(&replica.Input{Continues: s.replica.Stream()}) }
 
@@ -71,8 +75,8 @@ func (n *Node) reminded(from charter.ID, f *frame.Reminder) {
 		return
 	}
 	_, last, known := s.log.Span(signed.Stream.ID())
-	// A blank opening has superseded all lower numbers, whatever became of them.
-	if known && signed.Position <= last.Position || signed.Stream.Number < s.replica.Line().Start {
+	// A blank opening has superseded all lower numbers, whatever became of them, and so has a waiver.
+	if known && signed.Position <= last.Position || signed.Stream.Number < max(s.replica.Line().Start, s.numbersFrom()) {
 		return
 	}
 	if s.opening.shown == 0 {

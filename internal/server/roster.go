@@ -58,7 +58,9 @@ func (s *shard) keepUp() {
 	if edition != s.replica.Edition() {
 		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
 	}
-	s.reopenIfDue(s.n.Host.Now())
+	if s.reopenIfDue(s.n.Host.Now()); s.seated && s.replica.Stream().Number < s.numbersFrom() {
+		s.openIntact()
+	}
 	if l := s.n.learning.of[s.id]; l != nil && s.seated {
 		s.snapshot = l.snapshot // the first offer will differ from it by little
 		s.n.learning.forget(l)
