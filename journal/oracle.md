@@ -155,8 +155,8 @@ The first sweep also had two seeds in which an old disk, after several losses, s
 We then had the arbiter crash in three of ten such partitions, so that the two sides often meet with no move made. Seeds 1 to 5,000 then found two more faults.
 
 - **A shard did not serve again after a proof.** A follower had restarted, and held what its leader lacked. It would give that up only after an election, and below its floor it could call none. It now gives way at once.
-- **`Confirm` passed for a write that was erased (2 seeds). This is open, and breaks claim 3.** An honest leader of one branch later installed the other branch's snapshot over what it had committed, within one stream.
-  Its witness took the later commits of that stream to cover its earlier replies.
+- **`Confirm` passed for a write that was erased (2 seeds). That broke claim 3.** An honest leader of one branch later installed the other branch's snapshot over what it had committed, within one stream.
+  Its witness took the later commits of that stream to cover its earlier replies. Now a commit that follows a snapshot vouches for no reply before it.
 
 ### Planted bugs
 
@@ -174,3 +174,4 @@ Now both stayers may forget it at once, and a rogue among them goes back to a pa
 | `move-needs-no-third-signature` | About 80 of 2,000 |
 | `any-successor-approves` | 46 of 1,000 |
 | `leaver-approves-a-rival` | 1 of 2,000 in one build, and none in another. The arbiter must be away, and the rogue must let just the right frame cross |
+| `nuisance-is-not-ignored` | None of 10,000, once other changes had shifted the seeds. A rogue's random choice of frames to ignore seldom spares Raft and hits both kinds of request. Seeds that end in 4 now try just that after the storm, and seed 564 notices it |

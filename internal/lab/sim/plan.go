@@ -55,6 +55,8 @@ type scenario struct {
 	splits bool
 	// waylays has seats move often in half of its runs, with a fault aimed at many of the moves.
 	waylays bool
+	// turnsAway has a rogue that behaves after the storm go on ignoring clients' requests, and nothing else.
+	turnsAway bool
 }
 
 // scenarios is indexed by a seed's last digit.
@@ -63,7 +65,7 @@ var scenarios = [10]scenario{
 	1: {rogueFirms: 1},
 	2: {rogueFirms: 1},
 	3: {rogueFirms: 1},
-	4: {rogueFirms: 1},
+	4: {rogueFirms: 1, turnsAway: true},
 	5: {losses: true, waylays: true},
 	6: {rogueFirms: 1, splits: true},
 	7: {rogueFirms: 1, scripted: true},

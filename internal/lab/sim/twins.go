@@ -62,6 +62,11 @@ type kindSet uint64
 
 func (s kindSet) has(encoded []byte) bool { return s>>(encoded[0]%64)&1 != 0 }
 
+func kindOf(f frame.Frame) kindSet {
+	encoded, _ := frame.Encode(nil, f)
+	return 1 << (encoded[0] % 64)
+}
+
 // someKinds draws none, a few, half or most of the types of frame.
 func (w *world) someKinds() kindSet {
 	a, b, c := w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64()
@@ -211,6 +216,10 @@ func (t *twins) chooseEnding() {
 	case ending == "behaves" && len(t.processes) > 0:
 		t.conduct = conduct{}
 		t.restart(t.anyProcess().disk.Clone())
+		if t.w.turnsAway {
+			t.w.logf("%s turns every client away", t)
+			t.conduct.ignored = kindOf(&frame.Requests{}) | kindOf(&frame.Relay{})
+		}
 	}
 }
 
