@@ -263,6 +263,7 @@ func (f *files) warm(number uint32, size int64) {
 // discard makes a spare of a file that nothing names or reads any more, or else deletes it.
 func (f *files) discard(number uint32) error {
 	file := f.get(number)
+	uncache(file.File)
 	if err := file.Close(); err != nil {
 		return err
 	}

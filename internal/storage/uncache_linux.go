@@ -1,0 +1,14 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// uncache drops a file from the operating system's cache. Linux may hold it in large pieces, and
+// would count a whole piece as written for each small batch that overwrote part of it.
+func uncache(f vfs.File) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) // only a hint
+	}
+}
