@@ -186,7 +186,7 @@ func (w *world) whyNoMove(shard charter.Shard) string {
 	}
 	arbiters := w.charter.Arbiters(shard, move.From)
 	proven := func(id charter.ID) bool { return w.member(id).proven }
-	if successorMay := proven(move.Leaver()) || slices.ContainsFunc(arbiters, proven); successorMay && !w.silent(move.To) {
+	if successorMay := proven(move.Leaver()) || slices.ContainsFunc(arbiters, proven); successorMay && !(w.silent(move.To) && w.silent(arbiters[len(arbiters)-1])) {
 		return ""
 	}
 	if slices.ContainsFunc(arbiters, w.silent) {

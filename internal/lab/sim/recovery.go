@@ -164,7 +164,7 @@ func (r *recovery) look() {
 	}
 	switch {
 	case r.unmet != nil && r.unmet.Promise == spread && r.now <= r.spreadBy:
-		r.heldSince, r.deadline = 0, max(r.deadline, r.spreadBy)
+		r.heldSince = 0
 	case r.unmet != nil && r.now > r.deadline, r.unmet != nil && r.unmet.Promise == refilled && r.now > r.settleBy+r.moveDelay():
 		r.fail()
 	case r.unmet != nil || r.now < r.net.strayUntil:
@@ -182,7 +182,7 @@ func (r *recovery) look() {
 // And a rogue may lie at any time, so a proof has its own minute to spread in.
 func (r *recovery) allowForNews() {
 	moves, proofs := len(r.charter.AllMoves()), len(slices.DeleteFunc(slices.Clone(r.servers), func(m *member) bool { return !m.proven }))
-	if moves > r.moves && r.now > r.settleBy && r.now < r.settleBy+r.stallTime() {
+	if r.phase == settling && moves > r.moves && r.now > r.settleBy && r.now < r.settleBy+r.stallTime() {
 		r.settleBy, r.deadline, r.mostStallers = r.now+recoveryLimit, r.now+recoveryLimit, 0
 	}
 	if proofs > r.proofs {
@@ -192,8 +192,9 @@ func (r *recovery) allowForNews() {
 }
 
 func (r *recovery) checkAll() {
-	r.checkProofs()
+	r.checkAnomalies()
 	r.checkServing()
+	r.checkProofs()
 	r.checkTrust()
 	if r.phase == settling {
 		r.checkLevel()
