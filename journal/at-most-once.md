@@ -28,6 +28,16 @@ A client has eight sessions on a shard, and the whole table 8,192 items, beyond 
 A retry goes through the Raft log again, and is not answered from the table by the leader alone. That is slower, but
 every successful reply then rests on a quorum, with no special case for the witness.
 
+## After a waiver
+
+A reviewer's test showed that a restore takes the table back too. A rogue kept a signed write from after the backup, and applied it again over one that was confirmed later, with no proof.
+Any waiver can do the same. Three mends were weighed, and the last was built:
+
+- Tell the firms to revoke every client's key in the same amendment. That is easily forgotten on a bad day.
+- Refuse writes whose `time` is before the amendment. That trusts clients' clocks, on which nothing else depends.
+- Number writes from the waiver's version times 2⁴⁰, as streams are numbered from it, and refuse lower numbers. It needs no clock and no new field. It costs five bytes a write on a shard that has had a waiver,
+  and a write that was under way at the waiver ends as unknown.
+
 ## What is left
 
 Two processes with one key that start in the same millisecond have one chance in a million of sharing a session, and

@@ -41,6 +41,9 @@ func (e *Edition) Terms(c *charter.Charter, shard charter.Shard) (*charter.Chart
 	if !c.Knows(shard, e.Roster) {
 		return nil, fmt.Errorf("%w: it lacks roster %d of shard %d; get the newest from a gateway", ErrUnknownCharter, e.Roster.Number, shard)
 	}
+	if e.Roster.Waiver() > e.Version { // a leader could otherwise serve under a waiver, and never enact it
+		return nil, fmt.Errorf("%w: roster %d of shard %d comes after amendment %d", ErrUnknownCharter, e.Roster.Number, shard, e.Version)
+	}
 	return terms, nil
 }
 

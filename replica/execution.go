@@ -199,7 +199,7 @@ func (r *Replica) execute(e *execution, index uint64) {
 		if terms := r.gate.terms.At(int(t.version)); terms == nil { // only after an invented checkpoint
 			r.fail(ErrUnknownCharter)
 		} else if terms.May(q.Client, true, q.Key) {
-			f.result = t.once(&q, func() result { return r.write(t, &f, index, &q, terms.Rules()) })
+			f.result = t.once(&q, FirstSeq(terms.Roster(r.gate.Shard)), func() result { return r.write(t, &f, index, &q, terms.Rules()) })
 		}
 	}
 	if r.err == nil {

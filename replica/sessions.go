@@ -11,7 +11,7 @@ import (
 
 // sessions is the table by which a signed write takes effect at most once, ever
 // (R3). A write is either remembered with its result, or refused: because its
-// session said that it was done with it, or because the session is closed.
+// session said that it was done with it, because the session is closed, or because it is from before a waiver.
 // Forgetting only ever closes sessions, so the table is bounded and stays safe.
 // Every list is in ascending order.
 type sessions struct {
@@ -48,10 +48,14 @@ func find[T any, K cmp.Ordered](list *[]T, key func(T) K, fresh T) (element *T, 
 	return &(*list)[i], found
 }
 
+// FirstSeq returns the lowest number that a write may have under a roster. After a waiver the table may have
+// forgotten writes that were applied, so all that were numbered before it are refused.
+func FirstSeq(r charter.Roster) uint64 { return r.Waiver() << 40 }
+
 // once returns the write's result, calling apply only if it has none yet.
-func (t *sessions) once(q *Request, apply func() result) result {
+func (t *sessions) once(q *Request, firstSeq uint64, apply func() result) result {
 	c, _ := find(&t.clients, func(c clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
-	if q.Session <= c.closed {
+	if q.Session <= c.closed || q.Seq < firstSeq {
 		return result{status: Expired, index: c.closed}
 	}
 	s, found := find(&c.open, func(s session) uint64 { return s.id }, session{id: q.Session})

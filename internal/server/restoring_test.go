@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // restoreAfter takes a backup, lets something happen, and starts the union again from the backup.
@@ -72,4 +73,26 @@ func TestDiskThatGoesBackAfterARestoreIsRefilled(t *testing.T) {
 		u.run(patience)
 		u.expectHealth()
 	}
+}
+
+// A restore also rolls back the table of sessions. The rogue has kept a signed write that was applied and
+// confirmed after the backup, and applies it again, over one that was confirmed after the restore.
+func TestWriteFromBeforeARestoreCannotApplyAgain(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	var signed *frame.Requests
+	u.restoreAfter(func() {
+		u.observe(func(_, _ charter.ID, f frame.Frame) {
+			if requests, ok := f.(*frame.Requests); ok && requests.Calls[0].Request.Op == replica.Put {
+				signed = requests
+			}
+		})
+		u.put(theKey, "from before")
+		u.confirm()
+		u.intercept = nil
+	})
+	u.rogue(0)
+	u.deliver(u.client, u.seats[0], signed)
+	u.run(patience)
+	u.expectValue("restored")
 }

@@ -156,6 +156,9 @@ func (s *Session) launch(c *call) {
 
 // number names as many of a shard's waiting writes as its window allows.
 func (s *Session) number(h *shard) {
+	if first := replica.FirstSeq(s.charter().Roster(h.id)); h.next < first {
+		h.next, h.numbered = first, nil
+	}
 	for len(h.numbered) > 0 && h.numbered[0].done == nil {
 		h.numbered[0], h.numbered = nil, h.numbered[1:]
 	}

@@ -188,14 +188,15 @@ func (s *Session) denied(c *call, v *server) {
 	}
 }
 
-// expired ends a write whose session the shard has closed, to make room for others under the same
-// key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
+// expired ends a write from before a waiver, or one whose session the shard has closed to make room for others
+// under the same key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
 func (s *Session) expired(c *call, closed uint64) {
 	h := c.shard
 	if h.session <= closed && closed < 1<<62-1<<41 {
 		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
 	}
-	c.why = "the shard has closed this client's session"
+	s.inquireAnywhere()
+	c.why = "the shard has closed this client's session, or has been through a waiver"
 	s.giveUp(c)
 }
 
