@@ -87,36 +87,52 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 
 // due returns the most urgent seat for which there are successors, and those to invite.
 func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
-	// Equals take turns, each as long as all before it, since the holder of one could keep
-	// it by stalling the other's move. A suspect goes first for the same reason.
-	var first int
+	var dragged int // how many times over the move has taken too long
 	if len(s.successors) > 0 {
-		first = bits.Len64(uint64((now - s.pendingAt) / dragsAfter))
+		dragged = int((now - s.pendingAt) / dragsAfter)
 	}
-	c, most := s.n.charter(), settled
-	for i := range s.roster.Seats {
-		seat := (first + i) % charter.Seats
+	var equals []int
+	var invited [charter.Seats][]charter.ID
+	var most int
+	for seat, holder := range s.roster.Seats {
+		// The holder of one seat could keep it by stalling the move of another. So a suspect goes first.
 		u := s.urgency(seat, now)
-		if u < most || u == settled || u == most && s.n.trusts(s.roster.Seats[seat]) {
+		rank := 2 * int(u)
+		if u == settled {
+			continue
+		} else if !s.n.trusts(holder) {
+			rank++
+		}
+		if rank < most {
 			continue
 		}
-		wanted := 1
-		if len(s.successors) > 0 {
-			wanted += int((now - s.pendingAt) / dragsAfter)
+		if invited[seat] = s.toInvite(seat, u, 1+dragged, now); len(invited[seat]) == 0 {
+			continue
 		}
-		var found []charter.ID
-		for _, id := range c.Successors(s.id, seat) {
-			if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
-				if found = append(found, id); s.outOfReach(id, seat, now) {
-					wanted++
-				}
+		if rank > most {
+			equals, most = nil, rank
+		}
+		equals = append(equals, seat)
+	}
+	if len(equals) == 0 {
+		return 0, nil
+	}
+	// Equals take turns for the same reason, each as long as all before it.
+	leaver = equals[bits.Len(uint(dragged))%len(equals)]
+	return leaver, invited[leaver]
+}
+
+// toInvite returns the first so many successors for a seat that may be counted on.
+func (s *shard) toInvite(seat int, u urgency, wanted int, now time.Duration) (found []charter.ID) {
+	c := s.n.charter()
+	for _, id := range c.Successors(s.id, seat) {
+		if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
+			if found = append(found, id); s.outOfReach(id, seat, now) {
+				wanted++
 			}
 		}
-		if len(found) > 0 {
-			leaver, successors, most = seat, found, u
-		}
 	}
-	return leaver, successors
+	return found
 }
 
 // available reports whether a move's successor may be counted on. One that has
