@@ -78,6 +78,7 @@ A *prompt* is an input that logs one of a server's own decisions, such as a time
 - [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
 - [export.md](export.md): reading a whole shard while it changes, and importing with history.
+- [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.
 - [console.md](console.md): the console, polling, metrics and the OpenAPI file.
@@ -95,6 +96,7 @@ A *prompt* is an input that logs one of a server's own decisions, such as a time
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [baseline.md](baseline.md): the first figures, of the first design.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
+- [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches.
 - [beats.md](beats.md): reading all connections at once, and not as frames come.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.

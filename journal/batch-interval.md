@@ -1,5 +1,7 @@
 # A batch interval that follows the load
 
+> **Current.**
+
 ## The problem
 
 A busy server slept for 7 ms between batches and a busy client for 3, whatever the machine was doing ([beats.md](beats.md)). A request passes three
@@ -58,6 +60,19 @@ Processor time that would have been idle. On a machine of eight cores with four 
 
 So **time for each operation now says little unless the machine is full**. At 30,000 a second on 32 cores a union uses more than etcd does, where it used half.
 A machine that shows 60% busy is not near its limit, either. An idle server is unaffected: it never batched, and does not read the load.
+
+## The long runs
+
+Through gateways at 6,400 a second, 60 s each, at cfbdce3. The figures are the worst gateway's, of reads or of writes. During the first row the host withheld processors: about 110 and 170 s
+of their time in each of two spans of 144 s, against 1 to 4 s later.
+
+| Loopback | The lone caller's read, write | The same with etcd | 2 ms between firms |
+|---|---|---|---|
+| 6.1 / 24.2 | 5.4, 5.6 | 3.8, 3.1 | 11.7 / 44.8 |
+| 5.3 / 10.0 | 5.0, 5.1 | 3.6, 2.9 | 10.2 / 18.7 |
+| 4.7 / 8.6 | 4.4, 4.6 | | 9.9 / 19.2 |
+
+On 240 servers the pace could not do enough: see [performance.md](../docs/performance.md#e-the-intended-shape). With 120 cores it sits at its longest interval and the machines are still 75% busy.
 
 ## Wrong guesses
 

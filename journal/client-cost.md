@@ -1,6 +1,6 @@
 # What the Go client costs
 
-> **Partly superseded** by [pace.go](../internal/loop/pace.go) and cfbdce3: the fixed 3 ms, the kernel's timer and writing receipts ahead of their sync have gone.
+> **Partly superseded** by [batch-interval.md](batch-interval.md) and [gateway-pipeline.md](gateway-pipeline.md): the fixed 3 ms, the kernel's timer and writing receipts ahead of their sync have gone.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What a gateway costs
 
-> **Partly superseded** by cfbdce3 and [pace.go](../internal/loop/pace.go): the ballast, the pacing of callers and the fixed 3 ms have gone. Our own gRPC server, the raw socket calls and the early get stand.
+> **Partly superseded** by [gateway-pipeline.md](gateway-pipeline.md) and [batch-interval.md](batch-interval.md): the ballast, the pacing of callers and the fixed 3 ms have gone. Our own gRPC server, the raw socket calls and the early get stand.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A gateway that overlaps its work, and the tricks that did not pay
 
+> **Current.**
+
 Every variant here is in f73b962, behind the `TRIAL_` variables of `internal/trial`. Latencies are a read's median / p99 in ms.
 
 ## The problem

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"encoding/json"
 	"log/slog"
 	"net"
 	"os"
@@ -64,6 +65,70 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 					t.Fatal("a forged write was let in")
 				}
 			})
+		}
+	}
+}
+
+// A client of a large union has several sweepers, and another goroutine writes its larger batches.
+func TestSeveralSweepersKeepEachServersFramesInOrder(t *testing.T) {
+	const each, rounds = 5, 40
+	c, keys := chartertest.New(4, 2*serversEach, 2, 1)
+	routes, addresses := filepath.Join(t.TempDir(), "routes"), map[string]string{}
+	open := func(id charter.ID) *Loop {
+		l, err := Open(Config{Charter: c, Key: keys[id], Listen: "127.0.0.1:0", Routes: routes, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = l.Close() })
+		return l
+	}
+	servers := c.Servers()[:4]
+	for _, id := range servers {
+		l := open(id)
+		addresses[c.Member(id).Name] = l.net.Addr().String()
+		echo := func(from transport.Peer, f frame.Frame) { l.Send(from, &frame.Busy{Batch: f.(*frame.StatusAsk).Round}) }
+		go func() {
+			for {
+				select {
+				case e := <-l.Events:
+					e.Run(echo)
+				case <-l.stop:
+					return
+				}
+			}
+		}()
+	}
+	file, _ := json.Marshal(addresses)
+	if err := os.WriteFile(routes, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	client := open(c.Clients()[0])
+	if len(client.sweepers) != maxSweepers {
+		t.Fatalf("the client has %d sweepers", len(client.sweepers))
+	}
+	next, deadline := map[charter.ID]uint64{}, time.After(time.Minute)
+	for round := range rounds {
+		client.SetInterval(time.Duration(min(round%10, 1)) * time.Millisecond)
+		var frames []frame.Outgoing
+		for i := range each {
+			for _, id := range servers {
+				frames = append(frames, frame.Outgoing{To: transport.Peer{Member: id}, Frame: &frame.StatusAsk{Round: uint64(round*each + i)}})
+			}
+		}
+		client.SendSoon(frames)
+		for missing := len(frames); missing > 0; {
+			select {
+			case e := <-client.Events:
+				e.Run(func(from transport.Peer, f frame.Frame) {
+					if got := f.(*frame.Busy).Batch; got != next[from.Member] {
+						t.Fatalf("frame %d came in place of %d", got, next[from.Member])
+					}
+					next[from.Member]++
+					missing--
+				})
+			case <-deadline:
+				t.Fatalf("round %d: %d frames never came", round, missing)
+			}
 		}
 	}
 }
