@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -58,9 +59,11 @@ type earlyGet struct {
 }
 
 func (c *call) getEarly(key []byte) *earlyGet {
-	e := new(earlyGet)
+	// The Txn may succeed and be answered just as the get begins. That must not count as a refusal.
+	e, detached := new(earlyGet), *c
+	detached.caller = webCaller{context.Background()}
 	e.timer = time.AfterFunc(earlyAfter, func() {
-		c.start(client.Op{Kind: client.Get, Key: key}, func(result *client.Result, _ *Problem) {
+		detached.start(client.Op{Kind: client.Get, Key: key}, func(result *client.Result, _ *Problem) {
 			e.mu.Lock()
 			then := e.then
 			e.ended, e.result = true, result
