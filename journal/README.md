@@ -98,6 +98,10 @@ A *prompt* is an input that logs one of a server's own decisions, such as a time
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches.
 - [beats.md](beats.md): reading all connections at once, and not as frames come.
+- [cheaper-replay.md](cheaper-replay.md): the witness's bookkeeping, and where a server's time goes now.
+- [shared-results.md](shared-results.md): a witness that reuses its own replica's results, against full shadow replicas.
+- [smaller-receipts.md](smaller-receipts.md): the bytes of signatures and feeds.
+- [busy-shard.md](busy-shard.md): 30,000 a second on one shard, and a follower that must rejoin it.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
 - [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
