@@ -75,7 +75,8 @@ func (e *execution) changes() []trie.Record {
 // Executions lets the replicas of one shard, on one goroutine and one store, share their effects.
 type Executions struct{ recent [2]*execution }
 
-// ShareExecutions has the replica use s, from its next root or checkpoint on. It changes no output.
+// ShareExecutions has the replica use s, from its next root or checkpoint on. It changes no output, as long as every
+// replica that shares s takes only inputs that the gate admits. With nil, the replica at once offers the others nothing more.
 func (r *Replica) ShareExecutions(s *Executions) { r.shared = s }
 
 func (s *Executions) find(from origin) *execution {

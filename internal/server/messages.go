@@ -106,9 +106,5 @@ func (s *shard) heeds(peer *peerReplica, m *replica.Message, now time.Duration) 
 // outdated reports whether a peer goes by an old charter. The rules make a leader enact the
 // amendments that it has logged, but not log any, and so it could keep a revoked client writing.
 func (s *shard) outdated(peer *peerReplica) bool {
-	if s.n.charter().Version() == 0 {
-		return false
-	}
-	theirs := s.n.witness.Replica(peer.server.id, s.id)
-	return theirs != nil && s.n.disputes.Outdated(theirs.Edition().Version)
+	return s.n.charter().Version() > 0 && s.n.witness.Outdated(peer.server.id, s.id)
 }

@@ -31,6 +31,8 @@ type audit struct {
 	// waiver is that of the roster under which the server last joined. A newer one lets it
 	// start again from any disk.
 	waiver uint64
+	// version is that of the charter which the verified part of its stream goes by.
+	version uint64
 
 	inbox     inbox
 	replay    replay
@@ -260,6 +262,9 @@ func (a *audit) verify() {
 func (a *audit) verified(to signature) {
 	now := a.w.World.Now()
 	a.record.extend(a.replay.unverifiedThrough(to.Position), to, now)
+	if to.Position >= a.replay.editionAt {
+		a.version = a.replay.replica.Edition().Version
+	}
 	if checkpoint, passed := a.replay.verifiedThrough(to.Position, now); passed {
 		a.certifier.newest = checkpointOf{to.stream, checkpoint}
 	}

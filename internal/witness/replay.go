@@ -50,6 +50,7 @@ type replay struct {
 	closed       *inputs
 	checkpoint   chain.Head // that one
 	inadmissible uint64     // the position of an input that the gate refuses, or 0
+	editionAt    uint64     // the position of the last edition that the feed has brought, or 0
 	delivered    uint64     // the position of the last message that was
 }
 
@@ -151,7 +152,12 @@ func (a *audit) stepFeed() (cost int, ok bool) {
 	}
 	in := &item.input
 	if !item.admitted && p.inadmissible == 0 && p.replica.Gate().Input(in) != nil {
+		// The reference is sound only on what the gate admits. From here on the replay serves for a proof, and nothing else.
 		p.inadmissible = p.head.Position + 1
+		p.replica.ShareExecutions(nil)
+	}
+	if in.Kind == replica.KindEdition {
+		p.editionAt = p.head.Position + 1
 	}
 	p.replica.Share(&w.steps)
 	outputs, err := p.replica.Step(a.shard.state, in)
@@ -289,7 +295,7 @@ func (a *audit) restart(from *evidence.Replay) {
 	for i := range from.Due {
 		a.pushOutput(&from.Due[i], wire.Sum(from.Due[i].Entry), now)
 	}
-	p.state, p.replica = rootless, from.Replica
+	p.state, p.replica, a.version = rootless, from.Replica, from.Replica.Edition().Version
 	p.replica.ShareExecutions(&a.shard.executions)
 	if !a.resident() {
 		return

@@ -351,12 +351,19 @@ func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
 	return a != nil && a.grant != nil
 }
 
-// Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed.
+// Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed. It is a correct
+// run, but may be ahead of all that the server has signed, so it must excuse the server nothing.
 func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica {
-	if a := w.find(server, id); a != nil && a.replay.state != contradicted {
+	if a := w.find(server, id); a != nil && a.replay.state != contradicted && a.replay.inadmissible == 0 {
 		return a.replay.replica
 	}
 	return nil
+}
+
+// Outdated reports whether a server's stream of a shard, as far as it is verified, goes by a charter that is too old.
+func (w *Witness) Outdated(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && w.Disputes.Outdated(a.version)
 }
 
 // Behind reports whether a server has signed more of a shard's stream than this witness has replayed.
