@@ -19,6 +19,7 @@ type pacing struct {
 	tickIn     time.Duration
 	activeAt   time.Duration // the last step, or the last return of a peer
 	caughtUpAt time.Duration // when Audit last found nothing left
+	unstuckAt  time.Duration // when the witness last had nothing to catch up on, or had snapshots to wait for
 }
 
 // complaints is what a peer has said of its own backlog.

@@ -117,9 +117,15 @@ func (p *peerServer) silent(now time.Duration) bool {
 	return !p.heard(now) || p.pulse.active && now-p.heardAt > max(silentAfter, 3*p.pulse.worstGap)
 }
 
-// recovering reports whether some shard waits for this server's witness to catch up, or for a snapshot.
-func (n *Node) recovering() bool {
-	return n.witness.CatchingUp() || slices.ContainsFunc(n.shards, func(s *shard) bool { return s.snapshot.fetch != nil })
+// recovering reports whether some shard waits for a snapshot, or for this server's witness to catch up. One
+// rogue could keep a witness from that for ever, and so the server from leading, so it counts only for a while.
+func (n *Node) recovering(now time.Duration) bool {
+	fetching := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.snapshot.fetch != nil })
+	catchingUp := n.witness.CatchingUp()
+	if fetching || !catchingUp {
+		n.unstuckAt = now
+	}
+	return fetching || catchingUp && now-n.unstuckAt < returningFor
 }
 
 // wasPaused reports whether the present tick comes far too late.
@@ -128,7 +134,7 @@ func (n *Node) wasPaused(now time.Duration) bool {
 }
 
 func (n *Node) ping(now time.Duration) {
-	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.recovering()
+	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.recovering(now)
 	if active {
 		every = activePingEvery
 	}
