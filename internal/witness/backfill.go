@@ -195,8 +195,11 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
 	theirs := a.third().record.tip()
 	thirdIsBack := theirs == nil || after.gap.ended-theirs.movedAt < awayAfter && !a.third().needsSegment()
-	settled := len(a.w.turns.holding) == 0 && a.share.segments == 0 && !a.needsSegment() && thirdIsBack
-	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > backfillAfter)
+	settled, wait := !a.w.turns.busy() && a.share.segments == 0 && !a.needsSegment() && thirdIsBack, backfillAfter
+	if len(a.w.turns.waiting) > 0 {
+		wait = backfillAfterTurns
+	}
+	return !a.over() && a.w.Reachable(a.server) && (settled || now-after.gap.ended > wait)
 }
 
 func (all *backfills) of(a *audit) *backfill {
@@ -346,8 +349,9 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 
 // backfillShare returns in how many parts of the time backfilling gets one.
 func (w *Witness) backfillShare() float64 {
-	const roomyShare, fullShare = 1.5, 2.5
-	return roomyShare + w.fullness()*(fullShare-roomyShare)
+	const roomyShare, fullShare = 1.5, 10
+	full := w.fullness()
+	return roomyShare + full*full*(fullShare-roomyShare)
 }
 
 // fillGap adds what a replay has verified to the record.

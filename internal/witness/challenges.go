@@ -142,7 +142,7 @@ func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
 	switch waited := now - c.at; {
 	case waited < strayWait, a.catching.queued, a.gaps(c.stream).Holds(c.Position):
 		return false
-	case a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.record.tip().last.Position && a.w.Reachable(a.server):
+	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.record.tip().last.Position && a.w.Reachable(a.server):
 		if a.w.Reachable(a.server) { // it has that long from its return
 			waited = now - max(c.at, a.catching.unreachableAt)
 		}

@@ -18,8 +18,9 @@ const (
 	idleSegmentEvery = 2 * time.Second
 	// snapshotSegmentEvery is the same while the records that the last one lacked are being fetched.
 	snapshotSegmentEvery = 4 * time.Second
-	// longestTurn bounds a shard's turn to catch up, or a rogue would never let it end.
-	longestTurn = 3 * time.Second
+	// longestTurn bounds a shard's turn to catch up, or a rogue would never let it end. One that is cut
+	// short has been in vain, so this is ample for a snapshot of some minutes' writes on a full machine.
+	longestTurn = 10 * time.Second
 	// Each new stream costs a segment. A server that keeps opening them waits longer each
 	// time, up to maxNewStreamWait, until it has opened none for newStreamsForgotten.
 	minNewStreamWait, maxNewStreamWait = 50 * time.Millisecond, 2 * time.Second
@@ -61,8 +62,9 @@ const (
 
 // Backfilling.
 const (
-	// backfillAfter is the longest that a gap waits for its shard to catch up with the present.
-	backfillAfter = 10 * time.Second
+	// backfillAfter is the longest that a gap waits for its shard to catch up with the present, and
+	// backfillAfterTurns the longest for other shards that are in the queue to.
+	backfillAfter, backfillAfterTurns = 10 * time.Second, 40 * time.Second
 	// backfillSaved is how much rest may be saved up. It is more than a tick, at which a rest ends.
 	backfillSaved = 60 * time.Millisecond
 )

@@ -63,12 +63,21 @@ func (w *Witness) giveTurns(now time.Duration) {
 	}
 }
 
-// caughtUp reports whether nothing is under way that the shard's turn is for.
+// caughtUp reports whether the shard's turn has done what it is for. Between two steps nothing is
+// under way, but the replica has yet to join, or a replay still lacks its records.
 func (s *shard) caughtUp(now time.Duration) bool {
 	return !slices.ContainsFunc(s.peers[:], func(a *audit) bool {
-		return a != nil && (a.catching.request != idle || a.farBehind(now) || a.inbox.messages > 0 && a.needsSegment() || a.own().View().Offer != nil)
+		if a == nil {
+			return false
+		}
+		v := a.own().View()
+		between := a.w.Reachable(a.server) && a.third() != nil && a.w.Reachable(a.third().server) && (v.Waiting || a.replay.state == rootless)
+		return between || a.catching.request != idle || a.farBehind(now) || a.inbox.messages > 0 && a.needsSegment() || v.Offer != nil
 	})
 }
+
+// busy reports whether any shard is catching up. All that no shard waits for is put off meanwhile.
+func (t *turns) busy() bool { return len(t.holding)+len(t.waiting) > 0 }
 
 // fullness returns 0 while the machine has processors to spare, and rises to 1 as they run out.
 func (w *Witness) fullness() float64 {
