@@ -64,6 +64,31 @@ The oracle also found that a delete which takes the index of an uncommitted put 
 
 ## What it costs
 
+The commit before (f3fdf09) and the one that added versions (7104058) were run alternately, three times each for 60 s. Every answer was checked, and none was wrong.
+
+The peak mix through gateways, on a quiet 32-core AMD EPYC virtual machine, by `compare -systems ledgerwatch -rate 40000 -duration 60s -shifting`:
+
+| | Before | After |
+|---|---|---|
+| Servers' µs for an operation | 311, 302, 300 | 307, 304, 303 |
+| Gateways' µs | 89, 89, 88 | 90, 89, 89 |
+| A write's median and p99, in ms | 17.8 / 50, 15.1 / 32, 14.7 / 32 | 16.8 / 36, 16.0 / 35, 15.5 / 32 |
+| Bytes written to disk for an operation | 2,732, 2,860, 2,884 | 3,051, 3,083, 3,112 |
+
+That is 1% more processor time by the medians, which is within the runs' spread, and 8% more disk traffic. But
+only one operation in five is a write there. So we also ran writes alone, on three cores of a machine that was busy with other work, by
+`ledgerwatch-lab bench --servers 4 --firms 4 --shards 8 --keys 50000 --rate 4000 --mix 0,50,50,0 --duration 60s`:
+
+| For a write | Before | After |
+|---|---|---|
+| Servers' µs | 397, 400, 393 | 402, 412, 408 |
+| Bytes of data on the wire | 3,601, 3,597, 3,602 | 3,616, 3,609, 3,620 |
+| Bytes written to disk | 8,085, 8,005, 8,095 | 9,015, 8,908, 9,031 |
+
+So a write costs about 11 µs, 15 bytes on the wire and 930 on disk, over all three replicas. A read and its reply have the same bytes as before, and the reference does one more comparison for it.
+Its record is 32 bytes larger in the caches. One pair of 10 s runs of reads alone gave 153 and 162 µs, with traffic that differed by 7% for other reasons, which settles nothing.
+None of these runs is long enough for a version to expire, or for the collector to copy many out of old files.
+
 30,000 versions of one key came as eight files of 11.5 MB in all. Fetching and checking them took 0.7 s, and the verifier alone 0.25 s.
 [docs/storage.md](../docs/storage.md#history) has the disk, which is the real cost: at a constant peak, five times that of the values.
 
