@@ -17,7 +17,7 @@ so most of the saving is the other way round. The leader's two executions become
 Only the key-value rules are shared. Each copy still steps its own Raft, encodes every output and hashes its own chain, so a false message or reply is caught as before.
 The golden traces did not change by a byte.
 
-## Why a rogue cannot steer it
+## Why we thought that a rogue could not steer it
 
 A witness replays a rogue on its unsigned word. So the rogue chooses what is executed first, and an honest replica must not be misled by that.
 
@@ -46,6 +46,15 @@ A 32-core AMD EPYC virtual machine, in turns, three times each. The second colum
 The batch interval follows the machine's load, so a saving is spent on shorter batches and shows as less waiting. With the interval fixed, and the two builds
 [side by side](cheaper-replay.md#how-it-was-measured), it was 212 against 209 µs, and 232 against 228.
 
-**Shared effects are kept.** They were quicker in every run, and one structure replaces two. But **the gain is under 2% of the processor time**, where we had guessed 5% and first hoped for far more.
+**We first kept shared effects.** They were quicker in every run, and one structure replaces two. But **the gain is under 2% of the processor time**, where we had guessed 5% and first hoped for far more.
 Executing writes was only 6% of a server's profile. A replay is dear because of Raft, hashing and memory that is not in the cache, and none of those can be
 shared: they are what differs between the three replicas, and what a witness is there to check.
+
+## That was wrong for the server's own replica
+
+A reviewer found a fourth row for the table above. A rogue follower fed inputs that the gate refuses. The replay stepped them all the same, so as to build a proof, and executed an entry on a half-built
+execution. The honest replica beside it took that effect, signed a wrong root, and could not clear itself (`TestFalseFeedCannotSpoilTheEffectsThatAnHonestReplicaShares`).
+
+8daac15 stops such a replay from sharing, which closes that case. But the rule that failed is wider: what an honest server signs had come to depend on the reference having no
+bug under any input that a rogue can choose. No gain of 2% is worth that. **So a server's own replica now executes everything itself.** Only the witness's two copies share,
+where a wrong effect can at worst start a check by the verifier, which shares nothing. That leaves six executions of the twelve. The figures above are for three, and we have not measured six.

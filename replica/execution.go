@@ -12,10 +12,12 @@ import (
 // What an entry of the Raft log does depends only on the state at the root before it and on the entries
 // since. So it is worked out once and kept as an effect, which serves a leader's results and, later, the commit.
 //
-// A server runs three replicas of a shard: its own, and its witness's copies of the other two. They nearly
-// always have the same log, and may share their effects. That takes no trust in any of them. An effect is
-// used only by a replica that has the same root and table, and whose own log has the same running hash
-// at that entry. One that has another log starts again from its root, by itself.
+// A witness replays the other two replicas of a shard. Its copies nearly always have the same log, and may
+// share their effects. An effect is used only by a replica that has the same root and table, and whose own log
+// has the same running hash at that entry. One that has another log starts again from its root, by itself.
+//
+// A server's own replica shares nothing. A copy is driven by a peer's unsigned word, and what a server
+// signs must not depend on that (P4).
 
 // An execution is the effects of up to RootEvery entries that follow a root. It only grows.
 type execution struct {

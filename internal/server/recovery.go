@@ -24,7 +24,7 @@ func (n *Node) claimDisk() error {
 
 // openShard recovers a shard from the disk, and logs this incarnation's opening on it.
 func (n *Node) openShard(id charter.Shard) (err error) {
-	s := &shard{n: n, id: id, executions: n.witness.Executions(id)}
+	s := &shard{n: n, id: id}
 	s.state.shard = s
 	if s.state.State, err = n.store.State(id); err != nil {
 		return err

@@ -14,17 +14,16 @@ import (
 
 // A shard is this server's replica of one shard, with its chain and its records.
 type shard struct {
-	n          *Node
-	id         charter.Shard
-	roster     charter.Roster
-	seat       replica.Seat // that this server has, or had last
-	seated     bool
-	replica    *replica.Replica
-	log        *storage.ShardLog
-	state      keeper
-	executions *replica.Executions
-	peers      [2]peerReplica
-	keys       witness.RecentKeys
+	n       *Node
+	id      charter.Shard
+	roster  charter.Roster
+	seat    replica.Seat // that this server has, or had last
+	seated  bool
+	replica *replica.Replica
+	log     *storage.ShardLog
+	state   keeper
+	peers   [2]peerReplica
+	keys    witness.RecentKeys
 
 	calls     []frame.Call   // requests that wait for the next seal
 	reserved  int            // room in the log for calls that a follower has relayed
@@ -128,7 +127,6 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	var outputs []replica.Output
 	var err error
 	if n.Step == nil {
-		s.replica.ShareExecutions(s.executions)
 		outputs, err = s.replica.Step(&s.state, in)
 	} else {
 		outputs, err = n.Step(s.id, s.replica, &s.state, in)

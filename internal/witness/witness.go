@@ -293,9 +293,6 @@ func (w *Witness) Sent(point *chain.Point, m *replica.Message) {
 	}
 }
 
-// Executions returns those that the replays of a shard share, for this server's own replica to share too.
-func (w *Witness) Executions(id charter.Shard) *replica.Executions { return &w.shard(id).executions }
-
 // Stepped tells the witness that this server's own replica has taken a step.
 func (w *Witness) Stepped(id charter.Shard) {
 	if s := w.shards[id]; s != nil && s.seated {

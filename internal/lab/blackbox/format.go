@@ -69,7 +69,7 @@ func (u *union) forge(rules uint64) []byte {
 
 // versions shows the verifier one false log under its own rules, and under later ones.
 func (u *union) versions(*rand.Rand) {
-	_, after, _ := strings.Cut(u.command("ledgerwatch", "version"), "rules version ")
+	_, after, _ := strings.Cut(u.command("ledgerwatch", "version"), "rules up to ")
 	var rules uint64
 	must(fmt.Sscanf(after, "%d", &rules))
 	_, known := u.verify(u.write("forged", u.forge(rules)))
