@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"quayside.example/ledgerwatch/trie"
@@ -77,8 +78,8 @@ func (e *execution) changes() []trie.Record {
 // Executions lets the replicas of one shard, on one goroutine and one store, share their effects.
 type Executions struct{ recent [2]*execution }
 
-// ShareExecutions has the replica use s, from its next root or checkpoint on. It changes no output, as long as every
-// replica that shares s takes only inputs that the gate admits. With nil, the replica at once offers the others nothing more.
+// ShareExecutions has the replica use s, from its next root or checkpoint on. It changes no output.
+// With nil, the replica at once offers the others nothing more.
 func (r *Replica) ShareExecutions(s *Executions) { r.shared = s }
 
 func (s *Executions) find(from origin) *execution {
@@ -133,6 +134,11 @@ func (r *Replica) place(index uint64) (k, i int) {
 func (r *Replica) effectAt(index uint64) *effect {
 	k, i := r.place(index)
 	if k == len(r.executions) {
+		// No correct run gets here early. But this execution may come to be shared, and only its own entries are checked then.
+		if len(r.executions[k-1].effects) < RootEvery {
+			r.fail(errors.New("an entry beyond a root is executed before all up to it are"))
+			return new(effect)
+		}
 		r.executions = append(r.executions, r.newExecution(r.executions[k-1].table.encode()))
 	}
 	e := r.executions[k]

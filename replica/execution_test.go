@@ -93,3 +93,52 @@ func TestARogueCannotSteerSharedEffects(t *testing.T) {
 		}
 	}
 }
+
+// A replay can be in a state that no correct run leads to, after a refused input or a checkpoint that two firms have
+// invented. This one goes on leading while its log is cut, and so looks beyond a root before it has executed up to it.
+func TestEffectsBeyondARootAreSharedOnlyIfAllBeforeItWereExecuted(t *testing.T) {
+	h := replicatest.NewUnion("test", 1).Elected(t, 0)
+	h.Servers[0].LogEvent(replica.Checkpoint, 0)
+	h.Settle()
+	h.Servers[1].LogEvent(replica.Checkpoint, 0)
+	follower, key := h.Servers[1], h.Key(0, 0)
+	position, v := follower.Starts()[len(follower.Starts())-1], follower.View()
+	var writes, blanks []replica.LogEntry
+	for range replica.RootEvery + 1 - v.Last {
+		writes = append(writes, replica.LogEntry{Term: v.Term, Write: new(h.Put(key, "v")).Append(nil)})
+		blanks = append(blanks, replica.LogEntry{Term: v.Term + 1})
+	}
+	appendFrom := func(seat replica.Seat, term, commit uint64, entries []replica.LogEntry) *replica.Input {
+		return &replica.Input{
+			Kind: replica.KindReceive, Verified: true, From: h.Servers[seat].Member, Seat: seat, Stream: h.Servers[seat].Stream(),
+			Message: &replica.Message{
+				Type: replica.Append, Seat: 1, To: follower.Stream(), Term: term, Commit: commit,
+				Index: v.Last, LogTerm: v.Term, LogHash: follower.HashAt(v.Last), Entries: entries,
+			},
+		}
+	}
+	run := func(shared *replica.Executions, inputs ...*replica.Input) (record trie.Record, err error) {
+		r, _, err := replica.Restore(h.State, h.Gate(1), position, follower.Entries[position-1].Bytes)
+		r.ShareExecutions(shared)
+		for i := 0; i < len(inputs) && err == nil; i++ {
+			_, err = r.Step(h.State, inputs[i])
+		}
+		if err != nil {
+			return record, err
+		}
+		return r.Lookup(h.State, wire.Sum(key))
+	}
+	shared, read := new(replica.Executions), &replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{h.Get(key)}}
+	last := appendFrom(1, v.Term+3, replica.RootEvery, writes[1:])
+	last.Message.Index, last.Message.LogHash = v.Last+1, replica.Point{Index: v.Last, Hash: follower.HashAt(v.Last)}.Next(writes[0]).Hash
+	_, _ = run(shared,
+		appendFrom(1, v.Term+1, 0, blanks[1:]), read,
+		appendFrom(1, v.Term+2, v.Last+1, writes), read,
+		last,
+	)
+	honest := appendFrom(0, v.Term, replica.RootEvery+1, writes)
+	alone, err := run(nil, honest)
+	if beside, _ := run(shared, honest); err != nil || !alone.Exists() || beside != alone {
+		t.Fatalf("alone a replica has %+v (%v), and beside the rogue's replay %+v", alone, err, beside)
+	}
+}

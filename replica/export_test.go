@@ -31,6 +31,9 @@ func (r *Replica) HashAt(index uint64) (hash wire.Hash) {
 	return hash
 }
 
+// Next returns the point after one more entry.
+func (p Point) Next(e LogEntry) Point { return p.next(e) }
+
 // Reaches reports whether the replica's log is at or beyond another's floor.
 func (r *Replica) Reaches(other *Replica) bool { return !other.belowFloor(r.log.last()) }
 

@@ -160,8 +160,7 @@ func TestFalseFeedCannotSpoilTheEffectsThatAnHonestReplicaShares(t *testing.T) {
 	var inputs []falseInput
 	s, beyond := u.shard(rogue), uint64(0)
 	feed := func(f falseInput) {
-		outputs, err := s.replica.Step(s.state.State, f.input)
-		u.must(err)
+		outputs, _ := s.replica.Step(s.state.State, f.input) // it may refuse to go on
 		f.beyond, beyond = beyond, beyond+1+uint64(len(outputs))
 		inputs = append(inputs, f)
 	}
