@@ -16,6 +16,8 @@ We chose the second. It covers every comparison and both branches, and changes n
 **What it costs.** Two round trips, and a race. n callers of one key would take n² operations, so they take turns within a gateway. Between gateways, or against plain writes, a caller can lose until its time is up. It is then
 refused with no effect: the gateway stops while there is still time for a write to be answered, so as not to leave one in doubt. Passing the last write's result on to the next in turn would save the read, but that gateway would then win every race.
 
+Calls that use none of this cost the same: at 3,000 a second on three shared cores, gateways took 195, 197 and 203 µs an operation before, and 194, 167 and 200 after (`compare -systems ledgerwatch -servers 4 -shards 8 -rate 3000`, 30 s each).
+
 A test has etcd and a gateway answer the same 400 random Txns. They agreed from the first run.
 
 ## What other clients did

@@ -27,10 +27,23 @@ One file with the shards' blocks interleaved was preferred to a file for each sh
 |---|---|---|---|
 | No export | 5 to 9 | 15 to 22 | |
 | A server rests for as long as it has read (9ed321a) | 22 to 23 | 71 to 74 | 5 to 10 |
-| And up to 64 times as long, as its processors fill | 22 | 42 to 43 | 9 to 15 |
+| And up to 64 times as long as its processors fill, with the file sent to the disk as it grows | 22 | 42 to 43 | 9 to 15 |
+| The same without the latter (12e4a18), on later code; with no export that gave 8 to 10, and 19 to 24 | 22 to 26 | 53 to 60 | 6 to 19 |
 
 We had thought that half a core for each server was modest. On this machine it is two cores of three. Resting by the load mends the tail, and not the median. That is probably the batch interval, which lengthens when the processors are crowded,
-whoever crowds them; the gateway and the command use the same cores here, and do not rest. No call failed or was wrong.
+whoever crowds them; the gateway and the command use the same cores here, and do not rest. No call failed or was wrong. Sending the file early went because the project had just dropped that system call
+elsewhere, for want of a gain. The last two rows suggest one here, but differ in other code too.
+
+With no other load, and values of 100 bytes (`docs/export.sh RECORDS 100`):
+
+| Records | Machine | Export | Its memory | Listing | Verifying |
+|---|---|---|---|---|---|
+| 100,000 | 3 shared cores, 4 servers | 1.1 to 1.2 s | 40 to 44 MiB | 0.8 s | 0.3 s, 20 MiB |
+| 700,000 | The same | 7.1 to 7.5 s | 41 to 43 MiB | 5.6 s | 1.3 s, 28 MiB |
+| 10,000,000 | 32 cores of an AMD EPYC, 8 servers (006f33d) | 99.6 s, so 100,000 a second | 47 MiB | 64 s, 54 MiB | Not run |
+
+The last row is one run: we stopped the script during its second export, before it came to verify the file. The command used 0.7 of a core, so the limit is probably that eight shards are read at once, each a page at a time. A record takes about 475 bytes
+besides its value. Importing 63,000 records of 1 KiB took 18 s on the three cores, which two unions shared.
 
 ## What a prefix cannot hide
 

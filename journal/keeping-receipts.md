@@ -12,7 +12,8 @@ A Txn may have read the key, and lost a few writes, before the one that counts. 
 A write that is not confirmed in time is *unknown*, and not a new outcome. That is true of it, as a fork may yet undo it, and callers already know not to send such a write again.
 
 **Keeping them.** The receipt is synced before the caller is answered. Writing it afterwards would be free, but a crash would then lose the receipts of just those writes that a firm had last acted on. Only a gateway with
-`--keep-receipts` pays, and writes that end together share a sync.
+`--keep-receipts` pays, and writes that end together share a sync. In two runs of 20 s at 2,000 operations a second, on three shared cores, a write's median went from 11.7 and 12.7 ms to 12.6 and 16.6, and its p99 from 23 and 27 to 30 and 37.
+A receipt took 1.07 KB of Pebble's log, for which it reserves about 250 MB besides.
 
 They are in Pebble, by day and then by the key's hash, so that a day expires with one deletion and today's rows are never merged with older ones. The receipts themselves stay in Pebble's blob files. Our first version opened
 Pebble inside package `gateway`, and a test refused that, as the gateway's package must link no storage engine. The command now opens the archive and hands it over.
