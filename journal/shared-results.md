@@ -1,6 +1,6 @@
 # A witness that reuses its own replica's results
 
-> **Current.**
+> **Current.** The last section takes back the sharing with the server's own replica.
 
 **Problem.** A server runs three replicas of each shard: its own, and its witness's copies of the other two. Each executed every write, and a leader's
 did so twice, for the result and again at the commit. That is twelve executions across a shard's three servers. Each walks the table of sessions, reads a
