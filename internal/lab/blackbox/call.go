@@ -16,6 +16,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -64,6 +65,8 @@ type door struct {
 	url    string
 	web    *http.Client
 	etcd   *etcd.Client
+
+	confirms bool // its callers wait for confirmation
 }
 
 // get returns the body of a successful GET, or else nil.
@@ -98,6 +101,9 @@ func (d *door) viaHTTP(c *call, value []byte) {
 		q.Header.Set("If-None-Match", "*")
 	} else if c.If {
 		q.Header.Set("If-Match", fmt.Sprintf(`"%d"`, c.Expect))
+	}
+	if d.confirms {
+		q.Header.Set("Ledgerwatch-Confirm", "true")
 	}
 	var body []byte
 	r, err := d.web.Do(q)
@@ -149,6 +155,10 @@ func (d *door) viaEtcd(c *call, value []byte, patience time.Duration) {
 		}
 		op = etcd.OpTxn([]etcd.Cmp{condition}, []etcd.Op{op}, []etcd.Op{etcd.OpGet(c.Key)})
 	}
+	var trailer metadata.MD
+	if d.confirms {
+		ctx = context.WithValue(ctx, trailerKey{}, &trailer)
+	}
 	r, err := d.etcd.Do(ctx, op)
 	c.Outcome = "ok"
 	switch {
@@ -175,5 +185,12 @@ func (d *door) viaEtcd(c *call, value []byte, patience time.Duration) {
 		c.Revision, c.Value = r.Get().Kvs[0].ModRevision, digest(r.Get().Kvs[0].Value)
 	default:
 		c.Outcome = "absent"
+	}
+	if d.confirms && c.answered() {
+		var shard int
+		c.Receipt = strings.Join(trailer.Get("ledgerwatch-receipt"), "")
+		if c.Signer, shard = streamOf(c.Receipt); c.Signer == 0 || shard != c.Shard {
+			c.Outcome, c.Error = "odd", "no receipt from the key's shard"
+		}
 	}
 }

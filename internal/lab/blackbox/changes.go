@@ -107,6 +107,17 @@ func (u *union) waiver(*rand.Rand) {
 	sleep(4)
 }
 
+// upgrade switches to the program's newest rules, and then kills a server, and gives one a disk from before the switch.
+func (u *union) upgrade(r *rand.Rand) {
+	u.whileDown("s2", u.backUp, "copying a disk")
+	u.switchRules()
+	u.hold("kill", "start", u.anyServer(r), 3)
+	u.recover("a switch of rules")
+	u.whileDown("s2", u.rollBack, "a rollback to before the switch")
+}
+
+func (u *union) switchRules() { u.amend(fmt.Sprint("set-term rules ", u.newestRules())) }
+
 // access amends who may do what, and records the calls with the rest.
 func (u *union) access(*rand.Rand) {
 	rules := u.write("rules.json", []byte(`[{"prefix": "locked/", "read": ["f1", "f2"], "write": ["f1"]}]`))
@@ -138,6 +149,7 @@ func (u *union) access(*rand.Rand) {
 	u.verdict(len(wrong) == 0, "access rules bind, also after restarts from the founding file", "160 calls %v", few(wrong))
 
 	address := freeAddress()
+	u.unrecorded = append(u.unrecorded, "extra")
 	u.spawn("extra", "gateway", "--http", address, "--etcd", freeAddress(), "--timeout", "2s")
 	works := func(args ...string) bool {
 		_, exit := run("ledgerwatch", append(args, "--gateway", address)...)

@@ -67,12 +67,19 @@ func (u *union) forge(rules uint64) []byte {
 		[]byte{0, 0})
 }
 
-// versions shows the verifier one false log under its own rules, and under later ones.
-func (u *union) versions(*rand.Rand) {
+func (u *union) newestRules() (rules uint64) {
 	_, after, _ := strings.Cut(u.command("ledgerwatch", "version"), "rules up to ")
-	var rules uint64
 	must(fmt.Sscanf(after, "%d", &rules))
-	_, known := u.verify(u.write("forged", u.forge(rules)))
-	said, unknown := u.verify(u.write("forged", u.forge(rules+1)))
-	u.verdict(known == guilty && unknown == undecided && strings.Contains(said, "rules"), "R2 unknown rules convict nobody", "exit %d under version %d, and %d under the next", known, rules, unknown)
+	return rules
+}
+
+// versions shows the verifier one false log under the union's rules, and under the first that it lacks.
+// Later rules that it knows come by an order, and not in an opening, so a rogue's run tries those.
+func (u *union) versions(*rand.Rand) {
+	const foundingRules = 4
+	lacked := u.newestRules() + 1
+	_, known := u.verify(u.write("forged", u.forge(foundingRules)))
+	said, unknown := u.verify(u.write("forged", u.forge(lacked)))
+	u.verdict(known == guilty && unknown == undecided && strings.Contains(said, "rules"), "R2 unknown rules convict nobody",
+		"exit %d under version %d, and %d under %d", known, foundingRules, unknown, lacked)
 }

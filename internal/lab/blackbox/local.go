@@ -12,7 +12,7 @@ import (
 // A scene is something that befalls an honest union under load.
 type scene func(*union, *rand.Rand)
 
-// local plays every scenario, each on a small union of this machine. They come in three
+// local plays every scenario, each on a small union of this machine. They come in four
 // waves, since the first needs more than six processors and a flood would starve any other.
 func local(wanted func(string) bool) {
 	fmt.Println("seed", *seed)
@@ -57,6 +57,11 @@ func local(wanted func(string) bool) {
 
 	honest("flood", "--servers 4 --shards 1", (*union).flood)
 	all.Wait()
+
+	honest("confirming", "--servers 4 --shards 1", (*union).unconfirmable, (*union).crashes, (*union).disks)
+	honest("upgrade", "--servers 4 --shards 4", (*union).upgrade)
+	rogues([]rogueRun{{behaviour: "fork", twist: "+confirming", end: "proven"}, {behaviour: "wrong-value", twist: "+upgraded", end: "proven"}})
+	all.Wait()
 }
 
 // up starts a union of four firms, or returns nil.
@@ -82,6 +87,9 @@ func playHonest(name, flags string, scenes []scene) {
 	if name == "operator" || name == "flood" { // where no call may fail, callers wait as long as the gateway does
 		u.patiences = []time.Duration{15 * time.Second}
 	}
+	if name == "confirming" {
+		u.confirmAll()
+	}
 	u.startLoad(300)
 	sleep(4)
 	r := rand.New(rand.NewPCG(*seed, uint64(len(name))))
@@ -97,6 +105,8 @@ func playHonest(name, flags string, scenes []scene) {
 	}
 	u.auditEarlierReceipts(strings.Contains(flags, "--retention"))
 	u.judgeSeats()
+	u.judgeHistories()
+	u.judgeExport()
 }
 
 // recover waits as an operator must before the next fault.

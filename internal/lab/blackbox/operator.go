@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 func (u *union) limits(*rand.Rand) {
 	var got []any
 	d := u.doors[0]
+	u.unrecorded = append(u.unrecorded, strings.Repeat("k", 1024))
 	for _, size := range []struct{ key, value int }{{1024, 1 << 20}, {1025, 1}, {1, 1<<20 + 1}} {
 		if r, err := d.web.Do(must(http.NewRequest("PUT", d.url+"/v1/kv/"+strings.Repeat("k", size.key), bytes.NewReader(make([]byte, size.value))))); err == nil {
 			got = append(got, r.StatusCode)
@@ -112,12 +114,14 @@ func (u *union) idle(*rand.Rand) {
 }
 
 // linkage looks in the programs for the names of packages, which Go keeps in them.
+// Of the internal ones, the verifier may have only that which names its version.
 func (u *union) linkage(*rand.Rand) {
 	has := func(name, pkg string) bool {
-		return bytes.Contains(must(os.ReadFile(program(name).Path)), []byte("ledgerwatch/"+pkg))
+		content := regexp.MustCompile(`ledgerwatch/internal/program([^/\w]|/program\.go)`).ReplaceAll(must(os.ReadFile(program(name).Path)), nil)
+		return bytes.Contains(content, []byte("ledgerwatch/"+pkg))
 	}
 	u.verdict(has("ledgerwatch-lab", "internal/lab/rogue.") && !has("ledgerwatch", "internal/lab") && has("ledgerwatch-verify", "replica.") && !has("ledgerwatch-verify", "internal/"),
-		"rogues are linked into the lab only, and nothing internal into the verifier", "")
+		"rogues are linked into the lab only, and nothing internal but its version into the verifier", "")
 }
 
 // browsing asks as a browser would, which another site may have led to the gateway.

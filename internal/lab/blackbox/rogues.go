@@ -49,6 +49,9 @@ func (r rogueRun) play(leave func()) {
 	}
 	defer u.stopLab()
 	u.rogues, u.diskLost["s1"] = []string{"s1"}, r.end == "admitted"
+	if r.twist == "+confirming" {
+		u.confirmAll()
+	}
 	u.startLoad(150)
 	await(20*time.Second, func() bool { return u.view(1).server("s1").Leads > 0 })
 	if r.accomplice != "" {
@@ -123,6 +126,8 @@ func (r rogueRun) judge(u *union) {
 		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
 	}
 	u.judgeSeats()
+	u.judgeHistories()
+	u.judgeExport()
 }
 
 // holdsUpReceipts reports whether the rogue keeps its seats while a peer does not hear it. It then
@@ -141,6 +146,9 @@ func (r rogueRun) turn(u *union) {
 	switch r.twist {
 	case "+cut":
 		u.fault("partition", "s2")
+		sleep(3)
+	case "+upgraded":
+		u.switchRules()
 		sleep(3)
 	case "+moved": // it lies about shards whose other seats have changed hands
 		u.amend("drain-server s2")

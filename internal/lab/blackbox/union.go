@@ -12,6 +12,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 )
 
 // A union is one union under check, as seen through its gateways.
@@ -33,6 +34,8 @@ type union struct {
 	displaced string          // a rogue that went on answering from a process which it had displaced
 	unexcused string          // an evicted server whose receipts must all be confirmed nonetheless
 	lastViews map[int]view    // by door
+
+	unrecorded []string // keys that a scene wrote by itself
 
 	lab     *exec.Cmd
 	Servers []struct { // from lab.json
@@ -59,8 +62,9 @@ func (u *union) addDoor(client, httpAddress, etcdAddress string, secure *tls.Con
 	}
 	u.doors = append(u.doors, &door{
 		client: client, url: scheme + httpAddress,
-		web:  &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: secure.Clone(), MaxIdleConnsPerHost: callsPerDoor}},
-		etcd: must(etcd.New(etcd.Config{Endpoints: []string{scheme + etcdAddress}, TLS: secure.Clone(), Logger: zap.NewNop()})),
+		web: &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: secure.Clone(), MaxIdleConnsPerHost: callsPerDoor}},
+		etcd: must(etcd.New(etcd.Config{Endpoints: []string{scheme + etcdAddress}, TLS: secure.Clone(), Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(keepTrailer)}})),
 	})
 }
 

@@ -38,6 +38,8 @@ func watch(t timetable) {
 	u.auditReceipts(false)
 	u.auditEarlierReceipts(true)
 	u.judgeSeats()
+	u.judgeHistories()
+	u.judgeExport()
 }
 
 // watchAct demands that an act's faults show, and that the union has recovered by its end.
