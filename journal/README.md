@@ -67,6 +67,10 @@ A *prompt* is an input that logs one of a server's own decisions, such as a time
 - [trie-shape.md](trie-shape.md): fanout, leaf size and the distance between roots.
 - [one-log.md](one-log.md): Pebble's log as the only one, since replaced.
 - [own-log.md](own-log.md): a log of our own, so that bytes reach the disk once.
+- [digests-once.md](digests-once.md): where the log's bytes went, and a witness's record that is written once.
+- [overwriting-the-log.md](overwriting-the-log.md): zeros and recycled files halve a sync, and how recovery still finds the end.
+- [eighty-minutes.md](eighty-minutes.md): running for longer than the retention, and which files to collect.
+- [refilling.md](refilling.md): a server of 10 GB gets its records back, under load and within its memory.
 - [beyond-memory.md](beyond-memory.md): reading ahead, caches, and the space and time that storage takes.
 - [placement.md](placement.md): which servers hold a shard.
 - [scatter.md](scatter.md): few peers against many.
