@@ -23,6 +23,7 @@ A loop of 600 writes of 3,000 bytes, each synced, on ext4 without a journal on a
   meant to prepare whole files on another goroutine. That needs a guess at when an idle server will want one, and this needs nothing.
 - **Recycled files** (f00dcd9). Zeros double the bytes of the log. Once history is being dropped, files are freed as fast as they are filled, so up to four are kept and
   renamed. That serves batches of any size. It does nothing in the first hour, or after a restart until a file of the new process is freed, so both are kept.
+  A file is dropped from the kernel's cache first (17d73d8), or a process was charged for twice what the device wrote.
 - **A small ring that is synced, beside a log that is not.** Dropped on paper: every byte twice for ever, and two logs to recover.
 
 `go test ./internal/storage -run xxx -bench Commit`, with zeros, 600 commits, twice in turn, on a quiet machine of three cores. Microseconds:
