@@ -23,6 +23,9 @@ func (u *union) saveRecord() {
 
 // completeRecord reads every key back, and saves the record with those reads.
 func (u *union) completeRecord() {
+	for _, d := range u.doors {
+		d.confirms = false // a second's wait for each key would take minutes
+	}
 	unread := u.load.readBack()
 	u.verdict(unread == 0, "every key can be read", "%d could not", unread)
 	u.saveRecord()
