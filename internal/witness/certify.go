@@ -38,6 +38,8 @@ type certifier struct {
 	released  checkpointOf
 	// keptSince is since when the record has been kept beyond a release, for the other witness; or 0.
 	keptSince time.Duration
+	// postponedUntil is until when clients may come back with receipts that this witness has put off.
+	postponedUntil time.Duration
 }
 
 // An agingCheckpoint waits to be released. Its time is on this witness's own clock of presence.
@@ -97,6 +99,8 @@ func (a *audit) release(batch *certificateBatch) {
 	wait, before := limits.Retention, c.released
 	if !a.resident() {
 		wait = limits.Grace
+	} else if now < c.postponedUntil {
+		wait += postponedReturn
 	}
 	for len(c.aging) > 0 && now-c.aging[0].at >= wait && !a.awaitsSkipped(&c.aging[0]) {
 		c.released, c.aging = c.aging[0].checkpointOf, c.aging[1:]
@@ -106,6 +110,9 @@ func (a *audit) release(batch *certificateBatch) {
 	}
 	a.dropReleased()
 }
+
+// awaitPostponed delays the release for receipts that were shown in time and put off. Their clients bring them back a slice at a time.
+func (a *audit) awaitPostponed() { a.certifier.postponedUntil = a.w.presence.now + postponedReturn }
 
 func (a *audit) newRelease() evidence.Certificate {
 	return evidence.NewCertificate(a.w.Signer, a.certifier.released.stream, a.certifier.released.Head, true)

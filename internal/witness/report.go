@@ -192,9 +192,11 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			}
 		case a != nil && !w.charter().Member(from).Server && a.refilling():
 			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
+			a.awaitPostponed()
 		case a != nil:
 			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
 			case f.Verdicts[i] == frame.Later:
+				a.awaitPostponed()
 			case f.Verdicts[i] == frame.Found && spans[i].Roster == frame.AnyRoster && a.resident() && !w.charter().Member(from).Server:
 				f.Verdicts[i] = frame.Gone // so that the client brings the reply itself
 			case f.Verdicts[i] == frame.Ahead:

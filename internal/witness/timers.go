@@ -36,6 +36,8 @@ const (
 	strayWait = 1500 * time.Millisecond
 	// postponedStrayWait is the same for one that the replay is on its way to. Its server could drag that out for ever.
 	postponedStrayWait = 30 * time.Second
+	// postponedReturn is how long a client is given to report again the receipts that were put off: several of its rounds.
+	postponedReturn = 15 * time.Second
 	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
 	overdueEvery = 15 * time.Second
 	// accuseEvery is the time between attempts at a proof, which may need a root that is not here yet.
