@@ -192,7 +192,7 @@ func rewrite(fs vfs.FS, name string, change func([]byte) []byte) {
 	b := change(got(io.ReadAll(f)))
 	orPanic(f.Close())
 	f = got(fs.Create(name, vfs.WriteCategoryUnspecified))
-	got(f.Write(b))
+	got(f.Write(slices.Clone(b))) // under the race detector, this file system scrambles what it is given
 	orPanic(f.Close())
 }
 
