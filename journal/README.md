@@ -98,6 +98,7 @@ A *prompt* is an input that logs one of a server's own decisions, such as a time
 - [oracle.md](oracle.md): judging runs by their outcome, and a rogue that follows no script.
 - [replaced-tests.md](replaced-tests.md): which tests the second design replaced, and what holds their promises now.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
+- [first-figures.md](first-figures.md): the first design on one machine.
 - [baseline.md](baseline.md): the first figures, of the first design.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches.

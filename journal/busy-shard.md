@@ -37,7 +37,7 @@ At 006f33d, once on each of three 8-core AMD EPYC virtual machines, which also m
 In the two good runs writes were held back 12 and 13 s after the restart, the backlog was gone 10 s later, and the skipped log was audited after 52 s. In the third, writes fell behind and never caught up.
 On an older 32-core machine (EPYC family 25, at a1002e6) they fell behind from the first second, before any fault, and 91,092 failed in 45 s.
 
-**So the rejoining works, and "none refused" is missed.** A shard may have about 500 writes uncommitted. This load has 6,300 a second, so it needs each commit within 79 ms, and
+**So the follower can rejoin, and "none refused" is missed.** A shard may have about 500 writes uncommitted. This load has 6,300 a second, so it needs each commit within 79 ms, and
 the leader's one goroutine is 60% busy before anything goes wrong. Offered 48,000 a second, the shard served 33,000. That leaves almost nothing with which to clear a backlog.
 
 ## What did not help
