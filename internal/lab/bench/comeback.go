@@ -37,7 +37,7 @@ type Comeback struct {
 	LateFailures int `json:"late_failures"`
 	// These are of reads or of writes, whichever is worse: before the fault, and from the first return on.
 	CalmP99 float64 `json:"calm_p99_ms"`
-	P99     float64 `json:"p99_ms"`
+	P99     float64 `json:"return_p99_ms"`
 	// The most that any victim has held, and the most that any other server has.
 	Memory       float64 `json:"victim_rss_mib"`
 	OthersMemory float64 `json:"others_rss_mib"`

@@ -70,8 +70,8 @@ type Report struct {
 	Failover float64 `json:"failover_s,omitempty"`
 	Restart  float64 `json:"restart_s,omitempty"`
 
-	// Comeback is set if they returned.
-	Comeback *Comeback `json:"comeback,omitempty"`
+	// Comeback is set if they returned. It is embedded so that the JSON stays one flat object of numbers.
+	*Comeback
 
 	// Notes says what went wrong, if anything did.
 	Notes    []string `json:"-"`
