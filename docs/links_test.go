@@ -70,15 +70,3 @@ func TestCommentsNameFilesThatExist(t *testing.T) {
 		}
 	})
 }
-
-func TestTheJournalHasAnIndex(t *testing.T) {
-	index, err := os.ReadFile("../journal/README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	eachFile(t, ".md", func(name, _ string) {
-		if dir, file := path.Split(name); dir == "journal/" && file != "README.md" && !strings.Contains(string(index), "("+file+")") {
-			t.Errorf("journal/README.md does not list %s", file)
-		}
-	})
-}

@@ -1,6 +1,6 @@
 # Data beyond memory, and what storage costs
 
-> **Partly superseded** by [files.go](../internal/storage/files.go): recycled files, which this turns down, are now built. Reading ahead and the caches stand.
+> **Partly superseded** by [overwriting-the-log.md](overwriting-the-log.md): recycled files, which this turns down, are now built. Reading ahead and the caches stand.
 
 ## The problem
 

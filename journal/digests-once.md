@@ -1,5 +1,7 @@
 # Where the log's bytes went, and writing each digest once
 
+> **Current.**
+
 ## The problem
 
 The second design took disk traffic from 1,775 to 3,351 bytes an operation, where we had expected a third more

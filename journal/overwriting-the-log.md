@@ -1,5 +1,7 @@
 # Writing the log over bytes that are already there
 
+> **Current.**
+
 ## The problem
 
 Batches now come every millisecond or two while there are processors to spare, so what a sync costs whatever it carries matters most. A sync

@@ -1,6 +1,6 @@
 # A log of our own
 
-> **Partly superseded** by [beyond-memory.md](beyond-memory.md) and [files.go](../internal/storage/files.go): the way of reading ahead has changed, and files are now recycled. The log and its index stand.
+> **Partly superseded** by [beyond-memory.md](beyond-memory.md) and [overwriting-the-log.md](overwriting-the-log.md): the way of reading ahead has changed, and files are now recycled. The log and its index stand.
 
 All figures are from a 32-core AMD EPYC virtual machine with 128 GiB and one virtual disk of about 330 MB/s. **It was
 overloaded with other work throughout**, with a load average of 20 to 140. Counts of bytes do not mind that. Times and rates

@@ -1,5 +1,7 @@
 # Refilling a server of 10 GB
 
+> **Current.**
+
 ## The problem
 
 No server with more than a few hundred megabytes had been wiped under load. We filled four servers, each on an AMD EPYC virtual machine of four cores, with ten million keys of 1 KiB: 14 GB of

@@ -1,6 +1,6 @@
 # The second design: nothing on one firm's word
 
-> **Partly superseded** by [third-signature.md](third-signature.md) and [journal.go](../internal/witness/journal.go): only in how a move is approved, and in how a witness stores its digests. This is the present design.
+> **Partly superseded** by [third-signature.md](third-signature.md) and [digests-once.md](digests-once.md): only in how a move is approved, and in how a witness stores its digests. This is the present design.
 
 ## The problem
 
