@@ -175,3 +175,17 @@ Now both stayers may forget it at once, and a rogue among them goes back to a pa
 | `any-successor-approves` | 46 of 1,000 |
 | `leaver-approves-a-rival` | 1 of 2,000 in one build, and none in another. The arbiter must be away, and the rogue must let just the right frame cross |
 | `nuisance-is-not-ignored` | None of 10,000, once other changes had shifted the seeds. A rogue's random choice of frames to ignore seldom spares Raft and hits both kinds of request. Seeds that end in 4 now try just that after the storm, and seed 564 notices it |
+
+At cfbdce3, with that last change, 35 of 37 plants were noticed. `leaver-approves-a-rival` and `stream-continues-from-anywhere` were not, in 10,000 seeds each. The server's own tests fail for both.
+
+## What still fails
+
+    ledgerwatch-lab sim --seeds 20000
+
+At 1e2288a five seeds fail. None gives a wrong answer, loses a confirmed write or convicts an honest server. Each is a row of the threat model's table, and the oracle excuses none of them.
+
+| Seeds | What happens | What would mend it |
+|---|---|---|
+| 11458, 14518, 16788 | A rogue is proven. Both honest disks are emptied, so their stream numbers start again. One then goes back to a disk from before that, and shows the other a signature that makes its good disk seem old. The shard waits. | Stream numbers that rise across the loss of a disk, even when no peer remembers them |
+| 8078 | A replica is rolled back, and its rogue peer stays out of its reach. Nobody can follow its log, so that is never truncated. | A replica that waits could log nothing |
+| 15326 | Two seats are due to go home. The first one's home server is a rogue that never gets ready, and the second waits ten minutes for its turn. | Invite the successors of all seats that are due, and move whichever is ready |
