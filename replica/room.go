@@ -19,3 +19,15 @@ func (r *Replica) Weigh(q *Request) int {
 	var encoded [1024]byte
 	return weight(q.Append(encoded[:0]), q)
 }
+
+// ResultRoom returns the size of the results that a leader would work out before it answered Busy,
+// unless a follower acknowledges some first. Like Room, it has no limit for a replica that does not lead.
+func (r *Replica) ResultRoom() int {
+	if r.membership != joined || !r.leads() {
+		return math.MaxInt
+	}
+	return maxPending - r.pending.size
+}
+
+// ResultSize returns how much of the ResultRoom a request would take.
+func ResultSize(q *Request) int { return resultSize(q) }

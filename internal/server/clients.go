@@ -46,7 +46,7 @@ func (n *Node) queue(s *shard) {
 func (n *Node) serve() {
 	n.serveQueuedProposals()
 	for _, s := range n.asked {
-		s.serve(s.admitRelays())
+		s.serveRelays()
 		s.calls = s.admit(s.calls)
 		s.serve(s.calls)
 		if clear(s.calls); cap(s.calls) > replica.MaxRequests {

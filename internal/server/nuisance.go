@@ -226,12 +226,12 @@ func (s *shard) serveRelay(peer *peerReplica, call *frame.Call) {
 }
 
 // admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room
-// for those that lack nothing else.
+// for those that lack nothing else. None is logged only to be told Busy, which is no receipt.
 func (s *shard) admitRelays() (calls []frame.Call) {
 	if s.reserved = 0; !s.peers[0].hasRelays() && !s.peers[1].hasRelays() {
 		return nil
 	}
-	room := s.replica.Room()
+	room, resultRoom := s.replica.Room(), s.replica.ResultRoom()
 	for i := range s.peers {
 		awaits, held := s.peers[i].awaits, 0
 		for k := 0; k < len(awaits) && held < relayedWeight; k++ {
@@ -243,14 +243,28 @@ func (s *shard) admitRelays() (calls []frame.Call) {
 				s.reserved += a.weight
 				break
 			}
-			calls, room, a.call = append(calls, *a.call), room-a.weight, nil
+			size := replica.ResultSize(&a.call.Request)
+			if size > resultRoom { // it is first in line when an acknowledgement makes room
+				break
+			}
+			calls, room, resultRoom, a.call = append(calls, *a.call), room-a.weight, resultRoom-size, nil
 		}
 	}
 	return calls
 }
 
+// serveRelays logs the relayed calls that there is room for.
+func (s *shard) serveRelays() {
+	s.relaying = true
+	s.serve(s.admitRelays())
+	s.relaying = false
+}
+
 // answerRelays sends a reply to the followers that wait for it.
 func (s *shard) answerRelays(item *frame.Item) {
+	if item.Reply.Status == replica.Busy && !s.relaying { // it refuses a copy that came another way
+		return
+	}
 	for i := range s.peers {
 		peer := &s.peers[i]
 		if len(peer.awaits) == 0 {

@@ -128,6 +128,40 @@ func TestClientCannotDeposeAnHonestLeaderByRelays(t *testing.T) {
 	}
 }
 
+// A rogue client relays a read. Whenever the follower passes it on, the client has just filled the leader's
+// room for results that await an acknowledgement. That takes half a MiB of keys, twice a second.
+// It then sends the leader that same read, to have it refused.
+func TestClientCannotDeposeAnHonestLeaderByFillingItsResults(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(2*moment, func(from, to charter.ID, _ frame.Frame) bool { return from != u.client && to != u.client })
+	rogue, term, nonce := u.charter.Clients()[1], u.view(0).Term, uint64(0)
+	read := func() frame.Call {
+		nonce++
+		return frame.Call{Request: replica.Request{Op: replica.Get, Client: rogue, Nonce: nonce, Key: make([]byte, replica.MaxKey)}}
+	}
+	relayed := read()
+	u.every(relayEvery, func() {
+		for range 4 {
+			f := new(frame.Requests)
+			for range replica.MaxRequests {
+				f.Calls = append(f.Calls, read())
+			}
+			u.deliver(rogue, u.seats[0], f)
+		}
+		if len(u.shard(1).relays) == 0 {
+			relayed = read()
+			u.deliver(rogue, u.seats[1], &frame.Relay{Call: relayed})
+		}
+	})
+	u.every(moment, func() {
+		if u.shard(0).replica.ResultRoom() < replica.ResultSize(&relayed.Request) {
+			u.deliver(rogue, u.seats[0], &frame.Requests{Calls: []frame.Call{relayed}})
+		}
+	})
+	u.keep(2*patience, "the leader leads", func() bool { return u.view(1).Term == term && u.view(1).Lead == 0 })
+}
+
 // On a hot shard, a result is still pending when the second checkpoint after it is logged.
 func TestPendingResultsOutlastCheckpoints(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,7 @@ type shard struct {
 
 	calls     []frame.Call   // requests that wait for the next seal
 	reserved  int            // room in the log for calls that a follower has relayed
+	relaying  bool           // such calls are being logged
 	queued    bool           // the Node lists it as having some
 	proposals *proposalQueue // writes that wait for room, or nil
 	relays    []relay        // as a follower
