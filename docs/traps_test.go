@@ -10,7 +10,7 @@ import (
 func TestTrapsNameTestsThatExist(t *testing.T) {
 	var tests strings.Builder
 	eachFile(t, "_test.go", func(_, source string) { tests.WriteString(source) })
-	text, err := os.ReadFile("traps.md")
+	text, err := os.ReadFile("audit/traps.md")
 	if err != nil {
 		t.Fatal(err)
 	}

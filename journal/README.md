@@ -35,7 +35,7 @@ when some seed failed. Its rogues did only what we had thought of.
 We then rewrote the simulator to [judge by outcomes, with a rogue that has no script](oracle.md). In 1,200 runs of the unchanged protocol it found split brains and erased writes by itself.
 
 The [second design](verify-then-act.md) removes the cause. Nothing is acted on until it has been replayed, and two firms sign every result. A lie that nobody has acted on does no harm, so the plea of loss needs no conditions, and all those mechanisms went.
-[traps.md](../docs/traps.md) lists each attack with the test that now holds it off.
+[traps.md](../docs/audit/traps.md) lists each attack with the test that now holds it off.
 
 ## All entries
 

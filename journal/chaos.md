@@ -61,7 +61,7 @@ the review noticed, and b7b72c8 demands them again.
 
 One test was changed after it failed. `TestLongSeatsAreRefilled/drained` killed a drained server for good, wiped one of its
 witnesses, and demanded that every receipt be confirmed. The witness could only challenge the dead server for the log behind
-its last replies, which is why [founding.md](../docs/founding.md) says to keep a drained server running. The test now starts
+its last replies, which is why [founding.md](../docs/operate/founding.md) says to keep a drained server running. The test now starts
 an absent or drained server again before the verdict, and no longer excuses it from any check.
 A review found the old test wrong and the new verdict stricter, but one demand gone, from `absent` too, which had not
 failed: that the wiped replica catches up while the old holder is dead. The test now awaits that first.

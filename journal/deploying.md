@@ -9,7 +9,7 @@ no test of the program shows: ours makes raw system calls, sets timers in the ke
 
 `systemd-analyze verify` only reads a unit, and running its `ExecStart` by hand leaves out the confinement, which is the part in doubt. So we
 booted Debian 12 (`debootstrap`, systemd 252, Linux 6.1) in `qemu-system-x86_64`, on two emulated processors with no network, and followed
-[founding.md](../docs/founding.md) for four servers and a gateway. The program was that of 2eb5778, built with cgo.
+[founding.md](../docs/operate/founding.md) for four servers and a gateway. The program was that of 2eb5778, built with cgo.
 
 | Tried | Seen |
 |---|---|

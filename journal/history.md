@@ -8,7 +8,7 @@ We tried the store as a clearing union would. One firm deleted another's record,
 existed. Nothing showed a time. Most errors are found at the next day's reconciliation.
 
 What was wanted: who wrote what and when, with nothing left out, on no single firm's word, for a month, through lost disks and moved seats. It had to add nothing to a read and little to a write.
-[docs/history.md](../docs/history.md) says what was built.
+[docs/use/history.md](../docs/use/history.md) says what was built.
 
 ## What the state commits to
 
@@ -90,7 +90,7 @@ Its record is 32 bytes larger in the caches. One pair of 10 s runs of reads alon
 None of these runs is long enough for a version to expire, or for the collector to copy many out of old files.
 
 30,000 versions of one key came as eight files of 11.5 MB in all. Fetching and checking them took 0.7 s, and the verifier alone 0.25 s.
-[docs/storage.md](../docs/storage.md#history) has the disk, which is the real cost: at a constant peak, five times that of the values.
+[docs/operate/storage.md](../docs/operate/storage.md#history) has the disk, which is the real cost: at a constant peak, five times that of the values.
 
 ## What we would try next
 

@@ -19,7 +19,7 @@ func backupCommand() *cobra.Command {
 		Use: "backup --data DIR COPY", Short: "Take a consistent copy of a running server's disk", Args: cobra.ExactArgs(1),
 		Long: `Copy the disk of the server that runs in DIR, as of one moment, to the new directory COPY.
 Run this on the server's machine, as its user. The server goes on serving. COPY is a data
-directory for that server, and has no private key. See "Restoring" in docs/changing.md.`,
+directory for that server, and has no private key. See "Restoring" in docs/operate/changing.md.`,
 	})
 	var dataDir string
 	required(cmd, &dataDir, "data", "the running server's data `DIR`")

@@ -56,7 +56,7 @@ func newWatcher(t *testing.T, servers int) *watcher {
 }
 
 // takeTurns demands that every server is asked once in seven seconds, and at most so many in one.
-// The figures are those of docs/monitoring.md, so that a changed constant does not change the test.
+// The figures are those of docs/operate/monitoring.md, so that a changed constant does not change the test.
 func (w *watcher) takeTurns(t *testing.T, most int) {
 	t.Helper()
 	for range 7 {

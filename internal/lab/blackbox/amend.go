@@ -27,7 +27,7 @@ func (u *union) addServer(name, firm string) string {
 	return fmt.Sprintf("add-server %s %s --firm %s --address %s", name, u.keygen(name), firm, freeAddress())
 }
 
-// amend does as docs/founding.md says, and on the way tries to pass the changes with too few firms.
+// amend does as docs/operate/founding.md says, and on the way tries to pass the changes with too few firms.
 func (u *union) amend(changes ...string) {
 	u.fetchCharter()
 	for _, change := range changes {

@@ -14,7 +14,7 @@ import (
 )
 
 // A receipt that is no longer unconfirmed may have been given up. A gateway's log says why,
-// for all its runs, and its status how many, for this one. docs/monitoring.md has the lines.
+// for all its runs, and its status how many, for this one. docs/operate/monitoring.md has the lines.
 
 var (
 	givingUp     = regexp.MustCompile(`msg="giving up [^"]*receipts|level=WARN.*(receipts.*witness=|witness=.*receipts)`)

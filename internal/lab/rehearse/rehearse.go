@@ -1,4 +1,4 @@
-// Package rehearse plays the procedures of docs/changing.md on a union of real processes, with the commands
+// Package rehearse plays the procedures of docs/operate/changing.md on a union of real processes, with the commands
 // that an operator would type, while a recorded load runs through its clients and gateways.
 package rehearse
 
