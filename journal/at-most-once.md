@@ -1,6 +1,6 @@
 # A signed write applies at most once
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md): a client now never signs a write anew. The table of sessions stands.
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): a client now signs a write anew only after a waiver. The table of sessions stands.
 
 ## The problem
 
@@ -35,8 +35,11 @@ Any waiver can do the same. Three mends were weighed, and the last was built:
 
 - Tell the firms to revoke every client's key in the same amendment. That is easily forgotten on a bad day.
 - Refuse writes whose `time` is before the amendment. That trusts clients' clocks, on which nothing else depends.
-- Number writes from the waiver's version times 2⁴⁰, as streams are numbered from it, and refuse lower numbers. It needs no clock and no new field. It costs five bytes a write on a shard that has had a waiver,
-  and a write that was under way at the waiver ends as unknown.
+- Number writes from the waiver's version times 2⁴⁰, as streams are numbered from it, and refuse lower numbers. It needs no clock and no new field. It costs five bytes a write on a shard that has had a waiver.
+
+At first every such write ended as unknown. The rehearsal of a restore then failed, because a client that has not heard of the waiver numbers its first write too low, and so would any
+client that starts from an old charter. Now the table is consulted first. If it shows that the write was never applied, the reply says so, and once two firms have signed that, the client sends the
+write again under a new number. That is the only case in which a write is signed anew.
 
 ## What is left
 

@@ -31,7 +31,7 @@ type Reply struct {
 	Request Request // without its signature
 	Status  Status
 	// Record is, for a Get, the key's record. For a write only its Revision is
-	// set: the key's revision just before. Key and History are always zero.
+	// set: the key's revision just before, or for a write that a waiver has expired, [FirstSeq]. Key and History are always zero.
 	Record trie.Record
 	// Heads takes the place of Record if the request asked for it, and succeeded.
 	Heads *Heads

@@ -49,13 +49,16 @@ func find[T any, K cmp.Ordered](list *[]T, key func(T) K, fresh T) (element *T, 
 }
 
 // FirstSeq returns the lowest number that a write may have under a roster. After a waiver the table may have
-// forgotten writes that were applied, so all that were numbered before it are refused.
+// forgotten writes that were applied, so none that was numbered before it is applied any more.
 func FirstSeq(r charter.Roster) uint64 { return r.Waiver() << 40 }
 
 // once returns the write's result, calling apply only if it has none yet.
 func (t *sessions) once(q *Request, firstSeq uint64, apply func() result) result {
+	if q.Seq < firstSeq && !t.spent(q) { // so it has left no effect here, and never will
+		return result{status: Expired, before: firstSeq}
+	}
 	c, _ := find(&t.clients, func(c clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
-	if q.Session <= c.closed || q.Seq < firstSeq {
+	if q.Session <= c.closed {
 		return result{status: Expired, index: c.closed}
 	}
 	s, found := find(&c.open, func(s session) uint64 { return s.id }, session{id: q.Session})

@@ -96,3 +96,17 @@ func TestWriteFromBeforeARestoreCannotApplyAgain(t *testing.T) {
 	u.run(patience)
 	u.expectValue("restored")
 }
+
+// A client that starts from a charter without the waiver numbers its first write too low.
+func TestClientThatHasNotHeardOfARestoreWritesAtOnce(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	founding := u.charter
+	u.restoreAfter(func() {})
+	restored := u.charter
+	u.charter = founding
+	u.startClient(10)
+	u.charter = restored
+	u.put(theKey, "first")
+	u.expectValue("first")
+}

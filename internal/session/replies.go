@@ -80,6 +80,9 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
 	case signed && reply.Status.Succeeded():
+	case signed && reply.Status == replica.Expired && reply.Record.Revision > q.Seq:
+		s.renumber(c, reply.Record.Revision)
+		return
 	case signed && reply.Status == replica.Expired:
 		s.expired(c, reply.Index)
 		return
@@ -188,15 +191,29 @@ func (s *Session) denied(c *call, v *server) {
 	}
 }
 
-// expired ends a write from before a waiver, or one whose session the shard has closed to make room for others
-// under the same key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
+// renumber sends a write again under a number from after the shard's last waiver. Two firms have signed that it
+// was not applied under its old number, and cannot be.
+func (s *Session) renumber(c *call, first uint64) {
+	if h := c.shard; h.next < first {
+		h.next, h.numbered = min(first, 1<<61), nil
+	}
+	again := &call{request: c.request, value: c.value, shard: c.shard, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, why: c.why}
+	c.done = func(*Result, error) {}
+	s.underWay++
+	s.finish(c, nil, nil)
+	s.activate(again)
+	s.queueWrite(again)
+	s.inquireAnywhere()
+}
+
+// expired ends a write whose session the shard has closed, to make room for others under the same
+// key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
 func (s *Session) expired(c *call, closed uint64) {
 	h := c.shard
 	if h.session <= closed && closed < 1<<62-1<<41 {
 		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
 	}
-	s.inquireAnywhere()
-	c.why = "the shard has closed this client's session, or has been through a waiver"
+	c.why = "the shard has closed this client's session"
 	s.giveUp(c)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -28,7 +30,8 @@ func (s *siege) dial() net.Conn {
 
 // dialWith is a member's handshake, done by hand so that anything can follow it.
 func (s *siege) dialWith(key ed25519.PrivateKey) *tls.Conn {
-	der, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: program.This().Encode()}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	s.must(err)
 	c := tls.Client(s.dial(), &tls.Config{
 		InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
