@@ -36,7 +36,7 @@ func TestLongLogsStayFlat(t *testing.T) {
 	for _, behaviour := range []string{rogue.Honest, "withhold-release", "lazy-witness"} {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
-			tr := begin(t, lab.Terms{Retention: retention, Grace: grace})
+			tr := begin(t, lab.Terms{Retention: retention, Grace: grace, History: retention}) // versions must go too
 			tr.must(tr.Rogue(villain, behaviour))
 			tr.throughout(warmUp, tr.honestTrusted)
 			servers := tr.honest()
