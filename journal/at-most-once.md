@@ -38,8 +38,8 @@ Any waiver can do the same. Three mends were weighed, and the last was built:
 - Number writes from the waiver's version times 2⁴⁰, as streams are numbered from it, and refuse lower numbers. It needs no clock and no new field. It costs five bytes a write on a shard that has had a waiver.
 
 At first every such write ended as unknown. The rehearsal of a restore then failed, because a client that has not heard of the waiver numbers its first write too low, and so would any
-client that starts from an old charter. Now the table is consulted first. If it shows that the write was never applied, the reply says so, and once two firms have signed that, the client sends the
-write again under a new number. That is the only case in which a write is signed anew.
+client that starts from an old charter. Now the table is consulted first. If it shows that the write was never applied, the reply says so, and once that receipt is confirmed, the client sends the
+write again under a new number. That is the only case in which a write is signed anew. Two signatures were not enough: a reviewer's rogue forked, had the write ended on one branch, and applied both copies on the other.
 
 ## What is left
 

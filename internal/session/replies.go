@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -81,7 +82,8 @@ func (s *Session) replied(p *frame.Parcel, h *held) {
 	switch signed := s.signedByTwo(p, item, c.shard); {
 	case signed && reply.Status.Succeeded():
 	case signed && reply.Status == replica.Expired && reply.Record.Revision > q.Seq:
-		s.renumber(c, reply.Record.Revision)
+		h.accepted = true
+		s.renumber(c, reply.Record.Revision, h)
 		return
 	case signed && reply.Status == replica.Expired:
 		s.expired(c, reply.Index)
@@ -191,19 +193,44 @@ func (s *Session) denied(c *call, v *server) {
 	}
 }
 
-// renumber sends a write again under a number from after the shard's last waiver. Two firms have signed that it
-// was not applied under its old number, and cannot be.
-func (s *Session) renumber(c *call, first uint64) {
+// An ended write is one that a waiver has ended unapplied, by a receipt that is yet to be confirmed.
+type ended struct {
+	call    *call
+	receipt *held
+}
+
+// renumber has a write sent again under a number from after the shard's last waiver. Two firms have signed that it
+// was not applied under its old number. But after a fork the third may have applied it, so the receipt must be confirmed first.
+func (s *Session) renumber(c *call, first uint64, receipt *held) {
 	if h := c.shard; h.next < first {
 		h.next, h.numbered = min(first, 1<<61), nil
 	}
-	again := &call{request: c.request, value: c.value, shard: c.shard, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, why: c.why}
+	c.shard.down, s.sendable = false, true
+	again := &call{request: c.request, value: c.value, shard: c.shard, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
+	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++
 	s.finish(c, nil, nil)
 	s.activate(again)
-	s.queueWrite(again)
+	s.ended = append(s.ended, ended{again, receipt})
 	s.inquireAnywhere()
+}
+
+// tickEnded lets go the writes whose end is confirmed, and gives up those whose end never will be.
+func (s *Session) tickEnded(now time.Duration) {
+	all := s.ended
+	s.ended = nil
+	for _, e := range all {
+		switch {
+		case e.call.done == nil:
+		case e.receipt.missed || now >= e.call.deadline:
+			s.giveUp(e.call)
+		case e.receipt.left == 0:
+			s.queueWrite(e.call)
+		default:
+			s.ended = append(s.ended, e)
+		}
+	}
 }
 
 // expired ends a write whose session the shard has closed, to make room for others under the same

@@ -60,6 +60,7 @@ type Session struct {
 	ledger    ledger
 	toSpot    int     // bytes of data until the next tip
 	forbidden []*call // writes that wait to hear whether the charter still forbids them
+	ended     []ended
 	out       []frame.Outgoing
 
 	backlogs
@@ -194,6 +195,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 func (s *Session) Tick() {
 	now := s.Host.Now()
 	s.tickForbidden(now)
+	s.tickEnded(now)
 	s.tickCalls(now)
 	s.report(now)
 	s.disputes.Tick()
