@@ -93,7 +93,7 @@ func (r *amending) make(ch Change) (err error) {
 		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term}, r.setTerm(ch.Name, ch.Term)
 	case Restore:
 		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.restore(ch.Term)
-	case WaiveVoucher:
+	case WaiveGrant:
 		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
 	default:
 		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer version of this program")

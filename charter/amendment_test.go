@@ -26,7 +26,7 @@ func everyKind(c *charter.Charter) []change {
 		chartertest.AddServer("s7", "f2"), drain("s1"), evict("s2"),
 		chartertest.AddClient("c3", "f3"), {Kind: charter.RevokeClient, Name: "c1"}, chartertest.RotateKey(c, "s3"),
 		rules(charter.Rule{Prefix: "a/", Read: []string{"*"}, Write: []string{"f3", "c2"}}),
-		{Kind: charter.WaiveVoucher, Shard: 1, Seats: []string{"s3", "s4", "s7"}},
+		{Kind: charter.WaiveGrant, Shard: 1, Seats: []string{"s3", "s4", "s7"}},
 	}
 }
 
@@ -146,7 +146,7 @@ func TestInvalidChanges(t *testing.T) {
 		return change{Kind: charter.AddServer, Name: name, Firm: firm, Key: key, Address: address}
 	}
 	waive := func(s charter.Shard, seats string) change {
-		return change{Kind: charter.WaiveVoucher, Shard: s, Seats: strings.Fields(seats)}
+		return change{Kind: charter.WaiveGrant, Shard: s, Seats: strings.Fields(seats)}
 	}
 	for _, test := range []struct {
 		want    string

@@ -23,14 +23,33 @@ const (
 	RotateFirmKey Kind = "rotate-firm-key" // Name, the new Key
 	// SetTerm gives one of the [Terms] (Name) a new value (Term).
 	SetTerm Kind = "set-term"
-	// WaiveVoucher (Shard, Seats) reseats a shard by the firms' authority, and
+	// WaiveGrant (Shard, Seats) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
-	WaiveVoucher Kind = "waive-voucher"
+	// Files and signatures keep the name that it first had: see [Kind.String].
+	WaiveGrant Kind = "waive-voucher"
 	// Restore is a waiver for every shard that the amendment has no other for, on the servers of its home.
 	// Term is a time, after which the firms accept that acknowledged writes may be lost.
 	Restore Kind = "restore"
 )
+
+const waiveGrantName = "waive-grant"
+
+// String returns the name by which commands and messages know a kind.
+func (k Kind) String() string {
+	if k == WaiveGrant {
+		return waiveGrantName
+	}
+	return string(k)
+}
+
+// KindNamed undoes [Kind.String]. It also accepts the name that a kind has in a file.
+func KindNamed(name string) Kind {
+	if name == waiveGrantName {
+		return WaiveGrant
+	}
+	return Kind(name)
+}
 
 // Terms are what [SetTerm] can change. All are a [Duration], but for the version of the rules.
 var Terms = []string{"retention", "grace", "patience", "absence", "history", "rules"}
@@ -69,7 +88,7 @@ func (ch *Change) read(r *wire.Reader) {
 
 // Waiver returns the change that reseats a shard with those servers.
 func (c *Charter) Waiver(s Shard, seats [Seats]ID) Change {
-	ch := Change{Kind: WaiveVoucher, Shard: s}
+	ch := Change{Kind: WaiveGrant, Shard: s}
 	for _, id := range seats {
 		if m := c.Member(id); c.Named(m.Name) == m {
 			ch.Seats = append(ch.Seats, m.Name)

@@ -113,7 +113,7 @@ func (c *Charter) checkStayers(m *Move, purpose keys.Purpose) error {
 		return errors.New("the move is of no seat in this union")
 	}
 	if m.From.spent() {
-		return fmt.Errorf("the shard has moved %d times: reseat it with a waive-voucher amendment", MaxMoves)
+		return fmt.Errorf("the shard has moved %d times: reseat it with a waive-grant amendment", MaxMoves)
 	}
 	if !c.diverse(m.From.Seats) || !c.diverse(m.Next().Seats) || m.To == m.Leaver() {
 		return errors.New("the move is not between two rosters of known servers of three firms")

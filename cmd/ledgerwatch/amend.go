@@ -32,10 +32,10 @@ from the newest charter: "charter fetch".
   set-term TERM VALUE             retention, grace, patience, absence, history: a time;
                                   rules: a later version, once every server knows it
   set-access RULES                replace all rules; see "charter set-access --help"
-  waive-voucher SHARD,... --accept-possible-loss
+  waive-grant SHARD,... --accept-possible-loss
                                   restart shards of which two replicas have lost data,
                                   on the same servers, from the best copy that is left
-  waive-voucher SHARD,... SERVER --accept-possible-loss
+  waive-grant SHARD,... SERVER --accept-possible-loss
                                   restart shards that wait for a server that is gone
                                   for good, with the next in line in its seat
   restore COPY... --accept-possible-loss
@@ -53,19 +53,19 @@ var forms = map[charter.Kind]struct {
 	charter.AddServer: {2, "firm address"}, charter.DrainServer: {1, ""}, charter.EvictServer: {1, "old-key"},
 	charter.AddClient: {2, "firm"}, charter.RevokeClient: {1, ""}, charter.RotateKey: {2, "address"}, charter.SetAccess: {1, ""},
 	charter.AddFirm: {2, ""}, charter.RemoveFirm: {1, ""}, charter.RotateFirmKey: {2, ""}, charter.SetTerm: {2, ""},
-	charter.WaiveVoucher: {2, "accept-possible-loss seats"}, charter.Restore: {1, "accept-possible-loss"}, withdraw: {0, ""},
+	charter.WaiveGrant: {2, "accept-possible-loss seats"}, charter.Restore: {1, "accept-possible-loss"}, withdraw: {0, ""},
 }
 
 func changeKinds() (kinds []string) {
 	for _, kind := range slices.Sorted(maps.Keys(forms)) {
-		kinds = append(kinds, string(kind))
+		kinds = append(kinds, kind.String())
 	}
 	return kinds
 }
 
 // usageOf returns a change with its arguments, as the help has it.
 func usageOf(kind charter.Kind) string {
-	return regexp.MustCompile(`(?m)^  (` + string(kind) + `( [-A-Z\[]\S*)*)`).FindStringSubmatch(aboutAmend)[1]
+	return regexp.MustCompile(`(?m)^  (` + kind.String() + `( [-A-Z\[]\S*)*)`).FindStringSubmatch(aboutAmend)[1]
 }
 
 func amendCommand() *cobra.Command {
@@ -87,9 +87,9 @@ func amendCommand() *cobra.Command {
 	accepted := flags.Bool("accept-possible-loss", false, "accept that a waiver or a restore loses any acknowledged write that only the missing server or disks had")
 	unsign := flags.Bool("drop-signatures", false, "change a pending amendment that firms have signed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ch.Kind = charter.Kind(args[1])
+		ch.Kind = charter.KindNamed(args[1])
 		form, known := forms[ch.Kind]
-		keepsSeats := ch.Kind == charter.WaiveVoucher && len(args) == 3 // it names no server
+		keepsSeats := ch.Kind == charter.WaiveGrant && len(args) == 3 // it names no server
 		if !known {
 			return usageError(fmt.Sprintf("there is no change %q: choose from %s", ch.Kind, strings.Join(changeKinds(), ", ")))
 		}
@@ -101,7 +101,7 @@ func amendCommand() *cobra.Command {
 				return usageError(fmt.Sprintf("%s does not take --%s", ch.Kind, flag))
 			}
 		}
-		if ch.Kind == charter.WaiveVoucher && !*accepted {
+		if ch.Kind == charter.WaiveGrant && !*accepted {
 			return usageError("a waiver loses any acknowledged write that only the missing server or disks had: bring them back if you can, or give --accept-possible-loss")
 		}
 		if ch.Kind == charter.Restore && !*accepted {
@@ -149,7 +149,7 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:
 		ch.Rules, err = readRules(args[0])
-	case charter.WaiveVoucher:
+	case charter.WaiveGrant:
 		var changes []charter.Change
 		for shard := range strings.SplitSeq(args[0], ",") {
 			waiver, err := waiving(c, shard, args[1:], ch.Seats)
@@ -171,7 +171,7 @@ func waiving(c *charter.Charter, shard string, leaving, chosen []string) (charte
 	if err != nil || number >= uint64(c.Shards()) {
 		return charter.Change{}, fmt.Errorf("there is no shard %q: choose from 0 to %d", shard, c.Shards()-1)
 	}
-	ch := charter.Change{Kind: charter.WaiveVoucher, Shard: charter.Shard(number)}
+	ch := charter.Change{Kind: charter.WaiveGrant, Shard: charter.Shard(number)}
 	seats := c.Seats(ch.Shard)
 	for _, id := range seats {
 		ch.Seats = append(ch.Seats, c.Member(id).Name)

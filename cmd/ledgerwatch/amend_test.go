@@ -33,13 +33,13 @@ func TestEveryChange(t *testing.T) {
 		"drain-server s1":                                         "leaves 3 firms",
 		"revoke-client s1":                                        "not such a member",
 		"set-access misspelt.json":                                "not a list of rules",
-		"waive-voucher 1 s1 --accept-possible-loss":               "choose from 0 to 0",
-		"waive-voucher 0 s4 --accept-possible-loss":               "is held by",
-		"waive-voucher 0 s1 --accept-possible-loss --seats s2,s3": "three servers",
+		"waive-grant 1 s1 --accept-possible-loss":               "choose from 0 to 0",
+		"waive-grant 0 s4 --accept-possible-loss":               "is held by",
+		"waive-grant 0 s1 --accept-possible-loss --seats s2,s3": "three servers",
 	} {
 		sh.want(exitError, "charter amend union.json "+line, says)
 	}
-	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-voucher 0 s1", "waive-voucher 0", "waive-voucher --accept-possible-loss"} {
+	for _, line := range []string{"add-firm f5", "drain-server", "drain-server s1 --firm f1", "waive-grant 0 s1", "waive-grant 0", "waive-grant --accept-possible-loss"} {
 		sh.want(exitUsage, "charter amend union.json "+line, "--help")
 	}
 	if string(sh.read("union.json")) != file {
@@ -59,7 +59,7 @@ func TestEveryChange(t *testing.T) {
 	}
 	sh.want(exitError, "charter sign union.json --key f4.key", "nothing to sign")
 
-	sh.want(0, "charter amend union.json waive-voucher 0 s1 --accept-possible-loss", "MAY BE LOST.\nShard 0 would go on without the copy at s1.\n1 of")
+	sh.want(0, "charter amend union.json waive-grant 0 s1 --accept-possible-loss", "MAY BE LOST.\nShard 0 would go on without the copy at s1.\n1 of")
 	if c = sh.agree(); c.Seats(0) != [3]charter.ID{c.Named("s5").ID, 2, 3} {
 		t.Errorf("the waiver seats %v", c.Seats(0))
 	}
@@ -165,5 +165,5 @@ func TestAShardThatHasUsedUpItsMovesCanBeReseated(t *testing.T) {
 		c = chartertest.Moved(c, 0, 2, c.Successors(0, 2)[0])
 	}
 	sh.write("union.json", c.File())
-	sh.want(0, "charter amend union.json waive-voucher 0 s3 --accept-possible-loss", "Seat s1, s2, s4 in shard 0")
+	sh.want(0, "charter amend union.json waive-voucher 0 s3 --accept-possible-loss", "Seat s1, s2, s4 in shard 0") // its name in the file
 }

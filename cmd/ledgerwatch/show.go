@@ -115,7 +115,7 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 			fmt.Fprintf(&b, "  Replace all access rules:\n%s", describeRules("    ", ch.Rules))
 		case charter.Restore:
 			fmt.Fprintf(&b, "  Restart every shard from whatever disks its servers have. WRITES ACKNOWLEDGED AFTER %s MAY BE LOST.\n", ch.Term)
-		case charter.WaiveVoucher:
+		case charter.WaiveGrant:
 			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
 		}
 	}
@@ -147,7 +147,7 @@ func describePending(s readiness, a *charter.Amendment) string {
 	moving := seatsApart(s.now, goingBy(s.now), goingBy(s.proposed))
 	text := fmt.Sprintf("Proposed, as amendment %d:\n%s", a.Number, describeChanges(s.now, a.Changes))
 	for _, ch := range a.Changes {
-		if ch.Kind != charter.WaiveVoucher {
+		if ch.Kind != charter.WaiveGrant {
 			continue
 		}
 		for _, id := range s.now.Seats(ch.Shard) {

@@ -45,7 +45,7 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-// troubles lists shards in the form that `charter amend FILE waive-voucher` takes.
+// troubles lists shards in the form that `charter amend FILE waive-grant` takes.
 func troubles(list []gateway.Trouble) string {
 	if len(list) == 0 {
 		return ""

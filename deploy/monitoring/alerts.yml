@@ -70,7 +70,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards wait for a join grant from {{ $labels.server }}."
-          action: Have that server started. If it is gone for good, the firms must go on without it, by a waive-voucher amendment.
+          action: Have that server started. If it is gone for good, the firms must go on without it, by a waive-grant amendment.
 
       - alert: LedgerwatchShardsNotServing
         expr: min(ledgerwatch_shards - ledgerwatch_shards_serving) > 0

@@ -50,7 +50,7 @@ func Restoring(c *charter.Charter, manifests []*Manifest) ([]charter.Change, err
 		list := copies[shard]
 		if len(list) < 2 {
 			return nil, fmt.Errorf("shard %d is in %d of the copies, and needs two from servers that held it together: add more, or "+
-				"reseat the shards one by one with waive-voucher, which promises nothing", shard, len(list))
+				"reseat the shards one by one with waive-grant, which promises nothing", shard, len(list))
 		}
 		if whole.IsZero() || list[1].time.Before(whole) {
 			whole = list[1].time

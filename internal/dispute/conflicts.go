@@ -60,7 +60,7 @@ func (d *Tracker) noteConflict(m *charter.Move) {
 			d.conflicts[m.Shard] = append(d.conflicts[m.Shard], d.firm(id))
 		}
 	}
-	d.Logger.Error("rival moves are certified, so members disagree on who holds a shard; reseat it with a waive-voucher amendment",
+	d.Logger.Error("rival moves are certified, so members disagree on who holds a shard; reseat it with a waive-grant amendment",
 		"shard", m.Shard, "roster", m.From.Number, "signers", names)
 }
 

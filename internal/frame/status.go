@@ -71,7 +71,7 @@ type Wait struct {
 	Shard charter.Shard
 	For   charter.ID
 	// Lost says that waiting will not help, as too many of the shard's replicas have lost data.
-	// It takes a waive-voucher amendment.
+	// It takes a waive-grant amendment.
 	Lost bool
 }
 

@@ -457,7 +457,7 @@ components:
           description: >-
             Empty, unless shards are in the condition `lost`. Then it is what to give
             `ledgerwatch charter amend FILE` so that they go on from the data that is left.
-          example: waive-voucher 1,4,6 --accept-possible-loss
+          example: waive-grant 1,4,6 --accept-possible-loss
         servers:
           type: array
           description: Those that have retired and hold no seat are left out, unless they are exposed.

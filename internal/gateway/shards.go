@@ -107,7 +107,7 @@ func neededAmendment(troubles []Trouble) string {
 	if lost == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveVoucher, ListShards(distinct(lost)))
+	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveGrant, ListShards(distinct(lost)))
 }
 
 // ListShards lists shards in the form that `ledgerwatch charter amend` takes.

@@ -26,7 +26,7 @@ func TestAServerCanSayOnlyOfItselfThatItHasLostData(t *testing.T) {
 		return client.ServerStatus{ID: id, Reachable: true, Waits: []client.Wait{{Shard: shard, For: seats[2], Lost: true}}}
 	}
 	counts, troubles := diagnose(c, []client.ServerStatus{says(seats[0], 3), says(seats[1], 3)})
-	if len(troubles) != 2 || counts[Lost] != 1 || counts[Waiting] != 0 || neededAmendment(troubles) != "waive-voucher 3 --accept-possible-loss" {
+	if len(troubles) != 2 || counts[Lost] != 1 || counts[Waiting] != 0 || neededAmendment(troubles) != "waive-grant 3 --accept-possible-loss" {
 		t.Errorf("counts %v, troubles %v, amendment %q", counts, troubles, neededAmendment(troubles))
 	}
 	if slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Server == c.Member(seats[2]).Name }) {

@@ -165,15 +165,15 @@ func TestClientHoldsBoundedlyManyUnaskedAuthenticators(t *testing.T) {
 func TestFirmGetsOneTurnAtSegmentsHoweverManyOfItsMembersAsk(t *testing.T) {
 	u := newUnion(t, longRetention)
 	firm := u.charter.FirmName(u.charter.Member(u.seats[2]).Firm)
-	var crowd []charter.Change
+	var enrolled []charter.Change
 	for i := range 30 {
-		crowd = append(crowd, chartertest.AddClient(fmt.Sprint("crowd", i), firm))
+		enrolled = append(enrolled, chartertest.AddClient(fmt.Sprint("crowd", i), firm))
 	}
-	u.amend(crowd...)
+	u.amend(enrolled...)
 	u.run(patience)
 	n, started, honestAt := u.node(0), 0, 0
 	var building []func()
-	for _, change := range crowd {
+	for _, change := range enrolled {
 		n.lineUp(demand{from: transport.Peer{Member: n.charter().Named(change.Name).ID}, meet: func(done func()) { started, building = started+1, append(building, done) }})
 	}
 	n.lineUp(demand{from: transport.Peer{Member: u.seats[1]}, meet: func(done func()) { honestAt = started; done() }})

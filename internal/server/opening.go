@@ -168,7 +168,7 @@ func (s *shard) needsWaiver(v *replica.View) bool {
 func (s *shard) warnOfWaiver(why string) {
 	if !s.opening.warned {
 		s.opening.warned = true
-		s.n.Logger.Error("a shard cannot go on; if that lasts, reseat it with a waive-voucher amendment", "shard", s.id, "because", why)
+		s.n.Logger.Error("a shard cannot go on; if that lasts, reseat it with a waive-grant amendment", "shard", s.id, "because", why)
 	}
 }
 

@@ -102,7 +102,7 @@ func (u *union) waiver(*rand.Rand) {
 		}
 	}
 	u.verdict(len(shards) > 0 && v.Serving <= v.Shards-len(shards), "R14 shards wait for a join grant, and say so", "%v; %d of %d serve", shards, v.Serving, v.Shards)
-	u.amend("waive-voucher "+strings.Join(shards, ",")+" s1 --accept-possible-loss", "evict-server s1")
+	u.amend("waive-grant "+strings.Join(shards, ",")+" s1 --accept-possible-loss", "evict-server s1")
 	u.expect("a waiver ends the wait", u.whole)
 	sleep(4)
 }

@@ -155,7 +155,7 @@ func (r rogueRun) turn(u *union) {
 		u.expectUnseated("s2", "drained")
 	}
 	u.fault("rogue", "s1", r.behaviour)
-	if r.behaviour == "false-voucher" {
+	if r.behaviour == "false-grant" {
 		u.hold("kill", "start", "s2", 0)
 	}
 	if r.twist != "" {

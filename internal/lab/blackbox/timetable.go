@@ -116,7 +116,7 @@ func (t *timetable) plot(wanted func(string) bool) {
 	add(lie("no-quorum-round"), 30, on(0, "cut", 4), turn(3, 4, 0, "no-quorum-round"), on(12, "heal"))
 	add(lie("fork"), 15, turn(0, 1, 1, "fork"))
 	add(lie("unreplicated-ack"), 25, on(0, "pause", 6), turn(1, 5, 1, "unreplicated-ack"), on(6, "resume", 6))
-	add(lie("false-voucher"), 25, turn(0, 2, 2, "false-voucher"), on(1, "power-off", 3), on(5, "power-on", 3))
+	add(lie("false-grant"), 25, turn(0, 2, 2, "false-grant"), on(1, "power-off", 3), on(5, "power-on", 3))
 	add(lie("twin"), 30, turn(0, 7, 2, "twin"))
 	add(act{Name: "a rollback to before the proofs"}, 45, on(0, "kill", 0), on(0, "roll-back", 0), on(0, "start", 0), on(20, "power-off", all...), on(24, "power-on", all...))
 }

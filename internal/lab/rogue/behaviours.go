@@ -36,7 +36,7 @@ var scripts = []script{
 	{Behaviour{"twin", "runs a second incarnation on a copy of its disk, which answers one read without having joined", Proven}, twin},
 	{Behaviour{"bad-checkpoint", "logs one checkpoint with a false state root", Proven}, badCheckpoint},
 	{Behaviour{"bad-snapshot", "offers one follower an old state as a newer one, whether it lags or not", Proven}, badSnapshot},
-	{Behaviour{"false-voucher", "gives one join grant that hides its term and its log; needs a peer replica to restart", Proven}, falseVoucher},
+	{Behaviour{"false-grant", "gives one join grant that hides its term and its log; needs a peer replica to restart", Proven}, falseGrant},
 	{Behaviour{"lie-then-silent", "answers one read with a wrong value, and sends nothing after that batch", Proven}, lieThenSilent},
 	{Behaviour{"no-quorum-round", "answers every read at once where it led last, even when it is cut off", Proven}, noQuorumRound},
 	{Behaviour{"huge-term", "tells both peers on every shard of the highest term there is, after which no election could be held", Proven}, hugeTerm},

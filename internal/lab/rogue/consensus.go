@@ -91,9 +91,9 @@ func badSnapshot(*Rogue) conduct {
 	})}
 }
 
-// falseVoucher gives a join grant that would let a restarted replica vote again in an old term, and
+// falseGrant gives a join grant that would let a restarted replica vote again in an old term, and
 // for a log that lacks what it had acknowledged.
-func falseVoucher(*Rogue) conduct {
+func falseGrant(*Rogue) conduct {
 	return conduct{step: once(func(_ *seat, _ *replica.Input, out *replica.Output) bool {
 		if out.Message == nil || out.Message.Type != replica.JoinGrant || out.Message.Index == 0 {
 			return false

@@ -40,7 +40,7 @@ func TestLongLiesAreProven(t *testing.T) {
 func proven(t *testing.T, behaviour string, patience time.Duration) {
 	tr := begin(t, lab.Terms{Patience: patience})
 	tr.must(tr.Rogue(villain, behaviour))
-	if behaviour == "false-voucher" {
+	if behaviour == "false-grant" {
 		_, shard := tr.villainsKey()
 		peer := tr.Charter.Member(tr.Charter.Seats(shard)[1]).Name
 		tr.must(tr.Kill(peer))
@@ -137,13 +137,13 @@ func TestLongProofIsSmallOnALargeShard(t *testing.T) {
 	tr.awaitProof(fmt.Sprintf("wrong-value among %d keys", len(keys)), tr.awaitStrike("wrong-value"))
 }
 
-const crowd = 320
+const extraClients = 320
 
 // The quiet client reads once and says nothing more. It is one of over 300 that
 // are connected to the rogue and hold its receipts.
 func TestLongOneForkedMessageAmongManyPeers(t *testing.T) {
 	long(t)
-	tr := begin(t, lab.Terms{Clients: loadClients + 1 + crowd})
+	tr := begin(t, lab.Terms{Clients: loadClients + 1 + extraClients})
 	key, _ := tr.villainsKey()
 	quiet := labtest.Client(t, tr.Union, bystander)
 	_, err := quiet.Put(tr.Context(), key, []byte("100"))

@@ -30,7 +30,7 @@ type loss string
 const (
 	emptyDisk loss = "an empty disk"
 	oldDisk   loss = "an old disk"
-	unseated  loss = "its seat taken without its voucher"
+	unseated  loss = "its seat taken without its join grant"
 )
 
 const forever = time.Duration(math.MaxInt64)
@@ -156,10 +156,10 @@ func (w *world) whyHeldUp(shard charter.Shard) string {
 			continue
 		}
 		withheld := func(wait frame.Wait) bool {
-			return wait.Shard == shard && w.silent(wait.For) && !w.member(wait.For).proven // a proof waives the voucher
+			return wait.Shard == shard && w.silent(wait.For) && !w.member(wait.For).proven // a proof waives the join grant
 		}
 		if slices.ContainsFunc(m.process.status().Waits, withheld) {
-			return "a replica has restarted, and another withholds its voucher"
+			return "a replica has restarted, and another withholds its join grant"
 		}
 	}
 	if move := w.committedMove(shard); move != nil && slices.ContainsFunc(new(move.Stayers())[:], w.silent) {

@@ -228,7 +228,7 @@ func (w *world) loseDiskBeside(tolerated int, m *member, old bool, down time.Dur
 
 // ambush aims at a moment that chance seldom hits. Two replicas
 // commit without the third, and one of them loses its disk. As soon as it has its
-// vouchers, the only replica that still holds those writes is cut off.
+// join grants, the only replica that still holds those writes is cut off.
 func (w *world) ambush() {
 	seats := shuffled(w, w.seats(w.anyShard()))
 	victim, holder, laggard := seats[0], seats[1], seats[2]
@@ -259,7 +259,7 @@ func (w *world) wipeTwo() {
 	})
 }
 
-// onceJoined acts as soon as a server has its vouchers, if that is before the healing.
+// onceJoined acts as soon as a server has its join grants, if that is before the healing.
 func (w *world) onceJoined(m *member, act func()) {
 	w.after(2*ms, func() {
 		if m.process != nil && m.process.status().Waiting == 0 {

@@ -41,7 +41,7 @@ func (w *world) amend(changes ...charter.Change) (signed bool) {
 	w.charter = next
 	for _, ch := range changes {
 		w.logf("amendment %d: %s %s %s %v %v", next.Version(), ch.Kind, ch.Name, ch.Term, ch.Seats, ch.Rules)
-		w.count("amendments: " + string(ch.Kind))
+		w.count("amendments: " + ch.Kind.String())
 	}
 	for _, m := range w.enrol() {
 		w.after(w.between(0, pick(w, 100*ms, 3*sec)), m.start)
@@ -190,7 +190,7 @@ func (w *world) reseatOne() {
 	w.waive(shard, seats)
 }
 
-// waive reseats a shard by an amendment, which does without the vouchers of those who leave.
+// waive reseats a shard by an amendment, which does without the join grants of those who leave.
 func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 	before, number := w.seats(shard), w.charter.Roster(shard).Number
 	if !w.amend(w.charter.Waiver(shard, seats)) {

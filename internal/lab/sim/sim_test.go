@@ -42,7 +42,7 @@ func TestLongPromisesHold(t *testing.T) {
 	s := survey(t, 1, 600)
 	// A simulation that never gets anywhere keeps every promise.
 	for _, what := range []string{
-		"operations confirmed", "lost disks: an old disk", "lost disks: an empty disk", "moves", "moves waylaid", "rival moves marked", "amendments: waive-voucher",
+		"operations confirmed", "lost disks: an old disk", "lost disks: an empty disk", "moves", "moves waylaid", "rival moves marked", "amendments: waive-grant",
 		"graceful stops", "frames forged", "tricks: copies a running process", "rogues proven by a fork", "rogues proven by a deviation",
 		"histories: judged in full", "histories: two seats failed", "histories: two rogue firms shared the shard",
 	} {
