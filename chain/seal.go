@@ -36,14 +36,14 @@ type Parcel struct {
 
 func (p *Parcel) build() wire.Hash {
 	n := len(p.Points)
-	room := make([]wire.Hash, 2*n, n+treeSize(n))
-	p.hashes = room[:n:n]
+	buf := make([]wire.Hash, 2*n, n+treeSize(n))
+	p.hashes = buf[:n:n]
 	for i := range p.Points {
 		point := &p.Points[i]
-		room[i] = point.Hash()
-		room[n+i] = PositionLeaf(point.Shard, point.Number, point.Position, room[i])
+		buf[i] = point.Hash()
+		buf[n+i] = PositionLeaf(point.Shard, point.Number, point.Position, buf[i])
 	}
-	p.tree = growTree(room[n:])
+	p.tree = growTree(buf[n:])
 	return p.tree.Root()
 }
 

@@ -30,9 +30,9 @@ func TestEveryChange(t *testing.T) {
 	sh.write("rules.json", []byte(`[{"prefix": "f1/", "read": ["*"], "write": ["f1"]}]`))
 	sh.write("misspelt.json", []byte(`[{"prefx": "f1/"}]`))
 	for line, says := range map[string]string{
-		"drain-server s1":                                         "leaves 3 firms",
-		"revoke-client s1":                                        "not such a member",
-		"set-access misspelt.json":                                "not a list of rules",
+		"drain-server s1":                                       "leaves 3 firms",
+		"revoke-client s1":                                      "not such a member",
+		"set-access misspelt.json":                              "not a list of rules",
 		"waive-grant 1 s1 --accept-possible-loss":               "choose from 0 to 0",
 		"waive-grant 0 s4 --accept-possible-loss":               "is held by",
 		"waive-grant 0 s1 --accept-possible-loss --seats s2,s3": "three servers",

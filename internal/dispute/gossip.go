@@ -20,34 +20,36 @@ import (
 // for. The member that always speaks first may be a rogue that never delivers.
 const wantAnywayOneIn = 4
 
-func isBlank(line frame.Line) bool { return line == frame.Line{Server: line.Server} }
+func isBlank(standing frame.Standing) bool {
+	return standing == frame.Standing{Server: standing.Server}
+}
 
 // Summary lists the servers against which the tracker holds evidence.
 func (d *Tracker) Summary() (summary frame.Summary) {
 	summary.Charter = d.charter().Digest()
 	for _, s := range d.servers.sorted {
-		if line := s.summaryLine(); !isBlank(line) {
-			summary.Servers = append(summary.Servers, line)
+		if standing := s.standing(); !isBlank(standing) {
+			summary.Servers = append(summary.Servers, standing)
 		}
 	}
 	return summary
 }
 
-func (d *Tracker) sendSummary(to transport.Peer, lines ...frame.Line) {
-	d.World.Send(to, &frame.Summary{Charter: d.charter().Digest(), Servers: lines})
+func (d *Tracker) sendSummary(to transport.Peer, standings ...frame.Standing) {
+	d.World.Send(to, &frame.Summary{Charter: d.charter().Digest(), Servers: standings})
 }
 
 // gossip sends summaries: of suspicions to the servers near the suspect, and of everything
 // else to this member's neighbours.
 func (d *Tracker) gossip(now time.Duration) {
-	lines := d.Summary().Servers
+	standings := d.Summary().Servers
 	alerted := map[charter.ID][]charter.ID{} // by suspect
 	var hearers []charter.ID
-	for _, line := range lines {
-		alerted[line.Server] = d.toAlert(d.servers.find(line.Server))
-		hearers = append(hearers, alerted[line.Server]...)
+	for _, standing := range standings {
+		alerted[standing.Server] = d.toAlert(d.servers.find(standing.Server))
+		hearers = append(hearers, alerted[standing.Server]...)
 	}
-	if d.needsNeighbours(lines, now) {
+	if d.needsNeighbours(standings, now) {
 		hearers = append(hearers, d.neighbours(now)...)
 	}
 	slices.Sort(hearers)
@@ -55,11 +57,11 @@ func (d *Tracker) gossip(now time.Duration) {
 		if hearer == d.Signer.Member || d.Shunned(hearer) {
 			continue
 		}
-		var told []frame.Line
-		for _, line := range lines {
-			line.Suspected = slices.Contains(alerted[line.Server], hearer)
-			if !isBlank(line) {
-				told = append(told, line)
+		var told []frame.Standing
+		for _, standing := range standings {
+			standing.Suspected = slices.Contains(alerted[standing.Server], hearer)
+			if !isBlank(standing) {
+				told = append(told, standing)
 			}
 		}
 		d.sendSummary(transport.Peer{Member: hearer}, told...)
@@ -68,18 +70,18 @@ func (d *Tracker) gossip(now time.Duration) {
 
 // needsNeighbours reports whether a member with this summary has reason to gossip beyond the
 // servers near its suspects.
-func (d *Tracker) needsNeighbours(lines []frame.Line, now time.Duration) bool {
+func (d *Tracker) needsNeighbours(standings []frame.Standing, now time.Duration) bool {
 	switch self := d.Signer.Member; {
 	case now < d.gossipTimer.charterUntil:
 		return true
 	case !d.isServer(self):
 		// A client hears no pings, and an amendment may have ended what it waits for.
-		return len(lines) > 0
+		return len(standings) > 0
 	case len(d.charter().ShardsOf(self)) == 0:
 		// A server with no seat hears no pings, and nobody gossips to one that has retired.
 		return true
 	}
-	return slices.ContainsFunc(lines, func(line frame.Line) bool { return line.Exposed || line.Losses > 0 })
+	return slices.ContainsFunc(standings, func(standing frame.Standing) bool { return standing.Exposed || standing.Losses > 0 })
 }
 
 // toAlert returns whom to tell that a server is suspected: its peer replicas, and the outside
@@ -103,11 +105,11 @@ func (d *Tracker) tellRetired(to transport.Peer, theirs *frame.Summary) {
 	if !retiredServer || d.Shunned(to.Member) || d.charter().Retired(d.Signer.Member) {
 		return
 	}
-	var lacked []frame.Line
+	var lacked []frame.Standing
 	for _, s := range d.servers.sorted {
-		exposes := func(line frame.Line) bool { return line.Server == s.id && line.Exposed }
+		exposes := func(standing frame.Standing) bool { return standing.Server == s.id && standing.Exposed }
 		if s.proof != nil && !slices.ContainsFunc(theirs.Servers, exposes) {
-			lacked = append(lacked, frame.Line{Server: s.id, Exposed: true})
+			lacked = append(lacked, frame.Standing{Server: s.id, Exposed: true})
 		}
 	}
 	if len(lacked) > 0 {
@@ -135,8 +137,8 @@ func (d *Tracker) Consider(from transport.Peer, summary *frame.Summary) {
 }
 
 // lackedEvidence returns the part of another member's evidence on a server that is of use here.
-func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Line) frame.Line {
-	lacked := frame.Line{Server: s.id}
+func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Standing) frame.Standing {
+	lacked := frame.Standing{Server: s.id}
 	if s.proof != nil || !theirs.Exposed && d.Ended(s.id) {
 		return lacked
 	}
@@ -150,20 +152,20 @@ func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Line) frame.Line 
 }
 
 func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
-	for _, line := range want.Servers {
-		s := d.servers.find(line.Server)
+	for _, standing := range want.Servers {
+		s := d.servers.find(standing.Server)
 		if s == nil {
 			continue
 		}
-		if line.Exposed && s.proof != nil {
+		if standing.Exposed && s.proof != nil {
 			d.send(to, s.proof.Item)
 		}
-		if overdue := s.firstOpen((*pending).isOverdue); line.Suspected && overdue != nil {
+		if overdue := s.firstOpen((*pending).isOverdue); standing.Suspected && overdue != nil {
 			if p := d.chooseForOthers(overdue); p != nil {
 				d.send(to, p.challenge)
 			}
 		}
-		if line.Losses > 0 {
+		if standing.Losses > 0 {
 			for _, f := range s.losses {
 				d.send(to, f.Item)
 			}

@@ -82,7 +82,7 @@ func TestSuspicionStaysNearTheAccused(t *testing.T) {
 // A member with a newer charter may hold evidence against a server that this one lacks.
 func TestASummaryMayNameUnknownServers(t *testing.T) {
 	u := newUnion(t, 8)
-	s, lines := u.member(1), []frame.Line{{Server: 2, Exposed: true}, {Server: 1 << 20, Exposed: true, Suspected: true, Losses: 1}}
+	s, lines := u.member(1), []frame.Standing{{Server: 2, Exposed: true}, {Server: 1 << 20, Exposed: true, Suspected: true, Losses: 1}}
 	s.Handle(transport.Peer{Member: 3}, &frame.Summary{Servers: lines})
 	s.Handle(transport.Peer{Member: 3}, &frame.Want{Summary: frame.Summary{Servers: lines}})
 	u.run(eagerFor)

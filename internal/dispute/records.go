@@ -44,9 +44,9 @@ type serverRecord struct {
 
 }
 
-// summaryLine says what evidence there is on the server.
-func (s *serverRecord) summaryLine() frame.Line {
-	return frame.Line{Server: s.id, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
+// standing says what evidence there is on the server.
+func (s *serverRecord) standing() frame.Standing {
+	return frame.Standing{Server: s.id, Exposed: s.proof != nil, Suspected: s.overdue > 0, Losses: uint32(len(s.losses))}
 }
 
 // firstOpen returns the oldest open challenge that matches, or nil.
@@ -119,7 +119,7 @@ func (d *Tracker) expose(proof evidence.Proof, guilt *evidence.Guilt) {
 	d.closeAll(s)
 	// Nobody gossips to it from now on. It may be merely broken, and then its operator should know.
 	if slices.Contains(peerReplicas(d.charter(), s.id), d.Signer.Member) {
-		d.sendSummary(transport.Peer{Member: s.id}, s.summaryLine())
+		d.sendSummary(transport.Peer{Member: s.id}, s.standing())
 	}
 }
 

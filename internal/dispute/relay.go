@@ -55,7 +55,7 @@ func (d *Tracker) Invited(server charter.ID) {
 // PassedOver tells the other replica that stays of a challenge that a successor has left unanswered.
 func (d *Tracker) PassedOver(server, stayer charter.ID) {
 	if s := d.servers.find(server); s != nil && s.overdue > 0 && s.proof == nil {
-		d.sendSummary(transport.Peer{Member: stayer}, s.summaryLine())
+		d.sendSummary(transport.Peer{Member: stayer}, s.standing())
 	}
 }
 

@@ -48,12 +48,12 @@ func (f *Evidence) read(r *wire.Reader, c *coder) {
 // A Summary lists the servers against which the sender holds evidence. It is
 // never believed: the receiver asks for what it lacks, and checks that.
 type Summary struct {
-	Servers []Line // as sent: see Known
-	Charter uint64 // the digest of the amendments and moves that the sender knows
+	Servers []Standing // as sent: see Known
+	Charter uint64     // the digest of the amendments and moves that the sender knows
 }
 
-// A Line is what a Summary or a Want says about one server.
-type Line struct {
+// A Standing is what a Summary or a Want says about one server.
+type Standing struct {
 	Server             charter.ID
 	Exposed, Suspected bool
 	Losses             uint32
@@ -62,28 +62,28 @@ type Line struct {
 func (*Summary) kind() kind { return kindSummary }
 
 func (f *Summary) append(b []byte, _ *coder) []byte {
-	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(line *Line, b []byte) []byte {
-		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, line.Server), line.Exposed), line.Suspected), line.Losses)
+	return wire.AppendList(wire.AppendUint(b, f.Charter), f.Servers, func(standing *Standing, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, standing.Server), standing.Exposed), standing.Suspected), standing.Losses)
 	})
 }
 
 func (f *Summary) read(r *wire.Reader, c *coder) {
 	var last charter.ID
 	f.Charter = r.Uint()
-	f.Servers = wire.ReadList(r, charter.MaxServers, func(line *Line, r *wire.Reader) {
-		*line = Line{Server: charter.ID(r.Uint32()), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
-		if m := c.checker.Charter().Member(line.Server); line.Server <= last || m != nil && !m.Server {
+	f.Servers = wire.ReadList(r, charter.MaxServers, func(standing *Standing, r *wire.Reader) {
+		*standing = Standing{Server: charter.ID(r.Uint32()), Exposed: r.Bool(), Suspected: r.Bool(), Losses: r.Uint32()}
+		if m := c.checker.Charter().Member(standing.Server); standing.Server <= last || m != nil && !m.Server {
 			r.Fail("a client, or servers out of order")
 		}
-		last = line.Server
+		last = standing.Server
 	})
 }
 
 // Known returns the lines about servers that a charter has. The sender may know of
 // more, which the receiver learns of by the digest.
-func (f *Summary) Known(c *charter.Charter) []Line {
-	return slices.DeleteFunc(slices.Clone(f.Servers), func(line Line) bool {
-		m := c.Member(line.Server)
+func (f *Summary) Known(c *charter.Charter) []Standing {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(standing Standing) bool {
+		m := c.Member(standing.Server)
 		return m == nil || !m.Server
 	})
 }

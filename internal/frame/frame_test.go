@@ -94,7 +94,7 @@ func (s *scene) certificate(by charter.ID, release bool) evidence.Certificate {
 func (s *scene) frames() []Frame {
 	l, feeds := s.Servers[0], []Feed{{Shard: 0, Number: 1, Run: []byte("run")}, {Shard: 3, Number: 300, Run: []byte("another")}}
 	a, ch := l.Authenticator(s.reply), s.challenge()
-	summary := Summary{Servers: []Line{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
+	summary := Summary{Servers: []Standing{{Server: 1, Exposed: true}, {Server: 4, Suspected: true, Losses: 300}}}
 	nextShard, nextServer := a.Stream, a.Stream
 	nextShard.Shard, nextServer.Server = 3, 5
 	return []Frame{
@@ -290,8 +290,8 @@ func TestRefusals(t *testing.T) {
 		"a relayed reply with a wrong path":  &Relayed{Receipt: astray},
 		"an unsigned tip":                    &Tip{Authenticator: unsigned},
 		"an unsigned receipt":                &Receipts{Receipts: []evidence.Receipt{{Authenticator: unsigned}}},
-		"a summary out of order":             &Summary{Servers: []Line{{Server: 2}, {Server: 2}}},
-		"a summary of a client":              &Summary{Servers: []Line{{Server: s.client}}},
+		"a summary out of order":             &Summary{Servers: []Standing{{Server: 2}, {Server: 2}}},
+		"a summary of a client":              &Summary{Servers: []Standing{{Server: s.client}}},
 		"an unknown verdict":                 &Verdicts{Verdicts: []Verdict{Exposed + 1}},
 		"a sighting of nothing":              sighting(unsigned.Stream),
 		"a sighting that goes back":          sighting(unsigned.Stream, 5, 4),

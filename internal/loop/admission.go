@@ -7,14 +7,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 )
 
-// Clients' requests wait in a server's admission queue, in a line for each firm, until the
-// owner has room for them. A batch that finds its line long is turned away unread,
-// so a flood costs little, and fills no line but its own firm's.
+// Clients' requests wait in a server's admission queue, in a queue for each firm, until the
+// owner has room for them. A batch that finds its queue long is turned away unread,
+// so a flood costs little, and fills no queue but its own firm's.
 const (
-	maxLineWait   = 150 * time.Millisecond
-	maxLineWeight = 4096
-	// share is the weight that a line is served in one turn.
-	share = 16
+	maxQueueWait   = 150 * time.Millisecond
+	maxQueueWeight = 4096
+	// quantum is the weight that a queue is served in one turn.
+	quantum = 16
 )
 
 // weight is about what a batch of requests costs a server, in reads.
@@ -23,15 +23,15 @@ func weight(calls, bytes int) int { return 1 + calls + bytes>>10 }
 type admissionQueue struct {
 	knock chan struct{} // signalled when the admission queue stops being empty
 
-	mu    sync.Mutex
-	lines map[charter.Firm]*line
-	turns []*line // those in which something waits, the next first
+	mu     sync.Mutex
+	queues map[charter.Firm]*firmQueue
+	turns  []*firmQueue // those in which something waits, the next first
 }
 
-type line struct {
+type firmQueue struct {
 	waiting []waiter
 	weight  int // of those, and of the batches that are being decoded
-	credit  int // below zero after a batch that was more than a share
+	credit  int // below zero after a batch that was more than a quantum
 }
 
 type waiter struct {
@@ -40,16 +40,16 @@ type waiter struct {
 	since  time.Duration
 }
 
-// reserve returns a firm's line with room made in it, or nil if it is too long.
-func (y *admissionQueue) reserve(firm charter.Firm, weight int, now time.Duration) *line {
+// reserve returns a firm's queue with room made in it, or nil if it is too long.
+func (y *admissionQueue) reserve(firm charter.Firm, weight int, now time.Duration) *firmQueue {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	l := y.lines[firm]
+	l := y.queues[firm]
 	if l == nil {
-		l = new(line)
-		y.lines[firm] = l
+		l = new(firmQueue)
+		y.queues[firm] = l
 	}
-	if l.weight >= maxLineWeight || len(l.waiting) > 0 && now-l.waiting[0].since > maxLineWait {
+	if l.weight >= maxQueueWeight || len(l.waiting) > 0 && now-l.waiting[0].since > maxQueueWait {
 		return nil
 	}
 	l.weight += weight
@@ -57,7 +57,7 @@ func (y *admissionQueue) reserve(firm charter.Firm, weight int, now time.Duratio
 }
 
 // join takes up the room that was reserved.
-func (y *admissionQueue) join(l *line, w waiter) {
+func (y *admissionQueue) join(l *firmQueue, w waiter) {
 	y.mu.Lock()
 	first := len(y.turns) == 0
 	if l.waiting = append(l.waiting, w); len(l.waiting) == 1 {
@@ -81,7 +81,7 @@ func (y *admissionQueue) next() (w waiter, ok bool) {
 	}
 	for y.turns[0].credit <= 0 {
 		l := y.turns[0]
-		l.credit += share
+		l.credit += quantum
 		y.turns[copy(y.turns, y.turns[1:])] = l
 	}
 	l := y.turns[0]

@@ -9,18 +9,18 @@ import (
 )
 
 func newAdmission() *Loop {
-	return &Loop{admission: admissionQueue{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}}}
+	return &Loop{admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}}}
 }
 
-// fill has a firm's batches join its line until one is turned away.
+// fill has a firm's batches join its queue until one is turned away.
 func fill(l *Loop, firm charter.Firm, calls int) (joined int) {
 	for ; ; joined++ {
-		line := l.admission.reserve(firm, calls, 0)
-		if line == nil {
+		queue := l.admission.reserve(firm, calls, 0)
+		if queue == nil {
 			return joined
 		}
 		from := transport.Peer{Member: charter.ID(firm)}
-		l.admission.join(line, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
+		l.admission.join(queue, waiter{Event: Event{From: from, Frame: &frame.Requests{Batch: uint64(calls)}}, weight: calls})
 	}
 }
 
@@ -34,7 +34,7 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 		l.Admit(100, func(from transport.Peer, f frame.Frame) { served[from.Member] += int(f.(*frame.Requests).Batch) })
 	}
 	for _, n := range served {
-		if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+share {
+		if n == 0 || max(n-served[0], served[0]-n) > frame.MaxCalls+quantum {
 			t.Fatalf("served %v", served)
 		}
 	}
@@ -42,19 +42,19 @@ func TestFirmsGetEqualSharesWhateverTheSizeOfTheirBatches(t *testing.T) {
 
 func TestALongLineTurnsAwayItsOwnFirmOnly(t *testing.T) {
 	l := newAdmission()
-	if joined := fill(l, 0, 64); joined != maxLineWeight/64 {
+	if joined := fill(l, 0, 64); joined != maxQueueWeight/64 {
 		t.Errorf("%d batches joined", joined)
 	}
-	line := l.admission.reserve(1, 1, 0)
-	if line == nil {
+	queue := l.admission.reserve(1, 1, 0)
+	if queue == nil {
 		t.Fatal("another firm was turned away")
 	}
-	l.admission.join(line, waiter{weight: 1}) // a bad frame
-	if l.admission.reserve(1, 1, 2*maxLineWait) != nil {
-		t.Error("a batch joined a line that is not moving")
+	l.admission.join(queue, waiter{weight: 1}) // a bad frame
+	if l.admission.reserve(1, 1, 2*maxQueueWait) != nil {
+		t.Error("a batch joined a queue that is not moving")
 	}
-	l.Admit(2*maxLineWeight, func(transport.Peer, frame.Frame) {})
-	if l.Waiting() || l.admission.reserve(0, 1, 2*maxLineWait) == nil || l.admission.reserve(1, 1, 2*maxLineWait) == nil {
-		t.Error("the lines did not empty")
+	l.Admit(2*maxQueueWeight, func(transport.Peer, frame.Frame) {})
+	if l.Waiting() || l.admission.reserve(0, 1, 2*maxQueueWait) == nil || l.admission.reserve(1, 1, 2*maxQueueWait) == nil {
+		t.Error("the queues did not empty")
 	}
 }

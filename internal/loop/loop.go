@@ -107,7 +107,7 @@ func Open(cfg Config) (*Loop, error) {
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
-		admission: admissionQueue{knock: make(chan struct{}, 1), lines: map[charter.Firm]*line{}},
+		admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}},
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,

@@ -31,14 +31,14 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	}
 }
 
-// request puts a batch of requests in its firm's line, or turns it away before any of its signatures
-// or digests is checked. That is if the line is long, or if there might be no room for the replies.
+// request puts a batch of requests in its firm's queue, or turns it away before any of its signatures
+// or digests is checked. That is if the queue is long, or if there might be no room for the replies.
 func (l *Loop) request(sender *charter.Member, w waiter, batch uint64, b []byte) {
 	<-l.opened
 	if !l.net.Congested(w.From) {
-		if line := l.admission.reserve(sender.Firm, w.weight, w.since); line != nil {
+		if queue := l.admission.reserve(sender.Firm, w.weight, w.since); queue != nil {
 			w.Frame = l.decode(sender, b)
-			l.admission.join(line, w)
+			l.admission.join(queue, w)
 			return
 		}
 	}

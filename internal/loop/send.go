@@ -37,19 +37,19 @@ func (l *Loop) SendSoon(frames []frame.Outgoing) {
 // encode returns a burst with the frames, less any that it had to send to make room.
 func (l *Loop) encode(frames []frame.Outgoing) *burst {
 	b := bursts.Get().(*burst)
-	room := b.room[:]
+	buf := b.buf[:]
 	for _, out := range frames {
 		size := frame.Size(out.Frame)
-		bytes, tally := frame.Append(slices.Grow(room[:0], size), l.Checker, out.Frame)
-		if max(size, len(bytes)) <= len(room) {
+		bytes, tally := frame.Append(slices.Grow(buf[:0], size), l.Checker, out.Frame)
+		if max(size, len(bytes)) <= len(buf) {
 			l.net.Add(&b.Burst, out.To, frame.Lane(out.Frame), bytes, tally)
-			room = room[len(bytes):]
+			buf = buf[len(bytes):]
 			continue
 		}
-		// Only its queue bounds what waits for a peer, so a burst holds no more than its room.
+		// Only its queue bounds what waits for a peer, so a burst holds no more than its buffer.
 		b.Flush()
 		l.net.Send(out.To, frame.Lane(out.Frame), bytes, tally)
-		room = b.room[:]
+		buf = b.buf[:]
 	}
 	return b
 }
@@ -62,7 +62,7 @@ func (b *burst) send() {
 // A burst has room for the frames of most batches.
 type burst struct {
 	transport.Burst
-	room [256 << 10]byte
+	buf [256 << 10]byte
 }
 
 var bursts = sync.Pool{New: func() any { return new(burst) }}

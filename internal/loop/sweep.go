@@ -20,7 +20,7 @@ const (
 	keptOutFor = 10 * time.Second
 )
 
-// A client of a large union finds one or two signatures with each reply, as few replies share a
+// A client of a large union finds one or two signatures with each reply, as few replies quantum a
 // seal. That is more than one processor can check, so the firms are dealt to several sweepers.
 const serversEach, maxSweepers = 48, 4
 
@@ -53,7 +53,7 @@ type sweeper struct {
 type heard struct {
 	waiter
 	bytes []byte
-	line  *line // in which room is reserved, if it is a server's batch of requests
+	queue *firmQueue // in which room is reserved, if it is a server's batch of requests
 }
 
 type spent struct{ bytes, signatures int }
@@ -125,8 +125,8 @@ func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	ok := err == nil && spent.signatures <= signaturesEach
 	if requests, is := f.(*frame.Requests); ok && b.self.Server && is {
 		h.weight = weight(len(requests.Calls), len(bytes))
-		h.line = b.admission.reserve(sender.Firm, h.weight, now)
-		ok = h.line != nil
+		h.queue = b.admission.reserve(sender.Firm, h.weight, now)
+		ok = h.queue != nil
 	} else if ok && b.self.Server {
 		h.source = b.sourceOf(sender)
 		ok = h.source.enterNow()
@@ -148,8 +148,8 @@ func (b *sweeper) deliver() {
 			b.decodeAgain(h)
 		}
 		switch {
-		case h.line != nil:
-			b.admission.join(h.line, h.waiter)
+		case h.queue != nil:
+			b.admission.join(h.queue, h.waiter)
 		case h.Frame != nil:
 			events = append(events, h.Event)
 		case h.source != nil:

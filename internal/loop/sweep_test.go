@@ -60,7 +60,7 @@ func TestAForgeryInASweepIsDroppedAndSpoilsNothingElse(t *testing.T) {
 			case <-deadline:
 				t.Fatalf("round %d: %d good writes never came", round, missing)
 			}
-			l.Admit(maxLineWeight, func(_ transport.Peer, f frame.Frame) {
+			l.Admit(maxQueueWeight, func(_ transport.Peer, f frame.Frame) {
 				if missing--; f.(*frame.Requests).Calls[0].Request.If {
 					t.Fatal("a forged write was let in")
 				}

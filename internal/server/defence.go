@@ -59,7 +59,7 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	}
 	id := ch.ID()
 	if ch.Send == nil {
-		n.lineUp(demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
+		n.queueDemand(demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
 		return
 	}
 	answer := n.recentAnswer(id) // it is no dearer than the input itself, so it need not wait
@@ -69,7 +69,7 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	n.give(from, id, answer)
 }
 
-func (n *Node) lineUp(next demand) {
+func (n *Node) queueDemand(next demand) {
 	d := &n.defence
 	i := slices.IndexFunc(d.turns, func(a *asker) bool { return a.member == next.from.Member })
 	if i < 0 {

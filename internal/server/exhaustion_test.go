@@ -174,9 +174,9 @@ func TestFirmGetsOneTurnAtSegmentsHoweverManyOfItsMembersAsk(t *testing.T) {
 	n, started, honestAt := u.node(0), 0, 0
 	var building []func()
 	for _, change := range enrolled {
-		n.lineUp(demand{from: transport.Peer{Member: n.charter().Named(change.Name).ID}, meet: func(done func()) { started, building = started+1, append(building, done) }})
+		n.queueDemand(demand{from: transport.Peer{Member: n.charter().Named(change.Name).ID}, meet: func(done func()) { started, building = started+1, append(building, done) }})
 	}
-	n.lineUp(demand{from: transport.Peer{Member: u.seats[1]}, meet: func(done func()) { honestAt = started; done() }})
+	n.queueDemand(demand{from: transport.Peer{Member: u.seats[1]}, meet: func(done func()) { honestAt = started; done() }})
 	for ; len(building) > 0; building = building[1:] {
 		building[0]()
 	}

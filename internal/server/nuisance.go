@@ -199,7 +199,7 @@ type awaited struct {
 }
 
 // relayedWeight is about how much of the log's room one follower's calls may hold. They go ahead of
-// the firms' lines, so a rogue follower would otherwise take it all.
+// the firms' queues, so a rogue follower would otherwise take it all.
 const relayedWeight = 32 << 10
 
 func (peer *peerReplica) awaiting(request wire.Hash) int {
@@ -244,7 +244,7 @@ func (s *shard) admitRelays() (calls []frame.Call) {
 				break
 			}
 			size := replica.ResultSize(&a.call.Request)
-			if size > resultRoom { // it is first in line when an acknowledgement makes room
+			if size > resultRoom { // it is first to be served when an acknowledgement makes room
 				break
 			}
 			calls, room, resultRoom, a.call = append(calls, *a.call), room-a.weight, resultRoom-size, nil

@@ -11,7 +11,7 @@ import (
 
 // The reference takes only so many writes beyond a shard's commit index, first come
 // first served, and logs a refusal of each of the others. So those that would not fit
-// wait here, unlogged, in a line for each firm. Nothing else waits behind them, so a shard
+// wait here, unlogged, in a queue for each firm. Nothing else waits behind them, so a shard
 // that is hot or stalled costs the server's other shards nothing.
 
 // maxQueuedWeight bounds what one firm has waiting for all of a server's shards. A call, or a KiB, is one.
@@ -19,11 +19,11 @@ const maxQueuedWeight = 1 << 15
 
 // A proposalQueue is the writes that wait for room in one shard.
 type proposalQueue struct {
-	lines charter.PerFirm[proposalLine]
-	level int // how much the firm that was served last had had
+	queues charter.PerFirm[firmProposals]
+	level  int // how much the firm that was served last had had
 }
 
-type proposalLine struct {
+type firmProposals struct {
 	waiting []proposal
 	had     int // of the shard's room
 }
@@ -46,7 +46,7 @@ func (s *shard) admit(calls []frame.Call) []frame.Call {
 	}
 	now := s.n.Host.Now()
 	s.n.activeAt = now
-	calls, excess := s.lineUp(calls, now)
+	calls, excess := s.queueWrites(calls, now)
 	return append(s.callUp(calls, now), excess...)
 }
 
@@ -58,8 +58,8 @@ func (s *shard) fit(calls []frame.Call) bool {
 	return weight == 0 || weight <= s.room()
 }
 
-// lineUp puts writes in their firms' lines, and returns the reads and the writes with no place.
-func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []frame.Call) {
+// queueWrites puts writes in their firms' queues, and returns the reads and the writes with no place.
+func (s *shard) queueWrites(calls []frame.Call, now time.Duration) (reads, excess []frame.Call) {
 	reads = calls[:0]
 	for _, call := range calls {
 		switch firm := s.n.charter().Member(call.Request.Client).Firm; {
@@ -68,7 +68,7 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 		case *s.n.queuedWeight.Of(firm) >= maxQueuedWeight:
 			excess = append(excess, call)
 		default:
-			l := s.proposals.lines.Of(firm)
+			l := s.proposals.queues.Of(firm)
 			l.waiting, l.had = append(l.waiting, proposal{call, now}), max(l.had, s.proposals.level)
 			*s.n.queuedWeight.Of(firm) += proposalWeight(&call)
 		}
@@ -80,9 +80,9 @@ func (s *shard) lineUp(calls []frame.Call, now time.Duration) (reads, excess []f
 // callUp appends the writes that fit, each from the firm that has had least, and then
 // those that have waited too long.
 func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
-	lines := s.proposals.lines
+	queues := s.proposals.queues
 	take := func(firm int) {
-		l := lines[firm]
+		l := queues[firm]
 		*s.n.queuedWeight[firm] -= proposalWeight(&l.waiting[0].Call)
 		calls, l.waiting[0], l.waiting = append(calls, l.waiting[0].Call), proposal{}, l.waiting[1:]
 	}
@@ -92,7 +92,7 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 			s.proposals = nil
 			return calls
 		}
-		l := lines[firm]
+		l := queues[firm]
 		weight := s.replica.Weigh(&l.waiting[0].Request)
 		if room -= weight; room < 0 {
 			break
@@ -103,8 +103,8 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 	if s.rationed { // the reference has room for them, so it would not refuse them
 		return calls
 	}
-	for firm := range lines {
-		for l := lines[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxProposalWait; {
+	for firm := range queues {
+		for l := queues[firm]; len(l.waiting) > 0 && now-l.waiting[0].since >= maxProposalWait; {
 			take(firm)
 		}
 	}
@@ -114,8 +114,8 @@ func (s *shard) callUp(calls []frame.Call, now time.Duration) []frame.Call {
 // next returns the firm whose turn it is, or -1 if nothing waits.
 func (c *proposalQueue) next() (firm int) {
 	firm = -1
-	for i := range c.lines {
-		if l := c.lines[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.lines[firm].had) {
+	for i := range c.queues {
+		if l := c.queues[i]; len(l.waiting) > 0 && (firm < 0 || l.had < c.queues[firm].had) {
 			firm = i
 		}
 	}

@@ -11,16 +11,16 @@ import (
 // A server with an empty disk is offered all its shards at once. If it fetched them all together, it
 // would need memory for a part of each, and none would be whole before the end. So they take turns.
 
-// A refillLine is the snapshots that wait for each other. Each sending firm has its own, so that a slow
+// A refillGroup is the snapshots that wait for each other. Each sending firm has its own, so that a slow
 // one holds up only itself. A shard that is only behind does not wait for those that start from nothing.
-type refillLine struct {
+type refillGroup struct {
 	firm        charter.Firm
 	fromNothing bool
 }
 
-// A refillPlace is a snapshot's place in a line. It lapses unless it is claimed again in time.
+// A refillPlace is a snapshot's place in a group. It lapses unless it is claimed again in time.
 type refillPlace struct {
-	line  refillLine
+	group refillGroup
 	until time.Duration
 }
 
@@ -30,24 +30,24 @@ func (p *refillPlace) leave() {
 	}
 }
 
-// A refillQueue holds the places of all lines, oldest first.
+// A refillQueue holds the places of all groups, oldest first.
 type refillQueue struct{ places []*refillPlace }
 
-// stand claims a place again, or a new one at the back if it has lapsed or was in another line.
-func (q *refillQueue) stand(p *refillPlace, line refillLine, now time.Duration) *refillPlace {
-	if p == nil || p.line != line || p.until <= now {
+// stand claims a place again, or a new one at the back if it has lapsed or was in another group.
+func (q *refillQueue) stand(p *refillPlace, group refillGroup, now time.Duration) *refillPlace {
+	if p == nil || p.group != group || p.until <= now {
 		p.leave()
-		p = &refillPlace{line: line}
+		p = &refillPlace{group: group}
 		q.places = append(slices.DeleteFunc(q.places, func(other *refillPlace) bool { return other.until <= now }), p)
 	}
 	p.until = now + placeKeptFor
 	return p
 }
 
-// ahead returns how many snapshots come before one in its line.
+// ahead returns how many snapshots come before one in its group.
 func (q *refillQueue) ahead(p *refillPlace, now time.Duration) (n int) {
 	for _, other := range q.places[:slices.Index(q.places, p)] {
-		if other.line == p.line && other.until > now {
+		if other.group == p.group && other.until > now {
 			n++
 		}
 	}
@@ -61,11 +61,11 @@ const (
 	refillsPart = 8
 )
 
-// refillsAtOnce returns how many snapshots of a line are fetched together.
+// refillsAtOnce returns how many snapshots of a group are fetched together.
 func (n *Node) refillsAtOnce() int {
 	if n.MemoryBytes == 0 {
 		return maxRefills
 	}
-	lines := 2 * (n.charter().Firms() - 1)
-	return min(max(1, n.MemoryBytes/refillsPart/lines/storage.MaxSnapshotPart), maxRefills)
+	groups := 2 * (n.charter().Firms() - 1)
+	return min(max(1, n.MemoryBytes/refillsPart/groups/storage.MaxSnapshotPart), maxRefills)
 }

@@ -7,8 +7,8 @@ import (
 
 func TestSnapshotsWaitOnlyForLiveOnesOfTheirOwnLine(t *testing.T) {
 	var q refillQueue
-	now, line := time.Second, refillLine{firm: 1, fromNothing: true}
-	first, second, third := q.stand(nil, line, now), q.stand(nil, line, now), q.stand(nil, line, now)
+	now, group := time.Second, refillGroup{firm: 1, fromNothing: true}
+	first, second, third := q.stand(nil, group, now), q.stand(nil, group, now), q.stand(nil, group, now)
 	expect := func(what string, p *refillPlace, want int) {
 		t.Helper()
 		if got := q.ahead(p, now); got != want {
@@ -16,16 +16,16 @@ func TestSnapshotsWaitOnlyForLiveOnesOfTheirOwnLine(t *testing.T) {
 		}
 	}
 	expect("the third", third, 2)
-	expect("one from another firm", q.stand(nil, refillLine{firm: 2, fromNothing: true}, now), 0)
-	expect("one that is only behind", q.stand(nil, refillLine{firm: 1}, now), 0)
+	expect("one from another firm", q.stand(nil, refillGroup{firm: 2, fromNothing: true}, now), 0)
+	expect("one that is only behind", q.stand(nil, refillGroup{firm: 1}, now), 0)
 
 	first.leave()
-	first = q.stand(first, line, now)
+	first = q.stand(first, group, now)
 	expect("one that had no answer", first, 2)
 	expect("the one after it", second, 0)
 
 	now += placeKeptFor / 2
-	q.stand(third, line, now)
+	q.stand(third, group, now)
 	now += placeKeptFor / 2
 	expect("one behind a place that has lapsed", third, 0)
 }

@@ -36,7 +36,7 @@ func (n *Node) askedForSegment(from transport.Peer, ask *frame.SegmentAsk) {
 			return
 		}
 	}
-	n.lineUp(demand{from, wire.Sum(ask.Stream.Append(nil)), func(done func()) {
+	n.queueDemand(demand{from, wire.Sum(ask.Stream.Append(nil)), func(done func()) {
 		f, start, end := s.chooseSegment(ask)
 		if f == nil {
 			done()

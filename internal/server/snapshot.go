@@ -76,7 +76,7 @@ func (n *Node) pull(f *snapshot, id charter.Shard, now time.Duration) (whole boo
 		f.askAt, f.gone, f.stalls = 0, false, f.stalls+1
 		return false // the next may go to another
 	}
-	f.place = n.refills.stand(f.place, refillLine{n.charter().Member(f.from).Firm, f.fromNothing}, now)
+	f.place = n.refills.stand(f.place, refillGroup{n.charter().Member(f.from).Firm, f.fromNothing}, now)
 	if f.askAt == 0 && now >= n.refillAt && n.refills.ahead(f.place, now) < n.refillsAtOnce() {
 		f.askAt = now + askAgainAfter
 		n.send(transport.Peer{Member: f.from}, &frame.SnapshotAsk{Shard: id, Want: want})

@@ -23,7 +23,7 @@ const (
 type toll struct{ fresh, earlier int }
 
 // add counts a receipt once, however many witnesses fail it.
-func (t *toll) add(h *held) {
+func (t *toll) add(h *heldReceipt) {
 	switch {
 	case h.missed || !h.accepted: // nothing was done on the strength of a refusal
 	case h.parcel.earlier:
@@ -37,8 +37,8 @@ func (t *toll) add(h *held) {
 func (t toll) plus(u toll) toll { return toll{t.fresh + u.fresh, t.earlier + u.earlier} }
 
 // miss is strike for receipts that will never be compared.
-func (s *Session) miss(q *queue, gone func(*held) bool) (missed toll) {
-	s.strike(q, func(h *held) bool {
+func (s *Session) miss(q *queue, gone func(*heldReceipt) bool) (missed toll) {
+	s.strike(q, func(h *heldReceipt) bool {
 		if !gone(h) {
 			return false
 		}
@@ -75,7 +75,9 @@ func (s *Session) MissedEarlier() int { return s.ledger.missed.earlier }
 // And the guilt of the signer's own firm would leave the word of only one honest replica.
 func (s *Session) forsake(q *queue) {
 	guilty := s.disputes.State(q.witness.id) == dispute.Exposed && !s.sameFirm(q.witness.id, q.sighted.stream.Server)
-	s.strike(q, func(h *held) bool { return h.missed || guilty && h.confirmedBy != 0 && !s.shunned(h.confirmedBy) })
+	s.strike(q, func(h *heldReceipt) bool {
+		return h.missed || guilty && h.confirmedBy != 0 && !s.shunned(h.confirmedBy)
+	})
 	s.tipStandIn(q)
 	// Nothing else would tell of a successor while the server goes on answering. It
 	// gains by keeping two secret, so then others are asked too.
@@ -98,18 +100,18 @@ func (s *Session) prune(v *server, now time.Duration) {
 		switch {
 		case len(q.held) == 0:
 		case s.disputes.Ended(q.sighted.stream.Server):
-			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a server that is exposed or evicted")
+			s.mourn(q, s.miss(q, func(*heldReceipt) bool { return true }), "giving up the unconfirmed receipts of a server that is exposed or evicted")
 		case s.sameFirm(v.id, q.sighted.stream.Server): // its word would add nothing to the receipt
-			s.mourn(q, s.miss(q, func(*held) bool { return true }), "giving up the unconfirmed receipts of a former holder, as its own firm is now their witness")
+			s.mourn(q, s.miss(q, func(*heldReceipt) bool { return true }), "giving up the unconfirmed receipts of a former holder, as its own firm is now their witness")
 		case now-q.oldest > wait:
 			if !q.expired {
 				q.expired = true
 				s.Logger.Warn("giving up receipts that a witness has not confirmed", "witness", s.name(v),
 					"stream", q.sighted.stream.Describe(s.charter()), "from", q.held[0].position, "accepted", q.held[0].accepted)
 			}
-			s.miss(q, func(h *held) bool { return now-h.at > wait })
+			s.miss(q, func(h *heldReceipt) bool { return now-h.at > wait })
 		case s.ledger.count > maxHeld:
-			s.miss(q, func(h *held) bool {
+			s.miss(q, func(h *heldReceipt) bool {
 				if h.left == 1 {
 					h.parcel.left++ // so that the spool keeps it
 				}

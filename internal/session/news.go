@@ -67,7 +67,7 @@ func (s *Session) reroute() {
 	}
 	// A firm that has changed seats must not count twice.
 	for _, q := range moved {
-		q.remove(func(h *held) bool {
+		q.remove(func(h *heldReceipt) bool {
 			twice := h.confirmedBy != 0 && s.sameFirm(h.confirmedBy, q.witness.id)
 			if twice {
 				s.await(&q.sighted.queues[1-q.which], h)

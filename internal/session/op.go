@@ -77,7 +77,7 @@ type Result struct {
 	entry   []byte
 	ack     *evidence.Ack
 	path    chain.Path
-	held    *held // belongs to the Session
+	held    *heldReceipt // belongs to the Session
 }
 
 // Receipt returns the reply with both of its signatures, as an evidence file.

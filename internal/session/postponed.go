@@ -19,7 +19,7 @@ const oldEntriesEach = 1 << 16
 type postponed struct {
 	draining bool
 	frame.Span
-	probe    *held         // whose verdict says when the span is done
+	probe    *heldReceipt  // whose verdict says when the span is done
 	reported uint64        // the position at which the last slice ended
 	since    time.Duration // when the oldest receipt came that the witness has not found
 }
@@ -45,10 +45,10 @@ func (v *server) entriesEach() uint64 {
 
 // dueSightings returns the receipts to report now, in sightings. The old ones of a queue that is
 // draining lie within so many entries.
-func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*held) {
+func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*heldReceipt) {
 	later := &q.later
 	later.probe, later.since = nil, now
-	var due, old []*held
+	var due, old []*heldReceipt
 	for _, h := range q.held {
 		if !h.found[q.which] {
 			later.since = min(later.since, h.at)
@@ -56,7 +56,7 @@ func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*held)
 		switch {
 		case now-h.at < reportAfter:
 		case h.rechecked[q.which]:
-			list = append(list, []*held{h})
+			list = append(list, []*heldReceipt{h})
 		case !later.draining:
 			due = append(due, h)
 		case later.Holds(h.position):
@@ -68,7 +68,7 @@ func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*held)
 		}
 	}
 	if later.probe != nil {
-		list = append(list, []*held{later.probe})
+		list = append(list, []*heldReceipt{later.probe})
 	} else {
 		later.Span, later.draining = frame.Span{}, len(old) > 0 || later.Through != 0
 	}
@@ -78,12 +78,12 @@ func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*held)
 
 // nextSlice returns the old receipts whose turn it is. They take turns so that a server cannot
 // hold them all up with one that is never settled.
-func (p *postponed) nextSlice(old []*held, entries uint64) []*held {
+func (p *postponed) nextSlice(old []*heldReceipt, entries uint64) []*heldReceipt {
 	if len(old) == 0 {
 		return nil
 	}
-	old = old[max(0, slices.IndexFunc(old, func(h *held) bool { return h.position > p.reported })):]
-	if n := slices.IndexFunc(old, func(h *held) bool { return h.position-old[0].position > entries }); n >= 0 {
+	old = old[max(0, slices.IndexFunc(old, func(h *heldReceipt) bool { return h.position > p.reported })):]
+	if n := slices.IndexFunc(old, func(h *heldReceipt) bool { return h.position-old[0].position > entries }); n >= 0 {
 		old = old[:n]
 	}
 	p.reported = old[len(old)-1].position

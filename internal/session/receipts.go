@@ -47,8 +47,8 @@ type heldParcel struct {
 	left    int  // receipts that are not confirmed twice
 }
 
-// held is one receipt.
-type held struct {
+// A heldReceipt is one that waits to be confirmed.
+type heldReceipt struct {
 	parcel      *heldParcel
 	at          time.Duration // when it came
 	point       int
@@ -68,7 +68,7 @@ type held struct {
 }
 
 // precedes reports whether the receipt may be from before a roster of its shard.
-func (h *held) precedes(shard charter.Shard, roster uint64) bool {
+func (h *heldReceipt) precedes(shard charter.Shard, roster uint64) bool {
 	if h.parcel.charter == nil {
 		return roster > 0
 	}
@@ -85,10 +85,10 @@ type sighted struct {
 type queue struct {
 	sighted *sighted
 	witness *server
-	held    []*held       // by ascending position
-	highest uint64        // no position in held is higher
-	oldest  time.Duration // when the first of them came; a server chooses its positions
-	tipped  time.Duration // when a stand-in was last shown one of them
+	held    []*heldReceipt // by ascending position
+	highest uint64         // no position in held is higher
+	oldest  time.Duration  // when the first of them came; a server chooses its positions
+	tipped  time.Duration  // when a stand-in was last shown one of them
 	listed  bool
 	expired bool   // and that was logged
 	which   int    // of the two
@@ -98,7 +98,7 @@ type queue struct {
 
 // hold keeps a parcel's receipts, on disk too, but without their values.
 // It fills all, which has room for one each.
-func (s *Session) hold(p *frame.Parcel, all []held) {
+func (s *Session) hold(p *frame.Parcel, all []heldReceipt) {
 	var ticket uint64
 	if s.Spool != nil {
 		l := &s.ledger
@@ -114,9 +114,9 @@ func (s *Session) hold(p *frame.Parcel, all []held) {
 }
 
 // Hold has a genuine receipt compared, whoever it was given to.
-func (s *Session) Hold(receipt *evidence.Receipt) { s.holdAccepted(receipt, make([]held, 1)) }
+func (s *Session) Hold(receipt *evidence.Receipt) { s.holdAccepted(receipt, make([]heldReceipt, 1)) }
 
-func (s *Session) holdAccepted(receipt *evidence.Receipt, one []held) {
+func (s *Session) holdAccepted(receipt *evidence.Receipt, one []heldReceipt) {
 	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one)
 	one[0].accepted = true
 }
@@ -127,13 +127,13 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	from := charter.ID(r.Uint32())
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
 	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
-		s.holdSpooled(p, make([]held, len(p.Items)), ticket, true)
+		s.holdSpooled(p, make([]heldReceipt, len(p.Items)), ticket, true)
 	} else {
 		s.Spool.Done(ticket)
 	}
 }
 
-func (s *Session) holdSpooled(p *frame.Parcel, all []held, ticket uint64, earlier bool) {
+func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64, earlier bool) {
 	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, left: len(p.Items)}
 	if !earlier {
 		parcel.charter = s.charter()
@@ -141,7 +141,7 @@ func (s *Session) holdSpooled(p *frame.Parcel, all []held, ticket uint64, earlie
 	now := s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = held{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
+		*h = heldReceipt{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
 		if reply := p.Items[i].Reply; earlier && reply != nil {
 			h.accepted = reply.Status.Succeeded() // for all that this run knows
 		}
@@ -174,7 +174,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	return t
 }
 
-func (s *Session) await(q *queue, h *held) {
+func (s *Session) await(q *queue, h *heldReceipt) {
 	i := len(q.held)
 	for h.position < q.highest && i > 0 && q.held[i-1].position > h.position {
 		i--
@@ -188,9 +188,9 @@ func (s *Session) await(q *queue, h *held) {
 	}
 }
 
-func (q *queue) remove(gone func(*held) bool) {
+func (q *queue) remove(gone func(*heldReceipt) bool) {
 	q.oldest = math.MaxInt64
-	q.held = slices.DeleteFunc(q.held, func(h *held) bool {
+	q.held = slices.DeleteFunc(q.held, func(h *heldReceipt) bool {
 		if gone(h) {
 			return true
 		}
@@ -200,8 +200,8 @@ func (q *queue) remove(gone func(*held) bool) {
 }
 
 // strike removes from a queue the receipts that its witness need not compare.
-func (s *Session) strike(q *queue, gone func(*held) bool) {
-	q.remove(func(h *held) bool {
+func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
+	q.remove(func(h *heldReceipt) bool {
 		if !gone(h) {
 			return false
 		}

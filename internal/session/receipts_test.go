@@ -119,7 +119,7 @@ func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 			w.Logger = slog.New(slog.NewTextHandler(log, nil))
 			hold := func(position uint64, earlier bool) {
 				a := chain.Authenticator{Stream: stream(w), Position: position}
-				one := make([]held, 1)
+				one := make([]heldReceipt, 1)
 				w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, one, 0, earlier)
 				one[0].accepted = true
 			}
@@ -149,7 +149,7 @@ func TestOnlyASuccessWaitsToBeCommitted(t *testing.T) {
 	for status, waits := range map[replica.Status]bool{replica.OK: true, replica.Conflict: true, replica.NotLeader: false} {
 		w := newWatcher(t, 8)
 		a := chain.Authenticator{Stream: chain.Stream{Server: w.charter().Seats(0)[0]}, Position: 1}
-		w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, make([]held, 1), 0, true)
+		w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, make([]heldReceipt, 1), 0, true)
 		if w.answerAll(3*reportEvery, frame.Found); w.Awaits(w.now) != waits {
 			t.Errorf("a reply with status %v was only found, and waits: %t", status, !waits)
 		}

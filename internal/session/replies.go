@@ -18,7 +18,7 @@ import (
 func (s *Session) hear(p *frame.Parcel) {
 	if !chain.Accountable {
 		for i := range p.Items {
-			s.replied(p, &held{point: i})
+			s.replied(p, &heldReceipt{point: i})
 		}
 		return
 	}
@@ -30,7 +30,7 @@ func (s *Session) hear(p *frame.Parcel) {
 		s.hearAcceptedOnly(p)
 		return
 	}
-	receipts := make([]held, len(p.Items))
+	receipts := make([]heldReceipt, len(p.Items))
 	s.hold(p, receipts)
 	for i := range receipts {
 		h := &receipts[i]
@@ -48,7 +48,7 @@ const maxUnaccepted = 1 << 15
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
 func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
 	for i := range p.Items {
-		one := []held{{point: i}}
+		one := []heldReceipt{{point: i}}
 		if s.replied(p, &one[0]); one[0].accepted {
 			s.holdAccepted(p.Receipt(i), one)
 		}
@@ -63,7 +63,7 @@ func (s *Session) signedByTwo(p *frame.Parcel, item *frame.Item, h *shard) bool 
 }
 
 // replied acts on one item of a parcel.
-func (s *Session) replied(p *frame.Parcel, h *held) {
+func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 	i := h.point
 	item, v := &p.Items[i], s.server(p.Seal.Server)
 	reply := item.Reply
@@ -196,12 +196,12 @@ func (s *Session) denied(c *call, v *server) {
 // An ended write is one that a waiver has ended unapplied, by a receipt that is yet to be confirmed.
 type ended struct {
 	call    *call
-	receipt *held
+	receipt *heldReceipt
 }
 
 // renumber has a write sent again under a number from after the shard's last waiver. Two firms have signed that it
 // was not applied under its old number. But after a fork the third may have applied it, so the receipt must be confirmed first.
-func (s *Session) renumber(c *call, first uint64, receipt *held) {
+func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 	if h := c.shard; h.next < first {
 		h.next, h.numbered = min(first, 1<<61), nil
 	}

@@ -45,7 +45,7 @@ type sentReport struct {
 
 type sentSighting struct {
 	queue *queue
-	held  []*held
+	held  []*heldReceipt
 	reply bool // it brought the reply itself
 }
 
@@ -92,7 +92,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	}
 }
 
-func (q *queue) sightingOf(chunk []*held, salt uint64) frame.Sighting {
+func (q *queue) sightingOf(chunk []*heldReceipt, salt uint64) frame.Sighting {
 	if chunk[0].rechecked[q.which] {
 		return frame.Sighting{Stream: q.sighted.stream, Reply: chunk[0].entry}
 	}
@@ -106,8 +106,8 @@ func (q *queue) sightingOf(chunk []*held, salt uint64) frame.Sighting {
 // sightings divides the receipts that are due. A sighting is confirmed whole or not
 // at all, so one that has failed takes in no newer receipts: under steady load, a
 // witness that is always a little behind would otherwise never confirm any.
-func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
-	var list [][]*held
+func (q *queue) sightings(due []*heldReceipt, now time.Duration) [][]*heldReceipt {
+	var list [][]*heldReceipt
 	old := 0
 	for old < len(due) && due[old].position <= q.cohort {
 		old++
@@ -115,7 +115,7 @@ func (q *queue) sightings(due []*held, now time.Duration) [][]*held {
 	if old == 0 && len(due) > 0 {
 		q.cohort = due[len(due)-1].position
 	}
-	for _, part := range [...][]*held{due[:old], due[old:]} {
+	for _, part := range [...][]*heldReceipt{due[:old], due[old:]} {
 		for len(part) > 0 {
 			n := min(len(part), frame.MaxPositions)
 			if now-part[0].at > freshFor {
@@ -135,7 +135,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	}
 	sightings, spans := v.sent[i].sightings, f.Spans
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
-	var show []*held
+	var show []*heldReceipt
 	settled, refuted := map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
 		var span frame.Span
@@ -173,8 +173,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
 			}
 		case frame.Exposed:
-			claim := frame.Line{Server: sent.queue.sighted.stream.Server, Exposed: true}
-			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Line{claim}})
+			claim := frame.Standing{Server: sent.queue.sighted.stream.Server, Exposed: true}
+			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Standing{claim}})
 		}
 	}
 	for _, sent := range sightings {
@@ -184,7 +184,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		}
 		if q := sent.queue; refuted[q] {
 			refuted[q] = false
-			missed := s.miss(q, func(h *held) bool { return h.refuted })
+			missed := s.miss(q, func(h *heldReceipt) bool { return h.refuted })
 			s.mourn(q, missed, "a witness does not find receipts in its history of their keys; read those keys again", "witness", s.name(q.witness))
 		}
 	}
@@ -193,7 +193,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 
 // appendOverdue appends the results that have long gone without a verdict. A server can spoil
 // a sighting with one position that is always too new or too old, so those are handed over themselves.
-func (sent *sentSighting) appendOverdue(show []*held) []*held {
+func (sent *sentSighting) appendOverdue(show []*heldReceipt) []*heldReceipt {
 	for _, h := range sent.held {
 		count := &h.unconfirmed[sent.queue.which]
 		if !h.accepted { // or junk could crowd out what matters
@@ -211,7 +211,7 @@ func (sent *sentSighting) appendOverdue(show []*held) []*held {
 
 // strikeCompared takes out of a queue what its witness has confirmed.
 func (s *Session) strikeCompared(q *queue) {
-	s.strike(q, func(h *held) bool {
+	s.strike(q, func(h *heldReceipt) bool {
 		compared := h.compared[q.which]
 		if compared {
 			h.confirmedBy, h.compared[q.which] = q.witness.id, false
@@ -223,8 +223,8 @@ func (s *Session) strikeCompared(q *queue) {
 // giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for results from
 // before a move, which it is asked about again. It returns the last of them, with which that witness can make
 // the server show its log, or admit that it has lost it.
-func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*held) {
-	missed := s.miss(q, func(h *held) bool {
+func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
+	missed := s.miss(q, func(h *heldReceipt) bool {
 		if !span.Holds(h.position) || h.rechecked[q.which] {
 			return false
 		}
@@ -236,7 +236,7 @@ func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*held) {
 	return last
 }
 
-func (s *Session) handOver(v *server, show []*held) {
+func (s *Session) handOver(v *server, show []*heldReceipt) {
 	for chunk := range slices.Chunk(show, frame.MaxPositions) {
 		receipts := make([]evidence.Receipt, len(chunk))
 		for i, h := range chunk {

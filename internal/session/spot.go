@@ -42,7 +42,7 @@ func (s *Session) tipStandIn(q *queue) {
 	standIns := slices.DeleteFunc(c.StandIns(stream.Shard, q.witness.id), func(id charter.ID) bool {
 		return s.shunned(id) || c.Member(id).Firm == c.Member(stream.Server).Firm
 	})
-	results := slices.DeleteFunc(slices.Clone(q.held), func(h *held) bool {
+	results := slices.DeleteFunc(slices.Clone(q.held), func(h *heldReceipt) bool {
 		reply, err := replica.ParseReply(h.entry)
 		return err != nil || !reply.Status.Succeeded()
 	})

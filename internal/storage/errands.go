@@ -51,24 +51,24 @@ func (q *errands) refill(own []errand) []errand {
 	return own
 }
 
-// rooms hold a row while an errand takes it. Any node fits.
-var rooms = sync.Pool{New: func() any { return new([roomSize]byte) }}
+// rowBuffers hold a row while an errand takes it. Any node fits.
+var rowBuffers = sync.Pool{New: func() any { return new([rowBufferSize]byte) }}
 
-const roomSize = 4 << 10
+const rowBufferSize = 4 << 10
 
 func (d *fileDisk) runErrands() {
 	var layers [maxLayers]*layer
-	room := rooms.Get().(*[roomSize]byte)
-	defer rooms.Put(room)
+	buf := rowBuffers.Get().(*[rowBufferSize]byte)
+	defer rowBuffers.Put(buf)
 	for own := d.errands.refill(nil); len(own) > 0; own = d.errands.refill(own) {
 		r := d.beginSynced(layers[:0])
-		own = r.round(own, room[:])
+		own = r.round(own, buf[:])
 		r.end()
 	}
 }
 
 // round reads a row for each errand, and returns those that want more.
-func (r *reading) round(list []errand, room []byte) []errand {
+func (r *reading) round(list []errand, buf []byte) []errand {
 	var extents [runnerErrands]extent
 	for i, e := range list {
 		found, err := r.find(e.wants())
@@ -82,7 +82,7 @@ func (r *reading) round(list []errand, room []byte) []errand {
 		var row []byte
 		if extents[i].at != 0 {
 			var err error
-			row, _, err = r.load(e.wants(), extents[i], room)
+			row, _, err = r.load(e.wants(), extents[i], buf)
 			_ = r.d.cannotRead(err) // which stops the server
 		}
 		if e.take(row) {

@@ -140,13 +140,13 @@ func (d *fileDisk) failure() error {
 
 func (d *fileDisk) batch() *batch {
 	if d.pending == nil {
-		var room []byte
+		var buf []byte
 		d.mu.Lock()
 		if last := len(d.spare) - 1; last >= 0 {
-			room, d.spare[last], d.spare = d.spare[last], nil, d.spare[:last]
+			buf, d.spare[last], d.spare = d.spare[last], nil, d.spare[:last]
 		}
 		d.mu.Unlock()
-		d.pending = &batch{d.next, d.committed, append(room, make([]byte, headerSize)...)}
+		d.pending = &batch{d.next, d.committed, append(buf, make([]byte, headerSize)...)}
 	}
 	return d.pending
 }

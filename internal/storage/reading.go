@@ -25,16 +25,16 @@ type reading struct {
 }
 
 // begin starts a reading of the frozen layers and the index.
-func (d *fileDisk) begin(limit address, room []*layer) reading {
+func (d *fileDisk) begin(limit address, buf []*layer) reading {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.readers.Add(1)
-	return reading{d: d, limit: limit, layers: append(room, d.layers...), index: d.index, readers: d.readers}
+	return reading{d: d, limit: limit, layers: append(buf, d.layers...), index: d.index, readers: d.readers}
 }
 
 // beginOwn starts a reading of all that is written so far.
-func (d *fileDisk) beginOwn(room []*layer) reading {
-	r := d.begin(d.committed, room)
+func (d *fileDisk) beginOwn(buf []*layer) reading {
+	r := d.begin(d.committed, buf)
 	if r.layers, r.pending = append(r.layers, d.top), d.pending; r.pending != nil {
 		r.limit = r.pending.end()
 	}
@@ -43,8 +43,8 @@ func (d *fileDisk) beginOwn(room []*layer) reading {
 
 // beginSynced starts a reading that any goroutine may make at any time. The index
 // may move on under it, so it is of no one moment, and it misses the top layer.
-func (d *fileDisk) beginSynced(room []*layer) reading {
-	r := d.begin(0, room)
+func (d *fileDisk) beginSynced(buf []*layer) reading {
+	r := d.begin(0, buf)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r.limit = d.synced
@@ -150,9 +150,9 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 	return found, err
 }
 
-// load reads and checks a value, in room if that suffices, and reports whether it was slow.
-func (r *reading) load(k bulkKey, e extent, room []byte) (value []byte, slow bool, err error) {
-	b := slices.Grow(room[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
+// load reads and checks a value, in buf if that suffices, and reports whether it was slow.
+func (r *reading) load(k bulkKey, e extent, buf []byte) (value []byte, slow bool, err error) {
+	b := slices.Grow(buf[:0], int(e.size)+checksumSize)[:e.size+checksumSize]
 	if !r.pending.copyTo(b, e.at) && !r.d.copyUnsynced(b, e.at) {
 		start := time.Now()
 		if err := r.d.files.read(e.at, b); err != nil {
@@ -184,11 +184,11 @@ func (d *fileDisk) copyUnsynced(to []byte, at address) bool {
 // loadAll visits the values of some of a page's keys. Once one has to wait for
 // the device, it asks for all the others at once.
 func (r *reading) loadAll(page bulkKey, list []extent, each func(k bulkKey, value []byte) bool) (more bool, err error) {
-	var room []byte
+	var buf []byte
 	asked := false
 	for i, e := range list {
-		value, slow, err := r.load(page.with(e.last), e, room)
-		if room = value; err != nil || !each(page.with(e.last), value) {
+		value, slow, err := r.load(page.with(e.last), e, buf)
+		if buf = value; err != nil || !each(page.with(e.last), value) {
 			return false, err
 		}
 		if slow && !asked {
@@ -218,7 +218,7 @@ const readsAtOnce = 32
 
 // getAll asks the device for a group of rows together, once one of them has had to wait.
 func (r *reading) getAll(keys []bulkKey, each func(k bulkKey, value []byte) bool) (err error) {
-	room := make([]byte, roomSize)
+	buf := make([]byte, rowBufferSize)
 	var extents [readsAtOnce]extent
 	for group := range slices.Chunk(keys, readsAtOnce) {
 		for i, k := range group {
@@ -231,7 +231,7 @@ func (r *reading) getAll(keys []bulkKey, each func(k bulkKey, value []byte) bool
 			var value []byte
 			slow := false
 			if extents[i].at != 0 {
-				value, slow, err = r.load(k, extents[i], room)
+				value, slow, err = r.load(k, extents[i], buf)
 			}
 			if err != nil || !each(k, value) {
 				return err

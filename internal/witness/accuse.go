@@ -68,9 +68,9 @@ func (a *audit) suspectSegment() *evidence.Segment {
 	return nil
 }
 
-// replayedHash returns the hash at a position from the end of the record to the end of the replay.
+// replayedHash returns the hash at a position from the end of the verified log to the end of the replay.
 func (a *audit) replayedHash(position uint64) (hash wire.Hash, ok bool) {
-	last := a.record.tip().last
+	last := a.verified.tip().last
 	if position <= last.Position || position > a.replay.head.Position {
 		return last.Hash, position == last.Position
 	}

@@ -39,16 +39,16 @@ func (s *stretch) from(position uint64) *evidence.Trail {
 	return &evidence.Trail{From: chain.Head{Position: position, Hash: links[0].Hash}, Digests: digestsOf(links[1:]), To: *s.end}
 }
 
-// forks exposes the server if a clean segment is at odds with the record at either's end.
+// forks exposes the server if a clean segment is at odds with the verified log at either's end.
 func (a *audit) forks(stretches []stretch) bool {
 	for _, s := range stretches {
-		for _, r := range a.record.runs {
+		for _, r := range a.verified.runs {
 			shared := min(s.end.Position, r.last.Position)
 			if !s.covers(r.last.stream, shared) || shared < r.first {
 				continue
 			}
-			if hash, _, ok := a.record.hashAt(r, shared); ok && hash != s.links[shared-s.first].Hash {
-				if trail, ok := a.record.trail(r, shared); ok {
+			if hash, _, ok := a.verified.hashAt(r, shared); ok && hash != s.links[shared-s.first].Hash {
+				if trail, ok := a.verified.trail(r, shared); ok {
 					a.w.Disputes.Accuse(&evidence.Fork{A: trail, B: *s.from(shared)})
 				}
 				return true
@@ -60,7 +60,7 @@ func (a *audit) forks(stretches []stretch) bool {
 
 // adopt goes on from the end of a clean segment, if it may, and reports whether it did.
 func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, openings []frame.Opening) bool {
-	s, stretches, tip := p.Segment, stretchesOf(p), a.record.tip()
+	s, stretches, tip := p.Segment, stretchesOf(p), a.verified.tip()
 	if a.forks(stretches) || p.Blank && p.Opened != s.First() || s.End.Stream.Number > a.target.stream.Number {
 		return false
 	}
@@ -71,21 +71,21 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 		}
 		a.leaveTip()
 		if links := first.links[tip.last.Position+1-first.first:]; len(links) > 0 {
-			a.record.extend(links, signatureOf(new(*first.end)), a.w.World.Now())
+			a.verified.extend(links, signatureOf(new(*first.end)), a.w.World.Now())
 		}
 	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok && a.hasRoom(len(stretches)) {
 		a.setTipAside(from)
-		a.record.insert(len(a.record.runs), first.from(first.first), from)
+		a.verified.insert(len(a.verified.runs), first.from(first.first), from)
 	} else {
 		return false
 	}
 	if len(stretches) > 1 {
-		a.record.insert(len(a.record.runs), stretches[1].from(p.Opened), joined)
+		a.verified.insert(len(a.verified.runs), stretches[1].from(p.Opened), joined)
 	}
 	if tip == nil || tip.last.stream != s.End.Stream {
 		a.replay.delivered = 0
 	}
-	a.record.line = p.Replica.Line()
+	a.verified.line = p.Replica.Line()
 	a.restart(p)
 	a.noteCommit()
 	a.save()
@@ -102,7 +102,7 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 
 // mayStartAt reports whether a new run may start with a segment, and what then precedes it.
 func (a *audit) mayStartAt(p *evidence.Replay, first *stretch, certificate *evidence.Certificate, openings []frame.Opening) (from origin, ok bool) {
-	tip, line := a.record.tip(), p.Line
+	tip, line := a.verified.tip(), p.Line
 	if p.Blank {
 		line = p.Replica.Line()
 	}
@@ -124,7 +124,7 @@ func (a *audit) mayStartAt(p *evidence.Replay, first *stretch, certificate *evid
 // It goes by positions. Whether the hashes agree is for the swap to show, since the witness that
 // certified the stretch has replayed that entry.
 func (a *audit) leadsTo(line replica.Line, to *stretch, openings []frame.Opening) bool {
-	last, reached := a.record.tip().last.Position, a.record.line
+	last, reached := a.verified.tip().last.Position, a.verified.line
 	for _, o := range openings {
 		reached = reached.Next(o.Handover, o.Stream)
 	}
@@ -142,7 +142,7 @@ func (a *audit) certifies(c *evidence.Certificate, s *stretch, newLine bool) boo
 }
 
 // takesAnyCertificate reports whether a former or an outside witness's certificate will do. A rogue can
-// have a side branch certified by those, which nobody would ever compare with this record. So they serve
+// have a side branch certified by those, which nobody would ever compare with this verified log. So they serve
 // only where a pair of join grants will tie the replay down, or where the server has dropped all else.
 // A rogue can stall a witness for as long as it likes, so that counts only while the other witness is away too.
 func (a *audit) takesAnyCertificate(newLine bool) bool {
@@ -157,11 +157,11 @@ func (a *audit) takesAnyCertificate(newLine bool) bool {
 
 // setTipAside is called before a run begins that the tip does not lead up to.
 func (a *audit) setTipAside(next origin) {
-	tip := a.record.tip()
+	tip := a.verified.tip()
 	if tip == nil {
 		return
 	}
-	for _, r := range a.record.runs[:len(a.record.runs)-1] { // only one keeps its unsigned end, which can be a whole segment
+	for _, r := range a.verified.runs[:len(a.verified.runs)-1] { // only one keeps its unsigned end, which can be a whole segment
 		a.forgetUnverified(r)
 	}
 	if next == skipped || a.replay.state == contradicted || a.replay.inadmissible != 0 {
@@ -193,25 +193,25 @@ func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 		r.origin = beginning
 	}
 	if len(stretches) > 1 {
-		before := a.record.insert(slices.Index(a.record.runs, r), stretches[0].from(stretches[0].end.Position), origin)
+		before := a.verified.insert(slices.Index(a.verified.runs, r), stretches[0].from(stretches[0].end.Position), origin)
 		before.wanted, r.origin = r.wanted, joined
 		a.lengthen(before, &stretches[0])
-		a.record.commitThrough(r, r.committed, 0)
+		a.verified.commitThrough(r, r.committed, 0)
 	}
 	return true
 }
 
 // lengthen moves a run's start back over a stretch, and reports whether it has met the run before.
 func (a *audit) lengthen(r *run, s *stretch) (met bool) {
-	i, from := slices.Index(a.record.runs, r), s.first
-	if met = i > 0 && s.covers(a.record.runs[i-1].last.stream, a.record.runs[i-1].last.Position); met {
-		from = min(a.record.runs[i-1].last.Position, r.first)
+	i, from := slices.Index(a.verified.runs, r), s.first
+	if met = i > 0 && s.covers(a.verified.runs[i-1].last.stream, a.verified.runs[i-1].last.Position); met {
+		from = min(a.verified.runs[i-1].last.Position, r.first)
 	}
 	// Rows are found by their last position, and this one may end beyond the run's first row.
-	a.record.storeUnder(r, r.first, s.from(from))
+	a.verified.storeUnder(r, r.first, s.from(from))
 	if r.first = from; met {
 		r.origin = joined
-		a.record.commitThrough(r, r.committed, 0)
+		a.verified.commitThrough(r, r.committed, 0)
 	}
 	return met
 }

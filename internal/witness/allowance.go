@@ -2,7 +2,7 @@ package witness
 
 import "time"
 
-// To compare an old position a witness reads a row of its record and hashes through it, a thousand
+// To compare an old position a witness reads a row of its verified log and hashes through it, a thousand
 // entries or more. It costs a member some tens of bytes to ask for that, by a mark, a tip, a receipt,
 // a report or a feed. So every firm has one allowance for such work, whichever way it asks.
 

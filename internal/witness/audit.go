@@ -19,7 +19,7 @@ type audit struct {
 	server charter.ID
 	seat   replica.Seat // that the server has, or had last
 	gate   replica.Gate
-	share  *share
+	quota  *quota
 
 	// target is a signature on the highest-numbered stream that the server has itself sent. The
 	// inbox and the feed are of that stream, and none with a lower number is heard again.
@@ -36,13 +36,13 @@ type audit struct {
 
 	inbox     inbox
 	replay    replay
-	record    record
+	verified  verifiedLog
 	catching  catching
 	commits   commits
 	certifier certifier
 	grant     *Message             // that waits for the third replica's stream
 	replaced  *chain.Authenticator // the end of a line that another has replaced, until it is challenged for
-	strays    []pendingAuth        // that neither the record nor the inbox has a place for
+	strays    []pendingAuth        // that neither the verified log nor the inbox has a place for
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
@@ -56,8 +56,8 @@ type audit struct {
 }
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
-	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, share: w.shareOf(gate.Server)}
-	a.inbox.share, a.replay.feed.share, a.record = a.share, a.share, record{w: w, audit: a}
+	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, quota: w.quotaOf(gate.Server)}
+	a.inbox.quota, a.replay.feed.quota, a.verified = a.quota, a.quota, verifiedLog{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt = map[charter.ID]time.Duration{}
@@ -73,7 +73,7 @@ func (a *audit) reseat() {
 	if a.waived() {
 		a.commits.waiting = nil // the shard may start again from an older log, whose terms say nothing about these
 	}
-	a.record.changed = a.record.changed || a.record.tip() != nil // its server may have left, and will show its commits no more
+	a.verified.changed = a.verified.changed || a.verified.tip() != nil // its server may have left, and will show its commits no more
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
 		a.stop()
 	}
@@ -107,9 +107,9 @@ func (a *audit) follows(stream chain.Stream) bool {
 	return stream == a.target.stream && stream != a.ended
 }
 
-// level reports whether the record has reached the stream that is followed.
+// level reports whether the verified log has reached the stream that is followed.
 func (a *audit) level() bool {
-	tip := a.record.tip()
+	tip := a.verified.tip()
 	return tip != nil && tip.last.stream == a.target.stream
 }
 
@@ -153,7 +153,7 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 
 // compare sees to it that a pending authenticator meets the log, now or when the audit has come that far.
 func (a *audit) compare(c pendingAuth) {
-	if a.follows(c.stream) && (!a.level() || c.Position > a.record.tip().last.Position) {
+	if a.follows(c.stream) && (!a.level() || c.Position > a.verified.tip().last.Position) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
@@ -163,20 +163,20 @@ func (a *audit) compare(c pendingAuth) {
 	}
 }
 
-// settle compares a pending authenticator with the record, and reports whether it could: the record had its
+// settle compares a pending authenticator with the verified log, and reports whether it could: the verified log had its
 // position, and its payer had some allowance left if that was needed.
 func (a *audit) settle(c *pendingAuth) bool {
 	a.extendEnded(&c.signature)
-	r, now := a.record.covering(c.stream, c.Position), a.w.World.Now()
-	if r == nil || !a.record.atHand(r, c.Position) && !c.payer.has(0, now) {
+	r, now := a.verified.covering(c.stream, c.Position), a.w.World.Now()
+	if r == nil || !a.verified.atHand(r, c.Position) && !c.payer.has(0, now) {
 		return false
 	}
-	hash, cost, ok := a.record.hashAt(r, c.Position)
+	hash, cost, ok := a.verified.hashAt(r, c.Position)
 	switch c.payer.spend(cost, now); {
 	case ok && hash == c.Hash:
 		a.deliver(c)
 	case !a.provingFork():
-		if trail, ok := a.record.trail(r, c.Position); ok {
+		if trail, ok := a.verified.trail(r, c.Position); ok {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: trail})
 		}
 	}
@@ -193,12 +193,12 @@ func (a *audit) proveFork(fork *evidence.Fork) {
 
 // extendEnded verifies the end of a stream that was replayed, but not signed before the next began.
 func (a *audit) extendEnded(signed *signature) {
-	for _, r := range a.record.runs {
+	for _, r := range a.verified.runs {
 		if r.last.stream != signed.stream || signed.Position <= r.last.Position {
 			continue
 		}
 		if n := signed.Position - r.last.Position; n <= uint64(len(r.unsigned)) && r.unsigned[n-1].Hash == signed.Hash {
-			a.record.extendEnded(r, r.unsigned[:n], *signed)
+			a.verified.extendEnded(r, r.unsigned[:n], *signed)
 			r.unsigned = r.unsigned[n:]
 		}
 	}
@@ -206,7 +206,7 @@ func (a *audit) extendEnded(signed *signature) {
 
 func (a *audit) wake() {
 	if a.ready = true; !a.listed {
-		a.listed, a.share.ready = true, append(a.share.ready, a)
+		a.listed, a.quota.ready = true, append(a.quota.ready, a)
 	}
 }
 
@@ -240,10 +240,10 @@ func (a *audit) advance(budget int) (spent int) {
 // verify compares the pending authenticators that the replay has reached.
 func (a *audit) verify() {
 	for a.level() && a.inbox.first() != nil {
-		c, verified := a.inbox.first(), a.record.tip().last.Position
+		c, verified := a.inbox.first(), a.verified.tip().last.Position
 		switch {
 		case c.Position <= verified:
-			// One that the record lacks was skipped. Its message is late, and a client brings its receipt again.
+			// One that the verified log lacks was skipped. Its message is late, and a client brings its receipt again.
 			a.settle(new(a.inbox.pop()))
 		case !a.replay.reached(c.Position):
 			return
@@ -252,16 +252,16 @@ func (a *audit) verify() {
 			return
 		default:
 			found := a.inbox.pop()
-			a.verified(found.signature)
+			a.markVerified(found.signature)
 			a.deliver(&found)
 		}
 	}
 }
 
-// verified moves the replay's links, up to a signature that agrees with them, into the record.
-func (a *audit) verified(to signature) {
+// markVerified moves the replay's links, up to a signature that agrees with them, into the verified log.
+func (a *audit) markVerified(to signature) {
 	now := a.w.World.Now()
-	a.record.extend(a.replay.unverifiedThrough(to.Position), to, now)
+	a.verified.extend(a.replay.unverifiedThrough(to.Position), to, now)
 	if to.Position >= a.replay.editionAt {
 		a.version = a.replay.replica.Edition().Version
 	}
@@ -279,7 +279,7 @@ func (a *audit) deliver(c *pendingAuth) {
 	a.replay.delivered = c.Position
 	kind := c.message.Input.Message.Type
 	if kind.Joins() && a.waived() {
-		a.waiver, a.record.changed = a.w.charter().Roster(a.shard.id).Waiver(), true
+		a.waiver, a.verified.changed = a.w.charter().Roster(a.shard.id).Waiver(), true
 		a.save()
 	}
 	if kind == replica.JoinGrant {
@@ -319,11 +319,11 @@ func (a *audit) tryGrant() {
 }
 
 func (a *audit) passesThrough(signed *chain.Authenticator) bool {
-	r := a.record.covering(signed.Stream, signed.Position)
+	r := a.verified.covering(signed.Stream, signed.Position)
 	if r == nil {
 		return false
 	}
-	hash, _, ok := a.record.hashAt(r, signed.Position)
+	hash, _, ok := a.verified.hashAt(r, signed.Position)
 	if ok && hash == signed.Hash() {
 		a.w.journal.note(a)
 		return true
@@ -331,7 +331,7 @@ func (a *audit) passesThrough(signed *chain.Authenticator) bool {
 	return false
 }
 
-// stop frees all that waits, and the replay. The record stays.
+// stop frees all that waits, and the replay. The verified log stays.
 func (a *audit) stop() {
 	a.inbox.clear()
 	a.replay.feed.clear()
@@ -343,7 +343,7 @@ func (a *audit) stop() {
 
 // leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.
 func (a *audit) leaveTip() {
-	if tip := a.record.tip(); tip != nil {
+	if tip := a.verified.tip(); tip != nil {
 		a.forgetUnverified(tip)
 	}
 }
@@ -358,7 +358,7 @@ func (a *audit) forgetUnverified(r *run) {
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.over() {
 		a.stop()
-		a.record.flush() // or it would keep the journal for ever
+		a.verified.flush() // or it would keep the journal for ever
 		return
 	}
 	a.tryGrant()
@@ -372,14 +372,14 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	a.noteOverdue(now)
 	a.inbox.expire(now - messageLife)
 	a.strays = slices.DeleteFunc(a.strays, func(c pendingAuth) bool { return a.settle(&c) })
-	if a.target.detach(); a.record.tip() != nil {
-		a.record.tip().last.detach()
+	if a.target.detach(); a.verified.tip() != nil {
+		a.verified.tip().last.detach()
 	}
 	a.release(certificates)
-	if a.noteWitnesses(); a.record.changed || now >= a.saveAt {
+	if a.noteWitnesses(); a.verified.changed || now >= a.saveAt {
 		a.save()
 	}
-	a.record.trim(now)
+	a.verified.trim(now)
 	if !a.present() && a.replay.state != absent && !a.mayReturn(now) {
 		a.stop()
 	}
@@ -394,9 +394,9 @@ func (a *audit) uncheckedSince(now time.Duration) time.Duration {
 	if len(a.replay.links) > 0 && now-a.heardAt < outputLife {
 		since = min(since, a.replay.aheadSince)
 	}
-	for i, r := range a.record.runs {
+	for i, r := range a.verified.runs {
 		if r.origin == skipped && i > 0 {
-			since = min(since, r.loggedAt(a.record.runs[i-1].last.Position))
+			since = min(since, r.loggedAt(a.verified.runs[i-1].last.Position))
 		}
 	}
 	return since

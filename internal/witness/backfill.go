@@ -10,7 +10,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
-// A witness that skips leaves a gap in its record. The other witness has replayed that part, but the two
+// A witness that skips leaves a gap in its verified log. The other witness has replayed that part, but the two
 // servers may have lied together. So the gap is backfilled: replayed from the compact feed, both peers'
 // streams side by side, so that each one's pointers find the other's messages (past.go).
 //
@@ -50,15 +50,15 @@ func (r *run) loggedAt(position uint64) time.Duration {
 
 // backfillable reports whether the run at an index follows a gap that is to be replayed from the feed.
 func (a *audit) backfillable(i int) bool {
-	runs := a.record.runs
+	runs := a.verified.runs
 	return i > 0 && runs[i].origin == skipped && !runs[i].gap.challenged && runs[i-1].last.stream == runs[i].last.stream && a.present()
 }
 
 // nextGap returns the runs on either side of the first such gap that does not end before a position, or nil.
 func (a *audit) nextGap(from uint64) (before, after *run) {
-	for i, r := range a.record.runs {
+	for i, r := range a.verified.runs {
 		if a.backfillable(i) && r.first > from {
-			return a.record.runs[i-1], r
+			return a.verified.runs[i-1], r
 		}
 	}
 	return nil, nil
@@ -69,7 +69,7 @@ func (a *audit) nextGap(from uint64) (before, after *run) {
 func (a *audit) postponed(stream chain.Stream) frame.Span {
 	span := a.gaps(stream)
 	if a.present() && a.follows(stream) && a.level() && a.needsSegment() && a.replay.state != contradicted {
-		reached := max(a.record.tip().last.Position, a.replay.head.Position)
+		reached := max(a.verified.tip().last.Position, a.replay.head.Position)
 		if signed := a.inbox.last().Position; signed > reached {
 			span = frame.Span{From: min(span.From, reached+1), Through: signed}
 		}
@@ -80,9 +80,9 @@ func (a *audit) postponed(stream chain.Stream) frame.Span {
 // gaps returns the span from the first position of a stream that is to be backfilled to the last. It may be empty.
 func (a *audit) gaps(stream chain.Stream) frame.Span {
 	span := frame.Span{From: chain.MaxPosition}
-	for i, r := range a.record.runs {
+	for i, r := range a.verified.runs {
 		if a.backfillable(i) && r.last.stream == stream {
-			span = frame.Span{From: min(span.From, a.record.runs[i-1].last.Position+1), Through: r.first - 1}
+			span = frame.Span{From: min(span.From, a.verified.runs[i-1].last.Position+1), Through: r.first - 1}
 		}
 	}
 	return span
@@ -182,7 +182,7 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 	awaited := 0
 	for _, b := range all.open {
 		for i, p := range b.replays {
-			if p != nil && p.state == awaitsFeed && b.audits[i].share == a.share {
+			if p != nil && p.state == awaitsFeed && b.audits[i].quota == a.quota {
 				awaited++
 			}
 		}
@@ -193,9 +193,9 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 // mayBackfill reports whether to begin with a gap. Catching up with the present goes first, and the other
 // peer's gap is worth waiting for.
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
-	theirs := a.third().record.tip()
+	theirs := a.third().verified.tip()
 	thirdIsBack := theirs == nil || after.gap.ended-theirs.movedAt < awayAfter && !a.third().needsSegment()
-	settled, wait := !a.w.turns.busy() && a.share.segments == 0 && !a.needsSegment() && thirdIsBack, backfillAfter
+	settled, wait := !a.w.turns.busy() && a.quota.segments == 0 && !a.needsSegment() && thirdIsBack, backfillAfter
 	if len(a.w.turns.waiting) > 0 {
 		wait = backfillAfterTurns
 	}
@@ -300,7 +300,7 @@ func (b *backfill) review(now time.Duration) {
 	}
 }
 
-// follow moves a replay to the state that the record, an answer or the time calls for.
+// follow moves a replay to the state that the verified log, an answer or the time calls for.
 func (b *backfill) follow(a *audit, p *pastReplay, answer *frame.Backfill, now time.Duration) {
 	position := max(p.from, p.head.Position+1-uint64(len(p.links))) - 1
 	before, _ := a.nextGap(position)
@@ -354,24 +354,24 @@ func (w *Witness) backfillShare() float64 {
 	return roomyShare + full*full*(fullShare-roomyShare)
 }
 
-// fillGap adds what a replay has verified to the record.
+// fillGap adds what a replay has verified to the verified log.
 func (a *audit) fillGap(p *pastReplay) {
 	s := p.verified
 	if p.verified = nil; a.forks([]stretch{*s}) {
 		p.state = failed
 		return
 	}
-	for i, after := range a.record.runs {
+	for i, after := range a.verified.runs {
 		if !a.backfillable(i) {
 			continue
 		}
-		switch before := a.record.runs[i-1]; {
+		switch before := a.verified.runs[i-1]; {
 		case !s.covers(before.last.stream, before.last.Position) || s.end.Position == before.last.Position:
 		case s.end.Position >= after.first:
 			a.lengthen(after, s)
 		default:
 			a.forgetUnverified(before)
-			a.record.extendEnded(before, s.links[before.last.Position+1-s.first:], signatureOf(new(*s.end)))
+			a.verified.extendEnded(before, s.links[before.last.Position+1-s.first:], signatureOf(new(*s.end)))
 		}
 	}
 	a.save()

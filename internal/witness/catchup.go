@@ -29,7 +29,7 @@ type requestState byte
 
 const (
 	idle     requestState = iota
-	asked                 // it takes up part of the firm's share from here on
+	asked                 // it takes up part of the firm's quota from here on
 	checking              // a worker is replaying the answer
 )
 
@@ -39,7 +39,7 @@ type catching struct {
 	unanswered    bool          // the last request for a segment is, though its time may be up
 	queued        bool          // it awaits its turn
 	lacksRoot     bool          // the last segment or input could not be replayed on this server's records
-	progressAt    time.Duration // when the record last grew
+	progressAt    time.Duration // when the verified log last grew
 	stalledAt     time.Duration // when the server was first asked for something since, or 0
 	feedAskAt     time.Duration // the earliest time for the next request of each kind
 	feedAskWait   time.Duration // between requests for the feed that get nowhere
@@ -124,7 +124,7 @@ func (a *audit) needsSegment() bool {
 	if p.state != following || !a.level() || a.inbox.needed() >= p.head.Position+frame.FarBehind {
 		return true
 	}
-	wasAway := last.at-a.record.tip().movedAt > awayAfter && !(a.ready && p.feed.reaches(p.head.Position+1))
+	wasAway := last.at-a.verified.tip().movedAt > awayAfter && !(a.ready && p.feed.reaches(p.head.Position+1))
 	return wasAway && last.Position >= p.head.Position+frame.FarAway
 }
 
@@ -156,7 +156,7 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	}
 	c.feedAskWait = min(max(wait, feedAskEvery, 2*c.feedAskWait), maxFeedAskWait)
 	c.feedAskAt, c.refedAt = now+c.feedAskWait, now
-	forgotten := thirdHelps && now-a.record.tip().movedAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
+	forgotten := thirdHelps && now-a.verified.tip().movedAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
 	c.inlined = !thirdHelps || !gap && p.mayStep() || forgotten
 	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: c.inlined})
 }
@@ -196,7 +196,7 @@ func (a *audit) awaitedByGrant() uint64 {
 	if !a.present() || a.third().grant == nil {
 		return 0
 	}
-	if signed := a.third().grant.third; signed != nil && a.follows(signed.Stream) && (!a.level() || signed.Position > a.record.tip().last.Position) {
+	if signed := a.third().grant.third; signed != nil && a.follows(signed.Stream) && (!a.level() || signed.Position > a.verified.tip().last.Position) {
 		return signed.Position
 	}
 	return 0
@@ -205,27 +205,27 @@ func (a *audit) awaitedByGrant() uint64 {
 func (a *audit) askForSegment(now time.Duration) {
 	c := &a.catching
 	if a.present() && !a.w.Reachable(a.server) && now-a.heardAt > feedAskLater {
-		c.asking(now) // it would only take up its firm's share
+		c.asking(now) // it would only take up its firm's quota
 		return
 	}
 	// Those that no message waits for leave room for those that one does.
-	if room := maxShareSegments - a.share.segments; room <= 0 || room == 1 && a.inbox.messages == 0 {
+	if room := maxQuotaSegments - a.quota.segments; room <= 0 || room == 1 && a.inbox.messages == 0 {
 		c.challengedAt = now // it is not the server that keeps it waiting
 		return
 	}
 	c.asking(now)
 	c.request, c.askedAt, c.unanswered = asked, now, true
-	a.share.segments++
-	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.record.tip() == nil), Skip: a.farBehind(now)}
+	a.quota.segments++
+	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.verified.tip() == nil), Skip: a.farBehind(now)}
 	if position := a.awaitedByGrant(); position != 0 {
 		ask.Need, ask.Skip = min(ask.Need, position), false
 	}
-	if tip := a.record.tip(); tip != nil {
+	if tip := a.verified.tip(); tip != nil {
 		ask.HaveStream, ask.Have = tip.last.stream.ID(), tip.last.Position
 		if !a.level() {
 			a.remind(&tip.last, now)
 		} else if !a.hasRoom(maxRuns / 2) {
-			// Each skip is a run, and the other witness can cause any number. The rest of the record is for restarts.
+			// Each skip is a run, and the other witness can cause any number. The rest of the verified log is for restarts.
 			ask.Need, ask.Skip = tip.last.Position, false
 		}
 		if a.resident() && (a.replay.state == absent || a.replay.state == following && !a.level()) && !c.lacksRoot {
@@ -238,7 +238,7 @@ func (a *audit) askForSegment(now time.Duration) {
 func (a *audit) endRequest() {
 	if a.catching.request != idle {
 		a.catching.request = idle
-		a.share.segments--
+		a.quota.segments--
 	}
 }
 
@@ -250,10 +250,10 @@ func (w *Witness) Segment(from charter.ID, f *frame.Segment) {
 		return
 	}
 	if a.catching.request == idle { // it is late, but to ask again would cost both sides as much again
-		a.share.segments++
+		a.quota.segments++
 	}
 	a.catching.request, a.catching.unanswered = checking, false
-	if tip := a.record.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
+	if tip := a.verified.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
 		f.Segment.End = tip.last.authenticator()
 	}
 	view := w.Disk.View()
@@ -306,15 +306,15 @@ func (a *audit) checked(f *frame.Segment, replay *evidence.Replay, err error) {
 // passesTip reports whether a segment has the last verified entry, at or beyond a position. If its
 // hash there agrees, which adopt checks, then all before that position is verified too.
 func (a *audit) passesTip(p *evidence.Replay, position uint64) bool {
-	tip := a.record.tip()
+	tip := a.verified.tip()
 	return tip != nil && tip.last.Position >= position && stretchesOf(p)[0].covers(tip.last.stream, tip.last.Position)
 }
 
 // catchUpNext gives the place that an audit has freed to the others of its firm, each in turn.
 func (w *Witness) catchUpNext(after *audit, now time.Duration) {
 	next := slices.Index(w.audits, after) + 1
-	for i := 0; i < len(w.audits) && after.share.segments < maxShareSegments; i++ {
-		if a := w.audits[(next+i)%len(w.audits)]; a.share == after.share && !a.over() {
+	for i := 0; i < len(w.audits) && after.quota.segments < maxQuotaSegments; i++ {
+		if a := w.audits[(next+i)%len(w.audits)]; a.quota == after.quota && !a.over() {
 			a.catchUp(now)
 		}
 	}

@@ -36,7 +36,7 @@ type certifier struct {
 	certified checkpointOf
 	aging     []agingCheckpoint // oldest first
 	released  checkpointOf
-	// keptSince is since when the record has been kept beyond a release, for the other witness; or 0.
+	// keptSince is since when the verified log has been kept beyond a release, for the other witness; or 0.
 	keptSince time.Duration
 	// postponedUntil is until when clients may come back with receipts that this witness has put off.
 	postponedUntil time.Duration
@@ -77,13 +77,13 @@ func (a *audit) certify(batch *certificateBatch) {
 	if c.certified == c.newest || !a.resident() || !a.maySign() {
 		return
 	}
-	c.certified, a.record.changed = c.newest, true
-	a.save() // whoever skips to the checkpoint counts on this record to cover what it skips
+	c.certified, a.verified.changed = c.newest, true
+	a.save() // whoever skips to the checkpoint counts on this verified log to cover what it skips
 	batch.add(evidence.NewCertificate(a.w.Signer, c.newest.stream, c.newest.Head, false))
 }
 
 // release releases what was verified long enough ago: retention for a resident witness, and grace
-// for an outside one that stands in. It then drops that much of the record.
+// for an outside one that stands in. It then drops that much of the verified log.
 func (a *audit) release(batch *certificateBatch) {
 	c, now, limits := &a.certifier, a.w.presence.now, a.w.charter().Limits()
 	if !a.maySign() {
@@ -120,19 +120,19 @@ func (a *audit) newRelease() evidence.Certificate {
 
 // awaitsSkipped reports whether some history before a checkpoint has yet to be replayed. A resident witness
 // gives that up after grace, as the other has verified it. Or else a server that never showed it could make
-// the record grow for ever.
+// the verified log grow for ever.
 func (a *audit) awaitsSkipped(c *agingCheckpoint) bool {
 	if limits := a.w.charter().Limits(); a.resident() && a.w.presence.now-c.at > limits.Retention+limits.Grace {
 		return false
 	}
-	return slices.ContainsFunc(a.record.runs, func(r *run) bool { return r.origin == skipped && !r.follows(c.stream, c.Position) })
+	return slices.ContainsFunc(a.verified.runs, func(r *run) bool { return r.origin == skipped && !r.follows(c.stream, c.Position) })
 }
 
-// dropReleased drops the record up to the release, once the other witness has no more need of it or has been away for grace.
+// dropReleased drops the verified log up to the release, once the other witness has no more need of it or has been away for grace.
 func (a *audit) dropReleased() {
 	c, now := &a.certifier, a.w.presence.now
-	r := a.record.covering(c.released.stream, c.released.Position)
-	if r == nil || r == a.record.runs[0] && r.first == c.released.Position {
+	r := a.verified.covering(c.released.stream, c.released.Position)
+	if r == nil || r == a.verified.runs[0] && r.first == c.released.Position {
 		return
 	}
 	if unmatched := a.unmatchedBy(r, c.released.Position); len(unmatched) > 0 {
@@ -143,7 +143,7 @@ func (a *audit) dropReleased() {
 		a.forgetFormerWitnesses()
 	}
 	c.keptSince = 0
-	a.record.dropBefore(r, c.released.Position)
+	a.verified.dropBefore(r, c.released.Position)
 }
 
 // askedToRelease answers a server whose releases are overdue. A resident has perhaps missed the end
@@ -158,7 +158,7 @@ func (w *Witness) askedToRelease(signed *chain.Authenticator) {
 	if a == nil || a.over() {
 		return
 	}
-	a.hear(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), payer: &a.share.allowance})
+	a.hear(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), payer: &a.quota.allowance})
 	if a.certifier.released.Position != 0 {
 		w.send(a.server, &frame.Certificates{Certificates: []evidence.Certificate{a.newRelease()}})
 	}

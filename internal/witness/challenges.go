@@ -26,7 +26,7 @@ type challenges struct {
 // crowded out only lets a failed lie go unproven.
 const maxStrays = 16
 
-// addStray keeps a pending authenticator that the record may come to cover, or else that the server must account for.
+// addStray keeps a pending authenticator that the verified log may come to cover, or else that the server must account for.
 func (a *audit) addStray(c pendingAuth) {
 	known := slices.ContainsFunc(a.strays, func(s pendingAuth) bool { return s.Head == c.Head })
 	if place, _ := a.locate(c.stream, c.Position); known || len(a.strays) >= maxStrays || place == released || !a.resident() {
@@ -121,7 +121,7 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	}
 	from, stream := uint64(0), a.target.stream
 	if a.level() {
-		from = a.record.tip().last.Position
+		from = a.verified.tip().last.Position
 	}
 	a.challenge(a.inbox.last().authenticator(), min(from, a.inbox.last().Position-1), func(_ *evidence.Answer, p *evidence.Replay) {
 		if p != nil && a.adopt(p, nil, nil) {
@@ -142,7 +142,7 @@ func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
 	switch waited := now - c.at; {
 	case waited < strayWait, a.catching.queued, a.gaps(c.stream).Holds(c.Position):
 		return false
-	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.record.tip().last.Position && a.w.Reachable(a.server):
+	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.verified.tip().last.Position && a.w.Reachable(a.server):
 		if a.w.Reachable(a.server) { // it has that long from its return
 			waited = now - max(c.at, a.catching.unreachableAt)
 		}
@@ -178,18 +178,18 @@ func (a *audit) challengeStray(now time.Duration) bool {
 // time, so that each is tied by its hashes to what is verified. It gives way to all catching up that a shard may be waiting for.
 func (a *audit) challengeSkipped(time.Duration) bool {
 	i := 0
-	for i < len(a.record.runs) && (!a.record.runs[i].incomplete() || a.backfillable(i)) {
+	for i < len(a.verified.runs) && (!a.verified.runs[i].incomplete() || a.backfillable(i)) {
 		i++
 	}
-	if i == len(a.record.runs) || a.share.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
+	if i == len(a.verified.runs) || a.quota.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
 		return false
 	}
-	r := a.record.runs[i]
+	r := a.verified.runs[i]
 	a.challenge(r.last.authenticator(), r.first-1, func(_ *evidence.Answer, p *evidence.Replay) {
-		if slices.Contains(a.record.runs, r) && r.incomplete() && (p == nil || !a.fillBefore(r, p)) {
+		if slices.Contains(a.verified.runs, r) && r.incomplete() && (p == nil || !a.fillBefore(r, p)) {
 			r.origin = beginning
 		}
-		a.record.changed = true
+		a.verified.changed = true
 	})
 	return true
 }

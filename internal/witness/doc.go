@@ -6,10 +6,10 @@
 //
 //	inbox    the server's authenticators that wait, with their messages  (inbox.go)
 //	replay   a copy of the server's replica, run on its feed             (replay.go, feed.go)
-//	record   what is verified: digests and authenticators, on disk       (record.go)
+//	verified what is verified: digests and authenticators, on disk       (verifiedlog.go)
 //
 // An entry is verified when the replay reaches one of the server's authenticators with the same
-// hash. It then goes into the record, and its message is delivered. A mismatch leads to a proof
+// hash. It then goes into the verified log, and its message is delivered. A mismatch leads to a proof
 // (accuse.go).
 //
 // A replay that cannot follow the feed asks for it again, or for a self-contained segment, which
@@ -17,9 +17,9 @@
 // at that (turns.go). What was skipped is replayed afterwards, in the background (backfill.go,
 // past.go). If any of this gets nowhere, the server is challenged (challenges.go).
 //
-// The record is what others' authenticators are compared with: those that clients report
+// The verified log is what others' authenticators are compared with: those that clients report
 // (report.go), and the other witness's (swap.go). A receipt that a moved seat has cut off from
-// the record is compared with the key's history (recheck.go). Verified checkpoints are certified, and in
+// the verified log is compared with the key's history (recheck.go). Verified checkpoints are certified, and in
 // time released (certify.go).
 //
 // Nothing here has a clock, a socket or a goroutine: the [dispute.World] is passed in, and one

@@ -14,7 +14,7 @@ import (
 type feedQueue struct {
 	runs  []queuedRun
 	bytes int
-	share *share
+	quota *quota
 }
 
 type queuedRun struct {
@@ -69,14 +69,14 @@ func (q *feedQueue) reaches(position uint64) bool {
 
 // add parses a run and queues it, as far as there is room.
 func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.Duration) []fed {
-	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.share.bytes > q.share.maxBytes) {
-		if !q.share.allowance.has(0, now) {
+	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.quota.bytes > q.quota.maxBytes) {
+		if !q.quota.allowance.has(0, now) {
 			return nil
 		}
-		q.share.allowance.spend(parseCost*len(q.runs[0].items), now) // for nothing, as it turns out
+		q.quota.allowance.spend(parseCost*len(q.runs[0].items), now) // for nothing, as it turns out
 		q.remove(0)
 	}
-	items, bytes := parseRun(q.share.spare.take(), run, witness, salt, min(maxQueuedBytes, q.share.maxBytes+q.share.maxBytes/3-q.share.bytes))
+	items, bytes := parseRun(q.quota.spare.take(), run, witness, salt, min(maxQueuedBytes, q.quota.maxBytes+q.quota.maxBytes/3-q.quota.bytes))
 	if len(items) == 0 {
 		return nil
 	}
@@ -85,23 +85,23 @@ func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.
 	if i > 0 && q.runs[i-1].items[0].position >= items[0].position { // it is fed again, and is the better one to try
 		i = sort.Search(i, func(i int) bool { return q.runs[i].items[0].position >= items[0].position })
 	}
-	if !q.share.allowance.mayMove(len(q.runs)-i, now) {
+	if !q.quota.allowance.mayMove(len(q.runs)-i, now) {
 		return nil
 	}
 	q.runs = slices.Insert(q.runs, i, queuedRun{items, items, bytes})
-	q.bytes, q.share.bytes = q.bytes+bytes, q.share.bytes+bytes
+	q.bytes, q.quota.bytes = q.bytes+bytes, q.quota.bytes+bytes
 	return items
 }
 
 func (q *feedQueue) remove(i int) {
-	q.bytes, q.share.bytes = q.bytes-q.runs[i].bytes, q.share.bytes-q.runs[i].bytes
-	q.share.spare.put(q.runs[i].parsed)
+	q.bytes, q.quota.bytes = q.bytes-q.runs[i].bytes, q.quota.bytes-q.runs[i].bytes
+	q.quota.spare.put(q.runs[i].parsed)
 	copy(q.runs[1:], q.runs[:i])
 	q.runs = dropFirst(q.runs, 1)
 }
 
 func (q *feedQueue) clear() {
-	q.share.bytes -= q.bytes
+	q.quota.bytes -= q.bytes
 	q.runs, q.bytes = nil, 0
 }
 

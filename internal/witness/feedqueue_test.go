@@ -29,7 +29,7 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 			from := rapid.IntRange(0, len(positions)-1).Draw(t, "from")
 			runs = append(runs, positions[from:rapid.IntRange(from+1, len(positions)).Draw(t, "to")])
 		}
-		q := feedQueue{share: newShare()}
+		q := feedQueue{quota: newQuota()}
 		for _, run := range rapid.Permutation(runs).Draw(t, "order") {
 			q.add(ticks(run...), 1, 0, 0)
 		}
@@ -38,14 +38,14 @@ func TestFeedQueueGivesEachPositionWhateverOrderItsRunsCameIn(t *testing.T) {
 				t.Fatalf("for position %d it gives %+v", position, item)
 			}
 		}
-		if q.next(43, always) != nil || !q.empty() || q.bytes != 0 || q.share.bytes != 0 {
-			t.Fatalf("%d runs and %d bytes are left", len(q.runs), q.share.bytes)
+		if q.next(43, always) != nil || !q.empty() || q.bytes != 0 || q.quota.bytes != 0 {
+			t.Fatalf("%d runs and %d bytes are left", len(q.runs), q.quota.bytes)
 		}
 	})
 }
 
 func TestFeedQueueWaitsAtAGap(t *testing.T) {
-	q := feedQueue{share: newShare()}
+	q := feedQueue{quota: newQuota()}
 	if q.add(ticks(5, 6), 1, 0, 0); q.next(4, always) != nil || q.reaches(4) || q.next(5, always) == nil {
 		t.Fatal("a run must wait for the replay to reach it")
 	}
@@ -53,7 +53,7 @@ func TestFeedQueueWaitsAtAGap(t *testing.T) {
 
 // The salt tells the runs apart: only the one that is fed again can be resolved.
 func TestRunThatIsFedAgainIsTriedThoughManyAreStuck(t *testing.T) {
-	q := feedQueue{share: newShare()}
+	q := feedQueue{quota: newQuota()}
 	for range 2 * maxOverlap {
 		q.add(ticks(5, 6, 9), 1, 0, 0)
 	}
@@ -63,8 +63,8 @@ func TestRunThatIsFedAgainIsTriedThoughManyAreStuck(t *testing.T) {
 }
 
 func TestFeedQueueIsBounded(t *testing.T) {
-	firm := newShare()
-	q, other := feedQueue{share: firm}, feedQueue{share: firm}
+	firm := newQuota()
+	q, other := feedQueue{quota: firm}, feedQueue{quota: firm}
 	for i := range uint64(2 * maxQueuedRuns) {
 		q.add(ticks(10+i), 1, 0, 0)
 	}
@@ -82,10 +82,10 @@ func TestFeedQueueIsBounded(t *testing.T) {
 	}
 	q.clear()
 	if other.clear(); firm.bytes != 0 {
-		t.Errorf("%d bytes of the firm's share are never given back", firm.bytes)
+		t.Errorf("%d bytes of the firm's quota are never given back", firm.bytes)
 	}
-	firm.bytes = maxShareBytes + maxQueuedBytes
+	firm.bytes = maxQuotaBytes + maxQueuedBytes
 	if q.add(ticks(1), 1, 0, 0); !q.empty() {
-		t.Error("a firm can go beyond its share")
+		t.Error("a firm can go beyond its quota")
 	}
 }

@@ -58,7 +58,7 @@ type pendingAuth struct {
 func (c *pendingAuth) size() int { return 512 + len(c.entry) }
 
 // A pin counts the pending authenticators that keep one parcel alive, with its seal and all its values. The
-// firm's share bears the whole parcel for as long as there is any.
+// firm's quota bears the whole parcel for as long as there is any.
 type pin struct{ pending, bytes int }
 
 // pointBytes is the memory of one point of a checked seal.
@@ -69,7 +69,7 @@ type inbox struct {
 	pending  []pendingAuth
 	messages int // how many of them have one
 	joins    int // and one that asks or grants a join
-	share    *share
+	quota    *quota
 }
 
 // maxChase is as many entries as a segment can have.
@@ -97,13 +97,13 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 	case found:
 		known := &b.pending[i]
 		addsSomething := known.entry == nil && c.entry != nil || known.message == nil && c.message != nil
-		if addsSomething && b.share.bytes < b.share.maxBytes {
+		if addsSomething && b.quota.bytes < b.quota.maxBytes {
 			b.count(known, -1)
 			c.at = known.at
 			*known = c
 			b.count(known, +1)
 		}
-	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.share.bytes >= b.share.maxBytes):
+	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.quota.bytes >= b.quota.maxBytes):
 	case payer.mayMove(len(b.pending)-i, c.at):
 		b.pending = slices.Insert(b.pending, i, c)
 		b.count(&c, +1)
@@ -112,16 +112,16 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 }
 
 func (b *inbox) count(c *pendingAuth, sign int) {
-	if b.share.bytes += sign * c.size(); c.message != nil {
+	if b.quota.bytes += sign * c.size(); c.message != nil {
 		b.messages += sign
 		if c.message.joins() {
 			b.joins += sign
 		}
 	}
 	if p := c.pin; p != nil {
-		b.share.bytes -= min(p.pending, 1) * p.bytes
+		b.quota.bytes -= min(p.pending, 1) * p.bytes
 		p.pending += sign
-		b.share.bytes += min(p.pending, 1) * p.bytes
+		b.quota.bytes += min(p.pending, 1) * p.bytes
 	}
 }
 

@@ -20,7 +20,7 @@ func claimAt(position uint64, at time.Duration, message bool) pendingAuth {
 
 func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b, now := inbox{share: newShare()}, time.Duration(0)
+		b, now := inbox{quota: newQuota()}, time.Duration(0)
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				now++
@@ -59,8 +59,8 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 						t.Fatal("positions do not ascend")
 					}
 				}
-				if bytes != b.share.bytes || messages != b.messages {
-					t.Fatalf("it counts %d bytes and %d messages, and has %d and %d", b.share.bytes, b.messages, bytes, messages)
+				if bytes != b.quota.bytes || messages != b.messages {
+					t.Fatalf("it counts %d bytes and %d messages, and has %d and %d", b.quota.bytes, b.messages, bytes, messages)
 				}
 			},
 		})
@@ -68,7 +68,7 @@ func TestInboxKeepsItsOrderAndItsAccounts(t *testing.T) {
 }
 
 func TestInboxIsBoundedButAlwaysTakesOneClaim(t *testing.T) {
-	b := inbox{share: newShare()}
+	b := inbox{quota: newQuota()}
 	for i := range uint64(maxPending + 10) {
 		b.add(claimAt(1+i, 0, false))
 	}
@@ -76,15 +76,15 @@ func TestInboxIsBoundedButAlwaysTakesOneClaim(t *testing.T) {
 		t.Errorf("it holds %d claims", len(b.pending))
 	}
 	b.clear()
-	b.share.bytes += maxShareBytes
+	b.quota.bytes += maxQuotaBytes
 	b.add(claimAt(1, 0, true))
 	if b.add(claimAt(2, 0, true)); len(b.pending) != 1 {
-		t.Errorf("with the firm's share used up, it holds %d claims", len(b.pending))
+		t.Errorf("with the firm's quota used up, it holds %d claims", len(b.pending))
 	}
 }
 
 func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
-	b := inbox{share: newShare()}
+	b := inbox{quota: newQuota()}
 	for i, step := range []struct {
 		pendingAuth pendingAuth
 		want        uint64
@@ -98,11 +98,11 @@ func TestCatchingUpAimsAtTheFirstMessage(t *testing.T) {
 	}
 }
 
-func newShare() *share { return &share{maxBytes: maxShareBytes} }
+func newQuota() *quota { return &quota{maxBytes: maxQuotaBytes} }
 
 func TestCatchingUpGivesUpOldMessagesButThoseOfJoining(t *testing.T) {
 	for kind, want := range map[replica.Type]uint64{replica.Append: 10 + maxChase, replica.JoinGrant: 10} {
-		b := inbox{share: newShare()}
+		b := inbox{quota: newQuota()}
 		for _, position := range []uint64{10, 10 + maxChase, 20 + maxChase} {
 			c := claimAt(position, 0, true)
 			c.message.Input = &replica.Input{Message: &replica.Message{Type: kind}}

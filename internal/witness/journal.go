@@ -14,7 +14,7 @@ import (
 
 // The batch that acts on a message must also store how far its sender is verified, or a crash
 // would let that sender take the message back. That takes the new digests, and the signature that
-// they lead to. The digests go into a piece of the record, where they stay. But a trail's signature
+// they lead to. The digests go into a piece of the verified log, where they stay. But a trail's signature
 // and an audit's row are thirty times the size of a digest, and the next batch makes them needless.
 // So those are written seldom, and meanwhile each batch has one row of the journal for all its signatures:
 //
@@ -54,13 +54,13 @@ func (j *journal) note(a *audit) {
 func (w *Witness) EndBatch() {
 	j := &w.journal
 	for _, a := range j.due {
-		if a.record.changed { // the journal goes on from the audit's row, so that must be up to date
+		if a.verified.changed { // the journal goes on from the audit's row, so that must be up to date
 			a.save()
 		}
 	}
 	row := w.row[:0]
 	for _, a := range j.due {
-		if c := &a.record; c.tip().last.Position > c.logged {
+		if c := &a.verified; c.tip().last.Position > c.logged {
 			j.piece = c.writePiece(j.piece[:0], j.next)
 			row = j.appendEnd(row, c.tip())
 		}
@@ -91,7 +91,7 @@ func (j *journal) appendEnd(b []byte, r *run) []byte {
 	return wire.AppendUint(b, end.Position-min(r.committed, end.Position))
 }
 
-// trimJournal deletes the rows that no record needs any more.
+// trimJournal deletes the rows that no verified log needs any more.
 func (w *Witness) trimJournal(now time.Duration) {
 	j := &w.journal
 	if now < j.trimAt {
@@ -100,7 +100,7 @@ func (w *Witness) trimJournal(now time.Duration) {
 	j.trimAt = now + saveEvery
 	needed := j.next
 	for _, a := range w.audits {
-		if c := &a.record; c.logged > c.stored.Position {
+		if c := &a.verified; c.logged > c.stored.Position {
 			needed = min(needed, c.loggedIn)
 		}
 	}
@@ -122,7 +122,7 @@ type loggedSeal struct {
 	evidence.Sender
 }
 
-// loadJournal brings each record from its audit's row up to the last batch.
+// loadJournal brings each verified log from its audit's row up to the last batch.
 func (w *Witness) loadJournal() error {
 	ends := map[uint32]loggedEnd{}
 	err := storage.Each(w.Disk, storage.RowVerified, func(key, row []byte) error {
@@ -130,8 +130,8 @@ func (w *Witness) loadJournal() error {
 		return readEnds(wire.NewReader(row), ends)
 	})
 	for _, a := range w.audits {
-		if tip := a.record.tip(); err == nil && tip != nil && ends[tip.id].position > tip.last.Position {
-			err = a.record.resume(ends[tip.id])
+		if tip := a.verified.tip(); err == nil && tip != nil && ends[tip.id].position > tip.last.Position {
+			err = a.verified.resume(ends[tip.id])
 		}
 	}
 	if err != nil {
@@ -160,7 +160,7 @@ func readEnds(in *wire.Reader, ends map[uint32]loggedEnd) error {
 }
 
 // resume extends the tip by its pieces, up to where the journal says that it had come.
-func (c *record) resume(end loggedEnd) error {
+func (c *verifiedLog) resume(end loggedEnd) error {
 	tip := c.tip()
 	digests, _, err := c.readPieces(tip, tip.last.Position, end.position)
 	if err != nil {

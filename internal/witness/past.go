@@ -58,7 +58,7 @@ type pastReplay struct {
 	head        chain.Head
 	checkpoints int             // that it has passed, the first included
 	links       []evidence.Link // up to head, from the last signature that agreed
-	// verified is what has met a signature, until the record takes it.
+	// verified is what has met a signature, until the verified log takes it.
 	verified *stretch
 }
 

@@ -27,8 +27,8 @@ const (
 	contradicted                    // the server has signed something else: either the feed was false, or the log is
 )
 
-// A replay is a witness's copy of another server's replica. It runs ahead of the record on the
-// feed's word alone, and nothing beyond the record is believed.
+// A replay is a witness's copy of another server's replica. It runs ahead of the verified log on the
+// feed's word alone, and nothing beyond the verified log is believed.
 type replay struct {
 	state   replayState
 	replica *replica.Replica
@@ -42,7 +42,7 @@ type replay struct {
 	advances []trie.Advance
 	triedAt  uint64
 
-	links      []evidence.Link // from the end of the record up to head
+	links      []evidence.Link // from the end of the verified log up to head
 	aheadSince time.Duration   // since when there have been any
 	// inputs are those of the open segment. closed are those of the segment before, until
 	// the checkpoint between the two is verified.
@@ -82,12 +82,12 @@ func (p *replay) reached(position uint64) bool {
 	return (p.state == following || p.state == rootless) && position <= p.head.Position
 }
 
-// unverifiedThrough returns the links from the end of the record to a position that the replay has reached.
+// unverifiedThrough returns the links from the end of the verified log to a position that the replay has reached.
 func (p *replay) unverifiedThrough(position uint64) []evidence.Link {
 	return p.links[:uint64(len(p.links))-(p.head.Position-position)]
 }
 
-// agrees reports whether a signature beyond the record is on a correct run, as this replay has it.
+// agrees reports whether a signature beyond the verified log is on a correct run, as this replay has it.
 func (p *replay) agrees(signed chain.Head) bool {
 	links := p.unverifiedThrough(signed.Position)
 	return links[len(links)-1].Hash == signed.Hash && (p.inadmissible == 0 || signed.Position < p.inadmissible)
@@ -237,7 +237,7 @@ func (a *audit) checkSender(item *fed) bool {
 		return false
 	}
 	if sender := a.w.find(signed.Stream.Server, a.shard.id); sender != nil && sender != a {
-		sender.settle(&pendingAuth{signature: signatureOf(&signed), payer: &a.share.allowance})
+		sender.settle(&pendingAuth{signature: signatureOf(&signed), payer: &a.quota.allowance})
 	}
 	return true
 }
@@ -271,7 +271,7 @@ func (a *audit) resolveMessage(item *fed) bool {
 	return true
 }
 
-// restart takes the replay from a segment that ends where the record now does.
+// restart takes the replay from a segment that ends where the verified log now does.
 func (a *audit) restart(from *evidence.Replay) {
 	s, p, now := from.Segment, &a.replay, a.w.World.Now()
 	p.becomeAbsent()

@@ -55,11 +55,11 @@ func (c *commits) capAt(r *run) {
 	}
 }
 
-// noteCommit notes how far the replay has committed. It may be beyond the record, but any correct
+// noteCommit notes how far the replay has committed. It may be beyond the verified log, but any correct
 // run from there only adds to what was committed.
 func (a *audit) noteCommit() {
 	if p := &a.replay; p.replica != nil && a.resident() {
-		a.noteCommitOf(a.record.tip(), p.head.Position, p.replica)
+		a.noteCommitOf(a.verified.tip(), p.head.Position, p.replica)
 	}
 }
 
@@ -75,8 +75,8 @@ func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
 }
 
 func (a *audit) committed(c *commit) {
-	doubts := a.record.commitThrough(c.run, c.position, c.installed)
-	a.record.changed = a.record.changed || doubts || c.run != a.record.tip() || !a.present() // a stream that goes on shows it again
+	doubts := a.verified.commitThrough(c.run, c.position, c.installed)
+	a.verified.changed = a.verified.changed || doubts || c.run != a.verified.tip() || !a.present() // a stream that goes on shows it again
 	if doubts {
 		a.save() // before the journal has the commit without them
 	}
@@ -86,10 +86,10 @@ func (a *audit) committed(c *commit) {
 func (a *audit) noteLeadership(own *replica.Replica) {
 	c := &a.commits
 	if a.present() && own.Leader() == a.seat && c.ledTerm != own.Term() {
-		c.ledTerm, a.record.changed = own.Term(), true
+		c.ledTerm, a.verified.changed = own.Term(), true
 	}
 	if led, ok := own.LastCommittedOf(c.ledTerm); ok && led != c.led {
-		c.led, a.record.changed = led, a.record.changed || own.Term() > c.ledTerm
+		c.led, a.verified.changed = led, a.verified.changed || own.Term() > c.ledTerm
 	}
 }
 
@@ -131,13 +131,13 @@ const (
 // locate places a position. For one that will never be covered it returns the positions that share its fate.
 func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span) {
 	lost := frame.Span{From: position, Through: chain.MaxPosition}
-	if a.record.covering(stream, position) != nil {
+	if a.verified.covering(stream, position) != nil {
 		return covered, lost
 	}
 	if a.admittedLost(stream, position) {
 		return offLine, lost
 	}
-	for i, r := range a.record.runs {
+	for i, r := range a.verified.runs {
 		switch {
 		case !r.follows(stream, position):
 			continue
@@ -151,7 +151,7 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 			return released, frame.Span{From: position, Through: r.first - 1}
 		case i == 0 && r.first > 1:
 			return released, lost
-		case i > 0 && a.record.runs[i-1].awaitsSignature(stream, position):
+		case i > 0 && a.verified.runs[i-1].awaitsSignature(stream, position):
 			return coming, lost
 		}
 		return offLine, lost
@@ -207,8 +207,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 				// The client has not heard that this witness's seat has moved. What never reached this
 				// one is not gone: the client will ask for the charter, and turn to the successor.
 				f.Verdicts[i] = frame.Ahead
-			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.record.tip() != nil:
-				w.journal.note(a) // the other witness may drop its record on this word, so no restart may take it back
+			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.verified.tip() != nil:
+				w.journal.note(a) // the other witness may drop its verified log on this word, so no restart may take it back
 			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
@@ -239,14 +239,14 @@ func (a *audit) refilling() bool {
 	return index == 0 && a.own().View().Offer != nil
 }
 
-// judge compares one sighting with the record.
+// judge compares one sighting with the verified log.
 func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool) (frame.Verdict, frame.Span) {
 	hashes, verdict, gone := make([]wire.Hash, len(s.Positions)), frame.Confirmed, frame.Span{}
 	var r *run
 	for i, position := range s.Positions {
 		if r == nil || !r.covers(s.Stream, position) {
-			r = a.record.covering(s.Stream, position)
-			*budget -= len(a.record.runs)
+			r = a.verified.covering(s.Stream, position)
+			*budget -= len(a.verified.runs)
 		}
 		if r == nil {
 			if place, span := a.locate(s.Stream, position); place != coming {
@@ -262,8 +262,8 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 		}
 		var cost int
 		var ok bool
-		if *budget > 0 && (mayRead || a.record.atHand(r, position)) {
-			hashes[i], cost, ok = a.record.hashAt(r, position)
+		if *budget > 0 && (mayRead || a.verified.atHand(r, position)) {
+			hashes[i], cost, ok = a.verified.hashAt(r, position)
 		}
 		if *budget -= cost; !ok {
 			return frame.Ahead, gone
@@ -294,7 +294,7 @@ func (a *audit) lostEnd(stream chain.Stream, positions []uint64) (span frame.Spa
 
 // mayCommit reports whether more of a run may yet be found to be committed here.
 func (a *audit) mayCommit(r *run) bool {
-	for _, next := range a.record.runs[slices.Index(a.record.runs, r):] {
+	for _, next := range a.verified.runs[slices.Index(a.verified.runs, r):] {
 		if next != r && (next.origin == beginning || next.origin == unseen) {
 			return !a.resident() // a former witness says only what it has found
 		}

@@ -14,13 +14,13 @@ import (
 func (a *audit) save() {
 	a.saveAt = a.w.World.Now() + saveEvery
 	a.noteWitnesses()
-	if a.record.flush(); !a.record.changed {
+	if a.verified.flush(); !a.verified.changed {
 		return
 	}
-	a.record.changed = false
+	a.verified.changed = false
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.server), a.shard.id), a.waiver)
 	b = append(wire.AppendUint(wire.AppendUint(b, a.commits.ledTerm), a.commits.led.Index), a.commits.led.Hash[:]...)
-	b = a.record.append(a.certifier.newest.append(b))
+	b = a.verified.append(a.certifier.newest.append(b))
 	a.w.Disk.Set(binary.BigEndian.AppendUint32(storage.Row(storage.RowAudit, a.shard.id), uint32(a.server)), b)
 }
 
@@ -33,10 +33,10 @@ func (w *Witness) loadAudit(_, row []byte) error {
 	a.waiver = in.Uint()
 	a.commits.ledTerm, a.commits.led = in.Uint(), replica.Point{Index: in.Uint(), Hash: in.Hash()}
 	a.certifier.newest.read(in)
-	if a.record.read(in); in.Done() != nil {
-		return fmt.Errorf("the record of an audit: %w", in.Err())
+	if a.verified.read(in); in.Done() != nil {
+		return fmt.Errorf("the verified log of an audit: %w", in.Err())
 	}
-	if tip := a.record.tip(); tip != nil {
+	if tip := a.verified.tip(); tip != nil {
 		a.target = tip.last
 	}
 	return nil

@@ -26,8 +26,8 @@ func (w *Witness) Spot(dataSent uint64) {
 	}
 	w.spot.paid = dataSent
 	a := w.audits[w.World.Random()%uint64(len(w.audits))]
-	if outside := w.charter().Outside(a.shard.id); a.present() && a.record.tip() != nil && len(outside) > 0 {
-		w.send(outside[w.World.Random()%uint64(len(outside))], &frame.Tip{Why: frame.ToSpot, Authenticator: a.record.tip().last.authenticator()})
+	if outside := w.charter().Outside(a.shard.id); a.present() && a.verified.tip() != nil && len(outside) > 0 {
+		w.send(outside[w.World.Random()%uint64(len(outside))], &frame.Tip{Why: frame.ToSpot, Authenticator: a.verified.tip().last.authenticator()})
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // A rogue's one remaining move is to show its two witnesses different correct runs of one stream.
 // So they report to each other how far they have verified, just as a client reports its receipts.
-// Whichever is further along finds the other's hash in its record, or has a fork to prove.
+// Whichever is further along finds the other's hash in its verified log, or has a fork to prove.
 //
 // Every run is reported until the other has matched its end, and so also the last entry before a
 // skip or before a stream ended. A witness that has left the shard goes on reporting for as long.
@@ -81,10 +81,10 @@ func (a *audit) witnessesOf(r *run) []charter.ID {
 // noteWitnesses lists the present witnesses in every run, so that they are known after they have left.
 func (a *audit) noteWitnesses() {
 	for _, id := range a.otherWitnesses() {
-		for _, r := range a.record.runs {
+		for _, r := range a.verified.runs {
 			known := len(r.swaps)
 			r.swapWith(id)
-			a.record.changed = a.record.changed || len(r.swaps) > known
+			a.verified.changed = a.verified.changed || len(r.swaps) > known
 		}
 	}
 }
@@ -92,14 +92,14 @@ func (a *audit) noteWitnesses() {
 // forgetFormerWitnesses stops waiting for those that have left.
 func (a *audit) forgetFormerWitnesses() {
 	present := a.otherWitnesses()
-	for _, r := range a.record.runs {
+	for _, r := range a.verified.runs {
 		r.swaps = slices.DeleteFunc(r.swaps, func(p swapProgress) bool { return !slices.Contains(present, p.witness) })
 	}
 }
 
-// unmatchedBy returns the witnesses that have yet to match the record up to a position of a run.
+// unmatchedBy returns the witnesses that have yet to match the verified log up to a position of a run.
 func (a *audit) unmatchedBy(last *run, position uint64) (ids []charter.ID) {
-	for _, r := range a.record.runs[:slices.Index(a.record.runs, last)+1] {
+	for _, r := range a.verified.runs[:slices.Index(a.verified.runs, last)+1] {
 		through := r.last.Position
 		if r == last {
 			through = position
@@ -115,7 +115,7 @@ func (a *audit) unmatchedBy(last *run, position uint64) (ids []charter.ID) {
 
 // hasMet reports whether a witness has been in reach within grace, while it was the other present one. Grace
 // is for one that is away. If it ran out for one that is only behind, a rogue could show that witness
-// nothing until this record was dropped, and then another branch. One that has since lost its seat may not know it.
+// nothing until this verified log was dropped, and then another branch. One that has since lost its seat may not know it.
 func (a *audit) hasMet(witness charter.ID) bool {
 	seenAt, seen := a.catching.seenAt[witness]
 	return seen && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
@@ -137,24 +137,24 @@ func (a *audit) awaits(r *run, witness charter.ID) bool {
 	return slices.Contains(a.otherWitnesses(), witness)
 }
 
-// hasRoom reports whether the record can take more runs, and drop none that is still to be compared.
+// hasRoom reports whether the verified log can take more runs, and drop none that is still to be compared.
 // Otherwise a rogue could fork while its witnesses are apart, and restart until the fork is crowded out.
 func (a *audit) hasRoom(more int) bool {
-	crowdedOut := a.record.runs[:max(0, len(a.record.runs)+more-maxRuns)]
+	crowdedOut := a.verified.runs[:max(0, len(a.verified.runs)+more-maxRuns)]
 	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
 		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) })
 	})
 }
 
 // withholds reports whether to leave another witness's report unsettled, because that witness has yet to
-// match an earlier end in this record. Once its report is settled it may drop its own record, and with
+// match an earlier end in this verified log. Once its report is settled it may drop its own verified log, and with
 // it the only proof that this one was shown another branch there. The earliest end is never held up.
 func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
 		return false
 	}
-	runs := a.record.runs
-	if i := slices.Index(runs, a.record.covering(s.Stream, s.Positions[0])); i >= 0 {
+	runs := a.verified.runs
+	if i := slices.Index(runs, a.verified.covering(s.Stream, s.Positions[0])); i >= 0 {
 		for i > 0 && runs[i].origin == joined { // a hash that agrees vouches for all that leads up to it
 			i--
 		}
@@ -163,13 +163,13 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 	return slices.ContainsFunc(runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
 }
 
-// mayYetVerify reports whether another witness's report is of something beyond this record's end. The
+// mayYetVerify reports whether another witness's report is of something beyond this verified log's end. The
 // server may have admitted losing that, but an admission does not keep a rogue from showing it later.
 func (a *audit) mayYetVerify(witness charter.ID, s *frame.Sighting) bool {
 	if !a.w.charter().Member(witness).Server || !a.present() || len(s.Positions) == 0 {
 		return false
 	}
-	tip := a.record.tip()
+	tip := a.verified.tip()
 	return tip == nil || tip.precedes(s.Stream, s.Positions[0])
 }
 
@@ -181,7 +181,7 @@ func (w *Witness) swap(now time.Duration) {
 	round := map[charter.ID]*sentSwap{}
 	// A server's streams go together, which names it once.
 	for _, a := range slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) }) {
-		for _, r := range a.record.runs {
+		for _, r := range a.verified.runs {
 			if !a.over() {
 				a.reportRun(r, round, now)
 			}
@@ -202,7 +202,7 @@ func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Durat
 		if p.matched >= r.last.Position || !a.awaits(r, p.witness) {
 			continue
 		}
-		if eager := r == a.record.tip() && a.w.Reachable(p.witness); now < p.nextAt && !eager {
+		if eager := r == a.verified.tip() && a.w.Reachable(p.witness); now < p.nextAt && !eager {
 			continue
 		}
 		sent := round[p.witness]
@@ -266,14 +266,14 @@ func (s *sentSighting) judged(by charter.ID, verdict frame.Verdict) {
 			w.send(by, &frame.Tip{Authenticator: s.signed.authenticator()})
 		}
 	case frame.Exposed:
-		w.Disputes.Consider(transport.Peer{Member: by}, &frame.Summary{Servers: []frame.Line{{Server: s.audit.server, Exposed: true}}})
+		w.Disputes.Consider(transport.Peer{Member: by}, &frame.Summary{Servers: []frame.Standing{{Server: s.audit.server, Exposed: true}}})
 	}
 }
 
 // showFormer answers a witness that has left the shard, and is ahead of this one, with this one's
 // last authenticator. It is sent no reports of its own that it could compare.
 func (a *audit) showFormer(to charter.ID, stream chain.Stream) {
-	now, tip := a.w.World.Now(), a.record.tip()
+	now, tip := a.w.World.Now(), a.verified.tip()
 	if _, seated := a.w.charter().SeatOf(a.shard.id, to); seated || !a.w.charter().Member(to).Server || now < a.showAt {
 		return
 	}

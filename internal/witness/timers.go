@@ -11,7 +11,7 @@ const (
 	feedAskEvery, maxFeedAskWait = 100 * time.Millisecond, time.Second
 	// segmentAfter is how long answers to requests for the feed may get nowhere.
 	segmentAfter = 1500 * time.Millisecond
-	// awayAfter is how long a record has stood still when its witness counts as having been away.
+	// awayAfter is how long a verified log has stood still when its witness counts as having been away.
 	awayAfter = 5 * time.Second
 	// idleSegmentEvery is the least time between segments that the shard is not waiting for,
 	// and after one that was of no use.
@@ -47,7 +47,7 @@ const (
 const (
 	// choresEvery is how often an audit looks for what has expired, and stores what has changed.
 	choresEvery = time.Second
-	// saveEvery is how often a record that has only grown is stored, which frees the journal.
+	// saveEvery is how often a verified log that has only grown is stored, which frees the journal.
 	saveEvery = 5 * time.Second
 	// linksFor is how long verified hashes stay in memory, for the reports that are to come.
 	linksFor = 4 * time.Second

@@ -24,7 +24,7 @@ type turns struct{ holding, waiting []*shard }
 // farBehind reports whether an audit's next step is to skip. One that has just skipped, and has no
 // records yet, is still on its way.
 func (a *audit) farBehind(now time.Duration) bool {
-	tip := a.record.tip()
+	tip := a.verified.tip()
 	if tip == nil || !a.present() || !a.needsSegment() || a.replay.state == rootless && now-a.catching.restartedAt < awayAfter {
 		return false
 	}

@@ -55,7 +55,7 @@ type Witness struct {
 	Config
 	shards  map[charter.Shard]*shard
 	audits  []*audit // in order of creation, so that a simulation repeats
-	firms   charter.PerFirm[share]
+	firms   charter.PerFirm[quota]
 	turn    int // the firm whose ready audits are replayed next
 	journal journal
 	rows    rowCache
@@ -96,9 +96,9 @@ func (s *shard) waits() bool {
 	return slices.ContainsFunc(s.peers[:], func(a *audit) bool { return a != nil && a.inbox.messages > 0 })
 }
 
-// A share is what one firm's servers take up at this witness. Replay is on the way of every
+// A quota is what one firm's servers take up at this witness. Replay is on the way of every
 // commit, so each firm has as much time and memory for it as any other, and no more.
-type share struct {
+type quota struct {
 	bytes    int // of feeds and messages that wait
 	maxBytes int
 	ready    []*audit // that may be able to replay further
@@ -108,19 +108,19 @@ type share struct {
 	allowance allowance
 }
 
-// Bounds on a firm's share. The least has room for a few of the largest parcels.
+// Bounds on a firm's quota. The least has room for a few of the largest parcels.
 const (
-	minShareBytes, maxShareBytes = 16 << 20, 96 << 20
-	maxShareSegments             = 4
+	minQuotaBytes, maxQuotaBytes = 16 << 20, 96 << 20
+	maxQuotaSegments             = 4
 )
 
-// shareOf returns the share of a member's firm.
-func (w *Witness) shareOf(member charter.ID) *share {
+// quotaOf returns the quota of a member's firm.
+func (w *Witness) quotaOf(member charter.ID) *quota {
 	if firms := w.charter().Firms(); len(w.firms) < firms {
 		w.firms.Of(charter.Firm(firms - 1))
 		for _, s := range w.firms {
-			if s.maxBytes = maxShareBytes; w.QueueBytes != 0 {
-				s.maxBytes = min(max(minShareBytes, w.QueueBytes/(firms-1)), maxShareBytes) // a server audits none of its own firm
+			if s.maxBytes = maxQuotaBytes; w.QueueBytes != 0 {
+				s.maxBytes = min(max(minQuotaBytes, w.QueueBytes/(firms-1)), maxQuotaBytes) // a server audits none of its own firm
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
 func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
 
 func (w *Witness) allowanceOf(member charter.ID) *allowance {
-	return &w.shareOf(member).allowance
+	return &w.quotaOf(member).allowance
 }
 
 func (w *Witness) shard(id charter.Shard) *shard {
@@ -222,7 +222,7 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		if !chain.Accountable && m != nil {
 			w.Deliver(p.Seal.Points[i].Shard, m)
 		} else if a := w.residentAudit(p.Seal.Stream(i)); a != nil {
-			a.hear(pendingAuth{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.share.allowance, pin: pin})
+			a.hear(pendingAuth{signature: signatureIn(p.Seal, i), at: now, entry: item.Entry, message: m, payer: &a.quota.allowance, pin: pin})
 		}
 	}
 	for _, feed := range p.Feeds {
@@ -279,7 +279,7 @@ func (w *Witness) Replay(budget int) (more bool) {
 		}
 		firm.ready = slices.Delete(firm.ready, 0, done)
 	}
-	return slices.ContainsFunc(w.firms, func(firm *share) bool { return len(firm.ready) > 0 })
+	return slices.ContainsFunc(w.firms, func(firm *quota) bool { return len(firm.ready) > 0 })
 }
 
 // Sent tells the witness of a message that this server's own replica has logged, which the
@@ -336,8 +336,8 @@ func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 
 // Latest returns the last authenticator that this witness has verified of a server's log of a shard, or nil.
 func (w *Witness) Latest(server charter.ID, id charter.Shard) *chain.Authenticator {
-	if a := w.find(server, id); a != nil && a.record.tip() != nil {
-		return new(a.record.tip().last.authenticator())
+	if a := w.find(server, id); a != nil && a.verified.tip() != nil {
+		return new(a.verified.tip().last.authenticator())
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,8 @@ func newHot(slot, generation int) *hot {
 }
 
 func (l *load) drive(door int, gap time.Duration) {
-	source := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, *seed, l.u.name, door)))
+	name := strings.Replace(l.u.name, "false-grant", "false-voucher", 1) // its former name, so that a seed gives the load that it always gave
+	source := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, *seed, name, door)))
 	r, began, room := rand.New(source), time.Now(), make(chan struct{}, callsPerDoor)
 	for n := 0; !l.stopped.Load(); n++ {
 		time.Sleep(time.Until(began.Add(time.Duration(n) * gap).Truncate(burst)))

@@ -56,7 +56,7 @@ func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
 		evidence.NewCertificate(a.Signer, stream, chain.Head{Position: position}, true),
 		evidence.NewCertificate(a.Signer, genuine.Authenticator.Stream, chain.Head{Position: position}, false),
 	}
-	summary := frame.Summary{Servers: []frame.Line{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
+	summary := frame.Summary{Servers: []frame.Standing{{Server: server, Exposed: true, Suspected: true, Losses: a.Uint32()}}}
 	move := charter.Move{Shard: shard, From: c.Roster(shard), Seat: a.IntN(charter.Seats), To: server}
 	move.Signatures = [2]keys.Signature{a.Sign(keys.ForConsent, move.Digest()), a.Sign(keys.ForMoved, move.Digest())}
 	return []frame.Frame{

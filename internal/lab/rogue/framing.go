@@ -51,7 +51,7 @@ func frameOthers(r *Rogue) conduct {
 				for _, item := range slices.Concat(r.doctor(p, earlier), r.impossible(p.Segment)) {
 					spread(&frame.Evidence{Item: item})
 				}
-				spread(&frame.Summary{Servers: []frame.Line{{Server: p.Segment.End.Stream.Server, Exposed: true, Suspected: true, Losses: 1}}})
+				spread(&frame.Summary{Servers: []frame.Standing{{Server: p.Segment.End.Stream.Server, Exposed: true, Suspected: true, Losses: 1}}})
 				r.struck, earlier, fetched = true, p.Segment, nil
 			}
 			if !asking && r.now() >= askAt && len(heard) > 0 {

@@ -154,7 +154,7 @@ func (r *Rogue) hush(f frame.Frame) frame.Frame {
 			return nil
 		}
 	case *frame.Summary:
-		return &frame.Summary{Charter: f.Charter, Servers: slices.DeleteFunc(slices.Clone(f.Servers), func(line frame.Line) bool { return line.Server == r.signer.Member })}
+		return &frame.Summary{Charter: f.Charter, Servers: slices.DeleteFunc(slices.Clone(f.Servers), func(line frame.Standing) bool { return line.Server == r.signer.Member })}
 	}
 	return f
 }

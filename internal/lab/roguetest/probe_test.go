@@ -94,7 +94,7 @@ func (p *probe) leads(servers []*charter.Member) (n int, err error) {
 func (p *probe) countLoss(servers []*charter.Member, of charter.ID) error {
 	statuses, err := p.ask(servers)
 	for i, status := range statuses {
-		if !slices.ContainsFunc(status.Summary.Servers, func(line frame.Line) bool { return line.Server == of && line.Losses > 0 }) {
+		if !slices.ContainsFunc(status.Summary.Servers, func(line frame.Standing) bool { return line.Server == of && line.Losses > 0 }) {
 			return fmt.Errorf("%s knows of no loss", servers[i].Name)
 		}
 	}

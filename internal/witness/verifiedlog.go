@@ -16,13 +16,13 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A record is what a witness has verified of one server's log of one shard. It holds each entry's
+// A verifiedLog is what a witness has verified of one server's log of one shard. It holds each entry's
 // digest, and enough of the server's signatures that any hash in it can be shown to be signed. So
 // a fork can be proven with no help from the server, which might rather plead a lost disk.
 //
 // On disk a run is a series of trails. A trail's row lacks its first digests if batches have written
 // those already, as pieces (journal.go).
-type record struct {
+type verifiedLog struct {
 	w     *Witness
 	audit *audit
 	runs  []*run       // in the order of the log; the last is the tip
@@ -100,7 +100,7 @@ func (r *run) appendKey(b []byte, kind byte, end uint64) []byte {
 }
 
 // tip returns the newest run, or nil.
-func (c *record) tip() *run {
+func (c *verifiedLog) tip() *run {
 	if len(c.runs) == 0 {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (c *record) tip() *run {
 }
 
 // covering returns the run that has a position of a stream, or nil.
-func (c *record) covering(stream chain.Stream, position uint64) *run {
+func (c *verifiedLog) covering(stream chain.Stream, position uint64) *run {
 	for _, r := range slices.Backward(c.runs) {
 		if r.covers(stream, position) {
 			return r
@@ -117,12 +117,12 @@ func (c *record) covering(stream chain.Stream, position uint64) *run {
 	return nil
 }
 
-// maxRuns bounds a record. A server that opens streams faster than they are released loses its
+// maxRuns bounds a verified log. A server that opens streams faster than they are released loses its
 // oldest, but only once those are compared: see [audit.hasRoom].
 const maxRuns = 256
 
 // insert adds a run, with the trail that is all of it so far, at an index.
-func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
+func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 	if c.flush(); c.tip() != nil {
 		c.tip().last.detach() // only the tip's is detached in time
 	}
@@ -141,15 +141,15 @@ func (c *record) insert(i int, t *evidence.Trail, from origin) *run {
 	return r
 }
 
-func (c *record) restartMemory() {
+func (c *verifiedLog) restartMemory() {
 	head := c.tip().last.Head
 	c.base, c.hashes, c.digests, c.stored, c.logged = head.Position, nil, nil, head, head.Position
 }
 
-func (c *record) store(r *run, t *evidence.Trail) { c.storeUnder(r, t.To.Position, t) }
+func (c *verifiedLog) store(r *run, t *evidence.Trail) { c.storeUnder(r, t.To.Position, t) }
 
 // storeUnder writes the row in which the positions up to end are looked for.
-func (c *record) storeUnder(r *run, end uint64, t *evidence.Trail) {
+func (c *verifiedLog) storeUnder(r *run, end uint64, t *evidence.Trail) {
 	c.w.row = t.Append(c.w.row[:0])
 	c.w.Disk.Set(r.row(end), c.w.row)
 	c.w.rows, c.changed = rowCache{}, true
@@ -160,7 +160,7 @@ func (c *record) storeUnder(r *run, end uint64, t *evidence.Trail) {
 const maxUnstored = 512
 
 // extend adds to the tip the links that lead to a signature.
-func (c *record) extend(links []evidence.Link, to signature, now time.Duration) {
+func (c *verifiedLog) extend(links []evidence.Link, to signature, now time.Duration) {
 	tip := c.tip()
 	c.remember(links)
 	tip.last, tip.movedAt = to, now
@@ -169,14 +169,14 @@ func (c *record) extend(links []evidence.Link, to signature, now time.Duration) 
 	}
 }
 
-func (c *record) remember(links []evidence.Link) {
+func (c *verifiedLog) remember(links []evidence.Link) {
 	for i := range links {
 		c.hashes, c.digests = append(c.hashes, links[i].Hash), append(c.digests, links[i].Digest)
 	}
 }
 
 // extendEnded is extend for a run that is not the tip.
-func (c *record) extendEnded(r *run, links []evidence.Link, to signature) {
+func (c *verifiedLog) extendEnded(r *run, links []evidence.Link, to signature) {
 	c.store(r, &evidence.Trail{From: r.last.Head, Digests: digestsOf(links), To: to.authenticator()})
 	r.last, r.movedAt = to, c.w.World.Now()
 }
@@ -190,21 +190,21 @@ func digestsOf(links []evidence.Link) []wire.Hash {
 }
 
 // writePiece stores the tip's new digests, whose signature is in a row of the journal. It returns
-// the room that it used.
-func (c *record) writePiece(room []byte, journalRow uint64) []byte {
+// the buffer that it used.
+func (c *verifiedLog) writePiece(buf []byte, journalRow uint64) []byte {
 	tip := c.tip()
-	room = tip.appendKey(room, storage.RowNewDigests, tip.last.Position)
-	key := len(room)
+	buf = tip.appendKey(buf, storage.RowNewDigests, tip.last.Position)
+	key := len(buf)
 	for i := range c.digests {
-		room = append(room, c.digests[i][:]...)
+		buf = append(buf, c.digests[i][:]...)
 	}
-	c.w.Disk.Set(room[:key], room[key:])
+	c.w.Disk.Set(buf[:key], buf[key:])
 	c.logged, c.loggedIn, c.digests = tip.last.Position, journalRow, c.digests[:0]
-	return room
+	return buf
 }
 
 // readPieces returns the digests after one position of a run, up to another, and in how many pieces they were.
-func (c *record) readPieces(r *run, after, through uint64) (digests []wire.Hash, pieces int, err error) {
+func (c *verifiedLog) readPieces(r *run, after, through uint64) (digests []wire.Hash, pieces int, err error) {
 	err = c.w.Disk.Scan(r.piece(after+1), r.piece(through+1), func(_, piece []byte) bool {
 		for pieces++; len(piece) >= len(wire.Hash{}); piece = piece[len(wire.Hash{}):] {
 			digests = append(digests, wire.Hash(piece))
@@ -212,22 +212,22 @@ func (c *record) readPieces(r *run, after, through uint64) (digests []wire.Hash,
 		return true
 	})
 	if err == nil && uint64(len(digests)) != through-after {
-		err = fmt.Errorf("the record of an audit has a hole: %w", storage.ErrDamaged)
+		err = fmt.Errorf("the verified log of an audit has a hole: %w", storage.ErrDamaged)
 	}
 	return digests, pieces, err
 }
 
 // flush ends the tip's last trail.
-func (c *record) flush() {
+func (c *verifiedLog) flush() {
 	if tip := c.tip(); tip != nil && tip.last.Position > c.stored.Position {
 		c.store(tip, &evidence.Trail{From: c.stored, Digests: c.digests, To: tip.last.authenticator()})
 		c.stored, c.logged, c.digests = tip.last.Head, tip.last.Position, c.digests[:0]
 	}
 }
 
-// trim forgets the hashes that have been in memory for long enough. Their room is used again,
+// trim forgets the hashes that have been in memory for long enough. Their memory is used again,
 // unless the stream has slowed down.
-func (c *record) trim(now time.Duration) {
+func (c *verifiedLog) trim(now time.Duration) {
 	if now < c.trimAt {
 		return
 	}
@@ -253,7 +253,7 @@ func (row *rowCache) holds(r *run, position uint64) bool {
 }
 
 // atHand reports whether the hash at a position that a run covers is in memory.
-func (c *record) atHand(r *run, position uint64) bool {
+func (c *verifiedLog) atHand(r *run, position uint64) bool {
 	return position == r.last.Position || r == c.tip() && position > c.base || c.w.rows.holds(r, position)
 }
 
@@ -264,7 +264,7 @@ const (
 )
 
 // readRow reads the trail that has a position of a run, without its pieces.
-func (c *record) readRow(r *run, position uint64) (t evidence.Trail, found bool) {
+func (c *verifiedLog) readRow(r *run, position uint64) (t evidence.Trail, found bool) {
 	err := c.w.Disk.Scan(r.row(position), r.row(chain.MaxPosition), func(_, value []byte) bool {
 		in := wire.NewReader(value)
 		t.Read(in)
@@ -278,7 +278,7 @@ func (c *record) readRow(r *run, position uint64) (t evidence.Trail, found bool)
 }
 
 // load reads the trail that has a position of a run, and returns the work that took.
-func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
+func (c *verifiedLog) load(r *run, position uint64) (row *rowCache, cost int) {
 	row = &c.w.rows
 	if row.holds(r, position) {
 		return row, 0
@@ -307,7 +307,7 @@ func (c *record) load(r *run, position uint64) (row *rowCache, cost int) {
 }
 
 // hashAt returns the hash at a position that a run covers, and the work that took. It fails only if the disk does.
-func (c *record) hashAt(r *run, position uint64) (hash wire.Hash, cost int, ok bool) {
+func (c *verifiedLog) hashAt(r *run, position uint64) (hash wire.Hash, cost int, ok bool) {
 	switch {
 	case position == r.last.Position:
 		return r.last.Hash, 0, true
@@ -322,7 +322,7 @@ func (c *record) hashAt(r *run, position uint64) (hash wire.Hash, cost int, ok b
 }
 
 // trail shows that the server signed the hash at a position that a run covers.
-func (c *record) trail(r *run, position uint64) (t evidence.Trail, ok bool) {
+func (c *verifiedLog) trail(r *run, position uint64) (t evidence.Trail, ok bool) {
 	c.flush()
 	row, _ := c.load(r, position)
 	if row == nil {
@@ -334,7 +334,7 @@ func (c *record) trail(r *run, position uint64) (t evidence.Trail, ok bool) {
 
 // commitThrough notes that a run is committed up to a position, and with it those that lead up to it. installed is
 // where the stream had last installed a snapshot by then. It reports whether any more positions are doubted.
-func (c *record) commitThrough(r *run, position, installed uint64) (doubts bool) {
+func (c *verifiedLog) commitThrough(r *run, position, installed uint64) (doubts bool) {
 	doubts = r.commitThrough(position, installed)
 	for i := slices.Index(c.runs, r); i > 0 && c.runs[i].origin == joined && c.runs[i].committed >= c.runs[i].first; i-- {
 		before, after := c.runs[i-1], c.runs[i]
@@ -359,7 +359,7 @@ func (r *run) commitThrough(position, installed uint64) (doubts bool) {
 }
 
 // dropBefore forgets all that precedes a position of a run.
-func (c *record) dropBefore(r *run, position uint64) {
+func (c *verifiedLog) dropBefore(r *run, position uint64) {
 	c.flush()
 	i := slices.Index(c.runs, r)
 	for _, old := range c.runs[:i] {
@@ -373,7 +373,7 @@ func (c *record) dropBefore(r *run, position uint64) {
 	c.runs, r.first, r.origin, c.changed = slices.Delete(c.runs, 0, i), position, beginning, true
 }
 
-func (c *record) append(b []byte) []byte {
+func (c *verifiedLog) append(b []byte) []byte {
 	return wire.AppendList(c.line.Append(b), c.runs, func(each **run, b []byte) []byte {
 		r := *each
 		b = wire.AppendUint(wire.AppendUint(append(wire.AppendUint(b, r.id), byte(r.origin)), r.first), min(r.committed, r.last.Position))
@@ -383,7 +383,7 @@ func (c *record) append(b []byte) []byte {
 	})
 }
 
-func (c *record) read(in *wire.Reader) {
+func (c *verifiedLog) read(in *wire.Reader) {
 	c.line.Read(in)
 	c.runs = wire.ReadList(in, maxRuns, func(each **run, in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}

@@ -76,14 +76,14 @@ func (b *bench) open(n int, from origin) *run {
 	b.stream.Number++
 	first := uint64(len(b.heads))
 	links, end := b.write(n)
-	r := b.record.insert(len(b.record.runs), (&stretch{first, links, &end}).from(first), from)
+	r := b.verified.insert(len(b.verified.runs), (&stretch{first, links, &end}).from(first), from)
 	b.save()
 	return r
 }
 
 func (b *bench) verify(n int) {
 	links, end := b.write(n)
-	b.record.extend(links, signatureOf(&end), b.now)
+	b.verified.extend(links, signatureOf(&end), b.now)
 }
 
 func (b *bench) commit() {
@@ -94,17 +94,17 @@ func (b *bench) commit() {
 	}
 }
 
-// expectProvable checks that the record has a position, and can prove a fork there by itself.
+// expectProvable checks that the verified log has a position, and can prove a fork there by itself.
 func (b *bench) expectProvable(position uint64) {
 	b.t.Helper()
-	r := b.record.covering(b.streams[position], position)
+	r := b.verified.covering(b.streams[position], position)
 	if r == nil {
-		b.t.Fatalf("position %d is not in the record", position)
+		b.t.Fatalf("position %d is not in the verified log", position)
 	}
-	if hash, _, ok := b.record.hashAt(r, position); !ok || hash != b.heads[position].Hash {
+	if hash, _, ok := b.verified.hashAt(r, position); !ok || hash != b.heads[position].Hash {
 		b.t.Fatalf("position %d has no hash, or a wrong one", position)
 	}
-	trail, _ := b.record.trail(r, position)
+	trail, _ := b.verified.trail(r, position)
 	fork := evidence.Fork{A: trail, B: evidence.TrailOf(b.signer.Authenticate(b.streams[position], position, wire.Hash{}, wire.Hash{}))}
 	if _, err := fork.Convict(b.w.Checker); err != nil {
 		b.t.Fatalf("a fork at position %d cannot be proven: %v", position, err)
@@ -127,12 +127,12 @@ func TestRecordProvesAForkAtAnyPositionThatWasActedOn(t *testing.T) {
 			"chores": func(*rapid.T) {
 				b.now += choresEvery
 				b.save()
-				b.record.trim(b.now)
+				b.verified.trim(b.now)
 				b.w.trimJournal(b.now)
 			},
 			"release": func(t *rapid.T) {
 				oldest = rapid.Uint64Range(oldest, max(oldest, acted)).Draw(t, "up to")
-				b.record.dropBefore(b.record.covering(b.streams[oldest], oldest), oldest)
+				b.verified.dropBefore(b.verified.covering(b.streams[oldest], oldest), oldest)
 				b.save()
 			},
 			"crash": func(t *rapid.T) {
@@ -140,7 +140,7 @@ func TestRecordProvesAForkAtAnyPositionThatWasActedOn(t *testing.T) {
 					b.commit()
 				}
 				b.boot(b.disk.Crash())
-				tip := b.record.tip().last
+				tip := b.verified.tip().last
 				if tip.Position < acted {
 					t.Fatalf("it acted on position %d, and has verified up to %d", acted, tip.Position)
 				}
@@ -158,7 +158,7 @@ func TestSkippedHistoryIsFilledInBackwards(t *testing.T) {
 	b.verify(10)
 	all, _ := b.write(40)
 	links, end := b.write(5)
-	r := b.record.insert(1, (&stretch{54, links, &end}).from(54), skipped)
+	r := b.verified.insert(1, (&stretch{54, links, &end}).from(54), skipped)
 	all = slices.Concat([]evidence.Link{{Hash: b.heads[13].Hash}}, all, links[:1]) // from position 13 on
 	for _, span := range [][2]uint64{{40, 54}, {25, 40}, {13, 25}} {
 		if !r.incomplete() {
@@ -170,7 +170,7 @@ func TestSkippedHistoryIsFilledInBackwards(t *testing.T) {
 	}
 	b.save()
 	b.commit()
-	if b.boot(b.disk.Crash()); b.record.tip().incomplete() {
+	if b.boot(b.disk.Crash()); b.verified.tip().incomplete() {
 		t.Fatal("the gap is still open")
 	}
 	for position := range uint64(58) {
@@ -180,17 +180,17 @@ func TestSkippedHistoryIsFilledInBackwards(t *testing.T) {
 
 func TestCommitReachesBackOnlyOverRunsThatAreJoined(t *testing.T) {
 	b := newBench(t)
-	first, second, third := b.record.tip(), b.open(4, skipped), b.open(4, joined)
-	if b.record.commitThrough(third, third.first, 0); second.committed != second.last.Position || first.committed != 0 {
+	first, second, third := b.verified.tip(), b.open(4, skipped), b.open(4, joined)
+	if b.verified.commitThrough(third, third.first, 0); second.committed != second.last.Position || first.committed != 0 {
 		t.Errorf("the runs before are committed up to %d and %d", first.committed, second.committed)
 	}
 }
 
 func TestCommitReachesBackPastARunThatIsCommittedAlready(t *testing.T) {
 	b := newBench(t)
-	first, second, third := b.record.tip(), b.open(4, joined), b.open(4, joined)
+	first, second, third := b.verified.tip(), b.open(4, joined), b.open(4, joined)
 	second.committed = second.last.Position
-	if b.record.commitThrough(third, third.first, 0); first.committed != first.last.Position {
+	if b.verified.commitThrough(third, third.first, 0); first.committed != first.last.Position {
 		t.Errorf("the first run is committed up to %d of %d", first.committed, first.last.Position)
 	}
 }
@@ -208,8 +208,8 @@ func TestRecordOfEverMoreStreamsIsBounded(t *testing.T) {
 		b.open(1, joined)
 	}
 	b.commit()
-	if b.boot(b.disk.Crash()); len(b.record.runs) != maxRuns || b.rows(storage.RowDigests) != maxRuns {
-		t.Errorf("it has %d runs in %d rows", len(b.record.runs), b.rows(storage.RowDigests))
+	if b.boot(b.disk.Crash()); len(b.verified.runs) != maxRuns || b.rows(storage.RowDigests) != maxRuns {
+		t.Errorf("it has %d runs in %d rows", len(b.verified.runs), b.rows(storage.RowDigests))
 	}
 }
 
