@@ -98,7 +98,7 @@ func Open(cfg Config) (*Client, error) {
 		if c.dir, sc.Files, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
-		sc.Spool = spooler{c.dir}
+		sc.Spool, sc.Shelf = spooler{c.dir}, shelf{c.dir}
 	}
 	c.dates = &datedStore{dir: c.dir, since: c.dir.dates()}
 	sc.Store = c.dates
@@ -111,7 +111,7 @@ func Open(cfg Config) (*Client, error) {
 	}
 	sc.Checker, sc.Host = c.loop.Checker, c.loop
 	if c.session, err = session.New(sc); err == nil && c.dir != nil {
-		err = c.dir.recover(c.session.Recover)
+		err = c.recoverReceipts()
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.loop.Close(), c.dir.close())
@@ -120,6 +120,15 @@ func Open(cfg Config) (*Client, error) {
 	c.session.OnStatus, c.ticker = c.checkWaiters, time.NewTicker(session.TickEvery)
 	go c.run()
 	return c, nil
+}
+
+// recoverReceipts has the session take over those that earlier runs left unconfirmed.
+func (c *Client) recoverReceipts() error {
+	labels, err := shelf{c.dir}.labels()
+	for _, label := range labels {
+		c.session.RecoverBundle(label)
+	}
+	return errors.Join(err, c.dir.recover(c.session.Recover))
 }
 
 // Charter returns the charter with every amendment and move that the client has

@@ -51,7 +51,7 @@ type spool struct {
 func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][]byte, error) {
 	d := &dir{path: path, keepFor: keepFor, logger: logger, spools: map[uint64]*spool{}}
 	d.writing, d.syncing = make(chan struct{}, 1), make(chan struct{}, 1)
-	for _, sub := range []string{"evidence", "receipts"} {
+	for _, sub := range []string{"evidence", "receipts", shelfDir} {
 		if err := os.MkdirAll(filepath.Join(path, sub), 0o700); err != nil {
 			return nil, nil, fmt.Errorf("the client's directory: %w", err)
 		}
@@ -233,15 +233,19 @@ func (d *dir) close() (err error) {
 
 // Keep stores an evidence file.
 func (d *dir) Keep(id string, content []byte) {
-	temporary := filepath.Join(d.path, "evidence.new")
+	d.check(replaceFile(d.evidencePath(id), filepath.Join(d.path, "evidence.new"), content))
+}
+
+// replaceFile writes a file whole or not at all.
+func replaceFile(path, temporary string, content []byte) error {
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
 		_, err = file.Write(content)
 		if err = errors.Join(err, finish(file, nil)); err == nil {
-			err = os.Rename(temporary, d.evidencePath(id))
+			err = os.Rename(temporary, path)
 		}
 	}
-	d.check(err)
+	return err
 }
 
 // Drop deletes an evidence file.

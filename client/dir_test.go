@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -108,5 +110,28 @@ func TestAReceiptThatIsStillAwaitedOutlastsItsClient(t *testing.T) {
 				t.Errorf("after %v the next run holds %d receipts, want %d", age, got, want)
 			}
 		})
+	}
+}
+
+func TestTheShelfKeepsWholeBundlesInOrder(t *testing.T) {
+	d, _ := reopen(t, t.TempDir())
+	defer d.close()
+	s, want := shelf{d}, []session.Label{{Number: 9, Witness: 3, Receipts: 600}, {Number: 10, Witness: 2, Receipts: 512}}
+	gone, torn := session.Label{Number: 11, Witness: 1, Receipts: 1}, s.pathOf(session.Label{Number: 12, Witness: 1, Receipts: 1})+unfinished
+	if err := errors.Join(s.Put(want[0], []byte("nine")), s.Put(want[1], nil), s.Put(gone, nil), os.WriteFile(torn, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	s.Delete(gone)
+	if labels, err := s.labels(); err != nil || !slices.Equal(labels, want) {
+		t.Errorf("the shelf has %v (%v)", labels, err)
+	}
+	if content, err := s.Get(want[0]); err != nil || string(content) != "nine" {
+		t.Errorf("a bundle holds %q (%v)", content, err)
+	}
+	if content, err := s.Get(gone); err != nil || content != nil {
+		t.Errorf("a deleted bundle holds %q (%v)", content, err)
+	}
+	if _, err := os.Stat(torn); err == nil {
+		t.Error("an unfinished bundle is still there")
 	}
 }

@@ -132,6 +132,9 @@ func (c *Client) ConfirmResults(ctx context.Context, results ...*Result) error {
 	var verdict error
 	err := c.await(ctx, func() {}, func() bool {
 		for _, r := range results {
+			c.session.Follow(r)
+		}
+		for _, r := range results {
 			waits, confirmed := c.session.Confirmation(r)
 			if waits {
 				return false

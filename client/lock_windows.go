@@ -19,3 +19,6 @@ func lockFile(path string) (io.Closer, error) {
 	}
 	return os.NewFile(uintptr(handle), path), nil
 }
+
+// syncDir does nothing, as Windows cannot sync a directory.
+func syncDir(string) error { return nil }

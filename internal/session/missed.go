@@ -11,10 +11,10 @@ import (
 // When a client stops waiting for a witness to compare a receipt.
 
 const (
-	// Beyond maxHeld, receipts that one witness has confirmed wait on disk only, for
-	// the client's next start.
+	// Beyond maxHeld in memory, receipts that one witness has confirmed are given up, though a spool keeps
+	// them for the client's next start. That takes a client with no shelf, or one whose disk fails.
 	maxHeld = 1 << 20
-	// Beyond maxPatient, receipts wait only for retention, and not for grace.
+	// Beyond maxPatient, a client with no shelf has receipts wait only for retention, and not for grace.
 	maxPatient = maxHeld / 8
 )
 
@@ -87,12 +87,17 @@ func (s *Session) forsake(q *queue) {
 	}
 }
 
+// longestWait returns how long a receipt waits for a witness.
+func (s *Session) longestWait() time.Duration {
+	if s.Shelf == nil && s.ledger.count > maxPatient || s.shelved > maxShelved {
+		return s.charter().Limits().Retention
+	}
+	return s.charter().Limits().Grace
+}
+
 // prune drops what there is no more point in reporting to a witness.
 func (s *Session) prune(v *server, now time.Duration) {
-	wait := s.charter().Limits().Grace
-	if s.ledger.count > maxPatient {
-		wait = s.charter().Limits().Retention
-	}
+	wait := s.longestWait()
 	v.queues = slices.DeleteFunc(v.queues, func(q *queue) bool {
 		if len(q.held) > 0 && s.shunned(v.id) {
 			s.forsake(q)

@@ -41,10 +41,13 @@ type ledger struct {
 
 type heldParcel struct {
 	seal    *chain.Parcel
-	charter *charter.Charter // as the client knew it when the parcel came, or nil if that was in an earlier run
+	charter *charter.Charter // as the client knew it when the parcel came, or nil if it was read from the disk
+	roster  uint64           // in place of that, for a receipt from the shelf: the number of its shard's
 	ticket  uint64
-	earlier bool // from an earlier run
-	left    int  // receipts that are not confirmed twice
+	spooled bool    // the ticket is good
+	bundle  *bundle // that it was read back from, or nil
+	earlier bool    // from an earlier run
+	left    int     // receipts that are not confirmed twice
 }
 
 // A heldReceipt is one that waits to be confirmed.
@@ -65,14 +68,23 @@ type heldReceipt struct {
 	rechecked   [2]bool    // by witness: it is shown the reply itself, as a seat has moved
 	found       [2]bool    // by witness: it is on the verified stream
 	unconfirmed [2]uint8   // verdicts, by witness
+
+	shelveAt time.Duration // when it has had its time in memory
+	shelved  bool          // it is in no queue, and a bundle stands for it
+	awaits   [2]bool       // by witness, once it is shelved: it was in that queue
 }
 
 // precedes reports whether the receipt may be from before a roster of its shard.
 func (h *heldReceipt) precedes(shard charter.Shard, roster uint64) bool {
-	if h.parcel.charter == nil {
-		return roster > 0
+	return roster > h.parcel.rosterOf(shard)
+}
+
+// rosterOf returns the number of a roster that a shard had reached when the parcel came.
+func (p *heldParcel) rosterOf(shard charter.Shard) uint64 {
+	if p.charter == nil {
+		return p.roster
 	}
-	return roster > h.parcel.charter.Roster(shard).Number
+	return p.charter.Roster(shard).Number
 }
 
 // sighted is a stream of which the client holds receipts.
@@ -134,14 +146,14 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 }
 
 func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64, earlier bool) {
-	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, left: len(p.Items)}
+	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, spooled: s.Spool != nil, left: len(p.Items)}
 	if !earlier {
 		parcel.charter = s.charter()
 	}
 	now := s.Host.Now()
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
-		*h = heldReceipt{parcel: parcel, at: now, point: i, position: point.Position, hash: point.Hash(), left: 2}
+		*h = heldReceipt{parcel: parcel, at: now, shelveAt: now + shelveAfter, point: i, position: point.Position, hash: point.Hash(), left: 2}
 		if reply := p.Items[i].Reply; earlier && reply != nil {
 			h.accepted = reply.Status.Succeeded() // for all that this run knows
 		}
@@ -179,6 +191,10 @@ func (s *Session) await(q *queue, h *heldReceipt) {
 	for h.position < q.highest && i > 0 && q.held[i-1].position > h.position {
 		i--
 	}
+	s.awaitAt(q, i, h)
+}
+
+func (s *Session) awaitAt(q *queue, i int, h *heldReceipt) {
 	if q.highest = max(q.highest, h.position); len(q.held) == 0 || h.at < q.oldest {
 		q.oldest = h.at
 	}
@@ -209,12 +225,24 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 			if s.ledger.count--; h.counted {
 				s.server(q.sighted.stream.Server).unaccepted--
 			}
-			if h.parcel.left--; h.parcel.left == 0 && s.Spool != nil {
-				s.Spool.Done(h.parcel.ticket)
-			}
+			s.release(h.parcel)
 		}
 		return true
 	})
+}
+
+// release says that one of a parcel's receipts no longer needs the copy on disk that the parcel stands for.
+func (s *Session) release(p *heldParcel) {
+	switch p.left--; {
+	case p.left > 0:
+	case p.spooled:
+		p.spooled = false
+		s.Spool.Done(p.ticket)
+	case p.bundle != nil:
+		if p.bundle.unsettled--; p.bundle.unsettled == 0 {
+			s.deleteBundle(p.bundle)
+		}
+	}
 }
 
 // Unconfirmed returns how many receipts still wait for a witness, and the age of
@@ -228,7 +256,7 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 			}
 		}
 	}
-	return s.ledger.count, oldest
+	return s.ledger.count + s.shelved, oldest
 }
 
 // Awaits reports whether any receipt that had arrived by a time is unconfirmed.
@@ -239,12 +267,15 @@ func (s *Session) Awaits(by time.Duration) bool {
 				return true
 			}
 		}
+		if slices.ContainsFunc(v.bundles, func(b *bundle) bool { return b.oldest <= by }) {
+			return true
+		}
 	}
 	return false
 }
 
 // Confirmation reports whether a result of this Session still waits for a witness, and if
-// not, whether it was confirmed or given up.
+// not, whether it was confirmed or given up. The caller must [Session.Follow] the result while it waits.
 func (s *Session) Confirmation(r *Result) (waits, confirmed bool) {
 	h := r.held
 	return h.left > 0 && !h.missed, h.left == 0 && !h.missed

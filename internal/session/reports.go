@@ -33,6 +33,7 @@ const (
 // reports is a client's dealings with one witness.
 type reports struct {
 	queues   []*queue
+	bundles  []*bundle // its line on the shelf
 	reportAt time.Duration
 	sent     []sentReport // those of the last round that have no verdicts yet
 	judgedAt time.Duration
@@ -52,8 +53,9 @@ type sentSighting struct {
 func (s *Session) report(now time.Duration) {
 	for looked, receipts := 0, 0; looked < len(s.servers) && receipts < reportsAtOnce; looked++ {
 		v := s.servers[s.ledger.reportTurn]
-		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues) > 0 && now >= v.reportAt {
+		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues)+len(v.bundles) > 0 && now >= v.reportAt {
 			v.reportAt = now + reportEvery
+			s.tendShelf(v, now)
 			for _, q := range v.queues {
 				receipts += len(q.held)
 			}
@@ -189,6 +191,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		}
 	}
 	s.handOver(v, show)
+	s.readBack(v, v.judgedAt)
 }
 
 // appendOverdue appends the results that have long gone without a verdict. A server can spoil

@@ -3,13 +3,15 @@
 // A write's way through a Session: Start numbers it (calls.go). Flush signs and sends it
 // (backlog.go), once its server has room (window.go). Handle keeps the receipt (receipts.go),
 // and then ends the call or has it tried again (replies.go). Tick reports the receipt
-// until both witnesses have compared it (reports.go), or no longer can (missed.go).
+// until both witnesses have compared it (reports.go), or no longer can (missed.go). If that
+// takes long, it waits on disk (shelf.go).
 //
 // Like a server's Node it is driven by one goroutine and has no clock or socket of its
 // own, so the simulator runs it as it is. Package client wraps it for programs.
 package session
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -42,6 +44,10 @@ type Config struct {
 	Spool Spool
 	Store dispute.Store
 	Files [][]byte
+	// Shelf, if set, takes the receipts that have long waited for a witness, once there are MinBundle for
+	// one. Zero means a number that suits a disk.
+	Shelf     Shelf
+	MinBundle int
 }
 
 // A Session is one run of a client.
@@ -64,6 +70,7 @@ type Session struct {
 	out       []frame.Outgoing
 
 	backlogs
+	shelving
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
 	versions  map[versionsAsk]func(*frame.Versions)
@@ -99,6 +106,7 @@ func New(cfg Config) (*Session, error) {
 	if self == nil || self.Server {
 		return nil, ErrNotClient
 	}
+	cfg.MinBundle = cmp.Or(cfg.MinBundle, minBundle)
 	s := &Session{
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,17 +11,18 @@ import (
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// A desk is what a client has beyond its processes: its spool and its shelf.
+// A desk is what a client has beyond its processes: its receipts and its evidence.
 type desk struct {
 	spool       map[uint64][]byte
 	tickets     uint64
+	shelf       shelf
 	files       evidenceStore
 	readsUntil  time.Duration    // before which its workers write nothing
 	session     *session.Session // of the running process
 	unconfirmed []*operation     // answered in that process, oldest first
 }
 
-func newDesk() desk { return desk{spool: map[uint64][]byte{}, files: evidenceStore{}} }
+func newDesk() desk { return desk{spool: map[uint64][]byte{}, shelf: shelf{}, files: evidenceStore{}} }
 
 // Keep implements [session.Spool].
 func (d *desk) Keep(record []byte) uint64 {
@@ -31,6 +33,16 @@ func (d *desk) Keep(record []byte) uint64 {
 
 // Done implements [session.Spool].
 func (d *desk) Done(ticket uint64) { delete(d.spool, ticket) }
+
+// A shelf implements [session.Shelf].
+type shelf map[session.Label][]byte
+
+func (s shelf) Put(label session.Label, content []byte) error { s[label] = content; return nil }
+func (s shelf) Get(label session.Label) ([]byte, error)       { return s[label], nil }
+func (s shelf) Delete(label session.Label)                    { delete(s, label) }
+
+// minBundle is small enough for a simulated client to reach.
+const minBundle = 8
 
 type evidenceStore map[string][]byte
 
@@ -44,7 +56,7 @@ func startClient(p *process) {
 	var skew time.Duration
 	cfg := session.Config{
 		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Clock: func() time.Time { return epoch.Add(w.now + skew) },
-		Watch: p.watches(), Spool: &p.desk, Store: p.files,
+		Watch: p.watches(), Spool: &p.desk, Store: p.files, Shelf: p.shelf, MinBundle: minBundle,
 	}
 	if w.skewed {
 		skew = w.between(-time.Hour, time.Hour)
@@ -56,6 +68,9 @@ func startClient(p *process) {
 	if err != nil {
 		w.breach(noError, "%s cannot start: %v", p.member, err)
 		return
+	}
+	for _, label := range slices.SortedFunc(maps.Keys(p.shelf), func(a, b session.Label) int { return cmp.Compare(a.Number, b.Number) }) {
+		s.RecoverBundle(label)
 	}
 	for _, ticket := range slices.Sorted(maps.Keys(p.spool)) {
 		s.Recover(p.spool[ticket], ticket)

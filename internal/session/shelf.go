@@ -1,0 +1,315 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+// While a witness is away, every receipt of its shards waits for it, and each takes a kilobyte of memory. So
+// those that have waited for some seconds are moved to a shelf on disk, in bundles. Each witness has a line of bundles,
+// of which the first few are read back, and their receipts reported like any others. A receipt that is still not
+// settled after its turn goes to the back of the line, so that it holds up no other.
+
+const (
+	// A new receipt stays in memory for shelveAfter, in which nearly all are confirmed. One that is read back
+	// stays for turnLasts, which is long enough for it to be handed over if it gets no verdict.
+	shelveAfter, turnLasts = 6 * time.Second, 30 * time.Second
+	// The receipts in a bundle. Fewer than minBundle are not worth a file.
+	minBundle, maxBundle = 1 << 9, 1 << 12
+	// maxReadBack is about how many receipts are back in memory at once, for all the witnesses that answer.
+	maxReadBack = 1 << 16
+	// maxShelved receipts take about 16 GB. Beyond that they wait only for retention, and not for grace.
+	maxShelved = 1 << 25
+	// shelfRest is how long the shelf is left alone after it has failed.
+	shelfRest = time.Minute
+)
+
+// A Shelf keeps bundles of receipts on disk. It is called on workers, and may take its time.
+type Shelf interface {
+	// Put returns once the bundle would survive a power cut.
+	Put(label Label, content []byte) error
+	// Get returns nil, and no error, if there is no such bundle.
+	Get(label Label) ([]byte, error)
+	Delete(label Label)
+}
+
+// A Label names a bundle, and says all that must be known of it without reading it.
+type Label struct {
+	Number   uint64 // later bundles have higher ones
+	Witness  charter.ID
+	Receipts int
+}
+
+// A bundleState says where a bundle's receipts are. They go through these in order.
+type bundleState byte
+
+const (
+	bundleWriting bundleState = iota
+	bundleShelved
+	bundleReading
+	bundleReadBack // it is in no line, and is deleted when the last of them is settled or shelved again
+)
+
+type bundle struct {
+	Label
+	state          bundleState
+	oldest, newest time.Duration // when its receipts came
+	earlier        bool          // an earlier run made it
+	toll           toll          // of giving it up
+	unsettled      int           // receipts that were read back
+}
+
+// shelving is a session's knowledge of its shelf.
+type shelving struct {
+	nextBundle uint64
+	shelved    int           // receipts in the witnesses' lines
+	restUntil  time.Duration // after a failure
+}
+
+// RecoverBundle takes over a bundle that an earlier run left on the shelf.
+func (s *Session) RecoverBundle(label Label) {
+	witness, now := label.Witness, s.Host.Now()
+	if m := s.charter().Member(witness); m == nil || !m.Server { // any line will do
+		witness = s.charter().Servers()[0]
+	}
+	b := &bundle{Label: label, state: bundleShelved, oldest: now, newest: now, earlier: true, toll: toll{earlier: label.Receipts}}
+	s.joinLine(s.server(witness), b)
+}
+
+func (s *Session) joinLine(v *server, b *bundle) {
+	v.bundles = append(v.bundles, b)
+	s.shelved, s.nextBundle = s.shelved+b.Receipts, max(s.nextBundle, b.Number+1)
+}
+
+func (s *Session) leaveLine(v *server, b *bundle) {
+	i := slices.Index(v.bundles, b)
+	v.bundles, s.shelved = slices.Delete(v.bundles, i, i+1), s.shelved-b.Receipts
+}
+
+// Follow keeps a result's receipt in memory for some seconds more, where [Session.Confirmation] can see
+// what becomes of it. If it is on the shelf already, it will be compared twice.
+func (s *Session) Follow(r *Result) {
+	h := r.held
+	if h.shelveAt = s.Host.Now() + shelveAfter; h.shelved {
+		h.parcel.left++
+		s.holdAgain([]*heldReceipt{h})
+	}
+}
+
+// tendShelf moves the receipts that wait for a witness to the shelf and back.
+func (s *Session) tendShelf(v *server, now time.Duration) {
+	if s.Shelf == nil {
+		return
+	}
+	s.expireBundles(v, now)
+	writing := len(v.bundles) > 0 && v.bundles[len(v.bundles)-1].state == bundleWriting
+	if overdue := v.overdue(now); len(overdue) >= s.MinBundle && !writing && now >= s.restUntil {
+		s.shelve(v, overdue)
+	}
+	s.readBack(v, now)
+}
+
+// overdue returns the receipts that have had their time in memory. Only accepted results count: the
+// others are bounded by maxUnaccepted, and a rogue must not be able to fill the disk with them.
+func (v *server) overdue(now time.Duration) (list []*heldReceipt) {
+	for _, q := range v.queues {
+		if now-q.oldest < shelveAfter {
+			continue
+		}
+		for _, h := range q.held {
+			if now >= h.shelveAt && h.accepted {
+				list = append(list, h)
+			}
+		}
+	}
+	return list
+}
+
+// shelve takes receipts out of their queues, the other witness's too, and has them written.
+func (s *Session) shelve(v *server, list []*heldReceipt) {
+	for _, h := range list {
+		h.shelved, h.awaits = true, [2]bool{}
+	}
+	for _, q := range v.queues {
+		for which := range q.sighted.queues {
+			q.sighted.queues[which].remove(func(h *heldReceipt) bool {
+				h.awaits[which] = true
+				return h.shelved
+			})
+		}
+	}
+	s.ledger.count -= len(list)
+	slices.SortStableFunc(list, func(a, b *heldReceipt) int { return cmp.Compare(a.at, b.at) })
+	for chunk := range slices.Chunk(list, maxBundle) {
+		s.writeBundle(v, chunk)
+	}
+}
+
+// writeBundle puts receipts on the shelf. Only then may the spool, or their last bundle, let go of them.
+func (s *Session) writeBundle(v *server, list []*heldReceipt) {
+	b := &bundle{Label: Label{Number: s.nextBundle, Witness: v.id, Receipts: len(list)}, oldest: list[0].at, newest: list[len(list)-1].at}
+	s.joinLine(v, b)
+	copies := make([]heldReceipt, len(list)) // for the worker
+	for i, h := range list {
+		copies[i] = *h
+		b.toll.add(new(*h))
+	}
+	s.Host.Go(func() func() {
+		err := s.Shelf.Put(b.Label, appendBundle(nil, copies))
+		return func() {
+			var unwritten []*heldReceipt
+			for _, h := range list {
+				if err != nil && h.shelved {
+					unwritten = append(unwritten, h)
+				} else {
+					s.release(h.parcel)
+				}
+			}
+			if b.state = bundleShelved; err != nil {
+				s.shelfFailed(err)
+				s.leaveLine(v, b)
+				s.holdAgain(unwritten)
+			}
+		}
+	})
+}
+
+func (s *Session) shelfFailed(err error) {
+	if now := s.Host.Now(); now >= s.restUntil {
+		s.restUntil = now + shelfRest
+		s.Logger.Error("cannot move unconfirmed receipts to or from the disk; trying again in a minute", "error", err)
+	}
+}
+
+// readBack has the first of a witness's bundles read, as many as there is room for.
+func (s *Session) readBack(v *server, now time.Duration) {
+	if len(v.bundles) == 0 || now < s.restUntil {
+		return
+	}
+	room := s.readBackEach(v, now)
+	for _, q := range v.queues {
+		for _, h := range q.held {
+			if h.parcel.bundle != nil && now < h.shelveAt {
+				room--
+			}
+		}
+	}
+	for _, b := range v.bundles {
+		if room <= 0 || b.state == bundleWriting {
+			return
+		}
+		if room -= b.Receipts; b.state == bundleShelved {
+			s.readBundle(v, b)
+		}
+	}
+}
+
+// readBackEach divides maxReadBack among the witnesses. One that is away has a single bundle back, by which
+// the client finds out when it has returned, or when its seats have moved.
+func (s *Session) readBackEach(v *server, now time.Duration) int {
+	if now-v.judgedAt >= 2*reportEvery && len(v.queues) > 0 && !s.shunned(v.id) {
+		return 1
+	}
+	lines := 0
+	for _, other := range s.servers {
+		lines += min(1, len(other.bundles))
+	}
+	return maxReadBack / lines
+}
+
+var errUnknownHolder = errors.New("an earlier run has left receipts of a server that this run's charter has never seated in their shard")
+
+func (h *heldReceipt) ofHolderIn(c *charter.Charter) (held bool) {
+	if stream := h.parcel.seal.Stream(h.point); int(stream.Shard) < c.Shards() {
+		_, held = c.Held(stream.Shard, stream.Server)
+	}
+	return held
+}
+
+func (s *Session) readBundle(v *server, b *bundle) {
+	b.state = bundleReading
+	c := s.charter()
+	s.Host.Go(func() func() {
+		content, err := s.Shelf.Get(b.Label)
+		list := parseBundle(content, b)
+		if slices.ContainsFunc(list, func(h *heldReceipt) bool { return !h.ofHolderIn(c) }) {
+			err = errUnknownHolder
+		}
+		return func() {
+			switch {
+			case err != nil:
+				s.shelfFailed(err)
+				s.leaveLine(v, b)
+				s.joinLine(v, b)
+				b.state = bundleShelved
+			case list == nil:
+				s.giveUpBundle(v, b, "giving up unconfirmed receipts, as their file is missing or damaged")
+			default:
+				s.leaveLine(v, b)
+				b.state, b.unsettled = bundleReadBack, len(list)
+				for _, h := range list {
+					h.shelveAt = s.Host.Now() + turnLasts
+				}
+				s.holdAgain(list)
+			}
+		}
+	})
+}
+
+// holdAgain puts shelved receipts back in their queues, whose witnesses may have changed meanwhile.
+func (s *Session) holdAgain(list []*heldReceipt) {
+	var touched []*queue
+	for _, h := range list {
+		sighted := s.sighted(h.parcel.seal.Stream(h.point))
+		h.shelved, h.compared, h.found = false, [2]bool{}, [2]bool{}
+		s.ledger.count++
+		for which, awaits := range h.awaits {
+			if !awaits {
+				continue
+			}
+			q := &sighted.queues[which]
+			if h.confirmedBy != 0 && s.sameFirm(h.confirmedBy, s.witnessOf(q).id) { // see reroute
+				q = &sighted.queues[1-which]
+			}
+			if !slices.Contains(touched, q) {
+				touched = append(touched, q)
+			}
+			s.awaitAt(q, len(q.held), h)
+		}
+	}
+	for _, q := range touched {
+		slices.SortStableFunc(q.held, func(a, b *heldReceipt) int { return cmp.Compare(a.position, b.position) })
+	}
+}
+
+// expireBundles gives up those whose every receipt has waited too long.
+func (s *Session) expireBundles(v *server, now time.Duration) {
+	var expired []*bundle
+	wait := s.longestWait()
+	for _, b := range v.bundles {
+		if b.state == bundleShelved && now-b.newest > wait {
+			expired = append(expired, b)
+		}
+	}
+	for _, b := range expired {
+		s.giveUpBundle(v, b, "giving up receipts that a witness has not confirmed")
+	}
+}
+
+func (s *Session) giveUpBundle(v *server, b *bundle, why string) {
+	s.leaveLine(v, b)
+	s.deleteBundle(b)
+	s.ledger.missed = s.ledger.missed.plus(b.toll)
+	s.Logger.Warn(why, "witness", s.name(v), "receipts", b.Receipts)
+}
+
+func (s *Session) deleteBundle(b *bundle) {
+	s.Host.Go(func() func() {
+		s.Shelf.Delete(b.Label)
+		return nil
+	})
+}
