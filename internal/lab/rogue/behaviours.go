@@ -50,6 +50,7 @@ var scripts = []script{
 
 	{Behaviour{"lie-then-wipe", "answers one read with a wrong value, withholds that feed, and starts again on an empty disk", Admitted}, lieThenWipe},
 	{Behaviour{"invented-snapshot", "follows a certified checkpoint with an invented one, and from there offers records that nobody wrote", Admitted}, inventedSnapshot},
+	{Behaviour{"invented-line", "does the same, from a checkpoint that claims to continue some other history of its own", Admitted}, inventedLine},
 
 	{Behaviour{"frame", "spreads doctored proofs and impossible challenges, and swallows the answers that it should relay", Harmless}, frameOthers},
 	{Behaviour{"challenge-flood", "sends hundreds of valid challenges a second, directly and through relays", Harmless}, challengeFlood},

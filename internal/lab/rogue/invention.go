@@ -26,13 +26,19 @@ const certifiedWithin = time.Second
 // and a witness that asks is shown the clean segment, with the real certificate. Only a challenge
 // for the step in between could expose the rogue, so its Node, which knows nothing of the side stream,
 // answers those with an admission of loss.
-func inventedSnapshot(r *Rogue) conduct {
+func inventedSnapshot(r *Rogue) conduct { return inventor(r, false) }
+
+// inventedLine is the same, but the invented checkpoint says that the stream continues a line of which
+// no witness has seen anything.
+func inventedLine(r *Rogue) conduct { return inventor(r, true) }
+
+func inventor(r *Rogue, anotherLine bool) conduct {
 	var side *sideStream
 	return conduct{
 		leads: true,
 		tick: func() {
 			if side != nil && !r.struck && r.now() >= side.inventAt {
-				r.err, r.struck = side.invent(), true
+				r.err, r.struck = side.invent(anotherLine), true
 			}
 		},
 		hear: func(from transport.Peer, f frame.Frame) frame.Frame {
@@ -126,10 +132,18 @@ func (t *sideStream) publish(first []byte, outputs []replica.Output) {
 }
 
 // invent publishes the invented checkpoint, and the correct run from it.
-func (t *sideStream) invent() error {
+func (t *sideStream) invent(anotherLine bool) error {
 	var outputs []replica.Output
 	var err error
-	for _, in := range t.fiction() {
+	fiction := t.fiction()
+	if anotherLine {
+		earlier := chain.StreamID{Number: t.stream.Number - 1}
+		t.puppet, fiction = replica.New(t.puppet.Gate()), append([]*replica.Input{
+			{Kind: replica.KindOpen, Stream: earlier, Edition: new(t.replica.Edition())},
+			{Kind: replica.KindOpen, Stream: t.stream.ID(), Continues: earlier},
+		}, fiction...)
+	}
+	for _, in := range fiction {
 		if outputs, err = t.puppet.Step(t.records, in); err != nil {
 			return err
 		}

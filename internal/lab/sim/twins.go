@@ -391,7 +391,9 @@ func (t *twins) straddle(side []*member, d time.Duration) {
 	t.reconnect()
 	w.after(w.between(d/3, d), func() {
 		if !t.stopped {
-			t.conduct.shared = w.someKinds()
+			if t.conduct.shared = w.someKinds(); slices.ContainsFunc(w.honest(w.servers), func(m *member) bool { return m.process == nil }) {
+				t.conduct.shared |= kindOf(&frame.ApprovalAsk{}) // if that is the arbiter, each side's move needs its leaver, who is on the other
+			}
 			t.reconnect()
 		}
 	})
