@@ -62,6 +62,11 @@ func (p *Reply) Append(b []byte) []byte {
 // Found reports whether a value belongs beside the reply.
 func (p *Reply) Found() bool { return p.Request.IsPlainGet() && p.Record.Revision != 0 }
 
+// Changed reports whether the request changed its key, and so left a version.
+func (p *Reply) Changed() bool {
+	return p.Status == OK && (p.Request.Op == Put || p.Request.Op == Delete && p.Record.Revision != 0)
+}
+
 func (p *Reply) read(r *wire.Reader) {
 	if Kind(r.Byte()) != KindReply {
 		r.Fail("not a reply")

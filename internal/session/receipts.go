@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -65,13 +66,24 @@ type heldReceipt struct {
 	missed      bool       // it has been counted as given up
 	refuted     bool       // a witness that was shown the reply has not found it
 	compared    [2]bool    // by witness, while its verdicts are being taken in
-	rechecked   [2]bool    // by witness: it is shown the reply itself, as a seat has moved
+	rechecked   [2]bool    // by witness: it is shown the reply itself, as it cannot find it on the stream
 	found       [2]bool    // by witness: it is on the verified stream
 	unconfirmed [2]uint8   // verdicts, by witness
 
 	shelveAt time.Duration // when it has had its time in memory
 	shelved  bool          // it is in no queue, and a bundle stands for it
 	awaits   [2]bool       // by witness, once it is shelved: it was in that queue
+}
+
+// mayBeLookedUp reports whether a witness's history of the key may stand in for the stream. That shows for certain
+// whether a write changed the key. But it cannot show that any other result was recent, so two firms could
+// have a stale read confirmed by it. That is allowed only across a move, by which they could do as much anyway.
+func (h *heldReceipt) mayBeLookedUp(shard charter.Shard, roster uint64) bool {
+	if !h.accepted || h.entry == nil {
+		return false
+	}
+	reply, err := replica.ParseReply(h.entry)
+	return err == nil && reply.Changed() || h.precedes(shard, roster)
 }
 
 // precedes reports whether the receipt may be from before a roster of its shard.

@@ -223,8 +223,8 @@ func (s *Session) strikeCompared(q *queue) {
 	})
 }
 
-// giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for results from
-// before a move, which it is asked about again. It returns the last of them, with which that witness can make
+// giveUpSpan gives up the receipts that a witness says it will never find on their stream, but for those that it
+// can look up in its history of their keys. It returns the last of them, with which that witness can make
 // the server show its log, or admit that it has lost it.
 func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
 	missed := s.miss(q, func(h *heldReceipt) bool {
@@ -232,7 +232,7 @@ func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
 			return false
 		}
 		last = append(last[:0], h)
-		h.rechecked[q.which] = h.accepted && h.entry != nil && h.precedes(q.sighted.stream.Shard, span.Roster)
+		h.rechecked[q.which] = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster)
 		return !h.rechecked[q.which]
 	})
 	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))

@@ -11,8 +11,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A server that leaves a shard ends its line, and one that arrives has seen none of the others'. So once a
-// seat has moved, a true receipt may be in a part of a stream that nothing ties to this replica's log. The
+// A server that leaves a shard or loses its disk ends its line, and one that arrives has seen none of the others'.
+// So a true receipt may be in a part of a stream that nothing ties to this replica's log. The
 // client then brings the reply itself, and the witness looks it up in its own replica's history of that key.
 
 const (
@@ -42,7 +42,7 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 	}
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided
 	// only on another branch of a fork, a rogue could still have it applied here, over a later write.
-	changedNothing := reply.Status == replica.Conflict || reply.Request.Op == replica.Delete && reply.Record.Revision == 0
+	changedNothing := reply.Request.Op != replica.Get && !reply.Changed()
 	if changedNothing {
 		spent, read := own.Spent(&reply.Request)
 		if *budget -= read / bytesPerHash; !spent {
