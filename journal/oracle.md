@@ -176,16 +176,21 @@ Now both stayers may forget it at once, and a rogue among them goes back to a pa
 | `leaver-approves-a-rival` | 1 of 2,000 in one build, and none in another. The arbiter must be away, and the rogue must let just the right frame cross |
 | `nuisance-is-not-ignored` | None of 10,000, once other changes had shifted the seeds. A rogue's random choice of frames to ignore seldom spares Raft and hits both kinds of request. Seeds that end in 4 now try just that after the storm, and seed 564 notices it |
 
-At cfbdce3, with that last change, 35 of 37 plants were noticed. `leaver-approves-a-rival` and `stream-continues-from-anywhere` were not, in 10,000 seeds each. The server's own tests fail for both.
+At cfbdce3, with that last change, 35 of 37 plants were noticed. For the other two the rogue lacked a trick, and got one.
 
-## What still fails
+- `leaver-approves-a-rival`: while a server is down, requests for a move's approval now cross the rogue's partition.
+- `stream-continues-from-anywhere`: unmodified processes cannot profit by it, since floors stop what it lets through. It takes an invented checkpoint that claims another history, which is the rogue `invented-line`.
 
-    ledgerwatch-lab sim --seeds 20000
+## The last five seeds
 
-At 1e2288a five seeds fail. None gives a wrong answer, loses a confirmed write or convicts an honest server. Each is a row of the threat model's table, and the oracle excuses none of them.
+At 1e2288a five of the first 20,000 seeds failed. None gave a wrong answer, lost a confirmed write or convicted an honest server. All had two faults at once or more, and it was tempting to concede them.
+Each is mended in the server instead, with a test that fails without the mend.
 
-| Seeds | What happens | What would mend it |
+| Seeds | What happened | The rule now |
 |---|---|---|
-| 11458, 14518, 16788 | A rogue is proven. Both honest disks are emptied, so their stream numbers start again. One then goes back to a disk from before that, and shows the other a signature that makes its good disk seem old. The shard waits. | Stream numbers that rise across the loss of a disk, even when no peer remembers them |
-| 8078 | A replica is rolled back, and its rogue peer stays out of its reach. Nobody can follow its log, so that is never truncated. | A replica that waits could log nothing |
-| 15326 | Two seats are due to go home. The first one's home server is a rogue that never gets ready, and the second waits ten minutes for its turn. | Invite the successors of all seats that are due, and move whichever is ready |
+| 11458, 14518, 16788 | A shard lost every copy and started again, and so did its stream numbers. One replica then went back to a disk from before that, and showed the other a higher number. That made a good disk seem old, and the shard waited. | A disk that lacks a move which its server certified is old, and its witness binds its peers no more than an empty disk's would |
+| 8078 | A replica was rolled back, and its rogue peer stayed out of its reach. So it kept its old disk, and added to a log that nobody could follow or release. | It gives the disk up once the honest peer's log shows both others beyond it |
+| 15326 | Two seats were due to go home. The first one's home server was a rogue that never got ready, and the second waited for its turn. | The successors of all the most urgent seats are invited together, and whichever is ready moves |
+
+For the first we weighed two other rules. Numbering an empty disk's streams by the clock would hide a real loss, since a higher blank opening supersedes all before it. And demanding all three grants for a shard's first start does nothing
+if the rogue gives its own. The rule that we chose needs a move. Without one the shard still waits for a waiver, which takes three lost disks and then an old one.

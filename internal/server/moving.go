@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -28,14 +27,27 @@ import (
 
 // moving is a replica's part in the next move.
 type moving struct {
-	leaver            int           // the seat that is due, if any successor is invited
-	pendingAt         time.Duration // since when any seat has been due
-	urgent            urgency       // with this urgency or less
-	successors, ready []charter.ID  // those invited, and those of them that are ready
-	theirs            *charter.Move // as the other replica that stays last signed it
-	certifyAt         time.Duration
+	pendingAt  time.Duration // since when any seat has been due
+	urgent     urgency       // with this urgency or less
+	successors []successor   // those invited, the first choice first
+	theirs     *charter.Move // as the other replica that stays last signed it
+	certifyAt  time.Duration
 	// unseconded holds since when each successor has said that no other replica invites it.
 	unseconded map[charter.ID]time.Duration
+}
+
+// A successor is a server that is invited to a seat. It is invited to only one of a shard's at a time.
+type successor struct {
+	id    charter.ID
+	seat  int
+	ready bool // it says that it has the records
+}
+
+func findSuccessor(list []successor, id charter.ID) *successor {
+	if i := slices.IndexFunc(list, func(x successor) bool { return x.id == id }); i >= 0 {
+		return &list[i]
+	}
+	return nil
 }
 
 // churn slows down a seat that keeps going home and leaving again. Its home server may be
@@ -85,12 +97,9 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 	return &charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: successor}
 }
 
-// due returns the most urgent seat for which there are successors, and those to invite.
-func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
-	var dragged int // how many times over the move has taken too long
-	if len(s.successors) > 0 {
-		dragged = int((now - s.pendingAt) / dragsAfter)
-	}
+// due returns the successors to invite: so many for each of the most urgent seats that have any. One seat
+// must not wait for another's successor, which may be a rogue that never gets ready.
+func (s *shard) due(wanted int, now time.Duration) (successors []successor) {
 	var equals []int
 	var invited [charter.Seats][]charter.ID
 	var most int
@@ -106,7 +115,7 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 		if rank < most {
 			continue
 		}
-		if invited[seat] = s.toInvite(seat, u, 1+dragged, now); len(invited[seat]) == 0 {
+		if invited[seat] = s.toInvite(seat, u, wanted, now); len(invited[seat]) == 0 {
 			continue
 		}
 		if rank > most {
@@ -114,12 +123,16 @@ func (s *shard) due(now time.Duration) (leaver int, successors []charter.ID) {
 		}
 		equals = append(equals, seat)
 	}
-	if len(equals) == 0 {
-		return 0, nil
+	// Equals that would have the same successor take turns at it, each as long as all before it.
+	for i := range equals {
+		seat := equals[(i+bits.Len(uint(wanted-1)))%len(equals)]
+		for _, id := range invited[seat] {
+			if findSuccessor(successors, id) == nil {
+				successors = append(successors, successor{id: id, seat: seat})
+			}
+		}
 	}
-	// Equals take turns for the same reason, each as long as all before it.
-	leaver = equals[bits.Len(uint(dragged))%len(equals)]
-	return leaver, invited[leaver]
+	return successors
 }
 
 // toInvite returns the first so many successors for a seat that may be counted on.
@@ -184,17 +197,23 @@ func (s *shard) planMove(now time.Duration) {
 	if !s.seated || s.replica.Vacating() != nil {
 		return
 	}
-	leaver, successors := s.due(now)
-	if u := s.urgency(leaver, now); len(s.successors) == 0 || u > s.urgent {
-		s.pendingAt, s.urgent, successors = now, u, successors[:min(len(successors), 1)]
+	wanted := 1
+	if len(s.successors) > 0 {
+		wanted += int((now - s.pendingAt) / dragsAfter)
 	}
-	if len(s.successors) == 0 || leaver != s.leaver {
-		s.leaver, s.ready = leaver, nil
+	due := s.due(wanted, now)
+	if len(due) > 0 {
+		if u := s.urgency(due[0].seat, now); len(s.successors) == 0 || u > s.urgent {
+			s.pendingAt, s.urgent, due = now, u, due[:1]
+		}
 	}
-	s.successors, s.ready = successors, slices.DeleteFunc(s.ready, func(id charter.ID) bool { return !slices.Contains(successors, id) })
-	for _, id := range successors {
-		s.invite(s.moveTo(id, leaver), now)
+	for i, x := range due {
+		if was := findSuccessor(s.successors, x.id); was != nil && was.seat == x.seat {
+			due[i].ready = was.ready
+		}
+		s.invite(s.moveTo(x.id, x.seat), now)
 	}
+	s.successors = due
 }
 
 func (n *Node) progressed(from charter.ID, f *frame.Progress) {
@@ -206,17 +225,15 @@ func (n *Node) progressed(from charter.ID, f *frame.Progress) {
 	if !f.Unseconded {
 		delete(s.unseconded, from)
 	}
-	if slices.Contains(s.successors, from) {
+	if x := findSuccessor(s.successors, from); x != nil {
 		if f.Unseconded && s.unseconded[from] == 0 {
 			if s.unseconded == nil {
 				s.unseconded = map[charter.ID]time.Duration{}
 			}
 			s.unseconded[from] = n.Host.Now()
 		}
-		if s.ready = slices.DeleteFunc(s.ready, func(id charter.ID) bool { return id == from }); f.Ready {
-			s.ready = append(s.ready, from)
-			s.consent(from)
-		}
+		x.ready = f.Ready
+		s.consent(from)
 	}
 }
 
@@ -225,7 +242,11 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.disputes.Shunned(from) {
 		return
 	}
-	if move.Digest() == cmp.Or(s.marked(), s.moveTo(move.To, s.leaver)).Digest() {
+	expected := s.marked()
+	if x := findSuccessor(s.successors, move.To); expected == nil && x != nil {
+		expected = s.moveTo(x.id, x.seat)
+	}
+	if expected != nil && move.Digest() == expected.Digest() {
 		// A follower would send its own back, for ever if each takes the other for the leader.
 		if s.theirs = move; s.replica.View().Lead == s.seat {
 			s.consent(move.To)
@@ -235,17 +256,20 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 
 // consent signs for the move to a successor, if that is ready. A follower sends its
 // signature to the leader, which proposes the move once it has both.
-func (s *shard) consent(successor charter.ID) {
-	v, move := s.replica.View(), s.moveTo(successor, s.leaver)
-	if !slices.Contains(s.ready, successor) || s.leaver == int(s.seat) || v.Waiting || v.Lead == replica.NoSeat || int(v.Lead) == s.leaver || s.replica.Vacating() != nil {
+func (s *shard) consent(id charter.ID) {
+	v, x := s.replica.View(), findSuccessor(s.successors, id)
+	if x == nil || !x.ready || s.replica.Vacating() != nil {
+		return
+	}
+	if ledByStayer := v.Lead != replica.NoSeat && int(v.Lead) != x.seat; !ledByStayer || v.Waiting || x.seat == int(s.seat) {
 		return
 	}
 	// Or three moves in quick succession would leave nobody with the older versions.
 	now := s.n.Host.Now()
-	if lacksHistory := !s.opening.caughtUp || s.awaitsHistory(now); lacksHistory && s.urgency(s.leaver, now) != missing {
+	if lacksHistory := !s.opening.caughtUp || s.awaitsHistory(now); lacksHistory && s.urgency(x.seat, now) != missing {
 		return
 	}
-	if s.cosign(move, keys.ForConsent, v.Lead) {
+	if move := s.moveTo(id, x.seat); s.cosign(move, keys.ForConsent, v.Lead) {
 		s.step(&replica.Input{Kind: replica.KindMove, Move: move}, arrival{})
 	}
 }
@@ -266,9 +290,10 @@ func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Se
 	return n.charter().CheckProposed(move, purpose) == nil
 }
 
-// yields reports whether a seat's successor is ready, so that it should not lead.
+// yields reports whether a seat is the first whose successor is ready, so that it should not lead.
 func (s *shard) yields(seat replica.Seat) bool {
-	return len(s.ready) > 0 && s.leaver == int(seat) || s.vacates(seat)
+	first := slices.IndexFunc(s.successors, func(x successor) bool { return x.ready })
+	return first >= 0 && s.successors[first].seat == int(seat) || s.vacates(seat)
 }
 
 func (s *shard) vacates(seat replica.Seat) bool {

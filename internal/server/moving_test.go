@@ -318,7 +318,7 @@ func TestSuccessorIsInvitedAsSoonAsAPeerIsExposed(t *testing.T) {
 	u.await(patience, "the chores are done", func() bool { return u.node(1).choresAt > u.now+900*time.Millisecond })
 	u.node(1).witness.Compare(new(u.invent(0, u.head(0).Position)))
 	u.awaitProof(0, 1)
-	u.await(2*TickEvery, "it invites a successor", func() bool { return slices.Contains(u.shard(1).successors, u.outside()) })
+	u.await(2*TickEvery, "it invites a successor", func() bool { return findSuccessor(u.shard(1).successors, u.outside()) != nil })
 }
 
 // The successor has audited more of a stayer's stream than that one's backup holds. The
@@ -396,5 +396,92 @@ func TestLastReplyOfALeaderThatLostItsSeatIsConfirmedWhenItReturns(t *testing.T)
 	u.start(leader, disk, 6)
 	if u.awaitVerdicts(); u.session.Missed() > 0 {
 		t.Fatalf("receipts were given up\n%s", u)
+	}
+}
+
+// Two seats are due to go home. The home server of either may be a rogue that answers, and never gets ready.
+func TestSeatDoesNotWaitForAnotherSeatsSuccessor(t *testing.T) {
+	for staller := range replica.Seat(2) {
+		t.Run(fmt.Sprint(staller), func(t *testing.T) {
+			t.Parallel()
+			u := bootUnionOf(t, 5, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+			u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+			u.put(theKey, truth)
+			home := u.seats
+			for seat := range replica.Seat(2) {
+				delete(u.nodes, home[seat])
+				u.await(absence+promised, "the seat has moved", func() bool { return u.shard(2).roster.Seats[seat] != home[seat] })
+				u.expectSeat(seat, u.shard(2).roster.Seats[seat])
+			}
+			u.intercept = func(from, _ charter.ID, f frame.Frame) bool {
+				if p, ok := f.(*frame.Progress); ok && from == home[staller] {
+					p.Ready = false
+				}
+				return false
+			}
+			u.start(home[staller], storage.NewMemory(), 2)
+			u.run(3 * patience)
+			u.start(home[1-staller], storage.NewMemory(), 3)
+			u.expectSeat(1-staller, home[1-staller])
+			u.expectTruth()
+		})
+	}
+}
+
+// A shard that loses all three disks starts again, and so do its stream numbers. A backup from before then holds higher ones.
+func TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk(t *testing.T) {
+	u, spare := movingUnion(t)
+	for seed := range uint64(3) {
+		u.losePower(1, 2+seed)
+		u.run(patience)
+	}
+	backup := u.backup(2)
+	for seat, id := range u.seats {
+		u.start(id, storage.NewMemory(), uint64(5+seat))
+	}
+	u.startClient(8)
+	u.put(theKey, newer)
+	delete(u.nodes, u.seats[0])
+	u.expectSeat(0, spare)
+
+	good := u.stream(1)
+	u.loseDisk(2, backup, 9)
+	if u.expectValue(newer); u.stream(1) != good {
+		t.Fatalf("a good disk was given up\n%s", u)
+	}
+}
+
+// Seat 2 is rolled back, and the leader then does not hear its pings. No witness can follow the old disk's log, or release it.
+func TestRogueCannotKeepAnOldDiskFromBeingGivenUp(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, shortRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	backup := u.backup(2)
+	u.put("after the backup", "v")
+	u.run(patience)
+	u.rogue(0)
+	u.intercept = func(from, to charter.ID, _ frame.Frame) bool { return from == u.seats[2] && to == u.seats[0] }
+	u.run(patience)
+	u.start(u.seats[2], backup, 2)
+	u.await(promised, "it has opened blank", func() bool { return u.view(2).Lost })
+	u.awaitDropped(2)
+}
+
+// Seat 2 is away while the leader answers, and the leader then loses its disk. So seat 2 never sees that stream.
+func TestWriteIsConfirmedThoughItsStreamIsLost(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.cutOff(2)
+	write := u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)})
+	read := u.get()
+	u.run(patience)
+	u.intercept = nil
+	u.loseDisk(0, storage.NewMemory(), 2)
+	u.awaitVerdicts()
+	if _, confirmed := u.session.Confirmation(write); !confirmed {
+		t.Error("the write is not confirmed")
+	}
+	if _, confirmed := u.session.Confirmation(read); confirmed {
+		t.Error("the read is confirmed, though nothing shows seat 2 that it was recent")
 	}
 }

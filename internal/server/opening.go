@@ -109,13 +109,13 @@ func (s *shard) reopenIfDue(now time.Duration) {
 	}
 }
 
-// canBeRefilled reports whether both peers are there to grant a join, and one is seen to have data.
-// Until then an old disk is kept as it is, since it may be the best copy left, and a waiver can name it.
+// canBeRefilled reports whether both peers are there, and one is seen to have data. Until then an old
+// disk is kept as it is, since it may be the best copy left, and a waiver can name it.
 func (s *shard) canBeRefilled() bool {
 	hasData := false
 	for i := range s.peers {
 		p := s.peers[i].server
-		if !p.usable() && !p.shunned() {
+		if !p.usable() && !p.shunned() && !s.servesWithThird(&s.peers[i]) {
 			return false
 		}
 		if r := s.n.witness.Replica(p.id, s.id); r != nil && !p.shunned() && r.Stream().Incarnation == p.incarnation { // an earlier process may have had another disk
@@ -126,6 +126,18 @@ func (s *shard) canBeRefilled() bool {
 		}
 	}
 	return hasData
+}
+
+// servesWithThird reports whether the third replica's log shows a peer with a longer log than this one.
+// Otherwise a rogue could stay out of reach for ever, and have this replica add to a log that no witness can follow or release.
+func (s *shard) servesWithThird(peer *peerReplica) bool {
+	third := s.third(peer).server
+	r := s.n.witness.Replica(third.id, s.id)
+	if r == nil || !third.usable() || r.Stream().Incarnation != third.incarnation || r.Edition().Roster != s.roster {
+		return false
+	}
+	v, last := r.View(), s.replica.View().Last
+	return v.CaughtUp && v.Commit > last && (v.Lead == peer.seat || v.Peers[peer.seat].Match > last)
 }
 
 // reconcileWith handles a leader that lacks what this replica has committed, and reports whether it does.

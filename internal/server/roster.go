@@ -58,6 +58,9 @@ func (s *shard) keepUp() {
 	if edition != s.replica.Edition() {
 		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
 	}
+	if s.replica.View().Outside && s.stayed() {
+		s.n.witness.AcceptAnyDisk(s.id)
+	}
 	if s.reopenIfDue(s.n.Host.Now()); s.seated && s.replica.Stream().Number < s.numbersFrom() {
 		s.openIntact()
 	}

@@ -144,7 +144,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 // supply sends a part of a snapshot to a peer replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	s := n.byShard[ask.Shard]
-	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && !slices.Contains(s.successors, to.Member) || n.disputes.Shunned(to.Member) {
+	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && findSuccessor(s.successors, to.Member) == nil || n.disputes.Shunned(to.Member) {
 		return
 	}
 	for i := range s.peers {

@@ -24,7 +24,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 			status.Recovering++
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
-			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0]})
+			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++

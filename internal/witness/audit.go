@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -94,6 +95,9 @@ func (a *audit) over() bool {
 }
 
 func (a *audit) own() *replica.Replica { return a.w.Own(a.shard.id) }
+
+// noWaiver differs from the waiver of every roster.
+const noWaiver = math.MaxUint64
 
 func (a *audit) waived() bool { return a.waiver != a.w.charter().Roster(a.shard.id).Waiver() }
 

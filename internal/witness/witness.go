@@ -170,6 +170,19 @@ func (w *Witness) Reseat(id charter.Shard) (err error) {
 	return nil
 }
 
+// AcceptAnyDisk lets a shard's peers join from any disk, as a waiver does, and as they could if this server's disk were empty.
+// It is for a disk that is known to be from before the present roster. All that such a disk has verified is older than what
+// the peers must hold. And if the shard has since lost every copy and started again, it would make their good disks seem old.
+func (w *Witness) AcceptAnyDisk(id charter.Shard) {
+	for _, a := range w.shard(id).peers {
+		if a != nil {
+			a.stop()
+			a.waiver, a.target, a.commits, a.verified.changed = noWaiver, signature{}, commits{}, true
+			a.save()
+		}
+	}
+}
+
 // find returns the audit of a server's log of a shard, or nil.
 func (w *Witness) find(server charter.ID, id charter.Shard) *audit {
 	if s := w.shards[id]; s != nil {
