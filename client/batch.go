@@ -41,7 +41,8 @@ func (c *Client) flush() {
 		c.busyUntil = now + calmFor
 	}
 	if c.interval = 0; now < c.busyUntil {
-		c.interval = c.intervals.Interval(now)
+		c.intervals.Measure(now)
+		c.interval = c.intervals.Interval()
 	}
 	c.loop.SetInterval(c.interval)
 	if batching := c.interval != 0; batching != (was != 0) {

@@ -30,20 +30,16 @@ type Pace struct {
 	share, crowding float64 // of the load, smoothed
 }
 
-// Interval returns the batch interval that suits the machine now, which may be 0.
-func (p *Pace) Interval(now time.Duration) time.Duration {
+// Measure reads the load, unless it has just done so. Interval and Load go by its readings.
+func (p *Pace) Measure(now time.Duration) {
 	if now-p.readAt >= readLoadEvery {
 		p.readAt = now
 		p.note(p.meter.Read())
 	}
-	return p.interval()
 }
 
 // Load returns how full the processors have lately been, from 0 to 1.
-func (p *Pace) Load(now time.Duration) float64 {
-	p.Interval(now)
-	return p.share
-}
+func (p *Pace) Load() float64 { return p.share }
 
 // note saves up no credit for a roomy past, so that a surge is followed at once.
 func (p *Pace) note(load tuning.Load) {
@@ -51,8 +47,9 @@ func (p *Pace) note(load tuning.Load) {
 	p.crowding = max(0, p.crowding+readingWeight*(load.Crowding()-p.crowding))
 }
 
-// interval grows by the same factor for each step in crowding.
-func (p *Pace) interval() time.Duration {
+// Interval returns the batch interval that suits the machine, which may be 0. It grows by the same
+// factor for each step in crowding.
+func (p *Pace) Interval() time.Duration {
 	if p.crowding < leastCrowding {
 		return 0
 	}

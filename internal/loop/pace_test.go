@@ -20,8 +20,8 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 		{0.1, 0.2, 0, 0},
 	} {
 		for reading := range 30 {
-			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.interval(), p.Shortest).Seconds())), Processors: 32})
-			if got := p.interval(); reading >= 10 && (got < c.least || got > c.most) {
+			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())), Processors: 32})
+			if got := p.Interval(); reading >= 10 && (got < c.least || got > c.most) {
 				t.Fatalf("%+v: the interval is %v after %d readings", c, got, reading)
 			}
 		}

@@ -13,9 +13,9 @@ import (
 // askedForBackfill queues a resident witness's request for a part of the feed that it has skipped.
 // Answering replays nothing and checks no signature: it only reads the disk.
 func (n *Node) askedForBackfill(from transport.Peer, ask *frame.BackfillAsk) {
-	s := n.byShard[ask.Stream.Shard]
+	s := n.shardOf(ask.Stream)
 	seat, seated := n.charter().SeatOf(ask.Stream.Shard, from.Member)
-	if s == nil || !seated || ask.Stream.Server != n.signer.Member || n.disputes.Ended(from.Member) {
+	if s == nil || !seated || n.disputes.Ended(from.Member) {
 		return
 	}
 	n.queueDemand(demand{from, wire.Sum(wire.AppendUint(ask.Stream.Append(nil), ask.From)), func(done func()) {
@@ -29,14 +29,13 @@ func (s *shard) supplyBackfill(to transport.Peer, seat replica.Seat, ask *frame.
 	n := s.n
 	first, last, known := s.log.Span(ask.Stream.ID())
 	start, end, retained := s.segmentAt(ask.From, last)
-	if !known || !retained || ask.From <= first || ask.From > end.Position {
+	if inStream := known && first < ask.From && ask.From <= end.Position; !inStream || !retained {
 		done()
 		return
 	}
 	f := &frame.Backfill{From: ask.From, Salt: n.outbox.salt(to.Member), End: s.authenticate(end)}
-	again, view := refeeding{ask: &ask.FeedAsk, witness: seat, feed: witness.Feed{Salt: f.Salt}}, n.Disk.View()
-	n.Host.Go(func() func() {
-		defer view.Close()
+	again := refeeding{ask: &ask.FeedAsk, witness: seat, feed: witness.Feed{Salt: f.Salt}}
+	n.inBackground(func(view storage.Reader) func() {
 		entries, beside, err := storage.ReadSegment(view, s.id, start, end.Position)
 		if err == nil {
 			f.Run, err = again.feedOf(view, start.Position, entries, beside)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -92,7 +93,7 @@ func (n *Node) certified(list []evidence.Certificate) {
 			continue
 		}
 		start, _, retained := s.log.SegmentAt(t.Checkpoint.Position)
-		if retained && start.Position == t.Checkpoint.Position && start.Hash() == t.Checkpoint.Hash && s.certificates.add(t) {
+		if retained && t.Checkpoint == (chain.Head{Position: start.Position, Hash: start.Hash()}) && s.certificates.add(t) {
 			n.Disk.Set(storage.Row(storage.RowCertificates, s.id), wire.AppendList(nil, s.certificates.list, (*evidence.Certificate).Append))
 			s.resumeAsks()
 		}

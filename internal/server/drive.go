@@ -169,7 +169,8 @@ func (d *driver) keepTime(frames int) {
 		d.busyUntil = now + calmFor
 	}
 	if d.interval = 0; now < d.busyUntil {
-		d.interval = d.intervals.Interval(now)
+		d.intervals.Measure(now)
+		d.interval = d.intervals.Interval()
 	}
 	d.swept = false
 	d.loop.SetInterval(d.interval)
@@ -218,8 +219,11 @@ func (d *driver) seal(now time.Duration) error {
 	return err
 }
 
-// load is the Node's way to ask how full the processors are.
-func (d *driver) load() float64 { return d.intervals.Load(d.loop.Now()) }
+// measureLoad is the Node's way to find out how full the processors are.
+func (d *driver) measureLoad() float64 {
+	d.intervals.Measure(d.loop.Now())
+	return d.intervals.Load()
+}
 
 // pace is the Node's way to set the next Tick, and the room for requests.
 func (d *driver) pace(p Pace) {

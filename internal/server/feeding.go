@@ -93,22 +93,22 @@ func (n *Node) refeed(from charter.ID, ask *frame.FeedAsk) {
 	if s == nil || ask.Stream != s.stream() {
 		return
 	}
-	for i := range s.peers {
-		peer := &s.peers[i]
-		goesOn := peer.refedTo != 0 && ask.From > peer.refedTo
-		if peer.server.id != from || peer.server.exposed() || peer.reading || now < peer.refeedAt && !goesOn {
-			continue
-		}
-		if ask.Inline && now >= peer.inlineUntil {
-			if now > peer.inlineUntil+maxInline {
-				peer.inlineFor = 0
-			}
-			peer.inlineFor = min(max(minInline, 2*peer.inlineFor), maxInline)
-			peer.inlineUntil = now + peer.inlineFor
-		}
-		peer.refeedAt, peer.refedTo = now+refeedEvery, 0
-		s.feedFromDisk(peer, ask)
+	peer := s.peerOf(from)
+	if peer == nil || peer.server.exposed() || peer.reading {
+		return
 	}
+	if goesOn := peer.refedTo != 0 && ask.From > peer.refedTo; now < peer.refeedAt && !goesOn {
+		return
+	}
+	if ask.Inline && now >= peer.inlineUntil {
+		if now > peer.inlineUntil+maxInline {
+			peer.inlineFor = 0
+		}
+		peer.inlineFor = min(max(minInline, 2*peer.inlineFor), maxInline)
+		peer.inlineUntil = now + peer.inlineFor
+	}
+	peer.refeedAt, peer.refedTo = now+refeedEvery, 0
+	s.feedFromDisk(peer, ask)
 }
 
 // feedFromDisk feeds a witness from a position to the end of that segment, and signs the end.
@@ -126,9 +126,7 @@ func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
 	s.log.Flush()
 	to, again := peer.server.address(), refeeding{ask: ask, witness: peer.seat, feed: witness.Feed{Salt: peer.pending.Salt}}
 	n.afterCommit = append(n.afterCommit, func() {
-		view := n.Disk.View()
-		n.Host.Go(func() func() {
-			defer view.Close()
+		n.inBackground(func(view storage.Reader) func() {
 			run, err := again.read(view, start, end.Position)
 			return func() {
 				// Requests that were made while this one waited must not be answered as well.
@@ -187,7 +185,7 @@ func (r *refeeding) feedOf(view storage.Reader, first uint64, entries, beside []
 			source.Sender, senders = &senders[0], senders[1:]
 		} else if in.Kind == replica.KindReceive {
 			source.Hash = chain.Link(in.Prev, in.Position, wire.Sum(in.Message.Append(nil)))
-			source.Current = r.heard(in, entries[i+1:])
+			source.Current = r.hear(in, entries[i+1:])
 		}
 		if position := first + uint64(i); position >= r.ask.From {
 			r.feed.Add(r.witness, position, in, source, nil)
@@ -203,9 +201,9 @@ func (r *refeeding) inlines(in *replica.Input) bool {
 	return in != nil && in.Kind == replica.KindReceive && (r.ask.Inline || !in.Verified || in.Seat == r.witness || in.Message.Type.Joins())
 }
 
-// heard reports whether a message is sure to be from the stream that the replica was hearing: the last
-// one from that seat was from the same stream, and neither was refused.
-func (r *refeeding) heard(in *replica.Input, after [][]byte) bool {
+// hear takes in a message, and reports whether it is sure to be from the stream that the replica was hearing:
+// the last one from that seat was from the same stream, and neither was refused.
+func (r *refeeding) hear(in *replica.Input, after [][]byte) bool {
 	before := r.last[in.Seat]
 	if r.last[in.Seat] = in.Stream; len(after) > 0 && replica.KindOf(after[0]) == replica.KindRefusal {
 		r.last[in.Seat] = chain.StreamID{}

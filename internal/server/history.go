@@ -53,7 +53,7 @@ func (s *shard) fetchHistory(now time.Duration) {
 	}
 	for i := range s.peers {
 		peer := &s.peers[i]
-		if peer.server.usable() && now >= peer.supplier.askAt && (b.asked == nil || peer.supplier.spent < b.asked.supplier.spent) {
+		if hasHadLeast := b.asked == nil || peer.supplier.spent < b.asked.supplier.spent; hasHadLeast && peer.server.usable() && now >= peer.supplier.askAt {
 			b.asked = peer
 		}
 	}
@@ -81,7 +81,7 @@ func (s *shard) endAsk(taken int, now time.Duration) {
 // fetchedHistory takes in a peer's versions, even late ones, and asks for the next.
 func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 	s, now := n.byShard[f.Shard], n.Host.Now()
-	if s == nil || !s.seated || s.peers[0].server.id != from && s.peers[1].server.id != from {
+	if s == nil || !s.seated || s.peerOf(from) == nil {
 		return
 	}
 	taken, err := s.state.FillGap(f.ByHash)
@@ -181,9 +181,8 @@ func (n *Node) queueReading(r reading) {
 
 // readNext answers the first ask of a queue on another goroutine, and then goes on to the next.
 func (n *Node) readNext(queue *[]reading) {
-	r, view := (*queue)[0], n.Disk.View()
-	n.Host.Go(func() func() {
-		defer view.Close()
+	r := (*queue)[0]
+	n.inBackground(func(view storage.Reader) func() {
 		versions, err := r.read(view)
 		return func() {
 			if err != nil {

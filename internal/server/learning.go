@@ -53,7 +53,7 @@ func (n *Node) invited(from transport.Peer, f *frame.Invite) {
 		return
 	}
 	seat, seated := c.SeatOf(id, from.Member)
-	if !seated || n.disputes.Shunned(from.Member) || !slices.Contains(c.Successors(id, f.Seat), n.signer.Member) || n.leaving() {
+	if mayInvite := seated && !n.disputes.Shunned(from.Member); !mayInvite || !slices.Contains(c.Successors(id, f.Seat), n.signer.Member) || n.leaving() {
 		return
 	}
 	l := n.learning.of[id]
@@ -82,7 +82,9 @@ func (l *learner) offer(since time.Duration) (offer *inviter) {
 		}
 	}
 	for seat, i := range l.inviters {
-		if f := i.newest; f != nil && i.at >= since && named[f.Seat] > 1 && f.Seat != seat && (offer == nil || f.Leads) {
+		f := i.newest
+		secondedByStayer := f != nil && i.at >= since && named[f.Seat] > 1 && f.Seat != seat
+		if secondedByStayer && (offer == nil || f.Leads) {
 			offer = &l.inviters[seat]
 		}
 	}
@@ -124,10 +126,8 @@ func (n *Node) fetchFor(l *learner, from charter.ID, offer *frame.Invite, now ti
 		l.fetched = true
 		return
 	}
-	if l.fetch == nil || l.gone || l.fetch.Want() == nil || l.from != from {
-		if !n.aim(&l.snapshot, l.shard, from, offer.Index, offer.Root) {
-			return
-		}
+	keepsToRoot := l.fetch != nil && !l.gone && l.fetch.Want() != nil && l.from == from
+	if keepsToRoot || n.aim(&l.snapshot, l.shard, from, offer.Index, offer.Root) {
+		l.fetched = n.pull(&l.snapshot, l.shard, now) || l.fetched
 	}
-	l.fetched = n.pull(&l.snapshot, l.shard, now) || l.fetched
 }

@@ -44,7 +44,9 @@ func (s *shard) sayFarewell() {
 	for i := range s.peers {
 		peer := &s.peers[i]
 		theirs := s.n.witness.Replica(peer.server.id, s.id)
-		if peer.server.usable() && (best == nil || !peer.server.leaving && theirs != nil && !theirs.View().Waiting && (best.server.leaving || peer.server.upSince < best.server.upSince)) {
+		joinedAndStays := !peer.server.leaving && theirs != nil && !theirs.View().Waiting
+		better := best == nil || joinedAndStays && (best.server.leaving || peer.server.upSince < best.server.upSince)
+		if peer.server.usable() && better {
 			best = peer
 		}
 	}
@@ -74,6 +76,6 @@ func (s *shard) passLead(v *replica.View, now time.Duration) bool {
 
 // mayLead reports whether a follower is fit to be handed leadership.
 func (s *shard) mayLead(peer *peerReplica, v *replica.View) bool {
-	return peer.server.usable() && peer.server.trusted() && !peer.server.leaving && !s.yields(peer.seat) &&
+	return peer.server.dependable() && !peer.server.leaving && !s.yields(peer.seat) &&
 		v.Peers[peer.seat].Match > 0 && !s.ignores(peer, s.n.Host.Now())
 }

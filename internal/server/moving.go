@@ -97,9 +97,9 @@ func (s *shard) moveTo(successor charter.ID, seat int) *charter.Move {
 	return &charter.Move{Shard: s.id, From: s.roster, Seat: seat, To: successor}
 }
 
-// due returns the successors to invite: so many for each of the most urgent seats that have any. One seat
+// chooseMoves returns the successors to invite: so many for each of the most urgent seats that have any. One seat
 // must not wait for another's successor, which may be a rogue that never gets ready.
-func (s *shard) due(wanted int, now time.Duration) (successors []successor) {
+func (s *shard) chooseMoves(wanted int, now time.Duration) (successors []successor) {
 	var equals []int
 	var invited [charter.Seats][]charter.ID
 	var most int
@@ -115,7 +115,7 @@ func (s *shard) due(wanted int, now time.Duration) (successors []successor) {
 		if rank < most {
 			continue
 		}
-		if invited[seat] = s.toInvite(seat, u, wanted, now); len(invited[seat]) == 0 {
+		if invited[seat] = s.chooseSuccessors(seat, u, wanted, now); len(invited[seat]) == 0 {
 			continue
 		}
 		if rank > most {
@@ -135,11 +135,11 @@ func (s *shard) due(wanted int, now time.Duration) (successors []successor) {
 	return successors
 }
 
-// toInvite returns the first so many successors for a seat that may be counted on.
-func (s *shard) toInvite(seat int, u urgency, wanted int, now time.Duration) (found []charter.ID) {
+// chooseSuccessors returns the first so many successors for a seat that may be counted on.
+func (s *shard) chooseSuccessors(seat int, u urgency, wanted int, now time.Duration) (found []charter.ID) {
 	c := s.n.charter()
 	for _, id := range c.Successors(s.id, seat) {
-		if len(found) < wanted && (u > homeward || id == c.Home(s.id)[seat]) && s.available(s.moveTo(id, seat), now) {
+		if willDo := u > homeward || id == c.Home(s.id)[seat]; willDo && len(found) < wanted && s.trySuccessor(s.moveTo(id, seat), now) {
 			if found = append(found, id); s.outOfReach(id, seat, now) {
 				wanted++
 			}
@@ -148,9 +148,9 @@ func (s *shard) toInvite(seat int, u urgency, wanted int, now time.Duration) (fo
 	return found
 }
 
-// available reports whether a move's successor may be counted on. One that has
-// fallen silent is passed over, but invited now and then.
-func (s *shard) available(move *charter.Move, now time.Duration) bool {
+// trySuccessor passes over a move's successor if it is not trusted, or has fallen silent, and reports whether
+// it may be counted on. A silent one is invited now and then.
+func (s *shard) trySuccessor(move *charter.Move, now time.Duration) bool {
 	n := s.n
 	k, patience := n.invitees[move.To], n.charter().Limits().Patience
 	switch {
@@ -201,7 +201,7 @@ func (s *shard) planMove(now time.Duration) {
 	if len(s.successors) > 0 {
 		wanted += int((now - s.pendingAt) / dragsAfter)
 	}
-	due := s.due(wanted, now)
+	due := s.chooseMoves(wanted, now)
 	if len(due) > 0 {
 		if u := s.urgency(due[0].seat, now); len(s.successors) == 0 || u > s.urgent {
 			s.pendingAt, s.urgent, due = now, u, due[:1]

@@ -181,6 +181,23 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 
 func (n *Node) charter() *charter.Charter { return n.Checker.Charter() }
 
+// shardOf returns the shard whose log has a stream, or nil if the stream is not this server's.
+func (n *Node) shardOf(stream chain.Stream) *shard {
+	if stream.Server != n.signer.Member {
+		return nil
+	}
+	return n.byShard[stream.Shard]
+}
+
+// inBackground reads the disk as it is now, on another goroutine. What the work returns runs on this one.
+func (n *Node) inBackground(work func(storage.Reader) func()) {
+	view := n.Disk.View()
+	n.Host.Go(func() func() {
+		defer view.Close()
+		return work(view)
+	})
+}
+
 // fail stops the Node: it signs nothing more, and Seal returns the error.
 func (n *Node) fail(err error) {
 	if n.err == nil {

@@ -184,7 +184,8 @@ func (n *Node) relayed(from transport.Peer, call *frame.Call) {
 			others += relaySize(&r.call)
 		}
 	}
-	if v := s.replica.View(); from.Member == call.Request.Client && others < maxRelays && v.Lead != replica.NoSeat && v.Lead != s.seat {
+	v := s.replica.View()
+	if follows := v.Lead != replica.NoSeat && v.Lead != s.seat; follows && from.Member == call.Request.Client && others < maxRelays {
 		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.peerAt(v.Lead), since: n.Host.Now()})
 		n.activeAt = n.Host.Now()
 	}
@@ -280,7 +281,7 @@ func (s *shard) answerRelays(item *frame.Item) {
 // relayAnswered passes a receipt from the leader on to its client.
 func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
 	item := &p.Items[i]
-	if item.Reply == nil || !item.Whole || !slices.Contains(s.roster.Seats[:], from) || !slices.Contains(s.roster.Seats[:], item.Ack.Authenticator.Stream.Server) {
+	if byHolders := s.heldBy(from) && s.heldBy(item.Ack.Authenticator.Stream.Server); item.Reply == nil || !item.Whole || !byHolders {
 		return
 	}
 	request := digestOf(&item.Reply.Request)

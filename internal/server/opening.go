@@ -70,8 +70,8 @@ func (s *shard) stayed() bool {
 // reminded looks at a signature of this server's that a peer holds.
 func (n *Node) reminded(from charter.ID, f *frame.Reminder) {
 	signed := &f.Authenticator
-	s := n.byShard[signed.Stream.Shard]
-	if s == nil || !s.seated || signed.Stream.Server != n.signer.Member || f.Roster != s.roster.Number || !slices.Contains(s.roster.Seats[:], from) {
+	s := n.shardOf(signed.Stream)
+	if fromPeer := s != nil && s.seated && f.Roster == s.roster.Number && s.heldBy(from); !fromPeer {
 		return
 	}
 	_, last, known := s.log.Span(signed.Stream.ID())
@@ -190,7 +190,7 @@ func (s *shard) catchesUpToJoin(now time.Duration) bool {
 	w, since := s.n.witness, now-s.opening.askedAt
 	for i := range s.peers {
 		id := s.peers[i].server.id
-		if w.FarBehind(id, s.id) && since < desperate || w.Verifies(id, s.id) && since < maxWait {
+		if aboutToSkip, onItsWay := w.FarBehind(id, s.id) && since < desperate, w.Verifies(id, s.id) && since < maxWait; aboutToSkip || onItsWay {
 			return true
 		}
 	}
@@ -215,8 +215,9 @@ func (s *shard) rejoin(v *replica.View, now time.Duration) {
 		s.warnOfWaiver("two of its replicas have lost data")
 	}
 	for i := range s.peers {
-		peer, third := &s.peers[i], v.Peers[s.peers[1-i].seat]
-		if p := v.Peers[peer.seat]; (!p.Granted || third.Granted || third.Condemned || v.Farewell == peer.seat) && !p.Condemned && peer.server.upSince != 0 {
+		peer, p, third := &s.peers[i], v.Peers[s.peers[i].seat], v.Peers[s.peers[1-i].seat]
+		waitsOnlyForThird := p.Granted && !third.Granted && !third.Condemned && v.Farewell != peer.seat
+		if !waitsOnlyForThird && !p.Condemned && peer.server.upSince != 0 {
 			s.logEvent(replica.Rejoin, peer.seat)
 		}
 	}

@@ -35,14 +35,14 @@ func (n *Node) behind(now time.Duration) bool {
 
 func (n *Node) setPace(now time.Duration) {
 	if n.Pace != nil {
-		strained := n.witnessesBehind(now-n.lastTick) || n.behind(now)
+		strained := n.heedWitnesses(now-n.lastTick) || n.behind(now)
 		n.tickIn = n.nextTick(now)
 		n.Pace(Pace{TickIn: n.tickIn, Strained: strained})
 	}
 }
 
-// witnessesBehind reports whether to slow down for other servers' sake.
-func (n *Node) witnessesBehind(elapsed time.Duration) (slow bool) {
+// heedWitnesses charges the peers that say they are behind for the time that has passed, and reports whether to slow down for them.
+func (n *Node) heedWitnesses(elapsed time.Duration) (slow bool) {
 	var last *charter.Member
 	for _, p := range n.peers {
 		p.heeded = max(0, p.heeded-elapsed/heedShare)

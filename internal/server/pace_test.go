@@ -34,7 +34,7 @@ func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
 		}
 		var slow time.Duration
 		for range period / TickEvery {
-			if n.witnessesBehind(TickEvery) {
+			if n.heedWitnesses(TickEvery) {
 				slow += TickEvery
 			}
 		}

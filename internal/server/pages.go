@@ -65,9 +65,8 @@ func (n *Node) readPage(now time.Duration) {
 		return
 	}
 	p.reading = true
-	view, terms := n.Disk.View(), n.charter()
-	n.Host.Go(func() func() {
-		defer view.Close()
+	terms := n.charter()
+	n.inBackground(func(view storage.Reader) func() {
 		page := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
 		answer := &frame.Page{ID: ask.ID, Page: page.Append(nil)}
 		return func() {

@@ -76,6 +76,8 @@ func (p *peerServer) exposed() bool           { return p.n.disputes.State(p.id) 
 func (p *peerServer) trusted() bool           { return p.n.trusts(p.id) }
 func (p *peerServer) usable() bool            { return p.upSince != 0 && !p.shunned() }
 
+func (p *peerServer) dependable() bool { return p.usable() && p.trusted() }
+
 // unsteady reports whether the peer's feed is likely to reach its other witness late, or not at all.
 func (p *peerServer) unsteady(now time.Duration) bool {
 	return p.upSince == 0 || now-p.upSince < steadyFor || p.recovering || p.behind
@@ -117,9 +119,9 @@ func (p *peerServer) silent(now time.Duration) bool {
 	return !p.heard(now) || p.pulse.active && now-p.heardAt > max(silentAfter, 3*p.pulse.worstGap)
 }
 
-// recovering reports whether some shard waits for a snapshot, or for this server's witness to catch up. One
-// rogue could keep a witness from that for ever, and so the server from leading, so it counts only for a while.
-func (n *Node) recovering(now time.Duration) bool {
+// timeRecovery times this server's witness while it catches up, and reports whether some shard waits for that or for a snapshot.
+// One rogue could keep a witness from it for ever, and so the server from leading, so it counts only for a while.
+func (n *Node) timeRecovery(now time.Duration) (recovering bool) {
 	fetching := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.snapshot.fetch != nil })
 	catchingUp := n.witness.CatchingUp()
 	if fetching || !catchingUp {
@@ -134,7 +136,7 @@ func (n *Node) wasPaused(now time.Duration) bool {
 }
 
 func (n *Node) ping(now time.Duration) {
-	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.recovering(now)
+	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.timeRecovery(now)
 	if active {
 		every = activePingEvery
 	}
@@ -193,19 +195,10 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 // returned repeats what a peer may have missed while it was away.
 func (n *Node) returned(p *peerServer) {
 	n.disputes.Retry(p.id)
-	n.eachSeatOf(p, func(s *shard, peer *peerReplica) {
-		peer.shown, peer.lagging = 0, lagging{}
-		s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
-	})
-}
-
-// eachSeatOf visits the replicas that a peer has beside this server's.
-func (n *Node) eachSeatOf(p *peerServer, visit func(*shard, *peerReplica)) {
 	for _, s := range n.shards {
-		for i := range s.peers {
-			if peer := &s.peers[i]; peer.server == p {
-				visit(s, peer)
-			}
+		if peer := s.peerOf(p.id); peer != nil && peer.server == p {
+			peer.shown, peer.lagging = 0, lagging{}
+			s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
 		}
 	}
 }

@@ -24,10 +24,10 @@ type returning struct {
 	ask        *frame.SegmentAsk // that waits for its certificate
 }
 
-// holdsBack keeps a request to skip until it can be answered cheaply, and reports whether it did.
-func (s *shard) holdsBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
+// holdBack keeps a request to skip until it can be answered cheaply, and reports whether it did.
+func (s *shard) holdBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
 	r, now := &peer.returning, s.n.Host.Now()
-	if !ask.Skip || ask.Stream != s.stream() || !s.seated || !s.third(peer).server.usable() {
+	if thirdCertifies := s.seated && s.third(peer).server.usable(); !ask.Skip || ask.Stream != s.stream() || !thirdCertifies {
 		return false
 	}
 	if r.chosenAt == 0 || now-r.chosenAt > closeEvery {

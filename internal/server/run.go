@@ -71,7 +71,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
 		Host: l, Backups: backups, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
-		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.load,
+		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.measureLoad,
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
 	})

@@ -27,14 +27,12 @@ func (s *shard) segmentAt(position uint64, last chain.Point) (start storage.Chec
 
 // askedForSegment queues a witness's request.
 func (n *Node) askedForSegment(from transport.Peer, ask *frame.SegmentAsk) {
-	s := n.byShard[ask.Stream.Shard]
-	if s == nil || ask.Stream.Server != n.signer.Member || !n.charter().MayRelease(s.id, from.Member) || n.disputes.Ended(from.Member) {
+	s := n.shardOf(ask.Stream)
+	if s == nil || !n.charter().MayRelease(s.id, from.Member) || n.disputes.Ended(from.Member) {
 		return
 	}
-	for i := range s.peers {
-		if peer := &s.peers[i]; peer.server.id == from.Member && s.holdsBack(peer, ask) {
-			return
-		}
+	if peer := s.peerOf(from.Member); peer != nil && s.holdBack(peer, ask) {
+		return
 	}
 	n.queueDemand(demand{from, wire.Sum(ask.Stream.Append(nil)), func(done func()) {
 		f, start, end := s.chooseSegment(ask)
@@ -64,7 +62,8 @@ func (s *shard) chooseSegment(ask *frame.SegmentAsk) (f *frame.Segment, start st
 	}
 	from, last := openings[blank].Position(), s.log.LastOf(wanted)
 	have, onLine := s.log.Find(ask.HaveStream)
-	if onLine = onLine && have >= blank && have <= wanted && ask.Have >= openings[have].Position() && ask.Have <= s.log.LastOf(have).Position; onLine {
+	onLine = onLine && have >= blank && have <= wanted && ask.Have >= openings[have].Position() && ask.Have <= s.log.LastOf(have).Position
+	if onLine {
 		from = ask.Have
 	}
 	f = new(frame.Segment)
@@ -76,7 +75,7 @@ func (s *shard) chooseSegment(ask *frame.SegmentAsk) (f *frame.Segment, start st
 	}
 	if f.Certificate != nil {
 		from = f.Certificate.Checkpoint.Position
-		for i := have + 1; onLine && i <= wanted && openings[i].Position() <= from && len(f.Openings) < frame.MaxOpenings; i++ {
+		for i := have + 1; onLine && i <= min(wanted, have+frame.MaxOpenings) && openings[i].Position() <= from; i++ {
 			f.Openings = append(f.Openings, frame.Opening{Handover: openings[i].Before.Position, Stream: openings[i].Stream})
 		}
 	}
@@ -112,32 +111,34 @@ type builtSegments struct {
 	bytes int
 }
 
-type builtSegment struct {
+// A segmentKey is what a segment is built from.
+type segmentKey struct {
 	shard             charter.Shard
 	start, end, after uint64
-	waiting           []func(*evidence.Segment)
-	segment           *evidence.Segment // nil until it is built
-	bytes             int
-	at                time.Duration
+}
+
+type builtSegment struct {
+	key     segmentKey
+	waiting []func(*evidence.Segment)
+	segment *evidence.Segment // nil until it is built
+	bytes   int
+	at      time.Duration
 }
 
 // buildSegment makes a segment self-contained, on another goroutine once all of it is committed, and
 // then calls done, with nil if it could not. With after, it leaves out what a witness that has verified
 // that far can do without, and so need not replay it.
 func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after uint64, done func(*evidence.Segment)) {
-	n, cache := s.n, &s.n.defence.built
-	for _, b := range cache.list {
-		if b.shard != s.id || b.start != start.Position || b.end != end.Position || b.after != after {
-			continue
-		}
-		if b.segment == nil {
+	n, cache, key := s.n, &s.n.defence.built, segmentKey{s.id, start.Position, end.Position, after}
+	if i := slices.IndexFunc(cache.list, func(b *builtSegment) bool { return b.key == key }); i >= 0 {
+		if b := cache.list[i]; b.segment == nil {
 			b.waiting = append(b.waiting, done)
 		} else {
 			done(b.segment)
 		}
 		return
 	}
-	b := &builtSegment{shard: s.id, start: start.Position, end: end.Position, after: after, waiting: []func(*evidence.Segment){done}}
+	b := &builtSegment{key: key, waiting: []func(*evidence.Segment){done}}
 	cache.list = append(cache.list, b)
 	s.log.Flush()
 	n.afterCommit = append(n.afterCommit, func() {
@@ -145,9 +146,8 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after ui
 			cache.finish(b, nil, n.Host.Now()) // dropped meanwhile
 			return
 		}
-		segment, view := s.signSegment(start, end, after), n.Disk.View()
-		n.Host.Go(func() func() {
-			defer view.Close()
+		segment := s.signSegment(start, end, after)
+		n.inBackground(func(view storage.Reader) func() {
 			if err := n.fill(segment, view, start, after); err != nil {
 				n.Logger.Error("cannot show a segment of the log", "shard", s.id, "position", start.Position, "error", err)
 				segment = nil

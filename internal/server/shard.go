@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -63,6 +64,19 @@ func (s *shard) peerAt(seat replica.Seat) *peerReplica {
 	}
 	return &s.peers[1]
 }
+
+// peerOf returns a server's replica, or nil if it is neither peer.
+func (s *shard) peerOf(id charter.ID) *peerReplica {
+	for i := range s.peers {
+		if s.peers[i].server.id == id {
+			return &s.peers[i]
+		}
+	}
+	return nil
+}
+
+// heldBy reports whether a server has one of the seats.
+func (s *shard) heldBy(id charter.ID) bool { return slices.Contains(s.roster.Seats[:], id) }
 
 // stream returns the stream that is being written.
 func (s *shard) stream() chain.Stream { return s.streamAt(s.log.Head.Position) }

@@ -120,7 +120,7 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	} else if s != nil {
 		f = &s.snapshot
 	}
-	if f == nil || f.fetch == nil || from != f.from && from != f.before {
+	if asked := f != nil && f.fetch != nil && (from == f.from || from == f.before); !asked {
 		return
 	}
 	before := string(f.fetch.Want())
@@ -144,13 +144,11 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 // supply sends a part of a snapshot to a peer replica, or to its successor.
 func (n *Node) supply(to transport.Peer, ask *frame.SnapshotAsk) {
 	s := n.byShard[ask.Shard]
-	if s == nil || !slices.Contains(s.roster.Seats[:], to.Member) && findSuccessor(s.successors, to.Member) == nil || n.disputes.Shunned(to.Member) {
+	if entitled := s != nil && (s.heldBy(to.Member) || findSuccessor(s.successors, to.Member) != nil); !entitled || n.disputes.Shunned(to.Member) {
 		return
 	}
-	for i := range s.peers {
-		if peer := &s.peers[i]; peer.server.id == to.Member {
-			peer.offers.asked(storage.WantedRoot(ask.Want), n.Host.Now())
-		}
+	if peer := s.peerOf(to.Member); peer != nil {
+		peer.offers.asked(storage.WantedRoot(ask.Want), n.Host.Now())
 	}
 	p := n.peer(to.Member)
 	// An ask that is repeated takes the place of the last, or a slow disk would be given ever more to read.
@@ -166,11 +164,10 @@ func (n *Node) supplyNext(p *peerServer) {
 	if p.supplying == maxSupplying || len(p.asks) == 0 {
 		return
 	}
-	ask, view := p.asks[0], n.Disk.View()
+	ask := p.asks[0]
 	p.asks = p.asks[1:]
 	p.supplying++
-	n.Host.Go(func() func() {
-		defer view.Close()
+	n.inBackground(func(view storage.Reader) func() {
 		part := storage.Supply(view, ask.Shard, ask.Want)
 		return func() {
 			n.send(p.address(), &frame.SnapshotPart{Shard: ask.Shard, Part: part})

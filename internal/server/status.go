@@ -53,7 +53,7 @@ func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 		// To name the issuer would have the firms waive a server that may have the only good copy.
 		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.peers[i].server.id, s.id)
 		unpaired := p.Granted && other.Granted || s.n.witness.HoldsGrant(s.peers[1-i].server.id, s.id)
-		if ungranted || lost && p.Lost || !lost && unpaired {
+		if grantFails := lost && p.Lost || !lost && unpaired; ungranted || grantFails {
 			waits = append(waits, frame.Wait{Shard: s.id, For: s.peers[i].server.id, Lost: lost})
 		}
 	}

@@ -50,8 +50,8 @@ type leftOut struct {
 // watchThird deposes a leader that leaves the third replica out, and reports whether it did.
 func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
 	l, theirs := &third.leftOut, s.n.witness.Replica(third.server.id, s.id)
-	switch {
-	case theirs == nil || third.server.returning(now) || s.ignores(third, now) || theirs.Committed().Index >= v.Commit:
+	switch behind := theirs != nil && theirs.Committed().Index < v.Commit; {
+	case !behind || third.server.returning(now) || s.ignores(third, now):
 		*l = leftOut{}
 	case l.since == 0 || theirs.Committed().Index != l.commit || v.Term != l.term:
 		*l = leftOut{v.Term, theirs.Committed().Index, now}
@@ -120,7 +120,7 @@ func (s *shard) followed(v *replica.View, i int) bool {
 // lacks, completes a move, and hands leadership back to seat 0.
 func (s *shard) lead(v *replica.View, now time.Duration) {
 	if v.Quick != replica.NoSeat {
-		if p := s.peerAt(v.Quick).server; v.Owed != 0 && v.Owed == s.owed || !p.usable() || p.leaving {
+		if p, slow := s.peerAt(v.Quick).server, v.Owed != 0 && v.Owed == s.owed; slow || !p.usable() || p.leaving {
 			s.logEvent(replica.Canvass, 0)
 		}
 	}
@@ -135,7 +135,8 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		if peer.offers.rations(now) && peer.server.usable() {
 			s.rationed, s.ration = true, rationedWeight
 		}
-		if p.Match == v.Last && p.Commit == v.Commit || p.Match != l.match || p.Commit != l.commit || l.resendAt == 0 {
+		hasAll, advanced := p.Match == v.Last && p.Commit == v.Commit, p.Match != l.match || p.Commit != l.commit
+		if hasAll || advanced || l.resendAt == 0 {
 			*l = lagging{match: p.Match, commit: p.Commit, resendAt: now + resendAfter}
 			if p.Match == v.Last && p.Commit > 0 && s.replica.Vacating() == nil {
 				l.resendAt = now + commitAfter
@@ -155,16 +156,21 @@ func (s *shard) lead(v *replica.View, now time.Duration) {
 		s.logEvent(replica.Tick, 0)
 	}
 
-	switch first := s.peerAt(0); {
+	switch {
 	case s.replica.Vacating() != nil && !s.vacates(s.seat):
 		s.certify(v, now)
 	case s.yields(s.seat):
 		s.passLead(v, now)
 	case s.n.charter().Member(s.roster.Seats[0]).Standing != charter.Active: // it would only hand back
 	// Leadership is spread evenly when seat 0 leads.
-	case s.seat != 0 && now >= s.transferAt && first.server.fitToLead(now) && v.Peers[0].Match+replica.MaxRequests >= v.Last && s.mayLead(first, v):
+	case s.seat != 0 && now >= s.transferAt && s.readyToLead(s.peerAt(0), v, now):
 		s.handBack(v, now)
 	}
+}
+
+// readyToLead is mayLead for a handover that can wait until the follower has caught up.
+func (s *shard) readyToLead(peer *peerReplica, v *replica.View, now time.Duration) bool {
+	return peer.server.fitToLead(now) && v.Peers[peer.seat].Match+replica.MaxRequests >= v.Last && s.mayLead(peer, v)
 }
 
 // handBack offers the lead to seat 0, and less often each time that it comes straight back. A rogue that
@@ -214,10 +220,11 @@ func (s *shard) follow(v *replica.View, leader *peerReplica, now time.Duration) 
 	// that does not hand over would keep its seat.
 	lawful := v.Enacted == s.replica.Edition().Version || v.Commit < v.Last || v.BelowFloor || v.Offer != nil
 	lawful = lawful && !s.yields(leader.seat) && !s.outdated(leader)
+	fit := leader.server.trusted() && lawful
 	switch {
 	case leader.server.silent(now), leader.server.shunned():
 		s.logEvent(replica.Forget, 0)
-	case leader.server.usable() && (leader.server.trusted() && lawful || !third.usable() || !third.trusted()):
+	case leader.server.usable() && (fit || !third.dependable()):
 		s.deposeAt, s.deposeWait = 0, 0
 	case s.deposeAt == 0:
 		s.deposeAt = max(now, leader.server.upSince+deposeAfter) + time.Duration(1+s.seat)*2*campaignStep
@@ -241,7 +248,8 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	for i := range s.peers {
 		peer := &s.peers[i]
 		if peer.server.usable() && !s.n.witness.FarBehind(peer.server.id, s.id) { // or else its answer would wait
-			if usable++; peer.seat < s.seat && peer.server.trusted() && !peer.server.leaving && !peer.server.silent(now) {
+			usable++
+			if willStand := peer.server.trusted() && !peer.server.leaving && !peer.server.silent(now); willStand && peer.seat < s.seat {
 				ahead++
 			}
 		}
@@ -262,7 +270,7 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 	// Below its floor it cannot stand. But a floor from a seat that is proven guilty can be replaced, and the local event asks for that.
 	condemned := v.Peers[s.peers[0].seat].Condemned || v.Peers[s.peers[1].seat].Condemned
 	mayStand, mayAsk := !v.BelowFloor && s.holdsMark(), v.BelowFloor && condemned
-	if now >= s.campaignAt && usable > 0 && (mayStand || mayAsk) && !s.n.leaving() {
+	if due := now >= s.campaignAt && usable > 0 && !s.n.leaving(); due && (mayStand || mayAsk) {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.logEvent(replica.Campaign, 0)
 	}
@@ -277,7 +285,6 @@ func (s *shard) holdsMark() bool {
 
 // bars reports whether a candidate is to go without this replica's vote.
 func (s *shard) bars(peer *peerReplica, now time.Duration) bool {
-	third := s.third(peer).server
-	noChoice := !third.usable() || !third.trusted() || s.leaderlessSince != 0 && now-s.leaderlessSince > desperate
+	noChoice := !s.third(peer).server.dependable() || s.leaderlessSince != 0 && now-s.leaderlessSince > desperate
 	return (!peer.server.trusted() || s.yields(peer.seat)) && !noChoice
 }

@@ -34,8 +34,9 @@ func (w *watched) answered(position uint64) {
 func (s *shard) watchSent(now time.Duration) {
 	for i := range s.peers {
 		peer := &s.peers[i]
+		w := peer.sent
 		// A seal is made at the end of its moment, which a paused server may not have reached.
-		if w := peer.sent; w.position != 0 && now-w.at > s.n.charter().Limits().Patience/3 && w.seal.Server != 0 && !peer.server.challenged {
+		if sealed := w.position != 0 && w.seal.Server != 0; sealed && now-w.at > s.n.charter().Limits().Patience/3 && !peer.server.challenged {
 			peer.sent = watched{}
 			s.challenge(peer.server, w.posted)
 		}

@@ -97,7 +97,8 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes turns
 	for ; len(turns) > 0; turns = turns[1:] {
 		h := turns[0].shard
-		if v := turns[0].full; v != nil && !v.silent && !v.open(now) || h.down && now < h.tryAt {
+		full := turns[0].full
+		if stillFull := full != nil && !full.silent && !full.open(now); stillFull || h.down && now < h.tryAt {
 			s.backlogged = append(s.backlogged, turns[0])
 			continue
 		}
@@ -105,8 +106,11 @@ func (s *Session) pick(now time.Duration) []*call {
 		if h.down {
 			h.tryAt, most = now+downGap, 1
 		}
-		for len(h.backlog) > 0 && len(sending)-before < most && (h.backlog[0].done == nil || v.open(now)) {
+		for len(h.backlog) > 0 && len(sending)-before < most {
 			c := h.backlog[0]
+			if c.done != nil && !v.open(now) {
+				break
+			}
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
 				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+firstWait<<min(c.timeouts, 3)
 				if s.activate(c); c.detour {
@@ -134,8 +138,10 @@ func (s *Session) tickBacklogs(now time.Duration) {
 			continue
 		}
 		c := d.call
-		if c.done != nil && (now >= c.deadline || s.shed(c, now)) {
+		if c.done != nil && now >= c.deadline {
 			s.giveUp(c)
+		} else if c.done != nil {
+			s.shed(c, now)
 		}
 		if d.lookAt = min(c.deadline, now+lookEvery); now < c.shedAt {
 			d.lookAt = c.shedAt

@@ -87,6 +87,9 @@ func (c *call) key() callKey {
 	return callKey{c.shard.id, c.request.Nonce, c.request.Session, c.request.Seq}
 }
 
+// inDoubt reports whether the call is a write that may have applied.
+func (c *call) inDoubt() bool { return c.sent && c.request.Op != replica.Get }
+
 // backOff counts a refusal, and puts off the next attempt for longer with each.
 func (c *call) backOff(now time.Duration) {
 	c.actAt = now + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
@@ -218,7 +221,7 @@ func (s *Session) finish(c *call, result *Result, err error) {
 
 func (s *Session) giveUp(c *call) {
 	kind := ErrRefused
-	if c.request.Op != replica.Get && c.sent {
+	if c.inDoubt() {
 		kind = ErrUnknown
 	}
 	s.finish(c, nil, fmt.Errorf("%w (shard %d: %s)", kind, c.shard.id, c.why))
@@ -249,7 +252,7 @@ func (s *Session) tickCalls(now time.Duration) {
 	for _, c := range s.active {
 		switch {
 		case c.done == nil:
-		case s.turnedAway(c, now):
+		case s.endIfTurnedAway(c, now):
 			s.retry(c, now)
 		case now >= c.deadline:
 			s.giveUp(c)

@@ -123,7 +123,7 @@ func (s *Session) prune(v *server, now time.Duration) {
 				return h.left == 1
 			})
 		}
-		if q.listed = len(q.held) > 0; !q.sighted.queues[0].listed && !q.sighted.queues[1].listed {
+		if q.listed = len(q.held) > 0; !q.sighted.listed() {
 			delete(s.ledger.streams, q.sighted.stream)
 		}
 		return !q.listed

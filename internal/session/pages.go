@@ -9,18 +9,9 @@ import (
 // AskPage asks a server for a page of a shard. It calls done with the answer, which is unchecked,
 // unless forget is called first.
 func (s *Session) AskPage(server charter.ID, shard charter.Shard, ask *export.Ask, done func(page []byte)) (forget func()) {
-	key := versionsAsk{server, s.Host.Random()}
-	s.pages[key] = done
+	key := askKey{server, s.Host.Random()}
 	s.send(server, &frame.PageAsk{ID: key.id, Shard: shard, Ask: *ask})
-	return func() { delete(s.pages, key) }
-}
-
-func (s *Session) shownPage(v *server, f *frame.Page) {
-	key := versionsAsk{v.id, f.ID}
-	if done := s.pages[key]; done != nil {
-		delete(s.pages, key)
-		done(f.Page)
-	}
+	return s.pages.await(key, done)
 }
 
 // Suppliers returns a shard's holders that are not shunned, in a random order, by whether they seem to be up.

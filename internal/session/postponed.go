@@ -12,7 +12,7 @@ import (
 // way to each old position. So of the span that it has put off the client reports one receipt, and the
 // others a slice at a time as they come out of that span.
 
-// oldEntriesEach is how many entries of its record a witness is made to hash in one round, for all its streams.
+// oldEntriesEach is how many entries of its verified log a witness is made to hash in one round, for all its streams.
 const oldEntriesEach = 1 << 16
 
 // postponed is the state of a queue from the verdict Later until its old receipts are settled.
@@ -43,9 +43,9 @@ func (v *server) entriesEach() uint64 {
 	return oldEntriesEach / uint64(max(draining, 1))
 }
 
-// dueSightings returns the receipts to report now, in sightings. The old ones of a queue that is
-// draining lie within so many entries.
-func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*heldReceipt) {
+// takeSightings begins a round of reports, and returns the receipts that are due, in sightings. The old ones
+// of a queue that is draining lie within so many entries.
+func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*heldReceipt) {
 	later := &q.later
 	later.probe, later.since = nil, now
 	var due, old []*heldReceipt
@@ -72,13 +72,13 @@ func (q *queue) dueSightings(now time.Duration, entries uint64) (list [][]*heldR
 	} else {
 		later.Span, later.draining = frame.Span{}, len(old) > 0 || later.Through != 0
 	}
-	list = slices.AppendSeq(list, slices.Chunk(later.nextSlice(old, entries), frame.MaxOldPositions))
+	list = slices.AppendSeq(list, slices.Chunk(later.takeSlice(old, entries), frame.MaxOldPositions))
 	return append(list, q.sightings(due, now)...)
 }
 
-// nextSlice returns the old receipts whose turn it is. They take turns so that a server cannot
+// takeSlice returns the old receipts whose turn it is. They take turns so that a server cannot
 // hold them all up with one that is never settled.
-func (p *postponed) nextSlice(old []*heldReceipt, entries uint64) []*heldReceipt {
+func (p *postponed) takeSlice(old []*heldReceipt, entries uint64) []*heldReceipt {
 	if len(old) == 0 {
 		return nil
 	}

@@ -105,6 +105,13 @@ type sighted struct {
 	queues [2]queue
 }
 
+// listed reports whether either witness lists its queue. The ledger keeps the stream for as long.
+func (t *sighted) listed() bool { return t.queues[0].listed || t.queues[1].listed }
+
+func (t *sighted) isCurrent(stream chain.Stream) bool {
+	return t != nil && t.stream == stream && t.listed()
+}
+
 // A queue is the receipts of one stream that wait for one of its witnesses.
 type queue struct {
 	sighted *sighted
@@ -181,8 +188,8 @@ func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64,
 
 func (s *Session) sighted(stream chain.Stream) *sighted {
 	h := s.shards[stream.Shard]
-	if h != nil && h.sighted != nil && h.sighted.stream == stream && (h.sighted.queues[0].listed || h.sighted.queues[1].listed) {
-		return h.sighted // the ledger keeps it until neither is listed
+	if h != nil && h.sighted.isCurrent(stream) {
+		return h.sighted
 	}
 	t := s.ledger.streams[stream]
 	if t == nil {

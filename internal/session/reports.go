@@ -77,7 +77,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	var positions int
 	entries := v.entriesEach()
 	for _, q := range v.queues {
-		for _, chunk := range q.dueSightings(now, entries) {
+		for _, chunk := range q.takeSightings(now, entries) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return

@@ -73,8 +73,8 @@ type Session struct {
 	shelving
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
-	versions  map[versionsAsk]func(*frame.Versions)
-	pages     map[versionsAsk]func([]byte)
+	versions  asks[*frame.Versions]
+	pages     asks[[]byte]
 	inquireAt time.Duration
 	inquired  int
 	// OnStatus, if set, is called after each server's answer to a Poll.
@@ -111,8 +111,7 @@ func New(cfg Config) (*Session, error) {
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		byID:  map[charter.ID]*server{},
-		heads: map[headAsk]*chain.Authenticator{}, versions: map[versionsAsk]func(*frame.Versions){},
-		pages: map[versionsAsk]func([]byte){},
+		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, pages: asks[[]byte]{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -191,9 +190,9 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 			s.OnStatus()
 		}
 	case *frame.Versions:
-		s.shownVersions(v, f)
+		s.versions.answer(askKey{v.id, f.ID}, f)
 	case *frame.Page:
-		s.shownPage(v, f)
+		s.pages.answer(askKey{v.id, f.ID}, f.Page)
 	case *frame.Tip:
 		s.shownHead(v, &f.Authenticator)
 	}

@@ -26,7 +26,7 @@ func (f *flow) steady(now time.Duration) bool {
 // noteFlow counts a success, or a write for which a shard had no room.
 func (s *Session) noteFlow(id charter.Shard, v *server, reply *replica.Reply) {
 	atWork := reply.Status.Succeeded() || reply.Status == replica.Busy && reply.Request.Op != replica.Get
-	if !atWork || int(id) >= len(s.shards) || s.shards[id] == nil || !slices.Contains(s.shards[id].seats[:], v.id) {
+	if used := int(id) < len(s.shards) && s.shards[id] != nil; !atWork || !used || !slices.Contains(s.shards[id].seats[:], v.id) {
 		return
 	}
 	f := &s.shards[id].flow
@@ -36,9 +36,9 @@ func (s *Session) noteFlow(id charter.Shard, v *server, reply *replica.Reply) {
 	f.last = v.heardAt
 }
 
-// shed reports whether to give up a call that waits for an overloaded server.
+// shed gives up a call if it waits for an overloaded server, and reports whether it did.
 func (s *Session) shed(c *call, now time.Duration) bool {
-	if c.at != nil || c.sent && c.request.Op != replica.Get || now < c.shedAt {
+	if c.at != nil || c.inDoubt() || now < c.shedAt {
 		return false
 	}
 	v := s.server(c.shard.seats[c.shard.leader])
@@ -47,15 +47,14 @@ func (s *Session) shed(c *call, now time.Duration) bool {
 		return false
 	}
 	c.why = s.name(v) + overloaded
+	s.giveUp(c)
 	return true
 }
 
 // retry has a call sent again, unless it is to be shed.
 func (s *Session) retry(c *call, now time.Duration) {
 	s.relay(c, now)
-	if s.shed(c, now) {
-		s.giveUp(c)
-	} else {
+	if !s.shed(c, now) {
 		s.enqueue(c)
 	}
 }

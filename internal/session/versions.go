@@ -5,19 +5,33 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 )
 
-// A versionsAsk names an ask that is not answered yet.
-type versionsAsk struct {
+// An askKey names an ask that is not answered yet.
+type askKey struct {
 	server charter.ID
 	id     uint64
+}
+
+// asks holds what to do with each answer of one kind that is awaited.
+type asks[T any] map[askKey]func(T)
+
+func (a asks[T]) await(key askKey, done func(T)) (forget func()) {
+	a[key] = done
+	return func() { delete(a, key) }
+}
+
+func (a asks[T]) answer(key askKey, answer T) {
+	if done := a[key]; done != nil {
+		delete(a, key)
+		done(answer)
+	}
 }
 
 // AskVersions sends a server the frame that ask makes for an ID, a VersionsAsk or a DiscardedAsk. It
 // calls done with the answer, unless forget is called first.
 func (s *Session) AskVersions(server charter.ID, ask func(id uint64) frame.Frame, done func(*frame.Versions)) (forget func()) {
-	key := versionsAsk{server, s.Host.Random()}
-	s.versions[key] = done
+	key := askKey{server, s.Host.Random()}
 	s.send(server, ask(key.id))
-	return func() { delete(s.versions, key) }
+	return s.versions.await(key, done)
 }
 
 // Holders returns a shard's servers that are not shunned: first its likely leader, and last any that is silent.
@@ -37,12 +51,4 @@ func (s *Session) Holders(id charter.Shard) []charter.ID {
 		}
 	}
 	return append(heard, silent...)
-}
-
-func (s *Session) shownVersions(v *server, f *frame.Versions) {
-	key := versionsAsk{v.id, f.ID}
-	if done := s.versions[key]; done != nil {
-		delete(s.versions, key)
-		done(f)
-	}
 }

@@ -75,7 +75,8 @@ func (s *Session) watch(now time.Duration) {
 	turns := min(maxTurns, (len(servers)+pollAtOnce-1)/pollAtOnce)
 	for i, id := range servers {
 		v := s.server(id)
-		if up := v.reachable(now); i%turns == s.turn%turns || up && v.silent || !up && v.heardAt > v.askedAt {
+		up := v.reachable(now)
+		if belied := up && v.silent || !up && v.heardAt > v.askedAt; belied || i%turns == s.turn%turns {
 			s.ask(v, now)
 		}
 	}

@@ -65,8 +65,8 @@ func (s *Session) land(c *call) {
 	}
 }
 
-// turnedAway ends a call's attempt if its server has said Busy of it.
-func (s *Session) turnedAway(c *call, now time.Duration) bool {
+// endIfTurnedAway ends a call's attempt if its server has said Busy of it.
+func (s *Session) endIfTurnedAway(c *call, now time.Duration) bool {
 	v := c.at
 	if v == nil || len(v.busy) == 0 {
 		return false

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -16,7 +15,8 @@ import (
 // accuse tries to prove a deviation from what the witness itself holds, with no help from the
 // accused. If it cannot, the segment that catching up asks for will show what happened.
 func (a *audit) accuse(now time.Duration) {
-	if now < a.accuseAt || a.inbox.first() == nil || a.replay.state == absent || !a.level() || !a.resident() {
+	hasReplay := a.replay.state != absent && a.level() && a.resident()
+	if now < a.accuseAt || a.inbox.first() == nil || !hasReplay {
 		return
 	}
 	s := a.suspectSegment()
@@ -24,9 +24,8 @@ func (a *audit) accuse(now time.Duration) {
 		return
 	}
 	a.accuseAt = now + accuseEvery
-	w, gate, view := a.w, a.gate, a.w.Disk.View()
-	w.World.Go(func() func() {
-		defer view.Close()
+	w, gate := a.w, a.gate
+	w.inBackground(func(view storage.Reader) func() {
 		recorder := storage.Recorder(view, gate.Shard)
 		if fillOutputs(s, gate, recorder) != nil {
 			return nil
@@ -53,13 +52,13 @@ func (a *audit) suspectSegment() *evidence.Segment {
 		before, ok := a.replayedHash(c.Position - 1)
 		hash, replayed := a.replayedHash(c.Position)
 		switch {
-		case replayed && hash == c.Hash && p.inadmissible != 0 && c.Position >= p.inadmissible:
+		case replayed && hash == c.Hash && !p.admissibleThrough(c.Position):
 			s := p.segmentThrough(c.Position)
 			s.End = c.authenticator()
 			return s
 		// An entry that follows the replayed chain, but is not what the replay put there.
 		// The replay stops only between steps, where no output is due.
-		case ok && c.entry != nil && hash != c.Hash && chain.Link(before, c.Position, wire.Sum(c.entry)) == c.Hash && !replica.KindOf(c.entry).IsInput():
+		case ok && hash != c.Hash && c.isOutputAfter(before):
 			s := p.segmentThrough(c.Position - 1)
 			s.Entries, s.End = append(s.Entries, c.entry), c.authenticator()
 			return s

@@ -39,8 +39,11 @@ func (s *stretch) from(position uint64) *evidence.Trail {
 	return &evidence.Trail{From: chain.Head{Position: position, Hash: links[0].Hash}, Digests: digestsOf(links[1:]), To: *s.end}
 }
 
-// forks exposes the server if a clean segment is at odds with the verified log at either's end.
-func (a *audit) forks(stretches []stretch) bool {
+// opensBlankLate reports whether a segment has entries before a blank opening. Nothing ties those to what follows.
+func opensBlankLate(p *evidence.Replay) bool { return p.Blank && p.Opened != p.Segment.First() }
+
+// exposeFork exposes the server if a clean segment is at odds with the verified log at either's end, and reports whether it is.
+func (a *audit) exposeFork(stretches []stretch) bool {
 	for _, s := range stretches {
 		for _, r := range a.verified.runs {
 			shared := min(s.end.Position, r.last.Position)
@@ -61,7 +64,7 @@ func (a *audit) forks(stretches []stretch) bool {
 // adopt goes on from the end of a clean segment, if it may, and reports whether it did.
 func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, openings []frame.Opening) bool {
 	s, stretches, tip := p.Segment, stretchesOf(p), a.verified.tip()
-	if a.forks(stretches) || p.Blank && p.Opened != s.First() || s.End.Stream.Number > a.target.stream.Number {
+	if a.exposeFork(stretches) || opensBlankLate(p) || s.End.Stream.Number > a.target.stream.Number {
 		return false
 	}
 	first, news := &stretches[0], tip == nil || tip.last.Head != s.End.Head()
@@ -179,10 +182,8 @@ func (a *audit) setTipAside(next origin) {
 func (a *audit) fillBefore(r *run, p *evidence.Replay) bool {
 	stretches := stretchesOf(p)
 	last := &stretches[len(stretches)-1]
-	if a.forks(stretches) || !last.covers(r.last.stream, r.first) || last.first == r.first || p.Blank && p.Opened != p.Segment.First() {
-		return false
-	}
-	if !a.hasRoom(len(stretches) - 1) {
+	leadsUp := last.covers(r.last.stream, r.first) && last.first != r.first && !opensBlankLate(p)
+	if a.exposeFork(stretches) || !leadsUp || !a.hasRoom(len(stretches)-1) {
 		return false
 	}
 	origin := r.origin

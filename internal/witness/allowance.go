@@ -30,8 +30,8 @@ func (l *allowance) has(cost int, now time.Duration) bool {
 // movesPerHash is how many elements of a queue are moved in the time of one hash.
 const movesPerHash = 8
 
-// mayMove pays for moving so many elements of a queue, and reports whether it could.
-func (l *allowance) mayMove(elements int, now time.Duration) bool {
+// payToMove pays for moving so many elements of a queue, and reports whether it could.
+func (l *allowance) payToMove(elements int, now time.Duration) bool {
 	cost := elements / movesPerHash
 	if cost > 0 && !l.has(0, now) {
 		return false

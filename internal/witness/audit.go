@@ -117,13 +117,23 @@ func (a *audit) level() bool {
 	return tip != nil && tip.last.stream == a.target.stream
 }
 
+// onItsWayTo reports whether a position is in the stream that is followed, beyond all that is verified.
+func (a *audit) onItsWayTo(stream chain.Stream, position uint64) bool {
+	return a.follows(stream) && (!a.level() || position > a.verified.tip().last.Position)
+}
+
+// current reports whether a stream is the one that a present peer writes, and the verified log has reached it.
+func (a *audit) current(stream chain.Stream) bool {
+	return a.present() && a.follows(stream) && a.level()
+}
+
 // hear takes in a pending authenticator that came from the server itself.
 func (a *audit) hear(c pendingAuth) {
 	a.heardAt = c.at
 	if c.message != nil {
 		a.shard.noteUrgency(c.message.Input.Message, c.at)
 	}
-	rejoins := c.message != nil && c.message.Input.Message.Type.Joins() && a.waived()
+	rejoins := c.message != nil && c.message.joins() && a.waived()
 	switch {
 	case c.stream == a.target.stream:
 	case c.stream.Number > a.target.stream.Number || rejoins:
@@ -157,7 +167,7 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 
 // compare sees to it that a pending authenticator meets the log, now or when the audit has come that far.
 func (a *audit) compare(c pendingAuth) {
-	if a.follows(c.stream) && (!a.level() || c.Position > a.verified.tip().last.Position) {
+	if a.onItsWayTo(c.stream, c.Position) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
@@ -277,7 +287,7 @@ func (a *audit) markVerified(to signature) {
 
 // deliver hands the server a verified message, unless it is late.
 func (a *audit) deliver(c *pendingAuth) {
-	if c.message == nil || !a.present() || !a.follows(c.stream) || !a.level() || c.Position <= a.replay.delivered {
+	if c.message == nil || !a.current(c.stream) || c.Position <= a.replay.delivered {
 		return
 	}
 	a.replay.delivered = c.Position
@@ -302,7 +312,7 @@ func (a *audit) deliver(c *pendingAuth) {
 
 // awaitThird has the entry that comes with the grant compared.
 func (a *audit) awaitThird() {
-	if signed, third := a.grant.third, a.third(); signed != nil && third != nil && signed.Stream.Server == third.server && signed.Stream.Shard == a.shard.id {
+	if signed, third := a.grant.third, a.third(); signed != nil && third != nil && third == a.w.find(signed.Stream.Server, signed.Stream.Shard) {
 		third.compare(pendingAuth{signature: signatureOf(signed), at: a.w.World.Now()})
 	}
 }
@@ -314,12 +324,16 @@ func (a *audit) tryGrant() {
 	}
 	m, third, v := a.grant.Input.Message, a.third(), a.own().View()
 	unpaired := !v.Waiting || m.Third == (chain.StreamID{}) || v.Peers[third.seat].Condemned || v.Farewell == a.seat && m.Joined
-	if signed := a.grant.third; unpaired || signed != nil && signed.Stream.ID() == m.Third && third.passesThrough(signed) {
-		grant := a.grant
-		a.grant = nil
-		a.w.journal.note(a)
-		a.w.Deliver(a.shard.id, grant)
+	grant := a.grant
+	if !unpaired {
+		if signed := grant.third; signed == nil || signed.Stream.ID() != m.Third || !third.passesThrough(signed) {
+			return
+		}
+		a.w.journal.note(third)
 	}
+	a.grant = nil
+	a.w.journal.note(a)
+	a.w.Deliver(a.shard.id, grant)
 }
 
 func (a *audit) passesThrough(signed *chain.Authenticator) bool {
@@ -328,11 +342,7 @@ func (a *audit) passesThrough(signed *chain.Authenticator) bool {
 		return false
 	}
 	hash, _, ok := a.verified.hashAt(r, signed.Position)
-	if ok && hash == signed.Hash() {
-		a.w.journal.note(a)
-		return true
-	}
-	return false
+	return ok && hash == signed.Hash()
 }
 
 // stop frees all that waits, and the replay. The verified log stays.
@@ -341,8 +351,8 @@ func (a *audit) stop() {
 	a.replay.feed.clear()
 	a.leaveTip()
 	a.replay.becomeAbsent()
-	a.grant, a.strays, a.catching.unanswered, a.catching.queued = nil, nil, false, false
-	a.endRequest()
+	a.grant, a.strays, a.catching.queued = nil, nil, false
+	a.setRequest(idle)
 }
 
 // leaveTip is called before the replay is given up. What it had beyond the tip is no longer known to be true.

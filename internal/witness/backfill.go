@@ -68,7 +68,7 @@ func (a *audit) nextGap(from uint64) (before, after *run) {
 // time: those in gaps, and those that it is about to skip to. Nobody need show it any of them meanwhile.
 func (a *audit) postponed(stream chain.Stream) frame.Span {
 	span := a.gaps(stream)
-	if a.present() && a.follows(stream) && a.level() && a.needsSegment() && a.replay.state != contradicted {
+	if a.current(stream) && a.needsSegment() && a.replay.state != contradicted {
 		reached := max(a.verified.tip().last.Position, a.replay.head.Position)
 		if signed := a.inbox.last().Position; signed > reached {
 			span = frame.Span{From: min(span.From, reached+1), Through: signed}
@@ -164,11 +164,15 @@ func (w *Witness) askForBackfill(now time.Duration) {
 	since := now + 1
 	for _, a := range w.audits {
 		before, after := a.nextGap(0)
-		if before == nil || after.loggedAt(before.last.Position) >= since || all.awaitsEnoughOf(a) || all.awaitsEnoughOf(a.third()) {
+		if before == nil || after.loggedAt(before.last.Position) >= since {
+			continue
+		}
+		if all.awaitsEnoughOf(a) || all.awaitsEnoughOf(a.third()) {
 			continue
 		}
 		b := all.of(a)
-		if b == nil && bytes <= maxBackfillBytes && a.mayBackfill(now, after) || slices.Contains(candidates, b) && b.mayAsk() {
+		mayBegin := b == nil && bytes <= maxBackfillBytes && a.mayBackfill(now, after)
+		if mayBegin || slices.Contains(candidates, b) && b.mayAsk() {
 			oldest, since = a, after.loggedAt(before.last.Position)
 		}
 	}
@@ -294,7 +298,9 @@ func (b *backfill) review(now time.Duration) {
 	}
 	for i, p := range b.replays {
 		// The third replica must not be able to hold this replay up, by its silence or by a feed that waits for this one.
-		if third := b.replays[1-i]; p != nil && p.state == awaitsThird && (!third.active() || third.state == awaitsThird || !b.audits[i].w.Reachable(third.stream.Server)) {
+		third := b.replays[1-i]
+		thirdGoesOn := third.active() && third.state != awaitsThird && b.audits[i].w.Reachable(third.stream.Server)
+		if p != nil && p.state == awaitsThird && !thirdGoesOn {
 			p.state = p.wantInline()
 		}
 	}
@@ -305,8 +311,10 @@ func (b *backfill) follow(a *audit, p *pastReplay, answer *frame.Backfill, now t
 	position := max(p.from, p.head.Position+1-uint64(len(p.links))) - 1
 	before, _ := a.nextGap(position)
 	switch {
+	case before == nil || a.over() || before.last.stream != p.stream:
+		p.finish(filled)
 	// Skips that came soon after each other are filled in one go, as only the first has records to start from.
-	case before == nil || a.over() || before.last.stream != p.stream || p.replica != nil && before.committed > position+frame.FarBehind:
+	case p.replica != nil && before.committed > position+frame.FarBehind:
 		p.finish(filled)
 	// Alone it would need the next gap inlined. It starts afresh once the other peer's is known.
 	case position >= p.gapEnd && before.committed > before.first && !b.replays[1-slices.Index(b.audits[:], a)].active():
@@ -314,7 +322,7 @@ func (b *backfill) follow(a *audit, p *pastReplay, answer *frame.Backfill, now t
 	case p.bytes() > maxPastBytes:
 		p.state = failed
 	case p.state != awaitsFeed:
-	case answer != nil && answer.From == p.from && answer.End.Stream == p.stream && answer.End.Position >= p.from:
+	case answer != nil && p.askedFor(answer):
 		p.state, p.answer, p.asks = hasFeed, answer, 0
 	case !a.w.Reachable(a.server):
 		p.state = needsFeed
@@ -335,9 +343,8 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 		}
 	}
 	all.current, all.working = b, true
-	replays, view, shard := b.replays, w.Disk.View(), b.audits[0].shard.id
-	w.World.Go(func() func() {
-		defer view.Close()
+	replays, shard := b.replays, b.audits[0].shard.id
+	w.inBackground(func(view storage.Reader) func() {
 		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
 		return func() {
 			done := w.World.Now()
@@ -357,7 +364,7 @@ func (w *Witness) backfillShare() float64 {
 // fillGap adds what a replay has verified to the verified log.
 func (a *audit) fillGap(p *pastReplay) {
 	s := p.verified
-	if p.verified = nil; a.forks([]stretch{*s}) {
+	if p.verified = nil; a.exposeFork([]stretch{*s}) {
 		p.state = failed
 		return
 	}

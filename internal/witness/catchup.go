@@ -29,14 +29,19 @@ type requestState byte
 
 const (
 	idle     requestState = iota
-	asked                 // it takes up part of the firm's quota from here on
+	asked                 // and its answer is awaited
+	overdue               // it may be made again, but a late answer is still taken
 	checking              // a worker is replaying the answer
 )
+
+// underWay reports whether a request in this state takes up part of its firm's quota.
+func (s requestState) underWay() bool { return s == asked || s == checking }
+
+func (s requestState) unanswered() bool { return s == asked || s == overdue }
 
 // catching is an audit's attempts to reach the pending authenticators in its inbox.
 type catching struct {
 	request       requestState
-	unanswered    bool          // the last request for a segment is, though its time may be up
 	queued        bool          // it awaits its turn
 	lacksRoot     bool          // the last segment or input could not be replayed on this server's records
 	progressAt    time.Duration // when the verified log last grew
@@ -95,7 +100,7 @@ func (a *audit) catchUp(now time.Duration) {
 	if c.request == asked && now-c.askedAt > patience/2 {
 		a.endRequest()
 	}
-	if c.queued = a.awaitsTurn(now); c.queued {
+	if c.queued = a.needsTurn(now) && !a.w.queueForTurn(a.shard, now); c.queued {
 		a.replay.feed.clear()
 		c.challengedAt = now
 		return
@@ -110,7 +115,7 @@ func (a *audit) catchUp(now time.Duration) {
 	case a.ready && canFollow:
 	case canFollow && !c.feedFails(now, patience):
 		a.askForFeed(now, waited)
-	case c.request == idle && now >= c.segmentAt && !a.canWait(now, waited):
+	case !c.request.underWay() && now >= c.segmentAt && !a.canWait(now, waited):
 		a.askForSegment(now)
 	}
 }
@@ -163,7 +168,7 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 
 // keepsUp reports whether the replay is following its feed, or may soon be.
 func (a *audit) keepsUp(now time.Duration) bool {
-	if a.catching.request != idle {
+	if a.catching.request.underWay() {
 		return a.replay.state != rootless && now-a.catching.askedAt < feedAskLater
 	}
 	return a.replay.state == following && a.level()
@@ -171,13 +176,14 @@ func (a *audit) keepsUp(now time.Duration) bool {
 
 // refeeding reports whether the audit is catching up, and so about to have more for the other's feed to point to.
 func (a *audit) refeeding(now time.Duration) bool {
-	return a.catching.request != idle || a.inbox.first() != nil && now-a.catching.refedAt < feedAskLater
+	return a.catching.request.underWay() || a.inbox.first() != nil && now-a.catching.refedAt < feedAskLater
 }
 
 // canWait reports whether to put off another segment for a replay that lacks only its root. That
 // may soon come, and the shard is not waiting if no message is, or if this replica is fetching a snapshot.
 func (a *audit) canWait(now, waited time.Duration) bool {
-	if a.replay.state != rootless || !a.resident() || !a.level() || a.awaitedByGrant() != 0 {
+	lacksOnlyRoot := a.replay.state == rootless && a.resident() && a.level()
+	if !lacksOnlyRoot || a.awaitedByGrant() != 0 {
 		return false
 	}
 	// A replica that has not joined would refuse any other message. The third's grant waits for this stream too.
@@ -196,7 +202,7 @@ func (a *audit) awaitedByGrant() uint64 {
 	if !a.present() || a.third().grant == nil {
 		return 0
 	}
-	if signed := a.third().grant.third; signed != nil && a.follows(signed.Stream) && (!a.level() || signed.Position > a.verified.tip().last.Position) {
+	if signed := a.third().grant.third; signed != nil && a.onItsWayTo(signed.Stream, signed.Position) {
 		return signed.Position
 	}
 	return 0
@@ -214,8 +220,8 @@ func (a *audit) askForSegment(now time.Duration) {
 		return
 	}
 	c.asking(now)
-	c.request, c.askedAt, c.unanswered = asked, now, true
-	a.quota.segments++
+	c.askedAt = now
+	a.setRequest(asked)
 	ask := &frame.SegmentAsk{Stream: a.target.stream, Need: a.inbox.needed(), AnyCertificate: a.takesAnyCertificate(a.verified.tip() == nil), Skip: a.farBehind(now)}
 	if position := a.awaitedByGrant(); position != 0 {
 		ask.Need, ask.Skip = min(ask.Need, position), false
@@ -228,17 +234,30 @@ func (a *audit) askForSegment(now time.Duration) {
 			// Each skip is a run, and the other witness can cause any number. The rest of the verified log is for restarts.
 			ask.Need, ask.Skip = tip.last.Position, false
 		}
-		if a.resident() && (a.replay.state == absent || a.replay.state == following && !a.level()) && !c.lacksRoot {
+		restarted := a.replay.state == absent || a.replay.state == following && !a.level() // this server, or that one
+		if a.resident() && restarted && !c.lacksRoot {
 			ask.Reach = a.own().View().RootIndex + rootsAhead*replica.RootEvery
 		}
 	}
 	a.w.send(a.server, ask)
 }
 
-func (a *audit) endRequest() {
-	if a.catching.request != idle {
-		a.catching.request = idle
+// setRequest makes every change to the state of the request, and so keeps the firm's quota in step.
+func (a *audit) setRequest(next requestState) {
+	if a.catching.request.underWay() {
 		a.quota.segments--
+	}
+	if a.catching.request = next; next.underWay() {
+		a.quota.segments++
+	}
+}
+
+// endRequest frees the request's part of the quota.
+func (a *audit) endRequest() {
+	if a.catching.request.unanswered() {
+		a.setRequest(overdue)
+	} else {
+		a.setRequest(idle)
 	}
 }
 
@@ -246,19 +265,15 @@ func (a *audit) endRequest() {
 func (w *Witness) Segment(from charter.ID, f *frame.Segment) {
 	stream := f.Segment.End.Stream
 	a := w.find(stream.Server, stream.Shard)
-	if a == nil || from != stream.Server || !a.catching.unanswered || f.Segment.Full == nil {
+	awaited := a != nil && from == stream.Server && a.catching.request.unanswered()
+	if !awaited || f.Segment.Full == nil {
 		return
 	}
-	if a.catching.request == idle { // it is late, but to ask again would cost both sides as much again
-		a.quota.segments++
-	}
-	a.catching.request, a.catching.unanswered = checking, false
+	a.setRequest(checking) // even if it is late, since to ask again would cost both sides as much again
 	if tip := a.verified.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
 		f.Segment.End = tip.last.authenticator()
 	}
-	view := w.Disk.View()
-	w.World.Go(func() func() {
-		defer view.Close()
+	w.inBackground(func(view storage.Reader) func() {
 		replay, err := replaySegment(w.Checker, f, view)
 		return func() {
 			a.endRequest()
@@ -288,8 +303,9 @@ func replaySegment(checker *chain.Checker, f *frame.Segment, view storage.Reader
 func (a *audit) checked(f *frame.Segment, replay *evidence.Replay, err error) {
 	c, clean := &a.catching, err == nil && replay.Guilt == nil
 	partial, asked := f.After != 0, !c.lacksRoot
+	resumes := partial && clean && a.passesTip(replay, f.After)
 	switch c.lacksRoot = false; {
-	case partial && clean && a.passesTip(replay, f.After) && a.adopt(replay, nil, nil):
+	case resumes && a.adopt(replay, nil, nil):
 	case partial && asked:
 		c.lacksRoot = true
 	case partial:

@@ -152,7 +152,7 @@ func (a *audit) dropReleased() {
 func (w *Witness) askedToRelease(signed *chain.Authenticator) {
 	id := signed.Stream.Shard
 	a := w.residentAudit(signed.Stream)
-	if a == nil && (w.isOutside(id) || w.shards[id] != nil && w.shards[id].seated) {
+	if a == nil && (w.isOutside(id) || w.seatedIn(id)) {
 		a = w.auditOf(signed.Stream.Server, id)
 	}
 	if a == nil || a.over() {

@@ -11,7 +11,7 @@ import (
 
 // A witness challenges a server for three reasons, the most pressing first. Asking gets it no nearer
 // to an authenticator that the server has signed. Somebody has brought an authenticator that the
-// record has no place for. Or it has skipped some history, and has yet to replay that.
+// verified log has no place for. Or it has skipped some history, and has yet to replay that.
 //
 // An answer is a whole segment, so only one challenge to each server is open at a time. If that
 // goes unanswered the server is suspected, which a second would add nothing to.
@@ -29,7 +29,8 @@ const maxStrays = 16
 // addStray keeps a pending authenticator that the verified log may come to cover, or else that the server must account for.
 func (a *audit) addStray(c pendingAuth) {
 	known := slices.ContainsFunc(a.strays, func(s pendingAuth) bool { return s.Head == c.Head })
-	if place, _ := a.locate(c.stream, c.Position); known || len(a.strays) >= maxStrays || place == released || !a.resident() {
+	place, _ := a.seek(c.stream, c.Position)
+	if needless := known || place == released || !a.resident(); needless || len(a.strays) >= maxStrays {
 		return
 	}
 	c.message, c.entry, c.payer = nil, nil, nil
@@ -69,9 +70,6 @@ func (a *audit) mayChallenge() bool { return !a.w.challenges.open[a.server] && !
 // challenge demands the segment that follows a position, on the way to a signature.
 func (a *audit) challenge(target chain.Authenticator, from uint64, answered func(*evidence.Answer, *evidence.Replay)) {
 	w := a.w
-	if w.challenges.open == nil {
-		w.challenges.open = map[charter.ID]bool{}
-	}
 	w.challenges.open[a.server] = true
 	ch := &evidence.Challenge{Accused: a.server, Shard: a.shard.id, Audit: &evidence.AuditDemand{Target: target, From: from}}
 	w.Disputes.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
@@ -116,7 +114,8 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	if a.w.Reachable(a.server) {
 		wait *= 4
 	}
-	if c.stalledAt == 0 || a.inbox.first() == nil || now < max(c.stalledAt, c.challengedAt)+wait || c.request == checking || !a.mayChallenge() {
+	stalled := c.stalledAt != 0 && a.inbox.first() != nil && c.request != checking
+	if !stalled || now < max(c.stalledAt, c.challengedAt)+wait || !a.mayChallenge() {
 		return false
 	}
 	from, stream := uint64(0), a.target.stream
@@ -129,7 +128,7 @@ func (a *audit) challengeStall(now time.Duration) bool {
 		}
 		c.challengedAt = a.w.World.Now()
 		// A server that has left is not told that its disk is old, so it will never show a line that can be followed.
-		if p != nil && !a.present() && a.resident() && a.target.stream == stream {
+		if left := !a.present() && a.resident(); p != nil && left && a.target.stream == stream {
 			a.endStream(stream)
 		}
 	})
@@ -142,7 +141,7 @@ func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
 	switch waited := now - c.at; {
 	case waited < strayWait, a.catching.queued, a.gaps(c.stream).Holds(c.Position):
 		return false
-	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.follows(c.stream) && a.level() && c.Position > a.verified.tip().last.Position && a.w.Reachable(a.server):
+	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.level() && a.onItsWayTo(c.stream, c.Position) && a.w.Reachable(a.server):
 		if a.w.Reachable(a.server) { // it has that long from its return
 			waited = now - max(c.at, a.catching.unreachableAt)
 		}
@@ -168,7 +167,7 @@ func (a *audit) challengeStray(now time.Duration) bool {
 	}
 	a.challenge(stray.authenticator(), stray.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
 		if p != nil {
-			a.forks(stretchesOf(p))
+			a.exposeFork(stretchesOf(p))
 		}
 	})
 	return true
@@ -181,12 +180,15 @@ func (a *audit) challengeSkipped(time.Duration) bool {
 	for i < len(a.verified.runs) && (!a.verified.runs[i].incomplete() || a.backfillable(i)) {
 		i++
 	}
-	if i == len(a.verified.runs) || a.quota.segments > 0 || !a.mayChallenge() || a.present() && !a.w.Reachable(a.server) {
+	if i == len(a.verified.runs) {
+		return false
+	}
+	if away := a.present() && !a.w.Reachable(a.server); away || a.quota.segments > 0 || !a.mayChallenge() {
 		return false
 	}
 	r := a.verified.runs[i]
 	a.challenge(r.last.authenticator(), r.first-1, func(_ *evidence.Answer, p *evidence.Replay) {
-		if slices.Contains(a.verified.runs, r) && r.incomplete() && (p == nil || !a.fillBefore(r, p)) {
+		if stillWanted := slices.Contains(a.verified.runs, r) && r.incomplete(); stillWanted && (p == nil || !a.fillBefore(r, p)) {
 			r.origin = beginning
 		}
 		a.verified.changed = true

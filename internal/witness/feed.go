@@ -222,7 +222,7 @@ func parseRun(items []fed, run []byte, witness replica.Seat, salt uint32, room i
 		case formLiteral:
 			item.readLiteral(r)
 		}
-		if r.Err() != nil || gap == 0 || in.Kind == 0 || in.Seat == replica.NoSeat {
+		if malformed := gap == 0 || in.Kind == 0 || in.Seat == replica.NoSeat; malformed || r.Err() != nil {
 			break
 		}
 		if size += itemBytes + 256*len(in.Requests); in.Message != nil {

@@ -62,6 +62,10 @@ const (
 
 func (q *feedQueue) empty() bool { return len(q.runs) == 0 }
 
+func (q *feedQueue) full() bool {
+	return len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.quota.bytes > q.quota.maxBytes
+}
+
 // reaches reports whether the first run begins at or before a position.
 func (q *feedQueue) reaches(position uint64) bool {
 	return !q.empty() && q.runs[0].items[0].position <= position
@@ -69,7 +73,7 @@ func (q *feedQueue) reaches(position uint64) bool {
 
 // add parses a run and queues it, as far as there is room.
 func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.Duration) []fed {
-	for !q.empty() && (len(q.runs) >= maxQueuedRuns || q.bytes > maxQueuedBytes || q.quota.bytes > q.quota.maxBytes) {
+	for !q.empty() && q.full() {
 		if !q.quota.allowance.has(0, now) {
 			return nil
 		}
@@ -85,7 +89,7 @@ func (q *feedQueue) add(run []byte, witness replica.Seat, salt uint32, now time.
 	if i > 0 && q.runs[i-1].items[0].position >= items[0].position { // it is fed again, and is the better one to try
 		i = sort.Search(i, func(i int) bool { return q.runs[i].items[0].position >= items[0].position })
 	}
-	if !q.quota.allowance.mayMove(len(q.runs)-i, now) {
+	if !q.quota.allowance.payToMove(len(q.runs)-i, now) {
 		return nil
 	}
 	q.runs = slices.Insert(q.runs, i, queuedRun{items, items, bytes})

@@ -7,6 +7,8 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A signature is a server's on one position. Most are never shown to anyone, so they stay inside
@@ -57,6 +59,11 @@ type pendingAuth struct {
 // size is about the memory that the authenticator keeps alive, but for its parcel.
 func (c *pendingAuth) size() int { return 512 + len(c.entry) }
 
+// isOutputAfter reports whether the authenticator came with its entry, and that is an output which follows a hash.
+func (c *pendingAuth) isOutputAfter(prev wire.Hash) bool {
+	return c.entry != nil && chain.Link(prev, c.Position, wire.Sum(c.entry)) == c.Hash && !replica.KindOf(c.entry).IsInput()
+}
+
 // A pin counts the pending authenticators that keep one parcel alive, with its seal and all its values. The
 // firm's quota bears the whole parcel for as long as there is any.
 type pin struct{ pending, bytes int }
@@ -104,7 +111,7 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 			b.count(known, +1)
 		}
 	case len(b.pending) > 0 && (len(b.pending) >= maxPending || b.quota.bytes >= b.quota.maxBytes):
-	case payer.mayMove(len(b.pending)-i, c.at):
+	case payer.payToMove(len(b.pending)-i, c.at):
 		b.pending = slices.Insert(b.pending, i, c)
 		b.count(&c, +1)
 	}
@@ -141,7 +148,7 @@ func (b *inbox) last() *pendingAuth { return &b.pending[len(b.pending)-1] }
 func (b *inbox) needed() uint64 {
 	last := b.last().Position
 	for i := range b.pending {
-		if c := &b.pending[i]; c.message != nil && (last < c.Position+maxChase || c.message.Input.Message.Type.Joins()) {
+		if c := &b.pending[i]; c.message != nil && (last < c.Position+maxChase || c.message.joins()) {
 			return c.Position
 		}
 	}

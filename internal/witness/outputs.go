@@ -53,9 +53,9 @@ func search(list []output, position uint64) int {
 // spare is how many messages are kept before the last that was pointed to.
 const spare = 4
 
-// find returns the message at a position. A connection keeps its order, so those
-// well before it will not be asked for again.
-func (o *outputs) find(to replica.Seat, position uint64) (output, bool) {
+// take returns the message at a position, and drops those well before it. A connection keeps
+// its order, so they will not be asked for again.
+func (o *outputs) take(to replica.Seat, position uint64) (output, bool) {
 	list := o[to]
 	i := search(list, position)
 	if i == len(list) || list[i].position != position {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -67,6 +66,10 @@ type pastReplay struct {
 const maxPastOutputs = 1 << 13
 
 func (p *pastReplay) active() bool { return p != nil && p.state != filled && p.state != failed }
+
+func (p *pastReplay) askedFor(f *frame.Backfill) bool {
+	return f.From == p.from && f.End.Stream == p.stream && f.End.Position >= p.from
+}
 
 // bytes is about the memory that the replay holds.
 func (p *pastReplay) bytes() int {
@@ -148,7 +151,8 @@ func (p *pastReplay) load(job *pastJob) (ok bool) {
 	p.push(f.Start[0], outputs)
 	for _, entry := range f.Start[1:] {
 		in, err := replica.ParseInput(entry)
-		if err != nil || p.head.Position+1 >= p.from || p.checkpoints > 1 || !p.step(job, in) {
+		tooMany := p.head.Position+1 >= p.from || p.checkpoints > 1
+		if err != nil || tooMany || !p.step(job, in) {
 			return false
 		}
 	}
@@ -203,22 +207,18 @@ func (p *pastReplay) resolveMessage(item *fed, third *pastReplay) pastState {
 	if p.inline {
 		return failed
 	}
-	if third == nil || third.seat != in.Seat || third.stream != p.streamOf(in.From, in.Stream) {
+	if third == nil || third.seat != in.Seat || third.stream != chain.StreamOf(in.From, p.stream.Shard, in.Stream) {
 		return p.wantInline()
 	}
 	if third.active() && in.Position > third.head.Position {
 		return awaitsThird
 	}
-	out, ok := third.outputs.find(p.seat, in.Position)
+	out, ok := third.outputs.take(p.seat, in.Position)
 	if !ok || item.check != checkOf(item.salt, out.hash) {
 		return p.wantInline()
 	}
 	in.Prev, in.Message = out.prev, out.message
 	return hasFeed
-}
-
-func (p *pastReplay) streamOf(server charter.ID, id chain.StreamID) chain.Stream {
-	return chain.StreamOf(server, p.stream.Shard, id)
 }
 
 // wantInline gives up the rest of the feed, to have it again with the messages inlined.

@@ -27,7 +27,7 @@ const (
 // recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
 func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.Verdict {
 	s := w.shards[shard]
-	if s == nil || !s.seated || *budget < maxVersionsBack*versionCost {
+	if !w.seatedIn(shard) || *budget < maxVersionsBack*versionCost {
 		return frame.Ahead
 	}
 	reply, err := replica.ParseReply(entry)
@@ -63,7 +63,8 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 	}
 	var found, next *replica.Version
 	link := replica.Newest(&record)
-	for walked := 0; link.Revision != 0 && (found == nil || reply.Status == replica.Conflict && link.Revision > reply.Request.Expect); walked++ {
+	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && link.Revision > reply.Request.Expect }
+	for walked := 0; link.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
 		*budget -= versionCost
 		version := w.version(s, link)
 		if missing, _ := s.state.Missing(); version == nil && missing.Revision != 0 {

@@ -90,8 +90,16 @@ func (p *replay) unverifiedThrough(position uint64) []evidence.Link {
 // agrees reports whether a signature beyond the verified log is on a correct run, as this replay has it.
 func (p *replay) agrees(signed chain.Head) bool {
 	links := p.unverifiedThrough(signed.Position)
-	return links[len(links)-1].Hash == signed.Hash && (p.inadmissible == 0 || signed.Position < p.inadmissible)
+	return links[len(links)-1].Hash == signed.Hash && p.admissibleThrough(signed.Position)
 }
+
+// admissibleThrough reports whether the gate admits every input up to a position.
+func (p *replay) admissibleThrough(position uint64) bool {
+	return p.inadmissible == 0 || position < p.inadmissible
+}
+
+// admissible reports whether there is a replica, and it has been stepped only on what the gate admits.
+func (p *replay) admissible() bool { return p.replica != nil && p.inadmissible == 0 }
 
 // verifiedThrough forgets the links up to a position, and returns the checkpoint among them if there is one.
 func (p *replay) verifiedThrough(position uint64, now time.Duration) (checkpoint chain.Head, passed bool) {
@@ -129,7 +137,8 @@ func (a *audit) pushOutput(out *replica.Output, digest wire.Hash, now time.Durat
 func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
 	a.heardAt = now
 	items := a.replay.feed.add(run, a.shard.seat, salt, now)
-	if c := &a.catching; c.stalledAt != 0 && c.inlined && c.answeredAt == 0 && len(items) > 0 && items[0].position <= a.replay.head.Position+1 {
+	c := &a.catching
+	if awaited := c.stalledAt != 0 && c.inlined && c.answeredAt == 0; awaited && len(items) > 0 && items[0].position <= a.replay.head.Position+1 {
 		c.answeredAt = now
 	}
 	for _, item := range items {
@@ -251,7 +260,7 @@ func (a *audit) resolveMessage(item *fed) bool {
 	sender, source, stream := a.own(), &a.shard.own, a.shard.ownStream
 	if in.From != a.w.Signer.Member {
 		third := a.shard.peers[in.Seat]
-		if third == nil || third.server != in.From || third.replay.replica == nil || third.replay.inadmissible != 0 {
+		if third == nil || third.server != in.From || !third.replay.admissible() {
 			return false
 		}
 		sender, source, stream = third.replay.replica, &third.replay.outputs, third.replay.replica.Stream()
@@ -259,7 +268,7 @@ func (a *audit) resolveMessage(item *fed) bool {
 	if stream != in.Stream {
 		return false
 	}
-	out, ok := source.find(a.seat, in.Position)
+	out, ok := source.take(a.seat, in.Position)
 	// The third's replay is on its own unsigned word. Without the check, a false feed from
 	// it could make this replay produce messages that an honest server never sent.
 	if !ok || in.From != a.w.Signer.Member && item.check != checkOf(item.salt, out.hash) {
@@ -297,11 +306,10 @@ func (a *audit) restart(from *evidence.Replay) {
 	}
 	p.state, p.replica, a.version = rootless, from.Replica, from.Replica.Edition().Version
 	p.replica.ShareExecutions(&a.shard.executions)
-	if !a.resident() {
-		return
+	if a.resident() {
+		p.advances = from.Advances
+		a.findRoot()
 	}
-	p.advances = from.Advances
-	a.findRoot()
 }
 
 // findRoot lets a replay follow the feed once this server has the records that it reads. It can make

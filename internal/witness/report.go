@@ -40,7 +40,8 @@ type commits struct {
 const maxCommits = 16
 
 func (c *commits) add(next commit) {
-	if n := len(c.waiting); n == maxCommits || n > 0 && c.waiting[n-1].run == next.run && c.waiting[n-1].point == next.point {
+	n := len(c.waiting)
+	if repeats := n > 0 && c.waiting[n-1].run == next.run && c.waiting[n-1].point == next.point; repeats || n == maxCommits {
 		c.waiting = c.waiting[:n-1]
 	}
 	c.waiting = append(c.waiting, next)
@@ -128,8 +129,9 @@ const (
 	offLine               // beyond the end of its stream, or in a stream that the line does not pass through
 )
 
-// locate places a position. For one that will never be covered it returns the positions that share its fate.
-func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span) {
+// seek places a position, and has it replayed if it lies before a run. For one that will never be covered
+// it returns the positions that share its fate.
+func (a *audit) seek(stream chain.Stream, position uint64) (place, frame.Span) {
 	lost := frame.Span{From: position, Through: chain.MaxPosition}
 	if a.verified.covering(stream, position) != nil {
 		return covered, lost
@@ -158,7 +160,7 @@ func (a *audit) locate(stream chain.Stream, position uint64) (place, frame.Span)
 	}
 	// A server that has left opens no more streams, and of two with one number only one is ever followed.
 	known := (stream == a.target.stream || stream.Number < a.target.stream.Number) && a.target.stream != a.ended
-	if a.resident() && stream != a.ended && (a.present() || known && a.mayReturn(a.w.World.Now())) {
+	if awaited := a.present() || known && a.mayReturn(a.w.World.Now()); awaited && a.resident() && stream != a.ended {
 		return coming, lost
 	}
 	return offLine, lost
@@ -190,26 +192,12 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			if f.Verdicts[i] = frame.Ahead; mayRead {
 				f.Verdicts[i] = w.recheck(s.Stream.Shard, s.Reply, &budget)
 			}
-		case a != nil && !w.charter().Member(from).Server && a.refilling():
+		case a != nil && !w.isServer(from) && a.refilling():
 			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
 			a.awaitPostponed()
 		case a != nil:
-			switch f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead); {
-			case f.Verdicts[i] == frame.Later:
-				a.awaitPostponed()
-			case f.Verdicts[i] == frame.Found && spans[i].Roster == frame.AnyRoster && a.resident() && !w.charter().Member(from).Server:
-				f.Verdicts[i] = frame.Gone // so that the client brings the reply itself
-			case f.Verdicts[i] == frame.Ahead:
-				a.showFormer(from, s.Stream)
-			case f.Verdicts[i] != frame.Differs && a.withholds(from, s), f.Verdicts[i] == frame.Gone && a.mayYetVerify(from, s):
-				f.Verdicts[i] = frame.Ahead
-			case (f.Verdicts[i] == frame.Gone || f.Verdicts[i] == frame.Found) && !a.resident() && !w.charter().Member(from).Server:
-				// The client has not heard that this witness's seat has moved. What never reached this
-				// one is not gone: the client will ask for the charter, and turn to the successor.
-				f.Verdicts[i] = frame.Ahead
-			case f.Verdicts[i] != frame.Gone && w.charter().Member(from).Server && a.verified.tip() != nil:
-				w.journal.note(a) // the other witness may drop its verified log on this word, so no restart may take it back
-			}
+			f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
+			f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
 		default:
@@ -226,6 +214,30 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		}
 	}
 	return f
+}
+
+// giveVerdict fits a verdict to the member that is to get it, and does what giving it calls for.
+func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verdict, span frame.Span) frame.Verdict {
+	toClient, doubted := !a.w.isServer(to), verdict == frame.Found && span.Roster == frame.AnyRoster
+	switch {
+	case verdict == frame.Later:
+		a.awaitPostponed()
+	case doubted && a.resident() && toClient:
+		return frame.Gone // so that the client brings the reply itself
+	case verdict == frame.Ahead:
+		a.showFormer(to, s.Stream)
+	case verdict != frame.Differs && a.withholds(to, s), verdict == frame.Gone && a.mayYetVerify(to, s):
+		return frame.Ahead
+	case toClient && !a.resident():
+		// The client has not heard that this witness's seat has moved. What never reached this
+		// one is not gone: the client will ask for the charter, and turn to the successor.
+		if verdict == frame.Gone || verdict == frame.Found {
+			return frame.Ahead
+		}
+	case verdict != frame.Gone && !toClient && a.verified.tip() != nil:
+		a.w.journal.note(a) // the other witness may drop its verified log on this word, so no restart may take it back
+	}
+	return verdict
 }
 
 // refilling reports whether this server is fetching a shard's records from nothing. It can confirm no receipt
@@ -249,7 +261,7 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 			*budget -= len(a.verified.runs)
 		}
 		if r == nil {
-			if place, span := a.locate(s.Stream, position); place != coming {
+			if place, span := a.seek(s.Stream, position); place != coming {
 				return frame.Gone, span
 			}
 			if span, lost := a.lostEnd(s.Stream, s.Positions[i:]); lost {
@@ -286,7 +298,7 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 // only a sighting's last receipt, so that must be one which can still be verified.
 func (a *audit) lostEnd(stream chain.Stream, positions []uint64) (span frame.Span, lost bool) {
 	first := sort.Search(len(positions), func(i int) bool {
-		place, _ := a.locate(stream, positions[i])
+		place, _ := a.seek(stream, positions[i])
 		return place == offLine
 	})
 	return frame.Span{From: positions[min(first, len(positions)-1)], Through: chain.MaxPosition}, first < len(positions)

@@ -15,7 +15,7 @@ func TestPositionIsComingOnlyIfSomethingWillBeReplayedForIt(t *testing.T) {
 		r.last.stream, r.last.Position = chain.Stream{Number: 4}, 100
 		a := &audit{shard: &shard{}}
 		a.verified.runs = []*run{r}
-		if place, _ := a.locate(chain.Stream{Number: 1}, position); (place == coming) != r.incomplete() {
+		if place, _ := a.seek(chain.Stream{Number: 1}, position); (place == coming) != r.incomplete() {
 			t.Errorf("position %d is in place %d, and a replay is due: %v", position, place, r.incomplete())
 		}
 	}

@@ -35,13 +35,10 @@ func (w *Witness) Spot(dataSent uint64) {
 func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	accused, now := a.Stream.Server, w.World.Now()
 	_, resident := w.charter().SeatOf(a.Stream.Shard, from)
-	entitled := resident || !w.charter().Member(from).Server
+	entitled := resident || !w.isServer(from)
 	checks := w.isOutside(a.Stream.Shard) || w.standsIn(a.Stream.Shard)
-	if !entitled || !checks || w.spot.busy[accused] || now < w.spot.next[from] {
+	if tooSoon := w.spot.busy[accused] || now < w.spot.next[from]; tooSoon || !entitled || !checks {
 		return
-	}
-	if w.spot.busy == nil {
-		w.spot.busy, w.spot.next = map[charter.ID]bool{}, map[charter.ID]time.Duration{}
 	}
 	w.spot.busy[accused], w.spot.next[from] = true, now+spotEvery
 	ch := &evidence.Challenge{Accused: accused, Shard: a.Stream.Shard, Audit: &evidence.AuditDemand{Target: *a, From: a.Position - 1}}

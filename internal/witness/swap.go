@@ -150,7 +150,7 @@ func (a *audit) hasRoom(more int) bool {
 // match an earlier end in this verified log. Once its report is settled it may drop its own verified log, and with
 // it the only proof that this one was shown another branch there. The earliest end is never held up.
 func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
-	if !a.w.charter().Member(witness).Server || len(s.Positions) == 0 {
+	if !a.w.isServer(witness) || len(s.Positions) == 0 {
 		return false
 	}
 	runs := a.verified.runs
@@ -166,7 +166,7 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 // mayYetVerify reports whether another witness's report is of something beyond this verified log's end. The
 // server may have admitted losing that, but an admission does not keep a rogue from showing it later.
 func (a *audit) mayYetVerify(witness charter.ID, s *frame.Sighting) bool {
-	if !a.w.charter().Member(witness).Server || !a.present() || len(s.Positions) == 0 {
+	if !a.w.isServer(witness) || !a.present() || len(s.Positions) == 0 {
 		return false
 	}
 	tip := a.verified.tip()
@@ -186,9 +186,6 @@ func (w *Witness) swap(now time.Duration) {
 				a.reportRun(r, round, now)
 			}
 		}
-	}
-	if w.swaps.sent == nil {
-		w.swaps.sent = map[charter.ID][2]*sentSwap{}
 	}
 	for _, id := range slices.Sorted(maps.Keys(round)) {
 		w.swaps.sent[id] = [2]*sentSwap{round[id], w.swaps.sent[id][0]}
@@ -274,7 +271,7 @@ func (s *sentSighting) judged(by charter.ID, verdict frame.Verdict) {
 // last authenticator. It is sent no reports of its own that it could compare.
 func (a *audit) showFormer(to charter.ID, stream chain.Stream) {
 	now, tip := a.w.World.Now(), a.verified.tip()
-	if _, seated := a.w.charter().SeatOf(a.shard.id, to); seated || !a.w.charter().Member(to).Server || now < a.showAt {
+	if _, seated := a.w.charter().SeatOf(a.shard.id, to); seated || !a.w.isServer(to) || now < a.showAt {
 		return
 	}
 	if a.showAt = now + swapEvery/2; tip != nil && tip.last.stream == stream {

@@ -25,10 +25,11 @@ type turns struct{ holding, waiting []*shard }
 // records yet, is still on its way.
 func (a *audit) farBehind(now time.Duration) bool {
 	tip := a.verified.tip()
-	if tip == nil || !a.present() || !a.needsSegment() || a.replay.state == rootless && now-a.catching.restartedAt < awayAfter {
+	if tip == nil || !a.present() || !a.needsSegment() {
 		return false
 	}
-	return a.inbox.last().Position >= max(tip.last.Position, a.replay.head.Position)+frame.FarAway
+	justSkipped := a.replay.state == rootless && now-a.catching.restartedAt < awayAfter
+	return !justSkipped && a.inbox.last().Position >= max(tip.last.Position, a.replay.head.Position)+frame.FarAway
 }
 
 // noteUrgency looks at a message for a sign that the shard waits for this replica. A leader that has lost
@@ -39,17 +40,18 @@ func (s *shard) noteUrgency(m *replica.Message, now time.Duration) {
 	}
 }
 
-// awaitsTurn reports whether an audit is far behind, and must wait. Its shard is then in the queue.
-func (a *audit) awaitsTurn(now time.Duration) bool {
-	s, all := a.shard, &a.w.turns
-	if !a.farBehind(now) || slices.Contains(all.holding, s) || now < s.urgentUntil {
-		return false
+// needsTurn reports whether an audit is far behind, and may not go on until its shard is given a turn.
+func (a *audit) needsTurn(now time.Duration) bool {
+	return a.farBehind(now) && !slices.Contains(a.w.turns.holding, a.shard) && now >= a.shard.urgentUntil
+}
+
+// queueForTurn puts a shard in the queue, and reports whether it got its turn at once.
+func (w *Witness) queueForTurn(s *shard, now time.Duration) (given bool) {
+	if !slices.Contains(w.turns.waiting, s) {
+		w.turns.waiting = append(w.turns.waiting, s)
 	}
-	if !slices.Contains(all.waiting, s) {
-		all.waiting = append(all.waiting, s)
-	}
-	a.w.giveTurns(now)
-	return !slices.Contains(all.holding, s)
+	w.giveTurns(now)
+	return slices.Contains(w.turns.holding, s)
 }
 
 // giveTurns ends the turns that are over, and gives their places to the shards that have waited longest.
@@ -72,7 +74,7 @@ func (s *shard) caughtUp(now time.Duration) bool {
 		}
 		v := a.own().View()
 		between := a.w.Reachable(a.server) && a.third() != nil && a.w.Reachable(a.third().server) && (v.Waiting || a.replay.state == rootless)
-		return between || a.catching.request != idle || a.farBehind(now) || a.inbox.messages > 0 && a.needsSegment() || v.Offer != nil
+		return between || a.catching.request.underWay() || a.farBehind(now) || a.inbox.messages > 0 && a.needsSegment() || v.Offer != nil
 	})
 }
 

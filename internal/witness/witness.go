@@ -129,7 +129,11 @@ func (w *Witness) quotaOf(member charter.ID) *quota {
 
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
-	w := &Witness{Config: cfg, shards: map[charter.Shard]*shard{}}
+	w := &Witness{
+		Config: cfg, shards: map[charter.Shard]*shard{},
+		challenges: challenges{open: map[charter.ID]bool{}}, swaps: swaps{sent: map[charter.ID][2]*sentSwap{}},
+		spot: spotChecks{busy: map[charter.ID]bool{}, next: map[charter.ID]time.Duration{}},
+	}
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
@@ -139,6 +143,19 @@ func New(cfg Config) (*Witness, error) {
 func (w *Witness) charter() *charter.Charter { return w.Checker.Charter() }
 
 func (w *Witness) send(to charter.ID, f frame.Frame) { w.World.Send(transport.Peer{Member: to}, f) }
+
+func (w *Witness) isServer(member charter.ID) bool { return w.charter().Member(member).Server }
+
+func (w *Witness) seatedIn(id charter.Shard) bool { return w.shards[id] != nil && w.shards[id].seated }
+
+// inBackground reads the disk as it is now, on another goroutine. What the work returns, if anything, runs on this one.
+func (w *Witness) inBackground(work func(storage.Reader) func()) {
+	view := w.Disk.View()
+	w.World.Go(func() func() {
+		defer view.Close()
+		return work(view)
+	})
+}
 
 func (w *Witness) allowanceOf(member charter.ID) *allowance {
 	return &w.quotaOf(member).allowance
@@ -364,7 +381,7 @@ func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
 // Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed. It is a correct
 // run, but may be ahead of all that the server has signed, so it must excuse the server nothing.
 func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica {
-	if a := w.find(server, id); a != nil && a.replay.state != contradicted && a.replay.inadmissible == 0 {
+	if a := w.find(server, id); a != nil && a.replay.state != contradicted && a.replay.admissible() {
 		return a.replay.replica
 	}
 	return nil
@@ -420,8 +437,8 @@ func (w *Witness) Tick() {
 func (w *Witness) Lag(counts func(charter.ID) bool) (lag time.Duration) {
 	now := w.World.Now()
 	for _, a := range w.audits {
-		if since := a.uncheckedSince(now); now-since > lag && a.resident() && !a.over() && counts(a.server) {
-			lag = now - since
+		if a.resident() && !a.over() && counts(a.server) {
+			lag = max(lag, now-a.uncheckedSince(now))
 		}
 	}
 	return lag

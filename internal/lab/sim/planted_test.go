@@ -41,7 +41,7 @@ var plants = []plant{
 		{"replica/log.go", "l.pointAt(p.Index) != p", "false"},
 	}},
 	{"confirms-what-it-has-not-committed", harm, []edit{{"internal/witness/report.go", "if position > r.committed && ", "if false && "}}},
-	{"sent-write-is-refused", linearizable, []edit{{"internal/session/calls.go", "!= replica.Get && c.sent {", "!= replica.Get && false {"}}},
+	{"sent-write-is-refused", linearizable, []edit{{"internal/session/calls.go", "if c.inDoubt() {", "if false {"}}},
 	{"writes-apply-twice", linearizable, []edit{{"replica/sessions.go", "if !found {\n\t\t*slot = apply()", "if found {\nt.size--\n}\n{\n*slot = apply()"}}},
 
 	// A server's history is one line.
