@@ -5,6 +5,19 @@ A figure is measured unless it is marked as arithmetic.
 
 Each entry is marked at its top as *current*, *partly superseded* or *superseded*, and by what. Apart from that mark, an entry says what we believed when we wrote it.
 
+Entries keep the words of their day, too:
+
+| Then | Now |
+|---|---|
+| hail; voucher, and its issuer | join request; join grant, and the replica that gives it |
+| fellow, resident | one of a replica's two peers, which are its witnesses |
+| full form; exhibit | self-contained segment; a node of the state trie in a proof |
+| prompt | an input that logs one of a server's own decisions, such as a time-out |
+| beat; lobby; crowd | the interval between batches; the queue of requests for a server; that for a shard |
+| package `thrift` | `tuning` |
+
+R1 to R20 are [the numbered rules](../docs/architecture.md#the-rules). The *intended load*, or *peak*, is 190,000 operations a second on 240 servers and 2,000 shards.
+
 ## Ten to read first
 
 Read [the concepts](../docs/concepts.md), and then these in order.
@@ -38,9 +51,6 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 [traps.md](../docs/audit/traps.md) lists each attack with the test that now holds it off.
 
 ## All entries
-
-Entries keep the words of their day. A *fellow* is now a peer, a *hail* and a *voucher* a join request and grant, a *full form* a self-contained segment, a *beat* the interval between batches, and package `thrift` is `tuning`.
-A *prompt* is an input that logs one of a server's own decisions, such as a time-out. An *exhibit* is a node of the state trie in a proof. The *lobby* and a *crowd* are the queues in which requests wait, for a server and for a shard.
 
 **Accountability**
 

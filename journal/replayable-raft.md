@@ -11,7 +11,7 @@ panics or loops on messages that no honest peer would send.
 ## Options
 
 - **A Raft of our own.** Easy to checkpoint, and unproven.
-- **etcd's, with an election at each checkpoint.** Disruptive every few seconds.
+- **etcd's, with an election at each checkpoint,** so that there is no volatile state to save. Disruptive every few seconds.
 - **etcd's, reaching into private fields.** A fork in all but name.
 - **etcd's, unmodified, rebuilt through its public API** (chosen; `replica/raft.go`). Only leaders tick. At a
   checkpoint a fresh `RawNode` is shown the previous term, wins this one from invented votes, and is told each
@@ -33,7 +33,7 @@ acknowledgement, in the same term, of a later position. That survives checkpoint
 serve as a round, and keeps most rounds out of Raft altogether.
 
 **A read's answer is fixed when it is logged,** not when its round ends. Both are linearizable. Only this one lets a
-witness know the reply from a feed that stops short, which [lost-logs.md](lost-logs.md) depends on.
+witness know the reply when the server withholds its later inputs, which [lost-logs.md](lost-logs.md) depends on.
 
 **One write is one Raft entry,** so a revision is an index and a value can be stored under it before it commits.
 Batching happens in the proposal.

@@ -8,8 +8,8 @@ A server cannot tell that its disk is an old copy. If it signs on from there it 
 can elect a replica that lacks an acknowledged write. etcd gives a returning replica a new identity; with signed logs
 and fixed seats we wanted one rule for first boot, restart, old disk and empty disk.
 
-Every start is therefore a new incarnation, which takes no part until both other seats have vouched for it. The price
-is that a shard with one replica down and another restarted waits for the first.
+Every start is therefore a new incarnation, which takes no part until both other seats have vouched for it. Each *voucher* (now a join grant) carries a *floor*: a point in
+the Raft log, behind which the newcomer will vote for no candidate. The price is that a shard with one replica down and another restarted waits for the first.
 
 ## Wrong guesses before the code
 
@@ -21,7 +21,7 @@ is that a shard with one replica down and another restarted waits for the first.
 
 ## What the floor should be
 
-1. **The end of the issuer's log** (877a837). It is safe, but the simulator wedged a shard for ever in about 1.5% of its
+1. **The end of the issuer's log** (877a837). It is safe, but in the simulator a shard stopped for ever in about 1.5% of its
    first seeds (7, 63 and 186 as it then was), with only one disk lost and no acknowledged write missing. A leader
    has entries that no follower has yet. A follower restarts on a good disk and takes that tail as its floor. The leader
    loses its disk. The floor spreads to all three, and nobody can ever reach it.

@@ -5,7 +5,7 @@
 ## The problem
 
 PeerReview (Haeberlen, Kouznetsov and Druschel, SOSP 2007) has each witness download a server's whole log and keep a
-copy of its state. Auditing may cost 10% of the data traffic. At the intended load a shard sees only 95 operations a
+copy of its state. Our budget for auditing is 10% of the data traffic. At the intended load a shard sees only 95 operations a
 second, so nothing can be saved by batching within a shard.
 
 ## Options
@@ -29,7 +29,7 @@ At 507c4ca, data is 1,727 bytes an operation and audit adds 7.2%, about 124 byte
 arithmetic was about right. By arithmetic again, 68 of those bytes are the reads' keys and nonces, sent to two
 witnesses; replacing a key that the witness already stores by a short pointer is the next thing to try.
 
-Three choices keep the rest small. None was measured against its alternative.
+The chosen option sends a witness only a server's inputs, its *feed*, and points to any that the witness has seen already. Three choices keep the rest small. None was measured against its alternative.
 
 - A nonce is 8 bytes. To prepare a stale answer a server would have to log its guess in advance, one entry a guess.
 - Only a leader's feed must run ahead of its messages. A follower's is all pointers, and waits up to 250 ms to share
@@ -66,6 +66,6 @@ Each was broken by a counterexample before any code existed.
 
 Those about restarts are in [vouchers.md](vouchers.md).
 
-One more lasted until spot checks got a test: that residents can choose what outside witnesses check. A spot check is
-for the case that both residents collude, and then neither tips. An outside witness that asks the server for a position
-would do no better, as silence before any authenticator cannot be challenged. So clients tip too, with a receipt.
+One more lasted until spot checks got a test: that a server's two peers can choose what witnesses outside the shard check. A spot check is
+for the case that both peers collude, and then neither names anything to check. An outside witness that asks the server for a position
+would do no better, as silence before any authenticator cannot be challenged. So clients name positions too, by sending a receipt.
