@@ -78,7 +78,7 @@ func (s *shard) serve(calls []frame.Call) {
 	}
 }
 
-// reply sends the reply that was just logged. A result goes with the acknowledgement that let it go.
+// reply sends the reply that was just logged. A result goes with the follower's acknowledgement, which completes its receipt.
 func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	route := s.routeOf(&out.Reply.Request)
 	to, routed := s.n.routes[route]

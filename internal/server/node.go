@@ -330,7 +330,8 @@ func (n *Node) Idle() bool {
 	return len(n.asked) == 0 && n.outbox.empty() && len(n.afterCommit) == 0 && !n.overdue && n.err == nil
 }
 
-// Seal ends the moment. After an error the server must stop.
+// Seal ends a batch. It serves the requests that have queued, signs all that is to be sent, and commits the disk.
+// The caller sends the batch's frames once it is synced. After an error the server must stop.
 func (n *Node) Seal() (Batch, error) {
 	n.serve()
 	n.witness.EndBatch()

@@ -157,7 +157,7 @@ func (s *Session) launch(c *call) {
 	s.enqueue(c)
 }
 
-// number names as many of a shard's waiting writes as its window allows.
+// number gives sequence numbers to as many of a shard's waiting writes as its window allows.
 func (s *Session) number(h *shard) {
 	if first := replica.FirstSeq(s.charter().Roster(h.id)); h.next < first {
 		h.next, h.numbered = first, nil
