@@ -76,6 +76,15 @@ Claims 1 to 4 are judged as before. The demand that seats move within a minute g
 | Neither the leaver nor an arbiter is honest, and none is proven guilty | The shard serves. The firms sign a waiver, and the seat must then be filled |
 | A rogue is proven guilty late in the run | The proof reaches everyone within a minute of that |
 
+## After waivers came to end earlier writes
+
+A write that was numbered before a waiver is now refused ([at-most-once.md](at-most-once.md)), and versions outlive the logs. Two tests had assumed otherwise.
+
+| Test | What it did | What it does now |
+|---|---|---|
+| `TestLongFaults` | After a waiver, it demanded that a write with number 0 apply | The same demand, of a write that is numbered as a client numbers it |
+| `TestLongLogsStayFlat` | It demanded flat disks while versions were kept for 30 days | The same limits, with versions kept no longer than logs |
+
 ## Weakened, and put back
 
 | Check | What had happened | Now |
@@ -94,4 +103,7 @@ Claims 1 to 4 are judged as before. The demand that seats move within a minute g
 | Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
 | `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | A signature that waits to be compared outlasts a restart | It is forgotten. Nobody has acted on it, but no proof follows |
+| The tests of package `hunger` | A flood of challenges does not lengthen the batch interval | They went with the package. The interval now follows the machine's load, which a flood can raise, and no test bounds that |
+| The simulator's list of undone writes | Each is listed | Not if any honest holder was evicted, though only the one that had them matters |
+| The simulator's time for a move | The arbiter's approval comes, or the firms step in | A former arbiter that is silent also lets them step in, however long ago it was replaced |
 | Two tests of catching up | One segment after a power cut, and two while awaiting a snapshot | Three are fetched in each. The first test is now gentler, and the second bounds only repeats |

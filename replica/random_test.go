@@ -343,7 +343,8 @@ func (w *weather) mustWait() bool {
 
 // recovers runs the shard until all three replicas have applied a last write, and no result is pending.
 func (w *weather) recovers() bool {
-	last := w.Sign(replica.Request{Op: replica.Delete, Client: w.Client(2), Key: []byte("last"), Session: 1})
+	first := replica.FirstSeq(w.Charter().Roster(w.ID))
+	last := w.Sign(replica.Request{Op: replica.Delete, Client: w.Client(2), Key: []byte("last"), Session: 1, Seq: first, Done: first})
 	w.Replies, w.checked = nil, 0
 	for round := range 300 {
 		s := w.Servers[round%3]

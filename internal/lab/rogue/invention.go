@@ -135,15 +135,14 @@ func (t *sideStream) publish(first []byte, outputs []replica.Output) {
 func (t *sideStream) invent(anotherLine bool) error {
 	var outputs []replica.Output
 	var err error
-	fiction := t.fiction()
+	asked := t.head.Position // where the puppet has last asked to join
 	if anotherLine {
-		earlier := chain.StreamID{Number: t.stream.Number - 1}
-		t.puppet, fiction = replica.New(t.puppet.Gate()), append([]*replica.Input{
-			{Kind: replica.KindOpen, Stream: earlier, Edition: new(t.replica.Edition())},
-			{Kind: replica.KindOpen, Stream: t.stream.ID(), Continues: earlier},
-		}, fiction...)
+		if err := t.reopenPuppet(); err != nil {
+			return err
+		}
+		asked *= 2 // each opening takes as many entries
 	}
-	for _, in := range fiction {
+	for _, in := range t.fiction(asked) {
 		if outputs, err = t.puppet.Step(t.records, in); err != nil {
 			return err
 		}
@@ -159,13 +158,24 @@ func (t *sideStream) invent(anotherLine bool) error {
 	return nil
 }
 
+// reopenPuppet puts the puppet on the same stream by way of an earlier one, and so on another line.
+func (t *sideStream) reopenPuppet() error {
+	earlier := chain.StreamID{Number: t.stream.Number - 1}
+	t.puppet = replica.New(t.puppet.Gate())
+	if _, err := t.puppet.Step(t.records, &replica.Input{Kind: replica.KindOpen, Stream: earlier, Edition: new(t.replica.Edition())}); err != nil {
+		return err
+	}
+	_, err := t.puppet.Step(t.records, &replica.Input{Kind: replica.KindOpen, Stream: t.stream.ID(), Continues: earlier})
+	return err
+}
+
 // fiction returns inputs that nobody sent. By them the puppet joins, installs the invented state, wins
 // a term far beyond the shard's, hears that its followers have next to nothing, and takes a checkpoint.
-func (t *sideStream) fiction() []*replica.Input {
+func (t *sideStream) fiction(asked uint64) []*replica.Input {
 	v, roster := t.replica.View(), t.replica.Edition().Roster
 	a, b := t.number.Others()[0], t.number.Others()[1]
 	from := func(seat replica.Seat, m replica.Message) *replica.Input {
-		m.Roster, m.Seat, m.To, m.Answers = roster.Number, t.number, t.stream.ID(), t.head.Position
+		m.Roster, m.Seat, m.To, m.Answers = roster.Number, t.number, t.stream.ID(), asked
 		return &replica.Input{Kind: replica.KindReceive, Verified: true, From: roster.Seats[seat], Seat: seat, Stream: t.replica.Hears(seat), Position: 1, Message: &m}
 	}
 	localEvent := func(p replica.LocalEvent) *replica.Input {
