@@ -75,9 +75,9 @@ func CheckVersions(c *chain.Checker, from replica.Link, along replica.Along, ver
 type Timeline struct {
 	Key      []byte        `json:"key_base64"`
 	Shard    charter.Shard `json:"shard"`
-	AsOf     uint64        `json:"as_of"` // the shard's revision
-	Reader   string        `json:"reader"`
-	ReadAt   time.Time     `json:"read_at"` // by the reader's clock
+	AsOf     uint64        `json:"as_of"`  // the shard's revision
+	Reader   string        `json:"reader"` // as the read names it: nobody has signed that, or ReadAt
+	ReadAt   time.Time     `json:"read_at"`
 	SignedBy [2]string     `json:"signed_by"`
 	Writes   []SignedWrite `json:"versions"` // oldest first
 	// Earlier is the revision of the newest version that the pages lack, or 0 if they begin with the key's first.
@@ -208,7 +208,7 @@ func (t *Timeline) describe() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "A genuine history of key %q, which proves no server guilty.\n", t.Key)
 	fmt.Fprintf(&b, "Servers %s and %s signed for it, as of revision %d of shard %d.\n", t.SignedBy[0], t.SignedBy[1], t.AsOf, t.Shard)
-	fmt.Fprintf(&b, "It was read by %s at %s. Each time is by its signer's own clock.\n", t.Reader, t.ReadAt.Format(TimeLayout))
+	fmt.Fprintf(&b, "The read names %s and %s, but nobody has signed that it was theirs, or then.\nEach time below is by its signer's own clock.\n", t.Reader, t.ReadAt.Format(TimeLayout))
 	if len(t.Writes) == 0 {
 		return b.String() + "COMPLETE: the key had never been written."
 	}

@@ -119,6 +119,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [busy-shard.md](busy-shard.md): 30,000 a second on one shard, and a follower that must rejoin it.
 - [cheaper-steps.md](cheaper-steps.md): memory, prefetching and other attempts on the cost of a step.
 - [overload.md](overload.md): refusing early, fair shares, and keeping the audit level.
+- [small-asks.md](small-asks.md): the work that no firm's share covered, and how it is bounded now.
 - [ten-minutes.md](ten-minutes.md): long runs, and shards that all did their chores at once.
 
 **Mechanisms of the first design, all superseded**

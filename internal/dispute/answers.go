@@ -20,10 +20,12 @@ const maxReplaying = 2
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
 
 // An answerInbox holds the answers to one challenge that have yet to be found true or false.
-// It has one from each sender at most, so that false ones crowd out no true one.
+// It has one from the accused and one from each firm at most, so that false ones crowd out no true one.
 type answerInbox struct {
 	unjudged []receivedAnswer
 	rejected int
+	// accusedLied says that one of those came from the accused itself.
+	accusedLied bool
 }
 
 type receivedAnswer struct {
@@ -32,14 +34,17 @@ type receivedAnswer struct {
 	checking bool
 }
 
-func (in *answerInbox) holdsOneFrom(member charter.ID) bool {
-	return slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool { return a.from.Member == member })
+// placeIsTaken reports whether a challenge has an unjudged answer in the place that a member's would take.
+func (d *Tracker) placeIsTaken(p *pending, member charter.ID) bool {
+	return slices.ContainsFunc(p.answers.unjudged, func(a receivedAnswer) bool {
+		return d.sameFirm(a.from.Member, member) && (a.from.Member == p.accused.id) == (member == p.accused.id)
+	})
 }
 
 // checkingSegmentOf reports whether a segment that the accused has sent is being checked. After
-// one false answer that no longer counts, or the accused could put off suspicion for ever.
+// one false answer of its own that no longer counts, or the accused could put off suspicion for ever.
 func (in *answerInbox) checkingSegmentOf(accused charter.ID) bool {
-	return in.rejected == 0 && slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool {
+	return !in.accusedLied && slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool {
 		return a.from.Member == accused && a.answer.Segment != nil
 	})
 }
@@ -62,21 +67,22 @@ func (in *answerInbox) takeNext(accused charter.ID) (next receivedAnswer, found 
 }
 
 // judged removes a sender's answer, and counts it if it was false.
-func (in *answerInbox) judged(from transport.Peer, verdict error) {
+func (in *answerInbox) judged(from transport.Peer, accused charter.ID, verdict error) {
 	in.unjudged = slices.DeleteFunc(in.unjudged, func(a receivedAnswer) bool { return a.from == from })
 	if verdict != nil {
 		in.rejected++
+		in.accusedLied = in.accusedLied || from.Member == accused
 	}
 }
 
-// wasteAccounts holds the time at which each sender will have made up for its false answers.
-type wasteAccounts map[charter.ID]time.Duration
+// wasteAccounts holds the time at which each firm will have made up for its false answers.
+type wasteAccounts map[charter.Firm]time.Duration
 
-func (w wasteAccounts) overdrawn(sender charter.ID, now time.Duration) bool {
+func (w wasteAccounts) overdrawn(sender charter.Firm, now time.Duration) bool {
 	return w[sender] > now+maxWasteDebt
 }
 
-func (w wasteAccounts) charge(sender charter.ID, began, took time.Duration) {
+func (w wasteAccounts) charge(sender charter.Firm, began, took time.Duration) {
 	w[sender] = max(w[sender], began) + wasteShare*took
 }
 
@@ -102,10 +108,10 @@ func (q *replayQueue) finished() {
 
 func (d *Tracker) receiveAnswer(from transport.Peer, answer *evidence.Answer) {
 	p := d.challenges[answer.Challenge]
-	if p == nil || p.answers.holdsOneFrom(from.Member) {
+	if p == nil || d.placeIsTaken(p, from.Member) {
 		return
 	}
-	if answer.Segment != nil && d.waste.overdrawn(from.Member, d.World.Now()) {
+	if answer.Segment != nil && d.waste.overdrawn(d.firm(from.Member), d.World.Now()) {
 		return
 	}
 	p.answers.add(from, answer)
@@ -143,9 +149,9 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 		outcome, err := judge(d.Checker, ch, answer)
 		took := d.World.Now() - began
 		return func() {
-			p.answers.judged(from, err)
+			p.answers.judged(from, p.accused.id, err)
 			if err != nil {
-				d.waste.charge(from.Member, began, took)
+				d.waste.charge(d.firm(from.Member), began, took)
 				d.reject(p, from, err)
 			} else if !p.isClosed() {
 				d.accept(p, answer, outcome)

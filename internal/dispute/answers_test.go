@@ -52,3 +52,50 @@ func TestFalseAnswersGetOnlyTheirSendersShare(t *testing.T) {
 	expect("a later one", 2, segment, true)
 	expect("one with no segment", 2, &evidence.Answer{Challenge: ch.ID()}, true)
 }
+
+// A heldWorld is a world whose workers are busy until the test runs their jobs.
+type heldWorld struct {
+	*member
+	jobs []func() func()
+}
+
+func (w *heldWorld) Go(job func() func()) { w.jobs = append(w.jobs, job) }
+
+// openAudit has a member challenge a server, and returns an answer that has the shape of a true one.
+func openAudit(u *union, by *member, accused charter.ID, entry string) *evidence.Answer {
+	target := u.signed(accused, entry)
+	ch := &evidence.Challenge{Accused: accused, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target}}
+	by.Ask(ch, func(*evidence.Answer, evidence.Outcome) {})
+	return &evidence.Answer{Challenge: ch.ID(), Segment: &evidence.Segment{Entries: [][]byte{{0}, {0}}, End: target}}
+}
+
+// An answer may have 24 MiB, and take seconds to replay. A firm must get no more room or time by having more members.
+func TestOneFirmsMembersShareTheirPlaceForFalseAnswers(t *testing.T) {
+	u := newUnion(t, 240)
+	w := &slowWorld{member: u.member(1)}
+	w.World = w
+	answer := openAudit(u, w.member, 2, "entry")
+	for _, id := range u.charter.Servers() {
+		if w.sameFirm(id, 3) {
+			w.receiveAnswer(transport.Peer{Member: id}, answer)
+		}
+	}
+	if w.jobs > 5 { // each takes a second, in which the firm earns some time back
+		t.Errorf("%d of one firm's false answers were replayed in a row", w.jobs)
+	}
+}
+
+// The rogue keeps the workers busy, and sends a false answer in place of the accused, whose own then waits its turn.
+func TestAnotherFirmsFalseAnswerMakesNoServerSuspected(t *testing.T) {
+	u := newUnion(t, 8)
+	w := &heldWorld{member: u.member(1)}
+	w.World = w
+	const honest, rogue = 2, 3
+	answer := openAudit(u, w.member, honest, "entry")
+	w.receiveAnswer(transport.Peer{Member: rogue}, &evidence.Answer{Challenge: answer.Challenge})
+	w.jobs[0]()()
+	w.receiveAnswer(transport.Peer{Member: honest}, answer)
+	if u.run(2 * u.charter.Limits().Patience); w.State(honest) != Trusted {
+		t.Error("a server is suspected while its answer waits to be checked")
+	}
+}

@@ -127,7 +127,7 @@ func (d *Tracker) sendCharterChanges(to transport.Peer, ask *frame.CharterAsk) {
 		changes.Moves = append(changes.Moves, moves[:min(len(moves), frame.MaxMoves-len(changes.Moves))]...)
 	}
 	if len(changes.Amendments)+len(changes.Moves) > 0 {
-		d.World.Send(to, changes)
+		d.oblige(to, changes)
 	}
 	if d.isBehind(ask) && ask.Mutual {
 		d.World.Send(to, d.charterAsk())

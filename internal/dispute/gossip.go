@@ -151,6 +151,20 @@ func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Standing) frame.S
 	return lacked
 }
 
+// A few bytes can ask for megabytes of evidence, again and again. So each firm is sent only so
+// many bytes of what it asks for in a second, and may save up so many. The rest it must ask for again.
+const gossipBytesPerSecond, gossipBytesSaved = 64 << 20, 32 << 20
+
+// oblige sends a member what it has asked for, unless its firm has had its share.
+func (d *Tracker) oblige(to transport.Peer, f frame.Frame) {
+	timeFor := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / gossipBytesPerSecond }
+	paidAt, now := d.gossipPaidAt.Of(d.firm(to.Member)), d.World.Now()
+	if *paidAt <= now+timeFor(gossipBytesSaved) {
+		*paidAt = max(*paidAt, now) + timeFor(frame.Size(f))
+		d.World.Send(to, f)
+	}
+}
+
 func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 	for _, standing := range want.Servers {
 		s := d.servers.find(standing.Server)
@@ -158,16 +172,16 @@ func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 			continue
 		}
 		if standing.Exposed && s.proof != nil {
-			d.send(to, s.proof.Item)
+			d.oblige(to, &frame.Evidence{Item: s.proof.Item})
 		}
 		if overdue := s.firstOpen((*pending).isOverdue); standing.Suspected && overdue != nil {
 			if p := d.chooseForOthers(overdue); p != nil {
-				d.send(to, p.challenge)
+				d.oblige(to, &frame.Evidence{Item: p.challenge})
 			}
 		}
 		if standing.Losses > 0 {
 			for _, f := range s.losses {
-				d.send(to, f.Item)
+				d.oblige(to, &frame.Evidence{Item: f.Item})
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -112,7 +113,7 @@ func (d *Tracker) relay(from transport.Peer, ch *evidence.Challenge) {
 	p := d.challenges[id]
 	if p == nil {
 		if cleared := d.cleared.find(fileID(id)); cleared != nil {
-			d.send(from, cleared.answer)
+			d.oblige(from, &frame.Evidence{Item: cleared.answer})
 			return
 		}
 		if p = d.beginRelaying(id, ch); p == nil {

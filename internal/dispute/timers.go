@@ -16,7 +16,7 @@ const (
 	// askCharterEvery is the least interval between requests for one member's amendments and moves.
 	askCharterEvery = 250 * time.Millisecond
 
-	// A false answer can take seconds to replay. So each sender may waste one part in wasteShare
+	// A false answer can take seconds to replay. So each firm may waste one part in wasteShare
 	// of a worker's time. While it is more than maxWasteDebt ahead of that, its segments are ignored.
 	wasteShare   = 16
 	maxWasteDebt = 8 * time.Second

@@ -57,11 +57,12 @@ type Tracker struct {
 	replays    replayQueue
 	waste      wasteAccounts
 
-	gossipTimer gossipTimer
-	partners    gossipPartners
-	saved       savedCharter
-	exchange    charterExchange
-	conflicts   conflicts
+	gossipTimer  gossipTimer
+	gossipPaidAt charter.PerFirm[time.Duration] // see oblige
+	partners     gossipPartners
+	saved        savedCharter
+	exchange     charterExchange
+	conflicts    conflicts
 
 	amendedAt time.Duration // when the charter last was
 }

@@ -138,10 +138,28 @@ func (f *HeadAsk) read(r *wire.Reader, c *coder) {
 	f.Server, f.Shard = readServer(r, c), readShard(r, c)
 }
 
-// size spares the encoding of a large answer from growing by steps.
+// size counts the parts of an item that can be large.
 func (f *Evidence) size() int {
-	if a, ok := f.Item.(*evidence.Answer); ok && a.Segment != nil {
-		return segmentSize(a.Segment)
+	switch item := f.Item.(type) {
+	case *evidence.Segment:
+		return segmentSize(item)
+	case *evidence.Fork:
+		return (len(item.A.Digests) + len(item.B.Digests)) * len(wire.Hash{})
+	case *evidence.Answer:
+		if item.Segment != nil {
+			return segmentSize(item.Segment)
+		}
+	case *evidence.Challenge:
+		if item.Send != nil {
+			return len(item.Send.Entry) + stringsSize(item.Send.Values)
+		}
 	}
 	return 0
+}
+
+func stringsSize(list [][]byte) (n int) {
+	for _, b := range list {
+		n += 3 + len(b)
+	}
+	return n
 }

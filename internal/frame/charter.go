@@ -49,6 +49,8 @@ const (
 
 func (*News) kind() kind { return kindNews }
 
+func (f *News) size() int { return stringsSize(f.Amendments) + 256*len(f.Moves) }
+
 func (f *News) append(b []byte, _ *coder) []byte {
 	return wire.AppendList(wire.AppendStrings(b, f.Amendments), f.Moves, (*charter.Move).Append)
 }

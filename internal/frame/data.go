@@ -2,6 +2,7 @@ package frame
 
 import (
 	"errors"
+	"slices"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -96,6 +97,7 @@ func (f *Relayed) append(b []byte, _ *coder) []byte {
 
 func (f *Relayed) read(r *wire.Reader, c *coder) {
 	f.Receipt.Read(r)
+	f.Receipt.Entry = slices.Clone(f.Receipt.Entry) // a client keeps it, and it must not keep the value alive
 	f.Values = r.Strings(1, replica.MaxValue)
 	must(r, func() error {
 		if f.Receipt.Ack == nil {

@@ -21,8 +21,11 @@ type Parcel struct {
 	Items []Item // one for each of the seal's points
 }
 
-// MaxFeeds bounds the feeds in a parcel.
-const MaxFeeds = 1 << 14
+// Bounds on a parcel.
+const (
+	MaxFeeds = 1 << 14
+	MaxItems = 1 << 12
+)
 
 // A Feed is a run of one stream's inputs, in compact form.
 type Feed struct {
@@ -198,8 +201,8 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 	f.Seal = &chain.Parcel{Server: c.from}
 	r.Fill(f.Seal.Incarnation[:])
 	ahead := *r
-	f.Seal.Points = make([]chain.Point, 0, min(ahead.Count(chain.MaxPoints), 256))
-	f.Items = wire.ReadList(r, chain.MaxPoints, func(item *Item, r *wire.Reader) {
+	f.Seal.Points = make([]chain.Point, 0, min(ahead.Count(MaxItems), 256))
+	f.Items = wire.ReadList(r, MaxItems, func(item *Item, r *wire.Reader) {
 		point := chain.Point{Shard: readShard(r, c), Number: chain.ReadNumber(r), Position: chain.ReadPosition(r)}
 		if chain.Accountable {
 			point.Prev = r.Hash()

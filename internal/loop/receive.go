@@ -20,11 +20,15 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
 			return
 		}
-		if e.source, e.large = l.sourceOf(sender), len(b) > largeFrame; !e.source.enter(e.large) {
+	}
+	source, large := l.sourceOf(sender), len(b) > largeFrame
+	if l.self.Server {
+		if e.source, e.large = source, large; !source.enter(large) {
 			return
 		}
 	}
-	if e.Frame = l.decode(sender, b); e.Frame != nil {
+	source.inTurn(large, func() { e.Frame = l.decode(sender, b) })
+	if e.Frame != nil {
 		l.Post(e)
 	} else if e.source != nil {
 		e.source.giveUp(e.large)

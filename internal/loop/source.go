@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	placesEach = 16
 	// Only so many of those may be large, or a server that catches up would hold hundreds of MiB.
 	largeEach, largeFrame = 2, 256 << 10
+	// A source's other frames are decoded on one part in processorShare of the processors.
+	processorShare = 4
 	// A firm's clients get one part in timeShare of the owner's time for them, and may
 	// save up that share for timeSaved.
 	timeShare = 8
@@ -28,7 +31,10 @@ type source struct {
 	loop          *Loop
 	metered       bool
 	places, large chan struct{}
-	paidAt        atomic.Int64 // when its share will have paid for the time that it has taken
+	// A frame may hold a signature in every hundred bytes, so decoding one can take a second or more. A source
+	// gets one processor for its large frames, and a part of all for the others, however many connections it has.
+	decoding, decodingLarge chan struct{}
+	paidAt                  atomic.Int64 // when its share will have paid for the time that it has taken
 }
 
 type sourceName struct {
@@ -40,9 +46,23 @@ func (l *Loop) sourceOf(m *charter.Member) *source {
 	name := sourceName{m.Firm, m.Server}
 	s, ok := l.sources.Load(name)
 	if !ok {
-		s, _ = l.sources.LoadOrStore(name, &source{loop: l, metered: !m.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach)})
+		s, _ = l.sources.LoadOrStore(name, &source{
+			loop: l, metered: !m.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
+			decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
+		})
 	}
 	return s.(*source)
+}
+
+// inTurn runs the decoding of a frame once the source has a processor for it.
+func (s *source) inTurn(large bool, decode func()) {
+	turns := s.decoding
+	if large {
+		turns = s.decodingLarge
+	}
+	turns <- struct{}{}
+	decode()
+	<-turns
 }
 
 // enter waits for a place, and reports whether the loop is still open.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"hash/maphash"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -11,14 +13,22 @@ import (
 
 // A route names a request, so that its reply finds the connection that it came on.
 // The reference answers every request exactly once, which bounds their number.
+//
+// No client signs a read, so a follower can relay one with the name and the nonce of another. The
+// rest of a read is therefore part of its route, or the reply to the false one would use that up.
 type route struct {
 	shard               charter.Shard
 	client              charter.ID
 	nonce, session, seq uint64
+	key, time           uint64
+	heads               bool
 }
 
+// keySeed is secret, so that nobody can choose two keys with one route.
+var keySeed = maphash.MakeSeed()
+
 func (s *shard) routeOf(q *replica.Request) route {
-	return route{s.id, q.Client, q.Nonce, q.Session, q.Seq}
+	return route{s.id, q.Client, q.Nonce, q.Session, q.Seq, maphash.Bytes(keySeed, q.Key), q.Time, q.Heads}
 }
 
 // request queues a client's requests. All that a shard gets within one seal are
@@ -89,9 +99,6 @@ func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	if out.Results != nil && ack != nil {
 		item.Ack, item.Path = ack, out.Results.Path(out.Leaf)
 	}
-	if out.Reply.Found() {
-		item.Values = [][]byte{s.value(out.Reply.Record.Revision)}
-	}
 	for i := range s.peers { // or a lie in the last batch before a silence could not be proven (R8)
 		s.urge(&s.peers[i])
 	}
@@ -102,7 +109,56 @@ func (s *shard) reply(out *replica.Output, ack *evidence.Ack) {
 	if out.Reply.Status.Succeeded() {
 		s.n.replies++
 	}
-	s.n.outbox.add(to, &s.log.Last, item)
+	s.n.outbox.add(to, &s.log.Last, s.withValue(item, s.n.valuesFor(to.Member)))
+}
+
+// A read of a few bytes can name a value of a MiB, and a batch is in memory until all of it is encoded. So a batch
+// has only so many bytes of values for each firm. A client that gets a reply without its value asks for that.
+const (
+	// maxBatchValues is as much as may wait for one connection.
+	maxBatchValues = 64 << 20
+	// maxRelayedValues is for the calls that one follower relays in one shard. It is more than one firm's
+	// clients can have it relay, so those cannot make the leader seem to withhold a value.
+	maxRelayedValues = (maxRelays + maxRelays/4) * replica.MaxValue
+	// Smaller values are not counted, as the number of reads in a batch bounds them well enough.
+	smallValue = 4 << 10
+)
+
+// A valueAccount names the receivers that share one bound on the values in a batch.
+type valueAccount struct {
+	firm    charter.Firm
+	relayed *shard // nil for the firm's clients
+}
+
+func (n *Node) valuesFor(client charter.ID) valueAccount {
+	return valueAccount{firm: n.charter().Member(client).Firm}
+}
+
+// spendValue returns the value at a revision, or nil if the batch has no more room for an account.
+func (s *shard) spendValue(revision uint64, account valueAccount) []byte {
+	o, most := &s.n.outbox, maxBatchValues
+	if account.relayed != nil {
+		most = maxRelayedValues
+	}
+	if o.values[account] >= most {
+		return nil
+	}
+	value := s.value(revision)
+	if len(value) > smallValue {
+		if o.values == nil {
+			o.values = map[valueAccount]int{}
+		}
+		o.values[account] += len(value)
+	}
+	return value
+}
+
+// withValue returns a reply with the value that belongs beside it, if there is room.
+func (s *shard) withValue(item frame.Item, account valueAccount) frame.Item {
+	if item.Reply.Found() {
+		item.Values = [][]byte{s.spendValue(item.Reply.Record.Revision, account)}
+	}
+	return item
 }
 
 // showValue supplies a value that a reply named, to whoever may read its key.
@@ -114,7 +170,7 @@ func (n *Node) showValue(to transport.Peer, ask *frame.ValueAsk) {
 	if record, err := s.replica.Lookup(&s.state, wire.Sum(ask.Key)); err != nil {
 		n.fail(err)
 	} else if record.Revision == ask.Revision && record.Value == ask.Digest {
-		if value := s.value(ask.Revision); value != nil && wire.Sum(value) == ask.Digest {
+		if value := s.spendValue(ask.Revision, n.valuesFor(to.Member)); value != nil && wire.Sum(value) == ask.Digest {
 			n.send(to, &frame.Value{Value: value})
 		}
 	}

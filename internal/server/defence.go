@@ -149,6 +149,10 @@ func (d *defence) forget(now time.Duration) {
 	d.recent = slices.DeleteFunc(d.recent, func(r recentAnswer) bool { return now-r.at > recentFor })
 }
 
+// nextBatch puts off an answer that is in memory already. It costs nothing to find, but megabytes to encode
+// and send. So it keeps its turn for one batch, and no batch has more than maxBuilding of them.
+func (n *Node) nextBatch(answer func()) { n.afterCommit = append(n.afterCommit, answer) }
+
 // answerAudit answers a valid audit challenge: with the segment, or the releases that let this
 // server drop it, or an admission that it is lost.
 func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challenge, done func()) {
@@ -159,7 +163,7 @@ func (n *Node) answerAudit(to transport.Peer, id wire.Hash, ch *evidence.Challen
 	s, stream, from := n.byShard[ch.Shard], ch.Audit.Target.Stream, ch.Audit.From
 	first, last, known := s.log.Span(stream.ID())
 	if answer := n.recentAnswer(id); answer != nil {
-		give(answer)
+		n.nextBatch(func() { give(answer) })
 		return
 	}
 	if !known || from >= last.Position {

@@ -133,8 +133,8 @@ func liveBytes() int {
 func TestWaitingAuthenticatorsStayWithinTheFirmsShare(t *testing.T) {
 	u := newUnion(t, longRetention)
 	last, before := u.shard(0).log.Last, liveBytes()
-	for n := range uint64(24) {
-		u.deliver(u.seats[0], u.seats[1], u.marks(0, chain.MaxPoints, func(int) chain.Point {
+	for n := range uint64(24 * chain.MaxPoints / frame.MaxItems) {
+		u.deliver(u.seats[0], u.seats[1], u.marks(0, frame.MaxItems, func(int) chain.Point {
 			return chain.Point{Number: last.Number, Position: last.Position + 100 + n}
 		}))
 	}
@@ -149,9 +149,9 @@ func TestWaitingAuthenticatorsStayWithinTheFirmsShare(t *testing.T) {
 func TestClientHoldsBoundedlyManyUnaskedAuthenticators(t *testing.T) {
 	u := newUnion(t, longRetention)
 	last := u.shard(2).log.Last
-	for n := range 8 {
-		u.deliver(u.seats[2], u.client, u.marks(2, 1<<15, func(i int) chain.Point {
-			return chain.Point{Number: last.Number, Position: last.Position + uint64(100+n<<15+i)}
+	for n := range 8 << 15 / frame.MaxItems {
+		u.deliver(u.seats[2], u.client, u.marks(2, frame.MaxItems, func(i int) chain.Point {
+			return chain.Point{Number: last.Number, Position: last.Position + uint64(100+n*frame.MaxItems+i)}
 		}))
 	}
 	if held, _ := u.session.Unconfirmed(); held > 1<<16 {

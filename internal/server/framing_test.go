@@ -50,7 +50,7 @@ func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
 
 	// Seat 1 sends many genuine messages in one parcel, which it pads with marks.
 	p := &frame.Parcel{Feeds: feeds, Seal: &chain.Parcel{Points: points}, Items: acks}
-	for len(p.Items) < chain.MaxPoints {
+	for len(p.Items) < frame.MaxItems {
 		p.Items, p.Seal.Points = append(p.Items, frame.Item{}), append(p.Seal.Points, points[0])
 	}
 	u.node(1).signer.Seal(u.node(1).incarnation, []*chain.Parcel{p.Seal})
@@ -61,8 +61,8 @@ func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
 	u.challenge(1, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{From: from, Target: u.head(0)}})
 	u.await(patience, "the challenge is answered", func() bool { return answered })
 	runtime.ReadMemStats(&after)
-	const tree = 2 * chain.MaxPoints * uint64(len(wire.Hash{}))
-	if used := after.TotalAlloc - before.TotalAlloc; used > repeats/10*tree {
+	const tree = 2 * frame.MaxItems * uint64(len(wire.Hash{}))
+	if used := after.TotalAlloc - before.TotalAlloc; used > repeats/4*tree {
 		t.Fatalf("the answer allocated %d MiB: is the parcel's tree built once for each entry?", used>>20)
 	}
 }

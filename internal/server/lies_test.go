@@ -218,12 +218,14 @@ func TestLieBuriedUnderJunkReceiptsIsProven(t *testing.T) {
 	u.run(8 * time.Second)
 
 	// Marks that nobody will ever confirm, and more than the client hands over at once.
-	junk := &frame.Parcel{Seal: new(chain.Parcel), Items: make([]frame.Item, 1<<14)}
-	for i := range junk.Items {
-		junk.Seal.Points = append(junk.Seal.Points, chain.Point{Number: 1, Position: uint64(i + 1)})
+	for first := 1; first <= 1<<14; first += frame.MaxItems {
+		junk := &frame.Parcel{Seal: new(chain.Parcel), Items: make([]frame.Item, frame.MaxItems)}
+		for i := range junk.Items {
+			junk.Seal.Points = append(junk.Seal.Points, chain.Point{Number: 1, Position: uint64(first + i)})
+		}
+		u.node(0).signer.Seal(chain.Incarnation{7}, []*chain.Parcel{junk.Seal})
+		u.deliver(u.seats[0], u.client, junk)
 	}
-	u.node(0).signer.Seal(chain.Incarnation{7}, []*chain.Parcel{junk.Seal})
-	u.deliver(u.seats[0], u.client, junk)
 	u.run(5 * time.Second)
 
 	if u.lieAt(position, accomplice) != falsehood {

@@ -273,7 +273,8 @@ func (s *shard) answerRelays(item *frame.Item) {
 		}
 		if at := peer.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
 			peer.awaits = slices.Delete(peer.awaits, at, at+1)
-			s.n.outbox.add(peer.server.address(), &s.log.Last, *item)
+			account := valueAccount{s.n.charter().Member(peer.server.id).Firm, s}
+			s.n.outbox.add(peer.server.address(), &s.log.Last, s.withValue(*item, account))
 		}
 	}
 }

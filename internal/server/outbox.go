@@ -13,7 +13,7 @@ import (
 // A parcel is closed at either size, well within what a frame may hold.
 const (
 	parcelBytes = 4 << 20
-	parcelItems = 4096
+	parcelItems = frame.MaxItems
 	largeFeed   = 4 << 10 // counts towards that
 )
 
@@ -23,7 +23,8 @@ type outbox struct {
 	first   map[transport.Peer]*openParcel
 	feeds   []dueFeed
 	others  []frame.Outgoing
-	secret  uint64 // that the feeds' salts come from
+	values  map[valueAccount]int // their bytes
+	secret  uint64               // that the feeds' salts come from
 }
 
 type openParcel struct {
@@ -165,6 +166,7 @@ func (o *outbox) seal(signer chain.Signer, incarnation chain.Incarnation) []fram
 	}
 	frames = append(frames, o.others...)
 	clear(o.first)
+	clear(o.values)
 	for _, p := range o.parcels {
 		p.frame = nil
 	}

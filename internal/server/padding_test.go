@@ -19,7 +19,7 @@ func TestWitnessRestartsFromSealsOfAnyShape(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	rogue := u.rogue(0).signer
-	for seed, shape := range []struct{ points, parcels int }{{255, 1}, {256, 1 << 16}, {257, 3}, {chain.MaxPoints, 1 << 16}} {
+	for seed, shape := range []struct{ points, parcels int }{{255, 1}, {256, 1 << 16}, {257, 3}, {frame.MaxItems, 1 << 16}} {
 		var padded uint64
 		u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 			p, ok := f.(*frame.Parcel)

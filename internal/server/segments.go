@@ -134,7 +134,7 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after ui
 		if b := cache.list[i]; b.segment == nil {
 			b.waiting = append(b.waiting, done)
 		} else {
-			done(b.segment)
+			n.nextBatch(func() { done(b.segment) })
 		}
 		return
 	}

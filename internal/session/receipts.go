@@ -32,6 +32,8 @@ type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
 	missed  toll
+	// unaccepted counts the authenticators that are not of an accepted result.
+	unaccepted charter.PerFirm[int]
 
 	reportTurn int // the server whose reports are looked at next
 
@@ -62,7 +64,7 @@ type heldReceipt struct {
 	left        int        // witnesses
 	confirmedBy charter.ID // the first of them
 	accepted    bool       // the client acted on it
-	counted     bool       // among its server's unaccepted ones
+	counted     bool       // among its firm's unaccepted ones
 	missed      bool       // it has been counted as given up
 	refuted     bool       // a witness that was shown the reply has not found it
 	compared    [2]bool    // by witness, while its verdicts are being taken in
@@ -134,7 +136,7 @@ func (s *Session) hold(p *frame.Parcel, all []heldReceipt) {
 	if s.Spool != nil {
 		l := &s.ledger
 		for i := range p.Items {
-			l.bare = append(l.bare, frame.Item{Entry: p.Items[i].Entry})
+			l.bare = append(l.bare, frame.Item{Entry: keptEntry(&p.Items[i])})
 		}
 		l.record, _ = frame.Append(wire.AppendUint(l.record[:0], p.Seal.Server), s.Checker, &frame.Parcel{Seal: p.Seal, Items: l.bare})
 		ticket = s.Spool.Keep(l.record)
@@ -142,6 +144,14 @@ func (s *Session) hold(p *frame.Parcel, all []heldReceipt) {
 		l.bare = l.bare[:0]
 	}
 	s.holdSpooled(p, all, ticket, false)
+}
+
+// keptEntry returns an item's entry, or nil if that is too long for a reply. Its authenticator is then kept alone.
+func keptEntry(item *frame.Item) []byte {
+	if len(item.Entry) > evidence.MaxReply {
+		return nil
+	}
+	return item.Entry
 }
 
 // Hold has a genuine receipt compared, whoever it was given to.
@@ -176,9 +186,7 @@ func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64,
 		if reply := p.Items[i].Reply; earlier && reply != nil {
 			h.accepted = reply.Status.Succeeded() // for all that this run knows
 		}
-		if entry := p.Items[i].Entry; len(entry) <= evidence.MaxReply {
-			h.entry = entry
-		}
+		h.entry = keptEntry(&p.Items[i])
 		s.ledger.count++
 		sighted := s.sighted(p.Seal.Stream(i))
 		s.await(&sighted.queues[0], h)
@@ -242,7 +250,7 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 		}
 		if h.left--; h.left == 0 {
 			if s.ledger.count--; h.counted {
-				s.server(q.sighted.stream.Server).unaccepted--
+				*s.unacceptedOf(q.sighted.stream.Server)--
 			}
 			s.release(h.parcel)
 		}

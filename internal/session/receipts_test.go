@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -237,5 +238,28 @@ func TestGuiltOfTheSignersOwnFirmConfirmsNothing(t *testing.T) {
 	}
 	if w.confirmAll(3 * reportEvery); !w.Awaits(w.now) && w.Missed() == 0 {
 		t.Fatal("the receipt is confirmed on the word of one honest replica")
+	}
+}
+
+// Once a client holds too much, it gives up honest servers' receipts early. A firm must get no nearer to that by having more servers.
+func TestOneFirmsServersShareWhatAClientHoldsUnasked(t *testing.T) {
+	w := newWatcher(t, 64)
+	c := w.charter()
+	for _, id := range c.Servers() {
+		for n := uint64(0); c.Member(id).Firm == 0 && n < maxUnaccepted; n += 1024 {
+			p := &frame.Parcel{Seal: &chain.Parcel{Server: id}, Items: make([]frame.Item, 1024)}
+			for i := range uint64(len(p.Items)) {
+				p.Seal.Points = append(p.Seal.Points, chain.Point{Position: 1 + n + i})
+			}
+			if shards := c.ShardsOf(id); len(shards) > 0 {
+				for i := range p.Seal.Points {
+					p.Seal.Points[i].Shard = shards[0]
+				}
+				w.Handle(transport.Peer{Member: id}, p)
+			}
+		}
+	}
+	if held, _ := w.Unconfirmed(); held == 0 || held > maxUnaccepted {
+		t.Errorf("the client holds %d authenticators of one firm's that answer no call", held)
 	}
 }

@@ -34,10 +34,11 @@ func (s *Session) relay(c *call, now time.Duration) {
 	}
 }
 
-// relayed takes in a receipt that a follower has brought back.
+// relayed takes in a receipt that a follower has brought back. Any server can bring
+// any firm's old receipts, so one that ends no call is not kept.
 func (s *Session) relayed(p *frame.Parcel) {
 	before := s.underWay
-	s.hear(p)
+	s.hearAcceptedOnly(p)
 	if h := s.shards[p.Seal.Points[0].Shard]; h != nil && s.underWay < before {
 		h.relayCredit = relaysPerReceipt
 	}

@@ -25,8 +25,8 @@ func (s *Session) hear(p *frame.Parcel) {
 	if len(p.Items) == 0 || s.shunned(p.Seal.Server) {
 		return
 	}
-	v := s.server(p.Seal.Server)
-	if v.unaccepted+len(p.Items) > maxUnaccepted {
+	unaccepted := s.unacceptedOf(p.Seal.Server)
+	if *unaccepted+len(p.Items) > maxUnaccepted {
 		s.hearAcceptedOnly(p)
 		return
 	}
@@ -36,14 +36,18 @@ func (s *Session) hear(p *frame.Parcel) {
 		h := &receipts[i]
 		if s.replied(p, h); !h.accepted {
 			h.counted = true
-			v.unaccepted++
+			*unaccepted++
 		}
 	}
 }
 
-// maxUnaccepted bounds what a client holds of one server's besides the results that it accepted. Nothing
+// maxUnaccepted bounds what a client holds of one firm's besides the results that it accepted. Nothing
 // was done on the strength of those, and a rogue could sign any number, to crowd out the receipts that matter.
 const maxUnaccepted = 1 << 15
+
+func (s *Session) unacceptedOf(server charter.ID) *int {
+	return s.ledger.unaccepted.Of(s.charter().Member(server).Firm)
+}
 
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
 func (s *Session) hearAcceptedOnly(p *frame.Parcel) {

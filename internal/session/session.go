@@ -89,7 +89,6 @@ type server struct {
 	probeAt, inquireAt time.Duration
 	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
-	unaccepted         int // its authenticators that are held, and are not of an accepted result
 
 	window
 	polled

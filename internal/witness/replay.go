@@ -152,7 +152,7 @@ func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
 }
 
 // stepFeed replays the next input, if the feed has it and all that it points to is here. A large
-// checkpoint costs as much as many inputs, and is charged so.
+// checkpoint costs as much as many inputs, and is charged so. So is each write that may have a signature of its own to check.
 func (a *audit) stepFeed() (cost int, ok bool) {
 	p, w := &a.replay, a.w
 	item := p.feed.next(p.head.Position+1, a.resolve)
@@ -160,6 +160,9 @@ func (a *audit) stepFeed() (cost int, ok bool) {
 		return 0, false
 	}
 	in := &item.input
+	if !item.admitted {
+		cost = writesIn(in)
+	}
 	if !item.admitted && p.inadmissible == 0 && p.replica.Gate().Input(in) != nil {
 		// The reference is sound only on what the gate admits. From here on the replay serves for a proof, and nothing else.
 		p.inadmissible = p.head.Position + 1
@@ -189,7 +192,19 @@ func (a *audit) stepFeed() (cost int, ok bool) {
 		a.pushOutput(&outputs[i], wire.Sum(outputs[i].Entry), now)
 	}
 	w.steps.Reuse()
-	return 1 + size>>12, true
+	return cost + 1 + size>>12, true
+}
+
+func writesIn(in *replica.Input) (n int) {
+	if in.Message != nil {
+		return len(in.Message.Entries)
+	}
+	for i := range in.Requests {
+		if in.Requests[i].Op != replica.Get {
+			n++
+		}
+	}
+	return n
 }
 
 // resolve completes an item's input, and reports whether all that it points to is here.

@@ -103,6 +103,7 @@ type quota struct {
 	maxBytes int
 	ready    []*audit // that may be able to replay further
 	segments int      // asked for, or being checked
+	hastened int      // of its hearBudget
 	spare    spareItems
 	// allowance is its clients' too.
 	allowance allowance
@@ -237,8 +238,9 @@ func (w *Witness) residentAudit(stream chain.Stream) *audit {
 	return nil
 }
 
-// hearBudget bounds the replay that one parcel causes at once. The rest waits for its firm's turn.
-const hearBudget = 4096
+// hearBudget bounds how much of one firm's streams is replayed out of turn, for the sake of messages that wait,
+// between two batches or two ticks. The rest waits for that firm's turn.
+const hearBudget = 2048
 
 // Hear takes in a parcel from another server, and delivers the messages that it can verify now.
 func (w *Witness) Hear(p *frame.Parcel) {
@@ -262,28 +264,28 @@ func (w *Witness) Hear(p *frame.Parcel) {
 		}
 	}
 	w.parcels++
-	budget := hearBudget
 	for _, feed := range p.Feeds {
-		budget -= w.hasten(feed.Shard, budget)
+		w.hasten(feed.Shard)
 	}
 	for i := range p.Items {
-		budget -= w.hasten(p.Seal.Points[i].Shard, budget)
+		w.hasten(p.Seal.Points[i].Shard)
 	}
 }
 
-// hasten replays what a shard's messages wait for, and returns the work spent. The two peers'
+// hasten replays what a shard's messages wait for. The two peers'
 // feeds point into each other, so both may have to take several turns.
-func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
+func (w *Witness) hasten(id charter.Shard) {
 	s := w.shards[id]
 	if s == nil || s.hastened == w.parcels { // once will do, however often a parcel names the shard
-		return 0
+		return
 	}
 	s.hastened = w.parcels
 	for more := true; more && s.waits(); {
 		more = false
 		for _, a := range s.peers {
-			if a != nil && a.ready && spent < budget {
-				spent, more = spent+a.advance(budget-spent), true
+			if a != nil && a.ready && a.quota.hastened < hearBudget {
+				a.quota.hastened += a.advance(hearBudget - a.quota.hastened)
+				more = true
 			}
 		}
 	}
@@ -292,7 +294,12 @@ func (w *Witness) hasten(id charter.Shard, budget int) (spent int) {
 			a.catchUp(w.World.Now())
 		}
 	}
-	return spent
+}
+
+func (w *Witness) renewHearBudgets() {
+	for _, firm := range w.firms {
+		firm.hastened = 0
+	}
 }
 
 // Replay audits what has arrived, up to about budget inputs of the firm whose turn it is, and
@@ -420,6 +427,7 @@ func (w *Witness) CatchingUp() bool {
 func (w *Witness) Tick() {
 	now := w.World.Now()
 	w.presence.tick(now, w.inTouch())
+	w.renewHearBudgets()
 	w.giveTurns(now)
 	var certificates certificateBatch
 	for _, a := range w.audits {

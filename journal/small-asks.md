@@ -1,0 +1,31 @@
+# Small asks with large answers
+
+> **Current.**
+
+## The problem
+
+Each firm had its share of a server's requests, replay and disk reads. A fresh check, by tests, found work that no share covered. None of it left a proof, as all that the rogue sent was valid.
+[traps.md](../docs/audit/traps.md) names the tests. Three mistakes recurred.
+
+| The mistake | What one firm could do |
+|---|---|
+| We weighed what came in, and not what it asked for | 4,096 reads in one frame could name 4 GiB of values. An answer to a challenge was sent from memory as often as it was asked for. Both tests stopped counting at 640 MiB in one batch. |
+| We counted things, and not what each costs | A parcel of 28 MiB took 641 MiB to decode. 300 receipts kept 301 MiB alive in a client. 50,000 signatures in a correct run held a witness for 1.9 s. |
+| We bounded a member, a parcel or a connection, and not a firm | Thirty servers had thirty times the room for false answers, and for receipts that nobody had asked for. |
+
+## Options
+
+| For | Option | What became of it |
+|---|---|---|
+| Answers from memory | Drop them once a firm has had so many bytes | Only for gossip. A rogue can have an honest firm's members relay its challenges, and so could use up that firm's bytes, and have an honest server suspected. |
+| | **Each keeps its turn for one batch** | Chosen. Nothing is lost, and the firms already take turns. |
+| Values | Weigh a read as if it found a MiB | Dropped on paper. Nearly all find a few hundred bytes. |
+| | **A batch has 64 MiB for a firm, and its clients ask for the rest** | Chosen. They already did for a value that was missing, and a connection's queue dropped as much before. Relayed calls have a bound of their own, or a client could make an honest leader seem to withhold a value. |
+| Decoding | Charge its time to the firm | Dropped on paper. On a full machine every frame seems slow, and honest firms would be held back just when they must not be. |
+| | **A firm decodes only so many frames at once, and a parcel has at most 4,096 items** | Chosen. No honest parcel ever had more. |
+
+Five tests had sent parcels of more items than that. Four now send as many in all, or the largest that is allowed. The fifth, `TestHugeParcelDoesNotMakeAnAnswerDear`, has a sixteenth of the parcel and allows 64 MiB where it allowed 400.
+
+## What is left
+
+A server takes in fewer requests while its audit is behind, whichever firm's run it is behind with. A rogue that keeps a long correct run coming can use that to slow every client of that server. We have not measured by how much.
