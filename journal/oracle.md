@@ -192,5 +192,8 @@ Each is mended in the server instead, with a test that fails without the mend.
 | 8078 | A replica was rolled back, and its rogue peer stayed out of its reach. So it kept its old disk, and added to a log that nobody could follow or release. | It gives the disk up once the honest peer's log shows both others beyond it |
 | 15326 | Two seats were due to go home. The first one's home server was a rogue that never got ready, and the second waited for its turn. | The successors of all the most urgent seats are invited together, and whichever is ready moves |
 
-For the first we weighed two other rules. Numbering an empty disk's streams by the clock would hide a real loss, since a higher blank opening supersedes all before it. And demanding all three grants for a shard's first start does nothing
+The next sweep, at 5b007fc, had one failure. In seed 12441 a rogue took its seat home and left again six times in a minute, because each pause between its returns was long enough to be forgiven.
+Such returns are now remembered four times as long, and one that ends at once counts twice.
+
+For the first row we weighed two other rules. Numbering an empty disk's streams by the clock would hide a real loss, since a higher blank opening supersedes all before it. And demanding all three grants for a shard's first start does nothing
 if the rogue gives its own. The rule that we chose needs a move. Without one the shard still waits for a waiver, which takes three lost disks and then an old one.

@@ -53,14 +53,18 @@ func findSuccessor(list []successor, id charter.ID) *successor {
 // churn slows down a seat that keeps going home and leaving again. Its home server may be
 // doing that on purpose, to keep the shard on two copies and use up the moves that the charter allows.
 type churn struct {
-	moves           int // away from home, in quick succession
-	movedAt, homeAt time.Duration
+	moves                       int // away from home, in quick succession
+	movedAt, homeAt, returnedAt time.Duration
 }
 
-func (c *churn) note(now, absence time.Duration) {
-	const free, maxDoublings = 2, 7
-	if now > max(c.movedAt, c.homeAt)+4*absence {
+// noteLeaving counts a move away from home, and twice if its server was gone again as soon as it had returned.
+func (c *churn) noteLeaving(now, absence time.Duration) {
+	const free, maxDoublings, rememberedFor = 2, 7, 16
+	if now > max(c.movedAt, c.homeAt)+rememberedFor*absence {
 		c.moves = 0
+	}
+	if c.returnedAt != 0 && now-c.returnedAt < 2*absence {
+		c.moves++
 	}
 	if c.moves, c.movedAt = c.moves+1, now; c.moves > free {
 		c.homeAt = now + absence<<min(c.moves-free-1, maxDoublings)

@@ -48,8 +48,11 @@ func (s *shard) keepUp() {
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster != s.roster {
 		for seat, home := range s.n.charter().Home(s.id) {
-			if s.roster.Seats[seat] == home && edition.Roster.Seats[seat] != home {
-				s.churn.note(s.n.Host.Now(), s.n.charter().Limits().Absence)
+			switch was, is := s.roster.Seats[seat] == home, edition.Roster.Seats[seat] == home; {
+			case was && !is:
+				s.churn.noteLeaving(s.n.Host.Now(), s.n.charter().Limits().Absence)
+			case is && !was:
+				s.churn.returnedAt = s.n.Host.Now()
 			}
 		}
 		s.reseat(edition.Roster)
