@@ -29,3 +29,6 @@ Five tests had sent parcels of more items than that. Four now send as many in al
 ## What is left
 
 A server takes in fewer requests while its audit is behind, whichever firm's run it is behind with. A rogue that keeps a long correct run coming can use that to slow every client of that server. We have not measured by how much.
+
+Nothing meters the messages that a server logs because of send challenges. To drop some would let a rogue have honest members deliver its challenges until their own went unanswered. In simulated time, 37 MB of
+them in one batch made the feed to the honest follower too long for a frame. It was fed again, and a write took 0.8 s. Nobody honest was suspected.

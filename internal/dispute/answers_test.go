@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -97,5 +98,20 @@ func TestAnotherFirmsFalseAnswerMakesNoServerSuspected(t *testing.T) {
 	w.receiveAnswer(transport.Peer{Member: honest}, answer)
 	if u.run(2 * u.charter.Limits().Patience); w.State(honest) != Trusted {
 		t.Error("a server is suspected while its answer waits to be checked")
+	}
+}
+
+// A client takes up challenges to any server. The answer to each of these is a segment to fetch and replay.
+func TestOneFirmCannotHaveAClientAuditEveryServerAtOnce(t *testing.T) {
+	u := newUnion(t, 240)
+	client, rogue := u.member(u.charter.Clients()[0]), u.member(2)
+	for _, id := range u.charter.Servers() {
+		target := u.signed(id, "entry")
+		ch := &evidence.Challenge{Accused: id, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target}}
+		ch.Sign(rogue.Signer)
+		client.Handle(transport.Peer{Member: rogue.Signer.Member}, &frame.Evidence{Item: ch})
+	}
+	if open := len(client.challenges); open == 0 || open > 32 {
+		t.Errorf("the client has asked %d servers for a segment, on one firm's word", open)
 	}
 }

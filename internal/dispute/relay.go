@@ -116,7 +116,7 @@ func (d *Tracker) relay(from transport.Peer, ch *evidence.Challenge) {
 			d.oblige(from, &frame.Evidence{Item: cleared.answer})
 			return
 		}
-		if p = d.beginRelaying(id, ch); p == nil {
+		if p = d.beginRelaying(from, id, ch); p == nil {
 			return
 		}
 	}
@@ -140,12 +140,19 @@ func (d *Tracker) handedOnByAccused(from transport.Peer, ch *evidence.Challenge)
 }
 
 // beginRelaying starts to deliver another member's challenge. It returns nil if that member's firm
-// has one open against the server already, or had one too recently.
-func (d *Tracker) beginRelaying(id wire.Hash, ch *evidence.Challenge) *pending {
+// has one open against the server already, or had one too recently, or if the sender's has handed on too many audits.
+func (d *Tracker) beginRelaying(from transport.Peer, id wire.Hash, ch *evidence.Challenge) *pending {
 	s, firm, now := d.servers.findOrAdd(ch.Accused), d.firm(ch.Origin), d.World.Now()
 	ofThatFirm := func(p *pending) bool { return p.isForeign() && d.firm(p.challenge.Origin) == firm }
 	if s.firstOpen(ofThatFirm) != nil || !s.relay.allows(firm, now) {
 		return nil
+	}
+	if ch.Audit != nil && from != fromStore {
+		paidAt := d.auditsPaidAt.Of(d.firm(from.Member))
+		if *paidAt >= now+auditsSaved*auditEvery {
+			return nil
+		}
+		*paidAt = max(*paidAt, now) + auditEvery
 	}
 	s.relay.holdOff(firm, now+d.timeouts.relayEvery)
 	p := d.add(id, ch, sourceSecondHand)

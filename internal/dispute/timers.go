@@ -16,6 +16,11 @@ const (
 	// askCharterEvery is the least interval between requests for one member's amendments and moves.
 	askCharterEvery = 250 * time.Millisecond
 
+	// The answer to an audit challenge is a segment to fetch and replay. So of those that one firm hands on, against
+	// any servers, a member takes up one in auditEvery. The firm may save up enough for all the servers of another.
+	auditEvery  = time.Second
+	auditsSaved = 32
+
 	// A false answer can take seconds to replay. So each firm may waste one part in wasteShare
 	// of a worker's time. While it is more than maxWasteDebt ahead of that, its segments are ignored.
 	wasteShare   = 16

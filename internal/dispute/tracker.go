@@ -59,6 +59,7 @@ type Tracker struct {
 
 	gossipTimer  gossipTimer
 	gossipPaidAt charter.PerFirm[time.Duration] // see oblige
+	auditsPaidAt charter.PerFirm[time.Duration] // see auditEvery
 	partners     gossipPartners
 	saved        savedCharter
 	exchange     charterExchange
