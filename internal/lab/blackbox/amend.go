@@ -27,15 +27,33 @@ func (u *union) addServer(name, firm string) string {
 	return fmt.Sprintf("add-server %s %s --firm %s --address %s", name, u.keygen(name), firm, freeAddress())
 }
 
-// amend does as docs/operate/founding.md says, and on the way tries to pass the changes with too few firms.
-func (u *union) amend(changes ...string) {
-	u.fetchCharter()
+// draft adds changes to the pending amendment.
+func (u *union) draft(changes ...string) {
 	for _, change := range changes {
 		u.command("ledgerwatch", append([]string{"charter", "amend", u.charter}, strings.Fields(change)...)...)
 	}
-	sign := func(firm string) { u.command("ledgerwatch", "charter", "sign", u.charter, "--key", u.key(firm)) }
-	sign("f2")
-	sign("f3")
+}
+
+// sign has firms sign the pending amendment, by the names of their keys.
+func (u *union) sign(keys ...string) {
+	for _, key := range keys {
+		u.command("ledgerwatch", "charter", "sign", u.charter, "--key", u.key(key))
+	}
+}
+
+// amendBy publishes changes that are signed with some keys.
+func (u *union) amendBy(keys string, changes ...string) {
+	u.fetchCharter()
+	u.draft(changes...)
+	u.sign(strings.Fields(keys)...)
+	u.command("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"))
+}
+
+// amend does as docs/operate/founding.md says, and on the way tries to pass the changes with too few firms.
+func (u *union) amend(changes ...string) {
+	u.fetchCharter()
+	u.draft(changes...)
+	u.sign("f2", "f3")
 	before, pending := u.view(1).Version, must(os.ReadFile(u.charter))
 	run("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"), "--timeout", "2s")
 	var file map[string]any
@@ -47,8 +65,8 @@ func (u *union) amend(changes ...string) {
 	after := u.view(1)
 	u.verdict(statuses == [2]int{400, 400} && after.Shards > 0 && (after.Version <= before || after.Version < len(amendments)),
 		"an amendment needs a quorum", "two firms of four were told %v, at version %d and then %d", statuses, before, after.Version)
-	if sign("f4"); strings.Contains(strings.Join(changes, " "), "--firm f1 ") {
-		sign("f1")
+	if u.sign("f4"); strings.Contains(strings.Join(changes, " "), "--firm f1 ") {
+		u.sign("f1")
 	}
 	u.command("ledgerwatch", "charter", "publish", u.charter, "--key", u.key("c3"))
 }

@@ -71,16 +71,25 @@ type door struct {
 
 // get returns the body of a successful GET, or else nil.
 func (d *door) get(path string) []byte {
+	body, _ := d.fetch(path)
+	return body
+}
+
+// fetch is get for a caller that reports why there is no body.
+func (d *door) fetch(path string) ([]byte, error) {
 	r, err := d.web.Get(d.url + path)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer r.Body.Close()
 	body, err := io.ReadAll(r.Body)
-	if err != nil || r.StatusCode != http.StatusOK {
-		return nil
+	if err != nil {
+		return nil, err
 	}
-	return body
+	if r.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", r.Status, bytes.TrimSpace(body))
+	}
+	return body, nil
 }
 
 // postCharter returns the status that a charter file gets, or 0 if it gets none.

@@ -118,6 +118,21 @@ func (u *union) upgrade(r *rand.Rand) {
 
 func (u *union) switchRules() { u.amend(fmt.Sprint("set-term rules ", u.newestRules())) }
 
+// firms has a firm join, another change its key, and the first leave again. No call may fail.
+func (u *union) firms(*rand.Rand) {
+	u.amendBy("f1 f2 f3", "add-firm f5 "+u.keygen("f5"))
+	u.amendBy("f1 f2 f3 f5", u.addServer("n5", "f5"))
+	u.spawn("n5", "serve")
+	u.expect("a new firm's server gets seats", func() bool {
+		return u.view(1).server("n5").Seats > 0 && strings.Contains(u.fetchCharter(), "Every seat is at home") && u.whole()
+	})
+	u.amendBy("f1 f2 f3 f5", "rotate-firm-key f1 "+u.keygen("f1new"))
+	u.amendBy("f1new f2 f3 f4", "remove-firm f5")
+	u.expectUnseated("n5", "of a firm that has left")
+	calls := u.load.tally(0, never)
+	u.verdict(calls.unanswered == 0, "a firm joins and leaves, and no call fails", "%d failed; the longest took %v", calls.unanswered, calls.longest)
+}
+
 // access amends who may do what, and records the calls with the rest.
 func (u *union) access(*rand.Rand) {
 	rules := u.write("rules.json", []byte(`[{"prefix": "locked/", "read": ["f1", "f2"], "write": ["f1"]}]`))

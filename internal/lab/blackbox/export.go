@@ -13,12 +13,7 @@ import (
 // judgeExport holds an export and a listing to the last reads. No two puts have the same value, and the
 // verifier ties each exported value to its key, so it is enough that the values are the same.
 func (u *union) judgeExport() {
-	last := map[string]*call{}
-	for _, c := range u.load.calls() {
-		if c.Kind == "get" && c.answered() {
-			last[c.Key] = c
-		}
-	}
+	last := lastReads(u.load.calls())
 	gateway := []string{"--quiet", "--gateway", u.doors[0].url}
 	if strings.HasPrefix(u.doors[0].url, "https:") {
 		gateway = append(gateway, "--tls-ca", u.dir+"/tls.pem", "--tls-cert", u.dir+"/tls.pem", "--tls-key", u.dir+"/tls.key")

@@ -28,7 +28,13 @@ func (u *union) judgeHistories() {
 		if strings.HasPrefix(key, "locked/") {
 			d = u.doors[0]
 		}
-		said, exit := u.verify("--json", u.write("history", d.get("/v1/history/"+key)))
+		content, err := d.fetch("/v1/history/" + key)
+		if err != nil {
+			u.note("no history of %s from %s: %v", key, d.client, err)
+			bad = append(bad, fmt.Sprintf("%s, of shard %d, was not served by %s: %v", key, shardOf(key, u.shards), d.client, err))
+			continue
+		}
+		said, exit := u.verify("--json", u.write("history", content))
 		var report struct {
 			History struct {
 				Key      []byte `json:"key_base64"`

@@ -12,7 +12,7 @@ import (
 // A scene is something that befalls an honest union under load.
 type scene func(*union, *rand.Rand)
 
-// local plays every scenario, each on a small union of this machine. They come in four
+// local plays every scenario, each on a small union of this machine. They come in five
 // waves, since the first needs more than six processors and a flood would starve any other.
 func local(wanted func(string) bool) {
 	fmt.Println("seed", *seed)
@@ -62,6 +62,16 @@ func local(wanted func(string) bool) {
 	honest("upgrade", "--servers 4 --shards 4", (*union).upgrade)
 	rogues([]rogueRun{{behaviour: "fork", twist: "+confirming", end: "proven"}, {behaviour: "wrong-value", twist: "+upgraded", end: "proven"}})
 	all.Wait()
+
+	honest("farewell", "--servers 4 --shards 4", (*union).farewell)
+	honest("firms", "--servers 4 --shards 8", (*union).firms)
+	honest("kept", "--servers 4 --shards 4", (*union).keptReceipts)
+	for name, play := range map[string]func(string){"transfer": transfer, "restore": restore} {
+		if wanted(name) {
+			all.Go(func() { play(name) })
+		}
+	}
+	all.Wait()
 }
 
 // up starts a union of four firms, or returns nil.
@@ -84,11 +94,14 @@ func playHonest(name, flags string, scenes []scene) {
 		return
 	}
 	defer u.stopLab()
-	if name == "operator" || name == "flood" { // where no call may fail, callers wait as long as the gateway does
+	if name == "operator" || name == "flood" || name == "firms" { // where no call may fail, callers wait as long as the gateway does
 		u.patiences = []time.Duration{15 * time.Second}
 	}
 	if name == "confirming" {
 		u.confirmAll()
+	}
+	if name == "kept" {
+		u.addKeeper()
 	}
 	u.startLoad(300)
 	sleep(4)

@@ -51,6 +51,35 @@ func (u *union) rolling(*rand.Rand) {
 	u.recover("a crash")
 }
 
+// farewell restarts each server gracefully while s3 is down, and every shard must serve again without s3.
+// Then s1 goes back to the disk of its planned stop. That farewell is spent, so the writes since must survive.
+func (u *union) farewell(*rand.Rand) {
+	u.fault("kill", "s3")
+	sleep(4)
+	for _, server := range []string{"s1", "s2", "s4", "s1"} {
+		u.fault("stop", server)
+		u.backUp(server)
+		u.fault("start", server)
+		from := u.now()
+		u.expect("after a graceful restart every shard takes writes, though a replica is down", func() bool {
+			written := map[int]bool{}
+			for _, c := range u.load.calls() {
+				if c.Began > from && c.wrote() {
+					written[c.Shard] = true
+				}
+			}
+			return len(written) == u.shards
+		})
+		sleep(4)
+	}
+	u.fault("kill", "s1")
+	u.rollBack("s1")
+	u.fault("start", "s1")
+	sleep(8)
+	u.fault("start", "s3")
+	u.recover("a rollback to a planned stop")
+}
+
 // accusation has an honest server suspected, and cleared offline by its answer.
 func (u *union) accusation(*rand.Rand) {
 	u.fault("partition", "f4")

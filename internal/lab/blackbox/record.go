@@ -74,6 +74,17 @@ func (u *union) judgeRecord(leastPuts int) []*call {
 	return record
 }
 
+// lastReads returns each key's last read that was answered.
+func lastReads(record []*call) map[string]*call {
+	last := map[string]*call{}
+	for _, c := range record {
+		if c.Kind == "get" && c.answered() {
+			last[c.Key] = c
+		}
+	}
+	return last
+}
+
 // anomalies returns the calls to blame in each key that is not linearizable.
 func anomalies(record []*call) (blamed [][]*call) {
 	for _, history := range byKey(record) {

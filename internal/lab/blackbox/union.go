@@ -35,7 +35,8 @@ type union struct {
 	unexcused string          // an evicted server whose receipts must all be confirmed nonetheless
 	lastViews map[int]view    // by door
 
-	unrecorded []string // keys that a scene wrote by itself
+	unrecorded  []string // keys that a scene wrote by itself
+	keeperFlags []string // of the gateway that keeps receipts, if there is one
 
 	lab     *exec.Cmd
 	Servers []struct { // from lab.json
