@@ -31,6 +31,7 @@ type union struct {
 	gone      map[string]bool // servers that are not expected back
 	diskLost  map[string]bool // servers whose disks were wiped or rolled back
 	rogues    []string        // servers that were told to misbehave
+	ordered   time.Duration   // when the last of those was
 	displaced string          // a rogue that went on answering from a process which it had displaced
 	unexcused string          // an evicted server whose receipts must all be confirmed nonetheless
 	lastViews map[int]view    // by door
