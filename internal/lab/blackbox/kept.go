@@ -77,7 +77,7 @@ func (u *union) receiptsKeptFor(key string) map[int64]string {
 
 func (u *union) receiptShows(receipt string, c *call) bool {
 	said, exit := u.verify(u.write("receipt", []byte(receipt)))
-	return exit == genuine && strings.Contains(said, c.Key) && strings.Contains(said, fmt.Sprint("revision ", c.Revision))
+	return exit == genuine && strings.Contains(said, c.Key) && strings.Contains(said, fmt.Sprintf("done, at index %d,", c.Revision))
 }
 
 // restore loses every disk, and goes back to copies that were taken under load, as docs/operate/changing.md says.
