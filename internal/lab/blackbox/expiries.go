@@ -24,7 +24,7 @@ var (
 	receiptCount = regexp.MustCompile(` receipts=(\d+)`)
 )
 
-// An allowance is the four causes for which giving a receipt up breaks no promise.
+// An allowance is the five causes for which giving a receipt up breaks no promise.
 type allowance struct {
 	// ended are the servers that were to be exposed or evicted. Nobody audits them any more.
 	ended []string
@@ -34,6 +34,8 @@ type allowance struct {
 	// displaced is a rogue that showed one witness a newer process, while an older one went on
 	// answering. That witness can never confirm those answers.
 	displaced string
+	// unreplayed is a server whose disk was taken, and a witness that was down until then. That one can never replay what it missed.
+	unreplayed [2]string
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
 	released bool
@@ -53,6 +55,7 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 		ended := strings.Contains(line, "exposed or evicted") && server != nil && slices.Contains(a.ended, server[1])
 		gone := strings.Contains(line, "released or lost")
 		lost := gone && server != nil && (a.lost[[2]string{server[1], server[2]}] || server[1] == a.displaced)
+		lost = lost || gone && server != nil && server[1] == a.unreplayed[0] && strings.Contains(line, " witness="+a.unreplayed[1]+" ")
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
 		case count != nil && earlier && (ended || lost || a.released && gone):
 			allowed.earlier += must(strconv.Atoi(count[1]))
@@ -69,7 +72,7 @@ func (u *union) allowance() allowance {
 	var terms struct{ Limits struct{ Retention string } }
 	check(json.Unmarshal(must(os.ReadFile(u.charter)), &terms))
 	retention := cmp.Or(must(time.ParseDuration(cmp.Or(terms.Limits.Retention, "0"))), time.Hour)
-	a := allowance{ended: slices.Clone(u.rogues), displaced: u.displaced, released: u.now() > retention, lost: map[[2]string]bool{}}
+	a := allowance{ended: slices.Clone(u.rogues), displaced: u.displaced, unreplayed: u.unreplayed, released: u.now() > retention, lost: map[[2]string]bool{}}
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
 	}

@@ -11,7 +11,7 @@ func TestOnlyKnownCausesAllowGivingUpAReceipt(t *testing.T) {
 		earlier = `level=INFO msg="giving up receipts of an earlier run, which may have had them confirmed"`
 	)
 	all := allowance{ended: []string{"s1"}, released: true, lost: map[[2]string]bool{{"s1", "5c918605f829"}: true}}
-	none := allowance{ended: []string{"s11"}, displaced: "s11", lost: map[[2]string]bool{{"s11", "5c918605f829"}: true}}
+	none := allowance{unreplayed: [2]string{"s1", "s3"}, ended: []string{"s11"}, displaced: "s11", lost: map[[2]string]bool{{"s11", "5c918605f829"}: true}}
 	if bad, allowed := (allowance{displaced: "s1"}).weigh(`level=WARN msg=` + gone + ` witness=s2` + stream + ` receipts=3`); bad != nil || allowed.fresh != 3 {
 		t.Errorf("of a displaced process %+v were allowed, and not %q", allowed, bad)
 	}

@@ -24,17 +24,18 @@ type union struct {
 	events    *os.File
 	failed    atomic.Bool
 
-	doors     []*door
-	patiences []time.Duration // of callers by etcd's API
-	load      *load
-	loaded    int             // how many calls the record had when the load ended
-	gone      map[string]bool // servers that are not expected back
-	diskLost  map[string]bool // servers whose disks were wiped or rolled back
-	rogues    []string        // servers that were told to misbehave
-	ordered   time.Duration   // when the last of those was
-	displaced string          // a rogue that went on answering from a process which it had displaced
-	unexcused string          // an evicted server whose receipts must all be confirmed nonetheless
-	lastViews map[int]view    // by door
+	doors      []*door
+	patiences  []time.Duration // of callers by etcd's API
+	load       *load
+	loaded     int             // how many calls the record had when the load ended
+	gone       map[string]bool // servers that are not expected back
+	diskLost   map[string]bool // servers whose disks were wiped or rolled back
+	rogues     []string        // servers that were told to misbehave
+	ordered    time.Duration   // when the last of those was
+	displaced  string          // a rogue that went on answering from a process which it had displaced
+	unreplayed [2]string       // a server that lost its disk while a witness was down, and that witness
+	unexcused  string          // an evicted server whose receipts must all be confirmed nonetheless
+	lastViews  map[int]view    // by door
 
 	unrecorded  []string // keys that a scene wrote by itself
 	keeperFlags []string // of the gateway that keeps receipts, if there is one
