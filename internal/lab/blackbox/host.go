@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -41,6 +42,7 @@ func playHost(t timetable, name string) {
 	if len(t.Rogues) > 0 {
 		flags = append(flags, "--rogues", strings.Join(t.Rogues, ","))
 	}
+	p.shelterLogs()
 	p.startGateway()
 	up := p.startLab(flags...)
 	defer p.stopLab()
@@ -68,6 +70,19 @@ func playHost(t timetable, name string) {
 		p.noteLostDisks(a)
 	}
 	p.judgeExpiries()
+}
+
+// shelterLogs has the members write their logs beside the record. Nobody syncs those, so a power
+// cut would take them from the union's disk, with all that they say of panics and of receipts given up.
+func (p part) shelterLogs() {
+	if !p.Outside {
+		return
+	}
+	logs := filepath.Join(*out, p.name+".logs")
+	check(os.MkdirAll(logs, 0o755))
+	if err := os.Symlink(logs, p.dir+"/logs"); !errors.Is(err, os.ErrExist) {
+		check(err)
+	}
 }
 
 func (p part) gateway() string { return fmt.Sprint("c", p.index+1) }
