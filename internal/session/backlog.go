@@ -112,7 +112,7 @@ func (s *Session) pick(now time.Duration) []*call {
 				break
 			}
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
-				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+firstWait<<min(c.timeouts, 3)
+				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+c.attemptWait(now)
 				if s.activate(c); c.detour {
 					c.at, c.detour = s.route(h, h.leader+1, now), false
 				}

@@ -90,6 +90,13 @@ func (c *call) key() callKey {
 // inDoubt reports whether the call is a write that may have applied.
 func (c *call) inDoubt() bool { return c.sent && c.request.Op != replica.Get }
 
+// attemptWait returns how long to wait for a reply before trying elsewhere. That doubles with each time-out, but a long
+// wait takes only half of the time that is left. Followers replace a leader that gives no receipts after about
+// seven seconds, and a call that was still waiting for that one would fail although the shard serves again.
+func (c *call) attemptWait(now time.Duration) time.Duration {
+	return min(firstWait<<min(c.timeouts, 3), max(2*firstWait, (c.deadline-now)/2))
+}
+
 // backOff counts a refusal, and puts off the next attempt for longer with each.
 func (c *call) backOff(now time.Duration) {
 	c.actAt = now + min(maxPause, time.Millisecond<<min(2*c.refusals, 10))
