@@ -263,3 +263,30 @@ func TestOneFirmsServersShareWhatAClientHoldsUnasked(t *testing.T) {
 		t.Errorf("the client holds %d authenticators of one firm's that answer no call", held)
 	}
 }
+
+// A lie may come after its call has ended, and not be the last that its server says before it falls silent.
+func TestAReplyThatNobodyWaitedForIsHandedOverIfItsWitnessesAreStuck(t *testing.T) {
+	w := newWatcher(t, 8)
+	server := w.charter().Seats(0)[0]
+	for position := range uint64(3) {
+		a := chain.Authenticator{Stream: chain.Stream{Server: server}, Position: position + 1}
+		w.hear(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: replica.OK}}}})
+	}
+	shown := map[uint64]bool{}
+	for end := w.now + 2*showAfter*reportEvery; w.now < end; w.now += TickEvery {
+		w.Tick()
+		for _, out := range w.Flush() {
+			switch f := out.Frame.(type) {
+			case *frame.Report:
+				w.Handle(out.To, &frame.Verdicts{Salt: f.Salt, Verdicts: slices.Repeat([]frame.Verdict{frame.Ahead}, len(f.Streams))})
+			case *frame.Receipts:
+				for _, r := range f.Receipts {
+					shown[r.Authenticator.Position] = true
+				}
+			}
+		}
+	}
+	if len(shown) != 3 {
+		t.Errorf("of three replies it handed over those at %v", shown)
+	}
+}

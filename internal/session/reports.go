@@ -23,6 +23,7 @@ const (
 	// again every so many; but only maxShown in a round.
 	showAfter, showEvery = 4, 16
 	maxShown             = 1 << 14
+	maxShownUnaccepted   = 1 << 8
 	// reportsAtOnce is how many receipts are reported in one tick, or rather after which
 	// no other witness's are. Replies wait meanwhile, and again for the verdicts.
 	reportsAtOnce = 1 << 10
@@ -137,7 +138,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	}
 	sightings, spans := v.sent[i].sightings, f.Spans
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
-	var show []*heldReceipt
+	var show, unaccepted []*heldReceipt
 	settled, refuted := map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
 		var span frame.Span
@@ -165,6 +166,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			s.inquire(v) // it may have left the shard
 			if !sent.reply {
 				show = sent.appendOverdue(append(show, sent.held[len(sent.held)-1]))
+				unaccepted = sent.appendUnaccepted(unaccepted)
 			}
 		case frame.Differs:
 			show = append(show, sent.held...)
@@ -190,21 +192,32 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			s.mourn(q, missed, "a witness does not find receipts in its history of their keys; read those keys again", "witness", s.name(q.witness))
 		}
 	}
-	s.handOver(v, show)
+	s.handOver(v, append(show, unaccepted...))
 	s.readBack(v, v.judgedAt)
 }
 
 // appendOverdue appends the results that have long gone without a verdict. A server can spoil
 // a sighting with one position that is always too new or too old, so those are handed over themselves.
 func (sent *sentSighting) appendOverdue(show []*heldReceipt) []*heldReceipt {
+	return sent.appendDue(show, true, maxShown)
+}
+
+// appendUnaccepted does the same for the replies that the client did not act on, as when it had stopped waiting. One may
+// be a lie, and if its server then falls silent a witness can prove it only from that very reply. They have a
+// bound of their own, or junk could crowd out what matters.
+func (sent *sentSighting) appendUnaccepted(show []*heldReceipt) []*heldReceipt {
+	return sent.appendDue(show, false, maxShownUnaccepted)
+}
+
+func (sent *sentSighting) appendDue(show []*heldReceipt, accepted bool, most int) []*heldReceipt {
 	for _, h := range sent.held {
 		count := &h.unconfirmed[sent.queue.which]
-		if !h.accepted { // or junk could crowd out what matters
+		if h.accepted != accepted {
 			continue
 		}
 		if *count%showEvery != showAfter {
 			*count++
-		} else if len(show) < maxShown {
+		} else if len(show) < most {
 			*count++
 			show = append(show, h)
 		}
