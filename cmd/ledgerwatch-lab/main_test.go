@@ -164,9 +164,7 @@ func TestCommands(t *testing.T) {
 }
 
 func long(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run this")
-	}
+	labtest.Long(t)
 	t.Parallel()
 }
 

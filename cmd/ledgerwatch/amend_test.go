@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 // agree has three firms sign the pending amendment in turn, and returns the charter.
@@ -118,7 +119,7 @@ func TestAmendingARunningUnion(t *testing.T) {
 	sh.serve()
 	sh.ok("put k v")
 
-	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), sh.freeAddress())
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(sh))
 	sh.ok("charter amend union.json drain-server s1")
 	sh.want(exitError, "charter publish union.json --key c2.key", "not in force")
 	c := sh.agree()

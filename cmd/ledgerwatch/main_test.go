@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -102,32 +102,12 @@ func decode[T any](sh shell, text string) (v T) {
 	return v
 }
 
-// freeAddress picks a port below those that the system hands out, so that
-// nobody's connection takes it before its server listens. As the lab does, it
-// reserves it by holding the UDP port of the same number.
-func (sh shell) freeAddress() string {
-	for range 100 {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
-		token, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		sh.Cleanup(func() { token.Close() })
-		if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
-	sh.Fatal("no port is free")
-	return ""
-}
-
 // draft writes union.json, with four firms and one shard, and a key for everyone.
 func (sh shell) draft() {
 	sh.ok("charter draft union.json --name Quayside --shards 1 --patience 1s")
 	for i := 1; i <= 4; i++ {
 		sh.ok("charter add-firm union.json f%d %s", i, sh.ok("keygen f%d.key", i))
-		sh.ok("charter add-server union.json s%d %s --firm f%d --address %s", i, sh.ok("keygen s%d.key", i), i, sh.freeAddress())
+		sh.ok("charter add-server union.json s%d %s --firm f%d --address %s", i, sh.ok("keygen s%d.key", i), i, labtest.Address(sh))
 		sh.ok("charter add-client union.json c%d %s --firm f%d", i, sh.ok("keygen c%d.key", i), i)
 	}
 }
@@ -218,7 +198,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	} {
 		sh.want(exitError, line+" --charter union.json", says)
 	}
-	sh.want(exitRefused, "put k v --gateway "+sh.freeAddress(), "start one with `ledgerwatch gateway`")
+	sh.want(exitRefused, "put k v --gateway "+labtest.Address(sh), "start one with `ledgerwatch gateway`")
 	sh.want(0, "version --json", fmt.Sprint(`"rules":`, replica.NewestRules))
 }
 
@@ -241,7 +221,7 @@ func (sh shell) serve() (stop map[string]func()) {
 	for _, name := range []string{"s1", "s2", "s3", "s4"} {
 		stop[name] = sh.background("serve --charter union.json --key %s.key --data %[1]s", name)
 	}
-	address := sh.freeAddress()
+	address := labtest.Address(sh)
 	sh.Setenv("LEDGERWATCH_GATEWAY", address)
 	sh.background("gateway --charter union.json --key c1.key --data g1 --etcd 127.0.0.1:0 --http %s --timeout 50s --keep-receipts 1h", address)
 	sh.until("status --json", func(out string) bool { return decode[gateway.Status](sh, out).Serving == 1 })

@@ -20,6 +20,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
 // certificate writes a certificate that is its own authority, and its key, to one file.
@@ -72,7 +73,7 @@ func TestOpenSaysWhatToChange(t *testing.T) {
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	good := u.config(t, "c1")
-	good.Etcd = freeAddress(t)
+	good.Etcd = labtest.Address(t)
 	for _, test := range []struct {
 		says   string
 		change func(*gateway.Config)

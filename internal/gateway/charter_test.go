@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/server"
 )
 
@@ -47,7 +48,7 @@ func TestGatewaysFollowAmendments(t *testing.T) {
 
 	t.Log("a server's key is rotated")
 	rotate := chartertest.RotateKey(first, "s1")
-	rotate.Address = freeAddress(t)
+	rotate.Address = labtest.Address(t)
 	second := chartertest.Amended(first, rotate)
 	d.want(200, "POST", "/v1/charter", string(second.File()))
 	names := func() (list []string) {

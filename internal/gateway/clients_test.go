@@ -65,7 +65,7 @@ func TestToolsEtcdctlSeesACluster(t *testing.T) {
 
 func TestToolsEtcdItselfAnswersTxnsAlike(t *testing.T) {
 	t.Parallel()
-	clients, peers := "http://"+freeAddress(t), "http://"+freeAddress(t)
+	clients, peers := "http://"+labtest.Address(t), "http://"+labtest.Address(t)
 	cmd := exec.CommandContext(t.Context(), labtest.Tool(t, "etcd"), "--data-dir", t.TempDir(), "--listen-client-urls", clients, "--advertise-client-urls", clients, "--listen-peer-urls", peers)
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/gateway/archive"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -108,7 +109,7 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 	kept := must(archive.Open(dir, time.Hour, cfg.Logger))
 	cfg.Archive = kept
 	first := must(gateway.Open(cfg))
-	stop, c := background(t, first.Run), dial(t, first, nil)
+	stop, c := labtest.Background(t, first.Run), dial(t, first, nil)
 	put := must(c.Put(t.Context(), "a/k", "v")).Header.Revision
 	must(c.Put(t.Context(), "other", "v"))
 	door{t, first}.want(412, "PUT", "/v1/kv/a/k", "lost", "If-None-Match", "*")

@@ -76,7 +76,7 @@ func TestToolsAcceptTheMonitoring(t *testing.T) {
 // prometheus scrapes a gateway often, with the example's settings otherwise, and returns
 // a function that gives a query's values.
 func prometheus(t *testing.T, g *gateway.Gateway) (query func(string) []float64) {
-	dir, address := t.TempDir(), freeAddress(t)
+	dir, address := t.TempDir(), labtest.Address(t)
 	settings := strings.NewReplacer("15s", "250ms", gateway.DefaultHTTP, g.HTTPAddress())
 	for _, file := range []string{"prometheus.yml", "alerts.yml"} {
 		if err := os.WriteFile(filepath.Join(dir, file), []byte(settings.Replace(string(must(os.ReadFile(filepath.Join(monitoring, file)))))), 0o600); err != nil {

@@ -2,17 +2,14 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
-	"sync"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/server"
 )
 
@@ -26,32 +23,12 @@ type union struct {
 	dirs map[charter.ID]string
 }
 
-// freeAddress picks a port below those that the system hands out, so that
-// nobody's connection takes it before its server listens. As the lab does, it
-// keeps other tests off by holding the UDP port of the same number.
-func freeAddress(t *testing.T) string {
-	for range 100 {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
-		token, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { token.Close() })
-		if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
-	t.Fatal("no port is free")
-	return ""
-}
-
 // newUnion returns a union of four firms, whose servers are yet to start.
 func newUnion(t *testing.T, shards int) *union {
 	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
 		d.Limits.Patience = charter.Duration(time.Second)
 		for i := range d.Servers {
-			d.Servers[i].Address = freeAddress(t)
+			d.Servers[i].Address = labtest.Address(t)
 		}
 	})
 	u := &union{Charter: c, stop: map[charter.ID]func(){}, dirs: map[charter.ID]string{}}
@@ -65,20 +42,6 @@ func logger(t *testing.T, name string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", name)
 }
 
-// background runs until the test ends, or until stop is called.
-func background(t *testing.T, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		if err := run(ctx); err != nil {
-			t.Error(err)
-		}
-	})
-	stop = func() { cancel(); wg.Wait() }
-	t.Cleanup(stop)
-	return stop
-}
-
 func (u *union) start(t *testing.T, servers ...charter.ID) {
 	for _, id := range servers {
 		name := u.Member(id).Name
@@ -88,7 +51,7 @@ func (u *union) start(t *testing.T, servers ...charter.ID) {
 }
 
 func (*union) run(t *testing.T, cfg server.Config) (stop func()) {
-	return background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
+	return labtest.Background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
 }
 
 func (u *union) config(t *testing.T, name string) gateway.Config {
@@ -104,7 +67,7 @@ func open(t *testing.T, cfg gateway.Config) *gateway.Gateway {
 	if err != nil {
 		t.Fatal(err)
 	}
-	background(t, g.Run)
+	labtest.Background(t, g.Run)
 	return g
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
 )
 
@@ -78,7 +79,7 @@ func (d *Directory) allLed(leads int) error {
 
 // awaitGateways returns once each gateway has seen every shard serve.
 func (u *Union) awaitGateways(ctx context.Context) error {
-	return u.awaitViews(ctx, func(v View) error {
+	return u.AwaitViews(ctx, func(v View) error {
 		leads := 0
 		for _, s := range v.Servers {
 			if s.State != "exposed" {
@@ -91,18 +92,36 @@ func (u *Union) awaitGateways(ctx context.Context) error {
 
 // AwaitTrusted returns once every gateway on this host trusts every server.
 func (u *Union) AwaitTrusted(ctx context.Context) error {
-	return u.awaitViews(ctx, func(v View) error {
-		for _, s := range v.Servers {
-			if s.State != "trusted" {
-				return fmt.Errorf("%s is %s", s.Name, s.State)
-			}
+	return u.AwaitViews(ctx, func(v View) error { return v.Trusts() })
+}
+
+// AwaitViews returns once check finds no fault with the view of any gateway on this host.
+func (u *Union) AwaitViews(ctx context.Context, check func(View) error) error {
+	return u.Await(ctx, func() error { return CheckViews(ctx, u.Manifest().Gateways, check) })
+}
+
+// AwaitVacated returns once a server has no seat left.
+func (u *Union) AwaitVacated(ctx context.Context, server charter.ID) error {
+	return u.Await(ctx, func() error {
+		c := u.Current(ctx)
+		if shards := c.ShardsOf(server); len(shards) > 0 {
+			return fmt.Errorf("%s still holds shards %v", c.Member(server).Name, shards)
 		}
 		return nil
 	})
 }
 
-func (u *Union) awaitViews(ctx context.Context, check func(View) error) error {
-	return u.Await(ctx, func() error { return CheckViews(ctx, u.Manifest().Gateways, check) })
+// AwaitHome returns once every seat is where the charter wants it.
+func (u *Union) AwaitHome(ctx context.Context) error {
+	return u.Await(ctx, func() error {
+		c := u.Current(ctx)
+		for shard := range charter.Shard(c.Shards()) {
+			if c.Seats(shard) != c.Home(shard) {
+				return fmt.Errorf("shard %d is held by %v, and belongs with %v", shard, c.Seats(shard), c.Home(shard))
+			}
+		}
+		return nil
+	})
 }
 
 // Sleep waits for so long, or returns the error of a context that ends first.

@@ -26,6 +26,9 @@ type Door struct {
 	Union wire.Hash
 }
 
+// Door returns the door that a gateway of this union is.
+func (d *Directory) Door(g Gateway) Door { return Door{g, d.Charter.Union()} }
+
 var doors = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}}
 
 var methods = map[client.Kind]string{client.Get: http.MethodGet, client.Put: http.MethodPut, client.Delete: http.MethodDelete}

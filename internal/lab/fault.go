@@ -29,6 +29,14 @@ func (u *Union) Kill(server string) error {
 	})
 }
 
+// Wipe kills a server or gateway, and removes its disk.
+func (u *Union) Wipe(server string) error {
+	if err := u.Kill(server); err != nil {
+		return err
+	}
+	return os.RemoveAll(u.DataDir(server))
+}
+
 // Stop stops a server or gateway as an operator would, and returns once it is gone.
 func (u *Union) Stop(server string) error {
 	return u.faultOn(server, func(n *node) error {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/client"
@@ -16,12 +18,15 @@ var web = &http.Client{Timeout: 30 * time.Second}
 
 // A View is the union as one gateway sees it.
 type View struct {
-	Servers []struct {
-		Name, State string
-		Leads       int
-	}
+	Servers  []ServerView
 	Rules    int
 	Receipts int `json:"unconfirmed_receipts"`
+}
+
+// A ServerView is one server in a View.
+type ServerView struct {
+	Name, State string
+	Leads       int
 }
 
 // State returns trusted, suspected or exposed, or "" for an unknown server.
@@ -32,6 +37,24 @@ func (v View) State(server string) string {
 		}
 	}
 	return ""
+}
+
+// Trusts returns nil if every server is trusted, but for some that need not be.
+func (v View) Trusts(excused ...string) error {
+	for _, s := range v.Servers {
+		if s.State != "trusted" && !slices.Contains(excused, s.Name) {
+			return fmt.Errorf("%s is %s", s.Name, s.State)
+		}
+	}
+	return nil
+}
+
+// ViewOf returns the servers as a client sees them.
+func ViewOf(status client.Status) (v View) {
+	for _, s := range status.Servers {
+		v.Servers = append(v.Servers, ServerView{s.Name, s.State, s.Leads})
+	}
+	return v
 }
 
 // Call makes an HTTP request of the gateway, and returns the body of a success.
@@ -71,6 +94,25 @@ func CheckViews(ctx context.Context, gateways []Gateway, check func(View) error)
 // Evidence returns the gateway's list of evidence.
 func (g Gateway) Evidence(ctx context.Context) ([]client.Evidence, error) {
 	return fetch[[]client.Evidence](ctx, g, "/v1/evidence")
+}
+
+// EvidenceFile returns the file with an ID from that list.
+func (g Gateway) EvidenceFile(ctx context.Context, id string) ([]byte, error) {
+	return g.Call(ctx, http.MethodGet, "/v1/evidence/"+id, nil)
+}
+
+// FindEvidence returns the ID of the first file, of one of some kinds, that the gateway lists against a server.
+func (g Gateway) FindEvidence(ctx context.Context, server string, kinds ...string) (id string, err error) {
+	list, err := g.Evidence(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, e := range list {
+		if e.Server == server && slices.Contains(kinds, e.Kind) {
+			return e.ID, nil
+		}
+	}
+	return "", fmt.Errorf("the gateway of %s lists no %s against %s, only %v", g.Firm, strings.Join(kinds, " or "), server, list)
 }
 
 func fetch[T any](ctx context.Context, g Gateway, path string) (value T, err error) {

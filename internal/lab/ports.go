@@ -71,4 +71,11 @@ func (p *ports) free() {
 	p.held = nil
 }
 
+// ReserveAddress picks an address on loopback as a lab does, and keeps labs off it until release is called.
+func ReserveAddress() (address string, release func(), err error) {
+	var p ports
+	port, err := p.pick()
+	return onLoopback(port), p.free, err
+}
+
 func onLoopback(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -38,6 +40,34 @@ func (d *Directory) Program(ctx context.Context, name string) (string, error) {
 	return path, nil
 }
 
+// The exit statuses of ledgerwatch-verify.
+const (
+	Guilty = iota
+	Invalid
+	UnknownRules
+	NoGuilt
+)
+
+// Exec runs a program in the directory, and returns what it printed and its exit status.
+func (d *Directory) Exec(ctx context.Context, program string, args ...string) (said string, status int, err error) {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir = d.Path
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil || !cmd.ProcessState.Exited() {
+		return "", 0, fmt.Errorf("%s: %w", filepath.Base(program), err)
+	}
+	return string(bytes.TrimSpace(out)), cmd.ProcessState.ExitCode(), nil
+}
+
+// Expect is Exec for a program that must exit with a given status.
+func (d *Directory) Expect(ctx context.Context, want int, program string, args ...string) (said string, err error) {
+	said, status, err := d.Exec(ctx, program, args...)
+	if err == nil && status != want {
+		err = fmt.Errorf("%s %s exits with %d, not with %d: %s", filepath.Base(program), strings.Join(args, " "), status, want, said)
+	}
+	return said, err
+}
+
 // Unaccountable builds a program with accountability off (see [chain.Accountable]),
 // puts it in the directory and returns its path. A lab that is itself built so
 // runs no other kind.
@@ -53,7 +83,11 @@ func (d *Directory) Unaccountable(ctx context.Context, name string) (string, err
 // as it was before the newest rules, and puts it in the union's directory.
 func Previous(ctx context.Context, from, unionDir, name string) (string, error) {
 	if from != "" {
-		return exec.LookPath(filepath.Join(from, name))
+		path, err := filepath.Abs(filepath.Join(from, name))
+		if err != nil {
+			return "", err
+		}
+		return exec.LookPath(path)
 	}
 	path, err := filepath.Abs(filepath.Join(unionDir, "bin", name+"-previous"))
 	if err == nil {

@@ -80,7 +80,8 @@ func (t Terms) withDefaults() Terms {
 // found founds the union. The charter is written last, so a directory that has
 // one is complete.
 func (t Terms) found(d *Directory, reserved *ports) error {
-	if t.Firms < charter.MinFirms || t.Servers < t.Firms || t.Servers > charter.MaxServers || t.Clients < 1 || t.Clients > charter.MaxClients {
+	tooFew, tooMany := t.Firms < charter.MinFirms || t.Servers < t.Firms || t.Clients < 1, t.Servers > charter.MaxServers || t.Clients > charter.MaxClients
+	if tooFew || tooMany {
 		return fmt.Errorf("cannot make a union of %d firms, %d servers and %d clients: ask for at least %d firms, a server for each (up to %d), and a client",
 			t.Firms, t.Servers, t.Clients, charter.MinFirms, charter.MaxServers)
 	}

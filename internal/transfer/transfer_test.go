@@ -8,8 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,6 +24,7 @@ import (
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -47,35 +46,6 @@ type union struct {
 	client *client.Client // of f1
 	stop   map[charter.ID]func()
 	logger *slog.Logger
-}
-
-func background(t *testing.T, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		if err := run(ctx); err != nil {
-			t.Error(err)
-		}
-	})
-	stop = func() { cancel(); wg.Wait() }
-	t.Cleanup(stop)
-	return stop
-}
-
-// freeAddress picks a port as the lab does, and holds the UDP port of the same number to keep other tests off it.
-func freeAddress(t *testing.T) string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
-		token, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { token.Close() })
-		if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
 }
 
 // A liar never gives the page that was asked for: it skips records or versions, leaves out values, or has nothing.
@@ -102,7 +72,7 @@ func start(t *testing.T, shards int) *union {
 	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
 		d.Access = []charter.Rule{{Prefix: "f1/", Read: []string{"f1"}, Write: []string{"f1"}}}
 		for i := range d.Servers {
-			d.Servers[i].Address = freeAddress(t)
+			d.Servers[i].Address = labtest.Address(t)
 		}
 	})
 	u := &union{T: t, Charter: c, stop: map[charter.ID]func(){}, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))}
@@ -114,7 +84,7 @@ func start(t *testing.T, shards int) *union {
 				return &liar{Node: node}, err
 			}
 		}
-		u.stop[id] = background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
+		u.stop[id] = labtest.Background(t, func(ctx context.Context) error { return server.Run(ctx, cfg) })
 	}
 	u.client = must(client.Open(client.Config{Charter: c, Key: chartertest.Key("c1"), Logger: u.logger}))
 	t.Cleanup(func() { u.client.Close() })
@@ -123,7 +93,7 @@ func start(t *testing.T, shards int) *union {
 
 func (u *union) gateway(name string) *transfer.Gateway {
 	g := must(gateway.Open(gateway.Config{Charter: u.Charter, Key: chartertest.Key(name), Etcd: "127.0.0.1:0", HTTP: "127.0.0.1:0", Logger: u.logger}))
-	background(u.T, g.Run)
+	labtest.Background(u.T, g.Run)
 	web := &http.Transport{MaxIdleConnsPerHost: 64}
 	u.Cleanup(web.CloseIdleConnections)
 	return &transfer.Gateway{URL: "http://" + g.HTTPAddress(), Transport: web, Patience: time.Minute}

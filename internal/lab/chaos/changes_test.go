@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -25,74 +24,57 @@ import (
 
 // A scene is a small union under a recorded load, to which a test does things.
 type scene struct {
-	*testing.T
-	*lab.Union
+	*labtest.Scene
 	trial *chaos.Trial
 	wiped []string
 }
 
 func stage(t *testing.T, cfg lab.Config) *scene {
 	cfg.Firms, cfg.Servers, cfg.Shards, cfg.Clients, cfg.Procs = 4, cmp.Or(cfg.Servers, 6), 6, 2, 2
-	return &scene{T: t, Union: labtest.Up(t, cfg)}
+	return &scene{Scene: labtest.Stage(t, cfg)}
 }
 
 func (s *scene) load() *scene {
 	var err error
 	s.trial, err = chaos.Begin(s.Directory, chaos.Load{Seed: 1, Rate: 400, Recovery: labtest.Patience})
-	s.must(err)
+	s.Must(err)
 	s.Cleanup(s.trial.Close)
 	s.served()
 	return s
 }
 
-func (s *scene) must(errs ...error) {
-	if s.Helper(); errors.Join(errs...) != nil {
-		s.Fatal(errors.Join(errs...))
-	}
-}
-
-func (s *scene) await(check func() error) {
-	s.Helper()
-	s.must(s.Await(labtest.Context(s), check))
-}
-
 func (s *scene) amend(changes ...charter.Change) {
 	s.Helper()
-	s.must(s.Amend(labtest.Context(s), changes...))
+	s.Must(s.Amend(labtest.Context(s), changes...))
 }
 
 // served waits until every shard has served some more.
 func (s *scene) served() {
 	s.Helper()
 	s.trial.Mark()
-	s.await(func() error { return s.trial.Served(10) })
+	s.Eventually("every shard to serve", func() error { return s.trial.Served(10) })
 }
 
 // whole waits until every seat is held by a replica that has caught up.
 func (s *scene) whole() {
 	s.Helper()
-	s.await(func() error { return s.trial.Whole(s.T.Context()) })
+	s.Eventually("every replica to catch up", func() error { return s.trial.Whole(s.Context()) })
 }
 
 // vacated waits until a server has no seat left.
 func (s *scene) vacated(server charter.ID) {
 	s.Helper()
-	s.await(func() error {
-		if shards := s.Current(s.T.Context()).ShardsOf(server); len(shards) > 0 {
-			return fmt.Errorf("server %d still holds shards %v", server, shards)
-		}
-		return nil
-	})
+	s.Must(s.AwaitVacated(labtest.Context(s), server))
 }
 
 func (s *scene) wipe(server string) {
-	s.must(s.Kill(server), os.RemoveAll(s.DataDir(server)))
+	s.Must(s.Wipe(server))
 	s.wiped = append(s.wiped, server)
 }
 
 func (s *scene) judge() *chaos.Report {
 	s.trial.DisksLost = s.wiped
-	report := s.trial.Judge(s.T.Context())
+	report := s.trial.Judge(s.Context())
 	if s.Log(report); report.Err() != nil {
 		s.FailNow()
 	}
@@ -101,30 +83,35 @@ func (s *scene) judge() *chaos.Report {
 
 // failedNothing is judge for changes that callers should not notice.
 func (s *scene) failedNothing() {
-	report := s.judge()
-	for _, o := range s.trial.History().Operations {
-		if o.Outcome != history.Answered {
-			s.Fatalf("of %v, the first to fail was %v at %v: %s", report.Outcomes, &o, o.Call, o.Error)
-		}
+	s.judge()
+	h := s.trial.History()
+	if s.Must(h.NoneFailed()); h.Outcomes()[history.Answered] != len(h.Operations) {
+		s.Fatalf("some calls never ended: %v", h.Outcomes())
 	}
 }
 
 // verifies demands an exit status of ledgerwatch-verify, with the charter's file as it is now.
 func (s *scene) verifies(file []byte, status int) {
 	s.Helper()
-	program, err := s.Program(s.T.Context(), "ledgerwatch-verify")
 	path := filepath.Join(s.Path, "evidence")
-	s.must(err, os.WriteFile(path, file, 0o644))
-	cmd := exec.Command(program, "--charter", s.CharterFile(), path)
-	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != status {
-		s.Fatalf("the verifier should exit with %d, but: %v\n%s", status, cmd.ProcessState, out)
-	}
+	s.Must(os.WriteFile(path, file, 0o644))
+	s.exits(status, "ledgerwatch-verify", "--charter", s.CharterFile(), path)
+}
+
+// exits runs one of our programs in the union's directory, demands an exit status, and returns what it printed.
+func (s *scene) exits(status int, name string, args ...string) string {
+	s.Helper()
+	program, err := s.Program(s.Context(), name)
+	s.Must(err)
+	said, err := s.Expect(labtest.Context(s), status, program, args...)
+	s.Must(err)
+	return said
 }
 
 // held waits until a client holds evidence of some kinds against a server, and returns the files.
 func (s *scene) held(c *client.Client, server string, kinds ...string) (files [][]byte) {
-	s.await(func() error {
-		c.Refresh(s.T.Context())
+	s.Eventually("the evidence", func() error {
+		c.Refresh(s.Context())
 		for _, e := range c.Evidence() {
 			if e.Server == server && slices.Contains(kinds, e.Kind) {
 				files = append(files, c.EvidenceFile(e.ID))
@@ -141,25 +128,25 @@ func (s *scene) held(c *client.Client, server string, kinds ...string) (files []
 func TestARollingRestartFailsNoRequest(t *testing.T) {
 	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4}}).load()
 	for _, server := range s.Manifest().Servers {
-		s.must(s.Stop(server.Name))
+		s.Must(s.Stop(server.Name))
 		s.served()
-		s.must(s.Start(server.Name))
+		s.Must(s.Start(server.Name))
 		s.whole()
 	}
 	s.failedNothing()
 }
 
 func TestLongSeatsAreRefilled(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	for how, lose := range map[string]func(*scene){
 		"exposed": func(s *scene) {
-			s.must(s.Rogue("s1", "bad-checkpoint")) // it gives no wrong answer, so the history must still hold
-			proof := s.held(labtest.Client(s, s.Union, lab.Observer), "s1", "fork", "deviation")[0]
+			s.Must(s.Rogue("s1", "bad-checkpoint")) // it gives no wrong answer, so the history must still hold
+			proof := s.held(s.Client(lab.Observer), "s1", "fork", "deviation")[0]
 			s.vacated(1)
 			s.amend(charter.Change{Kind: charter.EvictServer, Name: "s1"})
-			s.verifies(proof, 0)
+			s.verifies(proof, lab.Guilty)
 		},
-		"absent":  func(s *scene) { s.must(s.Kill("s1")) },
+		"absent":  func(s *scene) { s.Must(s.Kill("s1")) },
 		"drained": func(s *scene) { s.amend(charter.Change{Kind: charter.DrainServer, Name: "s1"}) },
 		"evicted": func(s *scene) { s.amend(charter.Change{Kind: charter.EvictServer, Name: "s1"}) },
 	} {
@@ -181,16 +168,16 @@ func TestLongSeatsAreRefilled(t *testing.T) {
 			// With s1 gone, its shards have three replicas again only if the move was real.
 			seats := s.Charter.Seats(s.Charter.ShardsOf(1)[0])
 			peer := s.Charter.Member(slices.Max(seats[:])).Name
-			s.must(s.Kill("s1"))
+			s.Must(s.Kill("s1"))
 			s.wipe(peer)
 			s.served()
-			s.must(s.Start(peer))
+			s.Must(s.Start(peer))
 			s.whole() // with no help from s1
 			s.served()
 			// Only s1 can show the wiped witness the log behind its last replies. If it is
 			// still a member it must come back and do so, and then nothing is excused.
 			if how == "absent" || how == "drained" {
-				s.must(s.Start("s1"))
+				s.Must(s.Start("s1"))
 				s.trial.Excused = nil
 			}
 			s.judge()
@@ -199,20 +186,20 @@ func TestLongSeatsAreRefilled(t *testing.T) {
 }
 
 func TestLongAmendmentsFailNoRequest(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	t.Parallel()
 	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4}}).load()
 	ctx := labtest.Context(t)
 	enrol := func(kind charter.Kind, name, firm string) string {
 		name, err := s.Enrol(ctx, charter.Change{Kind: kind, Name: name, Firm: firm})
-		s.must(err)
+		s.Must(err)
 		return name
 	}
 	open := func(name string) *client.Client {
 		dir, err := lab.OpenDirectory(s.Path)
-		s.must(err)
+		s.Must(err)
 		c, err := dir.OpenClient(name)
-		s.must(err)
+		s.Must(err)
 		t.Cleanup(func() { _ = c.Close() })
 		return c
 	}
@@ -221,7 +208,7 @@ func TestLongAmendmentsFailNoRequest(t *testing.T) {
 		t.Helper()
 		for kind, allowed := range map[client.Kind]bool{client.Get: read, client.Put: write} {
 			// A shard takes on new rules by its log, a moment after its servers know them.
-			s.await(func() error {
+			s.Eventually("the access rules", func() error {
 				r, err := c.Do(ctx, client.Op{Kind: kind, Key: []byte(key)})
 				if allowed && err == nil {
 					receipts = append(receipts, r.Receipt())
@@ -251,31 +238,26 @@ func TestLongAmendmentsFailNoRequest(t *testing.T) {
 	enrol(charter.AddServer, "s5", "f1")
 	enrol(charter.RotateKey, "s2", "")
 	s.vacated(2)
-	s.await(func() error {
-		c := s.Current(ctx)
-		for shard := range charter.Shard(c.Shards()) {
-			if c.Seats(shard) != c.Home(shard) || len(c.ShardsOf(c.Named("s5").ID)) == 0 {
-				return fmt.Errorf("shard %d is at %v and not at %v, or s5 has no seat", shard, c.Seats(shard), c.Home(shard))
-			}
-		}
-		return nil
-	})
+	s.Must(s.AwaitHome(labtest.Context(t)))
+	if c := s.Current(t.Context()); len(c.ShardsOf(c.Named("s5").ID)) == 0 {
+		t.Fatal("s5 has no seat")
+	}
 	s.served()
 	s.failedNothing()
 	for _, receipt := range receipts {
-		s.verifies(receipt, 3)
+		s.verifies(receipt, lab.NoGuilt)
 	}
 }
 
 // One replica is gone for good and another restarts, so their shards wait until the firms give up the first.
 func TestLongAWaiverEndsTheWait(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	t.Parallel()
 	s := stage(t, lab.Config{}).load()
 	s.trial.Excused = []string{"s1"}
-	s.must(s.Kill("s1"))
+	s.Must(s.Kill("s1"))
 	s.served()
-	s.must(s.Kill("s2"), s.Start("s2"))
+	s.Must(s.Kill("s2"), s.Start("s2"))
 	var waivers []charter.Change
 	c := s.Charter
 	for _, shard := range c.ShardsOf(1) {
@@ -286,7 +268,7 @@ func TestLongAWaiverEndsTheWait(t *testing.T) {
 			waivers = append(waivers, c.Waiver(shard, seats))
 		}
 	}
-	s.await(func() error {
+	s.Eventually("s2 to wait", func() error {
 		if n := s.Status(t.Context()).Servers[1].Waiting; n != len(waivers) {
 			return fmt.Errorf("s2 waits on %d shards, and not on %d", n, len(waivers))
 		}
@@ -302,21 +284,21 @@ func TestLongAWaiverEndsTheWait(t *testing.T) {
 // With every disk lost, nobody has the log behind a reply. Its server admits that, which settles
 // the challenge for it with no help from the firms, and stays on its record.
 func TestLongAnAdmissionOfLossSettlesAChallenge(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	t.Parallel()
 	s := stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Patience: 2 * time.Second}})
-	c := labtest.Client(t, s.Union, lab.Observer)
+	c := s.Client(lab.Observer)
 	r, err := c.Put(labtest.Context(t), []byte("key"), nil)
-	s.must(err)
+	s.Must(err)
 	item, err := evidence.Decode(s.Charter.Union(), r.Receipt())
-	s.must(err)
+	s.Must(err)
 	stream := item.(*evidence.Receipt).Authenticator.Stream
 	accused := s.Charter.Member(stream.Server).Name
 	for _, server := range s.Manifest().Servers {
 		s.wipe(server.Name)
 	}
 	for _, server := range s.Manifest().Servers {
-		s.must(s.Start(server.Name))
+		s.Must(s.Start(server.Name))
 	}
 	s.load()
 	// The client may have had its receipt confirmed before the loss, so it is shown again.
@@ -326,7 +308,7 @@ func TestLongAnAdmissionOfLossSettlesAChallenge(t *testing.T) {
 	}
 	admission := s.held(c, accused, "loss")[0]
 	for _, g := range s.Manifest().Gateways {
-		s.await(func() error {
+		s.Eventually("the metrics", func() error {
 			metrics, err := g.Call(t.Context(), http.MethodGet, "/metrics", nil)
 			if !regexp.MustCompile(`ledgerwatch_server_admitted_losses.*server="` + accused + `"\} 1\n`).Match(metrics) {
 				return errors.Join(err, fmt.Errorf("the gateway of %s does not count the admission", g.Firm))
@@ -335,5 +317,5 @@ func TestLongAnAdmissionOfLossSettlesAChallenge(t *testing.T) {
 		})
 	}
 	s.judge()
-	s.verifies(admission, 3)
+	s.verifies(admission, lab.NoGuilt)
 }

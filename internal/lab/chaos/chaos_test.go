@@ -15,12 +15,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
 
-func long(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run this")
-	}
-}
-
 func TestASeedFixesTheSchedule(t *testing.T) {
 	d, err := lab.Prepare(t.TempDir(), lab.Terms{Servers: 24})
 	if err != nil {
@@ -43,7 +37,7 @@ func TestASeedFixesTheSchedule(t *testing.T) {
 }
 
 func TestLongChaos(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	for seed, absence := range map[uint64]time.Duration{1: 0, 2: 0, 3: 4 * time.Second} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			cfg := lab.Config{Dir: labtest.Dir(t), Procs: 2, Terms: lab.Terms{Servers: 8, Shards: 8, Clients: 4, Absence: absence}}
@@ -73,7 +67,7 @@ func TestSeenToFailWhenWritesAreLost(t *testing.T) {
 	}
 	serve()
 	for _, s := range u.Manifest().Servers {
-		err = errors.Join(err, u.Kill(s.Name), os.RemoveAll(s.Data))
+		err = errors.Join(err, u.Wipe(s.Name))
 	}
 	for _, s := range u.Manifest().Servers {
 		err = errors.Join(err, u.Start(s.Name))

@@ -97,20 +97,11 @@ func (t *Trial) trusting(ctx context.Context) error {
 		}
 	}
 	for name, c := range t.clients {
-		for _, s := range c.Status().Servers {
-			if s.State != "trusted" && !t.excused(s.Name) {
-				return fmt.Errorf("%s is %s at %s", s.Name, s.State, name)
-			}
+		if err := lab.ViewOf(c.Status()).Trusts(t.Excused...); err != nil {
+			return fmt.Errorf("at %s: %w", name, err)
 		}
 	}
-	return lab.CheckViews(ctx, t.gateways, func(v lab.View) error {
-		for _, s := range v.Servers {
-			if s.State != "trusted" && !t.excused(s.Name) {
-				return fmt.Errorf("%s is %s", s.Name, s.State)
-			}
-		}
-		return nil
-	})
+	return lab.CheckViews(ctx, t.gateways, func(v lab.View) error { return v.Trusts(t.Excused...) })
 }
 
 // innocent returns nil if nobody holds a proof, nor an admission of loss by a server that has
@@ -142,7 +133,7 @@ func (t *Trial) innocent(ctx context.Context, r *Report) (verdict error) {
 		verdict = errors.Join(verdict, err)
 		for _, e := range list {
 			weigh(e, func() []byte {
-				file, _ := g.Call(ctx, "GET", "/v1/evidence/"+e.ID, nil) // the verdict does not need it
+				file, _ := g.EvidenceFile(ctx, e.ID) // the verdict does not need it
 				return file
 			})
 		}

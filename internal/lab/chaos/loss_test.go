@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -27,24 +26,16 @@ import (
 // command runs ledgerwatch in the union's directory, as an operator would, and returns what it printed.
 func (s *scene) command(args ...string) string {
 	s.Helper()
-	program, err := s.Program(s.T.Context(), "ledgerwatch")
-	s.must(err)
-	cmd := exec.CommandContext(labtest.Context(s), program, args...)
-	cmd.Dir = s.Path
-	out, err := cmd.CombinedOutput()
-	if err != nil {
-		s.Fatalf("ledgerwatch %s: %v\n%s", strings.Join(args, " "), err, out)
-	}
-	return string(out)
+	return s.exits(0, "ledgerwatch", args...)
 }
 
 // keepReading reads a key through every gateway until stop is called. Each read may fail, but
 // any answer must be that value.
 func (s *scene) keepReading(key, value string) (stop func()) {
-	ctx, cancel := context.WithCancel(s.T.Context())
+	ctx, cancel := context.WithCancel(s.Context())
 	var reading sync.WaitGroup
 	for _, g := range s.Manifest().Gateways {
-		door := lab.Door{Gateway: g, Union: s.Charter.Union()}
+		door := s.Door(g)
 		reading.Go(func() {
 			for lab.Sleep(ctx, 20*time.Millisecond) == nil {
 				reading.Add(1)
@@ -67,11 +58,11 @@ func TestTwoLostDisksWaitForTheAmendmentThatStatusNames(t *testing.T) {
 	const key, value = "trade", "f1 pays f2"
 	for _, survivor := range []string{"leader", "follower"} {
 		t.Run("the "+survivor+" survives", func(t *testing.T) {
-			s := &scene{T: t, Union: labtest.Up(t, lab.Config{Procs: 2, Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 1, Clients: 2}})}
+			s := &scene{Scene: labtest.Stage(t, lab.Config{Procs: 2, Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 1, Clients: 2}})}
 			ctx, g := labtest.Context(t), s.Manifest().Gateways[0]
 			_, err := g.Call(ctx, http.MethodPut, "/v1/kv/"+key, []byte(value))
-			s.must(err)
-			s.await(func() error { // so that all three replicas have it
+			s.Must(err)
+			s.Eventually("all three replicas to have it", func() error {
 				if v, err := g.View(ctx); err != nil || v.Receipts > 0 {
 					return errors.Join(err, errors.New("the write is not confirmed"))
 				}
@@ -90,10 +81,10 @@ func TestTwoLostDisksWaitForTheAmendmentThatStatusNames(t *testing.T) {
 			s.wipe(wiped[0].Name)
 			s.wipe(wiped[1].Name)
 			s.trial.Mark()
-			s.must(s.Start(wiped[0].Name), s.Start(wiped[1].Name))
+			s.Must(s.Start(wiped[0].Name), s.Start(wiped[1].Name))
 
 			var status string
-			s.await(func() error {
+			s.Eventually("the status", func() error {
 				status = s.command("status", "--gateway", g.HTTP)
 				if !strings.Contains(status, "data lost on "+wiped[0].Name) || !strings.Contains(status, "data lost on "+wiped[1].Name) {
 					return fmt.Errorf("the status does not name both lost disks:\n%s", status)
@@ -101,7 +92,7 @@ func TestTwoLostDisksWaitForTheAmendmentThatStatusNames(t *testing.T) {
 				return nil
 			})
 			metrics, err := g.Call(ctx, http.MethodGet, "/metrics", nil)
-			if s.must(err); !strings.Contains(string(metrics), `ledgerwatch_shards_ailing{condition="lost"} 1`) {
+			if s.Must(err); !strings.Contains(string(metrics), `ledgerwatch_shards_ailing{condition="lost"} 1`) {
 				t.Error("the metrics do not count the shard")
 			}
 			if _, err := g.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil); err == nil || !strings.Contains(err.Error(), "503") || s.trial.Served(1) == nil {
@@ -114,7 +105,7 @@ func TestTwoLostDisksWaitForTheAmendmentThatStatusNames(t *testing.T) {
 			}
 			t.Log(status)
 			file, err := os.ReadFile(s.CharterFile())
-			s.must(err, os.WriteFile(filepath.Join(s.Path, "union.json"), file, 0o644))
+			s.Must(err, os.WriteFile(filepath.Join(s.Path, "union.json"), file, 0o644))
 			s.command(strings.Fields(advice[1])...)
 			for _, firm := range []string{"f1", "f2", "f3"} {
 				s.command("charter", "sign", "union.json", "--key", s.KeyFile(firm))
@@ -126,7 +117,7 @@ func TestTwoLostDisksWaitForTheAmendmentThatStatusNames(t *testing.T) {
 			if got, err := g.Call(ctx, http.MethodGet, "/v1/kv/"+key, nil); string(got) != value {
 				t.Errorf("after the amendment the write reads as %q (%v)", got, err)
 			}
-			s.await(func() error {
+			s.Eventually("the status", func() error {
 				if status = s.command("status", "--gateway", g.HTTP); strings.Contains(status, "charter amend") {
 					return fmt.Errorf("the status still asks for an amendment:\n%s", status)
 				}
@@ -156,23 +147,23 @@ func TestAReceiptOverHTTPIsSignedByTwoFirms(t *testing.T) {
 		{http.MethodDelete, "", http.StatusOK},
 	} {
 		request, err := http.NewRequestWithContext(labtest.Context(t), call.method, "http://"+s.Manifest().Gateways[0].HTTP+"/v1/kv/trade", nil)
-		if s.must(err); call.unless != "" {
+		if s.Must(err); call.unless != "" {
 			request.Header.Set("If-None-Match", call.unless)
 		}
 		response, err := http.DefaultClient.Do(request)
-		s.must(err)
-		s.must(response.Body.Close())
+		s.Must(err)
+		s.Must(response.Body.Close())
 		text := response.Header.Get("Ledgerwatch-Receipt")
 		file, err := base64.StdEncoding.DecodeString(text)
-		s.must(err)
+		s.Must(err)
 		item, err := evidence.Decode(s.Charter.Union(), file)
-		s.must(err)
+		s.Must(err)
 		receipt := item.(*evidence.Receipt)
 		if response.StatusCode != call.status || receipt.Ack == nil || firmOf(&receipt.Authenticator) == firmOf(&receipt.Ack.Authenticator) {
 			t.Fatalf("%+v gave %s, with the receipt %+v", call, response.Status, receipt)
 		}
-		s.verifies([]byte(text), 3)
+		s.verifies([]byte(text), lab.NoGuilt)
 		receipt.Ack.Authenticator.Signature[0] ^= 1
-		s.verifies(evidence.File(s.Charter, receipt), 1) // so the verifier checks the second signature too
+		s.verifies(evidence.File(s.Charter, receipt), lab.Invalid) // so the verifier checks the second signature too
 	}
 }

@@ -41,10 +41,7 @@ func (r *Report) fail(promise string, err error) {
 func (r *Report) Err() error { return errors.Join(r.Failures...) }
 
 func (r *Report) count(h history.History) {
-	r.Outcomes = map[history.Outcome]int{}
-	for _, o := range h.Operations {
-		r.Outcomes[o.Outcome]++
-	}
+	r.Outcomes = h.Outcomes()
 	answered := slices.DeleteFunc(h.Operations, func(o history.Operation) bool { return o.Outcome != history.Answered })
 	slices.SortFunc(answered, func(a, b history.Operation) int { return cmp.Compare(wait(b), wait(a)) })
 	if n := len(answered); n > 0 {

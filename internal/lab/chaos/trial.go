@@ -94,7 +94,7 @@ func Begin(dir *lab.Directory, cfg Load) (_ *Trial, err error) {
 	manifest, _ := dir.ReadManifest() // a host that runs no share has none
 	t.gateways = manifest.Gateways
 	for _, g := range t.gateways {
-		if door := (lab.Door{Gateway: g, Union: dir.Charter.Union()}); cfg.Front == nil {
+		if door := dir.Door(g); cfg.Front == nil {
 			doors = append(doors, door)
 		} else {
 			doors = append(doors, cfg.Front(door))

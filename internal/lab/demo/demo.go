@@ -10,9 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,12 +30,6 @@ const (
 )
 
 var terms = lab.Terms{Firms: 6, Servers: 6, Shards: 12, Clients: 1, Patience: 2 * time.Second}
-
-// The verifier's exit statuses.
-const (
-	guilty  = 0
-	noGuilt = 3
-)
 
 type demo struct {
 	*lab.Union
@@ -148,7 +140,7 @@ func (d *demo) convict(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.verify(ctx, guilty, "GUILTY: server "+liar+" ", proof)
+	return d.verify(ctx, lab.Guilty, "GUILTY: server "+liar+" ", proof)
 }
 
 func (d *demo) suspectAndClear(ctx context.Context) error {
@@ -166,7 +158,7 @@ func (d *demo) suspectAndClear(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.verify(ctx, noGuilt, "OPEN:", challenge); err != nil {
+	if err := d.verify(ctx, lab.NoGuilt, "OPEN:", challenge); err != nil {
 		return err
 	}
 
@@ -183,7 +175,7 @@ func (d *demo) suspectAndClear(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.verify(ctx, noGuilt, "CLEARED: server "+honest+" ", challenge, answer)
+	return d.verify(ctx, lab.NoGuilt, "CLEARED: server "+honest+" ", challenge, answer)
 }
 
 // trickle reads each record and writes another beside it, over and over, until
@@ -220,17 +212,8 @@ func (d *demo) awaitEvidence(ctx context.Context, server, state string, kinds ..
 		if err := agreeOn(ctx, server, state, d.gateway); err != nil {
 			return err
 		}
-		listed, err := d.gateway.Evidence(ctx)
-		if err != nil {
-			return err
-		}
-		for _, e := range listed {
-			if e.Server == server && slices.Contains(kinds, e.Kind) {
-				id = e.ID
-				return nil
-			}
-		}
-		return fmt.Errorf("the gateway lists no %s about %s", kinds[0], server)
+		id, err = d.gateway.FindEvidence(ctx, server, kinds...)
+		return err
 	})
 	return id, err
 }
@@ -239,7 +222,7 @@ func (d *demo) awaitEvidence(ctx context.Context, server, state string, kinds ..
 func (d *demo) download(ctx context.Context, id, name string) (string, error) {
 	var file []byte
 	err := d.Await(ctx, func() (err error) {
-		file, err = d.gateway.Call(ctx, http.MethodGet, "/v1/evidence/"+id, nil)
+		file, err = d.gateway.EvidenceFile(ctx, id)
 		return err
 	})
 	if err != nil {
@@ -253,18 +236,17 @@ func (d *demo) download(ctx context.Context, id, name string) (string, error) {
 
 // verify shows the standalone verifier's verdict, and checks it.
 func (d *demo) verify(ctx context.Context, status int, verdict string, files ...string) error {
-	cmd := exec.CommandContext(ctx, d.verifier, append([]string{"--charter", filepath.Base(d.CharterFile())}, files...)...)
-	cmd.Dir = d.Path
-	text, err := cmd.CombinedOutput()
-	if cmd.ProcessState == nil {
+	args := append([]string{"--charter", filepath.Base(d.CharterFile())}, files...)
+	said, exit, err := d.Exec(ctx, d.verifier, args...)
+	if err != nil {
 		return err
 	}
-	d.say("\n   $ ledgerwatch-verify %s", strings.Join(cmd.Args[1:], " "))
-	for line := range strings.Lines(string(text)) {
-		d.say("   %s", strings.TrimSuffix(line, "\n"))
+	d.say("\n   $ ledgerwatch-verify %s", strings.Join(args, " "))
+	for line := range strings.SplitSeq(said, "\n") {
+		d.say("   %s", line)
 	}
-	d.say("   (exit status %d)", cmd.ProcessState.ExitCode())
-	if cmd.ProcessState.ExitCode() != status || !bytes.Contains(text, []byte(verdict)) {
+	d.say("   (exit status %d)", exit)
+	if exit != status || !strings.Contains(said, verdict) {
 		return fmt.Errorf("the verifier should have said %q and exited with %d", verdict, status)
 	}
 	return nil

@@ -2,7 +2,6 @@ package history_test
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -15,8 +14,6 @@ import (
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
-
-var seedFlag = flag.Uint64("seed", 0, "repeats a test's choices of operations and victims")
 
 // impatient is shorter than an election, so that each fault also leaves writes of
 // unknown outcome and challenges overdue.
@@ -42,17 +39,17 @@ func TestALoneRogueGivesNoStaleRead(t *testing.T) {
 	tr.onceIsolated = func(leader string) error {
 		isolated := len(tr.load.History().Operations)
 		// Not sooner, or its witnesses would expose it before it had anything stale to give.
-		if err := tr.union.Rogue(leader, "no-quorum-round"); err != nil {
+		if err := tr.Rogue(leader, "no-quorum-round"); err != nil {
 			return err
 		}
 		rogue = leader
 		// Healing exposes it too, so that waits until it has had the chance.
-		return tr.union.Await(labtest.Context(tr), func() error { return readAfterUnseenPuts(tr.load.History().Operations[isolated:], 4*cfg.Shards) })
+		return tr.Await(labtest.Context(tr), func() error { return readAfterUnseenPuts(tr.load.History().Operations[isolated:], 4*cfg.Shards) })
 	}
 	if err := tr.run(1); err != nil {
 		t.Fatal(err)
 	}
-	tr.must("the proof", tr.union.Await(labtest.Context(tr), func() error {
+	tr.must("the proof", tr.Await(labtest.Context(tr), func() error {
 		if !slices.ContainsFunc(tr.clients[0].Evidence(), func(e client.Evidence) bool { return e.Server == rogue && e.Kind == "deviation" }) {
 			return fmt.Errorf("c1 has no proof that %s answered it without a round", rogue)
 		}
@@ -65,12 +62,12 @@ func TestSeenToFailWhenEveryDiskIsOld(t *testing.T) {
 	tr := newTrial(t, small, 5*time.Millisecond)
 	whileAllAreDown := func(what string, do func(disk, backup string) error) {
 		tr.awaitService("the time before " + what)
-		servers := tr.union.Manifest().Servers
+		servers := tr.Manifest().Servers
 		for _, s := range servers {
-			tr.must(what, tr.union.Kill(s.Name))
+			tr.must(what, tr.Kill(s.Name))
 		}
 		for _, s := range servers {
-			tr.must(what, errors.Join(do(s.Data, s.Data+".old"), tr.union.Start(s.Name)))
+			tr.must(what, errors.Join(do(s.Data, s.Data+".old"), tr.Start(s.Name)))
 		}
 	}
 	whileAllAreDown("the backup", func(disk, backup string) error { return os.CopyFS(backup, os.DirFS(disk)) })
@@ -102,9 +99,7 @@ func readAfterUnseenPuts(operations []history.Operation, keys int) error {
 }
 
 func TestLongLinearizableUnderFaults(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run this")
-	}
+	labtest.Long(t)
 	// Retention is short so that logs are truncated meanwhile.
 	tr := newTrial(t, lab.Config{Terms: lab.Terms{Shards: 16, Retention: 30 * time.Second, Patience: impatient}, RTT: 2 * time.Millisecond}, time.Millisecond)
 	if err := tr.run(8); err != nil {
@@ -115,8 +110,7 @@ func TestLongLinearizableUnderFaults(t *testing.T) {
 
 // A trial records a history while leaders suffer one fault after another.
 type trial struct {
-	*testing.T
-	union        *lab.Union
+	*labtest.Scene
 	clients      []*client.Client
 	load         *history.Load
 	rng          *rand.Rand
@@ -124,16 +118,12 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, cfg lab.Config, every time.Duration) *trial {
-	seed := *seedFlag
-	if seed == 0 {
-		seed = rand.Uint64()
+	seed := labtest.Seed(t)
+	tr := &trial{Scene: labtest.Stage(t, cfg), rng: rand.New(rand.NewPCG(seed, 0)), onceIsolated: func(string) error { return nil }}
+	for _, name := range tr.LoadClients() {
+		tr.clients = append(tr.clients, tr.Client(name))
 	}
-	t.Logf("-seed %d", seed)
-	tr := &trial{T: t, union: labtest.Up(t, cfg), rng: rand.New(rand.NewPCG(seed, 0)), onceIsolated: func(string) error { return nil }}
-	for _, name := range tr.union.LoadClients() {
-		tr.clients = append(tr.clients, labtest.Client(t, tr.union, name))
-	}
-	tr.load = history.Workload{Charter: tr.union.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: impatient, Seed: seed}.Start()
+	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: impatient, Seed: seed}.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	return tr
 }
@@ -141,7 +131,7 @@ func newTrial(t *testing.T, cfg lab.Config, every time.Duration) *trial {
 // run returns the verdict on the history. One server is at fault at a time, so
 // every shard must go on serving, and each fault lasts until all have.
 func (tr *trial) run(rounds int) error {
-	u := tr.union
+	u := tr.Union
 	heal := func(string) error { return u.Heal() }
 	faults := []struct {
 		name     string
@@ -173,12 +163,8 @@ func (tr *trial) run(rounds int) error {
 
 func (tr *trial) check() error {
 	h := tr.load.Stop()
-	outcomes := map[history.Outcome]int{}
-	for _, o := range h.Operations {
-		outcomes[o.Outcome]++
-	}
-	tr.Logf("outcomes: %v", outcomes)
-	return h.Check(tr.union.Path, labtest.Patience)
+	tr.Logf("outcomes: %v", h.Outcomes())
+	return h.Check(tr.Path, labtest.Patience)
 }
 
 func (tr *trial) must(what string, err error) {
@@ -192,15 +178,15 @@ func (tr *trial) awaitService(after string) {
 	tr.Helper()
 	began := time.Now()
 	tr.load.Mark()
-	tr.must("after "+after, tr.union.Await(labtest.Context(tr), func() error { return tr.load.Served(25) }))
+	tr.must("after "+after, tr.Await(labtest.Context(tr), func() error { return tr.load.Served(25) }))
 	tr.Logf("%s; every shard had served after %v", after, time.Since(began).Round(time.Millisecond))
 }
 
 // leader returns a server that leads a shard.
 func (tr *trial) leader() string {
 	var leaders []string
-	tr.must("finding a leader", tr.union.Await(labtest.Context(tr), func() error {
-		for _, s := range tr.union.Status(tr.Context()).Servers {
+	tr.must("finding a leader", tr.Await(labtest.Context(tr), func() error {
+		for _, s := range tr.Status(tr.Context()).Servers {
 			if s.Reachable && s.Leads > 0 {
 				leaders = append(leaders, s.Name)
 			}
@@ -221,15 +207,15 @@ func (tr *trial) demandInnocence() {
 		if err := c.Confirm(labtest.Context(tr)); err != nil {
 			tr.Errorf("the receipts of c%d: %v", i+1, err)
 		}
-		if err := tr.union.Await(labtest.Context(tr), func() error { return trustsAll(c) }); err != nil {
+		if err := tr.Await(labtest.Context(tr), func() error { return lab.ViewOf(c.Status()).Trusts() }); err != nil {
 			tr.Errorf("in the view of c%d: %v", i+1, err)
 		}
 		found = append(found, c.Evidence()...)
 	}
-	if err := tr.union.AwaitTrusted(labtest.Context(tr)); err != nil {
+	if err := tr.AwaitTrusted(labtest.Context(tr)); err != nil {
 		tr.Error(err)
 	}
-	for _, g := range tr.union.Manifest().Gateways {
+	for _, g := range tr.Manifest().Gateways {
 		listed, err := g.Evidence(tr.Context())
 		if err != nil {
 			tr.Error(err)
@@ -241,13 +227,4 @@ func (tr *trial) demandInnocence() {
 			tr.Errorf("there is a proof against an honest server: %+v", e)
 		}
 	}
-}
-
-func trustsAll(c *client.Client) error {
-	for _, s := range c.Status().Servers {
-		if s.State != "trusted" {
-			return fmt.Errorf("%s is %s", s.Name, s.State)
-		}
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,25 @@ type Note struct {
 type History struct {
 	Operations []Operation
 	Notes      []Note
+}
+
+// Outcomes counts the operations by their outcome.
+func (h History) Outcomes() map[Outcome]int {
+	counts := map[Outcome]int{}
+	for i := range h.Operations {
+		counts[h.Operations[i].Outcome]++
+	}
+	return counts
+}
+
+// NoneFailed returns an error if any call has ended without an answer.
+func (h History) NoneFailed() error {
+	for _, o := range h.Operations {
+		if o.Error != "" {
+			return fmt.Errorf("of %v, the first to fail was %v at %v: %s", h.Outcomes(), &o, o.Call, o.Error)
+		}
+	}
+	return nil
 }
 
 // A Recorder builds a history. It is safe for concurrent use.

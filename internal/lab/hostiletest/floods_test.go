@@ -19,14 +19,14 @@ import (
 
 // receipt returns a genuine receipt of the victim's, for a write of the largest value.
 func (s *siege) receipt() (key, value []byte, revision uint64, receipt *evidence.Receipt) {
-	c := labtest.Client(s, s.union, "c2")
+	c := s.Client("c2")
 	shards := s.shards(false)
-	key = s.key(shards[slices.IndexFunc(shards, func(shard charter.Shard) bool { return s.union.Charter.Seats(shard)[0] == s.victim.ID })])
+	key = s.key(shards[slices.IndexFunc(shards, func(shard charter.Shard) bool { return s.Charter.Seats(shard)[0] == s.victim.ID })])
 	for value = s.noise(replica.MaxValue); receipt == nil || receipt.Authenticator.Stream.Server != s.victim.ID; {
 		r, err := c.Put(labtest.Context(s), key, value)
-		s.must(err)
-		item, err := evidence.Decode(s.union.Charter.Union(), r.Receipt())
-		s.must(err)
+		s.Must(err)
+		item, err := evidence.Decode(s.Charter.Union(), r.Receipt())
+		s.Must(err)
 		revision, receipt = r.Index, item.(*evidence.Receipt)
 	}
 	return key, value, revision, receipt
@@ -34,7 +34,7 @@ func (s *siege) receipt() (key, value []byte, revision uint64, receipt *evidence
 
 // frames returns well-formed frames of all sorts, with fresh and often absurd contents.
 func (a *attacker) frames(genuine *evidence.Receipt) []frame.Frame {
-	c := a.union.Charter
+	c := a.Charter
 	shard, server := charter.Shard(a.IntN(c.Shards())), c.Servers()[a.IntN(len(c.Servers()))]
 	stream := chain.StreamOf(server, shard, a.stream())
 	if a.IntN(2) == 0 {
@@ -135,13 +135,13 @@ func flood(t *testing.T, rounds int) {
 func TestFloods(t *testing.T) { flood(t, 300) }
 
 func TestLongFloods(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	flood(t, 3000)
 }
 
 // A few bytes can ask for a megabyte, and their sender need not read the answers.
 func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	s := newSiege(t)
 	key, value, revision, genuine := s.receipt()
 	a := s.as("c1", nil)
@@ -154,9 +154,9 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 		b := a.encode(f)
 		c := s.dialAs("c1")
 		_, err := c.Write(bytes.Repeat(append(binary.AppendUvarint(nil, uint64(len(b))), b...), times))
-		s.must(err)
+		s.Must(err)
 		_, err = io.CopyN(io.Discard, c, replica.MaxValue) // so the answers have begun
-		s.must(err)
+		s.Must(err)
 	}
 	a.barrier()
 	s.withstood("asking for 6 GiB")

@@ -78,12 +78,12 @@ func hostileRaft(t *testing.T, messages int) {
 		c := heard[shard]
 		mu.Unlock()
 		m := compose(c)
-		seat, _ := s.union.Charter.SeatOf(shard, s.victim.ID)
+		seat, _ := s.Charter.SeatOf(shard, s.victim.ID)
 		m.Seat, m.To, position = replica.Seat(seat), c.stream, position+1
 		a.send(a.parcel(self, position, m.Append(nil), shard))
 	}
 	shards := s.shards(true)
-	s.must(s.union.Await(labtest.Context(t), func() error {
+	s.Eventually("the victim's attention", func() error {
 		for _, shard := range shards {
 			a.send(&frame.HeadAsk{Server: s.victim.ID, Shard: shard})
 			tell(shard, func(counterpart) replica.Message { return replica.Message{Type: replica.JoinRequest} })
@@ -95,7 +95,7 @@ func hostileRaft(t *testing.T, messages int) {
 			return errors.New("the victim has not named its streams, or has not asked for the attacker's log")
 		}
 		return nil
-	}))
+	})
 	for i := range messages {
 		// Absurd numbers come last, since a shard's term never comes down again.
 		near := func(n uint64) uint64 {
@@ -136,14 +136,14 @@ func hostileRaft(t *testing.T, messages int) {
 func TestHostileRaftMessages(t *testing.T) { hostileRaft(t, 4000) }
 
 func TestLongHostileRaftMessages(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	hostileRaft(t, 20_000)
 }
 
 // A member can invent incarnations at the price of a signature each, and then either
 // ignore the challenges for them or admit at once that it has lost their logs.
 func TestLongInventedIncarnations(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	t.Parallel()
 	for _, admits := range []bool{false, true} {
 		t.Run(fmt.Sprint("admits=", admits), func(t *testing.T) {
@@ -166,7 +166,7 @@ func TestLongInventedIncarnations(t *testing.T) {
 
 // A witness keeps what it cannot yet compare or replay, and a member chooses its size.
 func TestLongFeedsThatLeadNowhere(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	s := newSiege(t)
 	a, self, shards := s.as("s1", nil), s.stream(), s.shards(true)
 	// Each item is 128 pointers to writes, which take 3 bytes here and far more in memory.
@@ -182,7 +182,7 @@ func TestLongFeedsThatLeadNowhere(t *testing.T) {
 }
 
 func TestLongEntriesThatCanNeverBeCompared(t *testing.T) {
-	long(t)
+	labtest.Long(t)
 	s := newSiege(t)
 	a, self, shards := s.as("s1", nil), s.stream(), s.shards(true)
 	entry := s.noise(replica.MaxEntry / 2)

@@ -2,7 +2,6 @@ package hostiletest
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -25,8 +24,6 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-var seedFlag = flag.Uint64("seed", 0, "repeats an attack's random choices")
-
 // An attack must leave its victim with no more than maxLive bytes in use, and never
 // make its heap larger than maxPeak. Each is sized to go well beyond these if what
 // it sends, or asks for, were kept. Nor may it fill the operator's log.
@@ -35,9 +32,8 @@ const maxLive, maxPeak, maxLog = 256 << 20, 1 << 30, 32 << 10
 // A siege is a union of four in which s2 is attacked. s1 is down, so that an
 // attacker can take its place.
 type siege struct {
-	*testing.T
+	*labtest.Scene
 	*rand.Rand
-	union   *lab.Union
 	checker *chain.Checker
 	victim  *charter.Member
 	bytes   *rand.ChaCha8
@@ -46,29 +42,13 @@ type siege struct {
 
 func newSiege(t *testing.T) *siege {
 	t.Parallel()
-	seed := *seedFlag
-	if seed == 0 {
-		seed = rand.Uint64()
-	}
-	t.Logf("-seed %d", seed)
-	u := labtest.Up(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 16, Clients: 2}, Pprof: true, Procs: 2})
-	s := &siege{T: t, union: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2")}
+	seed := labtest.Seed(t)
+	u := labtest.Stage(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 16, Clients: 2}, Pprof: true, Procs: 2})
+	s := &siege{Scene: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2")}
 	s.bytes = rand.NewChaCha8(wire.Sum(wire.AppendUint(nil, seed)))
 	s.Rand = rand.New(s.bytes)
-	s.must(u.Kill("s1"))
+	s.Must(u.Kill("s1"))
 	return s
-}
-
-func long(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run this")
-	}
-}
-
-func (s *siege) must(err error) {
-	if s.Helper(); err != nil {
-		s.Fatal(errors.Join(err, s.union.Crashes()))
-	}
 }
 
 func (s *siege) noise(n int) []byte {
@@ -79,7 +59,7 @@ func (s *siege) noise(n int) []byte {
 
 // shards returns the victim's shards that s1 also holds, or else the others.
 func (s *siege) shards(withS1 bool) []charter.Shard {
-	c := s.union.Charter
+	c := s.Charter
 	return slices.DeleteFunc(slices.Clone(c.ShardsOf(s.victim.ID)), func(shard charter.Shard) bool {
 		_, holds := c.SeatOf(shard, c.Named("s1").ID)
 		return holds != withS1
@@ -88,7 +68,7 @@ func (s *siege) shards(withS1 bool) []charter.Shard {
 
 func (s *siege) key(shard charter.Shard) []byte {
 	for {
-		if key := s.noise(8); s.union.Charter.ShardOf(wire.Sum(key)) == shard {
+		if key := s.noise(8); s.Charter.ShardOf(wire.Sum(key)) == shard {
 			return key
 		}
 	}
@@ -98,33 +78,33 @@ func (s *siege) key(shard charter.Shard) []byte {
 // even those in which the attacker has a seat.
 func (s *siege) withstood(attack string) {
 	s.Helper()
-	response, err := http.Get("http://" + s.union.Manifest().Servers[1].Pprof + "/debug/pprof/heap?gc=1&debug=1")
-	s.must(err)
+	response, err := http.Get("http://" + s.Manifest().Servers[1].Pprof + "/debug/pprof/heap?gc=1&debug=1")
+	s.Must(err)
 	defer response.Body.Close()
 	profile, err := io.ReadAll(response.Body)
-	s.must(err)
+	s.Must(err)
 	figure := func(name string) int {
 		n, err := strconv.Atoi(string(regexp.MustCompile("# " + name + ` = (\d+)`).FindSubmatch(profile)[1]))
-		s.must(err)
+		s.Must(err)
 		return n
 	}
 	live, peak := figure("HeapAlloc"), figure("HeapSys")
 	if s.Logf("after %s: %d MiB in use, %d MiB at most so far", attack, live>>20, peak>>20); live > maxLive || peak > maxPeak {
-		s.must(os.WriteFile(s.union.Path+"/heap.txt", profile, 0o644))
+		s.Must(os.WriteFile(s.Path+"/heap.txt", profile, 0o644))
 		s.Fatalf("that is more than %d and %d MiB: see heap.txt", maxLive>>20, maxPeak>>20)
 	}
-	if log, err := os.Stat(s.union.LogFile(s.victim.Name)); err != nil || log.Size() > maxLog {
+	if log, err := os.Stat(s.LogFile(s.victim.Name)); err != nil || log.Size() > maxLog {
 		s.Fatalf("the victim's log has more than %d bytes (%v)", maxLog, err)
 	}
-	c, err := s.union.OpenClient("c2")
-	s.must(err)
+	c, err := s.OpenClient("c2")
+	s.Must(err)
 	defer c.Close()
-	for _, shard := range s.union.Charter.ShardsOf(s.victim.ID) {
+	for _, shard := range s.Charter.ShardsOf(s.victim.ID) {
 		_, err := c.Put(labtest.Context(s), s.key(shard), []byte(attack))
-		s.must(err)
+		s.Must(err)
 	}
 	s.as("c2", nil) // which waits for an answer
-	s.must(s.union.Crashes())
+	s.Must(s.Crashes())
 }
 
 // An attacker has a member's key.
@@ -138,9 +118,9 @@ type attacker struct {
 
 // as connects with a member's key. hear, if not nil, is given the victim's frames.
 func (s *siege) as(name string, hear func(*attacker, frame.Frame)) *attacker {
-	key, err := keyfile.Read(s.union.KeyFile(name))
-	s.must(err)
-	c := s.union.Charter
+	key, err := keyfile.Read(s.KeyFile(name))
+	s.Must(err)
+	c := s.Charter
 	a := &attacker{siege: s, Signer: chain.Signer{Member: c.Named(name).ID, Union: c.Union(), Key: key}}
 	opened := make(chan struct{})
 	a.net, err = transport.Open(transport.Config{Charter: c, Key: key, Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
@@ -155,7 +135,7 @@ func (s *siege) as(name string, hear func(*attacker, frame.Frame)) *attacker {
 		}
 	}})
 	close(opened)
-	s.must(err)
+	s.Must(err)
 	s.Cleanup(func() { _ = a.net.Close() })
 	a.barrier()
 	return a
@@ -173,12 +153,12 @@ func (a *attacker) offer(b []byte) bool {
 
 func (a *attacker) sendBytes(b []byte) {
 	if !a.offer(b) {
-		a.must(a.union.Await(labtest.Context(a), func() error {
+		a.Eventually("room in the queue", func() error {
 			if !a.offer(b) {
 				return errors.New("the victim does not read")
 			}
 			return nil
-		}))
+		})
 	}
 }
 
@@ -188,14 +168,14 @@ func (a *attacker) send(f frame.Frame) { a.sendBytes(a.encode(f)) }
 func (a *attacker) barrier() {
 	a.asked += 1 << 32 // above any that a damaged frame is likely to ask for
 	var askedAt time.Time
-	a.must(a.union.Await(labtest.Context(a), func() error {
+	a.Eventually("the victim's status", func() error {
 		if time.Since(askedAt) > time.Second { // the answer may find its queue full
 			askedAt = time.Now()
 			a.offer(a.encode(&frame.StatusAsk{Round: a.asked}))
 		}
 		if a.answered.Load() < a.asked {
-			return fmt.Errorf("the victim has not answered %s", a.union.Charter.Member(a.Member).Name)
+			return fmt.Errorf("the victim has not answered %s", a.Charter.Member(a.Member).Name)
 		}
 		return nil
-	}))
+	})
 }

@@ -22,9 +22,9 @@ import (
 
 func (s *siege) dial() net.Conn {
 	c, err := net.DialTimeout("tcp", s.victim.Address, labtest.Patience)
-	s.must(err)
+	s.Must(err)
 	s.Cleanup(func() { _ = c.Close() })
-	s.must(c.SetDeadline(time.Now().Add(labtest.Patience)))
+	s.Must(c.SetDeadline(time.Now().Add(labtest.Patience)))
 	return c
 }
 
@@ -32,18 +32,18 @@ func (s *siege) dial() net.Conn {
 func (s *siege) dialWith(key ed25519.PrivateKey) *tls.Conn {
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: program.This().Encode()}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	s.must(err)
+	s.Must(err)
 	c := tls.Client(s.dial(), &tls.Config{
 		InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
-		NextProtos: []string{"ledgerwatch/1 " + s.union.Charter.Union().String() + " fast"},
+		NextProtos: []string{"ledgerwatch/1 " + s.Charter.Union().String() + " fast"},
 	})
-	s.must(c.Handshake())
+	s.Must(c.Handshake())
 	return c
 }
 
 func (s *siege) dialAs(name string) *tls.Conn {
-	key, err := keyfile.Read(s.union.KeyFile(name))
-	s.must(err)
+	key, err := keyfile.Read(s.KeyFile(name))
+	s.Must(err)
 	return s.dialWith(key.Standard())
 }
 

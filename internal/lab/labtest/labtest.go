@@ -2,8 +2,11 @@
 package labtest
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +23,24 @@ import (
 // Patience bounds a wait for something that must happen. It is long enough for
 // a busy machine with two cores, and so says nothing about speed.
 const Patience = 2 * time.Minute
+
+// Long skips the test unless the long suites are asked for.
+func Long(t testing.TB) {
+	t.Helper()
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run this")
+	}
+}
+
+var seedFlag = flag.Uint64("seed", 0, "repeats a test's random choices")
+
+// Seed returns the one that -seed gives, or else a new one, and logs it.
+func Seed(t testing.TB) uint64 {
+	t.Helper()
+	seed := cmp.Or(*seedFlag, rand.Uint64())
+	t.Logf("-seed %d", seed)
+	return seed
+}
 
 // Context returns a context that ends after Patience, or with the test.
 func Context(t testing.TB) context.Context {

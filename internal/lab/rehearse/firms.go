@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/lab"
 )
@@ -118,27 +117,9 @@ func (f *firms) goOn(ctx context.Context) error {
 
 // awaitHome waits until every seat is where the charter wants it.
 func (r *rehearsal) awaitHome(ctx context.Context) error {
-	err := r.Await(ctx, func() error {
-		c := r.Current(ctx)
-		for shard := range charter.Shard(c.Shards()) {
-			if c.Seats(shard) != c.Home(shard) {
-				return fmt.Errorf("shard %d is held by %v, and belongs with %v", shard, c.Seats(shard), c.Home(shard))
-			}
-		}
-		return nil
-	})
+	err := r.AwaitHome(ctx)
 	if err == nil {
 		r.say("   Every seat is at home, after %d moves in all.", len(r.Current(ctx).AllMoves()))
 	}
 	return err
-}
-
-// awaitVacated waits until a server has no seat.
-func (r *rehearsal) awaitVacated(ctx context.Context, server string) error {
-	return r.Await(ctx, func() error {
-		if c := r.Current(ctx); len(c.ShardsOf(c.Named(server).ID)) > 0 {
-			return fmt.Errorf("%s still has seats", server)
-		}
-		return nil
-	})
 }

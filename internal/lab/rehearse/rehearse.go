@@ -3,14 +3,12 @@
 package rehearse
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -107,7 +105,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	if err := report.Err(); err != nil {
 		return err
 	}
-	if err := r.allAnswered(); err != nil {
+	if err := r.trial.History().NoneFailed(); err != nil {
 		return err
 	}
 	r.say("\nAll %d calls were answered, 99%% within %v. The history is linearizable, no write is lost, and every honest server is trusted.",
@@ -115,40 +113,16 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	return nil
 }
 
-// allAnswered returns an error if any call has ended without an answer.
-func (r *rehearsal) allAnswered() error {
-	for _, o := range r.trial.History().Operations {
-		if o.Error != "" {
-			return fmt.Errorf("%v has failed after %v: %s", &o, o.Call, o.Error)
-		}
-	}
-	return nil
-}
-
 func (r *rehearsal) say(format string, args ...any) { fmt.Fprintf(r.Out, format+"\n", args...) }
-
-// run runs a program, and returns what it printed and its exit status.
-func run(ctx context.Context, program string, args ...string) (said string, status int, err error) {
-	cmd := exec.CommandContext(ctx, program, args...)
-	out, err := cmd.CombinedOutput()
-	if cmd.ProcessState != nil && cmd.ProcessState.Exited() {
-		return string(bytes.TrimSpace(out)), cmd.ProcessState.ExitCode(), nil
-	}
-	return "", 0, fmt.Errorf("%s: %w", filepath.Base(program), err)
-}
 
 // command runs ledgerwatch, which must succeed.
 func (r *rehearsal) command(ctx context.Context, args ...string) (string, error) {
-	said, status, err := run(ctx, r.program, args...)
-	if err == nil && status != 0 {
-		err = fmt.Errorf("ledgerwatch %s: %s", strings.Join(args, " "), said)
-	}
-	return said, err
+	return r.Expect(ctx, 0, r.program, args...)
 }
 
 // refused runs a program, which must fail with some words.
 func (r *rehearsal) refused(ctx context.Context, words, program string, args ...string) error {
-	said, status, err := run(ctx, program, args...)
+	said, status, err := r.Exec(ctx, program, args...)
 	if err == nil && (status == 0 || !strings.Contains(said, words)) {
 		return fmt.Errorf("%s %s should fail with %q, but exits with %d: %s", filepath.Base(program), strings.Join(args, " "), words, status, said)
 	}

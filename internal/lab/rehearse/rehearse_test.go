@@ -2,7 +2,6 @@ package rehearse_test
 
 import (
 	"context"
-	"os"
 	"testing"
 
 	"quayside.example/ledgerwatch/internal/lab/labtest"
@@ -10,9 +9,7 @@ import (
 )
 
 func play(t *testing.T, procedure func(context.Context, rehearse.Options) error) {
-	if os.Getenv("LEDGERWATCH_LONG") == "" {
-		t.Skip("set LEDGERWATCH_LONG=1")
-	}
+	labtest.Long(t)
 	t.Parallel()
 	if err := procedure(t.Context(), rehearse.Options{Dir: labtest.Dir(t), Out: t.Output()}); err != nil {
 		t.Fatal(err)

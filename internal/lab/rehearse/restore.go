@@ -56,7 +56,7 @@ func (r *restore) copyAll(ctx context.Context) error {
 }
 
 func (r *restore) destroyAndRestore(ctx context.Context) error {
-	if err := r.allAnswered(); err != nil {
+	if err := r.trial.History().NoneFailed(); err != nil {
 		return err
 	}
 	var servers, copies []string
@@ -124,7 +124,7 @@ func (r *restore) signRestore(ctx context.Context, copies []string) error {
 func (r *restore) findMissing(ctx context.Context) error {
 	reported := map[string]bool{}
 	for _, g := range r.Manifest().Gateways {
-		said, _, err := run(ctx, r.program, "missing", "--gateway", g.HTTP, "--json")
+		said, _, err := r.Exec(ctx, r.program, "missing", "--gateway", g.HTTP, "--json")
 		var report gateway.Missing
 		if err := errors.Join(err, json.Unmarshal([]byte(said), &report)); err != nil {
 			return fmt.Errorf("%w: %s", err, said)

@@ -5,21 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/replica"
 )
 
 // The rogue firm has two servers. One lies under the old rules, and one under the new.
 const rogueFirm, earlyLiar, lateLiar = "f5", "s5", "s10"
-
-// The verifier's exit statuses.
-const guilty, unknownRules = 0, 2
 
 type upgrade struct {
 	rehearsal
@@ -77,7 +72,7 @@ func (u *upgrade) lieEarly(ctx context.Context) (err error) {
 	if u.earlyProof, err = u.convict(ctx, earlyLiar); err != nil {
 		return err
 	}
-	return u.verify(ctx, u.oldVerifier, u.earlyProof, guilty)
+	return u.verify(ctx, u.oldVerifier, u.earlyProof, lab.Guilty)
 }
 
 func (u *upgrade) switchEarly(ctx context.Context) error {
@@ -94,13 +89,11 @@ func (u *upgrade) switchRules(ctx context.Context) error {
 	if err := u.publish(ctx); err != nil {
 		return err
 	}
-	return u.Await(ctx, func() error {
-		return lab.CheckViews(ctx, u.Manifest().Gateways, func(v lab.View) error {
-			if v.Rules != replica.NewestRules {
-				return fmt.Errorf("the rules are still %d", v.Rules)
-			}
-			return nil
-		})
+	return u.AwaitViews(ctx, func(v lab.View) error {
+		if v.Rules != replica.NewestRules {
+			return fmt.Errorf("the rules are still %d", v.Rules)
+		}
+		return nil
 	})
 }
 
@@ -147,7 +140,7 @@ func (u *upgrade) lieLate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(u.verify(ctx, verifier, lateProof, guilty), u.verify(ctx, u.oldVerifier, lateProof, unknownRules), u.verify(ctx, verifier, u.earlyProof, guilty))
+	return errors.Join(u.verify(ctx, verifier, lateProof, lab.Guilty), u.verify(ctx, u.oldVerifier, lateProof, lab.UnknownRules), u.verify(ctx, verifier, u.earlyProof, lab.Guilty))
 }
 
 // convict has a server lie, and returns the file with the proof once its seats have moved.
@@ -156,25 +149,20 @@ func (u *upgrade) convict(ctx context.Context, liar string) (path string, err er
 	if err := u.Rogue(liar, "wrong-value"); err != nil {
 		return "", err
 	}
-	gateway, proof := u.Manifest().Gateways[0], client.Evidence{}
-	err = u.Await(ctx, func() error {
-		list, err := gateway.Evidence(ctx)
-		for _, proof = range list {
-			if proof.Server == liar && proof.Kind == "deviation" {
-				return nil
-			}
-		}
-		return errors.Join(fmt.Errorf("there is no proof against %s", liar), err)
+	gateway, id := u.Manifest().Gateways[0], ""
+	err = u.Await(ctx, func() (err error) {
+		id, err = gateway.FindEvidence(ctx, liar, "deviation")
+		return err
 	})
 	if err != nil {
 		return "", err
 	}
-	file, err := gateway.Call(ctx, http.MethodGet, "/v1/evidence/"+proof.ID, nil)
+	file, err := gateway.EvidenceFile(ctx, id)
 	if err != nil {
 		return "", err
 	}
 	path = filepath.Join(u.Path, liar+".proof")
-	return path, errors.Join(os.WriteFile(path, file, 0o644), u.awaitVacated(ctx, liar))
+	return path, errors.Join(os.WriteFile(path, file, 0o644), u.AwaitVacated(ctx, u.Charter.Named(liar).ID))
 }
 
 // verify runs a verifier on a proof, with the newest charter.
@@ -183,10 +171,7 @@ func (u *upgrade) verify(ctx context.Context, verifier, proof string, want int) 
 	if err := os.WriteFile(newest, u.Current(ctx).File(), 0o644); err != nil {
 		return err
 	}
-	said, status, err := run(ctx, verifier, "--charter", newest, proof)
-	if err == nil && status != want {
-		return fmt.Errorf("%s exits with %d for %s, not with %d: %s", verifier, status, proof, want, said)
-	}
+	said, err := u.Expect(ctx, want, verifier, "--charter", newest, proof)
 	first, _, _ := strings.Cut(said, "\n")
 	u.say("   %s on %s: %s", filepath.Base(verifier), filepath.Base(proof), first)
 	return err

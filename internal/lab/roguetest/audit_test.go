@@ -1,14 +1,12 @@
 package roguetest
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/lab"
-	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/lab/rogue"
 )
 
@@ -31,9 +29,9 @@ func TestLongAuditGivesEachVerdict(t *testing.T) {
 		}
 		return v
 	}
-	member := labtest.Client(t, tr.Union, bystander)
+	member := tr.Client(bystander)
 	written, err := member.Put(tr.Context(), key, []byte("100"))
-	tr.must(err)
+	tr.Must(err)
 	for _, args := range [][]string{whole, {tr.save(written.Receipt())}} {
 		if v := expect(tr.audit(args...), "clean", 0); v.Entries == 0 {
 			t.Errorf("the audit of %v replayed nothing", args)
@@ -44,13 +42,13 @@ func TestLongAuditGivesEachVerdict(t *testing.T) {
 	if v := tr.verify(expect(tr.audit(whole...), "open", 8).File); v.Verdict != "open" || v.exit != 3 || v.Server != villain {
 		t.Fatalf("the verifier does not find the audit's challenge open: %s", v.Text)
 	}
-	tr.must(tr.Rogue(villain, rogue.Honest))
-	tr.by(time.Now().Add(trustedWithin), "the rogue to clear itself", tr.villainIs("trusted"))
+	tr.Must(tr.Rogue(villain, rogue.Honest))
+	tr.By(time.Now().Add(trustedWithin), "the rogue to clear itself", tr.villainIs("trusted"))
 
 	// With the load stopped, the one lie is told to a member that keeps its receipt
 	// and never reports it.
 	tr.load.Stop()
-	tr.eventually("the rogue to lead again", func() error {
+	tr.Eventually("the rogue to lead again", func() error {
 		if read, err := member.Get(tr.Context(), key); err != nil {
 			return err
 		} else if v := tr.verify(tr.save(read.Receipt())); v.Server != villain {
@@ -58,15 +56,15 @@ func TestLongAuditGivesEachVerdict(t *testing.T) {
 		}
 		return nil
 	})
-	tr.must(tr.Rogue(villain, "fork-client"))
+	tr.Must(tr.Rogue(villain, "fork-client"))
 	var receipt []byte
-	tr.eventually("the strike", func() error {
+	tr.Eventually("the strike", func() error {
 		read, err := member.Get(tr.Context(), key)
 		if err != nil {
 			return err
 		}
-		if _, struck := tr.Struck(villain, "fork-client"); !struck {
-			return errors.New("the rogue has had no opportunity")
+		if _, err := tr.struck("fork-client"); err != nil {
+			return err
 		}
 		receipt = read.Receipt()
 		return member.Close()

@@ -17,7 +17,7 @@ import (
 func TestFramingAchievesNothing(t *testing.T) {
 	tr := begin(t, lab.Terms{})
 	tr.strike("frame")
-	tr.throughout(tr.Charter.Limits().Patience+time.Second, tr.honestTrusted)
+	tr.Throughout(tr.Charter.Limits().Patience+time.Second, tr.honestTrusted)
 	tr.awaitService()
 }
 
@@ -26,11 +26,11 @@ func TestLongMischiefAchievesNothing(t *testing.T) {
 		tr := begin(t, lab.Terms{Retention: 4 * time.Second, Grace: 8 * time.Second})
 		tr.load.Note("the order")
 		tr.strike(behaviour)
-		tr.throughout(3*tr.Charter.Limits().Patience, tr.honestTrusted)
+		tr.Throughout(3*tr.Charter.Limits().Patience, tr.honestTrusted)
 		for range 2 { // a shard might have served just before the rogue got to it
 			tr.load.Mark()
-			tr.by(time.Now().Add(servesWithin), "every shard to serve", func() error { return tr.load.Served(20) })
-			tr.throughout(tr.Charter.Limits().Patience, tr.honestTrusted)
+			tr.By(time.Now().Add(servesWithin), "every shard to serve", func() error { return tr.load.Served(20) })
+			tr.Throughout(tr.Charter.Limits().Patience, tr.honestTrusted)
 		}
 		h := tr.load.Stop()
 		least, longest := tr.service(h, h.Notes[0].At)
@@ -45,7 +45,7 @@ func (tr *trial) ignoredOnlyTheVillain() {
 	tr.Helper()
 	for _, m := range tr.honest() {
 		log, err := os.ReadFile(tr.LogFile(m.Name))
-		tr.must(err)
+		tr.Must(err)
 		for line := range strings.Lines(string(log)) {
 			if strings.Contains(line, "ignoring a peer") && !strings.Contains(line, " server="+villain+" ") {
 				tr.Errorf("%s says: %s", m.Name, line)
@@ -86,8 +86,8 @@ func TestLongFirmIsTrustedAgainAfterACut(t *testing.T) {
 				tr.strike(behaviour)
 			}
 			const firm, server = "f4", "s4"
-			tr.must(tr.Partition(firm))
-			tr.eventually("suspicion on both sides of the cut", func() error {
+			tr.Must(tr.Partition(firm))
+			tr.Eventually("suspicion on both sides of the cut", func() error {
 				all, err := tr.opinions()
 				var inside, outside bool
 				for _, o := range all {
@@ -98,14 +98,14 @@ func TestLongFirmIsTrustedAgainAfterACut(t *testing.T) {
 				}
 				return err
 			})
-			tr.throughout(2*tr.Charter.Limits().Patience, func() error { _, err := tr.opinions(); return err })
+			tr.Throughout(2*tr.Charter.Limits().Patience, func() error { _, err := tr.opinions(); return err })
 
 			healed := time.Now()
-			tr.must(tr.Heal())
+			tr.Must(tr.Heal())
 			everyoneTrusted := func() error { return errors.Join(tr.honestTrusted(), tr.villainIs("trusted")()) }
-			tr.by(healed.Add(trustedWithin), "everyone to be trusted", everyoneTrusted)
+			tr.By(healed.Add(trustedWithin), "everyone to be trusted", everyoneTrusted)
 			t.Logf("figures: a firm cut off, rogue %s: everyone trusted after %.1f s", behaviour, time.Since(healed).Seconds())
-			tr.throughout(tr.Charter.Limits().Patience+time.Second, everyoneTrusted)
+			tr.Throughout(tr.Charter.Limits().Patience+time.Second, everyoneTrusted)
 			tr.awaitService()
 			tr.unharmed()
 		})

@@ -3,12 +3,10 @@ package roguetest
 import (
 	"fmt"
 	"slices"
-	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -19,19 +17,6 @@ type probe struct {
 	*loop.Loop
 	charter *charter.Charter
 	round   uint64
-}
-
-func newProbe(t *testing.T, d *lab.Directory) *probe {
-	cfg, err := d.ClientConfig(lab.Observer)
-	if err != nil {
-		t.Fatal(err)
-	}
-	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: cfg.Logger})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = l.Close() })
-	return &probe{Loop: l, charter: d.Charter}
 }
 
 // ask returns the status of each server, in order.
@@ -94,7 +79,7 @@ func (p *probe) leads(servers []*charter.Member) (n int, err error) {
 func (p *probe) countLoss(servers []*charter.Member, of charter.ID) error {
 	statuses, err := p.ask(servers)
 	for i, status := range statuses {
-		if !slices.ContainsFunc(status.Summary.Servers, func(line frame.Standing) bool { return line.Server == of && line.Losses > 0 }) {
+		if !slices.ContainsFunc(status.Summary.Servers, func(s frame.Standing) bool { return s.Server == of && s.Losses > 0 }) {
 			return fmt.Errorf("%s knows of no loss", servers[i].Name)
 		}
 	}

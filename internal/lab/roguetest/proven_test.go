@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -39,12 +38,12 @@ func TestLongLiesAreProven(t *testing.T) {
 
 func proven(t *testing.T, behaviour string, patience time.Duration) {
 	tr := begin(t, lab.Terms{Patience: patience})
-	tr.must(tr.Rogue(villain, behaviour))
+	tr.Must(tr.Rogue(villain, behaviour))
 	if behaviour == "false-grant" {
 		_, shard := tr.villainsKey()
 		peer := tr.Charter.Member(tr.Charter.Seats(shard)[1]).Name
-		tr.must(tr.Kill(peer))
-		tr.must(tr.Start(peer))
+		tr.Must(tr.Kill(peer))
+		tr.Must(tr.Start(peer))
 	}
 	v := tr.awaitProof(behaviour, tr.awaitStrike(behaviour))
 	// Each branch of a fork replays cleanly, and no other behaviour forks.
@@ -75,8 +74,8 @@ func TestLongALieIsRefused(t *testing.T) {
 					return got.Value, nil
 				}
 			}
-			tr.must(tr.Rogue(villain, "wrong-value"))
-			tr.eventually("the lie", func() error {
+			tr.Must(tr.Rogue(villain, "wrong-value"))
+			tr.Eventually("the lie", func() error {
 				if value, err := get(); err != nil || string(value) != filling {
 					t.Fatalf("the %s reads %q (%v)", reader, value, err)
 				}
@@ -93,10 +92,10 @@ func TestLongConfirmFailsForAForkedReceipt(t *testing.T) {
 	long(t)
 	tr := begin(t, lab.Terms{})
 	key, c := tr.quietKey()
-	tr.must(tr.Rogue(villain, "fork-client"))
-	tr.eventually("the fork", func() error {
+	tr.Must(tr.Rogue(villain, "fork-client"))
+	tr.Eventually("the fork", func() error {
 		_, err := c.Get(tr.Context(), key)
-		tr.must(err)
+		tr.Must(err)
 		_, err = tr.struck("fork-client")
 		return err
 	})
@@ -110,10 +109,10 @@ func (tr *trial) quietKey() ([]byte, *client.Client) {
 	tr.Helper()
 	tr.load.Stop()
 	key, _ := tr.villainsKey()
-	c := labtest.Client(tr, tr.Union, bystander)
+	c := tr.Client(bystander)
 	_, err := c.Put(tr.Context(), key, []byte(filling))
-	tr.must(err)
-	tr.must(c.Confirm(tr.Context()))
+	tr.Must(err)
+	tr.Must(c.Confirm(tr.Context()))
 	return key, c
 }
 
@@ -132,7 +131,7 @@ func TestLongProofIsSmallOnALargeShard(t *testing.T) {
 	tr.apply(client.Put, len(keys), func(i int) []byte { return keys[i] })
 	tr.load.Stop() // or the lie might be on another shard
 	tr.apply(client.Get, 2000, func(int) []byte { return keys[rand.IntN(len(keys))] })
-	tr.must(tr.Rogue(villain, "wrong-value"))
+	tr.Must(tr.Rogue(villain, "wrong-value"))
 	tr.apply(client.Get, 500, func(int) []byte { return keys[rand.IntN(len(keys))] })
 	tr.awaitProof(fmt.Sprintf("wrong-value among %d keys", len(keys)), tr.awaitStrike("wrong-value"))
 }
@@ -145,13 +144,13 @@ func TestLongOneForkedMessageAmongManyPeers(t *testing.T) {
 	long(t)
 	tr := begin(t, lab.Terms{Clients: loadClients + 1 + extraClients})
 	key, _ := tr.villainsKey()
-	quiet := labtest.Client(t, tr.Union, bystander)
+	quiet := tr.Client(bystander)
 	_, err := quiet.Put(tr.Context(), key, []byte("100"))
-	tr.must(err)
+	tr.Must(err)
 
 	var peers []*client.Client
 	for _, name := range tr.LoadClients()[loadClients+1:] {
-		peers = append(peers, labtest.Client(t, tr.Union, name))
+		peers = append(peers, tr.Client(name))
 	}
 	answers := make(chan error, len(peers))
 	chatter := func() error {
@@ -164,7 +163,7 @@ func TestLongOneForkedMessageAmongManyPeers(t *testing.T) {
 		}
 		return failed
 	}
-	tr.throughout(3*time.Second, chatter)
+	tr.Throughout(3*time.Second, chatter)
 	stop, stopped := make(chan struct{}), make(chan error)
 	go func() {
 		for {
@@ -181,14 +180,14 @@ func TestLongOneForkedMessageAmongManyPeers(t *testing.T) {
 			}
 		}
 	}()
-	defer func() { close(stop); tr.must(<-stopped) }()
+	defer func() { close(stop); tr.Must(<-stopped) }()
 
-	tr.must(tr.Rogue(villain, "fork-client"))
+	tr.Must(tr.Rogue(villain, "fork-client"))
 	if _, struck := tr.Struck(villain, "fork-client"); struck {
 		t.Fatal("the rogue struck at another client than the quiet one")
 	}
 	_, err = quiet.Get(tr.Context(), key)
-	tr.must(err)
+	tr.Must(err)
 	tr.awaitProof(fmt.Sprintf("fork-client among %d clients", len(peers)), tr.awaitStrike("fork-client"))
 	tr.carryOn()
 	tr.unharmed()
@@ -202,14 +201,14 @@ func TestLongProofReachesThoseWhoWereAway(t *testing.T) {
 	outside := tr.Charter.Outside(shard)
 	server, firm := tr.Charter.Member(outside[0]).Name, tr.Charter.FirmName(tr.Charter.Member(outside[1]).Firm)
 	tr.away = []string{server, firm}
-	tr.must(tr.Kill(server))
-	tr.must(tr.Partition(firm))
+	tr.Must(tr.Kill(server))
+	tr.Must(tr.Partition(firm))
 	tr.awaitProof("wrong-value, with a server and a firm away", tr.strike("wrong-value"))
 	// Whoever first made the proof restarts too, and must still have it.
 	for _, id := range tr.Charter.Seats(shard) {
 		if name := tr.Charter.Member(id).Name; name != villain {
-			tr.must(tr.Kill(name))
-			tr.must(tr.Start(name))
+			tr.Must(tr.Kill(name))
+			tr.Must(tr.Start(name))
 		}
 	}
 	for _, g := range tr.Manifest().Gateways {
@@ -220,8 +219,8 @@ func TestLongProofReachesThoseWhoWereAway(t *testing.T) {
 
 	tr.away = nil
 	back := time.Now()
-	tr.must(tr.Start(server))
-	tr.must(tr.Heal())
+	tr.Must(tr.Start(server))
+	tr.Must(tr.Heal())
 	tr.awaitProof("from their return", back)
 	tr.carryOn()
 	tr.unharmed()
@@ -234,14 +233,14 @@ func TestLongProofOutlivesTheLog(t *testing.T) {
 	tr := begin(t, lab.Terms{Retention: 2 * time.Second, Grace: 4 * time.Second})
 	key, shard := tr.villainsKey()
 	tr.awaitProof("wrong-value, before truncation", tr.strike("wrong-value"))
-	tr.wipe(villain)
-	tr.eventually("the rogue to lose leadership", tr.deposed)
+	tr.Must(tr.Wipe(villain))
+	tr.Eventually("the rogue to lose leadership", tr.deposed)
 
 	// A receipt from after the lie is released only once all before it is.
-	result, err := labtest.Client(t, tr.Union, bystander).Put(tr.Context(), key, []byte("later"))
-	tr.must(err)
+	result, err := tr.Client(bystander).Put(tr.Context(), key, []byte("later"))
+	tr.Must(err)
 	receipt := tr.save(result.Receipt())
-	tr.eventually(fmt.Sprint("shard ", shard, " to be truncated"), func() error {
+	tr.Eventually(fmt.Sprint("shard ", shard, " to be truncated"), func() error {
 		if v := tr.audit(receipt); v.Verdict != "none" || v.exit != 9 || !v.Released || v.Entries > 0 {
 			return errors.New(v.Text)
 		}
@@ -249,15 +248,9 @@ func TestLongProofOutlivesTheLog(t *testing.T) {
 	})
 	for _, g := range tr.gateways() {
 		proof, _, err := tr.fetch(g, "deviation")
-		tr.must(err)
+		tr.Must(err)
 		tr.convict(proof)
 	}
 	tr.carryOn()
 	tr.unharmed()
-}
-
-func (tr *trial) wipe(server string) {
-	tr.Helper()
-	tr.must(tr.Kill(server))
-	tr.must(os.RemoveAll(tr.DataDir(server)))
 }

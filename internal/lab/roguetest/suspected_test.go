@@ -2,7 +2,6 @@ package roguetest
 
 import (
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -17,23 +16,23 @@ func suspected(t *testing.T, behaviour string) {
 	tr := begin(t, lab.Terms{})
 	struck := tr.strike(behaviour)
 	// Only a lie can be proven. A server that merely evades must never be.
-	tr.by(struck.Add(provenWithin), "everyone to suspect the rogue", tr.villainIs("suspected"))
+	tr.By(struck.Add(provenWithin), "everyone to suspect the rogue", tr.villainIs("suspected"))
 	t.Logf("figures: %s: suspected everywhere after %.1f s", behaviour, time.Since(struck).Seconds())
 	tr.carryOn()
-	tr.throughout(2*tr.Charter.Limits().Patience, tr.villainIs("suspected"))
+	tr.Throughout(2*tr.Charter.Limits().Patience, tr.villainIs("suspected"))
 
 	g := tr.gateways()[0]
-	file, path, err := tr.fetch(g, "challenge")
-	tr.must(err)
+	file, id, err := tr.fetch(g, "challenge")
+	tr.Must(err)
 	challenge := tr.save(file)
 	if v := tr.verify(challenge); v.Verdict != "open" || v.exit != 3 || v.Server != villain {
 		t.Fatalf("the verifier does not find the challenge open, and exits with %d: %s", v.exit, v.Text)
 	}
 
-	tr.must(tr.Rogue(villain, rogue.Honest))
-	tr.by(time.Now().Add(trustedWithin), "the rogue to clear itself", tr.villainIs("trusted"))
-	answer, err := g.Call(labtest.Context(t), http.MethodGet, path+"/answer", nil)
-	tr.must(err)
+	tr.Must(tr.Rogue(villain, rogue.Honest))
+	tr.By(time.Now().Add(trustedWithin), "the rogue to clear itself", tr.villainIs("trusted"))
+	answer, err := g.EvidenceFile(labtest.Context(t), id+"/answer")
+	tr.Must(err)
 	if v := tr.verify(challenge, tr.save(answer)); v.Verdict != "cleared" || v.exit != 3 {
 		t.Fatalf("the answer does not clear the challenge offline: %s", v.Text)
 	}
@@ -53,18 +52,18 @@ func admitted(t *testing.T, behaviour string) {
 		}
 		return tr.probe.countLoss(tr.honest(), tr.Charter.Named(villain).ID)
 	}
-	tr.by(struck.Add(provenWithin), "everyone to hold an admission of loss", onRecord)
+	tr.By(struck.Add(provenWithin), "everyone to hold an admission of loss", onRecord)
 	t.Logf("figures: %s: an admission of loss everywhere after %.1f s", behaviour, time.Since(struck).Seconds())
 	loss, _, err := tr.fetch(tr.gateways()[0], "loss")
-	tr.must(err)
+	tr.Must(err)
 	if v := tr.verify(tr.save(loss)); v.Kind != "loss" || v.Verdict != "genuine" || v.exit != 3 || v.Server != villain {
 		t.Fatalf("the verifier does not find the admission genuine, and exits with %d: %s", v.exit, v.Text)
 	}
 	tr.awaitService()
-	tr.throughout(tr.Charter.Limits().Patience+time.Second, tr.honestTrusted)
+	tr.Throughout(tr.Charter.Limits().Patience+time.Second, tr.honestTrusted)
 
-	tr.must(tr.Rogue(villain, rogue.Honest)) // good conduct does not take it off the record
-	tr.throughout(2*tr.Charter.Limits().Patience, func() error { return errors.Join(onRecord(), tr.honestTrusted()) })
+	tr.Must(tr.Rogue(villain, rogue.Honest)) // good conduct does not take it off the record
+	tr.Throughout(2*tr.Charter.Limits().Patience, func() error { return errors.Join(onRecord(), tr.honestTrusted()) })
 	tr.awaitService()
 	tr.unharmed()
 }

@@ -2,11 +2,8 @@ package roguetest
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -44,16 +41,13 @@ const (
 var unions = make(chan struct{}, max(1, runtime.NumCPU()/5))
 
 func long(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run this")
-	}
+	labtest.Long(t)
 	t.Parallel()
 }
 
 // A trial is a union of six firms under load, in which the villain can be turned.
 type trial struct {
-	*testing.T
-	*lab.Union
+	*labtest.Scene
 	clients []*client.Client
 	load    *history.Load
 	probe   *probe
@@ -65,20 +59,19 @@ func begin(t *testing.T, terms lab.Terms) *trial {
 	unions <- struct{}{}
 	t.Cleanup(func() { <-unions })
 	terms.Firms, terms.Servers, terms.Shards, terms.Clients = loadClients, loadClients, 12, cmp.Or(terms.Clients, loadClients+1)
-	tr := &trial{T: t, Union: labtest.Up(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: min(2, runtime.NumCPU())})}
-	tr.probe = newProbe(t, tr.Directory)
+	tr := &trial{Scene: labtest.Stage(t, lab.Config{Terms: terms, Rogues: []string{villain}, Procs: min(2, runtime.NumCPU())})}
+	tr.probe = &probe{Loop: tr.Bare(lab.Observer), charter: tr.Charter}
 	tr.program("ledgerwatch-verify") // now, so that building it is not counted against a proof
 	for _, name := range tr.LoadClients()[:loadClients] {
-		tr.clients = append(tr.clients, labtest.Client(t, tr.Union, name))
+		tr.clients = append(tr.clients, tr.Client(name))
 	}
 	// With a few state roots behind it, a shard's proofs need proof nodes.
 	tr.apply(client.Put, fillers*terms.Shards, filler)
 	var doors []history.Door
 	for _, g := range tr.gateways()[:loadGateways] {
-		doors = append(doors, lab.Door{Gateway: g, Union: tr.Charter.Union()})
+		doors = append(doors, tr.Door(g))
 	}
-	seed := rand.Uint64()
-	t.Logf("the load's seed is %d", seed)
+	seed := labtest.Seed(t)
 	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, Doors: doors, KeysPerShard: 8, Every: 6 * time.Millisecond, Timeout: 3 * time.Second, Seed: seed}.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	tr.awaitService()
@@ -94,7 +87,7 @@ func (tr *trial) apply(kind client.Kind, n int, key func(int) []byte) {
 	results := make(chan error, atOnce)
 	for i := range n + atOnce {
 		if i >= atOnce {
-			tr.must(<-results)
+			tr.Must(<-results)
 		}
 		if i >= n {
 			continue
@@ -112,40 +105,10 @@ func (tr *trial) apply(kind client.Kind, n int, key func(int) []byte) {
 	}
 }
 
-func (tr *trial) must(err error) {
-	tr.Helper()
-	if err != nil {
-		tr.Fatal(err)
-	}
-}
-
-// by waits for a condition that is promised by a time.
-func (tr *trial) by(deadline time.Time, what string, check func() error) {
-	tr.Helper()
-	ctx, cancel := context.WithDeadline(tr.Context(), deadline)
-	defer cancel()
-	if err := tr.Await(ctx, check); err != nil {
-		tr.Fatalf("waiting for %s: %v", what, err)
-	}
-}
-
-func (tr *trial) eventually(what string, check func() error) {
-	tr.Helper()
-	tr.by(time.Now().Add(labtest.Patience), what, check)
-}
-
-// throughout demands a condition again and again for a while.
-func (tr *trial) throughout(d time.Duration, check func() error) {
-	tr.Helper()
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		tr.must(errors.Join(check(), tr.Crashes()))
-	}
-}
-
 func (tr *trial) awaitService() {
 	tr.Helper()
 	tr.load.Mark()
-	tr.eventually("every shard to serve", func() error { return tr.load.Served(20) })
+	tr.Eventually("every shard to serve", func() error { return tr.load.Served(20) })
 }
 
 func (tr *trial) struck(behaviour string) (time.Time, error) {
@@ -158,7 +121,7 @@ func (tr *trial) struck(behaviour string) (time.Time, error) {
 
 func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
 	tr.Helper()
-	tr.eventually("the strike", func() (err error) {
+	tr.Eventually("the strike", func() (err error) {
 		at, err = tr.struck(behaviour)
 		return err
 	})
@@ -167,7 +130,7 @@ func (tr *trial) awaitStrike(behaviour string) (at time.Time) {
 
 func (tr *trial) strike(behaviour string) time.Time {
 	tr.Helper()
-	tr.must(tr.Rogue(villain, behaviour))
+	tr.Must(tr.Rogue(villain, behaviour))
 	return tr.awaitStrike(behaviour)
 }
 
@@ -260,10 +223,10 @@ func (tr *trial) deposed() error {
 // under way has time to become overdue.
 func (tr *trial) carryOn() {
 	tr.Helper()
-	tr.eventually("the rogue to lose leadership", tr.deposed)
+	tr.Eventually("the rogue to lose leadership", tr.deposed)
 	tr.awaitService()
-	tr.throughout(tr.Charter.Limits().Patience+time.Second, func() error { _, err := tr.opinions(); return err })
-	tr.eventually("honest servers to be trusted", tr.honestTrusted)
+	tr.Throughout(tr.Charter.Limits().Patience+time.Second, func() error { _, err := tr.opinions(); return err })
+	tr.Eventually("honest servers to be trusted", tr.honestTrusted)
 }
 
 // unharmed ends the load, and demands that no client or gateway accepted anything false. The history
@@ -271,7 +234,7 @@ func (tr *trial) carryOn() {
 // the same results. The records that the load did not touch must all be as they were written.
 func (tr *trial) unharmed() {
 	tr.Helper()
-	tr.must(tr.load.Stop().Check(tr.Path, labtest.Patience))
+	tr.Must(tr.load.Stop().Check(tr.Path, labtest.Patience))
 	tr.apply(client.Get, fillers*tr.Charter.Shards(), filler)
 }
 

@@ -37,15 +37,15 @@ func TestLongLogsStayFlat(t *testing.T) {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
 			tr := begin(t, lab.Terms{Retention: retention, Grace: grace, History: retention}) // versions must go too
-			tr.must(tr.Rogue(villain, behaviour))
-			tr.throughout(warmUp, tr.honestTrusted)
+			tr.Must(tr.Rogue(villain, behaviour))
+			tr.Throughout(warmUp, tr.honestTrusted)
 			servers := tr.honest()
 			last, falls := make([]uint64, len(servers)), make([]int, len(servers))
 			var halves [2][]peaks
 			for h := range halves {
 				halves[h] = make([]peaks, len(servers))
 				for range half / cycle {
-					tr.throughout(cycle, func() error {
+					tr.Throughout(cycle, func() error {
 						statuses, err := tr.probe.ask(servers)
 						for i, status := range statuses {
 							if status.LogBytes < last[i] {
@@ -86,10 +86,10 @@ func TestLongLogsStayFlat(t *testing.T) {
 func (tr *trial) weigh(server string) (rows, files uint64) {
 	tr.Helper()
 	backup := filepath.Join(tr.Path, "weighed")
-	tr.must(tr.Pause(server))
+	tr.Must(tr.Pause(server))
 	err := os.CopyFS(backup, os.DirFS(tr.DataDir(server)))
-	tr.must(errors.Join(err, tr.Resume(server)))
-	tr.must(filepath.WalkDir(backup, func(_ string, entry fs.DirEntry, err error) error {
+	tr.Must(errors.Join(err, tr.Resume(server)))
+	tr.Must(filepath.WalkDir(backup, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			info, _ := entry.Info() // the copy is this test's alone
 			files += uint64(info.Size())
@@ -97,11 +97,11 @@ func (tr *trial) weigh(server string) (rows, files uint64) {
 		return err
 	}))
 	disk, err := storage.OpenDisk(backup, storage.Options{Logger: slog.New(slog.DiscardHandler)})
-	tr.must(err)
+	tr.Must(err)
 	err = disk.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
 		rows += uint64(len(key) + len(value))
 		return true
 	})
-	tr.must(errors.Join(err, disk.Close(), os.RemoveAll(backup)))
+	tr.Must(errors.Join(err, disk.Close(), os.RemoveAll(backup)))
 	return rows, files
 }

@@ -3,12 +3,9 @@ package roguetest
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +29,7 @@ func (tr *trial) program(name string) string {
 		return path
 	}
 	path, err := tr.Program(tr.Context(), name)
-	tr.must(err)
+	tr.Must(err)
 	return path
 }
 
@@ -57,27 +54,19 @@ func (tr *trial) verify(paths ...string) verdict {
 func (tr *trial) save(content []byte) string {
 	tr.Helper()
 	file, err := os.CreateTemp(tr.Path, "*.evidence")
-	tr.must(err)
+	tr.Must(err)
 	_, err = file.Write(content)
-	tr.must(errors.Join(err, file.Close()))
+	tr.Must(errors.Join(err, file.Close()))
 	return file.Name()
 }
 
 // fetch returns the first file of one of some kinds that a gateway lists against
-// the villain, and its path at that gateway.
-func (tr *trial) fetch(g lab.Gateway, kinds ...string) (file []byte, path string, err error) {
-	list, err := g.Evidence(tr.Context())
-	if err != nil {
-		return nil, "", err
+// the villain, and its ID.
+func (tr *trial) fetch(g lab.Gateway, kinds ...string) (file []byte, id string, err error) {
+	if id, err = g.FindEvidence(tr.Context(), villain, kinds...); err == nil {
+		file, err = g.EvidenceFile(tr.Context(), id)
 	}
-	for _, e := range list {
-		if e.Server == villain && slices.Contains(kinds, e.Kind) {
-			path = "/v1/evidence/" + e.ID
-			file, err = g.Call(tr.Context(), http.MethodGet, path, nil)
-			return file, path, err
-		}
-	}
-	return nil, "", fmt.Errorf("the gateway of %s lists no %v against the rogue, only %v", g.Firm, kinds, list)
+	return file, id, err
 }
 
 // convict demands that the real verifier finds the villain guilty.
@@ -99,13 +88,13 @@ func (tr *trial) awaitProof(what string, since time.Time) verdict {
 	tr.Helper()
 	var proof []byte
 	deadline := since.Add(provenWithin)
-	tr.by(deadline, "a proof", func() (err error) {
+	tr.By(deadline, "a proof", func() (err error) {
 		proof, _, err = tr.fetch(tr.gateways()[0], "fork", "deviation")
 		return err
 	})
 	v := tr.convict(proof)
 	verified := time.Since(since)
-	tr.by(deadline, "the proof to spread", tr.villainIs("exposed"))
+	tr.By(deadline, "the proof to spread", tr.villainIs("exposed"))
 	everywhere := time.Since(since)
 	if verified > provenWithin {
 		tr.Errorf("the proof was verified only after %v", verified)
@@ -113,7 +102,7 @@ func (tr *trial) awaitProof(what string, since time.Time) verdict {
 	size := len(proof)
 	for _, g := range tr.gateways()[1:] { // witnesses race, so there may be several proofs
 		other, _, err := tr.fetch(g, "fork", "deviation")
-		tr.must(err)
+		tr.Must(err)
 		tr.convict(other)
 		size = max(size, len(other))
 	}

@@ -1,4 +1,4 @@
-package overloadtest
+package hostiletest
 
 import (
 	"context"
@@ -22,16 +22,11 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+// These tests are not parallel, so each has the machine to itself as far as this package goes.
 
 // oneShard starts a union in which every key has the same leader.
-func oneShard(t *testing.T) *lab.Union {
-	return labtest.Up(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 1}})
+func oneShard(t *testing.T) *labtest.Scene {
+	return labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: 4, Shards: 1}})
 }
 
 // A bare member speaks frames, and heeds nothing that it is told.
@@ -40,20 +35,17 @@ type bare struct {
 	signer chain.Signer
 }
 
-func openBare(t *testing.T, u *lab.Union, name string) bare {
+func openBare(u *labtest.Scene, name string) bare {
 	cfg, err := u.ClientConfig(name)
-	check(t, err)
-	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: cfg.Logger})
-	check(t, err)
-	t.Cleanup(func() { _ = l.Close() })
-	return bare{l, chain.Signer{Member: u.Charter.Named(name).ID, Union: u.Charter.Union(), Key: cfg.Key}}
+	u.Must(err)
+	return bare{u.Bare(name), chain.Signer{Member: u.Charter.Named(name).ID, Union: u.Charter.Union(), Key: cfg.Key}}
 }
 
 func (b bare) read() replica.Request {
 	return replica.Request{Op: replica.Get, Client: b.signer.Member, Key: []byte("flood"), Nonce: rand.Uint64()}
 }
 
-// flood keeps far more reads before a server than its line holds, and challenges
+// flood keeps far more reads before a server than its queue holds, and challenges
 // it once it has turned some away. It counts both kinds of answer.
 func (b bare) flood(ctx context.Context, t *testing.T, server charter.ID, busy, answered *atomic.Int64) {
 	to := transport.Peer{Member: server}
@@ -114,7 +106,7 @@ func (b bare) flood(ctx context.Context, t *testing.T, server charter.ID, busy, 
 
 func TestOneFirmsFloodStarvesNobodyAndChallengesAreAnswered(t *testing.T) {
 	u, ctx := oneShard(t), labtest.Context(t)
-	flooder, other := openBare(t, u, "c1"), labtest.Client(t, u, "c2")
+	flooder, other := openBare(u, "c1"), u.Client("c2")
 	var busy, answered atomic.Int64
 	var flooding sync.WaitGroup
 	floodCtx, stop := context.WithCancel(ctx)
@@ -125,16 +117,16 @@ func TestOneFirmsFloodStarvesNobodyAndChallengesAreAnswered(t *testing.T) {
 	for served := 0; served < 20 || answered.Load() < 3; {
 		turnedAway, key := busy.Load(), fmt.Append(nil, "key ", served)
 		_, err := other.Put(ctx, key, key)
-		check(t, err)
+		u.Must(err)
 		got, err := other.Get(ctx, key)
-		if check(t, err); string(got.Value) != string(key) {
+		if u.Must(err); string(got.Value) != string(key) {
 			t.Fatalf("%s holds %q", key, got.Value)
 		}
 		if busy.Load() > turnedAway {
 			served++
 		}
 	}
-	check(t, other.Confirm(ctx)) // the audit keeps up while the flood lasts
+	u.Must(other.Confirm(ctx)) // the audit keeps up while the flood lasts
 	for _, s := range u.Status(ctx).Servers {
 		if s.State != "trusted" || len(s.Suspects) > 0 {
 			t.Errorf("%s is %s, and suspects %v", s.Name, s.State, s.Suspects)
@@ -150,7 +142,7 @@ func TestExcessIsRefusedWithNoEffect(t *testing.T) {
 	key := func(i int) []byte { return fmt.Append(nil, "key ", i) }
 	var clients []*client.Client
 	for range 8 {
-		clients = append(clients, labtest.Client(t, u, "c1"))
+		clients = append(clients, u.Client("c1"))
 	}
 	var pending sync.WaitGroup
 	for i := range writes {
@@ -164,7 +156,7 @@ func TestExcessIsRefusedWithNoEffect(t *testing.T) {
 
 	// The union is none the worse, and each outcome was true. The first writes are
 	// the ones that were sent.
-	reader, refused := labtest.Client(t, u, "c2"), 0
+	reader, refused := u.Client("c2"), 0
 	window := make(chan struct{}, 64)
 	for i, outcome := range outcomes[:6000] {
 		window <- struct{}{}
@@ -184,17 +176,17 @@ func TestExcessIsRefusedWithNoEffect(t *testing.T) {
 		}
 	}
 	t.Logf("%d of %d writes were refused", refused, writes)
-	check(t, reader.Confirm(ctx))
-	check(t, u.AwaitTrusted(ctx))
+	u.Must(reader.Confirm(ctx))
+	u.Must(u.AwaitTrusted(ctx))
 }
 
 // A server that turned everything away would censor without signing anything.
 func TestAServerThatIsAlwaysBusyIsChallengedAndAvoided(t *testing.T) {
 	u, ctx := oneShard(t), labtest.Context(t)
 	name := u.Charter.Member(u.Charter.Seats(0)[0]).Name
-	check(t, u.Kill(name))
-	censor := openBare(t, u, name)
-	c, challenged := labtest.Client(t, u, "c1"), false
+	u.Must(u.Kill(name))
+	censor := openBare(u, name)
+	c, challenged := u.Client("c1"), false
 	outcome, stored := make(chan error, 1), false
 	c.Start(client.Op{Kind: client.Put, Key: []byte("key")}, labtest.Patience, func(_ *client.Result, err error) { outcome <- err })
 	handle := func(from transport.Peer, f frame.Frame) {
@@ -216,7 +208,7 @@ func TestAServerThatIsAlwaysBusyIsChallengedAndAvoided(t *testing.T) {
 		case e := <-censor.Events:
 			e.Run(handle)
 		case err := <-outcome:
-			check(t, err)
+			u.Must(err)
 			stored = true
 		case <-ctx.Done():
 			t.Fatalf("challenged with the write: %v; stored by the others: %v", challenged, stored)
