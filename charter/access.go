@@ -57,7 +57,8 @@ func (t *terms) setAccess(rules []Rule) error {
 		}
 		grants := map[grant]bool{}
 		for i, name := range slices.Concat(r.Read, r.Write) {
-			if _, firm := t.firmNamed(name); !firm && name != Everyone && (t.named[name] == 0 || t.members[t.named[name]-1].Server) {
+			client := t.named[name] != 0 && !t.members[t.named[name]-1].Server
+			if _, firm := t.firmNamed(name); !firm && !client && name != Everyone {
 				return fmt.Errorf("access rule %q: there is no client or firm %q: name one, or %s for everyone", r.Prefix, name, Everyone)
 			}
 			grants[grant{name, i >= len(r.Read)}] = true

@@ -93,7 +93,7 @@ func (d *Draft) terms() (*terms, error) {
 
 func (l *Limits) check() error {
 	switch {
-	case l.Retention < 0 || l.Grace < 0 || l.Patience < 0 || l.Absence < 0 || l.History < 0:
+	case min(l.Retention, l.Grace, l.Patience, l.Absence, l.History) < 0:
 		return errors.New("a time limit is negative: make it positive, or leave it out")
 	case l.Grace < l.Retention:
 		return fmt.Errorf("grace (%v) is shorter than retention (%v): lengthen it, or outside witnesses would release history before the residents", l.Grace, l.Retention)
@@ -169,7 +169,8 @@ func (c claims) identity(name, hexKey string) (*keys.Public, error) {
 }
 
 func (c claims) address(name, address string) error {
-	if ip, err := netip.ParseAddrPort(address); err == nil && ip.Port() != 0 && (ip.Addr().Zone() == "" || plainName.MatchString(ip.Addr().Zone())) {
+	ip, err := netip.ParseAddrPort(address)
+	if plainZone := ip.Addr().Zone() == "" || plainName.MatchString(ip.Addr().Zone()); err == nil && ip.Port() != 0 && plainZone {
 		return c.claim(name, "address", ip.String())
 	}
 	if parts := hostPort.FindStringSubmatch(address); parts != nil {

@@ -154,8 +154,9 @@ func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
 	}
 	var unready []string
 	for _, s := range c.Poll(ctx).Servers {
-		switch m := next.Member(s.ID); {
-		case m == nil || m.Standing == charter.Evicted || next.Retired(s.ID) || s.State == dispute.Exposed.String():
+		m := next.Member(s.ID)
+		switch gone := m == nil || m.Standing == charter.Evicted || next.Retired(s.ID); {
+		case gone || s.State == dispute.Exposed.String():
 		case !s.Reachable:
 			unready = append(unready, s.Name+" does not answer")
 		case switched(next, s.Charter):

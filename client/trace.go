@@ -92,7 +92,7 @@ func (c *Client) Trace(ctx context.Context, key []byte, options TraceOptions) (*
 			break
 		}
 		t, err := c.trace(ctx, key, server, nil, options)
-		if err == nil && (t.Verdict == "proof" || t.Verdict == "clean" && t.searched() > best.searched()) {
+		if better := err == nil && (t.Verdict == "proof" || t.Verdict == "clean" && t.searched() > best.searched()); better {
 			best = t
 		}
 	}

@@ -123,7 +123,8 @@ func (a *Answer) settleBySegment(c *chain.Checker, demand *AuditDemand) (Outcome
 		return Outcome{Proof: fork}, nil
 	}
 	// A stream opens before any position that it signs, so a later opening is a way round them.
-	if s.End.Position <= demand.From || s.First() > demand.From && replay.Opened == 0 || replay.Opened > demand.Target.Position {
+	startsLate := s.First() > demand.From && replay.Opened == 0
+	if s.End.Position <= demand.From || startsLate || replay.Opened > demand.Target.Position {
 		return Outcome{}, errors.New("the segment is not the one that the challenge asks for")
 	}
 	whole := s.End.Position >= demand.Target.Position || replica.KindOf(s.Entries[len(s.Entries)-1]) == replica.KindCheckpoint

@@ -184,7 +184,7 @@ func (s *Section) Open(p *Page) (*Opened, error) {
 		return nil, errors.New("a page comes where none should")
 	}
 	rest, err := s.Want().Open(p)
-	if err == nil && s.changes != nil && rest == nil && s.until != nil && p.Entries[len(p.Entries)-1].OfShard != *s.until {
+	if lastOfChanges := err == nil && s.changes != nil && rest == nil; lastOfChanges && s.until != nil && p.Entries[len(p.Entries)-1].OfShard != *s.until {
 		err = ErrForked
 	}
 	return &Opened{p, rest}, err

@@ -95,7 +95,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stdout, "ledgerwatch-verify", program.This())
 		return exitNoVerdict
 	}
-	if *charterPath == "" || len(paths) < 1 || len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Magic) {
+	if tooMany := len(paths) > 2 && !isHistory(paths[0]) && !begins(paths[0], export.Magic); *charterPath == "" || len(paths) < 1 || tooMany {
 		flags.Usage()
 		return exitNoVerdict
 	}

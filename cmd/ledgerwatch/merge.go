@@ -43,7 +43,7 @@ func merged(d, other *charter.Draft) (*charter.Draft, error) {
 		return nil, errors.New("it has other terms: have that firm sign a fresh copy")
 	}
 	// A bad signature must not displace a good one.
-	if len(theirs.Signed) != len(other.Signatures) || !theirs.InForce && (len(other.Amendments) > 0 || other.Pending != nil) {
+	if amended := len(other.Amendments) > 0 || other.Pending != nil; len(theirs.Signed) != len(other.Signatures) || !theirs.InForce && amended {
 		return nil, errors.New(theirs.Problem)
 	}
 	if d.Signatures = together(d.Signatures, other.Signatures); !theirs.InForce {

@@ -69,7 +69,7 @@ func awaitAmendments(cmd *cobra.Command, cl *client.Client, timeout time.Duratio
 		for _, id := range c.Servers() {
 			m := c.Member(id)
 			switch s, ok := heard[id]; {
-			case m.Standing == charter.Evicted || s.State == "exposed" || m.Standing == charter.Draining && !ok: // not waited for
+			case m.Standing == charter.Evicted, s.State == "exposed", m.Standing == charter.Draining && !ok: // not waited for
 			case !ok:
 				t.Unreachable = append(t.Unreachable, m.Name)
 			case s.Charter == c.Hash():
@@ -79,7 +79,7 @@ func awaitAmendments(cmd *cobra.Command, cl *client.Client, timeout time.Duratio
 			}
 		}
 		lingering := len(t.Unreachable) > 0 || movesToo && slices.Contains(slices.Collect(maps.Values(level)), false)
-		if len(t.Agree) > 0 && len(t.Differ) == 0 && (!lingering || time.Since(began) > min(stragglers, timeout)) {
+		if agreed := len(t.Agree) > 0 && len(t.Differ) == 0; agreed && (!lingering || time.Since(began) > min(stragglers, timeout)) {
 			cancel()
 			return t, nil
 		}

@@ -32,8 +32,8 @@ type witnessCache struct {
 	witness bool
 }
 
-// by reports whether a member is a client, or a witness of a shard that a server has ever held.
-func (w *witnessCache) by(member, server charter.ID, c *charter.Charter) bool {
+// refresh brings the cache up to a charter, and returns whether the member is a client, or a witness of a shard that the server has ever held.
+func (w *witnessCache) refresh(member, server charter.ID, c *charter.Charter) (witness bool) {
 	if w.charter != c.Digest() {
 		witnessesShard := func(shard charter.Shard) bool { return slices.Contains(witnesses(c, shard), member) }
 		w.charter = c.Digest()

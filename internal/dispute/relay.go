@@ -44,7 +44,7 @@ func (r *relayPolicy) holdOff(firm charter.Firm, until time.Duration) {
 // does if it is a witness of any shard that the other has ever held. A client always does, as it is
 // told only of the challenges that it asks about.
 func (d *Tracker) relaysFor(s *serverRecord) bool {
-	return s.witnessed.by(d.Signer.Member, s.id, d.charter()) || d.World.Now() < s.relay.invitedUntil
+	return s.witnessed.refresh(d.Signer.Member, s.id, d.charter()) || d.World.Now() < s.relay.invitedUntil
 }
 
 // Invited has this member relay challenges to a successor for a while. The two replicas that stay

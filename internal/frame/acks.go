@@ -131,9 +131,9 @@ func readPathBeside(r *wire.Reader, other *chain.Path) (p chain.Path) {
 	return p
 }
 
-// covers reports whether an item's acknowledgement completes the receipt for its reply, which is
-// in a leader's stream. It makes the checks of [evidence.Receipt.Check], once for each acknowledgement.
-func (c *ackCoder) covers(checker *chain.Checker, item *Item, leader chain.Stream) bool {
+// check makes the checks of [evidence.Receipt.Check], once for each acknowledgement. It reports whether
+// an item's acknowledgement completes the receipt for its reply, which is in a leader's stream.
+func (c *ackCoder) check(checker *chain.Checker, item *Item, leader chain.Stream) (completes bool) {
 	if item.Ack != c.checked {
 		c.checked = item.Ack
 		c.leader, c.results, c.err = item.Ack.Check(checker)

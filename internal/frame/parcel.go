@@ -242,7 +242,7 @@ func (f *Parcel) read(r *wire.Reader, c *coder) {
 			item.admit(f.Seal, &f.Seal.Points[i], c)
 		case replica.KindReply:
 			item.readReply()
-			if item.Ack != nil && !acks.covers(c.checker, item, f.Seal.Stream(i)) {
+			if item.Ack != nil && !acks.check(c.checker, item, f.Seal.Stream(i)) {
 				item.Ack, item.badAck = nil, item.Ack
 			}
 		}

@@ -133,7 +133,7 @@ func (s *shard) canBeRefilled() bool {
 func (s *shard) servesWithThird(peer *peerReplica) bool {
 	third := s.third(peer).server
 	r := s.n.witness.Replica(third.id, s.id)
-	if r == nil || !third.usable() || r.Stream().Incarnation != third.incarnation || r.Edition().Roster != s.roster {
+	if current := r != nil && r.Stream().Incarnation == third.incarnation && r.Edition().Roster == s.roster; !current || !third.usable() {
 		return false
 	}
 	v, last := r.View(), s.replica.View().Last

@@ -62,7 +62,7 @@ func (c *collector) run() error {
 	if err := c.removeRetired(); err != nil {
 		return err
 	}
-	if c.due && (c.eager || !time.Now().Before(c.notBefore)) || c.scrubber.due() {
+	if garbageDue := c.due && (c.eager || !time.Now().Before(c.notBefore)); garbageDue || c.scrubber.due() {
 		return c.collect()
 	}
 	return nil

@@ -52,8 +52,8 @@ type placedNode struct {
 	node  *trie.Node
 }
 
-// mayExpect reports whether reading ahead pays, and if so makes room for an errand.
-func (s *Store) mayExpect() bool {
+// prepareErrand makes room for an errand if reading ahead pays, and reports whether it does.
+func (s *Store) prepareErrand() bool {
 	a := &s.ahead
 	if a.disk == nil || !a.disk.cold() {
 		return false
@@ -70,7 +70,7 @@ func (s *Store) mayExpect() bool {
 // Expect says that a key's record will soon be read, and perhaps its value. It
 // changes no result, and costs nothing while the data is in memory.
 func (s *State) Expect(key []byte, withValue bool) {
-	if !s.store.mayExpect() {
+	if !s.store.prepareErrand() {
 		return
 	}
 	digest := wire.Sum(key)
@@ -84,14 +84,14 @@ func (s *State) Expect(key []byte, withValue bool) {
 // ExpectChange is Expect for a key that is being written. The next root needs its
 // nodes, even if its record is known.
 func (s *State) ExpectChange(key []byte) {
-	if s.store.mayExpect() {
+	if s.store.prepareErrand() {
 		s.expect(s.latest.Ref, wire.Sum(key), false)
 	}
 }
 
 // readPaths brings the nodes that changes will need into the cache, all at once.
 func (s *State) readPaths(root trie.Ref, changes []trie.Record) {
-	for i := 0; i < len(changes) && s.store.mayExpect(); i++ {
+	for i := 0; i < len(changes) && s.store.prepareErrand(); i++ {
 		s.expect(root, changes[i].Key, false)
 	}
 	for i := range changes {
@@ -125,7 +125,7 @@ func (s *State) found(root trie.Ref, l *lookup, withValue bool) {
 
 func (s *State) expectValue(c trie.Record) {
 	a, slot := &s.store.ahead, s.slot(c.Revision)
-	if c.Exists() && c.Revision <= s.latest.index && s.store.values.get(slot) == nil && a.values[slot] == nil {
+	if stored := c.Exists() && c.Revision <= s.latest.index; stored && s.store.values.get(slot) == nil && a.values[slot] == nil {
 		a.values[slot] = &expectation{state: s, lookup: lookup{record: c}, slot: slot, back: a.back}
 		a.send(a.values[slot])
 	}

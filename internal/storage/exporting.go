@@ -70,7 +70,7 @@ func (p *pageMaker) Load(ref trie.Ref) (*trie.Node, error) {
 
 // add adds the version that a link names. It returns nil if there is none, or no room.
 func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
-	if link.Revision == 0 || p.err != nil || p.size >= export.PageSize || len(p.page.Entries) == export.MaxEntries {
+	if full := p.size >= export.PageSize || len(p.page.Entries) == export.MaxEntries; link.Revision == 0 || p.err != nil || full {
 		return nil
 	}
 	var e export.Entry
@@ -81,7 +81,8 @@ func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
 	if err != nil {
 		return nil // it is of another branch
 	}
-	if q := &v.Write; withValue && p.ask.Values && q.Op == replica.Put && bytes.HasPrefix(q.Key, p.ask.Prefix) && p.mayRead(q.Key) {
+	q := &v.Write
+	if wanted := withValue && p.ask.Values && bytes.HasPrefix(q.Key, p.ask.Prefix); wanted && q.Op == replica.Put && p.mayRead(q.Key) {
 		// The digest is compared because a slot can hold another write's value, of a key that the asker may not read.
 		var value []byte
 		if value, p.err = p.Get(slotKey(p.shard, link.Revision)); p.err == nil && q.Carries(value) {

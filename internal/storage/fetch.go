@@ -132,7 +132,7 @@ func (f *Fetch) startOver() {
 func (f *Fetch) Receive(reply []byte) error {
 	r := wire.NewReader(reply)
 	tag, status := r.Hash(), r.Byte()
-	if f.s.fetch != f || f.done || r.Err() == nil && tag != wire.Sum(f.request) {
+	if answersAnother := r.Err() == nil && tag != wire.Sum(f.request); f.s.fetch != f || f.done || answersAnother {
 		return nil
 	}
 	var err error
@@ -275,7 +275,7 @@ func (f *Fetch) compare(arrivals []arrival) ([]arrival, error) {
 		for ; sized < len(arrivals); sized++ {
 			size += len(arrivals[sized].version) + len(arrivals[sized].value)
 		}
-		if len(f.todo) == 0 || f.requestIsFull() || len(arrivals) >= maxCompare || size > 2*MaxSnapshotPart {
+		if enough := len(arrivals) >= maxCompare || size > 2*MaxSnapshotPart; enough || len(f.todo) == 0 || f.requestIsFull() {
 			break
 		}
 		t := f.todo[len(f.todo)-1]

@@ -187,4 +187,4 @@ func positionRow(kind byte, shard charter.Shard, position uint64) []byte {
 	return numbered(Row(kind, shard), position)
 }
 
-func batchRow(kind byte, batch uint64) []byte { return numbered([]byte{kind}, batch) }
+func sealsRow(batch uint64) []byte { return numbered([]byte{rowSeals}, batch) }

@@ -83,7 +83,7 @@ func (l *Log) EndBatch() {
 		l.reserved = l.batch + batchNumbers
 		l.disk.Set([]byte{rowBatch}, numbered(nil, l.reserved))
 	}
-	l.disk.Set(batchRow(rowSeals, l.batch), l.seals)
+	l.disk.Set(sealsRow(l.batch), l.seals)
 	l.batch, l.seals, l.lastSeal, l.sealCount = l.batch+1, l.seals[:0], nil, 0
 }
 
@@ -96,7 +96,7 @@ func (l *Log) DropSeals() {
 		}
 	}
 	if needed > l.sealsFrom {
-		l.disk.DeleteRange(batchRow(rowSeals, l.sealsFrom), batchRow(rowSeals, needed))
+		l.disk.DeleteRange(sealsRow(l.sealsFrom), sealsRow(needed))
 		l.sealsFrom = needed
 	}
 }

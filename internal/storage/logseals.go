@@ -93,7 +93,7 @@ func ReadSenders(disk Reader, beside [][]byte) ([]evidence.Sender, error) {
 
 // followPointers fills in senders from one stretch of rows.
 func followPointers(disk Reader, pointers []sealPointer, senders []evidence.Sender) error {
-	from, to := batchRow(rowSeals, pointers[0].batch), batchRow(rowSeals, pointers[len(pointers)-1].batch+1)
+	from, to := sealsRow(pointers[0].batch), sealsRow(pointers[len(pointers)-1].batch+1)
 	err := each(disk, from, to, func(key, row []byte) error {
 		var leaves []wire.Hash
 		var seal evidence.Sender

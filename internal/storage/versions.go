@@ -149,7 +149,10 @@ func (s *State) FillGap(versions map[wire.Hash][]byte) (taken int, err error) {
 	for ; g.next.Revision > g.end.Revision && taken < maxPart; taken++ {
 		b := versions[g.next.Hash]
 		v, err := replica.ParseVersion(b)
-		if err != nil || v.Revision != g.next.Revision || v.OfKey.Revision > g.end.Revision && versions[v.OfKey.Hash] == nil {
+		if err != nil || v.Revision != g.next.Revision {
+			break
+		}
+		if lacksPredecessor := v.OfKey.Revision > g.end.Revision && versions[v.OfKey.Hash] == nil; lacksPredecessor {
 			break
 		}
 		if chain[v.Revision], g.next = b, v.OfShard; v.OfKey.Revision != 0 {

@@ -141,7 +141,8 @@ func (x *exporter) reopen(ctx context.Context, o ExportOptions) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s cannot be resumed (%w): delete it, and start again", path, err)
 	}
-	if len(o.Prefix) > 0 && !bytes.Equal(o.Prefix, r.Header.Scope.Prefix) || o.Since != "" && r.Header.Since == nil {
+	otherPrefix, otherSince := len(o.Prefix) > 0 && !bytes.Equal(o.Prefix, r.Header.Scope.Prefix), o.Since != "" && r.Header.Since == nil
+	if otherPrefix || otherSince {
 		return fmt.Errorf("%s was begun with another --prefix or --since: leave those out, or delete it", path)
 	}
 	c, readable, err := x.scope(ctx, r.Header.Scope.Prefix)

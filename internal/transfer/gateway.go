@@ -44,7 +44,7 @@ func (g *Gateway) call(ctx context.Context, method, path string, header http.Hea
 	for {
 		got, answer, err := g.try(limited, method, path, header, body)
 		problem, _ := errors.AsType[*gateway.Problem](err)
-		if err == nil || problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown {
+		if final := problem != nil && problem.Outcome != gateway.Refused && problem.Outcome != gateway.Unknown; err == nil || final {
 			return got, answer, err
 		}
 		if last == nil || limited.Err() == nil {

@@ -170,10 +170,13 @@ func (m *importer) findPlace(ctx context.Context) error {
 	}
 	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
+	done := last.Complete && !m.Overwrite
+	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite)
+	mayStartAfresh := revision == 0 || same || m.Overwrite
 	switch {
-	case same && last.Complete && !m.Overwrite, same && !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite):
+	case same && (done || resumable):
 		m.mark = last
-	case full && (revision == 0 || same || m.Overwrite):
+	case full && mayStartAfresh:
 	case full:
 		return fmt.Errorf("export %.16s of the same keys has been imported here, and this may be an older one: import one taken with --since, or give --overwrite", last.ID)
 	case same && last.Since == m.mark.Since, last.ID == m.mark.Since && last.Complete:

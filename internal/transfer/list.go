@@ -46,7 +46,10 @@ func (p *Place) UnmarshalText(text []byte) error {
 		shard, badNumber := strconv.ParseUint(number, 10, 32)
 		digits, badHash := hex.DecodeString(hash)
 		var from wire.Hash
-		if errors.Join(badNumber, badHash) != nil || isOpen != (i > 0) || copy(from[:], digits) < len(digits) || isOpen && charter.Shard(shard) >= p.next {
+		malformed := errors.Join(badNumber, badHash) != nil || len(digits) > len(from)
+		misplaced := isOpen != (i > 0) || isOpen && charter.Shard(shard) >= p.next
+		copy(from[:], digits)
+		if malformed || misplaced {
 			return errors.New("give it as the interrupted listing printed it")
 		}
 		if isOpen {

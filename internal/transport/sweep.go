@@ -62,7 +62,7 @@ func (t *Transport) Sweepers() []*Sweeper { return t.sweepers }
 func (c *conn) lend() (frame []byte, err error) {
 	firm := c.t.charter().Member(c.peer.Member).Firm
 	s := c.t.sweepers[int(firm)%len(c.t.sweepers)]
-	if !s.open.Load() || c.lane != Fast || c.socket.behind || c.in.Buffered() > 0 || !s.admit(c, firm) {
+	if fit := c.lane == Fast && !c.socket.behind && c.in.Buffered() == 0; !s.open.Load() || !fit || !s.admit(c, firm) {
 		return nil, nil
 	}
 	<-c.loan.back

@@ -25,7 +25,7 @@ func follow() {
 	for used, at := ProcessorTime(), time.Now(); ; {
 		time.Sleep(checkEvery)
 		nowUsed, now, procs := ProcessorTime(), time.Now(), f.procs
-		if f.next(float64(nowUsed-used)/float64(now.Sub(at)), waits.tooLong()) != procs {
+		if f.next(float64(nowUsed-used)/float64(now.Sub(at)), waits.read()) != procs {
 			runtime.GOMAXPROCS(f.procs)
 		}
 		used, at = nowUsed, now
@@ -46,9 +46,9 @@ type waits struct {
 	all, long uint64
 }
 
-// tooLong reports whether more than one wait in twenty was long, since it was last asked.
+// read takes in the waits since the last read, and reports whether more than one in twenty was long.
 // On a crowded machine a process can be short of processors without using them fully.
-func (w *waits) tooLong() bool {
+func (w *waits) read() (tooLong bool) {
 	w.sample[0].Name = "/sched/latencies:seconds"
 	metrics.Read(w.sample[:])
 	histogram, all, long := w.sample[0].Value.Float64Histogram(), w.all, w.long
