@@ -212,7 +212,7 @@ func (d *Tracker) creditAnswer(p *pending) {
 // compare has an authenticator compared, by the stream's resident witnesses if this member
 // is not one.
 func (d *Tracker) compare(a *chain.Authenticator) {
-	if _, resident := d.charter().SeatOf(a.Stream.Shard, d.Signer.Member); resident {
+	if _, seated := d.charter().SeatOf(a.Stream.Shard, d.Signer.Member); seated {
 		d.Compare(a)
 	} else {
 		d.sendToResidents(a.Stream, &frame.Tip{Why: frame.ToCompare, Authenticator: *a})

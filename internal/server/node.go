@@ -208,9 +208,6 @@ func (n *Node) fail(err error) {
 // Disputes returns the server's challenges and evidence.
 func (n *Node) Disputes() *dispute.Tracker { return n.disputes }
 
-// Witness returns the server's audit of others.
-func (n *Node) Witness() *witness.Witness { return n.witness }
-
 // Incarnation returns the name of this run of the server.
 func (n *Node) Incarnation() chain.Incarnation { return n.incarnation }
 

@@ -29,7 +29,7 @@ const (
 
 // backlogs is the calls that wait to be sent.
 type backlogs struct {
-	backlogged []turn
+	backlogged []backlogPlace
 	rerouteAt  time.Duration
 	dormant    []dormantCall
 	sendable   bool    // a Flush may find room for some
@@ -37,8 +37,8 @@ type backlogs struct {
 	batches    uint64  // sent so far
 }
 
-// A turn is a shard's place among those with a backlog.
-type turn struct {
+// A backlogPlace is a shard's place among those with a backlog.
+type backlogPlace struct {
 	shard *shard
 	full  *server // that had no room for it last time, or nil
 }
@@ -56,7 +56,7 @@ func (s *Session) enqueue(c *call) {
 		return
 	}
 	if c.queued, h.backlog = true, push(h.backlog, c, &h.few.backlog); len(h.backlog) == 1 {
-		s.backlogged = append(s.backlogged, turn{shard: h})
+		s.backlogged = append(s.backlogged, backlogPlace{shard: h})
 	}
 }
 
@@ -93,13 +93,13 @@ func (s *Session) dispatch() {
 // pick takes calls from the shards' backlogs in turn, and gives each its server. A
 // shard that finds no room keeps its place, ahead of those that did.
 func (s *Session) pick(now time.Duration) []*call {
-	sending, turns := s.sending, s.backlogged
-	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes turns
-	for ; len(turns) > 0; turns = turns[1:] {
-		h := turns[0].shard
-		full := turns[0].full
+	sending, places := s.sending, s.backlogged
+	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes places
+	for ; len(places) > 0; places = places[1:] {
+		h := places[0].shard
+		full := places[0].full
 		if stillFull := full != nil && !full.silent && !full.open(now); stillFull || h.down && now < h.tryAt {
-			s.backlogged = append(s.backlogged, turns[0])
+			s.backlogged = append(s.backlogged, places[0])
 			continue
 		}
 		v, before, most := s.route(h, h.leader, now), len(sending), shardTurn
@@ -122,9 +122,9 @@ func (s *Session) pick(now time.Duration) []*call {
 		switch {
 		case len(h.backlog) == 0:
 		case len(sending) > before:
-			turns = append(turns, turn{shard: h})
+			places = append(places, backlogPlace{shard: h})
 		default:
-			s.backlogged = append(s.backlogged, turn{h, v})
+			s.backlogged = append(s.backlogged, backlogPlace{h, v})
 		}
 	}
 	return sending

@@ -177,8 +177,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
 			}
 		case frame.Exposed:
-			claim := frame.Standing{Server: sent.queue.sighted.stream.Server, Exposed: true}
-			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Standing{claim}})
+			exposed := frame.Standing{Server: sent.queue.sighted.stream.Server, Exposed: true}
+			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Standing{exposed}})
 		}
 	}
 	for _, sent := range sightings {

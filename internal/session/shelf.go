@@ -12,7 +12,7 @@ import (
 // While a witness is away, every receipt of its shards waits for it, and each takes a kilobyte of memory. So
 // those that have waited for some seconds are moved to a shelf on disk, in bundles. Each witness has a line of bundles,
 // of which the first few are read back, and their receipts reported like any others. A receipt that is still not
-// settled after its turn goes to the back of the line, so that it holds up no other.
+// settled after its turn goes to the back of the queue, so that it holds up no other.
 
 const (
 	// A new receipt stays in memory for shelveAfter, in which nearly all are confirmed. One that is read back

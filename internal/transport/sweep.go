@@ -35,7 +35,6 @@ var (
 
 // A Sweeper reads the busy connections of some firms, for one goroutine.
 type Sweeper struct {
-	t    *Transport
 	open atomic.Bool // changed under mu
 	mu   sync.Mutex
 	lent []*conn

@@ -136,7 +136,7 @@ func open(cfg Config, timing timing) (*Transport, error) {
 		links: make([][lanes]atomic.Pointer[link], 1+charter.MaxServers+charter.MaxClients),
 	}
 	for range max(1, cfg.Sweepers) {
-		t.sweepers = append(t.sweepers, &Sweeper{t: t})
+		t.sweepers = append(t.sweepers, new(Sweeper))
 	}
 	if self.Server {
 		address := cmp.Or(cfg.Listen, self.Address)

@@ -11,7 +11,7 @@ import (
 // a feed can name one by its slot. Keys are otherwise half of all audit traffic.
 type RecentKeys struct{ slots *[recentSlots]recentKey }
 
-// A recentKey fills one line of the processor's cache. Longer keys are always spelt out.
+// A recentKey fills one line of the processor's cache. Longer keys are always inlined.
 type recentKey struct {
 	length byte
 	bytes  [63]byte

@@ -34,8 +34,8 @@ func (w *Witness) Spot(dataSent uint64) {
 // spotCheck audits the one segment that holds an authenticator. Any proof that comes of it goes to the tracker by itself.
 func (w *Witness) spotCheck(from charter.ID, a *chain.Authenticator) {
 	accused, now := a.Stream.Server, w.World.Now()
-	_, resident := w.charter().SeatOf(a.Stream.Shard, from)
-	entitled := resident || !w.isServer(from)
+	_, seated := w.charter().SeatOf(a.Stream.Shard, from)
+	entitled := seated || !w.isServer(from)
 	checks := w.isOutside(a.Stream.Shard) || w.standsIn(a.Stream.Shard)
 	if tooSoon := w.spot.busy[accused] || now < w.spot.next[from]; tooSoon || !entitled || !checks {
 		return

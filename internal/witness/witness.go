@@ -53,14 +53,14 @@ func (m *Message) joins() bool { return m.Input != nil && m.Input.Message.Type.J
 // A Witness audits the logs of other servers.
 type Witness struct {
 	Config
-	shards  map[charter.Shard]*shard
-	audits  []*audit // in order of creation, so that a simulation repeats
-	firms   charter.PerFirm[quota]
-	turn    int // the firm whose ready audits are replayed next
-	journal journal
-	rows    rowCache
-	nextRun uint32
-	parcels uint64 // heard so far
+	shards   map[charter.Shard]*shard
+	audits   []*audit // in order of creation, so that a simulation repeats
+	firms    charter.PerFirm[quota]
+	lastFirm int // whose ready audits were replayed last
+	journal  journal
+	rows     rowCache
+	nextRun  uint32
+	parcels  uint64 // heard so far
 
 	challenges challenges
 	turns      turns
@@ -306,8 +306,8 @@ func (w *Witness) renewHearBudgets() {
 // reports whether more is waiting.
 func (w *Witness) Replay(budget int) (more bool) {
 	for i := 0; i < len(w.firms) && budget > 0; i++ {
-		w.turn = (w.turn + 1) % len(w.firms)
-		firm, done := w.firms[w.turn], 0
+		w.lastFirm = (w.lastFirm + 1) % len(w.firms)
+		firm, done := w.firms[w.lastFirm], 0
 		for ; done < len(firm.ready) && budget > 0; done++ {
 			a := firm.ready[done]
 			if a.listed = false; a.ready {

@@ -118,9 +118,6 @@ func (r *Rogue) Order(name string) error {
 // Struck reports whether the rogue has acted on its last order.
 func (r *Rogue) Struck() bool { return r.struck }
 
-// Node returns the server within. A rogue that wipes its disk gets a new one.
-func (r *Rogue) Node() *server.Node { return r.node }
-
 func (r *Rogue) charter() *charter.Charter      { return r.cfg.Checker.Charter() }
 func (r *Rogue) now() time.Duration             { return r.cfg.Host.Now() }
 func (r *Rogue) below(n int) int                { return int(r.cfg.Host.Random() % uint64(n)) }
