@@ -45,3 +45,20 @@ writes, and the first checker could not decide it. That one saved history was us
 The wrong guess was to model the unknown revision as "some number, to be fixed by the next answer". Every answer gives the key's
 revision, so the history already says which numbers are possible. The last rule only refuses orders, so it cannot pass a bad
 history; `TestManyUnknownWrites` guards against its failing a good one. The workload and its limits were not changed.
+
+## One harness for the tests, and two loads
+
+Five packages of tests had each wrapped a union for themselves, with their own ways to fail, to wait, to run the verifier and to fetch
+evidence. Three more picked ports in their own way. They now share `labtest` and a few methods of package `lab`, and the tests of overload
+are among the hostile ones. No test's limits, timing, workload or seed changed. It saved only about 80 lines: we had taken the lab's size
+for repetition, but most of it is the simulator, the black-box check, the rogues and the tests themselves.
+
+Two loads remain, each with its own checker, because neither can do the other's work.
+
+| | `history` | `bench` |
+|---|---|---|
+| Schedule | One call at a time on each of a few keys, which keeps a search small | Fixed, however slow the answers are, so that waits are honest |
+| Keeps | Every call | 24 bytes for a write, and nothing for a read |
+| Checks | Linearizability, by search, with deletes | Each answer against the revisions so far, without deletes |
+
+The black-box check has a third, so that a mistake in these cannot hide a fault from it.

@@ -119,7 +119,7 @@ counted whatever was delivered as accepted. [simulator.md](simulator.md) has the
 - A write that has waited out its time at a shard is refused in the log, at the full price.
 - A stalled shard whose tail is full looks overloaded, so calls that wait for it may be refused at half their time-out.
 - Pings leave with a seal, so a disk that stalls for over a second costs a server its leaderships, as is meant.
-- The simulator has no lobby, so only `internal/lab/overloadtest` and the lobby's own tests exercise it.
+- The simulator has no lobby, so only the tests of overload in `internal/lab/hostiletest` and the lobby's own tests exercise it.
 
 ## Replies that outgrew their queue
 
