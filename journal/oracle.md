@@ -181,6 +181,8 @@ At cfbdce3, with that last change, 35 of 37 plants were noticed. For the other t
 - `leaver-approves-a-rival`: while a server is down, requests for a move's approval now cross the rogue's partition.
 - `stream-continues-from-anywhere`: unmodified processes cannot profit by it, since floors stop what it lets through. It takes an invented checkpoint that claims another history, which is the rogue `invented-line`.
 
+At eb1180e both are noticed within 10,000 seeds.
+
 ## The last five seeds
 
 At 1e2288a five of the first 20,000 seeds failed. None gave a wrong answer, lost a confirmed write or convicted an honest server. All had two faults at once or more, and it was tempting to concede them.

@@ -26,9 +26,8 @@ Each firm had its share of a server's requests, replay and disk reads. A fresh c
 
 Five tests had sent parcels of more items than that. Four now send as many in all, or the largest that is allowed. The fifth, `TestHugeParcelDoesNotMakeAnAnswerDear`, has a sixteenth of the parcel and allows 64 MiB where it allowed 400.
 
-## What is left
+## Two more
 
-A server takes in fewer requests while its audit is behind, whichever firm's run it is behind with. A rogue that keeps a long correct run coming can use that to slow every client of that server. We have not measured by how much.
-
-Nothing meters the messages that a server logs because of send challenges. To drop some would let a rogue have honest members deliver its challenges until their own went unanswered. In simulated time, 37 MB of
-them in one batch made the feed to the honest follower too long for a frame. It was fed again, and a write took 0.8 s. Nobody honest was suspected.
+- **A server took in fewer requests while its audit was behind, whichever firm's run it was behind with.** So one endless correct run could slow every client of that server. Now it takes a backlog of two firms, which is the rule
+  that a server already had for its witnesses' complaints. We found this by reading, and did not measure the harm.
+- **Send challenges were answered out of turn.** In simulated time, 37 MB of them in one batch made the feed to the honest follower too long for a frame. They now take turns with all other challenges, and a batch logs two at most.

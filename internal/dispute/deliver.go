@@ -34,7 +34,7 @@ func (d *Tracker) Deliver(ch *evidence.Challenge, done func(*evidence.Answer, ev
 	if p == nil {
 		p = d.add(id, ch, sourceOwn)
 		if ch.Send != nil {
-			d.beginDelivery(p) // its answer is cheap, and is given out of turn
+			d.beginDelivery(p) // a member has only one before a server at a time
 		} else {
 			p.becomeQueued()
 		}

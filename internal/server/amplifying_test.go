@@ -213,3 +213,19 @@ func TestCorrectRunOfManySignaturesCannotFreezeItsWitness(t *testing.T) {
 	u.intercept = nil
 	u.expectHealth()
 }
+
+func TestSendChallengesFillNoBatchWithoutBound(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	before := u.head(0).Position
+	for i := range uint64(100) {
+		in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{{Op: replica.Get, Client: u.clientOf(2), Key: []byte(theKey), Nonce: i}}}
+		ch := &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{nil}}}
+		ch.Sign(chain.Signer{Member: u.clientOf(2), Union: u.charter.Union(), Key: u.keys[u.clientOf(2)]})
+		u.deliver(u.seats[2], u.seats[0], &frame.Evidence{Item: ch})
+	}
+	if logged := u.head(0).Position - before; logged == 0 || logged > 10 {
+		t.Errorf("one batch has %d entries for them", logged)
+	}
+	u.expectHealth()
+}

@@ -36,7 +36,7 @@ type asker struct {
 	served bool // the first of the queue is being answered
 }
 
-// A demand is an audit challenge, or a witness's plain request for a segment.
+// A demand is a challenge, or a witness's plain request for a segment.
 type demand struct {
 	from transport.Peer
 	id   wire.Hash // the same for one that is repeated
@@ -50,23 +50,27 @@ type recentAnswer struct {
 	at     time.Duration
 }
 
-// challenged answers a send challenge at once, and queues an audit challenge behind the
-// others of the member who delivered it.
+// challenged queues a challenge behind the others of the member who delivered it.
 func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	ch, ok := item.(*evidence.Challenge)
 	if !ok {
 		return
 	}
-	id := ch.ID()
-	if ch.Send == nil {
-		n.queueDemand(demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
-		return
+	id, answer := ch.ID(), n.answerAudit
+	if ch.Send != nil {
+		answer = n.answerSend
 	}
-	answer := n.recentAnswer(id) // it is no dearer than the input itself, so it need not wait
+	n.queueDemand(demand{from, id, func(done func()) { answer(from, id, ch, done) }})
+}
+
+// answerSend logs the input of a send challenge. It keeps its turn until that is on disk, so no batch logs more than maxBuilding.
+func (n *Node) answerSend(to transport.Peer, id wire.Hash, ch *evidence.Challenge, done func()) {
+	answer := n.recentAnswer(id)
 	if answer == nil {
 		answer = n.byShard[ch.Shard].logDemanded(ch.Send)
 	}
-	n.give(from, id, answer)
+	n.give(to, id, answer)
+	n.nextBatch(done)
 }
 
 func (n *Node) queueDemand(next demand) {

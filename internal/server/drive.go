@@ -47,9 +47,10 @@ type driver struct {
 	busyUntil time.Duration // when batching stops, unless a busy seal comes first
 	swept     bool          // a sweep has come since the last seal
 
-	room int // for the next seal's requests
-	owed int // by which earlier seals exceeded theirs
-	used int // the most that a seal has taken in since the last Tick
+	swamped bool // as of the last Tick
+	room    int  // for the next seal's requests
+	owed    int  // by which earlier seals exceeded theirs
+	used    int  // the most that a seal has taken in since the last Tick
 }
 
 func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
@@ -198,7 +199,7 @@ func (d *driver) auditTime(now time.Duration) time.Duration {
 // seal takes in as many requests as there is room for, and hands the batch to dispatch.
 func (d *driver) seal(now time.Duration) error {
 	room := d.room
-	if d.auditTime(now) == auditFirst {
+	if d.swamped && d.unauditedSince != 0 {
 		room = minRoom // so that it takes other servers' traffic to leave this one behind
 	}
 	weight, batches := d.loop.Admit(room-d.owed, d.core.Handle)
@@ -237,7 +238,7 @@ func (d *driver) pace(p Pace) {
 	} else {
 		d.room = min(maxRoom, d.room+d.room/4)
 	}
-	d.used, d.stirred = 0, false
+	d.used, d.stirred, d.swamped = 0, false, p.Swamped
 }
 
 // dispatch sends each batch's frames once it is on disk (R5).

@@ -13,19 +13,40 @@ type Pace struct {
 	TickIn time.Duration
 	// Strained says to take in fewer requests, because an audit is falling behind.
 	Strained bool
+	// Swamped says to take in next to none, until this server's own audit has caught up.
+	Swamped bool
 }
 
 type pacing struct {
 	tickIn     time.Duration
 	activeAt   time.Duration // the last step, or the last return of a peer
 	caughtUpAt time.Duration // when Audit last found nothing left
-	unstuckAt  time.Duration // when the witness last had nothing to catch up on, or had snapshots to wait for
+	// backlogAt is since when the streams of two firms or more have waited to be replayed, or 0. A backlog
+	// of only one firm's must not slow the clients, or a rogue could do that with an endless correct run.
+	backlogAt time.Duration
+	unstuckAt time.Duration // when the witness last had nothing to catch up on, or had snapshots to wait for
 }
 
 // complaints is what a peer has said of its own backlog.
 type complaints struct {
 	behind bool
 	heeded time.Duration // lately
+}
+
+// noteBacklog is told how many firms' streams wait to be replayed.
+func (p *pacing) noteBacklog(firms int, now time.Duration) {
+	if firms == 0 {
+		p.caughtUpAt = now
+	}
+	if firms < 2 {
+		p.backlogAt = 0
+	} else if p.backlogAt == 0 {
+		p.backlogAt = now
+	}
+}
+
+func (p *pacing) backlogFor(d, now time.Duration) bool {
+	return p.backlogAt != 0 && now-p.backlogAt > d
 }
 
 func (n *Node) behind(now time.Duration) bool {
@@ -35,9 +56,9 @@ func (n *Node) behind(now time.Duration) bool {
 
 func (n *Node) setPace(now time.Duration) {
 	if n.Pace != nil {
-		strained := n.heedWitnesses(now-n.lastTick) || n.behind(now)
+		strained := n.heedWitnesses(now-n.lastTick) || n.backlogFor(behindAfter, now)
 		n.tickIn = n.nextTick(now)
-		n.Pace(Pace{TickIn: n.tickIn, Strained: strained})
+		n.Pace(Pace{TickIn: n.tickIn, Strained: strained, Swamped: n.backlogFor(4*auditFirst, now)})
 	}
 }
 

@@ -43,3 +43,19 @@ func TestOneFirmCannotKeepAServerSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFirmsBacklogSlowsNoClient(t *testing.T) {
+	c, _ := chartertest.New(4, 8, 1, 1)
+	for firms, want := range []bool{false, false, true} {
+		var pace Pace
+		n := &Node{NodeConfig: NodeConfig{Checker: chain.NewChecker(c), Pace: func(p Pace) { pace = p }}}
+		n.noteBacklog(0, TickEvery)
+		for now := TickEvery; now < time.Second; now += TickEvery {
+			n.noteBacklog(firms, now)
+			n.setPace(now)
+		}
+		if pace.Strained != want || pace.Swamped != want {
+			t.Errorf("with a backlog of %d firms, the pace is %+v", firms, pace)
+		}
+	}
+}

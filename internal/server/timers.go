@@ -104,7 +104,7 @@ const (
 	// calmFor is how long a server goes on batching after its last busy seal.
 	calmFor = 56 * time.Millisecond
 	// An unfinished audit gets, between two seals, a quarter of the time for which it has
-	// been unfinished, up to auditFirst. At that point it also shuts out most requests.
+	// been unfinished, up to auditFirst. If two firms' streams wait that long, it also shuts out most requests.
 	auditFirst = 20 * time.Millisecond
 )
 

@@ -60,8 +60,10 @@ const auditBudget = 32
 
 // Audit replays some of the feeds that have arrived, and reports whether more wait.
 func (n *Node) Audit() (more bool) {
-	if more = n.err == nil && n.witness.Replay(auditBudget); !more {
-		n.caughtUpAt = n.Host.Now()
+	if n.err != nil {
+		return false
 	}
-	return more
+	firms := n.witness.Replay(auditBudget)
+	n.noteBacklog(firms, n.Host.Now())
+	return firms > 0
 }

@@ -303,8 +303,8 @@ func (w *Witness) renewHearBudgets() {
 }
 
 // Replay audits what has arrived, up to about budget inputs of the firm whose turn it is, and
-// reports whether more is waiting.
-func (w *Witness) Replay(budget int) (more bool) {
+// returns how many firms have more waiting.
+func (w *Witness) Replay(budget int) (waiting int) {
 	for i := 0; i < len(w.firms) && budget > 0; i++ {
 		w.lastFirm = (w.lastFirm + 1) % len(w.firms)
 		firm, done := w.firms[w.lastFirm], 0
@@ -316,7 +316,10 @@ func (w *Witness) Replay(budget int) (more bool) {
 		}
 		firm.ready = slices.Delete(firm.ready, 0, done)
 	}
-	return slices.ContainsFunc(w.firms, func(firm *quota) bool { return len(firm.ready) > 0 })
+	for _, firm := range w.firms {
+		waiting += min(len(firm.ready), 1)
+	}
+	return waiting
 }
 
 // Sent tells the witness of a message that this server's own replica has logged, which the
