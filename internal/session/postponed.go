@@ -32,6 +32,15 @@ func (q *queue) uncheckedSince() time.Duration {
 	return q.oldest
 }
 
+func (q *queue) noteUnchecked(now time.Duration) {
+	q.later.since = now
+	for _, h := range q.held {
+		if !h.found[q.which] {
+			q.later.since = min(q.later.since, h.at)
+		}
+	}
+}
+
 // entriesEach divides oldEntriesEach among a witness's queues.
 func (v *server) entriesEach() uint64 {
 	draining := 0
@@ -47,12 +56,10 @@ func (v *server) entriesEach() uint64 {
 // of a queue that is draining lie within so many entries.
 func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*heldReceipt) {
 	later := &q.later
-	later.probe, later.since = nil, now
+	later.probe = nil
+	q.noteUnchecked(now)
 	var due, old []*heldReceipt
 	for _, h := range q.held {
-		if !h.found[q.which] {
-			later.since = min(later.since, h.at)
-		}
 		switch {
 		case now-h.at < reportAfter:
 		case h.rechecked[q.which]:
@@ -61,6 +68,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 			due = append(due, h)
 		case later.Holds(h.position):
 			later.probe = h
+			h.prolongTurn(now)
 		case now-h.at <= freshFor:
 			due = append(due, h)
 		case !h.found[q.which] || h.position > later.Through: // or else it cannot be confirmed before the span is done

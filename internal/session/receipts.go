@@ -282,6 +282,11 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 				oldest = max(oldest, now-q.uncheckedSince())
 			}
 		}
+		for _, b := range v.bundles {
+			if b.uncheckedSince != 0 && now-v.judgedAt < 2*reportEvery {
+				oldest = max(oldest, now-b.uncheckedSince)
+			}
+		}
 	}
 	return s.ledger.count + s.shelved, oldest
 }

@@ -157,6 +157,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			sent.queue.later.Span, sent.queue.later.draining = span, true
 		case frame.Confirmed, frame.Found:
 			for _, h := range sent.held {
+				if readBack := h.parcel.bundle != nil; readBack && !h.found[sent.queue.which] {
+					h.shelveAt = v.judgedAt // if it is not confirmed now it will not be for a while, so its turn is over
+				}
 				h.found[sent.queue.which] = true
 				if f.Verdicts[i] == frame.Confirmed || !h.accepted {
 					h.compared[sent.queue.which], settled[sent.queue] = true, true

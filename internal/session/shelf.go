@@ -7,17 +7,23 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 )
 
 // While a witness is away, every receipt of its shards waits for it, and each takes a kilobyte of memory. So
 // those that have waited for some seconds are moved to a shelf on disk, in bundles. Each witness has a line of bundles,
 // of which the first few are read back, and their receipts reported like any others. A receipt that is still not
 // settled after its turn goes to the back of the queue, so that it holds up no other.
+//
+// A witness that has come back replays what it missed from the oldest on, and can confirm none of that before it has
+// done all. The line follows it: a receipt's turn lasts until the witness has found it, and then ends at once.
 
 const (
 	// A new receipt stays in memory for shelveAfter, in which nearly all are confirmed. One that is read back
 	// stays for turnLasts, which is long enough for it to be handed over if it gets no verdict.
 	shelveAfter, turnLasts = 6 * time.Second, 30 * time.Second
+	// putOffFor is how much longer the turn of a receipt may last that its witness has yet to replay.
+	putOffFor = 90 * time.Second
 	// The receipts in a bundle. Fewer than minBundle are not worth a file.
 	minBundle, maxBundle = 1 << 9, 1 << 12
 	// maxReadBack is about how many receipts are back in memory at once, for all the witnesses that answer.
@@ -58,9 +64,11 @@ type bundle struct {
 	Label
 	state          bundleState
 	oldest, newest time.Duration // when its receipts came
+	uncheckedSince time.Duration // when the oldest came that its line's witness has not found, or 0
 	earlier        bool          // an earlier run made it
 	toll           toll          // of giving it up
 	unsettled      int           // receipts that were read back
+	turnBegan      time.Duration
 }
 
 // shelving is a session's knowledge of its shelf.
@@ -76,7 +84,7 @@ func (s *Session) RecoverBundle(label Label) {
 	if m := s.charter().Member(witness); m == nil || !m.Server { // any line will do
 		witness = s.charter().Servers()[0]
 	}
-	b := &bundle{Label: label, state: bundleShelved, oldest: now, newest: now, earlier: true, toll: toll{earlier: label.Receipts}}
+	b := &bundle{Label: label, state: bundleShelved, oldest: now, newest: now, uncheckedSince: now, earlier: true, toll: toll{earlier: label.Receipts}}
 	s.joinLine(s.server(witness), b)
 }
 
@@ -106,11 +114,25 @@ func (s *Session) tendShelf(v *server, now time.Duration) {
 		return
 	}
 	s.expireBundles(v, now)
+	if s.isAway(v, now) {
+		v.renewTurns(now)
+	}
 	writing := len(v.bundles) > 0 && v.bundles[len(v.bundles)-1].state == bundleWriting
 	if overdue := v.overdue(now); len(overdue) >= s.MinBundle && !writing && now >= s.restUntil {
 		s.shelve(v, overdue)
 	}
 	s.readBack(v, now)
+}
+
+// renewTurns keeps in memory what was read back from a witness's line, which thus stays in the order of time.
+func (v *server) renewTurns(now time.Duration) {
+	for _, q := range v.queues {
+		for _, h := range q.held {
+			if b := h.parcel.bundle; b != nil && b.Witness == v.id {
+				h.shelveAt, b.turnBegan = now+turnLasts, now
+			}
+		}
+	}
 }
 
 // overdue returns the receipts that have had their time in memory. Only accepted results count: the
@@ -127,6 +149,13 @@ func (v *server) overdue(now time.Duration) (list []*heldReceipt) {
 		}
 	}
 	return list
+}
+
+// prolongTurn keeps a receipt in memory while its witness is on its way to it, within a bound.
+func (h *heldReceipt) prolongTurn(now time.Duration) {
+	if b := h.parcel.bundle; b != nil {
+		h.shelveAt = max(h.shelveAt, min(now, b.turnBegan+putOffFor)+turnLasts)
+	}
 }
 
 // shelve takes receipts out of their queues, the other witness's too, and has them written.
@@ -157,6 +186,9 @@ func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 	for i, h := range list {
 		copies[i] = *h
 		b.toll.add(new(*h))
+		if b.uncheckedSince == 0 && s.awaitsCheck(h, v) {
+			b.uncheckedSince = h.at
+		}
 	}
 	s.Host.Go(func() func() {
 		err := s.Shelf.Put(b.Label, appendBundle(nil, copies))
@@ -176,6 +208,17 @@ func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 			}
 		}
 	})
+}
+
+// awaitsCheck reports whether a shelved receipt counts towards a witness's lag.
+func (s *Session) awaitsCheck(h *heldReceipt, witness *server) bool {
+	stream := h.parcel.seal.Stream(h.point)
+	for which, q := range &s.sighted(stream).queues {
+		if q.witness == witness && h.awaits[which] && !h.found[which] {
+			return s.disputes.State(stream.Server) == dispute.Trusted
+		}
+	}
+	return false
 }
 
 func (s *Session) shelfFailed(err error) {
@@ -208,10 +251,14 @@ func (s *Session) readBack(v *server, now time.Duration) {
 	}
 }
 
+func (s *Session) isAway(v *server, now time.Duration) bool {
+	return now-v.judgedAt >= 2*reportEvery && len(v.queues) > 0 && !s.shunned(v.id)
+}
+
 // readBackEach divides maxReadBack among the witnesses. One that is away has a single bundle back, by which
 // the client finds out when it has returned, or when its seats have moved.
 func (s *Session) readBackEach(v *server, now time.Duration) int {
-	if now-v.judgedAt >= 2*reportEvery && len(v.queues) > 0 && !s.shunned(v.id) {
+	if s.isAway(v, now) {
 		return 1
 	}
 	lines := 0
@@ -250,7 +297,7 @@ func (s *Session) readBundle(v *server, b *bundle) {
 				s.giveUpBundle(v, b, "giving up unconfirmed receipts, as their file is missing or damaged")
 			default:
 				s.leaveLine(v, b)
-				b.state, b.unsettled = bundleReadBack, len(list)
+				b.state, b.unsettled, b.turnBegan = bundleReadBack, len(list), s.Host.Now()
 				for _, h := range list {
 					h.shelveAt = s.Host.Now() + turnLasts
 				}
@@ -265,7 +312,7 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 	var touched []*queue
 	for _, h := range list {
 		sighted := s.sighted(h.parcel.seal.Stream(h.point))
-		h.shelved, h.compared, h.found = false, [2]bool{}, [2]bool{}
+		h.shelved, h.compared = false, [2]bool{}
 		s.ledger.count++
 		for which, awaits := range h.awaits {
 			if !awaits {
@@ -273,7 +320,7 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 			}
 			q := &sighted.queues[which]
 			if h.confirmedBy != 0 && s.sameFirm(h.confirmedBy, s.witnessOf(q).id) { // see reroute
-				q = &sighted.queues[1-which]
+				q, h.found = &sighted.queues[1-which], [2]bool{}
 			}
 			if !slices.Contains(touched, q) {
 				touched = append(touched, q)
@@ -283,6 +330,8 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 	}
 	for _, q := range touched {
 		slices.SortStableFunc(q.held, func(a, b *heldReceipt) int { return cmp.Compare(a.position, b.position) })
+		q.later.draining = true // they are old, and so are reported a slice at a time
+		q.noteUnchecked(s.Host.Now())
 	}
 }
 

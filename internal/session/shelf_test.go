@@ -52,6 +52,7 @@ type outage struct {
 	// verdict is a witness's, on a sighting whose digest is right.
 	verdict   func(frame.Sighting) frame.Verdict
 	confirmed map[charter.ID]map[uint64]bool // positions, by witness
+	putOff    frame.Span                     // that goes with the verdict Later
 	mostHeld  int
 }
 
@@ -129,7 +130,9 @@ func (o *outage) judge(witness charter.ID, report *frame.Report) *frame.Verdicts
 		if !slices.IsSorted(s.Positions) || frame.DigestOf(report.Salt, hashes) != s.Digest {
 			o.t.Fatalf("a sighting of positions %v is not what the client was shown", s.Positions)
 		}
-		f.Verdicts = append(f.Verdicts, verdict)
+		if f.Verdicts = append(f.Verdicts, verdict); verdict == frame.Later {
+			f.Spans = append(f.Spans, o.putOff)
+		}
 	}
 	return f
 }
@@ -286,4 +289,40 @@ func TestShelvedReceiptsThatAreGivenUpAreCounted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The witness waits, and then replays what it missed at five times the pace at which that was logged.
+func TestTheLagFallsSteadilyWhileAWitnessReplaysWhatItMissed(t *testing.T) {
+	const away, results = 5 * time.Minute, 10
+	o := newOutage(t)
+	for range away / time.Second {
+		o.now += time.Second - 2*TickEvery
+		o.run(2*TickEvery, results*int(time.Second/TickEvery)/2)
+	}
+	o.mute, o.putOff = 0, frame.Span{From: 1, Through: uint64(len(o.hashes))}
+	o.verdict = func(s frame.Sighting) frame.Verdict {
+		switch {
+		case o.putOff.From > o.putOff.Through:
+			return frame.Confirmed
+		case s.Positions[len(s.Positions)-1] >= o.putOff.From:
+			return frame.Later
+		}
+		return frame.Found
+	}
+	o.run(turnLasts+10*time.Second, 0)
+	_, before := o.Unconfirmed()
+	if before < away {
+		t.Fatalf("the lag is given as %v", before)
+	}
+	for step := 10 * time.Second; o.putOff.From <= o.putOff.Through; {
+		o.putOff.From += 5 * results * uint64(step/TickEvery)
+		o.run(step, 0)
+		_, lag := o.Unconfirmed()
+		if lag >= before && lag > step {
+			t.Fatalf("the lag has gone from %v to %v", before, lag)
+		}
+		before = lag
+	}
+	o.run(2*turnLasts, 0)
+	o.demandSettled(o.seats[1], o.seats[2])
 }
