@@ -263,6 +263,10 @@ func (s *Session) tickCalls(now time.Duration) {
 			s.retry(c, now)
 		case now >= c.deadline:
 			s.giveUp(c)
+		case c.at != nil && c.at.silent && c.sentAt < c.at.silentAt && now < c.actAt:
+			// Another call has waited for that server in vain, so this one need not.
+			s.land(c)
+			s.retry(c, now)
 		case c.actAt == 0 || now < c.actAt:
 		case c.at != nil:
 			c.timeouts++

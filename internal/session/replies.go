@@ -254,7 +254,9 @@ func (s *Session) unanswered(c *call, silent bool) {
 	s.land(c)
 	c.why = s.name(v) + " did not answer"
 	c.shard.moveOnFrom(v)
-	v.silent = v.silent || silent
+	if silent && !v.silent {
+		v.silent, v.silentAt = true, s.Host.Now()
+	}
 	c.shard.down = c.shard.down || silent && c.refusals+c.timeouts >= downAfter
 	s.inquireAnywhere()
 	s.challenge(v, c, silent)

@@ -85,7 +85,8 @@ type Session struct {
 type server struct {
 	id                 charter.ID
 	heardAt            time.Duration
-	silent             bool // it let a request time out, and has said nothing since
+	silent             bool          // it let a request time out, and has said nothing since
+	silentAt           time.Duration // when it was last found to be
 	probeAt, inquireAt time.Duration
 	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
