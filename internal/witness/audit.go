@@ -129,7 +129,7 @@ func (a *audit) current(stream chain.Stream) bool {
 
 // hear takes in a pending authenticator that came from the server itself.
 func (a *audit) hear(c pendingAuth) {
-	a.heardAt = c.at
+	a.heardAt, a.catching.signedAt = c.at, c.at
 	if c.message != nil {
 		a.shard.noteUrgency(c.message.Input.Message, c.at)
 	}
@@ -258,6 +258,7 @@ func (a *audit) verify() {
 		switch {
 		case c.Position <= verified:
 			// One that the verified log lacks was skipped. Its message is late, and a client brings its receipt again.
+			a.verified.tip().currentAt = max(a.verified.tip().currentAt, c.at)
 			a.settle(new(a.inbox.pop()))
 		case !a.replay.reached(c.Position):
 			return
@@ -276,6 +277,7 @@ func (a *audit) verify() {
 func (a *audit) markVerified(to signature) {
 	now := a.w.World.Now()
 	a.verified.extend(a.replay.unverifiedThrough(to.Position), to, now)
+	a.verified.tip().currentAt = now
 	if to.Position >= a.replay.editionAt {
 		a.version = a.replay.replica.Edition().Version
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 // Bounds on backfilling.
 const (
 	// Above maxBackfillBytes only the largest backfill goes on, and one replay may hold maxPastBytes.
-	maxBackfillBytes, maxPastBytes = 48 << 20, 48 << 20
+	maxBackfillBytes, maxPastBytes = 80 << 20, 48 << 20
 	// jobInputs makes a job about ten milliseconds long. Shorter ones spend most of their time being handed over.
 	jobInputs = 1024
 	// maxBackfillsAsking is how many shards may await or hold a feed at once, and maxBackfillAsks how often one is asked for.
@@ -40,12 +41,21 @@ type gap struct {
 }
 
 // loggedAt estimates when a position of the gap before a run was logged.
-func (r *run) loggedAt(position uint64) time.Duration {
+func (r *run) loggedAt(position uint64) time.Duration { return r.spread(position, r.gap.ended) }
+
+// spread returns the time of a position, if the gap's were logged evenly from its beginning to an end.
+func (r *run) spread(position uint64, end time.Duration) time.Duration {
 	g := &r.gap
 	if position <= g.after || r.first <= g.after {
 		return g.began
 	}
-	return g.began + time.Duration(float64(g.ended-g.began)*float64(position-g.after)/float64(r.first-g.after))
+	return g.began + time.Duration(float64(end-g.began)*float64(position-g.after)/float64(r.first-g.after))
+}
+
+// priority orders the gaps of all shards by how far they are filled up to a position, the oldest history first. Gaps
+// that began together advance together, though their shards caught up in turn, and a restart has forgotten when they began.
+func (r *run) priority(position uint64, now time.Duration) time.Duration {
+	return r.spread(position, now)
 }
 
 // backfillable reports whether the run at an index follows a gap that is to be replayed from the feed.
@@ -164,7 +174,7 @@ func (w *Witness) askForBackfill(now time.Duration) {
 	since := now + 1
 	for _, a := range w.audits {
 		before, after := a.nextGap(0)
-		if before == nil || after.loggedAt(before.last.Position) >= since {
+		if before == nil || after.priority(before.last.Position, now) >= since {
 			continue
 		}
 		if all.awaitsEnoughOf(a) || all.awaitsEnoughOf(a.third()) {
@@ -173,7 +183,7 @@ func (w *Witness) askForBackfill(now time.Duration) {
 		b := all.of(a)
 		mayBegin := b == nil && bytes <= maxBackfillBytes && a.mayBackfill(now, after)
 		if mayBegin || slices.Contains(candidates, b) && b.mayAsk() {
-			oldest, since = a, after.loggedAt(before.last.Position)
+			oldest, since = a, after.priority(before.last.Position, now)
 		}
 	}
 	if oldest != nil {
@@ -198,7 +208,7 @@ func (all *backfills) awaitsEnoughOf(a *audit) bool {
 // peer's gap is worth waiting for.
 func (a *audit) mayBackfill(now time.Duration, after *run) bool {
 	theirs := a.third().verified.tip()
-	thirdIsBack := theirs == nil || after.gap.ended-theirs.movedAt < awayAfter && !a.third().needsSegment()
+	thirdIsBack := theirs == nil || after.gap.ended-theirs.currentAt < awayAfter && !a.third().needsSegment()
 	settled, wait := !a.w.turns.busy() && a.quota.segments == 0 && !a.needsSegment() && thirdIsBack, backfillAfter
 	if len(a.w.turns.waiting) > 0 {
 		wait = backfillAfterTurns
@@ -345,20 +355,21 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 	all.current, all.working = b, true
 	replays, shard := b.replays, b.audits[0].shard.id
 	w.inBackground(func(view storage.Reader) func() {
+		began := w.World.Now()
 		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
+		took := w.World.Now() - began // without the handing over, which on a busy server takes several times as long
 		return func() {
-			done := w.World.Now()
-			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+time.Duration(float64(done-now)*w.backfillShare())
-			w.backfill(done)
+			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+time.Duration(float64(took)*w.backfillShare())
+			w.backfill(w.World.Now())
 		}
 	})
 }
 
-// backfillShare returns in how many parts of the time backfilling gets one.
+// backfillShare returns in how many parts of the time backfilling gets one. A job's time includes its waits for a
+// processor, so on a machine that is full it gets less still.
 func (w *Witness) backfillShare() float64 {
-	const roomyShare, fullShare = 1.5, 10
-	full := w.fullness()
-	return roomyShare + full*full*(fullShare-roomyShare)
+	const roomyShare, fullShare = 1.5, 6
+	return roomyShare * math.Pow(fullShare/roomyShare, w.fullness())
 }
 
 // fillGap adds what a replay has verified to the verified log.

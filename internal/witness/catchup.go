@@ -51,6 +51,7 @@ type catching struct {
 	answeredAt    time.Duration // when one that asked for inlining was first answered, or 0
 	inlined       bool          // the last asked for that
 	unreachableAt time.Duration // when the server last was
+	signedAt      time.Duration // when it last sent a signature itself, or 0
 	gapAt         time.Duration // when a part of the feed was last missing
 	segmentAt     time.Duration
 	restartedAt   time.Duration // when the replay last came from a segment
@@ -113,11 +114,20 @@ func (a *audit) catchUp(now time.Duration) {
 	canFollow := !a.needsSegment()
 	switch {
 	case a.ready && canFollow:
+	case a.awaitsMark(now):
+		c.asking(now)
 	case canFollow && !c.feedFails(now, patience):
 		a.askForFeed(now, waited)
 	case !c.request.underWay() && now >= c.segmentAt && !a.canWait(now, waited):
 		a.askForSegment(now)
 	}
+}
+
+// awaitsMark reports whether the server has been out of touch, and is about to show how far its stream has come.
+// What waits until then is old, and would make a skip look like a few entries to fetch.
+func (a *audit) awaitsMark(now time.Duration) bool {
+	c := &a.catching
+	return a.present() && now-c.unreachableAt < markWithin && (c.signedAt == 0 || now-c.signedAt > awayAfter)
 }
 
 // needsSegment reports whether the feed cannot take the replay to what waits, or only at more cost than a skip.
@@ -129,8 +139,8 @@ func (a *audit) needsSegment() bool {
 	if p.state != following || !a.level() || a.inbox.needed() >= p.head.Position+frame.FarBehind {
 		return true
 	}
-	wasAway := last.at-a.verified.tip().movedAt > awayAfter && !(a.ready && p.feed.reaches(p.head.Position+1))
-	return wasAway && last.Position >= p.head.Position+frame.FarAway
+	wasAway := last.at-a.verified.tip().currentAt > awayAfter && !(a.ready && p.feed.reaches(p.head.Position+1))
+	return wasAway && last.Position >= p.head.Position+frame.FarAway && !a.onlyPeer(a.w.World.Now())
 }
 
 // askForFeed asks for the part of the feed that the replay is stuck at, unless that may yet come by itself.
@@ -161,7 +171,7 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	}
 	c.feedAskWait = min(max(wait, feedAskEvery, 2*c.feedAskWait), maxFeedAskWait)
 	c.feedAskAt, c.refedAt = now+c.feedAskWait, now
-	forgotten := thirdHelps && now-a.verified.tip().movedAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
+	forgotten := thirdHelps && now-a.verified.tip().currentAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
 	c.inlined = !thirdHelps || !gap && p.mayStep() || forgotten
 	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: c.inlined})
 }
@@ -188,7 +198,7 @@ func (a *audit) canWait(now, waited time.Duration) bool {
 	}
 	// A replica that has not joined would refuse any other message. The third's grant waits for this stream too.
 	v := a.own().View()
-	awaited := a.inbox.joins > 0 || a.inbox.messages > 0 && !v.Waiting || a.present() && a.third().grant != nil
+	awaited := a.inbox.joins > 0 || !v.Waiting && a.inbox.movesOn(v.Last) || a.present() && a.third().grant != nil
 	unhurried, every := !awaited || v.Offer != nil, idleSegmentEvery
 	if v.Offer != nil && now >= a.shard.urgentUntil {
 		every = snapshotSegmentEvery
@@ -326,12 +336,17 @@ func (a *audit) passesTip(p *evidence.Replay, position uint64) bool {
 	return tip != nil && tip.last.Position >= position && stretchesOf(p)[0].covers(tip.last.stream, tip.last.Position)
 }
 
-// catchUpNext gives the place that an audit has freed to the others of its firm, each in turn.
+// catchUpNext gives the place that an audit has freed to the others of its firm, each in turn. Those go
+// first whose third replica is away, since their shards cannot serve meanwhile.
 func (w *Witness) catchUpNext(after *audit, now time.Duration) {
 	next := slices.Index(w.audits, after) + 1
-	for i := 0; i < len(w.audits) && after.quota.segments < maxQuotaSegments; i++ {
-		if a := w.audits[(next+i)%len(w.audits)]; a.quota == after.quota && !a.over() {
-			a.catchUp(now)
+	for _, thirdAway := range [...]bool{true, false} {
+		for i := 0; i < len(w.audits) && after.quota.segments < maxQuotaSegments; i++ {
+			if a := w.audits[(next+i)%len(w.audits)]; a.quota == after.quota && !a.over() && a.thirdAway() == thirdAway {
+				a.catchUp(now)
+			}
 		}
 	}
 }
+
+func (a *audit) thirdAway() bool { return a.present() && !a.w.Reachable(a.third().server) }

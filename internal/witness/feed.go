@@ -188,21 +188,41 @@ type keyPointer struct{ request, slot byte }
 // parseRun fills an empty slice with the items of a run that is for the witness in a seat, up to the first that is
 // malformed or for which there is no room, and about how much memory they keep alive.
 func parseRun(items []fed, run []byte, witness replica.Seat, salt uint32, room int) (_ []fed, size int) {
-	r := wire.NewReader(run)
-	position := r.UintBelow(chain.MaxPosition)
-	var pointers [replica.NoSeat + 1]uint64
-	for size = len(run); len(r.Rest()) > 0 && size < room; {
+	p := newRunParser(run, witness, salt)
+	items, size = p.parse(items, room-len(run))
+	return items, len(run) + size
+}
+
+// A runParser parses a run a part at a time, since its items take many times as much memory as its bytes.
+type runParser struct {
+	reader   wire.Reader
+	witness  replica.Seat
+	salt     uint32
+	position uint64
+	pointers [replica.NoSeat + 1]uint64
+}
+
+func newRunParser(run []byte, witness replica.Seat, salt uint32) runParser {
+	p := runParser{reader: *wire.NewReader(run), witness: witness, salt: salt}
+	p.position = p.reader.UintBelow(chain.MaxPosition)
+	return p
+}
+
+// parse is parseRun for the next items, and does not count the run itself. There are none after one that is malformed.
+func (p *runParser) parse(items []fed, room int) (_ []fed, size int) {
+	r, pointers := &p.reader, &p.pointers
+	for len(r.Rest()) > 0 && size < room {
 		first := r.Byte()
 		gap, seat := uint64(first&15), replica.Seat(first>>4&3)
 		if gap == 0 {
 			gap = r.UintBelow(1 << 20)
 		}
-		position += gap
+		p.position += gap
 		if len(items) == cap(items) {
 			items = append(make([]fed, 0, max(2*len(items), spareLength)), items...)
 		}
 		item := &items[:len(items)+1][len(items)]
-		*item = fed{position: position, form: first >> 6, salt: salt}
+		*item = fed{position: p.position, form: first >> 6, salt: p.salt}
 		in := &item.input
 		switch item.form {
 		case formPointer, formFarPointer:
@@ -214,7 +234,7 @@ func parseRun(items []fed, run []byte, witness replica.Seat, salt uint32, room i
 				in.Stream.Read(r)
 				in.Position = r.Uint()
 			}
-			if seat != witness {
+			if seat != p.witness {
 				r.Fill(item.check[:])
 			}
 		case formRequests:
@@ -223,6 +243,7 @@ func parseRun(items []fed, run []byte, witness replica.Seat, salt uint32, room i
 			item.readLiteral(r)
 		}
 		if malformed := gap == 0 || in.Kind == 0 || in.Seat == replica.NoSeat; malformed || r.Err() != nil {
+			*r = wire.Reader{}
 			break
 		}
 		if size += itemBytes + 256*len(in.Requests); in.Message != nil {

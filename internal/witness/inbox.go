@@ -155,6 +155,18 @@ func (b *inbox) needed() uint64 {
 	return last
 }
 
+// movesOn reports whether any message could be of use to a replica whose log ends at an index. A round
+// that asks it to sign results beyond there is not.
+func (b *inbox) movesOn(last uint64) bool {
+	return b.messages > 0 && slices.ContainsFunc(b.pending, func(c pendingAuth) bool {
+		if c.message == nil {
+			return false
+		}
+		m := c.message.Input.Message
+		return m.Type != replica.Round || m.Heartbeat || m.Index <= last
+	})
+}
+
 func (b *inbox) pop() pendingAuth {
 	c := b.pending[0]
 	b.count(&c, -1)

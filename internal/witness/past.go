@@ -45,9 +45,10 @@ type pastReplay struct {
 	askedAt time.Duration
 	asks    int // for that part, with no answer
 
-	answer    *frame.Backfill // until it is parsed
-	items     []fed
-	itemBytes int
+	answer    *frame.Backfill // until it is loaded
+	feed      runParser
+	items     []fed // the next few of the feed
+	feedBytes int
 	end       *chain.Authenticator // that those lead up to
 
 	replica     *replica.Replica // nil until the first answer
@@ -65,6 +66,9 @@ type pastReplay struct {
 // far behind has them inlined.
 const maxPastOutputs = 1 << 13
 
+// parsedBytes is how much of a feed is parsed at a time.
+const parsedBytes = 48 << 10
+
 func (p *pastReplay) active() bool { return p != nil && p.state != filled && p.state != failed }
 
 func (p *pastReplay) askedFor(f *frame.Backfill) bool {
@@ -74,7 +78,7 @@ func (p *pastReplay) askedFor(f *frame.Backfill) bool {
 // bytes is about the memory that the replay holds.
 func (p *pastReplay) bytes() int {
 	const replicaBytes, outputBytes = 256 << 10, 256
-	return replicaBytes + p.records.Bytes() + p.itemBytes + outputBytes*len(p.outputs[p.seat.Third(p.witness)])
+	return replicaBytes + p.records.Bytes() + p.feedBytes + outputBytes*len(p.outputs[p.seat.Third(p.witness)])
 }
 
 // finish frees all but the outputs, which the other peer's replay may yet need.
@@ -122,7 +126,11 @@ func (p *pastReplay) run(job *pastJob, third *pastReplay) {
 		switch {
 		case p.head.Position >= p.end.Position:
 			p.state = p.meetEnd()
-		case len(p.items) == 0 || p.items[0].position != p.head.Position+1:
+		case len(p.items) == 0:
+			if p.items, _ = p.feed.parse(nil, parsedBytes); len(p.items) == 0 {
+				p.state = failed
+			}
+		case p.items[0].position != p.head.Position+1:
 			p.state = failed
 		default:
 			p.state = p.stepItem(job, &p.items[0], third)
@@ -136,7 +144,7 @@ func (p *pastReplay) run(job *pastJob, third *pastReplay) {
 func (p *pastReplay) load(job *pastJob) (ok bool) {
 	f := p.answer
 	p.answer, p.end = nil, &f.End
-	p.items, p.itemBytes = parseRun(nil, f.Run, p.witness, f.Salt, maxQueuedBytes)
+	p.feed, p.feedBytes = newRunParser(f.Run, p.witness, f.Salt), len(f.Run)+parsedBytes
 	if p.replica != nil {
 		return true
 	}
@@ -167,7 +175,8 @@ func (p *pastReplay) meetEnd() pastState {
 	}
 	n := p.end.Position - first
 	p.verified = &stretch{first: first, links: p.links[:n+1], end: p.end}
-	p.links, p.items, p.itemBytes, p.inline = slices.Clone(p.links[n:]), nil, 0, false
+	p.links, p.inline = slices.Clone(p.links[n:]), false
+	p.dropFeed()
 	return needsFeed
 }
 
@@ -223,9 +232,12 @@ func (p *pastReplay) resolveMessage(item *fed, third *pastReplay) pastState {
 
 // wantInline gives up the rest of the feed, to have it again with the messages inlined.
 func (p *pastReplay) wantInline() pastState {
-	p.items, p.itemBytes, p.inline = nil, 0, true
+	p.inline = true
+	p.dropFeed()
 	return needsFeed
 }
+
+func (p *pastReplay) dropFeed() { p.feed, p.items, p.feedBytes = runParser{}, nil, 0 }
 
 func (p *pastReplay) step(job *pastJob, in *replica.Input) (ok bool) {
 	if in.Kind == replica.KindOpen {

@@ -13,6 +13,10 @@ const (
 	segmentAfter = 1500 * time.Millisecond
 	// awayAfter is how long a verified log has stood still when its witness counts as having been away.
 	awayAfter = 5 * time.Second
+	// markWithin is how soon a server that is back in touch shows the end of its stream.
+	markWithin = time.Second
+	// thirdAwayAfter is how much later than one peer a server that starts expects to hear the other.
+	thirdAwayAfter = 200 * time.Millisecond
 	// idleSegmentEvery is the least time between segments that the shard is not waiting for,
 	// and after one that was of no use.
 	idleSegmentEvery = 2 * time.Second

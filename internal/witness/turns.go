@@ -42,7 +42,14 @@ func (s *shard) noteUrgency(m *replica.Message, now time.Duration) {
 
 // needsTurn reports whether an audit is far behind, and may not go on until its shard is given a turn.
 func (a *audit) needsTurn(now time.Duration) bool {
-	return a.farBehind(now) && !slices.Contains(a.w.turns.holding, a.shard) && now >= a.shard.urgentUntil
+	return a.farBehind(now) && !slices.Contains(a.w.turns.holding, a.shard) && now >= a.shard.urgentUntil && !a.onlyPeer(now)
+}
+
+// onlyPeer reports whether this replica is to join on its farewell while the third is away. The shard then waits
+// for this audit, and nobody can certify a checkpoint for it to skip to.
+func (a *audit) onlyPeer(now time.Duration) bool {
+	c := &a.catching
+	return a.present() && now-max(c.unreachableAt, c.thirdSeenAt) > thirdAwayAfter && a.own().View().Farewell == a.seat
 }
 
 // queueForTurn puts a shard in the queue, and reports whether it got its turn at once.

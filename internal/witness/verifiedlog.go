@@ -57,7 +57,9 @@ type run struct {
 	// The rest is not stored.
 	wanted  uint64        // the lowest position before first that anyone has asked about, or 0
 	movedAt time.Duration // when last changed
-	gap     gap           // before it, while its origin is skipped
+	// currentAt is when it last reached a signature that had just come. A segment can move it, and leave it far behind.
+	currentAt time.Duration
+	gap       gap // before it, while its origin is skipped
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
 }
@@ -127,9 +129,10 @@ func (c *verifiedLog) insert(i int, t *evidence.Trail, from origin) *run {
 		c.tip().last.detach() // only the tip's is detached in time
 	}
 	r := &run{id: c.w.nextRun, first: t.From.Position, last: signatureOf(new(t.To)), origin: from, movedAt: c.w.World.Now()}
+	r.currentAt = r.movedAt
 	c.w.nextRun++
 	if i > 0 {
-		r.gap = gap{after: c.runs[i-1].last.Position, began: c.runs[i-1].movedAt, ended: r.movedAt}
+		r.gap = gap{after: c.runs[i-1].last.Position, began: c.runs[i-1].currentAt, ended: r.movedAt}
 	}
 	c.store(r, t)
 	if c.runs = slices.Insert(c.runs, i, r); r == c.tip() {
@@ -389,7 +392,7 @@ func (c *verifiedLog) read(in *wire.Reader) {
 		r := &run{id: in.Uint32(), origin: origin(in.Byte()), first: in.Uint(), committed: in.Uint(), movedAt: c.w.World.Now()}
 		r.doubted = frame.Span{From: in.Uint(), Through: in.Uint()}
 		r.swaps = wire.ReadList(in, len(in.Rest()), func(p *swapProgress, in *wire.Reader) { p.witness = charter.ID(in.Uint32()) })
-		r.gap = gap{began: r.movedAt, ended: r.movedAt}
+		r.currentAt, r.gap = r.movedAt, gap{began: r.movedAt, ended: r.movedAt}
 		last := new(chain.Authenticator)
 		last.Read(in)
 		r.last, *each, c.w.nextRun = signatureOf(last), r, max(c.w.nextRun, r.id+1)
