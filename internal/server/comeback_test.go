@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,6 +116,29 @@ func TestComebackFetchesNothingTwice(t *testing.T) {
 				t.Errorf("%d entries cost %+v, and %d receipts were given up", missed, *b, u.session.Missed())
 			}
 		})
+	}
+}
+
+// What waited when the link failed is a few entries ahead, and a challenge for it is answered first. The witness must
+// not take that for progress, and go on to fetch the rest by the feed.
+func TestWitnessSkipsAlthoughItWasStuckWhenItWasCutOff(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.keepBusy()
+	u.run(5 * time.Second)
+	u.cutOff(2)
+	u.run(time.Second)
+	u.node(2).witness.Compare(new(u.head(1)))
+	before := u.head(1).Position
+	u.await(promised, "the follower's log has grown", func() bool { return u.head(1).Position > before+frame.FarBehind/2 })
+	u.intercept = nil
+	u.delay(300*time.Millisecond, func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[1] && to == u.seats[2] && is[*frame.Parcel](f)
+	})
+	shown := u.watchSegments(u.seats[1], u.seats[2])
+	u.awaitBackfill(promised)
+	if len(*shown) == 0 || slices.Max(*shown) < before+frame.FarBehind/2 {
+		t.Errorf("it was shown segments from %v, and was cut off at %d", *shown, before)
 	}
 }
 
@@ -264,6 +288,19 @@ func TestSilentLeaderOfABusyShardIsReplacedWithinASecond(t *testing.T) {
 	u.run(promised / 2)
 	u.cutOff(0)
 	began := u.now
+	if u.expectTruth(); u.now-began > time.Second {
+		t.Errorf("the shard answered after %v", u.now-began)
+	}
+}
+
+func TestNoCallWaitsOutItsTimeAtALeaderThatIsKnownToBeSilent(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.keepBusy()
+	u.run(5 * time.Second)
+	u.cutOff(0)
+	began := u.now
+	u.run(silentAfter + 3*TickEvery)
 	if u.expectTruth(); u.now-began > time.Second {
 		t.Errorf("the shard answered after %v", u.now-began)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -132,4 +134,41 @@ func TestOldFarewellToARogueLosesNoConfirmedWrite(t *testing.T) {
 	u.run(promised / 2)
 	u.startClient(3)
 	u.expectValue(newer)
+}
+
+// The shard has no majority from the farewell until the next stream has joined, so all in between must be short.
+func TestAGracefulRestartUnderLoadReplaysLittleAndEndsSoon(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	delete(u.nodes, u.seats[2])
+	u.keepBusy()
+	u.await(promised, "both open segments are long", func() bool {
+		return min(u.shard(0).log.Head.Position-u.shard(0).newestCheckpoint(), u.shard(1).log.Head.Position-u.shard(1).newestCheckpoint()) > 1000
+	})
+	disk, entries := u.stop(1), 0
+	u.run(2 * time.Second)
+	u.observe(func(_, _ charter.ID, f frame.Frame) {
+		if s := segmentIn(f); s != nil {
+			entries += len(s.Entries)
+		}
+	})
+	u.start(u.seats[1], disk, 10)
+	began := u.now
+	if u.expectTruth(); u.now-began > time.Second || entries > 4*worthClosing {
+		t.Errorf("the shard answered after %v, and segments of %d entries", u.now-began, entries)
+	}
+}
+
+// It logs a refusal for each request, and so always has something to write.
+func TestAServerThatIsStillAskedStopsOnceItsFarewellIsSealed(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	n, began := u.node(1), u.now
+	for !n.Leave() {
+		u.run(TickEvery)
+		u.shard(1).logEvent(replica.Install, 0)
+	}
+	if u.now-began > lingerFor+4*TickEvery {
+		t.Errorf("it stopped after %v", u.now-began)
+	}
 }

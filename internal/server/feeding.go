@@ -161,6 +161,8 @@ func (r *refeeding) read(view storage.Reader, start storage.Checkpoint, end uint
 
 // feedOf returns the feed of a segment whose first entry is at a position.
 func (r *refeeding) feedOf(view storage.Reader, first uint64, entries, beside [][]byte) (run []byte, err error) {
+	// Those before are not worth parsing, though the feed then points to none of their keys.
+	entries, beside, first = entries[r.ask.From-first:], beside[r.ask.From-first:], r.ask.From
 	inputs := make([]*replica.Input, len(entries))
 	for i, entry := range entries {
 		if replica.KindOf(entry).IsInput() {
@@ -168,7 +170,7 @@ func (r *refeeding) feedOf(view storage.Reader, first uint64, entries, beside []
 				return nil, err
 			}
 		}
-		if first+uint64(i) < r.ask.From || !r.inlines(inputs[i]) {
+		if !r.inlines(inputs[i]) {
 			beside[i] = nil
 		}
 	}
@@ -187,9 +189,7 @@ func (r *refeeding) feedOf(view storage.Reader, first uint64, entries, beside []
 			source.Hash = chain.Link(in.Prev, in.Position, wire.Sum(in.Message.Append(nil)))
 			source.Current = r.hear(in, entries[i+1:])
 		}
-		if position := first + uint64(i); position >= r.ask.From {
-			r.feed.Add(r.witness, position, in, source, nil)
-		}
+		r.feed.Add(r.witness, first+uint64(i), in, source, nil)
 		r.keys.Note(in)
 	}
 	return r.feed.Take(), nil

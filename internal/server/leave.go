@@ -7,7 +7,10 @@ import (
 )
 
 // departure is the progress of a graceful stop.
-type departure struct{ leavingSince, ledAt, farewellAt time.Duration }
+type departure struct {
+	leavingSince, ledAt, farewellAt time.Duration
+	sealed                          bool // the farewells are in a batch
+}
 
 func (d *departure) leaving() bool { return d.leavingSince != 0 }
 
@@ -22,7 +25,7 @@ func (n *Node) Leave() (left bool) {
 		}
 	}
 	if n.farewellAt != 0 {
-		return !n.wrote || now-n.farewellAt >= maxLeave // once that is in a batch
+		return n.sealed || now-n.farewellAt >= maxLeave
 	}
 	for _, s := range n.shards {
 		if v := s.replica.View(); s.seated && v.Lead == s.seat && s.passLead(&v, now) {
@@ -30,7 +33,7 @@ func (n *Node) Leave() (left bool) {
 		}
 	}
 	if now-n.ledAt >= lingerFor || now-n.leavingSince >= maxLeave {
-		n.farewellAt, n.overdue = now, true
+		n.farewellAt, n.afterCommit = now, append(n.afterCommit, func() { n.sealed = true })
 		for _, s := range n.shards {
 			s.sayFarewell()
 		}
@@ -51,6 +54,7 @@ func (s *shard) sayFarewell() {
 		}
 	}
 	if best != nil && !s.replica.View().Waiting {
+		s.closeSegment() // the next start replays the open one, and so do both witnesses
 		s.logEvent(replica.Farewell, best.seat)
 		s.mark(&s.peers[0])
 		s.mark(&s.peers[1])

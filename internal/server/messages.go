@@ -80,6 +80,9 @@ func (n *Node) deliver(id charter.Shard, verified *witness.Message) {
 		return
 	}
 	s.noteElection(peer, in.Message)
+	if in.Message.Type == replica.JoinRequest {
+		s.expectJoin(peer, now)
+	}
 	term := s.replica.Term()
 	in.Verified = true
 	s.stepWith(in, arrival{beside: s.log.Beside(verified.Seal, verified.Index), seal: verified.Seal, index: verified.Index}, verified.Values)

@@ -182,6 +182,9 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 		}
 		p.former = p.incarnation
 	}
+	if ping.Leaving && !p.leaving {
+		n.expectRestart(p)
+	}
 	p.pulse.note(now-p.heardAt, ping.Active)
 	p.heardAt, p.incarnation, p.behind, p.leaving, p.recovering = now, ping.Incarnation, ping.Behind, ping.Leaving, ping.Recovering
 	if !ping.Hears {
@@ -197,7 +200,7 @@ func (n *Node) returned(p *peerServer) {
 	n.disputes.Retry(p.id)
 	for _, s := range n.shards {
 		if peer := s.peerOf(p.id); peer != nil && peer.server == p {
-			peer.shown, peer.lagging = 0, lagging{}
+			peer.shown, peer.markAt, peer.lagging = 0, n.Host.Now(), lagging{} // the mark tells its witness how far behind it is
 			s.rejoinAt, s.rejoinWait = n.Host.Now(), 0
 		}
 	}

@@ -30,13 +30,7 @@ func (s *shard) holdBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
 	if thirdCertifies := s.seated && s.third(peer).server.usable(); !ask.Skip || ask.Stream != s.stream() || !thirdCertifies {
 		return false
 	}
-	if r.chosenAt == 0 || now-r.chosenAt > closeEvery {
-		if s.log.Head.Position-s.newestCheckpoint() >= worthClosing {
-			s.logEvent(replica.Checkpoint, 0)
-		}
-		r.checkpoint, r.chosenAt = s.newestCheckpoint(), now
-	}
-	switch {
+	switch s.closeSegmentFor(peer); {
 	case ask.Have >= r.checkpoint:
 	case s.isCertified(r.checkpoint):
 		// Messages from before that are not worth verifying, as they are sent again.
@@ -46,6 +40,30 @@ func (s *shard) holdBack(peer *peerReplica, ask *frame.SegmentAsk) bool {
 		return true
 	}
 	return false
+}
+
+// expectRestart closes the segments that a peer's next process would have to fetch and replay.
+func (n *Node) expectRestart(p *peerServer) {
+	for _, s := range n.shards {
+		if peer := s.peerOf(p.id); peer != nil {
+			s.closeSegmentFor(peer)
+		}
+	}
+}
+
+// closeSegmentFor chooses a recent checkpoint for a peer's witness to resume from.
+func (s *shard) closeSegmentFor(peer *peerReplica) {
+	if r, now := &peer.returning, s.n.Host.Now(); s.seated && (r.chosenAt == 0 || now-r.chosenAt > closeEvery) {
+		s.closeSegment()
+		r.checkpoint, r.chosenAt = s.newestCheckpoint(), now
+	}
+}
+
+// closeSegment logs a checkpoint, unless the last is recent.
+func (s *shard) closeSegment() {
+	if s.log.Head.Position-s.newestCheckpoint() >= worthClosing {
+		s.logEvent(replica.Checkpoint, 0)
+	}
 }
 
 func (s *shard) newestCheckpoint() uint64 {

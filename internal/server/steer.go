@@ -83,7 +83,7 @@ func (s *shard) steer(now time.Duration) {
 		return
 	}
 	if v.Lead != replica.NoSeat {
-		s.leaderlessSince = 0
+		s.leaderlessSince, s.term = 0, v.Term
 	}
 	if s.endRelays(v.Term, now); s.peers[0].hasRelays() || s.peers[1].hasRelays() {
 		s.n.queue(s)
@@ -274,6 +274,11 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 		s.campaignAt = now + s.backOff(&s.campaignWait, resendAfter)
 		s.logEvent(replica.Campaign, 0)
 	}
+}
+
+// expectJoin ends the back-offs of campaigns and of resending. They were in vain for want of a peer that is about to join.
+func (s *shard) expectJoin(peer *peerReplica, now time.Duration) {
+	s.campaignAt, s.campaignWait, peer.lagging = min(s.campaignAt, now+resendAfter), 0, lagging{}
 }
 
 // holdsMark reports whether the replica has committed all that came before the move that made its roster.

@@ -34,6 +34,9 @@ func (w *watched) answered(position uint64) {
 func (s *shard) watchSent(now time.Duration) {
 	for i := range s.peers {
 		peer := &s.peers[i]
+		if peer.server.usable() && peer.server.returning(now) {
+			continue // its shards catch up in turn, and this one may be waiting for its own
+		}
 		w := peer.sent
 		// A seal is made at the end of its moment, which a paused server may not have reached.
 		if sealed := w.position != 0 && w.seal.Server != 0; sealed && now-w.at > s.n.charter().Limits().Patience/3 && !peer.server.challenged {
