@@ -79,6 +79,7 @@ type Loop struct {
 	sending   sync.WaitGroup // what SendSoon has left to another goroutine
 	sources   sync.Map       // a sourceName to its *source
 	bad       rateLimit
+began atomic.Int64
 	start     time.Time
 	random    *rand.ChaCha8
 	workers   chan struct{}
@@ -169,3 +170,4 @@ func (l *Loop) Close() error {
 	l.jobs.Wait()
 	return err
 }
+func (l *Loop) Began() time.Duration { return time.Duration(l.began.Load()) }

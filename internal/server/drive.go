@@ -7,7 +7,11 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/trial"
 )
+
+var inline = trial.Int("INL") == 1
+var fixed = time.Duration(trial.Int("MS")) * time.Millisecond
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
 // however little it covers. So on a crowded machine many clients are served in batches:
@@ -172,6 +176,9 @@ func (d *driver) keepTime(frames int) {
 	if d.interval = 0; now < d.busyUntil {
 		d.intervals.Measure(now)
 		d.interval = d.intervals.Interval()
+		if fixed != 0 {
+			d.interval = fixed
+		}
 	}
 	d.swept = false
 	d.loop.SetInterval(d.interval)
@@ -211,8 +218,19 @@ func (d *driver) seal(now time.Duration) error {
 		batches += loneFrames + 1 // or less room would only mean more seals
 	}
 	d.keepTime(d.answering + batches)
+	trial.Span("handle", d.loop.Now()-d.loop.Began())
 	batch, err := d.core.Seal()
-	if err == nil {
+	trial.Span("seal", d.loop.Now()-d.loop.Began())
+	if err == nil && inline {
+		began := d.loop.Began()
+		if err = batch.Synced(); err == nil {
+			trial.Span("sync", d.loop.Now()-began)
+			d.loop.SendAll(batch.Frames)
+			trial.Span("send", d.loop.Now()-began)
+		}
+		d.sealedAt = d.loop.Now()
+		d.handled, d.answering = 0, 0
+	} else if err == nil {
 		d.batches <- batch
 		d.sealedAt = d.loop.Now()
 		d.syncing, d.handled, d.answering = true, 0, 0
@@ -245,9 +263,12 @@ func (d *driver) pace(p Pace) {
 func (d *driver) dispatch() {
 	defer close(d.synced)
 	for batch := range d.batches {
+		began := d.loop.Began()
 		err := batch.Synced()
+		trial.Span("sync", d.loop.Now()-began)
 		if d.synced <- err; err == nil {
 			d.loop.SendAll(batch.Frames)
+			trial.Span("send", d.loop.Now()-began)
 		}
 	}
 }

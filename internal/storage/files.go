@@ -10,6 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+"syscall"
+"unsafe"
+	"quayside.example/ledgerwatch/internal/trial"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -220,6 +223,29 @@ func (f *files) grow(file *file, size int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	file.size = size
+}
+
+var raw = trial.Int("RAW") == 1
+
+func (f *file) WriteAt(b []byte, at int64) (int, error) {
+	if !raw {
+		return f.File.WriteAt(b, at)
+	}
+	n, _, e := syscall.RawSyscall6(syscall.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(at), 0, 0)
+	if e != 0 {
+		return 0, e
+	}
+	return int(n), nil
+}
+
+func (f *file) SyncData() error {
+	if !raw {
+		return f.File.SyncData()
+	}
+	if _, _, e := syscall.RawSyscall(syscall.SYS_FDATASYNC, f.Fd(), 0, 0); e != 0 {
+		return e
+	}
+	return nil
 }
 
 func (f *file) writeAndSync(at address, b []byte) error {
