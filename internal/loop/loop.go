@@ -21,8 +21,10 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/keytable"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -79,7 +81,7 @@ type Loop struct {
 	sending   sync.WaitGroup // what SendSoon has left to another goroutine
 	sources   sync.Map       // a sourceName to its *source
 	bad       rateLimit
-began atomic.Int64
+	began     atomic.Int64
 	start     time.Time
 	random    *rand.ChaCha8
 	workers   chan struct{}
@@ -104,7 +106,7 @@ func Open(cfg Config) (*Loop, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // it never fails
 	l := &Loop{
-		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
+		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, newChecker(cfg.Charter)).Beside(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
@@ -171,3 +173,10 @@ func (l *Loop) Close() error {
 	return err
 }
 func (l *Loop) Began() time.Duration { return time.Duration(l.began.Load()) }
+
+func newChecker(c *charter.Charter) *chain.Checker {
+	if trial.Int("TAB") == 0 {
+		return chain.NewChecker(c)
+	}
+	return chain.NewCheckerWith(c, keytable.New(256).Sift)
+}

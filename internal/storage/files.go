@@ -6,13 +6,13 @@ import (
 	"io"
 	"maps"
 	"os"
+	"quayside.example/ledgerwatch/internal/trial"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-"syscall"
-"unsafe"
-	"quayside.example/ledgerwatch/internal/trial"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )

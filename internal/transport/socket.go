@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net"
 	"os"
+	"quayside.example/ledgerwatch/internal/trial"
 	"sync"
 	"syscall"
 	"time"
-"unsafe"
-	"quayside.example/ledgerwatch/internal/trial"
+	"unsafe"
 
 	"quayside.example/ledgerwatch/internal/tuning"
 )
