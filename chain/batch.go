@@ -50,7 +50,7 @@ func (b *Batch) Truncate(n int) { b.names, b.claims = b.names[:n], b.claims[:n] 
 func (b *Batch) Verify() bool {
 	seed := wire.Sum(wire.AppendHashes(nil, b.names)) // so no signature can be fitted to it
 	defer b.Truncate(0)
-	for claims := range slices.Chunk(b.of.sift(b.claims), maxTogether) {
+	for claims := range slices.Chunk(b.claims, maxTogether) {
 		if !keys.VerifyAll(b.of.Charter().Union(), claims, seed) {
 			return false
 		}

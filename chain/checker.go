@@ -28,8 +28,6 @@ type memory struct {
 	mu    sync.Mutex
 	good  [][2]wire.Hash
 	added int
-
-	shortcut Shortcut // or nil
 }
 
 // places returns where a name may be, the newer of the two first.
@@ -60,24 +58,6 @@ func NewChecker(c *charter.Charter) *Checker {
 	return (&Checker{memory: &memory{good: make([][2]wire.Hash, minRemembered)}}).Beside(c)
 }
 
-// A Shortcut is a cheaper way to accept some signatures. It returns the claims that are
-// left to check, which must include every false one.
-type Shortcut func(union wire.Hash, claims []keys.Claim) (rest []keys.Claim)
-
-// NewCheckerWith returns a Checker that tries a shortcut first, as do all beside it.
-func NewCheckerWith(c *charter.Charter, shortcut Shortcut) *Checker {
-	checker := NewChecker(c)
-	checker.shortcut = shortcut
-	return checker
-}
-
-func (c *Checker) sift(claims []keys.Claim) (rest []keys.Claim) {
-	if c.shortcut == nil {
-		return claims
-	}
-	return c.shortcut(c.Charter().Union(), claims)
-}
-
 // Beside returns a Checker that shares c's memory, and goes by an older or a newer
 // copy of the same charter.
 func (c *Checker) Beside(other *charter.Charter) *Checker {
@@ -105,7 +85,7 @@ func (c *Checker) Signed(member charter.ID, purpose keys.Purpose, digest wire.Ha
 	case c.knows(name):
 	case c.batch != nil:
 		c.batch.add(name, keys.Claim{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig})
-	case len(c.sift([]keys.Claim{{Key: m.Key, Purpose: purpose, Digest: digest, Signature: sig}})) == 0, m.Key.Verify(purpose, c.Charter().Union(), digest, sig):
+	case m.Key.Verify(purpose, c.Charter().Union(), digest, sig):
 		c.remember(name)
 	default:
 		return false

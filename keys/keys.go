@@ -144,11 +144,7 @@ func VerifyAll(union wire.Hash, claims []Claim, seed [32]byte) bool {
 }
 
 func message(purpose Purpose, union, digest wire.Hash) []byte {
-	return AppendMessage(make([]byte, 0, 96), purpose, union, digest)
-}
-
-// AppendMessage appends the bytes that Ed25519 is given to sign.
-func AppendMessage(b []byte, purpose Purpose, union, digest wire.Hash) []byte {
+	b := make([]byte, 0, 96)
 	b = append(b, "ledgerwatch/1 "...)
 	b = append(b, purpose...)
 	b = append(b, 0)

@@ -44,7 +44,7 @@ func serveCommand() *cobra.Command {
 		if cfg.MemoryBytes = int(*memoryMiB) << 20; cfg.MemoryBytes != 0 {
 			tuning.LimitMemory(cfg.MemoryBytes, cfg.IndexBytes())
 		}
-		cfg.Quiet = tuning.ForServer()
+		cfg.Processors = tuning.ForServer()
 		return d.profiled(func() error { return server.Run(cmd.Context(), cfg) })
 	}
 	return cmd

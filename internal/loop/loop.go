@@ -21,10 +21,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/keytable"
 	"quayside.example/ledgerwatch/internal/program"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -81,10 +79,10 @@ type Loop struct {
 	sending   sync.WaitGroup // what SendSoon has left to another goroutine
 	sources   sync.Map       // a sourceName to its *source
 	bad       rateLimit
-	began     atomic.Int64
 	start     time.Time
 	random    *rand.ChaCha8
 	workers   chan struct{}
+	worked    atomic.Int64 // a time.Duration
 	jobs      sync.WaitGroup
 	stop      chan struct{}
 }
@@ -106,7 +104,7 @@ func Open(cfg Config) (*Loop, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // it never fails
 	l := &Loop{
-		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, newChecker(cfg.Charter)).Beside(cfg.Charter),
+		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
 		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
@@ -157,12 +155,17 @@ func (l *Loop) Random() uint64 { return l.random.Uint64() }
 func (l *Loop) Go(job func() func()) {
 	l.jobs.Go(func() {
 		l.workers <- struct{}{}
+		began := l.Now()
 		then := job()
+		l.worked.Add(int64(l.Now() - began))
 		if <-l.workers; then != nil {
 			l.Post(Event{Call: then})
 		}
 	})
 }
+
+// Worked returns how long all the jobs that have ended took.
+func (l *Loop) Worked() time.Duration { return time.Duration(l.worked.Load()) }
 
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {
@@ -171,12 +174,4 @@ func (l *Loop) Close() error {
 	err := l.net.Close()
 	l.jobs.Wait()
 	return err
-}
-func (l *Loop) Began() time.Duration { return time.Duration(l.began.Load()) }
-
-func newChecker(c *charter.Charter) *chain.Checker {
-	if trial.Int("TAB") == 0 {
-		return chain.NewChecker(c)
-	}
-	return chain.NewCheckerWith(c, keytable.New(256).Sift)
 }

@@ -7,7 +7,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
 )
 
 // A crowded owner answers in batches, so it may as well hear in batches. Once in each batch
@@ -107,9 +106,7 @@ func (b *sweeper) run() {
 			return
 		case b.unrun <- struct{}{}:
 		}
-		trial.Span("late", b.Now()-last-interval)
 		last = b.Now()
-		b.began.Store(int64(last))
 		b.spent.Clear()
 		b.conns.Sweep(take, deliver)
 	}
@@ -161,7 +158,6 @@ func (b *sweeper) deliver() {
 	}
 	clear(b.heard)
 	b.heard = b.heard[:0]
-	trial.Span("sweep", b.Now()-b.Began())
 	b.Post(Event{Sweep: true, events: events, unrun: b.unrun})
 }
 

@@ -2,16 +2,15 @@ package server
 
 import (
 	"context"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
-	"quayside.example/ledgerwatch/internal/trial"
+	"quayside.example/ledgerwatch/internal/tuning"
 )
-
-var inline = trial.Int("INL") == 1
-var fixed = time.Duration(trial.Int("MS")) * time.Millisecond
 
 // A seal costs a signature and a sync here, and a verification at every receiver,
 // however little it covers. So on a crowded machine many clients are served in batches:
@@ -32,13 +31,13 @@ type driver struct {
 	core Core
 	loop *loop.Loop
 
-	quiet   bool
-	stirred bool // since the last Tick
-	onQuiet func(bool)
+	stirred    bool           // since the last Tick
+	processors *tuning.Server // or nil
 
-	batches chan Batch
-	synced  chan error
-	syncing bool
+	batches  chan Batch
+	synced   chan error
+	syncing  bool
+	syncTime atomic.Int64 // a time.Duration: of all batches so far
 
 	sealedAt         time.Duration
 	tickAt, tickedAt time.Duration
@@ -57,9 +56,9 @@ type driver struct {
 	used    int  // the most that a seal has taken in since the last Tick
 }
 
-func newDriver(l *loop.Loop, onQuiet func(bool)) *driver {
+func newDriver(l *loop.Loop, processors *tuning.Server) *driver {
 	return &driver{
-		loop: l, onQuiet: onQuiet, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1),
+		loop: l, processors: processors, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1),
 		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
 	}
 }
@@ -176,9 +175,6 @@ func (d *driver) keepTime(frames int) {
 	if d.interval = 0; now < d.busyUntil {
 		d.intervals.Measure(now)
 		d.interval = d.intervals.Interval()
-		if fixed != 0 {
-			d.interval = fixed
-		}
 	}
 	d.swept = false
 	d.loop.SetInterval(d.interval)
@@ -218,22 +214,14 @@ func (d *driver) seal(now time.Duration) error {
 		batches += loneFrames + 1 // or less room would only mean more seals
 	}
 	d.keepTime(d.answering + batches)
-	trial.Span("handle", d.loop.Now()-d.loop.Began())
 	batch, err := d.core.Seal()
-	trial.Span("seal", d.loop.Now()-d.loop.Began())
-	if err == nil && inline {
-		began := d.loop.Began()
-		if err = batch.Synced(); err == nil {
-			trial.Span("sync", d.loop.Now()-began)
-			d.loop.SendAll(batch.Frames)
-			trial.Span("send", d.loop.Now()-began)
-		}
-		d.sealedAt = d.loop.Now()
-		d.handled, d.answering = 0, 0
-	} else if err == nil {
+	if err == nil {
 		d.batches <- batch
 		d.sealedAt = d.loop.Now()
 		d.syncing, d.handled, d.answering = true, 0, 0
+		if d.processors.Single() {
+			runtime.Gosched() // or the batch would wait for the audit
+		}
 	}
 	return err
 }
@@ -247,9 +235,11 @@ func (d *driver) measureLoad() float64 {
 // pace is the Node's way to set the next Tick, and the room for requests.
 func (d *driver) pace(p Pace) {
 	d.tickAt = d.tickedAt + p.TickIn
-	if quiet := p.TickIn > TickEvery && !d.stirred; quiet != d.quiet && d.onQuiet != nil {
-		d.quiet = quiet
-		d.onQuiet(quiet)
+	if d.processors != nil {
+		d.processors.Follow(d.loop.Now(), tuning.Activity{
+			Quiet: p.TickIn > TickEvery && !d.stirred, Batching: d.interval != 0,
+			Processor: tuning.ProcessorTime(), Syncing: time.Duration(d.syncTime.Load()), Background: d.loop.Worked(),
+		})
 	}
 	if p.Strained {
 		d.room = max(minRoom, min(d.room, max(d.used, d.room/2))*7/8)
@@ -263,12 +253,11 @@ func (d *driver) pace(p Pace) {
 func (d *driver) dispatch() {
 	defer close(d.synced)
 	for batch := range d.batches {
-		began := d.loop.Began()
+		began := d.loop.Now()
 		err := batch.Synced()
-		trial.Span("sync", d.loop.Now()-began)
+		d.syncTime.Add(int64(d.loop.Now() - began))
 		if d.synced <- err; err == nil {
 			d.loop.SendAll(batch.Frames)
-			trial.Span("send", d.loop.Now()-began)
 		}
 	}
 }

@@ -27,8 +27,8 @@ type Config struct {
 	RefillBytes    int // of snapshots fetched in a second; 64 MiB if zero
 	MemoryBytes    int // that the process may use, from which the bounds on its queues follow; no limit if zero
 	Logger         *slog.Logger
-	// Quiet, if set, is told when the server has had nothing to do for a while, and when that ends.
-	Quiet func(bool)
+	// Processors is set if the server has its process to itself.
+	Processors *tuning.Server
 	// NewCore is NewNode if nil, as it is in the unmodified program.
 	NewCore func(NodeConfig) (Core, error)
 }
@@ -37,7 +37,7 @@ type Config struct {
 func (cfg *Config) IndexBytes() int { return cfg.diskOptions().MemoryBytes() }
 
 func (cfg *Config) diskOptions() storage.Options {
-	return storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger}
+	return storage.Options{CacheBytes: int64(cfg.CacheBytes / 4), Logger: cfg.Logger, Holding: cfg.Processors.Single}
 }
 
 // Run serves until ctx ends and the server has handed over its leaderships, or until
@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, l.Close()) }()
 	backups, stopBackups := serveBackups(&cfg)
 	defer stopBackups()
-	d := newDriver(l, cfg.Quiet)
+	d := newDriver(l, cfg.Processors)
 	d.core, err = cfg.NewCore(NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
 		Host: l, Backups: backups, Logger: cfg.Logger,

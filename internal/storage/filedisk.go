@@ -22,6 +22,8 @@ type Options struct {
 	FileBytes  int64        // at which a file is full; 64 MiB if zero
 	Logger     *slog.Logger // slog.Default if nil
 	FS         vfs.FS       // the operating system's if nil
+	// Holding, if set, says whether a batch keeps its processor while it is written and synced: see [tuning.Holding].
+	Holding func() bool
 
 	eager bool // collect garbage without a pause, for tests
 }
@@ -102,7 +104,7 @@ func OpenDisk(dir string, o Options) (Disk, error) {
 		return nil, fmt.Errorf("cannot lock %s; stop the other server that uses it, or check its permissions: %w", dir, err)
 	}
 	d := &fileDisk{
-		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), open: map[uint32]*file{}}, lock: lock,
+		files: files{fs: o.FS, dir: dir, full: cmp.Or(o.FileBytes, 64<<20), holding: o.Holding, open: map[uint32]*file{}}, lock: lock,
 		top: newLayer(), frozenAt: time.Now(), readers: new(atomic.Int32),
 		wake: make(chan struct{}, 1), stopped: make(chan struct{}), maintained: make(chan struct{}), failed: make(chan struct{}),
 	}

@@ -6,15 +6,14 @@ import (
 	"io"
 	"maps"
 	"os"
-	"quayside.example/ledgerwatch/internal/trial"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quayside.example/ledgerwatch/internal/tuning"
 )
 
 // An address is a file's number above an offset in it. Log files have even
@@ -52,6 +51,8 @@ type files struct {
 	fs   vfs.FS
 	dir  string
 	full int64 // the size at which a file takes no more
+	// holding is [Options.Holding].
+	holding func() bool
 
 	mu   sync.Mutex
 	open map[uint32]*file
@@ -150,8 +151,12 @@ func (f *files) appendToLog(at address, b []byte) error {
 		}
 	}
 	file, end := f.get(at.file()), at.offset()+int64(len(b))
+	var out tuning.File = file
+	if f.holding != nil && f.holding() {
+		out = tuning.Holding(file)
+	}
 	if end <= file.size {
-		return file.writeAndSync(at, b)
+		return writeAndSync(out, at, b)
 	}
 	size := end
 	if len(b) <= smallBatch {
@@ -161,11 +166,11 @@ func (f *files) appendToLog(at address, b []byte) error {
 	f.grow(file, size)
 	// A block at a time, or Linux caches them as one, and each sync then looks through them all.
 	for offset := end; offset < size; offset += blockSize {
-		if _, err := file.WriteAt(zeros[:], offset); err != nil {
+		if _, err := out.WriteAt(zeros[:], offset); err != nil {
 			return err
 		}
 	}
-	return file.writeAndSync(at, b)
+	return writeAndSync(out, at, b)
 }
 
 // append writes and syncs bytes at the end of a file of survivors, which at offset 0 is new.
@@ -177,7 +182,7 @@ func (f *files) append(at address, b []byte) error {
 	}
 	file := f.get(at.file())
 	f.grow(file, at.offset()+int64(len(b)))
-	return file.writeAndSync(at, b)
+	return writeAndSync(file, at, b)
 }
 
 // beginLog opens the log's next file, which is a spare if there is one.
@@ -225,30 +230,7 @@ func (f *files) grow(file *file, size int64) {
 	file.size = size
 }
 
-var raw = trial.Int("RAW") == 1
-
-func (f *file) WriteAt(b []byte, at int64) (int, error) {
-	if !raw {
-		return f.File.WriteAt(b, at)
-	}
-	n, _, e := syscall.RawSyscall6(syscall.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(at), 0, 0)
-	if e != 0 {
-		return 0, e
-	}
-	return int(n), nil
-}
-
-func (f *file) SyncData() error {
-	if !raw {
-		return f.File.SyncData()
-	}
-	if _, _, e := syscall.RawSyscall(syscall.SYS_FDATASYNC, f.Fd(), 0, 0); e != 0 {
-		return e
-	}
-	return nil
-}
-
-func (f *file) writeAndSync(at address, b []byte) error {
+func writeAndSync(f tuning.File, at address, b []byte) error {
 	if _, err := f.WriteAt(b, at.offset()); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (d *fileDisk) recover(logger *slog.Logger) error {
 	}
 	// After a failed sync, Linux goes on showing bytes that it will never write.
 	if last != nil {
-		if err := d.files.get(last.at.file()).writeAndSync(last.at, last.bytes); err != nil {
+		if err := writeAndSync(d.files.get(last.at.file()), last.at, last.bytes); err != nil {
 			return cannotWrite("the log", err)
 		}
 	}

@@ -4,16 +4,12 @@ import (
 	"errors"
 	"net"
 	"os"
-	"quayside.example/ledgerwatch/internal/trial"
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"quayside.example/ledgerwatch/internal/tuning"
 )
-
-var delayAcks = trial.Int("ACK") == 1
 
 const bufferSize = 256 << 10
 
@@ -84,12 +80,6 @@ func (s *socket) receive(p []byte) (int, error) {
 		return s.Conn.Read(p)
 	case s.drained: // asking again would nearly always be in vain
 		return 0, errNothing
-	}
-	if delayAcks {
-		s.raw.Control(func(fd uintptr) {
-			var zero int32
-			syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, uintptr(unsafe.Pointer(&zero)), 4, 0)
-		})
 	}
 	n, err := tuning.ReadNow(s.raw, p)
 	if s.drained = n < len(p); errors.Is(err, syscall.EAGAIN) {

@@ -4,5 +4,5 @@
 // [ForGateway] and [ForServer] choose how many processors to run on, and a [LoadMeter] says how much
 // batching the machine needs. The rest keeps threads from being woken in vain: sockets that are read
 // and written without the scheduler ([Conn], [ReadNow], [WriteNow]) or only once in a batch interval
-// ([WakeAt]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
+// ([WakeAt]), and a log that is synced without it ([Holding]). Only Linux has those; elsewhere they fall back on Go's ordinary ways.
 package tuning
