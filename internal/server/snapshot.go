@@ -125,13 +125,13 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	}
 	before := string(f.fetch.Want())
 	err := f.fetch.Receive(part.Part)
-	if n.wrote, f.gone = true, errors.Is(err, storage.ErrGone); err != nil && !f.gone && !f.mismatched {
-		f.mismatched = true // once, or its sender could fill the log
-		n.Logger.Warn("a snapshot does not match its root", "shard", part.Shard, "error", err)
+	if n.wrote, f.gone = true, errors.Is(err, storage.ErrGone); !f.gone {
+		n.noteMismatch(f, part.Shard, err)
 	}
 	if err != nil || string(f.fetch.Want()) == before {
 		return
 	}
+	n.stageAfterSeal(f, part.Shard)
 	// Refilling must leave the disk and the network to the shards that are serving.
 	n.refillAt = max(n.refillAt, now-refillBurst) + time.Duration(len(part.Part))*time.Second/time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
 	if f.askAt = 0; l != nil {
@@ -139,6 +139,25 @@ func (n *Node) fetched(from charter.ID, part *frame.SnapshotPart) {
 	} else {
 		s.fetchSnapshot(now)
 	}
+}
+
+func (n *Node) noteMismatch(f *snapshot, id charter.Shard, err error) {
+	if err != nil && !f.mismatched {
+		f.mismatched = true // once, or its sender could fill the log
+		n.Logger.Warn("a snapshot does not match its root", "shard", id, "error", err)
+	}
+}
+
+// stageAfterSeal stores a part once the request for the next has been sealed, so that its sender works meanwhile.
+// On a busy shard a follower catches up only if it fetches much faster than the shard is written.
+func (n *Node) stageAfterSeal(f *snapshot, id charter.Shard) {
+	stage := func() {
+		if f.fetch != nil {
+			n.wrote = true
+			n.noteMismatch(f, id, f.fetch.Stage())
+		}
+	}
+	n.afterCommit = append(n.afterCommit, func() { n.Host.Go(func() func() { return stage }) })
 }
 
 // supply sends a part of a snapshot to a peer replica, or to its successor.

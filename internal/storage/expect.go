@@ -58,13 +58,30 @@ func (s *Store) prepareErrand() bool {
 	if a.disk == nil || !a.disk.cold() {
 		return false
 	}
+	s.makeRoomForErrand()
+	return true
+}
+
+func (s *Store) makeRoomForErrand() {
+	a := &s.ahead
 	if a.back == nil {
 		a.keys, a.values, a.back = map[wire.Hash]*expectation{}, map[cacheKey]*expectation{}, make(chan *expectation, maxExpected)
 	}
 	for len(a.back) > 0 || a.out == maxExpected {
 		s.takeIn()
 	}
-	return true
+}
+
+// ExpectValue says that the value of a key whose record was just read will soon be read too. Unlike Expect it reads
+// ahead even from the operating system's cache, which pays only if many are asked for together.
+func (s *State) ExpectValue(key []byte) {
+	if s.store.ahead.disk == nil {
+		return
+	}
+	s.store.makeRoomForErrand()
+	if k := s.known(new(wire.Sum(key))); k != nil {
+		s.expectValue(k.Record)
+	}
 }
 
 // Expect says that a key's record will soon be read, and perhaps its value. It

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type Fetch struct {
 	records []trie.Record // waiting for their values; the first are asked for
 	skipped bool          // the sender lacked a value
 	request []byte
+	// unstaged has arrived, and is stored while the next request is on its way.
+	unstaged []arrival
 }
 
 // A subtree is a part of the snapshot, known either by its Ref alone or by all
@@ -58,6 +61,9 @@ func (s *State) Fetch(index uint64, root wire.Hash) (*Fetch, error) {
 			return nil, fmt.Errorf("a snapshot at index %d is behind the root kept at %d: %w", index, s.latest.index, err)
 		}
 		return &Fetch{s: s, index: index, root: root, done: true}, nil
+	}
+	if f := s.fetch; f != nil && (f.index != index || f.root != root) {
+		_ = f.Stage() // it has started over if that fails
 	}
 	f := s.fetch
 	switch {
@@ -113,7 +119,7 @@ func (f *Fetch) install(newest replica.Link) error {
 // rewind starts the comparison again. Its request asks for nothing yet.
 func (f *Fetch) rewind() {
 	f.todo, f.nodes, f.records = []subtree{{ref: trie.Ref{Hash: f.root}}}, nil, nil
-	f.done, f.skipped = false, false
+	f.done, f.skipped, f.unstaged = false, false, nil
 	f.request = (&want{root: f.root}).append(nil)
 }
 
@@ -123,7 +129,7 @@ func (f *Fetch) startOver() {
 	f.s.fetch, f.staged, f.mixed = f, newStaging(f.s), false
 }
 
-// Receive checks a reply and stores what it brings. It ignores a reply to any
+// Receive checks a reply and takes in what it brings; see [Fetch.Stage]. It ignores a reply to any
 // request but the present one. An error other than [ErrGone] means bad data or
 // a failing disk. After any error the Fetch can go on, with any sender.
 //
@@ -135,11 +141,13 @@ func (f *Fetch) Receive(reply []byte) error {
 	if answersAnother := r.Err() == nil && tag != wire.Sum(f.request); f.s.fetch != f || f.done || answersAnother {
 		return nil
 	}
-	var err error
-	switch status {
-	case supplied:
+	request := f.request
+	err := f.Stage()
+	switch {
+	case err != nil || !bytes.Equal(request, f.request):
+	case status == supplied:
 		err = f.accept(r)
-	case gone:
+	case status == gone:
 		err = ErrGone
 	default:
 		err = errors.New("the sender could not answer")
@@ -229,21 +237,40 @@ func (f *Fetch) open(found []subtree, t subtree, b []byte) ([]subtree, error) {
 	return append(found, subtree{at: t.at, records: n.Records}), nil
 }
 
-// proceed stages arrivals, compares further, and prepares the next request.
-func (f *Fetch) proceed(arrivals []arrival) error {
-	arrivals, err := f.compare(arrivals)
-	if err == nil {
-		err = f.staged.apply(arrivals)
+// Stage stores what the last reply brought, which takes about as long as the next takes to come. So it
+// is best called once the next request has left. Otherwise that one's reply does it. It may change the request.
+func (f *Fetch) Stage() error {
+	if f.s.fetch != f || len(f.unstaged) == 0 {
+		return nil
 	}
-	if err != nil {
-		// A clash with an earlier target's record is not this sender's fault.
-		innocent := f.mixed && errors.Is(err, errClash)
-		if f.startOver(); innocent {
-			return nil
-		}
-		return err
+	if err := f.applyUnstaged(); err != nil {
+		return f.recover(err)
 	}
+	return nil
+}
 
+func (f *Fetch) applyUnstaged() error {
+	arrivals := f.unstaged
+	f.unstaged = nil
+	return f.staged.apply(arrivals)
+}
+
+// recover starts over after an error, and returns it if it may be the sender's fault. A clash
+// with an earlier target's record is not.
+func (f *Fetch) recover(err error) error {
+	innocent := f.mixed && errors.Is(err, errClash)
+	if f.startOver(); innocent {
+		return nil
+	}
+	return err
+}
+
+// proceed takes in arrivals, compares further, and prepares the next request.
+func (f *Fetch) proceed(arrivals []arrival) error {
+	var err error
+	if f.unstaged, err = f.compare(arrivals); err != nil {
+		return f.recover(err)
+	}
 	if len(f.todo)+len(f.nodes)+len(f.records) > 0 {
 		// The request may ask for nothing, if what is left is to delete.
 		w := want{root: f.root}
@@ -255,6 +282,9 @@ func (f *Fetch) proceed(arrivals []arrival) error {
 		}
 		f.request = w.append(nil)
 		return nil
+	}
+	if err := f.applyUnstaged(); err != nil {
+		return f.recover(err)
 	}
 	if f.staged.root.Hash == f.root {
 		f.done, f.request, f.todo, f.records = true, nil, nil, nil

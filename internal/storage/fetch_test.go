@@ -62,6 +62,7 @@ func TestFetchGoesOnAfterARestart(t *testing.T) {
 		reply := Supply(sender.disk, testShard, f.Want())
 		first += len(reply)
 		orPanic(f.Receive(reply))
+		orPanic(f.Stage())
 	}
 	flush(r.disk)
 	r.disk.crash(vfs.CrashCloneCfg{})

@@ -22,6 +22,19 @@ type reading struct {
 	index   pebble.Reader
 	pending *batch
 	readers *atomic.Int32
+	pages   map[bulkKey][]byte // that the index has given; nil unless it is to remember them
+}
+
+// rememberingPages returns a Reader of a View that looks up each page of the index only once, for one
+// goroutine and a bounded number of rows. Rows that were written lately share a few pages.
+func rememberingPages(v Reader) Reader {
+	r, onFiles := v.(*reading)
+	if !onFiles {
+		return v
+	}
+	own := *r
+	own.pages = map[bulkKey][]byte{}
+	return &own
 }
 
 // begin starts a reading of the frozen layers and the index.
@@ -143,7 +156,13 @@ func (r *reading) find(k bulkKey) (found extent, err error) {
 			return extent{}, nil
 		}
 	}
+	if stored, known := r.pages[k.with(0)]; known {
+		return findExtent(stored, byte(k.number))
+	}
 	err = r.fromIndex(owned(name), func(stored []byte) (err error) {
+		if r.pages != nil {
+			r.pages[k.with(0)] = owned(stored)
+		}
 		found, err = findExtent(stored, byte(k.number))
 		return err
 	})
@@ -159,9 +178,9 @@ func (r *reading) load(k bulkKey, e extent, buf []byte) (value []byte, slow bool
 			return nil, false, err
 		}
 		slow = time.Since(start) > slowRead
-		// A node takes long to find, check and decode even from memory. The collector,
-		// which has no index here, says nothing of what the owner will meet.
-		if r.index != nil && (slow || k.kind() == rowNode) {
+		// A node takes long to find, check and decode even from memory. The collector, which has no
+		// index here, and a View, which has a snapshot of it, say nothing of what the owner will meet.
+		if r.index == pebble.Reader(r.d.index) && (slow || k.kind() == rowNode) {
 			r.d.noteDearRead()
 		}
 	}

@@ -58,7 +58,7 @@ func WantedRoot(request []byte) wire.Hash { return wire.NewReader(request).Hash(
 // 4 MiB at most. The reply holds values: send it only to a replica of the shard.
 func Supply(v Reader, shard charter.Shard, request []byte) []byte {
 	tag := wire.Sum(request)
-	reply, err := supply(append(tag[:], supplied), v, shard, request)
+	reply, err := supply(append(tag[:], supplied), rememberingPages(v), shard, request)
 	switch {
 	case errors.Is(err, trie.ErrMissing):
 		return append(tag[:], gone)
