@@ -20,6 +20,9 @@ func (r *Replica) Weigh(q *Request) int {
 	return weight(q.Append(encoded[:0]), q)
 }
 
+// MaxResultRoom is a leader's ResultRoom when no result is pending.
+const MaxResultRoom = maxPending
+
 // ResultRoom returns the size of the results that a leader would work out before it answered Busy,
 // unless a follower acknowledges some first. Like Room, it has no limit for a replica that does not lead.
 func (r *Replica) ResultRoom() int {

@@ -42,6 +42,9 @@ func (n *Node) request(from transport.Peer, f *frame.Requests) {
 		}
 		n.queue(s)
 		s.calls, s.n.routes[s.routeOf(&call.Request)] = append(s.calls, *call), from
+		if len(s.calls) == replica.MaxRequests {
+			n.filled = append(n.filled, s)
+		}
 	}
 }
 
@@ -52,19 +55,33 @@ func (n *Node) queue(s *shard) {
 	}
 }
 
+// ServeFull serves the shards whose requests fill an input, and so gain nothing by waiting for the Seal.
+func (n *Node) ServeFull() {
+	for _, s := range n.filled {
+		s.serveWaiting()
+	}
+	n.filled = n.filled[:0]
+}
+
 // serve steps the reference on the requests that have queued since the last seal.
 func (n *Node) serve() {
 	n.serveQueuedProposals()
 	for _, s := range n.asked {
-		s.serveRelays()
-		s.calls = s.admit(s.calls)
-		s.serve(s.calls)
-		if clear(s.calls); cap(s.calls) > replica.MaxRequests {
-			s.calls = nil
-		}
-		s.calls, s.queued = s.calls[:0], false
+		s.serveWaiting()
+		s.queued = false
 	}
-	n.asked = n.asked[:0]
+	n.asked, n.filled = n.asked[:0], n.filled[:0]
+	n.requeueCutShort()
+}
+
+func (s *shard) serveWaiting() {
+	s.serveRelays()
+	s.calls = s.admit(s.calls)
+	s.serve(s.calls)
+	if clear(s.calls); cap(s.calls) > 2*replica.MaxRequests {
+		s.calls = nil
+	}
+	s.calls = s.calls[:0]
 }
 
 // serve makes calls into as few inputs as the gate allows.
@@ -82,9 +99,25 @@ func (s *shard) serve(calls []frame.Call) {
 			}
 		}
 		s.stepWith(in, arrival{}, values)
+		s.expectValues(in.Requests)
 		clear(in.Requests)
 		clear(values)
 		n.values = values
+	}
+}
+
+// manyRequests in one input are the sign of a shard that may keep the server's one goroutine busy by itself.
+const manyRequests = replica.MaxRequests / 2
+
+// expectValues has other goroutines fetch the values that a busy shard's replies will need, while a follower is asked.
+func (s *shard) expectValues(requests []replica.Request) {
+	if len(requests) < manyRequests || s.replica.Leader() != s.seat {
+		return
+	}
+	for i := range requests {
+		if q := &requests[i]; q.IsPlainGet() {
+			s.state.ExpectValue(q.Key)
+		}
 	}
 }
 

@@ -47,18 +47,20 @@ type driver struct {
 
 	intervals loop.Pace
 	interval  time.Duration // 0 while each frame is answered at once
+	longest   time.Duration // that the interval may be
 	busyUntil time.Duration // when batching stops, unless a busy seal comes first
 	swept     bool          // a sweep has come since the last seal
 
 	swamped bool // as of the last Tick
 	room    int  // for the next seal's requests
-	owed    int  // by which earlier seals exceeded theirs
+	taken   int  // of that room, by them and by what earlier seals took beyond theirs
+	pressed bool // more were waiting when the last turn of requests ran out of time
 	used    int  // the most that a seal has taken in since the last Tick
 }
 
 func newDriver(l *loop.Loop, processors *tuning.Server) *driver {
 	return &driver{
-		loop: l, processors: processors, room: maxRoom, batches: make(chan Batch, 1), synced: make(chan error, 1),
+		loop: l, processors: processors, room: maxRoom, longest: longestInterval, batches: make(chan Batch, 1), synced: make(chan error, 1),
 		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
 	}
 }
@@ -94,16 +96,19 @@ func (d *driver) drive(ctx context.Context) error {
 			d.mayAudit()
 		}
 		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
-		switch due := d.interval == 0 || d.swept || d.handled >= maxHandled; {
+		switch due := d.interval == 0 || d.swept || d.pressed || d.handled >= maxHandled; {
 		case !due: // the next sweep will do for all three
 			wakeAt, knock, synced = wakeAt+d.interval, nil, nil
+		case d.syncing && d.pressed:
+			d.admit()
+			continue
 		case d.syncing:
 			knock = nil
 		case d.core.Idle() && !d.loop.Waiting():
 			d.keepTime(0)
 		case now < d.sealedAt+d.auditTime(now):
 		default:
-			if err := d.seal(now); err != nil {
+			if err := d.seal(); err != nil {
 				return err
 			}
 			continue
@@ -174,7 +179,7 @@ func (d *driver) keepTime(frames int) {
 	}
 	if d.interval = 0; now < d.busyUntil {
 		d.intervals.Measure(now)
-		d.interval = d.intervals.Interval()
+		d.interval = min(d.intervals.Interval(), d.longest)
 	}
 	d.swept = false
 	d.loop.SetInterval(d.interval)
@@ -199,21 +204,39 @@ func (d *driver) auditTime(now time.Duration) time.Duration {
 	return min(auditFirst, (now-d.unauditedSince)/4)
 }
 
-// seal takes in as many requests as there is room for, and hands the batch to dispatch.
-func (d *driver) seal(now time.Duration) error {
-	room := d.room
+// roomNow returns the weight of requests that a seal may take in.
+func (d *driver) roomNow() int {
 	if d.swamped && d.unauditedSince != 0 {
-		room = minRoom // so that it takes other servers' traffic to leave this one behind
+		return minRoom // so that it takes other servers' traffic to leave this one behind
 	}
-	weight, batches := d.loop.Admit(room-d.owed, d.core.Handle)
-	if batches > 0 {
+	return d.room
+}
+
+// admit gives the waiting requests a turn. Most are only queued for the seal, which takes no time. But those of
+// a busy shard are served as they come, and its acknowledgements must not wait long for that: it may have only so many
+// writes uncommitted, so the slower each is committed, the fewer it can take.
+func (d *driver) admit() {
+	room, began := d.roomNow(), d.loop.Now()
+	for d.pressed = false; d.taken < room && d.loop.Waiting(); {
+		if d.pressed = d.loop.Now()-began >= requestsTurn; d.pressed {
+			return
+		}
+		weight, batches := d.loop.Admit(min(room-d.taken, minRoom), d.core.Handle)
+		d.core.ServeFull()
+		d.taken, d.answering = d.taken+weight, d.answering+batches
 		d.stir()
 	}
-	d.used, d.owed = max(d.used, weight), max(0, d.owed+weight-room)
+}
+
+// seal takes in the requests that there is room and time for, and hands the batch to dispatch.
+func (d *driver) seal() error {
+	room := d.roomNow()
+	d.admit()
+	d.used, d.taken = max(d.used, d.taken), max(0, d.taken-room)
 	if d.room < maxRoom && d.loop.Waiting() {
-		batches += loneFrames + 1 // or less room would only mean more seals
+		d.answering += loneFrames + 1 // or less room would only mean more seals
 	}
-	d.keepTime(d.answering + batches)
+	d.keepTime(d.answering)
 	batch, err := d.core.Seal()
 	if err == nil {
 		d.batches <- batch
@@ -240,6 +263,9 @@ func (d *driver) pace(p Pace) {
 			Quiet: p.TickIn > TickEvery && !d.stirred, Batching: d.interval != 0,
 			Processor: tuning.ProcessorTime(), Syncing: time.Duration(d.syncTime.Load()), Background: d.loop.Worked(),
 		})
+	}
+	if d.longest = longestInterval; p.Hurried {
+		d.longest = hurriedInterval
 	}
 	if p.Strained {
 		d.room = max(minRoom, min(d.room, max(d.used, d.room/2))*7/8)

@@ -70,6 +70,7 @@ type NodeConfig struct {
 // A Core is what [Run] needs of a Node. The lab wraps Nodes to make rogues.
 type Core interface {
 	Handle(from transport.Peer, f frame.Frame)
+	ServeFull()
 	Tick()
 	Seal() (Batch, error)
 	Audit() (more bool)
@@ -112,8 +113,10 @@ type Node struct {
 	departure
 
 	asked        []*shard             // those with requests that wait for the next seal
-	queueing     []*shard             // those with writes that wait for room
-	queuedWeight charter.PerFirm[int] // of those writes
+	filled       []*shard             // those among them whose requests fill an input
+	queueing     []*shard             // those with calls that wait for room
+	queuedWeight charter.PerFirm[int] // of the writes among those
+	queuedReads  charter.PerFirm[int] // and of the reads
 	routes       map[route]transport.Peer
 	outbox       outbox
 	afterCommit  []func()
@@ -288,6 +291,7 @@ func (n *Node) Tick() {
 	n.ping(now)
 	for _, s := range n.shards {
 		s.steer(now)
+		s.notePace(now)
 		s.flushFeeds(now)
 		s.watchSent(now)
 		s.resumeAsks()

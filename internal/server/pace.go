@@ -15,6 +15,9 @@ type Pace struct {
 	Strained bool
 	// Swamped says to take in next to none, until this server's own audit has caught up.
 	Swamped bool
+	// Hurried says to keep the batch interval short however full the machine is, because some shard is
+	// committing so many writes that they may run out of room. Each waits for the interval three times.
+	Hurried bool
 }
 
 type pacing struct {
@@ -23,8 +26,9 @@ type pacing struct {
 	caughtUpAt time.Duration // when Audit last found nothing left
 	// backlogAt is since when the streams of two firms or more have waited to be replayed, or 0. A backlog
 	// of only one firm's must not slow the clients, or a rogue could do that with an endless correct run.
-	backlogAt time.Duration
-	unstuckAt time.Duration // when the witness last had nothing to catch up on, or had snapshots to wait for
+	backlogAt    time.Duration
+	unstuckAt    time.Duration // when the witness last had nothing to catch up on, or had snapshots to wait for
+	hurriedUntil time.Duration
 }
 
 // complaints is what a peer has said of its own backlog.
@@ -54,11 +58,29 @@ func (n *Node) behind(now time.Duration) bool {
 	return n.caughtUpAt != 0 && now-n.caughtUpAt > n.tickIn+behindAfter
 }
 
+// A commitRate is how many entries a shard has lately committed in a tick.
+type commitRate struct{ index, perTick uint64 }
+
+// hurriedFrom commits in a tick are a quarter of the writes that a shard may have uncommitted.
+const hurriedFrom = 128
+
+// note takes in the commit index at a Tick. One leap, as after a restart or a snapshot, counts for little.
+func (r *commitRate) note(index uint64) {
+	const mostCounted, ticks = 4 * hurriedFrom, 8
+	r.index, r.perTick = index, ((ticks-1)*r.perTick+min(index-min(index, r.index), mostCounted))/ticks
+}
+
+func (s *shard) notePace(now time.Duration) {
+	if s.commitRate.note(s.replica.Committed().Index); s.commitRate.perTick >= hurriedFrom {
+		s.n.hurriedUntil = now + hurriedFor
+	}
+}
+
 func (n *Node) setPace(now time.Duration) {
 	if n.Pace != nil {
 		strained := n.heedWitnesses(now-n.lastTick) || n.backlogFor(behindAfter, now)
 		n.tickIn = n.nextTick(now)
-		n.Pace(Pace{TickIn: n.tickIn, Strained: strained, Swamped: n.backlogFor(4*auditFirst, now)})
+		n.Pace(Pace{TickIn: n.tickIn, Strained: strained, Swamped: n.backlogFor(4*auditFirst, now), Hurried: now < n.hurriedUntil})
 	}
 }
 

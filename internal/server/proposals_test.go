@@ -157,3 +157,63 @@ func TestWhatAnOutagePilesUpIsNotTakenForOverload(t *testing.T) {
 	}
 	u.await(timeout, "every call is answered", func() bool { return done == calls })
 }
+
+// reads sends seat 0 so many reads.
+func (fl *flooder) reads(u *union, n int) {
+	calls := make([]frame.Call, n)
+	for i := range calls {
+		fl.sent++
+		calls[i].Request = replica.Request{Op: replica.Get, Client: fl.id, Key: []byte("flood"), Nonce: uint64(fl.sent)}
+	}
+	u.node(0).Handle(transport.Peer{Member: fl.id, Conn: 1}, &frame.Requests{Calls: calls})
+}
+
+func TestReadsWaitForRoomAndLeaveHalfOfItToWritesThatWait(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	both := u.flooders()
+	reader, writer := both[0], both[1]
+	reader.reads(u, 5000)
+	writer.topUp(u, 1000)
+	u.await(promised, "all are answered", func() bool {
+		s := u.shard(0)
+		if s.proposals != nil && s.proposals.writes.next() >= 0 && s.replica.ResultRoom() < keptForWrites/2 {
+			t.Fatalf("writes wait, and there is room for only %d bytes of results", s.replica.ResultRoom())
+		}
+		return reader.answered == reader.sent && writer.answered == writer.sent
+	})
+	if reader.statuses[replica.OK] != reader.sent || writer.statuses[replica.OK] != writer.sent {
+		t.Fatalf("the replies to the reads were %v, and to the writes %v", reader.statuses, writer.statuses)
+	}
+	if n := u.node(0); *n.queuedReads.Of(u.charter.Member(reader.id).Firm) != 0 {
+		t.Fatal("some reads still count as waiting")
+	}
+}
+
+func TestOnlyAFullInputIsServedBeforeTheSeal(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	fl, s := u.flooders()[0], u.shard(0)
+	for _, c := range []struct{ reads, left int }{{replica.MaxRequests - 1, replica.MaxRequests - 1}, {2, 0}, {1, 1}} {
+		fl.reads(u, c.reads)
+		if u.node(0).ServeFull(); len(s.calls) != c.left {
+			t.Fatalf("%d calls wait for the seal, not %d", len(s.calls), c.left)
+		}
+	}
+	u.await(promised, "all are answered", func() bool { return fl.statuses[replica.OK] == fl.sent })
+}
+
+func TestOnlyASteadyFlowOfCommitsHurriesAServer(t *testing.T) {
+	var r commitRate
+	for _, index := range []uint64{1 << 20, 1<<20 + 10, 0, 1 << 30} { // a restart, a blank opening and a snapshot
+		if r.note(index); r.perTick >= hurriedFrom {
+			t.Fatalf("a leap to %d hurries it", index)
+		}
+	}
+	for range time.Second / TickEvery {
+		r.note(r.index + 2*hurriedFrom)
+	}
+	if r.perTick < hurriedFrom {
+		t.Fatal("a second of writes does not hurry it")
+	}
+}

@@ -30,13 +30,14 @@ type shard struct {
 	reserved  int            // room in the log for calls that a follower has relayed
 	relaying  bool           // such calls are being logged
 	queued    bool           // the Node lists it as having some
-	proposals *proposalQueue // writes that wait for room, or nil
+	proposals *proposalQueue // calls that wait for room, or nil
 	relays    []relay        // as a follower
 
 	steering
 	opening opening
 	moving
 	churn        churn
+	commitRate   commitRate
 	snapshot     snapshot
 	historyFetch historyFetch
 	certificates certificates

@@ -101,14 +101,18 @@ const (
 const (
 	// The batch interval lies between these, by the machine's load.
 	shortestInterval, longestInterval = 500 * time.Microsecond, 12 * time.Millisecond
+	// A busy shard has it no longer than hurriedInterval, until it has been calm for longer than its writes are ever rationed.
+	hurriedInterval, hurriedFor = time.Millisecond, rationFor + time.Second
 	// calmFor is how long a server goes on batching after its last busy seal.
 	calmFor = 56 * time.Millisecond
 	// An unfinished audit gets, between two seals, a quarter of the time for which it has
 	// been unfinished, up to auditFirst. If two firms' streams wait that long, it also shuts out most requests.
 	auditFirst = 20 * time.Millisecond
+	// requestsTurn is how long requests are taken in before other servers' frames are looked at again.
+	requestsTurn = 2 * time.Millisecond
 )
 
-// maxProposalWait is well short of the time after which a client tries elsewhere. A write
+// maxProposalWait is well short of the time after which a client tries elsewhere. A call
 // that has waited so long in the proposal queue goes to the reference, to be refused.
 const maxProposalWait = 250 * time.Millisecond
 

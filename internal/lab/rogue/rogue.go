@@ -190,6 +190,9 @@ func (r *Rogue) Seal() (server.Batch, error) {
 	return batch, nil
 }
 
+// ServeFull implements server.Core. A rogue leaves everything to its Seal.
+func (*Rogue) ServeFull() {}
+
 // Audit implements server.Core.
 func (r *Rogue) Audit() (more bool) { return r.node.Audit() }
 
