@@ -13,6 +13,9 @@ import (
 // A bundle's content is the hash of the rest, and then a list of receipts. Each has its authenticator and
 // entry, and what its witnesses have said so far. The signatures were checked when they came, and are not again.
 
+// receiptBytes is more than most receipts take in a bundle.
+const receiptBytes = 704
+
 func appendBundle(b []byte, list []heldReceipt) []byte {
 	start, size := len(b), len(wire.Hash{})
 	b = wire.AppendList(append(b, make([]byte, size)...), list, (*heldReceipt).append)

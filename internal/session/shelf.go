@@ -191,7 +191,7 @@ func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 		}
 	}
 	s.Host.Go(func() func() {
-		err := s.Shelf.Put(b.Label, appendBundle(nil, copies))
+		err := s.Shelf.Put(b.Label, appendBundle(make([]byte, 0, len(copies)*receiptBytes), copies))
 		return func() {
 			var unwritten []*heldReceipt
 			for _, h := range list {
