@@ -47,7 +47,8 @@ type pastReplay struct {
 
 	answer    *frame.Backfill // until it is loaded
 	feed      runParser
-	items     []fed // the next few of the feed
+	parsed    []fed // the next few of the feed
+	items     []fed // those that are left
 	feedBytes int
 	end       *chain.Authenticator // that those lead up to
 
@@ -127,7 +128,8 @@ func (p *pastReplay) run(job *pastJob, third *pastReplay) {
 		case p.head.Position >= p.end.Position:
 			p.state = p.meetEnd()
 		case len(p.items) == 0:
-			if p.items, _ = p.feed.parse(nil, parsedBytes); len(p.items) == 0 {
+			p.parsed, _ = p.feed.parse(p.parsed[:0], parsedBytes)
+			if p.items = p.parsed; len(p.items) == 0 {
 				p.state = failed
 			}
 		case p.items[0].position != p.head.Position+1:
@@ -237,7 +239,7 @@ func (p *pastReplay) wantInline() pastState {
 	return needsFeed
 }
 
-func (p *pastReplay) dropFeed() { p.feed, p.items, p.feedBytes = runParser{}, nil, 0 }
+func (p *pastReplay) dropFeed() { p.feed, p.parsed, p.items, p.feedBytes = runParser{}, nil, nil, 0 }
 
 func (p *pastReplay) step(job *pastJob, in *replica.Input) (ok bool) {
 	if in.Kind == replica.KindOpen {
