@@ -210,6 +210,7 @@ func (a *audit) lengthen(r *run, s *stretch) (met bool) {
 	}
 	// Rows are found by their last position, and this one may end beyond the run's first row.
 	a.verified.storeUnder(r, r.first, s.from(from))
+	a.w.oldHashes.keep(r, from, hashesOf(s.links[from-s.first:r.first-s.first]), a.w.World.Now())
 	if r.first = from; met {
 		r.origin = joined
 		a.verified.commitThrough(r, r.committed, 0)

@@ -55,6 +55,8 @@ const (
 	saveEvery = 5 * time.Second
 	// linksFor is how long verified hashes stay in memory, for the reports that are to come.
 	linksFor = 4 * time.Second
+	// oldHashesFor is the same for hashes of older positions.
+	oldHashesFor = time.Minute
 	// replayFor is how long the replay of a server that has left the shard outlasts its last word.
 	replayFor = 30 * time.Second
 	// swapEvery is how often two witnesses compare the streams that have moved, and maxSwapWait

@@ -59,7 +59,8 @@ type run struct {
 	movedAt time.Duration // when last changed
 	// currentAt is when it last reached a signature that had just come. A segment can move it, and leave it far behind.
 	currentAt time.Duration
-	gap       gap // before it, while its origin is skipped
+	gap       gap         // before it, while its origin is skipped
+	spans     []*hashSpan // see oldHashes
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
 }
@@ -181,6 +182,7 @@ func (c *verifiedLog) remember(links []evidence.Link) {
 // extendEnded is extend for a run that is not the tip.
 func (c *verifiedLog) extendEnded(r *run, links []evidence.Link, to signature) {
 	c.store(r, &evidence.Trail{From: r.last.Head, Digests: digestsOf(links), To: to.authenticator()})
+	c.w.oldHashes.keep(r, r.last.Position+1, hashesOf(links), c.w.World.Now())
 	r.last, r.movedAt = to, c.w.World.Now()
 }
 
@@ -257,7 +259,8 @@ func (row *rowCache) holds(r *run, position uint64) bool {
 
 // atHand reports whether the hash at a position that a run covers is in memory.
 func (c *verifiedLog) atHand(r *run, position uint64) bool {
-	return position == r.last.Position || r == c.tip() && position > c.base || c.w.rows.holds(r, position)
+	_, kept := r.oldHash(position)
+	return kept || position == r.last.Position || r == c.tip() && position > c.base || c.w.rows.holds(r, position)
 }
 
 // rowCost and pieceCost are what reading a trail and each of its pieces costs beyond their hashes, in hashes.
@@ -306,6 +309,7 @@ func (c *verifiedLog) load(r *run, position uint64) (row *rowCache, cost int) {
 		head = head.Next(digest)
 		row.hashes = append(row.hashes, head.Hash)
 	}
+	c.w.oldHashes.keep(r, row.trail.From.Position, row.hashes, c.w.World.Now())
 	return row, rowCost + pieces*pieceCost + len(row.hashes)
 }
 
@@ -316,6 +320,9 @@ func (c *verifiedLog) hashAt(r *run, position uint64) (hash wire.Hash, cost int,
 		return r.last.Hash, 0, true
 	case r == c.tip() && position > c.base:
 		return c.hashes[position-c.base-1], 0, true
+	}
+	if hash, kept := r.oldHash(position); kept {
+		return hash, 0, true
 	}
 	row, cost := c.load(r, position)
 	if row == nil {

@@ -251,3 +251,27 @@ func TestDamagedRowsStopTheWitnessFromStarting(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldHashIsWorkedOutOnceForAllWhoAskAndNotKeptForEver(t *testing.T) {
+	b := newBench(t)
+	for range 8 {
+		links, end := b.write(maxUnstored)
+		b.verified.extend(links, signatureOf(&end), b.now)
+	}
+	b.commit()
+	b.boot(b.disk.Crash())
+	costOfAll := func() (total int) {
+		for position := b.verified.tip().first; position < uint64(len(b.heads)); position += 100 {
+			hash, cost, _ := b.verified.hashAt(b.verified.tip(), position)
+			if total += cost; hash != b.heads[position].Hash {
+				t.Fatalf("position %d has another hash", position)
+			}
+		}
+		return total
+	}
+	first, second := costOfAll(), costOfAll()
+	b.w.oldHashes.forget(b.now + 2*oldHashesFor)
+	if first == 0 || second > 0 || b.w.oldHashes.count > 0 || len(b.verified.tip().spans) > 0 {
+		t.Errorf("they cost %d and then %d, and %d are kept", first, second, b.w.oldHashes.count)
+	}
+}

@@ -53,14 +53,15 @@ func (m *Message) joins() bool { return m.Input != nil && m.Input.Message.Type.J
 // A Witness audits the logs of other servers.
 type Witness struct {
 	Config
-	shards   map[charter.Shard]*shard
-	audits   []*audit // in order of creation, so that a simulation repeats
-	firms    charter.PerFirm[quota]
-	lastFirm int // whose ready audits were replayed last
-	journal  journal
-	rows     rowCache
-	nextRun  uint32
-	parcels  uint64 // heard so far
+	shards    map[charter.Shard]*shard
+	audits    []*audit // in order of creation, so that a simulation repeats
+	firms     charter.PerFirm[quota]
+	lastFirm  int // whose ready audits were replayed last
+	journal   journal
+	rows      rowCache
+	oldHashes oldHashes
+	nextRun   uint32
+	parcels   uint64 // heard so far
 
 	challenges challenges
 	turns      turns
@@ -441,6 +442,7 @@ func (w *Witness) Tick() {
 	w.challengeAll(now)
 	w.swap(now)
 	w.trimJournal(now)
+	w.oldHashes.forget(now)
 }
 
 // Lag returns the age of the oldest thing that this server has yet to check as a resident
