@@ -258,7 +258,7 @@ func (a *audit) verify() {
 		switch {
 		case c.Position <= verified:
 			// One that the verified log lacks was skipped. Its message is late, and a client brings its receipt again.
-			a.verified.tip().currentAt = max(a.verified.tip().currentAt, c.at)
+			a.noteCurrent(c.at)
 			a.settle(new(a.inbox.pop()))
 		case !a.replay.reached(c.Position):
 			return
@@ -277,7 +277,7 @@ func (a *audit) verify() {
 func (a *audit) markVerified(to signature) {
 	now := a.w.World.Now()
 	a.verified.extend(a.replay.unverifiedThrough(to.Position), to, now)
-	a.verified.tip().currentAt = now
+	a.noteCurrent(now)
 	if to.Position >= a.replay.editionAt {
 		a.version = a.replay.replica.Edition().Version
 	}

@@ -368,7 +368,7 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 // backfillShare returns in how many parts of the time backfilling gets one. A job's time includes its waits for a
 // processor, so on a machine that is full it gets less still.
 func (w *Witness) backfillShare() float64 {
-	const roomyShare, fullShare = 1.5, 8
+	const roomyShare, fullShare = 1.5, 6
 	return roomyShare * math.Pow(fullShare/roomyShare, w.fullness())
 }
 

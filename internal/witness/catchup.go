@@ -143,6 +143,16 @@ func (a *audit) needsSegment() bool {
 	return wasAway && last.Position >= p.head.Position+frame.FarAway && !a.onlyPeer(a.w.World.Now())
 }
 
+// noteCurrent is told when a signature came that the verified log has now reached. Others may bring old ones
+// at any time, so a witness that has been away is not back until it is near the newest.
+func (a *audit) noteCurrent(at time.Duration) {
+	tip := a.verified.tip()
+	farFromNewest := a.inbox.first() != nil && a.inbox.last().Position >= tip.last.Position+frame.FarAway
+	if !farFromNewest || at-tip.currentAt <= awayAfter {
+		tip.currentAt = max(tip.currentAt, at)
+	}
+}
+
 // askForFeed asks for the part of the feed that the replay is stuck at, unless that may yet come by itself.
 func (a *audit) askForFeed(now, waited time.Duration) {
 	c, p, urgent := &a.catching, &a.replay, a.shard.waits()
