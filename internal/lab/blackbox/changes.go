@@ -107,6 +107,29 @@ func (u *union) waiver(*rand.Rand) {
 	sleep(4)
 }
 
+// twoLosses wipes two of the one shard's disks, once the third is known to have every write. The shard must
+// answer nothing and say that it needs an amendment, which must then bring every record back.
+func (u *union) twoLosses(*rand.Rand) {
+	sleep(8)
+	u.load.halt()
+	u.judgeConfirmations()
+	for _, step := range []func(string){func(s string) { u.fault("kill", s) }, u.wipe, func(s string) { u.fault("start", s) }} {
+		step("s1")
+		step("s2")
+	}
+	u.expect("a shard that has lost two disks says so", func() bool { return u.view(1).Ailing.Lost == 1 })
+	var answered []*call
+	for door := range u.doors {
+		c := &call{Door: door, Etcd: true, Kind: "get", Key: hotName(0, 0)}
+		if u.load.do(c, nil, 3*time.Second); c.answered() {
+			answered = append(answered, c)
+		}
+	}
+	u.verdict(answered == nil, "R14 a shard that has lost two disks answers nothing", "%v", answered)
+	u.amend("waive-grant 0 --accept-possible-loss")
+	u.expect("a waiver ends the wait", u.whole)
+}
+
 // upgrade switches to the program's newest rules, and then kills a server, and gives one a disk from before the switch.
 func (u *union) upgrade(r *rand.Rand) {
 	u.whileDown("s2", u.backUp, "copying a disk")

@@ -64,6 +64,7 @@ func local(wanted func(string) bool) {
 	all.Wait()
 
 	honest("farewell", "--servers 4 --shards 4", (*union).farewell)
+	honest("two-losses", "--servers 4 --shards 1", (*union).twoLosses)
 	honest("firms", "--servers 4 --shards 8", (*union).firms)
 	honest("kept", "--servers 4 --shards 4", (*union).keptReceipts)
 	for name, play := range map[string]func(string){"transfer": transfer, "restore": restore} {
