@@ -27,7 +27,7 @@ is excused only if it came between a rogue's order and its exposure, the evidenc
 and the key's history needs it. A rogue gets one, unless its lie is a replay or a mutation. The answer then counts as not given, and the rest
 of the key is held to P1, P2 and R3. A leader that skips its round lies in every read, so those are instead moved back in time.
 
-**Three waves.** The first scenarios run as they always did, all at once. Newer ones follow, so as not to change what the first are up against.
+**Waves.** The first scenarios run as they always did, all at once. Newer ones follow, so as not to change what the first are up against.
 
 ## Can it fail?
 
@@ -125,7 +125,7 @@ A second reader, who wrote neither the store nor the checker, listed its lenienc
 ## 2027-01-05: the second design
 
 All above is of the first design. Someone who wrote none of the second ran `bin/blackbox local`, whole, on 14 cores of a busy 32-core AMD EPYC
-virtual machine. No run saw a lost write, a wrong answer or a framed server. The check on eight machines has not been repeated.
+virtual machine. No run saw a lost write, a wrong answer or a framed server.
 
 | Commit | Verdicts |
 |---|---|
@@ -144,11 +144,7 @@ record is judged, and the same limits then apply. Every honest stream's receipt 
 **One thing is newly allowed:** `zombie` goes on answering from a process that it has displaced at one witness, which can never confirm those answers.
 About 400 of the rogue's own receipts are given up, with no proof and no admission, though no write is lost. The threat model now lists that limit.
 
-`ledgerwatch-lab chaos`, which does call `Confirm`, passed seeds 1 to 3 at 5a0e225. To prepare the eight machines:
-
-    bin/blackbox prepare -dir U -hosts A,B,C,D,E,F,G,H -port 7000 -outside    # then copy U to them, and to a ninth
-    bin/blackbox host -dir U -out DIR -host A                                 # on each of the eight
-    bin/blackbox watch -dir U -out DIR                                        # on the ninth, in the same second
+`ledgerwatch-lab chaos`, which does call `Confirm`, passed seeds 1 to 3 at 5a0e225.
 
 ## The second design on eight machines
 
@@ -167,3 +163,62 @@ Three things passed that deserve a look:
 - Seven times an honest server ignored an honest peer, on one shard, for 10 s. We have not traced why.
 
 A second run, at a0675fd, also passed all 84 verdicts, over 2,503,562 calls. Each act had recovered within 6.4 s. Lost disks cost 5,541 receipts, and a peer was ignored five times.
+
+## Two failures that came and went
+
+A later check, whose records are lost, saw one liar that was only suspected, and one history that was not served. Neither said why. We made the
+checker print the gateway's answer, and repeated the likely scenarios with new seeds, many at once on eight cores, at 2c39427:
+
+| Scenario | Runs | Failed |
+|---|---|---|
+| `twin`, alone and with an accomplice; `fork-client`; `end-terms`; `zombie` | 25 to 27 each | None. We had guessed `twin` |
+| `lie-then-silent` | 27 | 1: suspected, and never proven |
+| `censor` | 24 | 4: a history was refused. 2: receipts waited for over 40 s |
+| `invented-snapshot` | 48 | 47: one to three receipts were given up |
+
+**A lie that came too late was never shown to anyone.** A client hands a false reply to the witnesses at once, but only if its call is still waiting. Otherwise the reply
+goes with the reports, and a witness that is stuck was shown only the last reply and the accepted ones. The proof needs the false entry itself. So a lie that came after its
+caller had given up, and was not the last in its batch, went unproven once its server fell silent. That broke P3. We did not catch it in the act again, in 276 runs. But with the immediate hand-over
+taken out, 2 of 63 runs failed in the same way, both with the lie first of two replies. Now a client also shows the replies that it did not accept (9435290), and the same build failed none of 188.
+
+**A call waited out its time at a leader that had been replaced.** It had nothing to do with histories, which are just the only calls that the checker does not repeat. A call's attempts waited
+0.7, 1.4, 2.8 and 5.6 s. Followers replace a leader that gives no receipts after about 7 s, but the fourth attempt sat at that leader until 10.5 s, and a gateway gives up at 10.
+Now a long wait takes at most half of the time that is left. None of 47 runs failed after that, and after the second change below.
+
+## Three checks that were replaced
+
+Each demanded what [the threat model](../docs/threat-model.md#every-limit) lists as a limit. No time limit, load or seed changed.
+
+1. `invented-snapshot` displaces its own process, whose last reads can then never be confirmed. The rogue's receipts may now be given up, but of one stream only, and no more than that shard answered in the
+   second after the order. Every write must still be read back.
+2. `censor` is ignored by its peers for 40 s and more, and confirms nothing meanwhile. Like `end-terms`, it is now evicted before receipts are judged, which excuses none of them. Seats, histories and the export are judged both before and after.
+3. `farewell` failed when it was new: a leader was rolled back while a witness was down, and 1,690 receipts were given up, with an admission for only the last of its streams. The store now confirms the writes among those
+   from its history (640abf0). The rest may be given up, for that one server and that one witness.
+
+## What the check gained
+
+New scenarios: `farewell`, `kept` (a gateway that keeps receipts is killed six times), `restore`, `transfer` (an export under load, `--since`, a damaged and an interrupted import), `firms` and `two-losses`.
+`kept` at first failed by two mistakes of its own: it did not escape a key in a path, and looked for the wrong word in the verifier's text.
+
+**A power cut took the logs.** On several machines the members' logs were on the union's disk, and nobody syncs a log. Where a power cut really drops unsynced writes, a host's verdicts on panics and on receipts given up
+were therefore of the last minute only. The logs now go beside the record.
+
+Still lenient: a host counts its verdicts anew after each power cut, so read its whole output, and not its last line.
+No scenario has rival moves, expiring history, programs of two versions, a memory limit or a stranger at a server's port.
+
+## The second design on two-core machines
+
+Eight two-core AMD EPYC virtual machines, and one of four cores for the load, with the timetable unchanged.
+
+| Commit | Build | Acts that ended before the union had recovered, of 18 |
+|---|---|---|
+| 0b488bd | As it was | **4**. The other 80 verdicts passed |
+| b97b292 | With a log line a second for each recovering shard; stopped after the verdict on P2 | **5** |
+| 63094cc | The same, with the two mends above and profiles; stopped after the last act | **8**, and one host's lab twice took over a minute to start |
+
+No run that was judged had a wrong answer or a lost write, and every liar was exposed within 14 s. We first blamed timers, since the servers used only 0.3 of a core each. But that was all that there was:
+the machines' virtual network and their hosts took about a third of the two cores, and the gateway a tenth. The logs show where the time goes.
+
+- After a restart, a server builds and replays two whole segments for each seat, and replays two more. On the slowest machine one took 20 s to arrive, and its shard waited 26 s for join grants.
+- A replica with no records verifies each step of joining by a new segment, at about a second each. Then comes the snapshot, and then 4 s of history, in asks of 1,024 versions, one at a time.
+- Each liar's seats go to the servers that are left, so the last acts find up to 14 seats on a server that began with 8.
