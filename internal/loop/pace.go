@@ -16,6 +16,10 @@ const (
 	// The load is read this often, and each reading has this weight. A longer interval
 	// lowers the load in turn, so with much more weight the two would swing.
 	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
+	// A surge that meets short intervals builds a backlog until it is noticed. So under shortCrowding, the load is
+	// read more often, with less weight each time. A reading that is surgeCrowding above the rest has more.
+	watchLoadEvery, shortCrowding = 50 * time.Millisecond, 0.5
+	surgeCrowding, surgeWeight    = 1, 0.5
 	// Under this much crowding there is no interval at all. Each frame is handled as it
 	// comes, and a batch is whatever came during the last sync.
 	leastCrowding = 0.05
@@ -32,19 +36,27 @@ type Pace struct {
 
 // Measure reads the load, unless it has just done so. Interval and Load go by its readings.
 func (p *Pace) Measure(now time.Duration) {
-	if now-p.readAt >= readLoadEvery {
-		p.readAt = now
-		p.note(p.meter.Read())
+	if p.due(now) {
+		p.note(now, p.meter.Read())
 	}
+}
+
+func (p *Pace) due(now time.Duration) bool {
+	return now-p.readAt >= readLoadEvery || now-p.readAt >= watchLoadEvery && p.crowding < shortCrowding
 }
 
 // Load returns how full the processors have lately been, from 0 to 1.
 func (p *Pace) Load() float64 { return p.share }
 
 // note saves up no credit for a roomy past, so that a surge is followed at once.
-func (p *Pace) note(load tuning.Load) {
-	p.share += readingWeight * (load.Share - p.share)
-	p.crowding = max(0, p.crowding+readingWeight*(load.Crowding()-p.crowding))
+func (p *Pace) note(now time.Duration, load tuning.Load) {
+	weight := readingWeight * min(1, float64(now-p.readAt)/float64(readLoadEvery))
+	if load.Crowding() > p.crowding+surgeCrowding {
+		weight = surgeWeight
+	}
+	p.readAt = now
+	p.share += weight * (load.Share - p.share)
+	p.crowding = max(0, p.crowding+weight*(load.Crowding()-p.crowding))
 }
 
 // Interval returns the batch interval that suits the machine, which may be 0. It grows by the same

@@ -9,7 +9,7 @@ import (
 
 // The machine here has some work that no batching saves, and some for each batch.
 func TestThePaceSettlesWithoutSwinging(t *testing.T) {
-	p := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}
+	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
 	for _, c := range []struct {
 		work, batchMillis float64
 		least, most       time.Duration
@@ -19,11 +19,31 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 		{0.9, 1, 10 * time.Millisecond, 10 * time.Millisecond},
 		{0.1, 0.2, 0, 0},
 	} {
-		for reading := range 30 {
-			p.note(tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())), Processors: 32})
-			if got := p.Interval(); reading >= 10 && (got < c.least || got > c.most) {
-				t.Fatalf("%+v: the interval is %v after %d readings", c, got, reading)
+		for began := now; now < began+6*time.Second; now += time.Millisecond {
+			if p.due(now) {
+				p.note(now, tuning.Load{Share: min(1, c.work+c.batchMillis/(1000*max(p.Interval(), p.Shortest).Seconds())), Processors: 32})
+			}
+			if got := p.Interval(); now >= began+2*time.Second && (got < c.least || got > c.most) {
+				t.Fatalf("%+v: the interval is %v after %v", c, got, now-began)
 			}
 		}
+	}
+}
+
+func TestThePaceFollowsASurgeAtOnceAndSoonForgetsABurst(t *testing.T) {
+	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
+	run := func(share float64, lasts time.Duration) {
+		for end := now + lasts; now < end; {
+			if now += time.Millisecond; p.due(now) {
+				p.note(now, tuning.Load{Share: share, Processors: 32})
+			}
+		}
+	}
+	run(0.2, time.Minute)
+	if run(1, 50*time.Millisecond); p.Interval() < 5*time.Millisecond {
+		t.Errorf("50 ms into a surge, the interval is %v", p.Interval())
+	}
+	if run(0.2, 300*time.Millisecond); p.Interval() != 0 {
+		t.Errorf("300 ms after a burst, the interval is %v", p.Interval())
 	}
 }
