@@ -17,7 +17,8 @@ const (
 	// lowers the load in turn, so with much more weight the two would swing.
 	readLoadEvery, readingWeight = 200 * time.Millisecond, 0.25
 	// A surge that meets short intervals builds a backlog until it is noticed. So under shortCrowding, the load is
-	// read more often, with less weight each time. A reading that is surgeCrowding above the rest has more.
+	// read more often, with less weight each time. A reading is high if it is surgeCrowding above the rest.
+	// One such may be a collector's burst, but from the second in a row they have surgeWeight.
 	watchLoadEvery, shortCrowding = 50 * time.Millisecond, 0.5
 	surgeCrowding, surgeWeight    = 1, 0.5
 	// Under this much crowding there is no interval at all. Each frame is handled as it
@@ -32,6 +33,7 @@ type Pace struct {
 	meter           tuning.LoadMeter
 	readAt          time.Duration
 	share, crowding float64 // of the load, smoothed
+	high            int     // readings in a row
 }
 
 // Measure reads the load, unless it has just done so. Interval and Load go by its readings.
@@ -51,7 +53,10 @@ func (p *Pace) Load() float64 { return p.share }
 // note saves up no credit for a roomy past, so that a surge is followed at once.
 func (p *Pace) note(now time.Duration, load tuning.Load) {
 	weight := readingWeight * min(1, float64(now-p.readAt)/float64(readLoadEvery))
-	if load.Crowding() > p.crowding+surgeCrowding {
+	if p.high++; load.Crowding() <= p.crowding+surgeCrowding {
+		p.high = 0
+	}
+	if p.high > 1 {
 		weight = surgeWeight
 	}
 	p.readAt = now

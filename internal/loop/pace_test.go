@@ -30,7 +30,7 @@ func TestThePaceSettlesWithoutSwinging(t *testing.T) {
 	}
 }
 
-func TestThePaceFollowsASurgeAtOnceAndSoonForgetsABurst(t *testing.T) {
+func TestThePaceFollowsASurgeAtOnceButNotABurst(t *testing.T) {
 	p, now := Pace{Shortest: time.Millisecond, Longest: 10 * time.Millisecond}, time.Duration(0)
 	run := func(share float64, lasts time.Duration) {
 		for end := now + lasts; now < end; {
@@ -40,10 +40,11 @@ func TestThePaceFollowsASurgeAtOnceAndSoonForgetsABurst(t *testing.T) {
 		}
 	}
 	run(0.2, time.Minute)
-	if run(1, 50*time.Millisecond); p.Interval() < 5*time.Millisecond {
-		t.Errorf("50 ms into a surge, the interval is %v", p.Interval())
+	if run(1, 50*time.Millisecond); p.Interval() > 2*time.Millisecond {
+		t.Errorf("after a burst of 50 ms, the interval is %v", p.Interval())
 	}
-	if run(0.2, 300*time.Millisecond); p.Interval() != 0 {
-		t.Errorf("300 ms after a burst, the interval is %v", p.Interval())
+	run(0.2, time.Second)
+	if run(1, 100*time.Millisecond); p.Interval() < 5*time.Millisecond {
+		t.Errorf("100 ms into a surge, the interval is %v", p.Interval())
 	}
 }
