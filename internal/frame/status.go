@@ -20,6 +20,7 @@ type Ping struct {
 	Leaving     bool   // it is about to stop
 	Active      bool   // it has work, and will go on pinging often
 	Recovering  bool   // it is catching up with some shard, and had better be given no more to lead
+	Full        bool   // its machine has no processors to spare
 	Charter     uint64 // the digest of the amendments and moves that it knows
 }
 
@@ -31,13 +32,13 @@ func (*Ping) kind() kind { return kindPing }
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.Leaving), f.Active), f.Recovering)
-	return wire.AppendUint(b, f.Charter)
+	return wire.AppendUint(wire.AppendBool(b, f.Full), f.Charter)
 }
 
 func (f *Ping) read(r *wire.Reader, _ *coder) {
 	r.Fill(f.Incarnation[:])
 	f.Hears, f.Behind, f.Leaving, f.Active, f.Recovering = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
-	f.Charter = r.Uint()
+	f.Full, f.Charter = r.Bool(), r.Uint()
 }
 
 // A StatusAsk asks a server for its Status.

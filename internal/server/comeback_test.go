@@ -142,13 +142,26 @@ func TestWitnessSkipsAlthoughItWasStuckWhenItWasCutOff(t *testing.T) {
 	}
 }
 
-// The answers are lost at first, so that no shard's turn ends early.
 func TestShardsThatAreFarBehindCatchUpAFewAtATime(t *testing.T) {
 	t.Parallel()
-	const turns = 4
+	expectTurns(t, 4, nil)
+}
+
+func TestShardsCatchUpOneAtATimeFromPeersWhoseMachinesAreFull(t *testing.T) {
+	t.Parallel()
+	expectTurns(t, 1, func() float64 { return 1 })
+}
+
+// The answers are lost at first, so that no shard's turn ends early.
+func expectTurns(t *testing.T, turns int, peersLoad func() float64) {
 	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards = 16 })
 	u.put(theKey, truth)
 	away := u.node(2)
+	for _, n := range u.nodes {
+		if n != away {
+			n.witness.Load = peersLoad
+		}
+	}
 	u.cutOff(2)
 	for range 8 {
 		for _, s := range away.shards {

@@ -51,6 +51,9 @@ func (s *shard) fetchHistory(now time.Duration) {
 	if from.Revision == 0 || b.asked != nil || now < n.history.fetchAt {
 		return
 	}
+	if now-b.beganAt < historyYieldsFor && n.witness.TakesTurns() {
+		return
+	}
 	for i := range s.peers {
 		peer := &s.peers[i]
 		if hasHadLeast := b.asked == nil || peer.supplier.spent < b.asked.supplier.spent; hasHadLeast && peer.server.usable() && now >= peer.supplier.askAt {

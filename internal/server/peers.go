@@ -25,7 +25,7 @@ type peerServer struct {
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
-	recovering bool // by its own word
+	recovering, full bool // by its own word
 
 	complaints
 	pulse pulse
@@ -63,6 +63,7 @@ func (n *Node) forgetPeers(now time.Duration) {
 }
 
 func (n *Node) reaches(id charter.ID) bool { return n.byPeer[id] != nil && n.byPeer[id].usable() }
+func (n *Node) isFull(id charter.ID) bool  { return n.reaches(id) && n.byPeer[id].full }
 func (n *Node) trusts(id charter.ID) bool  { return n.disputes.State(id) == dispute.Trusted }
 
 // absent reports whether the peer has been unheard for so long that its seats should move.
@@ -152,7 +153,7 @@ func (n *Node) ping(now time.Duration) {
 			p.pingAt = now + every - TickEvery/2
 			n.send(p.address(), &frame.Ping{
 				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now) && !recovering, Leaving: n.leaving(),
-				Active: active, Recovering: recovering, Charter: n.charter().Digest(),
+				Active: active, Recovering: recovering, Full: n.witness.Full(), Charter: n.charter().Digest(),
 			})
 		}
 	}
@@ -187,7 +188,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	}
 	p.pulse.note(now-p.heardAt, ping.Active)
 	p.heardAt, p.incarnation, p.behind, p.leaving, p.recovering = now, ping.Incarnation, ping.Behind, ping.Leaving, ping.Recovering
-	if !ping.Hears {
+	if p.full = ping.Full; !ping.Hears {
 		p.upSince = 0
 	} else if p.upSince == 0 {
 		p.upSince = now

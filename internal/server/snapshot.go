@@ -99,9 +99,11 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		return
 	}
 	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
-	// replica behind by withholding them, which looks like a long refill.
+	// replica behind by withholding them, which looks like a long refill. It also spares a leader whose machine is full.
 	sender := s.peerAt(v.Offer.Seat)
-	if third := s.third(sender); f.stalls%2 == 1 && third.server.usable() {
+	third := s.third(sender)
+	sparesLeader := f.stalls == 0 && sender.server.full && !third.server.full
+	if (sparesLeader || f.stalls%2 == 1) && third.server.usable() {
 		sender = third
 	}
 	if m := v.Offer.Message; n.aim(f, s.id, sender.server.id, m.Index, m.Root) && n.pull(f, s.id, now) {

@@ -126,6 +126,9 @@ const (
 	resumeWithin = 10 * time.Minute
 )
 
+// historyYieldsFor is the longest that a shard's versions wait for other shards to catch up: history.go.
+const historyYieldsFor = time.Minute
+
 // A peer that had no versions to give is asked again after between these times: history.go.
 const minVersionsPause, maxVersionsPause = 500 * time.Millisecond, 15 * time.Second
 

@@ -13,6 +13,9 @@ import (
 // spoils those before it. If all shards shared the processors, all steps would come late, and be made again, for
 // ever. So the shards take turns, a few at a time. One that waits asks for nothing, keeps no feed and times nobody.
 //
+// The peers do most of the work of a turn, and have callers to serve meanwhile. So while either's machine is full, a
+// shard begins only when no other has a turn.
+//
 // A shard that cannot serve without this replica does not wait.
 
 // How many shards have a turn at once, on a machine with room and on a full one.
@@ -68,8 +71,15 @@ func (w *Witness) giveTurns(now time.Duration) {
 	places := roomyTurns - int(w.fullness()*(roomyTurns-fullTurns)+0.5)
 	for len(all.waiting) > 0 && len(all.holding) < places {
 		s := all.waiting[0]
+		if len(all.holding) > 0 && w.hasFullPeer(s) {
+			return
+		}
 		s.turnEnds, all.holding, all.waiting = now+longestTurn, append(all.holding, s), all.waiting[1:]
 	}
+}
+
+func (w *Witness) hasFullPeer(s *shard) bool {
+	return w.PeerFull != nil && slices.ContainsFunc(s.peers[:], func(a *audit) bool { return a != nil && w.PeerFull(a.server) })
 }
 
 // caughtUp reports whether the shard's turn has done what it is for. Between two steps nothing is
@@ -87,6 +97,12 @@ func (s *shard) caughtUp(now time.Duration) bool {
 
 // busy reports whether any shard is catching up. All that no shard waits for is put off meanwhile.
 func (t *turns) busy() bool { return len(t.holding)+len(t.waiting) > 0 }
+
+// TakesTurns reports whether any shard is waiting for its turn to catch up.
+func (w *Witness) TakesTurns() bool { return len(w.turns.waiting) > 0 }
+
+// Full reports whether this server's machine has no processors to spare.
+func (w *Witness) Full() bool { return w.fullness() == 1 }
 
 // fullness returns 0 while the machine has processors to spare, and rises to 1 as they run out.
 func (w *Witness) fullness() float64 {

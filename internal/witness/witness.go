@@ -33,6 +33,8 @@ type Config struct {
 	Fail func(error)
 	// Load, if set, returns how full the machine's processors are, from 0 to 1.
 	Load func() float64
+	// PeerFull, if set, reports whether a server that shares a shard says that its machine is full.
+	PeerFull func(charter.ID) bool
 	// QueueBytes bounds the feeds and messages that wait, of all firms together. With 0 each firm has the most that it can use.
 	QueueBytes int
 }
