@@ -62,7 +62,7 @@ func (s *Session) reroute() {
 		q.witness, q.later = s.witnessOf(q), postponed{}
 		q.witness.queues = append(q.witness.queues, q)
 		for _, h := range q.held {
-			h.found[q.which] = false
+			h.by[q.which].state = unchecked
 		}
 	}
 	// A firm that has changed seats must not count twice.

@@ -35,7 +35,7 @@ func (q *queue) uncheckedSince() time.Duration {
 func (q *queue) noteUnchecked(now time.Duration) {
 	q.later.since = now
 	for _, h := range q.held {
-		if !h.found[q.which] {
+		if !h.foundBy(q.which) {
 			q.later.since = min(q.later.since, h.at)
 		}
 	}
@@ -62,7 +62,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	for _, h := range q.held {
 		switch {
 		case now-h.at < reportAfter:
-		case h.rechecked[q.which]:
+		case h.by[q.which].rechecked:
 			list = append(list, []*heldReceipt{h})
 		case !later.draining:
 			due = append(due, h)
@@ -71,7 +71,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 			h.prolongTurn(now)
 		case now-h.at <= freshFor:
 			due = append(due, h)
-		case !h.found[q.which] || h.position > later.Through: // or else it cannot be confirmed before the span is done
+		case !h.foundBy(q.which) || h.position > later.Through: // or else it cannot be confirmed before the span is done
 			old = append(old, h)
 		}
 	}

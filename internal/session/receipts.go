@@ -61,21 +61,35 @@ type heldReceipt struct {
 	position    uint64
 	hash        wire.Hash
 	entry       []byte
-	left        int        // witnesses
-	confirmedBy charter.ID // the first of them
-	accepted    bool       // the client acted on it
-	counted     bool       // among its firm's unaccepted ones
-	missed      bool       // it has been counted as given up
-	refuted     bool       // a witness that was shown the reply has not found it
-	compared    [2]bool    // by witness, while its verdicts are being taken in
-	rechecked   [2]bool    // by witness: it is shown the reply itself, as it cannot find it on the stream
-	found       [2]bool    // by witness: it is on the verified stream
-	unconfirmed [2]uint8   // verdicts, by witness
+	left        int           // witnesses
+	confirmedBy charter.ID    // the first of them
+	accepted    bool          // the client acted on it
+	counted     bool          // among its firm's unaccepted ones
+	missed      bool          // it has been counted as given up
+	refuted     bool          // a witness that was shown the reply has not found it
+	by          [2]comparison // of each witness
 
 	shelveAt time.Duration // when it has had its time in memory
 	shelved  bool          // it is in no queue, and a bundle stands for it
 	awaits   [2]bool       // by witness, once it is shelved: it was in that queue
 }
+
+// A comparison is how far one witness has come with a receipt.
+type comparison struct {
+	state       comparisonState
+	rechecked   bool  // the witness is shown the reply itself, as it cannot find it on the stream
+	unconfirmed uint8 // verdicts so far
+}
+
+type comparisonState byte
+
+const (
+	unchecked comparisonState = iota
+	found                     // on the verified stream
+	compared                  // and needs no more, so it leaves the queue once all of the verdicts are taken in
+)
+
+func (h *heldReceipt) foundBy(which int) bool { return h.by[which].state != unchecked }
 
 // mayBeLookedUp reports whether a witness's history of the key may stand in for the stream. That shows for certain
 // whether a write changed the key. But it cannot show that any other result was recent, so two firms could

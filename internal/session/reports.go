@@ -96,7 +96,7 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 }
 
 func (q *queue) sightingOf(chunk []*heldReceipt, salt uint64) frame.Sighting {
-	if chunk[0].rechecked[q.which] {
+	if chunk[0].by[q.which].rechecked {
 		return frame.Sighting{Stream: q.sighted.stream, Reply: chunk[0].entry}
 	}
 	positions, hashes := make([]uint64, len(chunk)), make([]wire.Hash, len(chunk))
@@ -157,12 +157,13 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			sent.queue.later.Span, sent.queue.later.draining = span, true
 		case frame.Confirmed, frame.Found:
 			for _, h := range sent.held {
-				if readBack := h.parcel.bundle != nil; readBack && !h.found[sent.queue.which] {
+				c := &h.by[sent.queue.which]
+				if readBack := h.parcel.bundle != nil; readBack && c.state == unchecked {
 					h.shelveAt = v.judgedAt // if it is not confirmed now it will not be for a while, so its turn is over
 				}
-				h.found[sent.queue.which] = true
+				c.state = max(c.state, found)
 				if f.Verdicts[i] == frame.Confirmed || !h.accepted {
-					h.compared[sent.queue.which], settled[sent.queue] = true, true
+					c.state, settled[sent.queue] = compared, true
 				}
 			}
 		case frame.Ahead:
@@ -214,7 +215,7 @@ func (sent *sentSighting) appendUnaccepted(show []*heldReceipt) []*heldReceipt {
 
 func (sent *sentSighting) appendDue(show []*heldReceipt, accepted bool, most int) []*heldReceipt {
 	for _, h := range sent.held {
-		count := &h.unconfirmed[sent.queue.which]
+		count := &h.by[sent.queue.which].unconfirmed
 		if h.accepted != accepted {
 			continue
 		}
@@ -231,11 +232,12 @@ func (sent *sentSighting) appendDue(show []*heldReceipt, accepted bool, most int
 // strikeCompared takes out of a queue what its witness has confirmed.
 func (s *Session) strikeCompared(q *queue) {
 	s.strike(q, func(h *heldReceipt) bool {
-		compared := h.compared[q.which]
-		if compared {
-			h.confirmedBy, h.compared[q.which] = q.witness.id, false
+		c := &h.by[q.which]
+		if c.state != compared {
+			return false
 		}
-		return compared
+		h.confirmedBy, c.state = q.witness.id, found
+		return true
 	})
 }
 
@@ -244,12 +246,12 @@ func (s *Session) strikeCompared(q *queue) {
 // the server show its log, or admit that it has lost it.
 func (s *Session) giveUpSpan(q *queue, span frame.Span) (last []*heldReceipt) {
 	missed := s.miss(q, func(h *heldReceipt) bool {
-		if !span.Holds(h.position) || h.rechecked[q.which] {
+		if !span.Holds(h.position) || h.by[q.which].rechecked {
 			return false
 		}
 		last = append(last[:0], h)
-		h.rechecked[q.which] = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster)
-		return !h.rechecked[q.which]
+		h.by[q.which].rechecked = h.mayBeLookedUp(q.sighted.stream.Shard, span.Roster)
+		return !h.by[q.which].rechecked
 	})
 	s.mourn(q, missed, "a witness says that receipts are for history which is released or lost; read those keys again", "witness", s.name(q.witness))
 	return last

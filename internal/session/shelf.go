@@ -214,7 +214,7 @@ func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 func (s *Session) awaitsCheck(h *heldReceipt, witness *server) bool {
 	stream := h.parcel.seal.Stream(h.point)
 	for which, q := range &s.sighted(stream).queues {
-		if q.witness == witness && h.awaits[which] && !h.found[which] {
+		if q.witness == witness && h.awaits[which] && !h.foundBy(which) {
 			return s.disputes.State(stream.Server) == dispute.Trusted
 		}
 	}
@@ -312,7 +312,7 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 	var touched []*queue
 	for _, h := range list {
 		sighted := s.sighted(h.parcel.seal.Stream(h.point))
-		h.shelved, h.compared = false, [2]bool{}
+		h.shelved, h.by[0].state, h.by[1].state = false, min(h.by[0].state, found), min(h.by[1].state, found)
 		s.ledger.count++
 		for which, awaits := range h.awaits {
 			if !awaits {
@@ -320,7 +320,7 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 			}
 			q := &sighted.queues[which]
 			if h.confirmedBy != 0 && s.sameFirm(h.confirmedBy, s.witnessOf(q).id) { // see reroute
-				q, h.found = &sighted.queues[1-which], [2]bool{}
+				q, h.by[0].state, h.by[1].state = &sighted.queues[1-which], unchecked, unchecked
 			}
 			if !slices.Contains(touched, q) {
 				touched = append(touched, q)
