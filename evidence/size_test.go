@@ -127,9 +127,9 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 	// commit acknowledges the whole log, and then every result that the leader has asked about.
 	commit := func() {
 		for _, e := range h.Take(func(e replicatest.Envelope) bool { return e.Message.Seat == 1 && e.Message.Results != wire.Hash{} }) {
-			say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: e.Message.Results})
+			say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.End().Index, LogHash: s.End().Hash, Results: e.Message.Results})
 		}
-		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
+		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.End().Index, LogHash: s.End().Hash, Results: wire.Hash{1}})
 	}
 	offer := replica.Message{Type: replica.Offer, Term: far, LogTerm: far, Index: far, Root: root, Table: []byte{0, 0}}
 	if g.heavy {
@@ -176,7 +176,7 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 	if g.resigns {
 		say(replica.Message{Type: replica.RoundAck, Term: far + 2})
 	} else {
-		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.View().Last, Results: wire.Hash{1}})
+		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: s.End().Index, LogHash: s.End().Hash, Results: wire.Hash{1}})
 	}
 	s.LogEvent(replica.Checkpoint, 0)
 	return s.Log, first, fits - 1

@@ -26,6 +26,15 @@ So the two ends of the range have different causes. A busy server's parcels are 
 
 Side by side at 11,000 a second, `commitment_ratio` went from 0.365 to 0.283, and `audit_ratio` from 0.0465 to 0.0447. [performance.md](../docs/performance.md#d-audit-traffic) has the full runs.
 
+## A saving that was wrong
+
+An acknowledgement that repeated a root of results left out the hash of the log, since a follower gives one only if the two logs agree. But they agree on the branch that the
+follower sees. A rogue that has forked can log the same acknowledgement on its other branch, and commit there whatever it likes. It then hands that to the other follower as a snapshot,
+in place of a confirmed write (`TestAcknowledgementOfOneBranchCommitsNothingOnAnother`). The model never showed this, as its acknowledgements always repeat the log.
+
+Every acknowledgement now names its log, for 32 bytes, and a leader counts none that names another. Counting one only if its root is that of a pending batch would cost nothing, and would not
+do: two logs that differ in another key give the same results.
+
 ## Not built
 
 | Option | Why not |

@@ -102,8 +102,7 @@ type Message struct {
 	Answers uint64
 
 	Term, Index, LogTerm, Commit, Hint uint64 // as in Raft
-	// LogHash is the running hash of the sender's Raft log at Index. An acknowledgement
-	// with Results needs none, since it is given only if the two logs agree.
+	// LogHash is the running hash of the sender's Raft log at Index.
 	LogHash wire.Hash
 	// Results is zero, or the Merkle root of some results that the leader has worked out
 	// (results.go). A Round or an Append brings it, and the acknowledgement repeats it.

@@ -109,7 +109,7 @@ func (r *Replica) appended(from Seat, m *Message) {
 // acknowledge completes an acknowledgement of the log up to ack.Index, and counts that for
 // the floor of the leader's seat.
 func (r *Replica) acknowledge(leader Seat, ack *Message, results wire.Hash) {
-	if ack.Results = results; results == (wire.Hash{}) && r.log.reaches(ack.Index) {
+	if ack.Results = results; r.log.reaches(ack.Index) {
 		ack.LogHash = r.log.pointAt(ack.Index).Hash
 	}
 	// Only an entry of the leader's own term commits by being acknowledged. An older
@@ -233,8 +233,10 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 	case m.Rejected, m.Heartbeat:
 		r.stepRaft(from, m)
 		r.drain(nil)
-	case m.Type == AppendAck && !endorses && r.log.differs(m.point()):
-		// The follower has committed another log, so it holds none of this one.
+	case (m.Type == AppendAck || endorses) && r.log.differs(m.point()):
+		// The follower has committed another log, or it has answered another branch of a fork, which has
+		// this stream's name too. A rogue must not be able to commit by that what no other replica holds.
+		endorses = false
 	case m.Type == AppendAck || endorses && m.Index > p.match:
 		p.match = max(p.match, m.Index)
 		r.quiet = true

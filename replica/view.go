@@ -73,6 +73,9 @@ func (r *Replica) Root() wire.Hash { return r.root }
 // Committed returns the point at the commit index.
 func (r *Replica) Committed() Point { return r.log.pointAt(r.commit) }
 
+// End returns the point at which the log ends.
+func (r *Replica) End() Point { return r.log.pointAt(r.log.lastIndex()) }
+
 // Leader returns the seat that the replica follows, which is its own if it leads, or NoSeat.
 func (r *Replica) Leader() Seat { return r.lead }
 
