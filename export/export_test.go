@@ -307,3 +307,54 @@ func TestHeadsInAnyOrderMakeNoFalseExport(t *testing.T) {
 		t.Fatal("no export was completed")
 	}
 }
+
+// After a restore or a fork, a shard can go on from the same newest version, at revisions that the first root had
+// passed. Those versions would come as changes, and again as records, and a key could have two newest.
+func TestAnExportDoesNotSpanAShardThatWentBack(t *testing.T) {
+	var before, after *exporttest.Union
+	for _, u := range []**exporttest.Union{&before, &after} {
+		*u = exporttest.New(t, replicatest.NewUnion("Exports", 1))
+		(*u).Put("kept", "v")
+	}
+	pass := func(u *exporttest.Union) {
+		for range replica.RootEvery {
+			u.Delete("absent")
+		}
+	}
+	pass(before)
+	after.Put("k", "replaced")
+	pass(after)
+
+	header := new(export.Header)
+	s := export.NewSection(header, 0)
+	blocks := []export.Block{{Kind: export.KindHeader, Body: header.Append(nil)}, {Kind: export.KindCharter, Body: after.Charter().File()}}
+	heads := func(u *exporttest.Union) {
+		blocks = append(blocks, export.Block{Kind: export.KindHeads, Body: evidence.File(u.Charter(), u.Heads(0))})
+		if err := s.TakeHeads(u.Charter(), blocks[len(blocks)-1].Body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	page := func() error {
+		p := after.Page(0, s.Want())
+		opened, err := s.Open(p)
+		if blocks = append(blocks, export.Block{Kind: export.KindPage, Body: p.Append(nil)}); err != nil {
+			return err
+		}
+		return s.Take(opened, new(export.Visitor))
+	}
+	heads(before)
+	heads(after)
+	if err := page(); errors.Is(err, export.ErrForked) {
+		return
+	}
+	after.Put("k", "newest")
+	for heads(after); !s.Complete(); {
+		if err := page(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	got, err := read(exporttest.File(append(blocks, export.End([]replica.Link{s.Newest}))), after.Charter())
+	if values := map[string]string{}; err == nil && (!got.applyTo(values) || !maps.Equal(values, after.Values)) {
+		t.Fatalf("it verifies, with the revisions %v: %v", got.revisions, got.Report)
+	}
+}

@@ -184,10 +184,16 @@ func (s *Section) Open(p *Page) (*Opened, error) {
 		return nil, errors.New("a page comes where none should")
 	}
 	rest, err := s.Want().Open(p)
-	if lastOfChanges := err == nil && s.changes != nil && rest == nil; lastOfChanges && s.until != nil && p.Entries[len(p.Entries)-1].OfShard != *s.until {
+	if err == nil && s.changes != nil && !s.continuesWith(p.Entries[len(p.Entries)-1].Version, rest == nil) {
 		err = ErrForked
 	}
 	return &Opened{p, rest}, err
+}
+
+// continuesWith reports whether a change, which may be the last, fits what was read before. One at or below the floor
+// does not: the first heads said that there was none, so the shard has gone back since, by a restore or a fork.
+func (s *Section) continuesWith(change *replica.Version, last bool) bool {
+	return change.Revision > s.floor && (!last || s.until == nil || change.OfShard == *s.until)
 }
 
 // Lacking returns the entries of a page whose values would be owed.
