@@ -111,7 +111,10 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 	if r.log.reaches(shared) && leader.log.differs(r.log.pointAt(shared)) {
 		return true
 	}
-	return r.commit > shared && r.log.termAt(r.commit) < leader.term
+	// But a rogue can have led this replica in the very term in which it elected that leader.
+	proven := r.peers[r.others()[0]].condemned || r.peers[r.others()[1]].condemned
+	mayHaveTwoLeaders := proven && r.vote != leader.seat
+	return r.commit > shared && (r.log.termAt(r.commit) < leader.term || mayHaveTwoLeaders)
 }
 
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.

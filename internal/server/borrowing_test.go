@@ -100,3 +100,37 @@ func TestAcknowledgementOfOneBranchCommitsNothingOnAnother(t *testing.T) {
 	u.run(promised)
 	u.expectValue("confirmed")
 }
+
+// The rogue leads seat 2 far ahead, and on its other branch elects seat 1 in the same term. After the proof seat 2
+// follows seat 1, whose whole log is before all that seat 2 still keeps of its own. So no entry shows that they differ.
+func TestShardServesAfterAForkInWhichTheFollowerIsFarAhead(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.switchOffOutsider()
+	u.shard(0).logEvent(replica.Transfer, 2)
+	w.shard().logEvent(replica.Transfer, 2)
+	u.await(patience, "seat 2 leads", func() bool { return u.view(0).Lead == 2 && u.view(1).Lead == 2 })
+	u.part(1, 2)
+	u.face(w, u.seats[2], u.client)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] && to == u.seats[1] {
+			ping.Leaving = true // so that seat 1 keeps the lead
+		}
+		return from == u.client && to == u.seats[1] || from == u.seats[1] && carries(f, replica.TakeOver)
+	})
+	u.shard(1).logEvent(replica.Depose, 0)
+	u.await(patience, "seat 1 leads", func() bool { return u.view(1).Lead == 1 })
+	u.await(patience, "the twin leads", func() bool { return u.view(2).Lead == 0 })
+	for i := range 3 * replica.RootEvery {
+		u.put(fmt.Sprint("other ", i), "v")
+	}
+	if u.shard(2).logEvent(replica.Checkpoint, 0); u.view(1).Term != u.view(2).Term || u.view(2).Base <= u.view(1).Last {
+		t.Fatalf("seat 2 must be far ahead in the same term\n%s", u)
+	}
+	u.switchOff(0)
+	u.await(patience, "seat 2 has no leader", func() bool { return u.view(2).Lead == replica.NoSeat })
+	u.intercept = nil
+	u.expectProof()
+	u.expectTruth()
+}
