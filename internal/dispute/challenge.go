@@ -64,6 +64,8 @@ func (p *pending) isOwn() bool     { return p.source == sourceOwn }
 func (p *pending) isForeign() bool { return p.source != sourceOwn }
 func (p *pending) isRelayed() bool { return p.route == routeRelayed }
 
+func (p *pending) isForeignAudit() bool { return p.isForeign() && p.challenge.Audit != nil }
+
 func (p *pending) file() File {
 	return File{ID: fileID(p.id), Server: p.challenge.Accused, Item: p.challenge}
 }
@@ -139,6 +141,7 @@ func (d *Tracker) close(p *pending, answer *evidence.Answer, outcome evidence.Ou
 		d.Store.Drop(fileID(p.id))
 		if answer != nil {
 			d.cleared.add(p.file(), answer)
+			d.noteLateAnswer(p)
 		}
 		if d.State(p.accused.id) == Trusted {
 			d.Logger.Info("a suspected server has cleared itself", "server", d.name(p.accused.id))

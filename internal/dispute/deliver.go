@@ -106,7 +106,7 @@ func (d *Tracker) tickChallenges(now, elapsed time.Duration, paused bool) {
 			if p.isOwn() && waited > d.timeouts.askRelays {
 				d.askRelays(p)
 			}
-			if waited > d.timeouts.patience {
+			if waited > d.patienceFor(p, now) {
 				if d.excusedByConflict(p.challenge) {
 					excused = append(excused, p)
 				} else if !p.isOverdue() {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxLosses  = 16 // for each server; one is enough to mark its record
-	maxCleared = 64
+	maxLosses = 16 // for each server; one is enough to mark its record
+	// Besides the newest, the cleared challenges that are kept and their answers have no more than maxClearedBytes.
+	maxCleared, maxClearedBytes = 64, 32 << 20
 )
 
 // A File is a piece of evidence that a tracker holds.
@@ -82,11 +83,18 @@ type clearedChallenges []clearedChallenge
 type clearedChallenge struct {
 	File
 	answer *evidence.Answer
+	bytes  int
 }
 
 func (c *clearedChallenges) add(challenge File, answer *evidence.Answer) {
-	excess := max(0, len(*c)+1-maxCleared)
-	*c = append((*c)[excess:], clearedChallenge{challenge, answer})
+	excess, bytes := max(0, len(*c)+1-maxCleared), 0
+	for i := len(*c) - 1; i >= excess; i-- {
+		if bytes += (*c)[i].bytes; bytes > maxClearedBytes {
+			excess = i + 1
+		}
+	}
+	size := frame.Size(&frame.Evidence{Item: challenge.Item}) + frame.Size(&frame.Evidence{Item: answer})
+	*c = append(slices.Delete(*c, 0, excess), clearedChallenge{challenge, answer, size})
 }
 
 func (c *clearedChallenges) find(id string) *clearedChallenge {

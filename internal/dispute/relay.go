@@ -29,6 +29,8 @@ var fromStore transport.Peer
 type relayPolicy struct {
 	nextAt       map[charter.Firm]time.Duration // when another of a firm's challenges may be
 	invitedUntil time.Duration
+	// lenientUntil is, for each firm, until when its audit challenges are given longer: see patienceFor.
+	lenientUntil charter.PerFirm[time.Duration]
 }
 
 func (r *relayPolicy) allows(firm charter.Firm, now time.Duration) bool { return now >= r.nextAt[firm] }
@@ -38,6 +40,22 @@ func (r *relayPolicy) holdOff(firm charter.Firm, until time.Duration) {
 		r.nextAt = map[charter.Firm]time.Duration{}
 	}
 	r.nextAt[firm] = until
+}
+
+// patienceFor returns how long a challenge may go unanswered. A firm can hand an audit challenge to every member at
+// once, each for another segment, which is more than an honest server can build in time. So once one of a firm's
+// has been overdue here and was then answered, that server is given longer for the next ones.
+func (d *Tracker) patienceFor(p *pending, now time.Duration) time.Duration {
+	if p.isForeignAudit() && now < *p.accused.relay.lenientUntil.Of(d.firm(p.challenge.Origin)) {
+		return d.timeouts.lenience
+	}
+	return d.timeouts.patience
+}
+
+func (d *Tracker) noteLateAnswer(p *pending) {
+	if p.isForeignAudit() {
+		*p.accused.relay.lenientUntil.Of(d.firm(p.challenge.Origin)) = d.World.Now() + d.charter().Limits().Grace
+	}
 }
 
 // relaysFor reports whether this member takes up others' challenges to a server. A server

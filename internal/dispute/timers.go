@@ -30,6 +30,7 @@ const (
 // timeouts are the durations that follow from the charter's patience.
 type timeouts struct {
 	patience time.Duration // from delivering a challenge to suspecting its server
+	lenience time.Duration // in place of that, for a firm whose relayed challenge has led to a suspicion in vain
 
 	firstRetry time.Duration // until a challenge is sent again; it grows by half each time
 	lastRetry  time.Duration // the most that it grows to
@@ -45,6 +46,7 @@ type timeouts struct {
 func newTimeouts(patience time.Duration) timeouts {
 	return timeouts{
 		patience:   patience,
+		lenience:   6 * patience,
 		firstRetry: patience / 5,
 		lastRetry:  patience,
 		askRelays:  patience / 2,

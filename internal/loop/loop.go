@@ -5,7 +5,7 @@
 // (receive.go) or, while the owner is busy, with all others in a sweep (sweep.go), as often as
 // the machine can afford (pace.go). At a server,
 // requests then wait in the admission queue (admission.go), and other frames take one of their sender's
-// places among the events (source.go).
+// places among the events (source.go). At a client only those do that are not routine.
 package loop
 
 import (
@@ -33,7 +33,7 @@ type Event struct {
 	Call  func()
 	Sweep bool
 
-	source *source // at a server, if a frame
+	source *source // if it is a frame that has taken a place
 	large  bool
 	events []Event // of a sweep
 	unrun  <-chan struct{}

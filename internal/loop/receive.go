@@ -22,7 +22,7 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 		}
 	}
 	source, large := l.sourceOf(sender), len(b) > largeFrame
-	if l.self.Server {
+	if l.self.Server || !frame.Routine(b) { // a client's routine frames take longer to decode than to handle
 		if e.source, e.large = source, large; !source.enter(large) {
 			return
 		}

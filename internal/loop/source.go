@@ -17,8 +17,8 @@ const (
 	largeEach, largeFrame = 2, 256 << 10
 	// A source's other frames are decoded on one part in processorShare of the processors.
 	processorShare = 4
-	// A firm's clients get one part in timeShare of the owner's time for them, and may
-	// save up that share for timeSaved.
+	// At a server a firm's clients get one part in timeShare of the owner's time for them, and so do
+	// its servers at a client. They may save up that share for timeSaved.
 	timeShare = 8
 	timeSaved = 2 * time.Second
 	// No frame takes longer than maxCharged to handle. If one seems to, the whole process was
@@ -47,7 +47,7 @@ func (l *Loop) sourceOf(m *charter.Member) *source {
 	s, ok := l.sources.Load(name)
 	if !ok {
 		s, _ = l.sources.LoadOrStore(name, &source{
-			loop: l, metered: !m.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
+			loop: l, metered: !m.Server || !l.self.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
 			decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
 		})
 	}

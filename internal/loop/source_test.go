@@ -7,7 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 )
 
 func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
@@ -23,7 +27,7 @@ func TestAPauseIsNotChargedToTheFirmWhoseFrameWasBeingHandled(t *testing.T) {
 // A firm has a connection for each of its servers and lanes, and hundreds for each client.
 func TestOneFirmDecodesOnFewProcessorsAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, release := new(Loop), make(chan struct{})
+		l, release := &Loop{self: &charter.Member{Server: true}}, make(chan struct{})
 		var decoding [2]atomic.Int32
 		receive := func(firm charter.Firm, large bool) {
 			go l.sourceOf(&charter.Member{Firm: firm, Server: true}).inTurn(large, func() { decoding[firm].Add(1); <-release })
@@ -39,5 +43,44 @@ func TestOneFirmDecodesOnFewProcessorsAndHoldsUpNoOther(t *testing.T) {
 			t.Errorf("%d frames of one firm are being decoded, and %d of another's two", rogue, other)
 		}
 		close(release)
+	})
+}
+
+// News takes microseconds to decode, and may take a hundredth of a second to handle.
+func TestOneFirmCannotFillAClientsEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const toHandle = 10 * time.Millisecond
+		c, _ := chartertest.New(4, 120, 1, 1)
+		l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Clients()[0]), start: time.Now(), stop: make(chan struct{})}
+		defer close(l.stop)
+		news, _ := frame.Encode(l.Checker, new(frame.News))
+		honest, rogue := c.Servers()[0], c.Member(c.Servers()[1]).Firm
+		for _, id := range c.Servers() {
+			go func() {
+				for i := 0; i < 1000 && c.Member(id).Firm == rogue; i++ {
+					l.receive(transport.Peer{Member: id}, transport.Fast, news)
+				}
+			}()
+		}
+		var sentAt, longest, spent time.Duration
+		for sent := time.After(time.Second); l.Now() < time.Minute; {
+			select {
+			case <-sent:
+				sentAt = l.Now()
+				go l.receive(transport.Peer{Member: honest}, transport.Fast, news)
+			case e := <-l.Events:
+				e.Run(func(from transport.Peer, _ frame.Frame) {
+					if from.Member == honest {
+						longest, sent = max(longest, l.Now()-sentAt), time.After(time.Second)
+						return
+					}
+					time.Sleep(toHandle)
+					spent += toHandle
+				})
+			}
+		}
+		if longest > 20*toHandle || spent > time.Minute/4 {
+			t.Errorf("another firm's frame waited %v, and the rogue had %v of a minute", longest, spent)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
@@ -228,4 +229,38 @@ func TestSendChallengesFillNoBatchWithoutBound(t *testing.T) {
 		t.Errorf("one batch has %d entries for them", logged)
 	}
 	u.expectHealth()
+}
+
+// The rogue has a client take up challenges to its own server, and answers each once it is overdue. The answers
+// are true, but nobody signs a segment's proof nodes, so it may add as many as it likes.
+func TestLateAnswersThatAMemberKeepsTakeBoundedMemory(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	from := u.head(0).Position
+	var answer *evidence.Answer
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if from == u.seats[0] && segmentIn(f) != nil {
+			answer = f.(*frame.Evidence).Item.(*evidence.Answer)
+		}
+		return segmentIn(f) != nil
+	})
+	tracker, kept := u.session.Disputes(), 0
+	for range 12 {
+		u.get()
+		ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0), From: from}}
+		u.challenge(0, u.client, ch)
+		u.await(promised, "it is overdue", func() bool { return tracker.Overdue(ch) != nil })
+		nodes := answer.Segment.ProofNodes
+		answer.Segment.ProofNodes = append(nodes, slices.Repeat(nodes[:1], min(60_000, 12<<20/len(nodes[0])))...)
+		u.deliver(u.seats[0], u.client, &frame.Evidence{Item: answer})
+		u.await(patience, "it is cleared", func() bool { return tracker.Overdue(ch) == nil })
+	}
+	for _, f := range tracker.Cleared() {
+		_, answer := tracker.Find(f.ID)
+		kept += frame.Size(&frame.Evidence{Item: answer})
+	}
+	if kept == 0 || kept > 64<<20 {
+		t.Errorf("the client keeps %d MiB of 12 answers", kept>>20)
+	}
 }

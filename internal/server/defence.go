@@ -16,22 +16,36 @@ import (
 // A server answers every valid challenge, whoever sends it and however busy it is
 // (R11). It serves the members who deliver them in turn, and each member's in
 // order, so that a flood only ever delays the flooder (R12).
+//
+// Honest members also relay the challenges of others, a rogue's included. An audit that is relayed for another
+// firm therefore has a turn apart from the deliverer's own. And a send challenge waits for no segment.
 
 const (
-	maxBuilding = 2  // segments being built
+	maxBuilding = 2  // segments being built, and likewise send challenges being logged
 	maxRecent   = 16 // answers kept, as many members may deliver one challenge; and no more than about maxBuiltBytes
 )
 
-// defence is a server's queue of the segments that others want, and its latest answers.
+// defence is a server's queues of what others demand, and its latest answers.
 type defence struct {
-	turns    []*asker // those who wait, the next first
-	building int
-	recent   []recentAnswer
-	built    builtSegments
+	segments, sends demandQueue
+	recent          []recentAnswer
+	built           builtSegments
+}
+
+type demandQueue struct {
+	turns   []*asker // those who wait, the next first
+	serving int
+}
+
+// A party is the askers that share one turn: a firm's members, for themselves or as relays.
+type party struct {
+	firm    charter.Firm
+	relayed bool
 }
 
 type asker struct {
 	member charter.ID
+	party  party
 	queue  []demand
 	served bool // the first of the queue is being answered
 }
@@ -56,11 +70,13 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 	if !ok {
 		return
 	}
-	id, answer := ch.ID(), n.answerAudit
+	id, firm := ch.ID(), n.charter().Member(from.Member).Firm
 	if ch.Send != nil {
-		answer = n.answerSend
+		n.queueIn(&n.defence.sends, party{firm: firm}, demand{from, id, func(done func()) { n.answerSend(from, id, ch, done) }})
+		return
 	}
-	n.queueDemand(demand{from, id, func(done func()) { answer(from, id, ch, done) }})
+	relayed := n.charter().Member(ch.Origin).Firm != firm
+	n.queueIn(&n.defence.segments, party{firm, relayed}, demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
 }
 
 // answerSend logs the input of a send challenge. It keeps its turn until that is on disk, so no batch logs more than maxBuilding.
@@ -73,53 +89,56 @@ func (n *Node) answerSend(to transport.Peer, id wire.Hash, ch *evidence.Challeng
 	n.nextBatch(done)
 }
 
+// queueDemand queues a member's own request for a part of the log.
 func (n *Node) queueDemand(next demand) {
-	d := &n.defence
-	i := slices.IndexFunc(d.turns, func(a *asker) bool { return a.member == next.from.Member })
+	n.queueIn(&n.defence.segments, party{firm: n.charter().Member(next.from.Member).Firm}, next)
+}
+
+func (n *Node) queueIn(q *demandQueue, p party, next demand) {
+	i := slices.IndexFunc(q.turns, func(a *asker) bool { return a.member == next.from.Member && a.party == p })
 	if i < 0 {
-		i, d.turns = len(d.turns), append(d.turns, &asker{member: next.from.Member})
+		i, q.turns = len(q.turns), append(q.turns, &asker{member: next.from.Member, party: p})
 	}
 	repeated := func(o demand) bool { return o.id == next.id && o.from == next.from }
-	if a := d.turns[i]; len(a.queue) < dispute.MaxDelivered && !slices.ContainsFunc(a.queue, repeated) {
+	if a := q.turns[i]; len(a.queue) < dispute.MaxDelivered && !slices.ContainsFunc(a.queue, repeated) {
 		a.queue = append(a.queue, next)
 	}
-	n.defend()
+	n.defend(q)
 }
 
 // defend starts on as many demands as there is room for. An asker that has been served goes to
-// the back, behind the rest of its firm, which gains no turns by having more members.
-func (n *Node) defend() {
-	d := &n.defence
-	for d.building < maxBuilding && n.err == nil {
-		i := slices.IndexFunc(d.turns, func(a *asker) bool { return !a.served })
+// the back, behind the rest of its party, which gains no turns by having more members.
+func (n *Node) defend(q *demandQueue) {
+	for q.serving < maxBuilding && n.err == nil {
+		i := slices.IndexFunc(q.turns, func(a *asker) bool { return !a.served })
 		if i < 0 {
 			return
 		}
-		a := d.turns[i]
+		a := q.turns[i]
 		a.served = true
-		d.building++
+		q.serving++
 		a.queue[0].meet(func() {
-			d.building--
-			d.turns = slices.DeleteFunc(d.turns, func(o *asker) bool { return o == a })
-			n.sendToBack(n.charter().Member(a.member).Firm)
+			q.serving--
+			q.turns = slices.DeleteFunc(q.turns, func(o *asker) bool { return o == a })
+			q.sendToBack(a.party)
 			if a.queue, a.served = a.queue[1:], false; len(a.queue) > 0 {
-				d.turns = append(d.turns, a)
+				q.turns = append(q.turns, a)
 			}
-			n.defend()
+			n.defend(q)
 		})
 	}
 }
 
-func (n *Node) sendToBack(firm charter.Firm) {
+func (q *demandQueue) sendToBack(p party) {
 	var others, its []*asker
-	for _, a := range n.defence.turns {
-		if n.charter().Member(a.member).Firm == firm {
+	for _, a := range q.turns {
+		if a.party == p {
 			its = append(its, a)
 		} else {
 			others = append(others, a)
 		}
 	}
-	n.defence.turns = append(others, its...)
+	q.turns = append(others, its...)
 }
 
 func (n *Node) give(to transport.Peer, challenge wire.Hash, answer *evidence.Answer) {

@@ -55,19 +55,20 @@ type heldParcel struct {
 
 // A heldReceipt is one that waits to be confirmed.
 type heldReceipt struct {
-	parcel      *heldParcel
-	at          time.Duration // when it came
-	point       int
-	position    uint64
-	hash        wire.Hash
-	entry       []byte
-	left        int           // witnesses
-	confirmedBy charter.ID    // the first of them
-	accepted    bool          // the client acted on it
-	counted     bool          // among its firm's unaccepted ones
-	missed      bool          // it has been counted as given up
-	refuted     bool          // a witness that was shown the reply has not found it
-	by          [2]comparison // of each witness
+	parcel        *heldParcel
+	at            time.Duration // when it came
+	point         int
+	position      uint64
+	hash          wire.Hash
+	entry         []byte
+	left          int           // witnesses
+	confirmedBy   charter.ID    // the first of them
+	countersigner charter.ID    // the witness whose acknowledgement came with it, or 0 if that is not known
+	accepted      bool          // the client acted on it
+	counted       bool          // among its firm's unaccepted ones
+	missed        bool          // it has been counted as given up
+	refuted       bool          // a witness that was shown the reply has not found it
+	by            [2]comparison // of each witness
 
 	shelveAt time.Duration // when it has had its time in memory
 	shelved  bool          // it is in no queue, and a bundle stands for it

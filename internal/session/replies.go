@@ -54,7 +54,9 @@ func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
 	for i := range p.Items {
 		one := []heldReceipt{{point: i}}
 		if s.replied(p, &one[0]); one[0].accepted {
+			countersigner := one[0].countersigner
 			s.holdAccepted(p.Receipt(i), one)
+			one[0].countersigner = countersigner
 		}
 	}
 }
@@ -102,7 +104,9 @@ func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 		return
 	}
 	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
-	h.accepted = true
+	if h.accepted = true; item.Ack != nil {
+		h.countersigner = item.Ack.Authenticator.Stream.Server
+	}
 	s.spot(p, i)
 	if c.shard.down {
 		c.shard.down, s.sendable = false, true

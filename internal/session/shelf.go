@@ -143,12 +143,25 @@ func (v *server) overdue(now time.Duration) (list []*heldReceipt) {
 			continue
 		}
 		for _, h := range q.held {
-			if now >= h.shelveAt && h.accepted {
+			if now >= h.shelveAt && h.accepted && !q.leavesToOther(h) {
 				list = append(list, h)
 			}
 		}
 	}
 	return list
+}
+
+// leavesToOther reports whether a receipt that both witnesses have yet to confirm belongs in the other's line. A line moves
+// only as its own witness answers. And the one that countersigned cannot show that the result was false, or on a fork.
+func (q *queue) leavesToOther(h *heldReceipt) bool {
+	other := &q.sighted.queues[1-q.which]
+	switch {
+	case h.left < 2:
+		return false
+	case h.parcel.bundle != nil: // it stays in the line that it came from
+		return h.parcel.bundle.Witness == other.witness.id
+	}
+	return h.countersigner == q.witness.id
 }
 
 // prolongTurn keeps a receipt in memory while its witness is on its way to it, within a bound.

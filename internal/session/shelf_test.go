@@ -326,3 +326,29 @@ func TestTheLagFallsSteadilyWhileAWitnessReplaysWhatItMissed(t *testing.T) {
 	o.run(2*turnLasts, 0)
 	o.demandSettled(o.seats[1], o.seats[2])
 }
+
+// The witness that countersigned may be the leader's accomplice, or on its branch of a fork. Only the other can show a lie,
+// and the leader can make that one late, by withholding its feed.
+func TestShelvedReceiptsReachTheWitnessThatDidNotCountersign(t *testing.T) {
+	for signer := 1; signer <= 2; signer++ {
+		o := newOutage(t)
+		confirm := o.verdict
+		o.mute, o.verdict = o.seats[signer], func(frame.Sighting) frame.Verdict { return frame.Ahead }
+		for range 2 * turnLasts / time.Second { // so that some go to the shelf a second time
+			for range minBundle {
+				o.accept().held.countersigner = o.mute
+			}
+			o.run(time.Second, 0)
+		}
+		if len(o.disk.bundles) == 0 {
+			t.Fatal("nothing was shelved")
+		}
+		o.verdict = confirm
+		o.run(time.Minute, 0)
+		for i := range o.hashes {
+			if !o.confirmed[o.seats[3-signer]][uint64(i+1)] {
+				t.Fatalf("while seat %d is silent, the other witness is not shown receipt %d of %d", signer, i+1, len(o.hashes))
+			}
+		}
+	}
+}

@@ -28,7 +28,7 @@ type conn struct {
 	t       *Transport
 	peer    Peer
 	lane    Lane
-	account *account
+	account *account // for the large frames that it reads
 	socket  *socket
 	tls     *tls.Conn
 	ctx     context.Context
@@ -136,7 +136,9 @@ func (c *conn) read() error {
 			if c.lane == Bulk {
 				c.used.Store(true)
 			}
-			c.t.cfg.Receive(c.peer, c.lane, frame)
+			if c.t.cfg.Receive(c.peer, c.lane, frame); len(frame) > firstStep {
+				c.account.refund(len(frame))
+			}
 		}
 		if err != nil {
 			return err
@@ -186,16 +188,16 @@ func (c *conn) peekSize() (size, prefix int, err error) {
 	}
 }
 
-// largeFrame lets a frame grow only in proportion to the bytes that have come.
+// largeFrame lets a frame grow only in proportion to the bytes that have come. Its caller refunds the frame that it returns.
 func (c *conn) largeFrame(size int) ([]byte, error) {
 	if !c.account.reserve(size) {
-		return nil, errors.New("the peer has too many large frames in flight")
+		return nil, errors.New("the peer's firm has too many large frames in flight")
 	}
-	defer c.account.refund(size)
 	var frame []byte
 	for step := firstStep; ; step *= 4 {
 		longer := make([]byte, min(size, step))
 		if _, err := io.ReadFull(c.in, longer[copy(longer, frame):]); err != nil {
+			c.account.refund(size)
 			return nil, err
 		}
 		if frame = longer; len(frame) == size {

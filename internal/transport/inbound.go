@@ -36,8 +36,7 @@ type inbound struct {
 
 // A caller is a member that has connected.
 type caller struct {
-	account account
-	conns   atomic.Int32 // a client's
+	conns atomic.Int32 // a client's
 
 	// A server's, by lane.
 	latest [lanes]struct {
@@ -106,12 +105,12 @@ func (t *Transport) serve(s *socket, config *tls.Config, number uint64) error {
 		return err
 	}
 	from := t.inbound.caller(member.ID)
-	c.peer, c.lane, c.account = Peer{Member: member.ID}, lane, &from.account
+	c.peer, c.lane, c.account = Peer{Member: member.ID}, lane, &t.accountsOf(member).receiving
 	if member.Server {
 		return t.serveServer(c, from, number)
 	}
 	c.peer.Conn = number
-	return t.serveClient(c, from)
+	return t.serveClient(c, from, &t.accountsOf(member).sending)
 }
 
 // serveServer replaces the server's last connection on the lane, and waits for
@@ -143,12 +142,12 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 	return context.Cause(c.ctx)
 }
 
-func (t *Transport) serveClient(c *conn, from *caller) error {
+func (t *Transport) serveClient(c *conn, from *caller, sending *account) error {
 	defer from.conns.Add(-1)
 	if from.conns.Add(1) > maxClientConns {
 		return errTooMany
 	}
-	q := newQueue(c.account)
+	q := newQueue(sending)
 	t.inbound.replies.Store(c.peer, q)
 	err := c.exchange(q, 0)
 	t.inbound.replies.Delete(c.peer)

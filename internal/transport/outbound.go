@@ -24,12 +24,11 @@ var (
 
 // A link sends to one server on one lane, and dials whenever it has to.
 type link struct {
-	t       *Transport
-	to      *charter.Member
-	lane    Lane
-	account account
-	queue   *queue
-	retry   chan struct{} // a reason to think that a dial would now succeed
+	t     *Transport
+	to    *charter.Member
+	lane  Lane
+	queue *queue
+	retry chan struct{} // a reason to think that a dial would now succeed
 
 	mu      sync.Mutex
 	address string                  // of the latest attempt
@@ -44,7 +43,7 @@ func (t *Transport) startLink(to charter.ID, lane Lane) *link {
 	l := t.links[to][lane].Load()
 	if l == nil && t.ctx.Err() == nil {
 		l = &link{t: t, to: t.charter().Member(to), lane: lane, retry: make(chan struct{}, 1)}
-		l.queue = newQueue(&l.account)
+		l.queue = newQueue(&t.accountsOf(l.to).sending)
 		t.links[to][lane].Store(l)
 		t.running.Go(l.run)
 	}
@@ -130,7 +129,7 @@ func (l *link) attempt() (lasted time.Duration, why error) {
 	}
 	defer raw.Close()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &l.account, ctx: ctx, end: end}
+	c := &conn{t: t, peer: Peer{Member: l.to.ID}, lane: l.lane, account: &t.accountsOf(l.to).receiving, ctx: ctx, end: end}
 	c.socket = newSocket(raw, t.timing.stall)
 	c.tls = tls.Client(c.socket, t.tlsConfig([]string{t.protocols()[l.lane]}, l.to))
 	c.sendOnly = t.self.Server

@@ -3,19 +3,38 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
+
+	"quayside.example/ledgerwatch/charter"
 )
 
 const (
 	maxQueued = 64 << 20 // bytes that may wait for one connection
-	// maxHeld bounds the bytes queued for a member or half read from it, over all
-	// the connections that share an account.
+	// maxHeld bounds the bytes of all the connections that share an account.
 	maxHeld = 4 * maxQueued
+	// ownQueued bytes may wait for a connection even if its account is spent, or a firm's
+	// stalled machines would cut off its others.
+	ownQueued = 256 << 10
 	// frameOverhead is charged for each frame, so that empty ones are bounded too.
 	frameOverhead = 64
 )
 
-// An account bounds the memory that one member can tie up.
+// An account bounds the memory that a firm can tie up, however many members and connections it has.
 type account struct{ held atomic.Int64 }
+
+// accounts are those of a firm's servers, or of its clients.
+type accounts struct {
+	sending   account // frames that wait for them
+	receiving account // their large frames, from the first byte until Receive returns
+}
+
+func (t *Transport) accountsOf(m *charter.Member) *accounts {
+	type name struct {
+		firm    charter.Firm
+		servers bool
+	}
+	a, _ := t.accounts.LoadOrStore(name{m.Firm, m.Server}, new(accounts))
+	return a.(*accounts)
+}
 
 func (a *account) reserve(n int) bool {
 	if a.held.Add(int64(n)) > maxHeld {
@@ -55,7 +74,12 @@ func (q *queue) push(frame []byte, tally Tally) bool {
 	size := len(frame) + frameOverhead
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.closed || q.bytes+size > maxQueued || !q.account.reserve(size) {
+	switch {
+	case q.closed || q.bytes+size > maxQueued:
+		return false
+	case q.bytes+size <= ownQueued:
+		q.account.held.Add(int64(size))
+	case !q.account.reserve(size):
 		return false
 	}
 	q.bytes += size

@@ -104,6 +104,7 @@ type Transport struct {
 	links      [][lanes]atomic.Pointer[link] // by server's ID, made on first use
 	builds     sync.Map                      // a charter.ID to its program.Build
 	refusedIn  sync.Map                      // a charter.ID to the hour in which its refusal was last logged
+	accounts   sync.Map                      // see accountsOf
 	inbound    inbound
 	sweepers   []*Sweeper
 	sent       counters

@@ -308,7 +308,7 @@ func TestRestartOfThePeer(t *testing.T) {
 	}
 	before := client.Sent()
 	client.say(s2, Fast, "lost with the dial")
-	eventually(t, "the frame to be dropped", func() bool { return client.links[s2][Fast].Load().account.held.Load() == 0 })
+	eventually(t, "the frame to be dropped", func() bool { return client.links[s2][Fast].Load().queue.account.held.Load() == 0 })
 	if next(t, client.closed); client.Sent() != before {
 		t.Error("counted a frame that was never written")
 	}
@@ -477,7 +477,7 @@ func TestStalledConnectionIsDropped(t *testing.T) {
 	must(u.start(c1).dial(t, server).Write([]byte{0}))
 	deaf := next(t, server.got).from
 	server.Send(deaf, Fast, make([]byte, MaxFrame), Tally{})
-	if got := next(t, server.closed); got != deaf || server.inbound.caller(c1).account.held.Load() != 0 {
+	if got := next(t, server.closed); got != deaf || server.accountsOf(u.charter.Member(c1)).sending.held.Load() != 0 {
 		t.Errorf("closed %v, or its memory is still held", got)
 	}
 }

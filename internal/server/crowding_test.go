@@ -1,0 +1,189 @@
+package server
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// In these tests a rogue uses a queue that others wait in too, to keep them from their turn.
+
+// A slowHost takes a while over each job.
+type slowHost struct {
+	host
+	takes time.Duration
+	due   map[time.Duration][]func() func()
+}
+
+func (h *slowHost) Go(job func() func()) {
+	h.due[h.u.now+h.takes] = append(h.due[h.u.now+h.takes], job)
+}
+
+func (u *union) slowJobs(seat replica.Seat, takes time.Duration) {
+	h := &slowHost{host: u.node(seat).Host.(host), takes: takes, due: map[time.Duration][]func() func(){}}
+	u.node(seat).Host = h
+	u.every(moment, func() {
+		u.jobs = append(u.jobs, h.due[u.now]...)
+		delete(h.due, u.now)
+	})
+}
+
+// crowd starts all the clients but the union's own. Any client takes up a challenge to any server.
+func (u *union) crowd() map[charter.ID]*session.Session {
+	crowd, ids := map[charter.ID]*session.Session{}, u.charter.Clients()[1:]
+	for _, id := range ids {
+		s, err := session.New(session.Config{
+			Checker: u.checkers[u.client], Key: u.keys[id], Host: u.host(id, 1), Logger: slog.New(slog.DiscardHandler), Clock: func() time.Time { return time.Unix(1e9, 0) },
+		})
+		u.must(err)
+		crowd[id] = s
+	}
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if crowd[to] != nil {
+			crowd[to].Handle(transport.Peer{Member: from}, f)
+		}
+	})
+	u.every(5*moment, func() {
+		for _, id := range ids {
+			crowd[id].Tick()
+			u.send(id, crowd[id].Flush())
+		}
+	})
+	return crowd
+}
+
+// The rogue hands every honest member a challenge of its own, each for another segment, as often as they will take
+// one. Each member waits for its turn like any honest challenger, so together they all wait too long.
+func TestChallengesThatHonestMembersRelayKeepNoServerSuspected(t *testing.T) {
+	t.Parallel()
+	const members, segments, toBuildOne = 100, 100, 200 * time.Millisecond
+	u := bootUnionOf(t, 4, longRetention, firstSeeds, func(d *charter.Draft) { d.Clients = chartertest.Draft(4, 4, members, 1).Clients })
+	u.put(theKey, truth)
+	for range segments {
+		u.get()
+		u.shard(0).logEvent(replica.Checkpoint, 0)
+	}
+	u.run(patience)
+	u.slowJobs(0, toBuildOne)
+	crowd, checkpoints, signed := u.crowd(), slices.Clone(u.shard(0).log.Checkpoints), 0
+	u.every(patience/2, func() {
+		u.node(0).defence.built = builtSegments{} // real segments are too large for it to keep many
+		for _, id := range u.charter.Clients()[1:] {
+			signed++
+			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0), From: checkpoints[signed%segments].Position + uint64(signed/segments%2)}}
+			ch.Sign(u.node(2).signer)
+			crowd[id].Handle(transport.Peer{Member: u.seats[2]}, &frame.Evidence{Item: ch})
+		}
+	})
+	// An honest witness meanwhile has challenges of its own, of both kinds.
+	u.every(patience, func() {
+		audit := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0)}}
+		u.node(1).disputes.Ask(audit, func(*evidence.Answer, evidence.Outcome) {})
+		u.session.Disputes().Ask(u.challengeToRead(u.client, uint64(u.now)), func(*evidence.Answer, evidence.Outcome) {})
+	})
+	u.keep(promised, "those with challenges of their own trust it", func() bool { return !u.distrusted(0) })
+	u.keep(promised/2, "the others have stopped suspecting it", func() bool {
+		for _, s := range crowd {
+			if s.Disputes().State(u.seats[0]) != dispute.Trusted {
+				return false
+			}
+		}
+		return !u.distrusted(0)
+	})
+}
+
+// challengeToRead returns a client's challenge to seat 0 to log a read.
+func (u *union) challengeToRead(client charter.ID, nonce uint64) *evidence.Challenge {
+	in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{{Op: replica.Get, Client: client, Key: []byte(theKey), Nonce: nonce}}}
+	ch := &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{nil}}}
+	ch.Sign(chain.Signer{Member: client, Union: u.charter.Union(), Key: u.keys[client]})
+	return ch
+}
+
+// Each flood is of one firm's calls with the longest key, as many in each moment as a server takes in.
+func TestNoFloodOfOneFirmsCallsKeepsAnothersWaiting(t *testing.T) {
+	t.Parallel()
+	key := make([]byte, replica.MaxKey)
+	for name, request := range map[string]func(n uint64) replica.Request{
+		"reads": func(n uint64) replica.Request { return replica.Request{Op: replica.Get, Nonce: n} },
+		"writes": func(n uint64) replica.Request {
+			return replica.Request{Op: replica.Delete, Session: 1 + n/replica.Window, Seq: n % replica.Window}
+		},
+		"copies of a write": func(uint64) replica.Request { return replica.Request{Op: replica.Delete, Session: 1} },
+		"writes that are done with": func(n uint64) replica.Request {
+			if n == 1 {
+				return replica.Request{Op: replica.Delete, Session: 1, Seq: 100, Done: 100}
+			}
+			return replica.Request{Op: replica.Delete, Session: 1}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			rogue, sent := u.charter.Clients()[1], uint64(0)
+			u.delay(3*moment, func(from, to charter.ID, _ frame.Frame) bool { return to == u.seats[0] && from != u.client })
+			u.every(moment, func() {
+				for range 4 {
+					calls, writes := make([]frame.Call, replica.MaxRequests), []*replica.Request(nil)
+					for i := range calls {
+						sent++
+						q := &calls[i].Request
+						*q = request(sent)
+						if q.Client, q.Key = rogue, key; q.Op != replica.Get {
+							writes = append(writes, q)
+						}
+					}
+					if len(writes) > 0 {
+						replica.SignWrites(chain.Signer{Member: rogue, Union: u.charter.Union(), Key: u.keys[rogue]}, writes)
+					}
+					u.node(0).Handle(transport.Peer{Member: rogue, Conn: 1}, &frame.Requests{Calls: calls})
+					u.node(0).ServeFull()
+				}
+			})
+			u.run(50 * moment)
+			for _, op := range []session.Op{readOfTheKey, {Kind: replica.Put, Key: []byte("other")}} {
+				done := 0
+				for range 200 {
+					u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err); done++ })
+				}
+				u.await(maxProposalWait/2, "the honest calls are answered", func() bool { return done == 200 })
+			}
+		})
+	}
+}
+
+// A server has two workers, which take jobs in their order. The rogue has thirty servers, but the charter seats few of them beside any one.
+func TestOneFirmsAsksForSnapshotsHoldUpFewJobs(t *testing.T) {
+	t.Parallel()
+	u := &union{t: t, now: time.Second, nodes: map[charter.ID]*Node{}, checkers: map[charter.ID]*chain.Checker{}}
+	u.charter, u.keys = chartertest.New(8, 240, 1, 2000)
+	victim, rogue := u.charter.Servers()[0], u.charter.Member(u.charter.Servers()[1]).Firm
+	u.start(victim, storage.NewMemory(), firstBoot)
+	u.jobs = nil
+	asks := 0
+	for _, shard := range u.charter.ShardsOf(victim) {
+		for _, id := range u.charter.Seats(shard) {
+			for range 4 {
+				if u.charter.Member(id).Firm == rogue {
+					asks++
+					u.deliver(id, victim, &frame.SnapshotAsk{Shard: shard})
+				}
+			}
+		}
+	}
+	if len(u.jobs) == 0 || len(u.jobs) > maxSupplying {
+		t.Errorf("one firm's %d asks put %d jobs ahead of all others", asks, len(u.jobs))
+	}
+}
