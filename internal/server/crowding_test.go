@@ -1,7 +1,11 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -185,5 +190,49 @@ func TestOneFirmsAsksForSnapshotsHoldUpFewJobs(t *testing.T) {
 	}
 	if len(u.jobs) == 0 || len(u.jobs) > maxSupplying {
 		t.Errorf("one firm's %d asks put %d jobs ahead of all others", asks, len(u.jobs))
+	}
+}
+
+// A server takes in a batch of requests whole, and later seals make up for what that takes beyond the room. The rogue's
+// server has said that it is behind, so there is little room, and its client's batch is large, and need not even be sound.
+func TestOneFirmsLargeBatchShutsOutNoOtherFirm(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	u.must(err)
+	u.must(free.Close())
+	routes, server := filepath.Join(t.TempDir(), "routes"), transport.Peer{Member: u.seats[0]}
+	u.must(os.WriteFile(routes, fmt.Appendf(nil, "{%q: %q}", u.charter.Member(server.Member).Name, free.Addr()), 0o600))
+	open := func(id charter.ID) *loop.Loop {
+		l, err := loop.Open(loop.Config{Charter: u.charter, Key: u.keys[id], Listen: free.Addr().String(), Routes: routes, Logger: slog.New(slog.DiscardHandler)})
+		u.must(err)
+		t.Cleanup(func() { _ = l.Close() })
+		return l
+	}
+	d := newDriver(open(server.Member), nil)
+	d.core, d.room = u.node(0), minRoom
+	// sealsFor sends a batch, and counts the seals until it is taken in.
+	sealsFor := func(client *loop.Loop, calls ...frame.Call) (seals int) {
+		client.Send(server, &frame.Requests{Calls: calls})
+		for !d.loop.Waiting() {
+			time.Sleep(time.Millisecond)
+		}
+		for ; d.loop.Waiting(); seals++ {
+			u.must(d.seal())
+			u.must((<-d.batches).Synced())
+			d.loop.SetInterval(0)
+		}
+		return seals
+	}
+	rogue, honest := open(u.clientOf(2)), open(u.clientOf(1))
+	read := func(client charter.ID) frame.Call {
+		return frame.Call{Request: replica.Request{Op: replica.Get, Client: client, Key: []byte(theKey)}}
+	}
+	sealsFor(rogue, slices.Repeat([]frame.Call{read(0)}, frame.MaxCalls)...)
+	if seals := sealsFor(honest, read(u.clientOf(1))); seals > 3 {
+		t.Errorf("another firm's read waited for %d seals", seals)
+	}
+	if seals, due := sealsFor(rogue, read(u.clientOf(2))), frame.MaxCalls/minRoom; seals < due*9/10 || seals > due*11/10 {
+		t.Errorf("the rogue's next batch waited for %d seals, and not about %d", seals, due)
 	}
 }

@@ -222,6 +222,9 @@ func (d *driver) admit() {
 			return
 		}
 		weight, batches := d.loop.Admit(min(room-d.taken, minRoom), d.core.Handle)
+		if batches == 0 { // those that wait are in debt
+			return
+		}
 		d.core.ServeFull()
 		d.taken, d.answering = d.taken+weight, d.answering+batches
 		d.stir()
@@ -232,7 +235,11 @@ func (d *driver) admit() {
 func (d *driver) seal() error {
 	room := d.roomNow()
 	d.admit()
-	d.used, d.taken = max(d.used, d.taken), max(0, d.taken-room)
+	d.loop.Repay(room-d.taken, room)
+	if d.used, d.taken = max(d.used, d.taken), max(0, d.taken-room); d.taken > room { // all firms make up for one seal's room at most
+		d.loop.Charge(d.taken - room)
+		d.taken = room
+	}
 	if d.room < maxRoom && d.loop.Waiting() {
 		d.answering += loneFrames + 1 // or less room would only mean more seals
 	}
