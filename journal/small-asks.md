@@ -34,12 +34,13 @@ Five tests had sent parcels of more items than that. Four now send as many in al
 
 ## A second check
 
-Another fresh check found six more, each by a test that did the harm. `go test -v -run NoKindOfFrame ./internal/server` now prints what a flood of each kind of frame costs, and fails for a kind that it has not tried.
+Another fresh check found seven more, each by a test that did the harm. `go test -v -run NoKindOfFrame ./internal/server` now prints what a flood of each kind of frame costs, and fails for a kind that it has not tried.
 The dearest to handle was `News` with false moves, at 8.5 ms.
 
 | What was shared | Measured | The rule now |
 |---|---|---|
 | The debt of a batch that exceeds a seal's room | After one batch of 4,096 junk calls, at the least room, another firm's read waited 259 seals | All firms make up for one seal's room. The rest is the sender's firm's debt. Dropping the debt would have let large batches defeat the throttle. |
+| The back-off of campaigns, which any request to join ended | With a round trip of 260 ms or more between the honest two, no leader in 60 s. At 200 ms they still elected | One peer's requests end it once in 10 s. |
 | A client's queue of events | With 10 ms for a frame, one firm took all of its time, and another's frame waited 2.9 s | Frames that are not routine take a firm's places and an eighth of the time, as clients' do at a server. |
 | Memory for connections | 3,654 MiB waited for 29 servers of one firm. A large frame that was held back was not counted at all | The bounds are a firm's, and last until the frame is handed over. Each connection keeps 256 KiB of its own, so that a firm's stalled machines cut off none of its others. |
 | Honest members' turns at a challenged server | With 100 clients as relays, and 0.2 s to build a segment, an honest server was suspected | Relayed audits, and send challenges, have turns of their own. A relay that has suspected in vain gives that firm's audits six times the patience. |

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -56,7 +57,8 @@ type peerReplica struct {
 	offers    offers
 	nuisance  nuisance
 	supplier  supplier
-	awaits    []awaited // the requests that it has relayed to this leader
+	awaits    []awaited     // the requests that it has relayed to this leader
+	hastenAt  time.Duration // when its request to join may next hasten a campaign
 }
 
 func (s *shard) peerAt(seat replica.Seat) *peerReplica {

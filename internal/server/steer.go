@@ -277,8 +277,12 @@ func (s *shard) campaign(v *replica.View, now time.Duration) {
 }
 
 // expectJoin ends the back-offs of campaigns and of resending. They were in vain for want of a peer that is about to join.
+// A rogue can ask to join as often as it likes, and between distant replicas only backing off lets an election finish.
+// So one peer hastens campaigns only now and then.
 func (s *shard) expectJoin(peer *peerReplica, now time.Duration) {
-	s.campaignAt, s.campaignWait, peer.lagging = min(s.campaignAt, now+resendAfter), 0, lagging{}
+	if peer.lagging = (lagging{}); now >= peer.hastenAt {
+		s.campaignAt, s.campaignWait, peer.hastenAt = min(s.campaignAt, now+resendAfter), 0, now+hastenEvery
+	}
 }
 
 // holdsMark reports whether the replica has committed all that came before the move that made its roster.

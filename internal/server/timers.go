@@ -69,7 +69,8 @@ const (
 	heartbeatGap    = 100 * time.Millisecond // between ticks while requests wait in vain
 	campaignStep    = 200 * time.Millisecond // between the seats' first attempts
 	maxWait         = 1500 * time.Millisecond
-	steadyFor       = 2 * time.Second // before a returned server is handed leadership
+	hastenEvery     = 10 * time.Second // by one peer's requests to join
+	steadyFor       = 2 * time.Second  // before a returned server is handed leadership
 	transferEvery   = 4 * time.Second
 	maxTransferWait = 32 * time.Second
 	deposeAfter     = 3 * time.Second // time for a returned server to clear itself
