@@ -57,7 +57,7 @@ func (d *Directory) ReadManifest() (m Manifest, err error) {
 // cleanUpAfterDeath starts a shell that removes lab.json if the lab is killed
 // outright, which closes the shell's input. dismiss ends it.
 func (d *Directory) cleanUpAfterDeath() (dismiss func(), err error) {
-	cmd := exec.Command("/bin/sh", "-c", `read -r _ || rm -f -- "$@"`, "ledgerwatch-lab", d.ManifestFile(), d.controlFile())
+	cmd := exec.Command("/bin/sh", "-c", `read -r _ || command -p rm -f -- "$@"`, "ledgerwatch-lab", d.ManifestFile(), d.controlFile())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // it must outlive the lab's group
 	input, err := cmd.StdinPipe()
 	if err == nil {
