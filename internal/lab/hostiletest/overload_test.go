@@ -59,6 +59,7 @@ func (b bare) flood(ctx context.Context, t *testing.T, server charter.ID, busy, 
 				t.Errorf("%d calls were neither answered nor turned away", owed)
 				return
 			case e := <-b.Events:
+				e.Run(func(transport.Peer, frame.Frame) {}) // which frees its place
 				switch f := e.Frame.(type) {
 				case *frame.Parcel:
 					owed -= len(f.Items)
@@ -84,6 +85,7 @@ func (b bare) flood(ctx context.Context, t *testing.T, server charter.ID, busy, 
 			// Replies that are read slowly must not end the flood.
 			outstanding = 0
 		case e := <-b.Events:
+			e.Run(func(transport.Peer, frame.Frame) {}) // which frees its place
 			switch f := e.Frame.(type) {
 			case *frame.Parcel:
 				outstanding -= len(f.Items)

@@ -31,9 +31,11 @@ func (p *probe) ask(servers []*charter.Member) ([]*frame.Status, error) {
 		}
 		select {
 		case e := <-p.Events:
-			if status, ok := e.Frame.(*frame.Status); ok && status.Round == p.round {
-				got[e.From.Member] = status
-			}
+			e.Run(func(from transport.Peer, f frame.Frame) {
+				if status, ok := f.(*frame.Status); ok && status.Round == p.round {
+					got[from.Member] = status
+				}
+			})
 		case <-again.C:
 			for _, m := range servers[i:] {
 				p.Send(transport.Peer{Member: m.ID}, &frame.StatusAsk{Round: p.round})
