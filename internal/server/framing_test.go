@@ -25,11 +25,19 @@ import (
 
 // This test counts what the whole process allocates, so it must run alone.
 func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
+	const repeats, tree = 1000, 2 * frame.MaxItems * len(wire.Hash{})
+	plain, padded := costOfAnswer(t, repeats, repeats), costOfAnswer(t, repeats, frame.MaxItems)
+	if padded-plain > repeats/20*tree || padded > repeats/4*tree {
+		t.Fatalf("the answer allocated %d MiB, and %d without the padding: is the parcel's tree built once for each entry?", padded>>20, plain>>20)
+	}
+}
+
+// costOfAnswer returns the bytes that are allocated to show a segment, which has so many messages from one parcel of a size.
+func costOfAnswer(t *testing.T, repeats, size int) int {
 	u := newUnion(t, longRetention)
 	var acks []frame.Item
 	var points []chain.Point
 	var feeds []frame.Feed
-	const repeats = 1000
 	answered := false
 	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		if p, ok := f.(*frame.Parcel); ok && from == u.seats[1] && to == u.seats[0] && len(acks) < repeats {
@@ -50,7 +58,7 @@ func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
 
 	// Seat 1 sends many genuine messages in one parcel, which it pads with marks.
 	p := &frame.Parcel{Feeds: feeds, Seal: &chain.Parcel{Points: points}, Items: acks}
-	for len(p.Items) < frame.MaxItems {
+	for len(p.Items) < size {
 		p.Items, p.Seal.Points = append(p.Items, frame.Item{}), append(p.Seal.Points, points[0])
 	}
 	u.node(1).signer.Seal(u.node(1).incarnation, []*chain.Parcel{p.Seal})
@@ -61,10 +69,7 @@ func TestHugeParcelDoesNotMakeAnAnswerDear(t *testing.T) {
 	u.challenge(1, u.seats[0], &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{From: from, Target: u.head(0)}})
 	u.await(patience, "the challenge is answered", func() bool { return answered })
 	runtime.ReadMemStats(&after)
-	const tree = 2 * frame.MaxItems * uint64(len(wire.Hash{}))
-	if used := after.TotalAlloc - before.TotalAlloc; used > repeats/4*tree {
-		t.Fatalf("the answer allocated %d MiB: is the parcel's tree built once for each entry?", used>>20)
-	}
+	return int(after.TotalAlloc - before.TotalAlloc)
 }
 
 func TestFloodOfOldAuthenticatorsDoesNotPartTheHonestReplicas(t *testing.T) {
