@@ -66,8 +66,7 @@ func (s *shard) passLead(v *replica.View, now time.Duration) bool {
 	var heir *peerReplica
 	for i := range s.peers {
 		peer := &s.peers[i]
-		match := v.Peers[peer.seat].Match
-		if s.mayLead(peer, v) && (heir == nil || match > v.Peers[heir.seat].Match+replica.MaxRequests) {
+		if s.mayLead(peer, v) && (heir == nil || s.betterHeir(peer, heir, v, now)) {
 			heir = peer
 		}
 	}
@@ -76,6 +75,15 @@ func (s *shard) passLead(v *replica.View, now time.Duration) bool {
 		s.logEvent(replica.Transfer, heir.seat)
 	}
 	return heir != nil
+}
+
+// betterHeir compares two followers that may lead. Of two that are about level, one whose own seat is due might only pass the lead back.
+func (s *shard) betterHeir(peer, than *peerReplica, v *replica.View, now time.Duration) bool {
+	a, b := v.Peers[peer.seat].Match, v.Peers[than.seat].Match
+	if level := max(a, b)-min(a, b) <= replica.MaxRequests; !level {
+		return a > b
+	}
+	return s.urgency(int(peer.seat), now) == settled && s.urgency(int(than.seat), now) != settled
 }
 
 // mayLead reports whether a follower is fit to be handed leadership.

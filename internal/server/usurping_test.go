@@ -451,3 +451,24 @@ func TestFormerWitnessCannotKeepAClientFromItsSuccessor(t *testing.T) {
 		t.Fatal("the client takes the word of a server that has left")
 	}
 }
+
+// Two seats are due. The successor of one tells only its holder that it is ready, so each holder yields, and takes the other for fit.
+func TestSuccessorCannotHaveTwoLeaversPassTheLeadToAndFro(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+	for _, id := range u.charter.Outside(0)[1:] {
+		u.start(id, storage.NewMemory(), firstBoot)
+	}
+	rogue := u.charter.Successors(0, 0)[0]
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if p, ok := f.(*frame.Progress); ok && from == rogue {
+			p.Ready = to == u.seats[0]
+		}
+	})
+	for _, id := range u.seats[:2] {
+		u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(id).Name})
+	}
+	if u.run(15 * time.Minute); u.view(2).Term > 20 {
+		t.Fatalf("there were %d elections", u.view(2).Term)
+	}
+}
