@@ -42,9 +42,10 @@ func (m *LoadMeter) Read() (load Load) {
 // Crowding is 0 or less if work seldom has to wait for a processor, and 1 or more if it often does.
 // Five that are three quarters busy make it wait, and thirty do not. What counts is the idle ones against
 // the square root of them all, as in the staffing rule of queueing theory (Halfin and Whitt, 1981).
+// That holds only so far: many processors share caches and a disk, and often each core is two of them.
 func (l Load) Crowding() float64 {
-	roomy := min(max(1-2/math.Sqrt(l.Processors), 0.25), 0.65)
-	full := min(max(1-0.7/math.Sqrt(l.Processors), 0.6), 0.9)
+	roomy := min(max(1-2/math.Sqrt(l.Processors), 0.25), 0.5)
+	full := min(max(1-0.7/math.Sqrt(l.Processors), 0.6), 0.8)
 	return (l.Share - roomy) / (full - roomy)
 }
 
