@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // others a slice at a time as they come out of that span.
 
 // oldEntriesEach is how many entries of its verified log a witness is made to hash in one round, for all its streams.
-const oldEntriesEach = 1 << 16
+const oldEntriesEach = 1 << 17
 
 // postponed is the state of a queue from the verdict Later until its old receipts are settled.
 type postponed struct {
@@ -41,15 +42,37 @@ func (q *queue) noteUnchecked(now time.Duration) {
 	}
 }
 
-// entriesEach divides oldEntriesEach among a witness's queues.
-func (v *server) entriesEach() uint64 {
-	draining := 0
-	for _, q := range v.queues {
+// sliceSizes divides oldEntriesEach among a witness's queues. Most goes by their backlogs, so that a busy shard
+// drains as soon as the others. Some goes evenly, since a server chooses its positions and so its backlog.
+func (v *server) sliceSizes(now time.Duration) []uint64 {
+	const evenly = oldEntriesEach / 4
+	sizes, total, draining := make([]uint64, len(v.queues)), uint64(1), uint64(0)
+	for i, q := range v.queues {
 		if q.later.draining {
-			draining++
+			sizes[i] = min(q.backlog(now), 1<<32)
+			total, draining = total+sizes[i], draining+1
 		}
 	}
-	return oldEntriesEach / uint64(max(draining, 1))
+	for i := range sizes {
+		sizes[i] = evenly/max(draining, 1) + (oldEntriesEach-evenly)*sizes[i]/total
+	}
+	return sizes
+}
+
+// backlog returns over how many entries the old receipts lie that may be reported now.
+func (q *queue) backlog(now time.Duration) uint64 {
+	var first, last uint64
+	for _, h := range q.held {
+		if now-h.at > freshFor && !q.later.Holds(h.position) && q.mayLearnMore(h) {
+			first, last = cmp.Or(first, h.position), h.position
+		}
+	}
+	return last - first
+}
+
+// mayLearnMore is false for a receipt that was found, and cannot be confirmed before the span is done.
+func (q *queue) mayLearnMore(h *heldReceipt) bool {
+	return !h.foundBy(q.which) || h.position > q.later.Through
 }
 
 // takeSightings begins a round of reports, and returns the receipts that are due, in sightings. The old ones
@@ -71,7 +94,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 			h.prolongTurn(now)
 		case now-h.at <= freshFor:
 			due = append(due, h)
-		case !h.foundBy(q.which) || h.position > later.Through: // or else it cannot be confirmed before the span is done
+		case q.mayLearnMore(h):
 			old = append(old, h)
 		}
 	}

@@ -76,9 +76,9 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	}
 	var report *frame.Report
 	var positions int
-	entries := v.entriesEach()
-	for _, q := range v.queues {
-		for _, chunk := range q.takeSightings(now, entries) {
+	sizes := v.sliceSizes(now)
+	for i, q := range v.queues {
+		for _, chunk := range q.takeSightings(now, sizes[i]) {
 			if report == nil || len(report.Streams) == frame.MaxSightings || positions > reportPositions {
 				if report != nil && probing {
 					return
