@@ -359,17 +359,18 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
 		took := w.World.Now() - began // without the handing over, which on a busy server takes several times as long
 		return func() {
-			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+time.Duration(float64(took)*w.backfillShare())
+			all.working, all.paidAt = false, max(all.paidAt, now-backfillSaved)+w.backfillCycle(took)
 			w.backfill(w.World.Now())
 		}
 	})
 }
 
-// backfillShare returns in how many parts of the time backfilling gets one. A job's time includes its waits for a
-// processor, so on a machine that is full it gets less still.
-func (w *Witness) backfillShare() float64 {
+// backfillCycle returns the time from the start of a job to that of the next. A job on a full machine takes several
+// times its processor time, and a rest in proportion to that would leave backfilling no faster than the log grew.
+func (w *Witness) backfillCycle(took time.Duration) time.Duration {
 	const roomyShare, fullShare = 1.5, 6
-	return roomyShare * math.Pow(fullShare/roomyShare, w.fullness())
+	cycle := time.Duration(float64(took) * roomyShare * math.Pow(fullShare/roomyShare, w.fullness()))
+	return min(cycle, max(backfillEvery, 2*took))
 }
 
 // fillGap adds what a replay has verified to the verified log.

@@ -73,6 +73,8 @@ const (
 	// backfillAfter is the longest that a gap waits for its shard to catch up with the present, and
 	// backfillAfterTurns the longest for other shards that are in the queue to.
 	backfillAfter, backfillAfterTurns = 10 * time.Second, 40 * time.Second
+	// backfillEvery is the longest from one job to the next, unless they take over half of that.
+	backfillEvery = 80 * time.Millisecond
 	// backfillSaved is how much rest may be saved up. It is more than a tick, at which a rest ends.
 	backfillSaved = 60 * time.Millisecond
 )
