@@ -79,15 +79,73 @@ challenges for stray authenticators wait for the queue (8b01555). Then nothing f
 - **No audit challenges to a server that is unreachable.** Answering those that have piled up is the largest cost of the first seconds. But two tests with a stalling rogue showed that it could then escape suspicion, so this was never committed.
 - **Longer batches while short of processors**, which the first design had. They slowed the very messages that catching up waits for (removed in 781ee58).
 
+## Second round: where the work really went
+
+At 8b01555 no call failed, but the lag, the p99 and the time after five minutes away all missed. We had four guesses, listed as left to do: send a turn only what is new, share effects
+between a backfill's two replays, fill the gaps in order, and stop hashing a gap again for each client. Then we logged every request for a feed or a segment, and profiled the first seconds. **The first
+two guesses were not where the time went**, and were not built.
+
+Two small unions served, each with the intended load and shards for every server: 32 servers on eight two-core machines, and 40 servers of four firms on four five-core ones. Both are harsher than
+the intended shape, the first because its machines are 85% busy when calm, and the second because three machines bear all the peers' work. Each row is one run of `comeback`, built with logging added.
+
+| A cut of 45 s | Machines | p99 after, and calm | Lag under 10 s after | Audit traffic for each victim |
+|---|---|---|---|---|
+| Before (0b488bd) | Two-core | 805 and 230 ms | Not in 85 s | 50 MB |
+| No chasing the feed; a rest for the job alone (~8e5b869) | Two-core | 279 and 245 ms | Not in 75 s | 36 MB |
+| The same | Five-core | 338 and 105 ms | Not in 65 s | 36 MB |
+| Old hashes are kept (~4bb665d) | Five-core | 221 and 84 ms | Not in 60 s; backfilled in 49 to 57 | 34 MB |
+| A job every 80 ms (~294f3c0 without ef5242e) | Five-core | 267 and 80 ms | 48 s; backfilled in 27 to 36 | 29 MB |
+| Old receipts are reported by backlog (294f3c0) | Five-core | 340 and 73 ms | 41 s | 33 MB |
+
+- **Witnesses chased the feed where they should have skipped.** What waited when the link failed was a few entries ahead, and so was an answer to an old challenge, or a client's old receipt. Reaching it
+  counted as progress, so the witness fetched the other 45 s with every message inlined, a signature each, outside the turns. That made the stalls of 3 to 5 s right after a return. A server that is back now
+  shows the end of its stream at once, the witness waits for that, and only a signature near the newest ends an absence.
+- **Backfilling had 2% of a processor, and not the tenth that we thought.** Its rest was in proportion to the time from starting a job to hearing of its end, most of which is waiting. A gap of 45 s
+  costs about 2 s. Measuring inside the job was not enough either: on a full machine 10 ms of work take 35. The time between jobs is now bounded.
+- **Clients' reports cost as much as the backfill**, on the serving goroutine, in pieces of up to 250 ms. Each client had the gap hashed twice. The hashes are now kept for a minute ([oldhashes.go](../internal/witness/oldhashes.go)).
+- **A client gave each shard an equal slice of a round**, so a hot shard's receipts took 15 s longer than its backfill. Slices now go by backlog.
+- **Sharing effects would save about 4%**: executing writes is 0.13 s of a backfill's 1.73. Signatures are 0.36 s, hashing 0.34 s, and no part is larger.
+
+**The lag and the p99 still pull against each other**, as the last three rows show. This time we chose the lag. A lie of two firms is to be proven within 60 s of the return, which is a promise, and the slower calls last half a minute.
+
+### Five minutes away, again
+
+| Five-core machines | Failed | All well; leading again | p99 after, and calm | Audit traffic for each victim |
+|---|---|---|---|---|
+| Turns go by the returning machine's load alone (~4bb665d) | 1,942 | 59 s; 89 s | 1,752 and 115 ms | 140 MB |
+| Peers say when their machines are full (a6f17eb) | 0 | 31 s; 33 s | 385 and 96 ms | 103 MB |
+
+The returning machine was 70 to 80% busy, and so gave out more turns, while its peers were at 95% from reading snapshots for it. Slow snapshots then needed more segments, 79 MB against 34. Now a shard with a full peer
+has its turn alone, fetches from the follower if that has more room, and leaves older versions until the turns are over. **Fewer turns at once finished in half the time.**
+
+### A graceful restart while a firm is down
+
+Such a shard has one replica of three until the new process has joined, so it must pause, and the question is for how long. On the two-core machines it was over 10 s, and 13,731 calls failed.
+
+| Where it went | Before | Now |
+|---|---|---|
+| The old process waited for a moment with nothing to write, though it logs a refusal for each request | Up to 3 s | It stops once the farewell is sealed: 0.3 s |
+| The new one replayed the open segment of each shard | 3 to 5 s | The farewell closes them: 0.5 s |
+| Each side fetched and replayed the other's open segments, one after another | 4 s | Peers close theirs when it says that it is leaving: 2 s |
+| The election waited for a back-off | 1 s | A request to join ends that: 0.5 s |
+
+The longest call then took 4.3 s, and none failed (one run, ~94204d3).
+
+### The moment of the fault
+
+Each call waited out its own 700 ms at a leader that the client already knew to be silent, and one that was sent there again waited 1.4 s more. A follower also took the last hand-back for an election under way,
+and gave it 200 ms. With both mended, the five-core union's shards answered 0.76, 0.91, 1.11 and 1.37 s after a cut.
+
 ## What is left
 
 [performance.md](../docs/performance.md#when-a-firm-comes-back) has the final figures, and says which targets they miss.
 
-- **A turn takes about seven segments.** Until the replica has the records, each message from a peer must be verified by fetching the open segment again. That is why 25 shards take 48 s after a
-  restart, and not 30. Sending only what is new, with the trie nodes that it reads, would mend it. It would also help a long refill, which fetches that segment every few seconds throughout.
-- **Backfilling replays both peers' streams in full**, while the live replays share each entry's effects. Sharing them here too might nearly halve it. Each client's old receipts also have the
-  witness hash the gap again, on its serving goroutine.
-- **The lag does not shrink steadily.** It is the age of the oldest unchecked entry, and memory allows only a few shards' backfills at once, so it rises until the last shard is done.
-- **A rogue can delay the turns.** A peer that stalls can hold a place for 10 s for each shard that it shares.
+- **Backfilling competes with callers for the processors.** On a thread of low priority it would take only idle time. We did not try that: Go's collector stops every thread, and would wait for that one.
+- **A turn still takes about seven segments**, each with the leader's checkpoint of 100 KB or more. After a restart that is a third of the audit traffic. Sending only what is new would save those bytes, but little time.
+- **After a crash, all peers fetch the server's open segments at once**, outside the turns, although they have replayed all but the last few entries. That is the worst second after a restart.
+- **A backfill begins by replaying the segment before its gap again**, a fifth of its work after a cut. The replay that the witness gave up could be handed to it.
+- **The lag falls in steps**, as a gap counts as filled only up to a signature, and a follower's segment can span half a minute. Above 80 MiB of backfills, as with much data, they go one by one and it falls only at the end.
+- **After a restart a server's own figure for its lag is too low**, since it does not know when its gaps began. Clients' figures are right, and `comeback` and a gateway give the worse of the two.
+- **A rogue can delay the turns.** A peer that stalls, and says that its machine is full, can hold up all others for 10 s for each shard that it shares.
+- **A peer that says that it is catching up is not challenged for an unanswered message** in the first 30 s after its return.
 - **A gap that spans a peer's restart** is still filled by challenges, in the dear form.
-- **Parsing other servers' frames is not metered by firm.**
