@@ -197,5 +197,8 @@ Each is mended in the server instead, with a test that fails without the mend.
 The next sweep, at 5b007fc, had one failure. In seed 12441 a rogue took its seat home and left again six times in a minute, because each pause between its returns was long enough to be forgiven.
 Such returns are now remembered four times as long, and one that ends at once counts twice.
 
+A sweep at d881e14 had two. In seed 10196 a replica gave up its branch of a fork for a leader that it knew to be evicted, which then never refilled it; the waiver that followed **lost confirmed writes**. A log is now given up only for a leader that is
+there to refill it. An eviction that comes a moment later can still do this. The mend for that is to keep the old log where a waiver can name it, which we have not built. In seed 8297 `status` named only the honest peer, though the silent one's grant was out of date.
+
 For the first row we weighed two other rules. Numbering an empty disk's streams by the clock would hide a real loss, since a higher blank opening supersedes all before it. And demanding all three grants for a shard's first start does nothing
 if the rogue gives its own. The rule that we chose needs a move. Without one the shard still waits for a waiver, which takes three lost disks and then an old one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
@@ -336,6 +337,27 @@ func TestAfterAForkOnlyOneReplicaGivesUpItsLog(t *testing.T) {
 		u.intercept = nil
 		u.expectOneLogGivenUp()
 	})
+}
+
+// The firms have evicted the replica that wins the election after a fork, and the other hears of that just after it has voted.
+func TestNoLogIsGivenUpForAnEvictedLeader(t *testing.T) {
+	t.Parallel()
+	u := leadTwice(t)
+	loser := replica.NoSeat
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		u.deliver(from, to, f)
+		for _, seat := range replica.Seat(0).Others() {
+			if v := u.view(seat); loser == replica.NoSeat && v.Lead == seat.Third(0) && v.Vote == v.Lead {
+				winner := u.charter.Member(u.seats[v.Lead])
+				eviction := chartertest.Amended(u.charter, chartertest.AddServer("fifth", u.charter.FirmName(winner.Firm)), charter.Change{Kind: charter.EvictServer, Name: winner.Name})
+				u.deliver(u.client, u.seats[seat], &frame.News{Amendments: eviction.Amendments(0)})
+				loser = seat
+			}
+		}
+		return true
+	}
+	u.await(promised, "one has elected the other", func() bool { return loser != replica.NoSeat })
+	u.keep(patience, "the last copy is kept", func() bool { return u.view(loser).Last > 0 })
 }
 
 // switchOffOutsider leaves nobody that a seat could move to.

@@ -150,6 +150,8 @@ func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Dur
 	switch {
 	case !waived && s.n.disputes.State(s.third(leader).server.id) != dispute.Exposed:
 		s.warnOfWaiver("its replicas have committed different logs, and no proof says why yet")
+	case !leader.server.usable():
+		// A leader that is evicted or out of reach could not refill this replica, whose copy may then be the last.
 	case s.replica.Marked():
 		s.warnOfWaiver("one of its replicas has certified a move that the other's log lacks") // without that log it could certify a second
 	// After a fork each of the two may take the other for its leader. Both must not give way.

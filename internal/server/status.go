@@ -50,11 +50,13 @@ func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 			continue
 		}
 		// A grant that the witness holds back waits for the third replica's stream, and not for its issuer.
-		// To name the issuer would have the firms waive a server that may have the only good copy.
-		ungranted := !p.Granted && !s.n.witness.HoldsGrant(s.peers[i].server.id, s.id)
+		// To name the issuer would have the firms waive a server that may have the only good copy. But one that
+		// is out of date must be given again, so then either of the two may be holding the replica up.
+		issuer := s.peers[i].server.id
+		ungranted := !p.Granted && !s.n.witness.HoldsGrant(issuer, s.id) || s.n.witness.HoldsOutdatedGrant(issuer, s.id)
 		unpaired := p.Granted && other.Granted || s.n.witness.HoldsGrant(s.peers[1-i].server.id, s.id)
 		if grantFails := lost && p.Lost || !lost && unpaired; ungranted || grantFails {
-			waits = append(waits, frame.Wait{Shard: s.id, For: s.peers[i].server.id, Lost: lost})
+			waits = append(waits, frame.Wait{Shard: s.id, For: issuer, Lost: lost})
 		}
 	}
 	return waits

@@ -391,6 +391,12 @@ func (w *Witness) HoldsGrant(server charter.ID, id charter.Shard) bool {
 	return a != nil && a.grant != nil
 }
 
+// HoldsOutdatedGrant reports whether that grant names a stream of the third replica's which a later one has followed.
+func (w *Witness) HoldsOutdatedGrant(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return w.HoldsGrant(server, id) && a.present() && a.grant.Input.Message.Third.Number < a.third().target.stream.Number
+}
+
 // Replica returns a server's replica of a shard as last replayed, or nil. It must not be changed. It is a correct
 // run, but may be ahead of all that the server has signed, so it must excuse the server nothing.
 func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica {
