@@ -29,7 +29,7 @@ const (
 // maxReopenWait bounds the time between two blank openings: opening.go.
 const maxReopenWait = time.Minute
 
-// Nuisances: nuisance.go.
+// Nuisances, relays and rationing: nuisance.go, relays.go and rationing.go.
 const (
 	minIgnored, maxIgnored = 10 * time.Second, 10 * time.Minute
 	heedAfter              = 3 * time.Second // without a leader

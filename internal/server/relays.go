@@ -1,0 +1,202 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A relay is a client's call that this follower has passed on to the leader.
+type relay struct {
+	client        transport.Peer
+	call          frame.Call
+	request       wire.Hash
+	term          uint64
+	leader        *peerReplica
+	since, sendAt time.Duration
+}
+
+// maxRelays bounds the calls that a follower relays for one firm's clients in one shard, a large one
+// counting for several. A leader takes in as many as a follower may have in all.
+const maxRelays = 16
+
+func relaySize(call *frame.Call) int { return 1 + len(call.Value)>>18 }
+
+func digestOf(q *replica.Request) wire.Hash { return wire.Sum(q.AppendBody(nil)) }
+
+// relayed takes in a call that a client thinks is being ignored, from that client or from a follower.
+func (n *Node) relayed(from transport.Peer, call *frame.Call) {
+	s, c := n.byShard[call.Shard], n.charter()
+	if !s.seated || from.Member == n.signer.Member {
+		return
+	}
+	if seat, seated := c.SeatOf(s.id, from.Member); seated {
+		s.serveRelay(s.peerAt(replica.Seat(seat)), call)
+		return
+	}
+	others, request := 0, digestOf(&call.Request)
+	for _, r := range s.relays {
+		if r.request == request {
+			return
+		} else if c.Member(r.client.Member).Firm == c.Member(from.Member).Firm {
+			others += relaySize(&r.call)
+		}
+	}
+	v := s.replica.View()
+	if follows := v.Lead != replica.NoSeat && v.Lead != s.seat; follows && from.Member == call.Request.Client && others < maxRelays {
+		s.relays = append(s.relays, relay{client: from, call: *call, request: request, term: v.Term, leader: s.peerAt(v.Lead), since: n.Host.Now()})
+		n.activeAt = n.Host.Now()
+	}
+}
+
+// awaited is a call that a follower has relayed to this leader.
+type awaited struct {
+	request wire.Hash
+	weight  int
+	size    int         // as a relay
+	call    *frame.Call // nil once it is logged
+}
+
+// relayedWeight is about how much of the log's room one follower's calls may hold. They go ahead of
+// the firms' queues, so a rogue follower would otherwise take it all.
+const relayedWeight = 32 << 10
+
+func (peer *peerReplica) awaiting(request wire.Hash) int {
+	return slices.IndexFunc(peer.awaits, func(a awaited) bool { return a.request == request })
+}
+
+// hasRelays reports whether any of the follower's calls has yet to be logged.
+func (peer *peerReplica) hasRelays() bool {
+	return len(peer.awaits) > 0 && peer.awaits[len(peer.awaits)-1].call != nil
+}
+
+// serveRelay queues a follower's call ahead of all others, so that no flood can make this leader seem to ignore it.
+func (s *shard) serveRelay(peer *peerReplica, call *frame.Call) {
+	request, held := digestOf(&call.Request), 0
+	for _, a := range peer.awaits {
+		held += a.size
+	}
+	// A firm's last call may take it past its bound.
+	if peer.server.shunned() || peer.awaiting(request) >= 0 || held >= (maxRelays+maxRelays/4)*s.n.charter().Firms() {
+		return
+	}
+	s.n.queue(s)
+	peer.awaits = append(peer.awaits, awaited{request, s.replica.Weigh(&call.Request), relaySize(call), call})
+}
+
+// admitRelays returns the relayed calls to log now, each follower's in their order. It reserves room
+// for those that lack nothing else. None is logged only to be told Busy, which is no receipt.
+func (s *shard) admitRelays() (calls []frame.Call) {
+	if s.reserved = 0; !s.peers[0].hasRelays() && !s.peers[1].hasRelays() {
+		return nil
+	}
+	room, resultRoom := s.replica.Room(), s.replica.ResultRoom()
+	for i := range s.peers {
+		awaits, held := s.peers[i].awaits, 0
+		for k := 0; k < len(awaits) && held < relayedWeight; k++ {
+			a := &awaits[k]
+			if held += a.weight; a.call == nil {
+				continue
+			}
+			if a.weight > room {
+				s.reserved += a.weight
+				break
+			}
+			size := replica.ResultSize(&a.call.Request)
+			if size > resultRoom { // it is first to be served when an acknowledgement makes room
+				break
+			}
+			calls, room, resultRoom, a.call = append(calls, *a.call), room-a.weight, resultRoom-size, nil
+		}
+	}
+	return calls
+}
+
+// serveRelays logs the relayed calls that there is room for.
+func (s *shard) serveRelays() {
+	s.relaying = true
+	s.serve(s.admitRelays())
+	s.relaying = false
+}
+
+// answerRelays sends a reply to the followers that wait for it.
+func (s *shard) answerRelays(item *frame.Item) {
+	if item.Reply.Status == replica.Busy && !s.relaying { // it refuses a copy that came another way
+		return
+	}
+	for i := range s.peers {
+		peer := &s.peers[i]
+		if len(peer.awaits) == 0 {
+			continue
+		}
+		if at := peer.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
+			peer.awaits = slices.Delete(peer.awaits, at, at+1)
+			account := valueAccount{s.n.charter().Member(peer.server.id).Firm, s}
+			s.n.outbox.add(peer.server.address(), &s.log.Last, s.withValue(*item, account))
+		}
+	}
+}
+
+// relayAnswered passes a receipt from the leader on to its client.
+func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
+	item := &p.Items[i]
+	if byHolders := s.heldBy(from) && s.heldBy(item.Ack.Authenticator.Stream.Server); item.Reply == nil || !item.Whole || !byHolders {
+		return
+	}
+	request := digestOf(&item.Reply.Request)
+	if at := slices.IndexFunc(s.relays, func(r relay) bool { return r.request == request }); at >= 0 {
+		s.n.send(s.relays[at].client, &frame.Relayed{Receipt: *p.Receipt(i), Values: item.Values[:min(len(item.Values), 1)]})
+		s.relays = slices.Delete(s.relays, at, at+1)
+	}
+}
+
+// endRelays drops the calls that were relayed in an earlier term. How long they waited still counts
+// against that term's leader, which could otherwise have itself elected anew whenever its time was nearly up.
+func (s *shard) endRelays(term uint64, now time.Duration) {
+	if len(s.relays) == 0 || s.relays[0].term == term {
+		return
+	}
+	oldest := &s.relays[0]
+	n := &oldest.leader.nuisance
+	n.unserved, n.unservedAt = n.unservedLately(now)+now-oldest.since, now
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool { return r.term != term })
+}
+
+func (n *nuisance) unservedLately(now time.Duration) time.Duration {
+	if now-n.unservedAt > faultsForgotten {
+		return 0
+	}
+	return n.unserved
+}
+
+// watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
+func (s *shard) watchRelays(v *replica.View, leader *peerReplica, now time.Duration) {
+	c := s.n.charter()
+	// It is no fault of the leader's if it needs this replica, or if this server was held up.
+	excused := !s.third(leader).server.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
+	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
+		q := &r.call.Request
+		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
+	})
+	waited := leader.nuisance.unservedLately(now)
+	if len(s.relays) > 0 {
+		waited += now - s.relays[0].since
+	}
+	if waited > c.Limits().Patience && !excused {
+		s.relays, leader.nuisance.unserved = nil, 0
+		s.ignore(leader, now, "it gives no receipt for a request")
+		s.logEvent(replica.Depose, 0)
+		return
+	}
+	for i := range s.relays {
+		if r := &s.relays[i]; now >= r.sendAt {
+			r.sendAt = now + relayEvery
+			s.n.send(leader.server.address(), &frame.Relay{Call: r.call})
+		}
+	}
+}
