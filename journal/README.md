@@ -112,6 +112,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [baseline.md](baseline.md): the first figures, of the first design.
 - [when-to-seal.md](when-to-seal.md): spacing seals, the cost of a frame, and idle servers.
 - [batch-interval.md](batch-interval.md): idle processors buy latency, and a crowded machine batches.
+- [one-thread.md](one-thread.md): a whole batch on one thread, following a surge, and the evidence for each tuning trick.
 - [beats.md](beats.md): reading all connections at once, and not as frames come.
 - [cheaper-replay.md](cheaper-replay.md): the witness's bookkeeping, and where a server's time goes now.
 - [shared-results.md](shared-results.md): a witness that reuses its own replica's results, against full shadow replicas.

@@ -1,6 +1,6 @@
 # A batch interval that follows the load
 
-> **Current.**
+> **Partly superseded** by [one-thread.md](one-thread.md): a large machine now batches sooner, a surge is followed faster, and a batch can run on one thread.
 
 ## The problem
 
