@@ -140,15 +140,20 @@ func (s *shard) servesWithThird(peer *peerReplica) bool {
 	return v.CaughtUp && v.Commit > last && (v.Lead == peer.seat || v.Peers[peer.seat].Match > last)
 }
 
+// excused reports whether a proof against the third seat, or a waiver, says why a leader's log may differ from this replica's.
+func (s *shard) excused(leader *peerReplica) bool {
+	waived := s.roster.Waiver() != 0 && s.roster.Number == s.roster.Waiver()<<32 && !s.opening.caughtUp
+	return waived || s.n.disputes.State(s.third(leader).server.id) == dispute.Exposed
+}
+
 // reconcileWith handles a leader that lacks what this replica has committed, and reports whether it does.
 func (s *shard) reconcileWith(leader *peerReplica, v *replica.View, now time.Duration) (diverged bool) {
 	theirs := s.n.witness.Replica(leader.server.id, s.id)
 	if theirs == nil || !s.replica.Contradicts(theirs) {
 		return false
 	}
-	waived := s.roster.Waiver() != 0 && s.roster.Number == s.roster.Waiver()<<32 && !s.opening.caughtUp
 	switch {
-	case !waived && s.n.disputes.State(s.third(leader).server.id) != dispute.Exposed:
+	case !s.excused(leader):
 		s.warnOfWaiver("its replicas have committed different logs, and no proof says why yet")
 	case !leader.server.usable():
 		// A leader that is evicted or out of reach could not refill this replica, whose copy may then be the last.

@@ -98,10 +98,14 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 		s.warnOfWaiver("one of its replicas has certified a move that its leader's snapshot lacks")
 		return
 	}
-	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
-	// replica behind by withholding them, which looks like a long refill. It also spares a leader whose machine is full.
 	sender := s.peerAt(v.Offer.Seat)
 	third := s.third(sender)
+	if s.replica.Overwrote(v.Offer) && !s.excused(sender) { // it could undo a confirmed write
+		s.warnOfWaiver("its leader offers a log that has been overwritten, and no proof says why yet")
+		return
+	}
+	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
+	// replica behind by withholding them, which looks like a long refill. It also spares a leader whose machine is full.
 	sparesLeader := f.stalls == 0 && sender.server.full && !third.server.full
 	if (sparesLeader || f.stalls%2 == 1) && third.server.usable() {
 		sender = third
