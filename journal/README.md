@@ -92,6 +92,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [any-txn.md](any-txn.md): every Txn on one key from one condition, and what other people's clients do.
 - [keeping-receipts.md](keeping-receipts.md): receipts and confirmation for every caller.
 - [export.md](export.md): reading a whole shard while it changes, and importing with history.
+- [waiting-receipts.md](waiting-receipts.md): receipts that wait for a witness which is away go to the disk.
 - [gateway-pipeline.md](gateway-pipeline.md): a gateway that overlaps its work; each tuning trick on and off; grpc-go again.
 - [gateway-cost.md](gateway-cost.md): where a gateway's processor time goes.
 - [client-cost.md](client-cost.md): the Go client under load, and what it adds to the slowest percentile.

@@ -51,3 +51,33 @@ Nothing else ran on them, but their hosts were shared: only figures in one row c
 The rule was to keep our own server only if grpc-go misses a target. grpc-go's ran the same handlers, with 1,024 stream workers and fixed windows. At 6,400 a second on 32 cores the two were
 alike, at 5.2 / 9.5, and both meet that target. Under load it costs a gateway a fifth to a third more: above, and 89 µs against 67 at 90,000 a second. That is the wrong way for the target of
 half etcd's processor time, which grpc-go misses, **as ours does by less**. So ours stays. If that target is dropped, so should the server be.
+
+## What one call costs, at 240 servers
+
+One gateway at 23,750 calls a second, at 0b488bd, beside its load on an 8-core virtual machine (EPYC family 26). On another machine, one process stood in for 240 servers: it signs real receipts, answers each
+server's calls every 12 ms, and confirms every report. It is not in the repository. The median was 18 to 20 ms, of which about 10 are the stand-ins' and the network's, and the gateway took three cores, or 125 µs a call.
+
+| Part | Share | For each call |
+|---|---|---|
+| Checking signatures, in batches | 30% | About 1.6: one for each reply's follower, and one for each parcel |
+| Reading and decoding replies | 17% | Every connection is read in each sweep |
+| HTTP/2 and protobuf | 17% | |
+| The session | 14% | Reports are under 1%: 160 frames a second, each with about 300 positions |
+| The collector | 8% | About 9 KB are allocated, a third of them for checking signatures |
+| Writing to servers | 6% | 0.7 frames |
+
+We looked for work to avoid, and kept nothing.
+
+- **Fewer frames to the servers.** A server gets 100 calls a second from each gateway, so even one frame for each of its batches would be 0.58 a call. The gateway would wait up to 12 ms for that. By arithmetic, a server would get one packet fewer in 25.
+- **Checking the leader's signature later**, since TLS has already named the sender. A caller would then act on a receipt that may prove nothing.
+- **Tables of each key's multiples** (a later version is f03aab1). A signature took 20 µs and not 33 alone, but 18 and not 17 in a batch of sixteen, which is what a gateway has.
+
+| One run of 16 s each | Median, ms | Cores | Resident MiB |
+|---|---|---|---|
+| As it is (and an earlier run of 28 s) | 18.1 (20.5) | 3.0 | 163 |
+| `GOGC=400` | 17.1 | 2.9 | 364 |
+| All eight processors, always | 19.1 | 3.2 | 159 |
+| Replies read every 1.5 ms, whatever the batch interval | 17.3 | 3.4 | 166 |
+| All three | 17.2 | 3.2 | 348 |
+
+None differs by more than two equal runs did, so none was given long runs.
