@@ -81,7 +81,8 @@ Before any fault, a commit now takes 23 to 30 ms. Each change was judged by that
 **So it is still missed, in one run of three.** Writes are rationed a second time only if the follower is fetching snapshots again, so in that run it must have fallen behind once more while the backlog drained.
 We saw just that in a logged run with a larger tail. The leader then goes at the pace of its quicker follower, and keeps only about 500 committed writes for the slower one, which is 60 ms of them.
 
-**All on one 8-core machine** it fails after the restart: 70,377 and 36,996 in 90 s, just before f7bc890. The three servers, the catching up and the load take 70% of its processors, each of which then runs slower,
+**All on one 8-core machine**, with no fault and in turn with the old code, 0, 0, 0 and 8,928 failed in 60 s, against 13,664 and 36,559. That costs the servers 112 to 119 µs an operation, where they took 103.
+With the fault it fails every time: 7,729 and 61,739 in 90 s, and 36,996 and 70,377 just before f7bc890. The three servers, the catching up and the load take 70% of its processors, each of which then runs slower,
 and the shard serves 27,000 to 31,000 a second. The leader's goroutine takes 20 to 26 µs an operation on these machines, and no part of that is over a sixth.
 
 | Also tried, and not committed | Result |
