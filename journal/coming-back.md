@@ -106,7 +106,7 @@ the intended shape, the first because its machines are 85% busy when calm, and t
 - **A client gave each shard an equal slice of a round**, so a hot shard's receipts took 15 s longer than its backfill. Slices now go by backlog.
 - **Sharing effects would save about 4%**: executing writes is 0.13 s of a backfill's 1.73. Signatures are 0.36 s, hashing 0.34 s, and no part is larger.
 
-**The lag and the p99 still pull against each other**, as the last three rows show. This time we chose the lag. A lie of two firms is to be proven within 60 s of the return, which is a promise, and the slower calls last half a minute.
+**The lag and the p99 still pull against each other**, as the last three rows show. This time we chose the lag, since a lie of two firms is to be proven within 60 s of the return, which is a promise. [The intended shape](#at-the-intended-shape) puts that choice in doubt.
 
 ### Five minutes away, again
 
@@ -136,10 +136,25 @@ The longest call then took 4.3 s, and none failed (one run, ~94204d3).
 Each call waited out its own 700 ms at a leader that the client already knew to be silent, and one that was sent there again waited 1.4 s more. A follower also took the last hand-back for an election under way,
 and gave it 200 ms. With both mended, the five-core union's shards answered 0.76, 0.91, 1.11 and 1.37 s after a cut.
 
+### At the intended shape
+
+The small unions promised more than the large one kept. These are on 240 servers, once each, on the same machines within 35 minutes. One machine's host withheld up to 30% of its time.
+
+| | Failed | All well; leading again | p99 after, and calm | Lag under 10 s after | Audit traffic for each victim |
+|---|---|---|---|---|---|
+| A cut of 45 s (a6f17eb) | 0 | 4 s; 15 s | 217 to 264, and 207 to 708 ms | Not in 95 s | 37 MB |
+| The same, with a job every 80 ms (294f3c0) | 0 | 5 s; 21 s | 550 to 804, and 207 to 414 ms | 68 s | 44 MB |
+| Killed for five minutes (294f3c0) | 8,600 | 72 s; 101 s | 598 to 1,994, and 122 to 146 ms | Not in 130 s | 175 MB |
+
+The last row is worse than at 8b01555, and than the small union's 31 s with no failure. **We had tried the faster pace only on short cuts.** After the long absence the servers that were done with their turns backfilled
+at that pace, and took back their leads, beside others on the same machine that were still catching up. The machine was over 90% busy, and calls to its shards were shed. That is our reading of the load and the times, and no run has tested it.
+A full peer also makes turns go one at a time, and here some peers were full even when calm, which may be why they took twice as long.
+
 ## What is left
 
 [performance.md](../docs/performance.md#when-a-firm-comes-back) has the final figures, and says which targets they miss.
 
+- **The fast pace should be only for a gap that can be filled within the minute**, and only while the machine is under about 90% busy. A server should not take back its leads while its machine is full. Try these first, on the long absence.
 - **Backfilling competes with callers for the processors.** On a thread of low priority it would take only idle time. We did not try that: Go's collector stops every thread, and would wait for that one.
 - **A turn still takes about seven segments**, each with the leader's checkpoint of 100 KB or more. After a restart that is a third of the audit traffic. Sending only what is new would save those bytes, but little time.
 - **After a crash, all peers fetch the server's open segments at once**, outside the turns, although they have replayed all but the last few entries. That is the worst second after a restart.
