@@ -60,6 +60,13 @@ gateway's, of reads or writes, in the order of the runs. Nothing failed.
 That is much less than the short runs promised, and in the third pair it is nothing. **At the full shape no gain was seen.** The one run there was worse than the last, with one machine short of 29% of its time
 ([performance.md](../docs/performance.md#e-the-intended-shape)).
 
+To see whether one thread was to blame, a real-time process took a fifth of each core of one of our three machines, in bursts of 1 to 7 ms. With the Go client at 0a7385a, three runs of 120 s each in turn, it was not. Nothing failed.
+
+| | Median | Worse p99 | Servers' µs an operation |
+|---|---|---|---|
+| Always on two processors | 47, 49, 52 | 165, 100, 100 | 287, 287, 283 |
+| On one while that is enough | 46, 50, 45 | 81, 85, 77 | 269, 270, 270 |
+
 ## When a large machine should batch
 
 On 32 cores the interval stayed short until the machine was 65% busy. We had reasoned that so many processors seldom make anything wait. But a sync there took 1.2 to 1.9 ms, and short batches bought no time.
