@@ -1,88 +1,187 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// Seat 2 acknowledges a long log of the rogue's, is not told that it is committed, and votes for the rogue again. On
-// its other branch the rogue elects seat 1 in that term, who overwrites that log with a write that is then confirmed.
-// Only now does the rogue count the vote, and offer seat 2 the old log as a snapshot. All of it is a correct run.
-func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	w, first := u.mirror(), u.rogue(0)
-	u.confirm()
-	u.switchOffOutsider()
-	asRogue := func() {
-		u.intercept = nil
-		u.lose(func(from, to charter.ID, f frame.Frame) bool {
-			if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] && to == u.seats[1] {
-				ping.Leaving = true // so that seat 1 keeps the lead
-			}
-			return from == u.seats[0] && is[*frame.Evidence](f) || to == u.seats[0] && is[*frame.Reminder](f)
-		})
-	}
-	asRogue()
-	u.part(1, 2)
-	u.face(w, u.seats[1], u.client)
-	u.diverge(w, 0, 3000) // so that all it says to seat 1 lies beyond what seat 2 verifies
+// A snapshot does not show whether it continues what its receiver has committed. So the rogue commits a long log on
+// one branch of a fork, lets a confirmed write overwrite it on the other, and then offers it. All of it is a correct run.
 
-	s := first.byShard[0]
+// concealFork has the rogue show no evidence, take no hint, and be handed no lead. Proofs are late in coming to seat 2.
+func (u *union) concealFork() {
+	u.intercept = nil
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] {
+			ping.Leaving = true
+		}
+		return (from == u.seats[0] || to == u.seats[2]) && is[*frame.Evidence](f) || to == u.seats[0] && is[*frame.Reminder](f)
+	})
+}
+
+// commitUnseen has one of the rogue's processes commit a root with a follower that is not told so, step down, and drop its log.
+func (u *union) commitUnseen(s *shard, follower replica.Seat) {
 	for range replica.RootEvery {
 		s.logEvent(replica.Checkpoint, 0) // each adds an empty entry
 	}
 	u.step()
-	var vote *frame.Parcel
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		if from == u.seats[2] && to == u.seats[0] && carries(f, replica.VoteAck) {
-			encoded, _ := frame.Encode(u.checkers[to], f)
-			decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
-			u.must(err)
-			vote = decoded.(*frame.Parcel)
-			return true
-		}
-		return from == u.seats[0] && to == u.seats[2] && (carries(f, replica.Round) || carries(f, replica.Append))
+		return from == u.seats[0] && to == u.seats[follower] && (carries(f, replica.Round) || carries(f, replica.Append))
 	})
 	u.await(patience, "the rogue has committed a root", func() bool { return s.replica.View().RootIndex > 0 })
-	for s.replica.Leader() == 0 {
+	stepDown(s)
+	if s.logEvent(replica.Checkpoint, 0); u.view(follower).Commit >= replica.RootEvery {
+		u.t.Fatal("the follower has committed the long log, so the test shows nothing")
+	}
+}
+
+// stepDown gives a leader the ticks after which it resigns, if it hears from nobody meanwhile.
+func stepDown(s *shard) {
+	for s.replica.Leader() == s.seat {
 		s.logEvent(replica.Tick, 0)
 	}
-	s.logEvent(replica.Checkpoint, 0)
-	s.logEvent(replica.Campaign, 0)
-	u.await(patience, "seat 2 has voted", func() bool { return vote != nil })
-	delete(u.nodes, u.seats[0])
-	w.shard().logEvent(replica.Transfer, 1)
-	u.await(patience, "seat 1 leads", func() bool { return u.view(1).Lead == 1 })
-	if u.view(1).Term != u.view(2).Term || u.view(2).Commit >= replica.RootEvery {
-		t.Fatalf("they must be in one term, with the long log uncommitted\n%s", u)
-	}
+}
 
-	asRogue()
-	u.lose(func(_, to charter.ID, f frame.Frame) bool { // the proof is late in coming to seat 2
-		return to == u.seats[2] && is[*frame.Evidence](f)
+// saveVote has one of the rogue's processes campaign, and keeps a seat's vote from it. It returns a
+// function by which that process, or one on another branch, counts the vote.
+func (u *union) saveVote(candidate *shard, voter replica.Seat) (elect func(*shard)) {
+	var answers []*frame.Parcel
+	voted := false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if from != u.seats[voter] || to != u.seats[0] || !carries(f, replica.PreVoteAck) && !carries(f, replica.VoteAck) {
+			return false
+		}
+		encoded, _ := frame.Encode(u.checkers[to], f)
+		decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
+		u.must(err)
+		answers, voted = append(answers, decoded.(*frame.Parcel)), carries(f, replica.VoteAck)
+		return voted
 	})
-	u.put(theKey, "confirmed")
-	u.confirm()
-
-	u.part(1, 2)
-	u.nodes[u.seats[0]] = first
-	for i, item := range vote.Items {
-		if item.Input != nil {
-			first.deliver(0, &witness.Message{Input: item.Input, Seal: vote.Seal, Index: i})
+	candidate.logEvent(replica.Campaign, 0)
+	u.await(patience, "it has voted", func() bool { return voted })
+	return func(s *shard) {
+		if s != candidate {
+			s.logEvent(replica.Campaign, 0)
+		}
+		for _, p := range answers {
+			for i, item := range p.Items {
+				if item.Input != nil {
+					s.n.deliver(0, &witness.Message{Input: item.Input, Seal: p.Seal, Index: i})
+				}
+			}
+		}
+		if s.replica.Leader() != 0 {
+			u.t.Fatal("the vote has not elected it, so the test shows nothing")
 		}
 	}
-	if s.replica.Leader() != 0 {
-		t.Fatal("the vote has not elected it, so the test shows nothing")
-	}
+}
+
+// offerOnlySkips has the rogue show nothing of its log but what follows a certified checkpoint.
+func (u *union) offerOnlySkips() {
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		if ask, ok := f.(*frame.SegmentAsk); ok && to == u.seats[0] {
+			ask.Reach = 0
+		}
+		return to == u.seats[0] && (is[*frame.FeedAsk](f) || is[*frame.BackfillAsk](f) || is[*frame.Evidence](f))
+	})
+}
+
+// expectConfirmedWrite lets the rogue's offer stand until seat 2 has had time to install it, and then mends the network.
+func (u *union) expectConfirmedWrite() {
+	u.t.Helper()
+	u.await(promised, "the rogue has made its offer", func() bool { return u.view(2).Offer != nil })
 	u.run(patience)
 	u.switchOff(0)
 	u.intercept = nil
 	u.expectProof()
 	u.run(promised)
 	u.expectValue("confirmed")
+}
+
+// Seat 2 acknowledges the long log. The other branch elects seat 1, who overwrites it. Seat 2 gets the offer.
+func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w, first := u.mirror(), u.rogue(0)
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	u.part(1, 2)
+	u.face(w, u.seats[1], u.client)
+	u.diverge(w, 0, 3000) // so that all it says to seat 1 lies beyond what seat 2 verifies
+	u.commitUnseen(u.shard(0), 2)
+	elect := u.saveVote(u.shard(0), 2)
+	delete(u.nodes, u.seats[0])
+	w.shard().logEvent(replica.Transfer, 1)
+	u.await(patience, "seat 1 leads", func() bool { return u.view(1).Lead == 1 })
+
+	u.concealFork()
+	u.put(theKey, "confirmed")
+	u.confirm()
+
+	u.part(1, 2)
+	u.nodes[u.seats[0]] = first
+	elect(u.shard(0))
+	u.expectConfirmedWrite()
+}
+
+// Seat 1 acknowledges the long log. The other branch elects seat 2, who overwrites it. Seat 2 then skips
+// to a checkpoint of the first branch, which seat 1 had certified, and gets the offer.
+func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	for name, sameTerm := range map[string]bool{"of an earlier term": false, "of the same term": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			w := u.mirror()
+			u.confirm()
+			u.switchOffOutsider()
+			u.concealFork()
+			u.run(2 * pingEvery)
+			u.part(1, 2)
+			u.face(w, u.seats[1])
+			u.diverge(w, 0, 3000)
+			var elect func(*shard)
+			if sameTerm {
+				stepDown(w.shard())
+				w.shard().logEvent(replica.Campaign, 0)
+				u.await(patience, "the twin leads the next term", func() bool { return w.shard().replica.Leader() == 0 })
+				u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+					return from == u.seats[1] && carries(f, replica.PreVoteAck)
+				})
+			}
+			if u.commitUnseen(w.shard(), 1); !sameTerm {
+				elect = u.saveVote(w.shard(), 1)
+			}
+			u.await(patience, "seat 1 has certified a checkpoint", func() bool {
+				return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
+			})
+			u.twins = nil
+			u.part(0, 1)
+			u.shard(0).logEvent(replica.Transfer, 2)
+			u.await(patience, "seat 2 leads", func() bool { return u.view(2).Lead == 2 })
+
+			u.concealFork()
+			u.part(0, 1)
+			u.put(theKey, "confirmed")
+			u.confirm()
+
+			u.part(1, 2)
+			if stepDown(u.shard(2)); sameTerm {
+				u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && carries(f, replica.PreVote) })
+				u.run(5 * moment)
+				elect = u.saveVote(u.shard(0), 2)
+			}
+			u.offerOnlySkips()
+			u.nodes[u.seats[0]] = w.Node
+			elect(w.shard())
+			u.expectConfirmedWrite()
+		})
+	}
 }
