@@ -117,11 +117,13 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 	return r.commit > shared && (r.log.termAt(r.commit) < leader.term || mayHaveTwoLeaders)
 }
 
-// Overwrote reports whether an offer is of a log that this replica has acknowledged to its sender, and no longer holds.
-// The two were a majority for that log, so only a fork or lost disks can have replaced it. What replaced it may be committed.
-func (r *Replica) Overwrote(offer *Input) bool {
+// MayUndo reports whether an offered snapshot may lack something that this replica has committed. A snapshot does
+// not show that, so this goes by what Raft rules out. It takes a fork or lost disks.
+func (r *Replica) MayUndo(offer *Input) bool {
 	m := offer.Message
-	return !r.peers[offer.Seat].acked.behind(logPoint{m.LogTerm, m.Index}) && !r.log.holds(m.point())
+	// The two were a majority for what this replica acknowledged, so nothing should have replaced it.
+	overwritten := !r.peers[offer.Seat].acked.behind(logPoint{m.LogTerm, m.Index})
+	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit))
 }
 
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.

@@ -100,8 +100,8 @@ func (s *shard) fetchSnapshot(now time.Duration) {
 	}
 	sender := s.peerAt(v.Offer.Seat)
 	third := s.third(sender)
-	if s.replica.Overwrote(v.Offer) && !s.excused(sender) { // it could undo a confirmed write
-		s.warnOfWaiver("its leader offers a log that has been overwritten, and no proof says why yet")
+	if s.replica.MayUndo(v.Offer) && !s.excused(sender) {
+		s.warnOfWaiver("its leader offers a snapshot of another log than a replica has committed, and no proof says why yet")
 		return
 	}
 	// The parts are checked by hash, so the other follower's will do. A leader could otherwise keep this
