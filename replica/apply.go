@@ -40,7 +40,9 @@ func (r *Replica) Spent(q *Request) (spent bool, read int) {
 
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
-	r.log.committed = r.log.landmarkAt(index)
+	if r.log.committed = r.log.landmarkAt(index); r.leads() && r.log.committed.term == r.term {
+		r.led = r.term
+	}
 	if r.ahead != nil {
 		r.executeThrough(index)
 	}
@@ -97,7 +99,7 @@ func (r *Replica) giveUp(after uint64) {
 
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
-	r.installed = r.position
+	r.installed, r.led = r.position, 0
 	logHash, root, encoded := splitSnapshot(s)
 	if r.term > r.log.last().term { // or else it is from the leader that sent the log, and has what that has
 		r.giveUp(0)

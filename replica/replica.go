@@ -64,6 +64,9 @@ type Replica struct {
 
 	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
 	handedOver uint64
+	// led is the last term in which this process has committed as leader, since its last snapshot; or 0. Only
+	// [Replica.MayUndo] reads it, and no checkpoint holds it.
+	led uint64
 	// transferred says that this RawNode has been asked to hand over. It only spares View a look at it.
 	transferred bool
 

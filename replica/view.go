@@ -123,7 +123,8 @@ func (r *Replica) MayUndo(offer *Input) bool {
 	m := offer.Message
 	// The two were a majority for what this replica acknowledged, so nothing should have replaced it.
 	overwritten := !r.peers[offer.Seat].acked.behind(logPoint{m.LogTerm, m.Index})
-	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit))
+	// A term's leader holds every entry of it that can ever be committed.
+	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm == r.led)
 }
 
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
