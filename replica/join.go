@@ -85,7 +85,6 @@ func (r *Replica) empty(opening *Input) {
 			r.fail(err)
 		}
 	}
-	r.led = 0
 	r.kept = kept{line: Line{Start: opening.Stream.Number}, lost: opening.Lost, term: 1, farewell: NoSeat, vote: NoSeat, lead: NoSeat, rootTable: new(table).encode()}
 	if r.goBy(*opening.Edition); slices.Contains(r.edition.Roster.Seats[:], r.gate.Server) {
 		r.membership = joining

@@ -64,9 +64,6 @@ type Replica struct {
 
 	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
 	handedOver uint64
-	// led is the last term in which this process has committed as leader, since its last snapshot; or 0. Only
-	// [Replica.MayUndo] reads it, and no checkpoint holds it.
-	led uint64
 	// transferred says that this RawNode has been asked to hand over. It only spares View a look at it.
 	transferred bool
 
@@ -87,6 +84,7 @@ type kept struct {
 	line       Line
 	opened     uint64 // position of the stream's first entry
 	installed  uint64 // see [Replica.Installed]
+	led        uint64 // the last term in which it has committed as leader, since its last snapshot; or 0
 	membership membership
 	farewell   Seat // the peer whose grant is enough alone, or NoSeat
 	lost       bool // the server has lost data, and has not joined since
