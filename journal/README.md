@@ -55,6 +55,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 **Accountability**
 
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
+- [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and what stops that now.
 - [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
 - [third-signature.md](third-signature.md): why a move needs a third server's signature.

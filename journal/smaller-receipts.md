@@ -35,12 +35,7 @@ in place of a confirmed write (`TestAcknowledgementOfOneBranchCommitsNothingOnAn
 Every acknowledgement now names its log, for 32 bytes, and a leader counts none that names another. Counting one only if its root is that of a pending batch would cost nothing, and would not
 do: two logs that differ in another key give the same results.
 
-That was not enough. The next attack used an acknowledgement that was true, of a log that the third replica then overwrote (`TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite`).
-A replica now installs no snapshot of a log that it has acknowledged and no longer holds, until a proof or a waiver says why. We think that this covers the case: a rogue's branch can commit only what an honest
-replica has acknowledged, and if that was the other replica, it could not then have led with a log that lacks it. But that is an argument, and the model has no snapshots.
-
-Both attacks, and [one before](receipts-after-moves.md#the-same-lookup-after-a-snapshot), have one cause: a replica cannot see whether a snapshot continues what it has committed. The rule that would replace all three mends is to
-fetch the chain of versions first, and install only if it leads back to the replica's own newest. That lengthens every catch-up, and is not built.
+That was not enough: see [snapshots-after-forks.md](snapshots-after-forks.md).
 
 ## Not built
 
