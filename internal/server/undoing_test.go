@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
@@ -135,7 +136,9 @@ func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
 // to a checkpoint of the first branch, which seat 1 had certified, and gets the offer.
 func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
-	for name, sameTerm := range map[string]bool{"of an earlier term": false, "of the same term": true} {
+	for name, c := range map[string]struct{ sameTerm, restart bool }{
+		"of an earlier term": {}, "of the same term": {sameTerm: true}, "of the same term, after a restart": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUnion(t, longRetention)
@@ -148,7 +151,7 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 			u.face(w, u.seats[1])
 			u.diverge(w, 0, 3000)
 			var elect func(*shard)
-			if sameTerm {
+			if c.sameTerm {
 				stepDown(w.shard())
 				w.shard().logEvent(replica.Campaign, 0)
 				u.await(patience, "the twin leads the next term", func() bool { return w.shard().replica.Leader() == 0 })
@@ -156,7 +159,7 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 					return from == u.seats[1] && carries(f, replica.PreVoteAck)
 				})
 			}
-			if u.commitUnseen(w.shard(), 1); !sameTerm {
+			if u.commitUnseen(w.shard(), 1); !c.sameTerm {
 				elect = u.saveVote(w.shard(), 1)
 			}
 			u.await(patience, "seat 1 has certified a checkpoint", func() bool {
@@ -172,10 +175,21 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 			u.put(theKey, "confirmed")
 			u.confirm()
 
+			loseAllPreVotes := true // so that no term begins before its time
+			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+				return carries(f, replica.PreVote) && (loseAllPreVotes || from != u.seats[0])
+			})
+			if c.restart {
+				u.shard(2).logEvent(replica.Farewell, 1)
+				u.shard(2).logEvent(replica.Checkpoint, 0)
+				u.step()
+				u.losePower(2, 9)
+				u.await(patience, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
+			}
 			u.part(1, 2)
-			if stepDown(u.shard(2)); sameTerm {
-				u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && carries(f, replica.PreVote) })
-				u.run(5 * moment)
+			if stepDown(u.shard(2)); c.sameTerm {
+				u.run(time.Second)
+				loseAllPreVotes = false
 				elect = u.saveVote(u.shard(0), 2)
 			}
 			u.offerOnlySkips()
