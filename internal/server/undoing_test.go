@@ -199,3 +199,67 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 		})
 	}
 }
+
+// Seat 2 leads, and commits a write with the rogue alone. In a later term seat 1 acknowledges the long log. Seat 2 is
+// elected again and brings seat 1 its write, but commits nothing of its own new term. So the long log's last term is
+// later than all that seat 2 has committed, and it can be made to install it. The write must not be confirmed meanwhile.
+func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	u.run(2 * pingEvery)
+	u.part(1, 2)
+	u.face(w, u.seats[1])
+	u.diverge(w, 0, 3000)
+	reelect := func(s *shard) {
+		stepDown(s)
+		s.logEvent(replica.Campaign, 0)
+		u.await(patience, "it leads again", func() bool { return s.replica.Leader() == s.seat })
+	}
+	u.shard(0).logEvent(replica.Transfer, 2)
+	u.await(patience, "seat 2 leads", func() bool { return u.view(2).Lead == 2 })
+	u.put(theKey, "confirmed")
+	written, missed := u.now, u.session.Missed()
+
+	for w.shard().replica.Term() <= u.view(2).Term {
+		reelect(w.shard())
+	}
+	u.commitUnseen(w.shard(), 1)
+	elect := u.saveVote(w.shard(), 1)
+	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
+		return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
+	})
+	u.twins = nil
+
+	u.concealFork()
+	u.part(0, 1)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		return ok && to == u.seats[2] && slices.ContainsFunc(p.Items, func(item frame.Item) bool {
+			return item.Message != nil && item.Message.Type == replica.AppendAck && !item.Message.Rejected
+		})
+	})
+	commitsNothing := u.intercept
+	u.part(1, 2)
+	for u.view(2).Term < u.view(1).Term {
+		reelect(u.shard(2))
+	}
+	u.intercept = commitsNothing
+	u.await(patience, "seat 1 has committed the write", func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() })
+	u.run(2 * time.Second)
+	if u.view(2).CaughtUp || u.view(2).Term != w.shard().replica.Term() {
+		t.Fatalf("seat 2 must have committed nothing in the term of the saved vote\n%s", u)
+	}
+	confirmed := !u.session.Awaits(written) && u.session.Missed() == missed
+
+	u.part(1, 2)
+	stepDown(u.shard(2))
+	u.offerOnlySkips()
+	u.nodes[u.seats[0]] = w.Node
+	if elect(w.shard()); confirmed {
+		u.expectConfirmedWrite()
+	}
+}
