@@ -49,6 +49,23 @@ func stepDown(s *shard) {
 	}
 }
 
+// received returns a parcel as its receiver would decode it.
+func (u *union) received(from, to charter.ID, f frame.Frame) *frame.Parcel {
+	encoded, _ := frame.Encode(u.checkers[to], f)
+	decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
+	u.must(err)
+	return decoded.(*frame.Parcel)
+}
+
+// hand has one of the rogue's processes log the messages in a parcel, whichever branch they were meant for.
+func hand(s *shard, p *frame.Parcel) {
+	for i, item := range p.Items {
+		if item.Input != nil {
+			s.n.deliver(0, &witness.Message{Input: item.Input, Seal: p.Seal, Index: i})
+		}
+	}
+}
+
 // saveVote has one of the rogue's processes campaign, and keeps a seat's vote from it. It returns a
 // function by which that process, or one on another branch, counts the vote.
 func (u *union) saveVote(candidate *shard, voter replica.Seat) (elect func(*shard)) {
@@ -58,10 +75,7 @@ func (u *union) saveVote(candidate *shard, voter replica.Seat) (elect func(*shar
 		if from != u.seats[voter] || to != u.seats[0] || !carries(f, replica.PreVoteAck) && !carries(f, replica.VoteAck) {
 			return false
 		}
-		encoded, _ := frame.Encode(u.checkers[to], f)
-		decoded, err := frame.Decode(u.checkers[to], from, to, encoded)
-		u.must(err)
-		answers, voted = append(answers, decoded.(*frame.Parcel)), carries(f, replica.VoteAck)
+		answers, voted = append(answers, u.received(from, to, f)), carries(f, replica.VoteAck)
 		return voted
 	})
 	candidate.logEvent(replica.Campaign, 0)
@@ -71,11 +85,7 @@ func (u *union) saveVote(candidate *shard, voter replica.Seat) (elect func(*shar
 			s.logEvent(replica.Campaign, 0)
 		}
 		for _, p := range answers {
-			for i, item := range p.Items {
-				if item.Input != nil {
-					s.n.deliver(0, &witness.Message{Input: item.Input, Seal: p.Seal, Index: i})
-				}
-			}
+			hand(s, p)
 		}
 		if s.replica.Leader() != 0 {
 			u.t.Fatal("the vote has not elected it, so the test shows nothing")
@@ -206,7 +216,70 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	w := u.mirror()
+	w, elect, confirmed := u.overwriteWithoutCommitting()
+	u.run(2 * patience)
+	u.offerLongLog(w, elect, confirmed())
+}
+
+// As before, but seat 1 then leads, and commits in its own term by an acknowledgement of seat 2's, which is not told so.
+func TestSnapshotUndoesNoWriteThatTheOtherReplicaConfirmedAsLeader(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w, _, confirmed := u.overwriteWithoutCommitting()
+	commit := u.view(2).Commit
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		return ok && from == u.seats[1] && slices.ContainsFunc(p.Items, func(item frame.Item) bool {
+			return item.Message != nil && !item.Message.Type.Acknowledges() && item.Message.Commit > commit
+		})
+	})
+	u.shard(1).logEvent(replica.Depose, 0)
+	u.await(patience, "seat 1 has committed as leader", func() bool { return u.view(1).Lead == 1 && u.view(1).CaughtUp })
+	u.await(promised, "the write is confirmed", confirmed)
+
+	// The rogue needs seat 2's vote, and so its log, which it gets by electing it.
+	u.part(1, 2)
+	var ballot *frame.Parcel
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if from == u.seats[2] && carries(f, replica.Vote) {
+			ballot = u.received(from, to, f)
+		}
+	})
+	u.reelect(u.shard(2))
+	u.await(patience, "the rogue has that log", func() bool { return u.view(0).Last == u.view(2).Last })
+	stepDown(u.shard(2))
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && carries(f, replica.PreVote) })
+	u.run(5 * moment)
+	elect := u.saveVote(u.shard(0), 2)
+	if u.view(2).Commit != commit {
+		t.Fatalf("seat 2 must have committed no more\n%s", u)
+	}
+	hand(w.shard(), ballot) // which brings the twin to the term before
+	u.offerLongLog(w, elect, true)
+}
+
+func (u *union) reelect(s *shard) {
+	stepDown(s)
+	s.logEvent(replica.Forget, 0)
+	s.logEvent(replica.Campaign, 0)
+	u.await(patience, "it leads again", func() bool { return s.replica.Leader() == s.seat })
+}
+
+// offerLongLog puts the twin in the rogue's seat and elects it, and expects a confirmed write to outlast its offer.
+func (u *union) offerLongLog(w *twin, elect func(*shard), confirmed bool) {
+	u.t.Helper()
+	u.part(1, 2)
+	stepDown(u.shard(2))
+	u.offerOnlySkips()
+	u.nodes[u.seats[0]] = w.Node
+	if elect(w.shard()); confirmed {
+		u.expectConfirmedWrite()
+	}
+}
+
+// overwriteWithoutCommitting returns the twin that has the long log, a way to elect it, and whether the write is confirmed.
+func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confirmed func() bool) {
+	w = u.mirror()
 	u.confirm()
 	u.switchOffOutsider()
 	u.concealFork()
@@ -214,21 +287,16 @@ func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T)
 	u.part(1, 2)
 	u.face(w, u.seats[1])
 	u.diverge(w, 0, 3000)
-	reelect := func(s *shard) {
-		stepDown(s)
-		s.logEvent(replica.Campaign, 0)
-		u.await(patience, "it leads again", func() bool { return s.replica.Leader() == s.seat })
-	}
 	u.shard(0).logEvent(replica.Transfer, 2)
 	u.await(patience, "seat 2 leads", func() bool { return u.view(2).Lead == 2 })
 	u.put(theKey, "confirmed")
 	written, missed := u.now, u.session.Missed()
 
 	for w.shard().replica.Term() <= u.view(2).Term {
-		reelect(w.shard())
+		u.reelect(w.shard())
 	}
 	u.commitUnseen(w.shard(), 1)
-	elect := u.saveVote(w.shard(), 1)
+	elect = u.saveVote(w.shard(), 1)
 	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
 		return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
 	})
@@ -245,21 +313,13 @@ func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T)
 	commitsNothing := u.intercept
 	u.part(1, 2)
 	for u.view(2).Term < u.view(1).Term {
-		reelect(u.shard(2))
+		u.reelect(u.shard(2))
 	}
 	u.intercept = commitsNothing
 	u.await(patience, "seat 1 has committed the write", func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() })
 	u.run(2 * time.Second)
 	if u.view(2).CaughtUp || u.view(2).Term != w.shard().replica.Term() {
-		t.Fatalf("seat 2 must have committed nothing in the term of the saved vote\n%s", u)
+		u.t.Fatalf("seat 2 must have committed nothing in the term of the saved vote\n%s", u)
 	}
-	confirmed := !u.session.Awaits(written) && u.session.Missed() == missed
-
-	u.part(1, 2)
-	stepDown(u.shard(2))
-	u.offerOnlySkips()
-	u.nodes[u.seats[0]] = w.Node
-	if elect(w.shard()); confirmed {
-		u.expectConfirmedWrite()
-	}
+	return w, elect, func() bool { return !u.session.Awaits(written) && u.session.Missed() == missed }
 }
