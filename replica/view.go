@@ -121,8 +121,9 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 // not show that, so this goes by what Raft rules out. It takes a fork or lost disks.
 func (r *Replica) MayUndo(offer *Input) bool {
 	m := offer.Message
-	// The two were a majority for what this replica acknowledged, so nothing should have replaced it.
-	overwritten := !r.peers[offer.Seat].acked.behind(logPoint{m.LogTerm, m.Index})
+	// What this replica has acknowledged to any leader is on a majority, so every later log has it.
+	acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
+	overwritten := !acked.behind(logPoint{m.LogTerm, m.Index})
 	// A term's leader holds every entry of it that can ever be committed.
 	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm == r.led)
 }
