@@ -235,4 +235,22 @@ func TestOneFirmsLargeBatchShutsOutNoOtherFirm(t *testing.T) {
 	if seals, due := sealsFor(rogue, read(u.clientOf(2))), frame.MaxCalls/minRoom; seals < due*9/10 || seals > due*11/10 {
 		t.Errorf("the rogue's next batch waited for %d seals, and not about %d", seals, due)
 	}
+
+	// The rogue's batch fits, and another firm's follows it. Then the room shrinks, before the seal.
+	d.room = maxRoom
+	admit := func(client *loop.Loop, calls int) {
+		client.Send(server, &frame.Requests{Calls: slices.Repeat([]frame.Call{read(0)}, calls)})
+		for !d.loop.Waiting() {
+			time.Sleep(time.Millisecond)
+		}
+		d.admit()
+	}
+	admit(rogue, maxRoom*3/4)
+	admit(honest, 1)
+	d.room = minRoom
+	u.must(d.seal())
+	u.must((<-d.batches).Synced())
+	if seals := sealsFor(honest, read(u.clientOf(1))); seals > 3 {
+		t.Errorf("another firm's read waited for %d seals, as it was charged for the rogue's batch", seals)
+	}
 }
