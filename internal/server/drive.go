@@ -227,6 +227,10 @@ func (d *driver) admit() {
 		}
 		d.core.ServeFull()
 		d.taken, d.answering = d.taken+weight, d.answering+batches
+		if excess := d.taken - 2*room; excess > 0 { // at once, as the room may shrink before the seal
+			d.loop.Charge(excess)
+			d.taken -= excess
+		}
 		d.stir()
 	}
 }
@@ -236,10 +240,7 @@ func (d *driver) seal() error {
 	room := d.roomNow()
 	d.admit()
 	d.loop.Repay(room-d.taken, room)
-	if d.used, d.taken = max(d.used, d.taken), max(0, d.taken-room); d.taken > room { // all firms make up for one seal's room at most
-		d.loop.Charge(d.taken - room)
-		d.taken = room
-	}
+	d.used, d.taken = max(d.used, d.taken), min(room, max(0, d.taken-room)) // all firms make up for one seal's room at most
 	if d.room < maxRoom && d.loop.Waiting() {
 		d.answering += loneFrames + 1 // or less room would only mean more seals
 	}
