@@ -40,9 +40,7 @@ func (r *Replica) Spent(q *Request) (spent bool, read int) {
 
 // apply applies the committed entry at index, the next in order.
 func (r *Replica) apply(index uint64) {
-	if r.log.committed = r.log.landmarkAt(index); r.leads() && r.log.committed.term == r.term {
-		r.led = r.term
-	}
+	r.log.committed = r.log.landmarkAt(index)
 	if r.ahead != nil {
 		r.executeThrough(index)
 	}

@@ -120,7 +120,9 @@ func (r *Replica) follow(ready *raft.Ready) {
 	if ready.SoftState != nil {
 		r.lead = seatOf(ready.Lead)
 	}
-	if led && !r.leads() {
+	if r.leads() {
+		r.led = r.term
+	} else if led {
 		r.resign()
 	}
 }

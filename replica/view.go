@@ -124,8 +124,9 @@ func (r *Replica) MayUndo(offer *Input) bool {
 	// What this replica has acknowledged to any leader is on a majority, so every later log has it.
 	acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
 	overwritten := !acked.behind(logPoint{m.LogTerm, m.Index})
-	// A term's leader holds every entry of it that can ever be committed.
-	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm == r.led)
+	// A leader holds every committed entry of its own and earlier terms. One that it lacks can still be committed later, if
+	// it never commits itself. That is rare, and this replica then waits for the next root.
+	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm <= r.led)
 }
 
 // CommittedInTerm reports whether the replica has committed an entry of its present term. Its leader then has
