@@ -129,10 +129,6 @@ func (r *Replica) MayUndo(offer *Input) bool {
 	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm <= r.led)
 }
 
-// CommittedInTerm reports whether the replica has committed an entry of its present term. Its leader then has
-// too, and so will install no snapshot of an earlier term: see [Replica.MayUndo].
-func (r *Replica) CommittedInTerm() bool { return r.log.termAt(r.commit) == r.term }
-
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
 func (r *Replica) HandedOver() uint64 { return r.handedOver }
 

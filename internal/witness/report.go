@@ -89,7 +89,7 @@ func (a *audit) noteLeadership(own *replica.Replica) {
 	if a.present() && own.Leader() == a.seat && c.ledTerm != own.Term() {
 		c.ledTerm, a.verified.changed = own.Term(), true
 	}
-	if led, ok := own.LastCommittedOf(c.ledTerm); ok && led != c.led && own.CommittedInTerm() {
+	if led, ok := own.LastCommittedOf(c.ledTerm); ok && led != c.led {
 		c.led, a.verified.changed = led, a.verified.changed || own.Term() > c.ledTerm
 	}
 }
@@ -100,8 +100,7 @@ func (a *audit) noteOwnProgress() {
 	if a.commits.ledTerm != 0 || a.own().Leader() == a.seat {
 		a.noteLeadership(a.own())
 	}
-	// Until then the leader that brought this replica its commit might still take another branch's snapshot for a continuation.
-	if len(a.commits.waiting) == 0 || !a.own().CommittedInTerm() {
+	if len(a.commits.waiting) == 0 {
 		return
 	}
 	own, kept := a.own(), a.commits.waiting[:0]
