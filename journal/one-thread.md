@@ -115,11 +115,31 @@ Each was to go unless it showed a gain in alternating runs on a quiet machine.
 |---|---|---|
 | Socket calls that bypass the scheduler; a gateway's processors that follow its load; one processor for a quiet server | [gateway-pipeline.md](gateway-pipeline.md#each-trick-on-and-off) | Kept |
 | Pacing callers, ballast, writing ahead, the kernel's timer | The same table | Removed |
-| Sockets that wake nobody between sweeps | [beats.md](beats.md), as part of sweeping and never alone | Kept |
-| Writing from the sender's goroutine; at most four processors for a server | [when-to-seal.md](when-to-seal.md#other-attempts-on-the-cost-of-a-frame): the first on a busy machine only, the second **not measured** against more | Kept |
+| Sockets that wake nobody between sweeps | [beats.md](beats.md) and [below](#three-tricks-switched-off), as part of sweeping and never alone: less processor time, and no shorter wait | Kept |
+| Writing from the sender's goroutine; at most four processors for a server | **Neither showed a gain** [below](#three-tricks-switched-off). The first had one [on a busy machine](when-to-seal.md#other-attempts-on-the-cost-of-a-frame) only | Still there, against that rule |
 | Reading the machine's load | [batch-interval.md](batch-interval.md) | Kept |
 | One thread for a batch | Above | Kept |
 | Long intervals while catching up is starved, which was `hunger` | Its one good run was not repeated ([catching-up.md](catching-up.md)) | Removed in 781ee58 |
+
+### Three tricks switched off
+
+Three tricks lacked such runs, so d4587e4 was built four ways. Each build ran `ledgerwatch-lab bench --servers 24 --shards 2000 --shifting --rate 60000 --duration 60s --json` three times, on a 32-core AMD EPYC virtual machine (family 25) that ran nothing else.
+Each round began with the unchanged build, and the other three took turns at following it. Each cell has the rounds in order. No operation failed, and no answer was wrong.
+
+| Build | Reads' median, ms | Reads' p99, ms | Writes' p99, ms | Server µs an operation | Worst `audit_ratio`, `commitment_ratio` |
+|---|---|---|---|---|---|
+| Unchanged | 25, 29, 21 | 55, 76, 44 | 52, 72, 42 | 301, 293, 291 | 0.047, 0.37 |
+| No cap of four processors: `serverProcs = 1024` | 21, 21, 21 | 44, 59, 44 | 42, 57, 42 | 291, 291, 292 | 0.047, 0.37 |
+| No writing from the sender's goroutine: `WriteNow` returns 0 | 20, 24, 21 | 41, 53, 42 | 39, 50, 40 | 289, 295, 291 | 0.047, 0.37 |
+| Every socket wakes its reader: `WakeAt` returns false | 25, 21, 21 | 64, 38, 34 | 61, 37, 32 | **313, 313, 313** | 0.046, 0.36 |
+
+- **The cap of four processors shows no gain.** No run without it was slower or dearer than the unchanged build's range.
+- **Writing from the sender's goroutine shows no gain** either, by the same test.
+- **`WakeAt` shows a gain in processor time, and none in the wait.** Every run without it cost more than the unchanged build's range, and 7% more than its median. But two of the three had a *better* p99 than any unchanged run.
+  When `WakeAt` fails no connection is swept, so this measures sweeping as a whole, and not the socket option alone.
+
+The waits are weak evidence. The host withheld 0.9%, 5% and 0.2% of the processors' time in the unchanged runs, whose tails follow that order, and 0.9%, 0.6% and 0.1% over the other builds' rounds.
+This is also one load on one large machine: 240 servers on small machines, a full machine and a light load were not tried. By the rule above the first two tricks should go, unless one of those shows a gain. They have not been removed.
 
 ## Wrong guesses
 
