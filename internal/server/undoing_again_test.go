@@ -144,7 +144,12 @@ func TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite(t *testi
 		u.step()
 	}
 	if u.session.Awaits(written) || u.session.Missed() != missed {
-		t.Log("the write is not confirmed, so it may be undone")
+		u.switchOff(0) // the write is not confirmed, so it may be undone, but the shard must serve again
+		u.intercept = nil
+		u.expectProof()
+		u.run(promised)
+		u.put(theKey, truth)
+		u.expectTruth()
 		return
 	}
 
