@@ -77,10 +77,7 @@ func (r *Replica) reconcile(from Seat, m *Message) bool {
 	if m.Term < r.term {
 		return true // Raft looks no further
 	}
-	p, term := m.point(), m.LogTerm
-	for i := 0; i < len(m.Entries) && r.log.holds(p) && p.Index < r.log.lastIndex(); i++ {
-		p, term = p.next(m.Entries[i]), m.Entries[i].Term
-	}
+	p, term := r.parting(m)
 	switch {
 	case !r.log.differs(p):
 	case p.Index <= r.commit:
@@ -93,6 +90,15 @@ func (r *Replica) reconcile(from Seat, m *Message) bool {
 		r.rebuild()
 	}
 	return true
+}
+
+// parting follows an append or offer for as long as this replica's log agrees with it, and returns where it stops.
+func (r *Replica) parting(m *Message) (p Point, term uint64) {
+	p, term = m.point(), m.LogTerm
+	for i := 0; i < len(m.Entries) && r.log.holds(p) && p.Index < r.log.lastIndex(); i++ {
+		p, term = p.next(m.Entries[i]), m.Entries[i].Term
+	}
+	return p, term
 }
 
 // appended steps an append. If it brings a root of results and its entries are taken, then

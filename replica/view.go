@@ -129,6 +129,17 @@ func (r *Replica) MayUndo(offer *Input) bool {
 	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm <= r.led)
 }
 
+// TakesBack reports whether a message would have this replica give up an entry that it has acknowledged to the
+// sender, who may have committed it. It takes a fork or lost disks.
+func (r *Replica) TakesBack(from Seat, m *Message) bool {
+	acked := r.peers[from].acked
+	if m.Type != Append && m.Type != Offer || m.Term < r.term || acked.index <= r.commit || acked.index > r.log.lastIndex() {
+		return false
+	}
+	p, _ := r.parting(m)
+	return r.log.point(acked.index) == acked && p.Index <= acked.index && r.log.differs(p)
+}
+
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
 func (r *Replica) HandedOver() uint64 { return r.handedOver }
 

@@ -98,6 +98,8 @@ func (s *shard) heeds(peer *peerReplica, m *replica.Message, now time.Duration) 
 		return true
 	case peer.server.shunned(), s.ignores(peer, now):
 		return false
+	case s.replica.TakesBack(peer.seat, m) && !s.excused(peer): // another branch of the sender's may have committed it
+		return false
 	case m.Type.Elects() && peer.nuisance.elections.spent(s.replica.Committed().Index):
 		return false
 	case m.Type == replica.PreVote || m.Type == replica.Vote:
