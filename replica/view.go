@@ -121,18 +121,19 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 // not show that, so this goes by what Raft rules out. It takes a fork or lost disks.
 func (r *Replica) MayUndo(offer *Input) bool {
 	m := offer.Message
-	// What this replica has acknowledged to any leader is on a majority, so every later log has it.
-	acked := r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
-	overwritten := !acked.behind(logPoint{m.LogTerm, m.Index})
-	// A leader holds every committed entry of its own and earlier terms. One that it lacks can still be committed later, if
-	// it never commits itself. That is rare, and this replica then waits for the next root.
-	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit) || m.LogTerm <= r.led)
+	overwritten := !r.acked().behind(logPoint{m.LogTerm, m.Index})
+	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit))
 }
 
-// TakesBack reports whether a message would have this replica give up an entry that it has acknowledged to the
-// sender, who may have committed it. It takes a fork or lost disks.
-func (r *Replica) TakesBack(from Seat, m *Message) bool {
-	acked := r.peers[from].acked
+// acked returns the furthest entry that this replica has acknowledged to any leader. It is on a majority, so every later log has it.
+func (r *Replica) acked() logPoint {
+	return r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
+}
+
+// TakesBack reports whether a message would have this replica give up an entry that it has acknowledged to a
+// leader, who may have committed it. It takes a fork or lost disks.
+func (r *Replica) TakesBack(m *Message) bool {
+	acked := r.acked()
 	if m.Type != Append && m.Type != Offer || m.Term < r.term || acked.index <= r.commit || acked.index > r.log.lastIndex() {
 		return false
 	}

@@ -143,7 +143,9 @@ func (s *shard) servesWithThird(peer *peerReplica) bool {
 // excused reports whether a proof against the third seat, or a waiver, says why a leader's log may differ from this replica's.
 func (s *shard) excused(leader *peerReplica) bool {
 	waived := s.roster.Waiver() != 0 && s.roster.Number == s.roster.Waiver()<<32 && !s.opening.caughtUp
-	return waived || s.n.disputes.State(s.third(leader).server.id) == dispute.Exposed
+	third, theirs := s.third(leader), s.n.witness.Replica(leader.server.id, s.id)
+	// The leader must have the proof too, or the rogue could still give it the log that this replica gives up.
+	return waived || s.n.disputes.State(third.server.id) == dispute.Exposed && theirs != nil && theirs.View().Peers[third.seat].Condemned
 }
 
 // reconcileWith handles a leader that lacks what this replica has committed, and reports whether it does.
