@@ -93,7 +93,12 @@ func TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite(t *testi
 	u.await(patience, "seat 1 has led", func() bool { return overwrite != nil })
 	u.run(5 * moment)
 	hand(lender.shard(), overwrite)
-	hand(first, overwrite)
+	for i, item := range overwrite.Items { // the rogue heeds what an honest server would not
+		if in := item.Input; in != nil {
+			in.Verified = true
+			first.stepWith(in, arrival{beside: first.log.Beside(overwrite.Seal, i), seal: overwrite.Seal, index: i}, nil)
+		}
+	}
 	hand(bringer.shard(), ballot)
 
 	// It acknowledges the long log to one branch, and the branch that seat 2 follows commits by that.
@@ -144,12 +149,7 @@ func TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite(t *testi
 		u.step()
 	}
 	if u.session.Awaits(written) || u.session.Missed() != missed {
-		u.switchOff(0) // the write is not confirmed, so it may be undone, but the shard must serve again
-		u.intercept = nil
-		u.expectProof()
-		u.run(promised)
-		u.put(theKey, truth)
-		u.expectTruth()
+		u.expectRecovery()
 		return
 	}
 

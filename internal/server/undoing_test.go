@@ -115,6 +115,32 @@ func (u *union) expectConfirmedWrite() {
 	u.expectValue("confirmed")
 }
 
+// happens runs until a condition holds, for no longer than a limit, and reports whether it does.
+func (u *union) happens(limit time.Duration, holds func() bool) bool {
+	for end := u.now + limit; !holds() && u.now < end; {
+		u.step()
+	}
+	return holds()
+}
+
+// confirms reports whether Confirm succeeds in time.
+func (u *union) confirms() bool {
+	began, missed := u.now, u.session.Missed()
+	return u.happens(promised, func() bool { return !u.session.Awaits(began) }) && u.session.Missed() == missed
+}
+
+// expectRecovery ends an attack that got no write confirmed. Once the network is mended the shard must serve, and confirm.
+func (u *union) expectRecovery() {
+	u.t.Helper()
+	u.switchOff(0)
+	u.intercept = nil
+	u.expectProof()
+	u.run(promised)
+	u.put(theKey, truth)
+	u.confirm()
+	u.expectTruth()
+}
+
 // Seat 2 acknowledges the long log. The other branch elects seat 1, who overwrites it. Seat 2 gets the offer.
 func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
@@ -133,8 +159,10 @@ func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
 	u.await(patience, "seat 1 leads", func() bool { return u.view(1).Lead == 1 })
 
 	u.concealFork()
-	u.put(theKey, "confirmed")
-	u.confirm()
+	if u.put(theKey, "confirmed"); !u.confirms() {
+		u.expectRecovery()
+		return
+	}
 
 	u.part(1, 2)
 	u.nodes[u.seats[0]] = first
@@ -182,8 +210,10 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 
 			u.concealFork()
 			u.part(0, 1)
-			u.put(theKey, "confirmed")
-			u.confirm()
+			if u.put(theKey, "confirmed"); !u.confirms() {
+				u.expectRecovery()
+				return
+			}
 
 			loseAllPreVotes := true // so that no term begins before its time
 			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
@@ -217,6 +247,10 @@ func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T)
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, elect, confirmed := u.overwriteWithoutCommitting()
+	if w == nil {
+		u.expectRecovery()
+		return
+	}
 	u.run(2 * patience)
 	u.offerLongLog(w, elect, confirmed())
 }
@@ -226,6 +260,10 @@ func TestSnapshotUndoesNoWriteThatTheOtherReplicaConfirmedAsLeader(t *testing.T)
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, _, confirmed := u.overwriteWithoutCommitting()
+	if w == nil {
+		u.expectRecovery()
+		return
+	}
 	commit := u.view(2).Commit
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 		p, ok := f.(*frame.Parcel)
@@ -278,6 +316,7 @@ func (u *union) offerLongLog(w *twin, elect func(*shard), confirmed bool) {
 }
 
 // overwriteWithoutCommitting returns the twin that has the long log, a way to elect it, and whether the write is confirmed.
+// It returns no twin if seat 1 keeps that log.
 func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confirmed func() bool) {
 	w = u.mirror()
 	u.confirm()
@@ -316,7 +355,12 @@ func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confi
 		u.reelect(u.shard(2))
 	}
 	u.intercept = commitsNothing
-	u.await(patience, "seat 1 has committed the write", func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() })
+	if !u.happens(patience, func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() }) {
+		if !u.session.Awaits(written) && u.session.Missed() == missed {
+			u.t.Fatalf("the write is confirmed, and seat 1 has not committed it\n%s", u)
+		}
+		return nil, nil, nil
+	}
 	u.run(2 * time.Second)
 	if u.view(2).CaughtUp || u.view(2).Term != w.shard().replica.Term() {
 		u.t.Fatalf("seat 2 must have committed nothing in the term of the saved vote\n%s", u)
