@@ -161,6 +161,8 @@ const (
 type valueAccount struct {
 	firm    charter.Firm
 	relayed *shard // nil for the firm's clients
+	// asked is for the values that did not fit beside their replies. Those are asked for at once, often within the same batch.
+	asked bool
 }
 
 func (n *Node) valuesFor(client charter.ID) valueAccount {
@@ -200,10 +202,12 @@ func (n *Node) showValue(to transport.Peer, ask *frame.ValueAsk) {
 	if s == nil || !n.charter().May(to.Member, false, ask.Key) {
 		return
 	}
+	account := n.valuesFor(to.Member)
+	account.asked = true
 	if record, err := s.replica.Lookup(&s.state, wire.Sum(ask.Key)); err != nil {
 		n.fail(err)
 	} else if record.Revision == ask.Revision && record.Value == ask.Digest {
-		if value := s.spendValue(ask.Revision, n.valuesFor(to.Member)); value != nil && wire.Sum(value) == ask.Digest {
+		if value := s.spendValue(ask.Revision, account); value != nil && wire.Sum(value) == ask.Digest {
 			n.send(to, &frame.Value{Value: value})
 		}
 	}

@@ -136,7 +136,7 @@ func (s *shard) answerRelays(item *frame.Item) {
 		}
 		if at := peer.awaiting(digestOf(&item.Reply.Request)); at >= 0 {
 			peer.awaits = slices.Delete(peer.awaits, at, at+1)
-			account := valueAccount{s.n.charter().Member(peer.server.id).Firm, s}
+			account := valueAccount{firm: s.n.charter().Member(peer.server.id).Firm, relayed: s}
 			s.n.outbox.add(peer.server.address(), &s.log.Last, s.withValue(*item, account))
 		}
 	}
