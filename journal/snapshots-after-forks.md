@@ -14,6 +14,7 @@ One attack after another, each a test, had one rogue lose a write that had passe
 | By a true acknowledgement, of a log that the third replica then overwrites | The replica that acknowledged it | `TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite` |
 | The same | The third replica, whose witness it has made skip to that branch | `TestSnapshotAfterASkipUndoesNoConfirmedWrite` |
 | The same, but the third replica has overwritten that log without committing in its own term | The same | `TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt`, `TestSnapshotUndoesNoWriteThatTheOtherReplicaConfirmedAsLeader` |
+| By an acknowledgement that was given to a second branch, while a third gives that replica the write | The other replica, on the branch that it has followed throughout | `TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite` |
 
 ## Options
 
@@ -22,22 +23,20 @@ One attack after another, each a test, had one rogue lose a write that had passe
 | Fetch the chain of versions first, and install only if it leads back to the replica's own newest | It removes the cause, and we would build it next. It adds a fetch to every catch-up, during which a busy shard moves on. |
 | After a skip, install only once the other witness has matched the last entry before it, or the gap is backfilled | Dropped on paper. With the other witness down, a shard would wait for the whole backfill, with no rogue at all. |
 | A witness confirms only once its replica has committed in its present term (d4587e4) | Built, and removed. A replica can get that far as leader, and the other never hears of it. |
-| **Refuse by terms** (f3f2bb2 and after) | Chosen, as it costs next to nothing in a run without a fork. |
+| A former leader refuses a snapshot of its own or an earlier term (fdb72d2) | Built, and removed. It missed the last attack above, and could stop a shard with no rogue (`TestFormerLeaderThatCommittedNothingCatchesUp`). |
+| **A replica never takes back what it has acknowledged** | Chosen. It refuses only what Raft rules out. |
 
 ## The rule, and why we think that it is enough
 
-Until a proof or a waiver says why, a replica installs no snapshot of a log that it does not hold, if:
+An entry that a follower acknowledges in its leader's own term is on a majority, so in Raft every later log has it. We had enforced that only once the entry was known to be committed. Every attack but the first began by overwriting such an entry.
 
-1. it has acknowledged that much to any leader; or
-2. the snapshot ends in an earlier term than its own commit; or
-3. the snapshot ends in a term in which this replica has led, or in an earlier one.
+So now a replica heeds no append or offer that would replace an entry which it has acknowledged. It also installs no snapshot, of a log that it does not hold, that ends at or before such an entry, or in an earlier term than its own commit.
+Only a waiver lifts this, or a proof against the third seat that its leader has too.
 
-Raft rules out the first two. The third can happen with no rogue, if a leader commits nothing, and older entries that it lacks are committed afterwards (Figure 8 of the Raft paper). If a root falls among those,
-and that replica needs a snapshot, it waits for the next root, which is at most 128 entries away. Should the third replica be down as well, the shard waits for it, or for a waiver.
+Say that the rogue has committed a log without some write. That took an acknowledgement from an honest replica, X. X then keeps that log, so it does not commit the write, and the write is not confirmed. Or else X gets the write in a snapshot that
+ends beyond what it acknowledged. That took an acknowledgement from the other honest replica, which then refuses the rogue's log as one that ends too early.
 
-Say that both honest replicas have committed a write, and that the rogue has committed a log without it. That took an acknowledgement from one of them, X, in some term. X refuses that log by the first rule.
-X got the write afterwards, in one of two ways. If it came from the other honest replica, Y, directly or through the rogue, then Y has led in that term or a later one, and refuses by the third rule.
-Or else X has skipped to the branch that Y follows. Y cannot also skip to the one that X left, since X certified nothing there that is beyond Y. And Y's own branch has the write.
+The tests of these attacks first demanded that the write be confirmed, and then survive. Most now find that it is never confirmed, and demand that the shard serve and confirm again.
 
-**This is an argument, and not a search, and nobody has attacked it yet.** It is our fourth. The first overlooked true acknowledgements, the second skips, and the third a replica that confirms as leader.
+**This is an argument, and not a search, and nobody else has attacked it yet.** It is our fifth. The others overlooked true acknowledgements, skips, a replica that confirms as leader, and a third branch.
 Snapshots and skips belong in the model before anyone relies on it.

@@ -97,7 +97,7 @@ func (r *Replica) giveUp(after uint64) {
 
 // install replaces the state by a snapshot that Raft has accepted.
 func (r *Replica) install(s *pb.Snapshot) {
-	r.installed, r.led = r.position, 0
+	r.installed = r.position
 	logHash, root, encoded := splitSnapshot(s)
 	if r.term > r.log.last().term { // or else it is from the leader that sent the log, and has what that has
 		r.giveUp(0)

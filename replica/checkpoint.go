@@ -85,7 +85,6 @@ func (p *logPoint) read(r *wire.Reader) {
 func (k *kept) append(b []byte) []byte {
 	b = wire.AppendCount(append(b, byte(KindCheckpoint)), EntryRules)
 	b = wire.AppendUint(wire.AppendUint(k.line.Append(k.stream.Append(b)), k.opened), k.installed)
-	b = wire.AppendUint(b, k.led)
 	b = k.edition.append(wire.AppendBool(append(b, byte(k.membership), byte(k.farewell)), k.lost))
 	for _, p := range k.peers {
 		if b = wire.AppendBool(p.stream.Append(b), p.grant != nil); p.grant != nil {
@@ -118,7 +117,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	}
 	k.stream.Read(r)
 	k.line.Read(r)
-	k.opened, k.installed, k.led = chain.ReadPosition(r), r.UintBelow(chain.MaxPosition), r.UintBelow(maxNumber)
+	k.opened, k.installed = chain.ReadPosition(r), r.UintBelow(chain.MaxPosition)
 	k.membership = membership(r.UintBelow(uint64(retired) + 1))
 	k.farewell, k.lost = Seat(r.UintBelow(uint64(NoSeat)+1)), r.Bool()
 	k.edition.read(r)

@@ -120,9 +120,7 @@ func (r *Replica) follow(ready *raft.Ready) {
 	if ready.SoftState != nil {
 		r.lead = seatOf(ready.Lead)
 	}
-	if r.leads() {
-		r.led = r.term
-	} else if led {
+	if led && !r.leads() {
 		r.resign()
 	}
 }

@@ -84,7 +84,6 @@ type kept struct {
 	line       Line
 	opened     uint64 // position of the stream's first entry
 	installed  uint64 // see [Replica.Installed]
-	led        uint64 // the last term in which it has led, since its last snapshot; or 0
 	membership membership
 	farewell   Seat // the peer whose grant is enough alone, or NoSeat
 	lost       bool // the server has lost data, and has not joined since
