@@ -39,7 +39,9 @@ func TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite(t *testi
 	for _, s := range []*shard{first, lender.shard(), bringer.shard()} {
 		s.logEvent(replica.Transfer, 2)
 	}
-	u.await(patience, "seat 2 leads", func() bool { return u.view(2).Lead == 2 && u.view(1).Lead == 2 && u.view(1).CaughtUp && u.view(0).CaughtUp })
+	u.await(patience, "seat 2 leads", func() bool {
+		return u.view(2).Lead == 2 && u.view(1).Lead == 2 && u.view(1).CaughtUp && u.view(0).CaughtUp
+	})
 	shared := u.view(2).Commit
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 		if v, ok := f.(*frame.Verdicts); ok && from == u.seats[0] { // as a witness the rogue confirms all
