@@ -195,6 +195,9 @@ Each demanded what [the threat model](../docs/threat-model.md#every-limit) lists
 3. `farewell` failed when it was new: a leader was rolled back while a witness was down, and 1,690 receipts were given up, with an admission for only the last of its streams. The store now confirms the writes among those
    from its history (640abf0). The rest may be given up, for that one server and that one witness.
 
+Someone who wrote neither these nor the mends read them, and found the second as strict as before. The first and third excuse only listed limits, but cannot tell a write that is given up from a read.
+So only `TestWriteIsConfirmedThoughItsStreamIsLost` holds the store to confirming those writes.
+
 ## What the check gained
 
 New scenarios: `farewell`, `kept` (a gateway that keeps receipts is killed six times), `restore`, `transfer` (an export under load, `--since`, a damaged and an interrupted import), `firms` and `two-losses`.
@@ -222,3 +225,25 @@ the machines' virtual network and their hosts took about a third of the two core
 - After a restart, a server builds and replays two whole segments for each seat, and replays two more. On the slowest machine one took 20 s to arrive, and its shard waited 26 s for join grants.
 - A replica with no records verifies each step of joining by a new segment, at about a second each. Then comes the snapshot, and then 4 s of history, in asks of 1,024 versions, one at a time.
 - Each liar's seats go to the servers that are left, so the last acts find up to 14 seats on a server that began with 8.
+
+## The last runs
+
+No limit, load or seed changed. Runs at one commit were made at the same time, on sets of machines of their own, and not one after another.
+
+| Commit | One machine, in parts | Eight two-core machines: acts that ended unwell | Eight four-core machines |
+|---|---|---|---|
+| 9435290 | All 1,265 verdicts passed | | |
+| a6f17eb | All 1,289 passed | | |
+| d881e14 | The first wave only: all 883 passed | | |
+| 664f466 | All 1,289 passed | **3, 3 and 3**, in three runs | Passed |
+| d4587e4 | **1 of 1,289 failed** | None | Passed |
+| fdb72d2 | All 1,289 passed | **1**, on the same machines as the row above | Passed |
+
+So the aim of three passes running on two-core machines is **missed**. The ten acts that failed were the last, a rollback and then a power cut (4 times); `false-grant` (3); `fork` (2); and a power cut in a refill.
+At their ends 50 to 64 of the 64 shards served. Every other verdict passed, and each union was whole within 2 s of the end of its load. At 664f466 the two-core machines were 61 to 83% busy on average.
+The code hardly differs between those rows, so the run that passed probably had faster machines. On four cores every act had recovered within 9 s.
+
+**The failure at d4587e4 is not traced.** After `storm`, s7 had the first seat of one shard, and was not handed its lead within a minute. Every shard served, and the logs show nobody suspecting or ignoring s7.
+It happened in one of six runs of that scenario. Nothing was mended, so the later pass does not answer it.
+
+`ledgerwatch-lab chaos` passed seeds 1 to 3 at 9435290, and seed 1 at d4587e4.
