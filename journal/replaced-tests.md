@@ -85,6 +85,11 @@ A write that was numbered before a waiver is now refused ([at-most-once.md](at-m
 | `TestLongFaults` | After a waiver, it demanded that a write with number 0 apply | The same demand, of a write that is numbered as a client numbers it |
 | `TestLongLogsStayFlat` | It demanded flat disks while versions were kept for 30 days | The same limits, with versions kept no longer than logs |
 
+## After a replica stopped taking back what it has acknowledged
+
+Four tests of [snapshots after a fork](snapshots-after-forks.md) demanded that a write be confirmed, and then survive. Their attack now fails earlier, so the write is never confirmed. They accept that, and then demand
+that the shard serve and confirm again. The rest of each attack then does not run. With half of that mend taken out, two of the four lose the write again, and two still pass.
+
 ## Weakened, and put back
 
 | Check | What had happened | Now |
