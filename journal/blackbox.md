@@ -247,3 +247,9 @@ The code hardly differs between those rows, so the run that passed probably had 
 It happened in one of six runs of that scenario. Nothing was mended, so the later pass does not answer it.
 
 `ledgerwatch-lab chaos` passed seeds 1 to 3 at 9435290, and seed 1 at d4587e4.
+
+### Two allowances, taken out again
+
+The changes for `invented-snapshot` and `censor` above were made because those runs failed, and each let through something that had failed before. So they were not as strict as what they replaced, and both are put back.
+Those scenarios fail until the store is mended. For the first, a witness needs a way to confirm a read from a displaced stream that two firms cannot abuse. For the second, a peer that is ignored must still be able to confirm.
+The newer scenario `farewell` keeps its allowance, for the receipts of a server whose disk was rolled back while a witness was down.

@@ -19,7 +19,6 @@ import (
 var (
 	givingUp     = regexp.MustCompile(`msg="giving up [^"]*receipts|level=WARN.*(receipts.*witness=|witness=.*receipts)`)
 	streamServer = regexp.MustCompile(`stream="(\S+)'s stream.*incarnation (\w+)`)
-	streamShard  = regexp.MustCompile(`stream="\S+ stream for shard (\d+)[^"]*`)
 	admission    = regexp.MustCompile(`msg="a server admits losing part of its log" server=(\S+) incarnation=(\w+)`)
 	receiptCount = regexp.MustCompile(` receipts=(\d+)`)
 )
@@ -106,29 +105,4 @@ func (u *union) judgeExpiries() {
 	}
 	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or logs that were lost or displaced, and %d of earlier runs",
 		len(expired), few(expired), sum.fresh, sum.earlier)
-}
-
-// judgeLastReplies narrows the allowance for a rogue that displaces its own process once, on one shard, as soon as it is told to.
-// Only that process's last replies may be given up: those of one stream, and no more than the shard gave in the second after the order.
-func (u *union) judgeLastReplies() {
-	strict := u.allowance()
-	strict.displaced = ""
-	streams, givenUp, answered := map[string]int{}, 0, 0
-	for _, path := range must(filepath.Glob(u.dir + "/logs/*.log")) {
-		lines, _ := strict.weigh(string(must(os.ReadFile(path))))
-		for _, line := range lines {
-			if stream, count := streamShard.FindStringSubmatch(line), receiptCount.FindStringSubmatch(line); stream != nil && count != nil { // judgeExpiries fails any other
-				streams[stream[0]] = must(strconv.Atoi(stream[1]))
-				givenUp += must(strconv.Atoi(count[1]))
-			}
-		}
-	}
-	for _, shard := range streams {
-		for _, c := range u.load.calls() {
-			if c.Shard == shard && c.answered() && c.Ended >= u.ordered && c.Ended < u.ordered+time.Second {
-				answered++
-			}
-		}
-	}
-	u.verdict(len(streams) <= 1 && givenUp <= answered, "R9 only a displaced stream's last replies are given up", "%d of that second's %d, in %d streams", givenUp, answered, len(streams))
 }

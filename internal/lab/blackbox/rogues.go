@@ -107,7 +107,7 @@ func (r rogueRun) judge(u *union) {
 	}
 	u.completeRecord()
 	u.judgeRecord(0)
-	if r.behaviour == "end-terms" || r.behaviour == "censor" { // the eviction is to excuse nothing but the wait for confirmations
+	if r.behaviour == "end-terms" { // the eviction is to excuse nothing but the wait for confirmations
 		u.judgeSeats()
 		u.judgeHistories()
 		u.judgeExport()
@@ -118,14 +118,11 @@ func (r rogueRun) judge(u *union) {
 		u.spawn("n1", "serve")
 		u.gone["s1"] = true
 	}
-	if r.behaviour == "zombie" || r.displacesItselfOnce() {
+	if r.behaviour == "zombie" {
 		u.displaced = "s1"
 	}
 	if u.judgeConfirmations(); !r.hasty() {
 		u.judgeExpiries()
-	}
-	if r.displacesItselfOnce() {
-		u.judgeLastReplies()
 	}
 	if r.holdsUpReceipts() {
 		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
@@ -138,11 +135,8 @@ func (r rogueRun) judge(u *union) {
 // holdsUpReceipts reports whether the rogue keeps its seats while a peer does not hear it. It then
 // commits nothing, and a receipt waits for every holder that is not proven guilty, or for its successor.
 func (r rogueRun) holdsUpReceipts() bool {
-	return r.behaviour == "end-terms" || r.behaviour == "censor" || r.behaviour == "zombie"
+	return r.behaviour == "end-terms" || r.behaviour == "zombie"
 }
-
-// displacesItselfOnce reports whether the rogue opens a newer stream on one shard while its true process is still answering there.
-func (r rogueRun) displacesItselfOnce() bool { return strings.HasPrefix(r.behaviour, "invented-") }
 
 // hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.
 func (r rogueRun) hasty() bool {
@@ -162,7 +156,6 @@ func (r rogueRun) turn(u *union) {
 		u.amend("drain-server s2")
 		u.expectUnseated("s2", "drained")
 	}
-	u.ordered = u.now()
 	u.fault("rogue", "s1", r.behaviour)
 	if r.behaviour == "false-grant" {
 		u.hold("kill", "start", "s2", 0)

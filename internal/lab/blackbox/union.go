@@ -31,7 +31,6 @@ type union struct {
 	gone       map[string]bool // servers that are not expected back
 	diskLost   map[string]bool // servers whose disks were wiped or rolled back
 	rogues     []string        // servers that were told to misbehave
-	ordered    time.Duration   // when the last of those was
 	displaced  string          // a rogue that went on answering from a process which it had displaced
 	unreplayed [2]string       // a server that lost its disk while a witness was down, and that witness
 	unexcused  string          // an evicted server whose receipts must all be confirmed nonetheless
