@@ -78,12 +78,7 @@ func TestForkAfterAWaiverCannotApplyAWriteTwice(t *testing.T) {
 func TestManyWritesOfAClientThatHasNotHeardOfARestoreApplyOnce(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	founding := u.charter
-	u.restoreAfter(func() {})
-	restored := u.charter
-	u.charter = founding
-	u.startClient(10)
-	u.charter = restored
+	u.restoreUnknownToClient()
 	const writes = 3000
 	began, done := u.now, 0
 	for i := range writes {

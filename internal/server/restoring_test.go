@@ -97,16 +97,21 @@ func TestWriteFromBeforeARestoreCannotApplyAgain(t *testing.T) {
 	u.expectValue("restored")
 }
 
-// A client that starts from a charter without the waiver numbers its first write too low.
-func TestClientThatHasNotHeardOfARestoreWritesAtOnce(t *testing.T) {
-	t.Parallel()
-	u := newUnion(t, longRetention)
+// restoreUnknownToClient restores the union, and starts the client from the charter as it was before.
+func (u *union) restoreUnknownToClient() {
 	founding := u.charter
 	u.restoreAfter(func() {})
 	restored := u.charter
 	u.charter = founding
 	u.startClient(10)
 	u.charter = restored
+}
+
+// A client that starts from a charter without the waiver numbers its first write too low.
+func TestClientThatHasNotHeardOfARestoreWritesAtOnce(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.restoreUnknownToClient()
 	u.put(theKey, "first")
 	u.expectValue("first")
 }
