@@ -187,7 +187,7 @@ Now a long wait takes at most half of the time that is left. None of 47 runs fai
 
 ## Three checks that were replaced
 
-Each demanded what [the threat model](../docs/threat-model.md#every-limit) lists as a limit. No time limit, load or seed changed.
+The first two have [since been put back](#two-allowances-taken-out-again). Each demanded what [the threat model](../docs/threat-model.md#every-limit) lists as a limit. No time limit, load or seed changed.
 
 1. `invented-snapshot` displaces its own process, whose last reads can then never be confirmed. The rogue's receipts may now be given up, but of one stream only, and no more than that shard answered in the
    second after the order. Every write must still be read back.
