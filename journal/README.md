@@ -135,3 +135,9 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [choosing-a-position.md](choosing-a-position.md): the escapes that a review found.
 - [agreement.md](agreement.md): attacks on founding a stream by agreement, and on skipping released history.
 - [second-opinion.md](second-opinion.md): how a witness with no records keeps from being given invented ones.
+
+## Bugs
+
+A review of fc58454 found these. A bug's letter says what it did: L lost data, W gave a wrong answer, A broke accountability or security,
+C crashed a member, and H hung or broke another promise. T is a test that hid things. The README lists [those that are open](../README.md#known-issues).
+

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/keys"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// frameVerify runs the verifier on one file.
+func frameVerify(t *testing.T, c *charter.Charter, file []byte) (exit int, said string) {
+	t.Chdir(t.TempDir())
+	for name, content := range map[string][]byte{"charter.json": c.File(), "file": file} {
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var out strings.Builder
+	exit = run([]string{"--charter", "charter.json", "file"}, &out, &out)
+	return exit, out.String()
+}
+
+// A writer signs neither its write's revision nor the link to the one before, and nobody signs an imported
+// history. So whoever holds one can leave writes out, and change their order, with no key at all.
+func TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing(t *testing.T) {
+	knownbug.Open(t, "W8", "the second of three writes was cut out, but the verifier says")
+	c, private := chartertest.New(4, 4, 1, 1)
+	client := chain.Signer{Member: c.Clients()[0], Union: c.Union(), Key: private[c.Clients()[0]]}
+	var writes []replica.Request
+	for seq, value := range []string{"f2 owes 100", "f2 owes 900", "f2 owes 0"} {
+		q := replica.Request{Op: replica.Put, Client: client.Member, Key: []byte("trade-1"), Session: 1, Seq: uint64(seq), Value: wire.Sum([]byte(value)), Size: uint32(len(value))}
+		replica.SignWrites(client, []*replica.Request{&q})
+		writes = append(writes, q)
+	}
+	first := &replica.Version{Revision: 10, Write: writes[0]}
+	last := &replica.Version{Revision: 30, OfKey: first.Link(), OfShard: first.Link(), Write: writes[2]}
+	exit, said := frameVerify(t, c, export.Imported{export.PastOf(c, last, first)}.File())
+	if exit == exitGenuine && strings.Contains(said, "none missing") {
+		t.Fatalf("the second of three writes was cut out, but the verifier says:\n%s", said)
+	}
+}
+
+// An export brings a charter, which anybody can make up. It is built in full before it is found to be another union's.
+// This test counts what the whole process allocates, so it must run alone.
+func TestBugSmallExportTakesGigabytesToRefuse(t *testing.T) {
+	knownbug.Open(t, "C6", "MiB; the verdict is INVALID: file: the export is from union")
+	const amendments, allowed = 8, 256 << 20
+	c, _ := chartertest.New(4, 4, 1, 1)
+	strangers := chartertest.Draft(4, 4, 1, charter.MaxShards)
+	if err := chartertest.Sign(strangers); err != nil {
+		t.Fatal(err)
+	}
+	union, _ := strangers.Union()
+	previous := union
+	for n := 1; n <= amendments; n++ {
+		a := charter.Amendment{Number: n, Changes: []charter.Change{{Kind: charter.Restore, Term: "2027-01-01T00:00:00Z"}}}
+		unsigned := a.Encode()
+		previous = wire.Sum(bytes.Join([][]byte{[]byte("ledgerwatch amendment 1"), previous[:], unsigned[:len(unsigned)-1]}, nil))
+		a.Signatures = map[string]string{}
+		for _, firm := range strangers.Firms {
+			signature := chartertest.Key(firm.Name).Sign(keys.ForAmendment, union, previous)
+			a.Signatures[firm.Name] = hex.EncodeToString(signature[:])
+		}
+		strangers.Amendments = append(strangers.Amendments, a)
+	}
+	var file bytes.Buffer
+	var at export.Position
+	for _, b := range []export.Block{{Kind: export.KindHeader, Body: new(export.Header).Append(nil)}, {Kind: export.KindCharter, Body: strangers.Encode()}} {
+		if err := at.Write(&file, b); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	exit, said := frameVerify(t, c, file.Bytes())
+	if runtime.ReadMemStats(&after); exit != exitInvalid || after.HeapSys > before.HeapSys+allowed {
+		t.Fatalf("a file of %d KiB made the heap grow by %d MiB; the verdict is %s", file.Len()>>10, (after.HeapSys-before.HeapSys)>>20, said)
+	}
+}

@@ -1,0 +1,271 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// An apiSplit says which of a rogue leader's two processes hear a frame, and which one answers a member.
+type apiSplit struct {
+	hears  func(from charter.ID, f frame.Frame) [2]bool
+	speaks map[charter.ID]int
+}
+
+// An apiForker is two processes that write the very same stream until they are split.
+type apiForker struct {
+	self  charter.ID
+	clock dispute.Host
+	now   time.Duration
+	nodes [2]*server.Node
+	hosts [2]*apiHost
+	split *atomic.Pointer[apiSplit]
+}
+
+type apiHost struct {
+	now    *time.Duration
+	random *rand.Rand
+	jobs   []func() func()
+}
+
+func (h *apiHost) Now() time.Duration   { return *h.now }
+func (h *apiHost) Random() uint64       { return h.random.Uint64() }
+func (h *apiHost) Go(job func() func()) { h.jobs = append(h.jobs, job) }
+
+func (r *apiForker) each(do func(i int, n *server.Node)) {
+	r.now = r.clock.Now()
+	for i, n := range r.nodes {
+		do(i, n)
+		for h := r.hosts[i]; len(h.jobs) > 0; h.jobs = h.jobs[1:] {
+			if then := h.jobs[0](); then != nil {
+				then()
+			}
+		}
+	}
+}
+
+func (r *apiForker) Handle(from transport.Peer, f frame.Frame) {
+	hears := [2]bool{true, true}
+	if split := r.split.Load(); split != nil {
+		hears = split.hears(from.Member, f)
+	}
+	encoded, _ := frame.Encode(r.nodes[0].Checker, f)
+	r.each(func(i int, n *server.Node) {
+		if own, err := frame.Decode(n.Checker, from.Member, r.self, slices.Clone(encoded)); err == nil && hears[i] {
+			n.Handle(from, own)
+		}
+	})
+}
+
+func (r *apiForker) ServeFull()  { r.each(func(_ int, n *server.Node) { n.ServeFull() }) }
+func (r *apiForker) Tick()       { r.each(func(_ int, n *server.Node) { n.Tick() }) }
+func (r *apiForker) Idle() bool  { return r.nodes[0].Idle() && r.nodes[1].Idle() }
+func (r *apiForker) Leave() bool { return true }
+
+func (r *apiForker) Audit() (more bool) {
+	r.each(func(_ int, n *server.Node) {
+		for n.Audit() {
+		}
+	})
+	return false
+}
+
+func (r *apiForker) Seal() (all server.Batch, err error) {
+	var speaks map[charter.ID]int
+	if split := r.split.Load(); split != nil {
+		speaks = split.speaks
+	}
+	r.each(func(i int, n *server.Node) {
+		batch, failed := n.Seal()
+		if err = errors.Join(err, failed); failed == nil {
+			err = errors.Join(err, batch.Synced())
+		}
+		all.Frames = append(all.Frames, slices.DeleteFunc(batch.Frames, func(out frame.Outgoing) bool { return speaks[out.To.Member] != i })...)
+	})
+	all.Synced = func() error { return nil }
+	return all, err
+}
+
+// An apiFollower is honest, but while the leader is split the network brings it only that leader's frames.
+type apiFollower struct {
+	*server.Node
+	leader charter.ID
+	split  *atomic.Pointer[apiSplit]
+}
+
+func (n apiFollower) Handle(from transport.Peer, f frame.Frame) {
+	if n.split.Load() == nil || from.Member == n.leader {
+		n.Node.Handle(from, f)
+	}
+}
+
+// An apiFork is a union whose first seat can fork. Branch 0 is with seat 1, and is later given up. Branch 1 is with seat 2.
+type apiFork struct {
+	*union
+	split  atomic.Pointer[apiSplit]
+	padder *client.Client // c4, which only ever writes on branch 1
+}
+
+func apiStartFork(t *testing.T) *apiFork {
+	u := &apiFork{union: apiStoppedUnion(t, 4)}
+	leader := u.Seats(0)[0]
+	for _, id := range u.Servers() {
+		cfg := server.Config{Charter: u.Charter, Key: chartertest.KeyOf(u.Charter, id), Dir: u.dirs[id], Logger: logger(t, u.Member(id).Name)}
+		cfg.NewCore = func(c server.NodeConfig) (_ server.Core, err error) {
+			if id != leader {
+				node, err := server.NewNode(c)
+				return apiFollower{node, leader, &u.split}, err
+			}
+			r := &apiForker{self: id, clock: c.Host, now: c.Host.Now(), split: &u.split}
+			for i := 0; i < len(r.nodes) && err == nil; i++ {
+				r.hosts[i] = &apiHost{now: &r.now, random: rand.New(rand.NewPCG(1, 1))}
+				r.nodes[i], err = server.NewNode(server.NodeConfig{
+					Checker: chain.NewChecker(u.Charter), Key: c.Key, Disk: storage.NewMemory(), CacheBytes: 1 << 20, Host: r.hosts[i], Logger: c.Logger,
+					Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
+				})
+			}
+			return r, err
+		}
+		u.stop[id] = u.run(t, cfg)
+	}
+	u.padder = u.client(t, "c4")
+	eventually(t, "the first seat leads, and all three confirm", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		r, err := u.padder.Put(ctx, []byte("warm"), nil)
+		return err == nil && r.Signed().Authenticator.Stream.Server == leader && u.padder.ConfirmResults(ctx, r) == nil
+	})
+	return u
+}
+
+func (u *apiFork) client(t *testing.T, name string) *client.Client {
+	c := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key(name), Logger: logger(t, name)}))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// fork splits the leader. Client c1's calls go where hears says, and those of c2 and c3 to branch 0.
+func (u *apiFork) fork(t *testing.T, hears func(*frame.Requests) [2]bool) {
+	speaks := map[charter.ID]int{u.Seats(0)[2]: 1, u.Named("c4").ID: 1}
+	u.split.Store(&apiSplit{speaks: speaks, hears: func(from charter.ID, f frame.Frame) (by [2]bool) {
+		switch f := f.(type) {
+		case *frame.Requests:
+			if from == u.Named("c1").ID {
+				return hears(f)
+			}
+		case *frame.Relay, *frame.Evidence:
+			return by
+		}
+		by[speaks[from]] = true
+		return by
+	}})
+	for i := range 8 {
+		must(u.padder.Put(t.Context(), fmt.Append(nil, "padding ", i), nil))
+	}
+}
+
+// end stops the rogue, and returns a key's value once the honest replicas serve again.
+func (u *apiFork) end(t *testing.T, key string) (value string) {
+	u.stop[u.Seats(0)[0]]()
+	u.split.Store(nil)
+	reader := u.client(t, "c3")
+	eventually(t, "the shard serves again", func() bool {
+		r, err := reader.Get(t.Context(), []byte(key))
+		if err == nil {
+			value = string(r.Value)
+		}
+		return err == nil
+	})
+	return value
+}
+
+// The Txn's write conflicts on one branch and applies on the other, and the read after it gets no answer.
+// Its caller has asked for confirmation, which is there so that no fork can mislead it.
+func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
+	knownbug.Open(t, "W5", "but the caller was told: rpc error: code = Unavailable desc = refused,")
+	t.Parallel()
+	u := apiStartFork(t)
+	cfg := u.config(t, "c1")
+	cfg.Timeout = 2 * time.Second
+	d := door{t, open(t, cfg)}
+	c := dial(t, d.Gateway, nil)
+	eventually(t, "the gateway serves", func() bool { return d.status().Serving == 1 && d.send("PUT", "/v1/kv/k", nil).code == 200 })
+	revision := must(c.Get(t.Context(), "k")).Kvs[0].ModRevision
+
+	written := false
+	u.fork(t, func(f *frame.Requests) [2]bool {
+		isWrite := f.Calls[0].Request.Op == replica.Put
+		heard := isWrite || !written
+		written = written || isWrite
+		return [2]bool{heard, heard}
+	})
+	must(u.client(t, "c2").Put(t.Context(), []byte("k"), []byte("a rival's")))
+	_, err := c.Txn(asking(t.Context(), gateway.ConfirmMetadata)).If(atRevision("k", revision)).Then(etcd.OpPut("k", "the Txn's")).Else(etcd.OpGet("k")).Commit()
+	if err == nil {
+		t.Fatal("a Txn was answered as confirmed, though the leader had forked")
+	}
+	if value := u.end(t, "k"); value == "the Txn's" && strings.Contains(err.Error(), "no effect") {
+		t.Fatalf("the key holds %q, but the caller was told: %v", value, err)
+	}
+}
+
+// Two parts of a program share a client, as its documents say. Each writes, and calls Confirm before it acts.
+func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
+	knownbug.Open(t, "L16", "the second part's write is undone, and its Confirm succeeds; the first")
+	t.Parallel()
+	u := apiStartFork(t)
+	shared := u.client(t, "c2")
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	must(shared.Put(t.Context(), []byte("first part"), []byte("v")))
+	must(shared.Put(t.Context(), []byte("second part"), []byte("v")))
+	value := u.end(t, "second part")
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	first := shared.Confirm(ctx)
+	if second := shared.Confirm(ctx); second == nil && value != "v" {
+		t.Fatalf("the second part's write is undone, and its Confirm succeeds; the first part's said: %v", first)
+	}
+}
+
+// A program writes, and is restarted before it has called Confirm. Its directory has kept the receipt, and Confirm waits for that.
+func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
+	knownbug.Open(t, "L16", "receipts were given up, but Confirm succeeds")
+	t.Parallel()
+	u := apiStartFork(t)
+	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
+	earlier := must(client.Open(cfg))
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	must(earlier.Put(t.Context(), []byte("k"), []byte("v")))
+	must(0, earlier.Close())
+	value := u.end(t, "k")
+
+	later := must(client.Open(cfg))
+	defer later.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := later.Confirm(ctx); err == nil && value != "v" {
+		t.Fatalf("the write is undone and %d receipts were given up, but Confirm succeeds", later.Status().GivenUpEarlier)
+	}
+}

@@ -1,0 +1,332 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/internal/tuning"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// hostilePaddedProof returns a true proof against a server whose file has exactly so many bytes. The
+// padding follows the entry that convicts, so no replay looks at it.
+func hostilePaddedProof(u *union, id charter.ID, size int) *evidence.Segment {
+	u.rogues[id] = true
+	signer := chain.Signer{Member: id, Union: u.charter.Union(), Key: u.keys[id]}
+	build := func(padding int) *evidence.Segment {
+		s := &evidence.Segment{Entries: [][]byte{{byte(replica.KindRefusal), byte(replica.Unsound)}}}
+		for ; padding > 0; padding -= 3 << 20 {
+			s.Entries = append(s.Entries, make([]byte, min(padding, 3<<20)))
+		}
+		var head, before chain.Head
+		for _, entry := range s.Entries {
+			before, head = head, head.Next(wire.Sum(entry))
+		}
+		s.End = signer.Authenticate(chain.StreamOf(id, 0, madeUp(1)), head.Position, before.Hash, wire.Sum(s.Entries[len(s.Entries)-1]))
+		return s
+	}
+	const room = 1 << 10
+	return build(size - room + size - room - len(evidence.Encode(u.charter.Union(), build(size-room))) + room)
+}
+
+// A member keeps the first proof that it gets against a server, and looks for no other. A rogue that is about to lie hands
+// round one against itself that just fits in a file. Its seat then moves, and each member adds that move to the file.
+func TestBugPaddedProofIsRefusedByTheVerifier(t *testing.T) {
+	knownbug.Open(t, "A2", "bytes, and the verifier says: the file is larger than any evidence can")
+	u, spare := movingUnion(t)
+	rogue := u.seats[0]
+	proof := hostilePaddedProof(u, rogue, evidence.MaxFile)
+	for _, id := range []charter.ID{u.seats[1], u.seats[2]} {
+		hostileOffer(u, rogue, id, &frame.Evidence{Item: proof})
+	}
+	u.lieAt(u.head(0).Position + 1)
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) && u.exposed(0, 2) })
+	delete(u.nodes, rogue)
+	u.expectSeat(0, spare)
+	u.session.Poll()
+	u.run(promised)
+
+	holders := map[string]*dispute.Tracker{"the client": u.session.Disputes()}
+	for id, n := range u.nodes {
+		holders[u.charter.Member(id).Name] = n.disputes
+	}
+	for name, holder := range holders {
+		held := holder.Proof(rogue)
+		if held == nil {
+			t.Fatalf("%s holds no proof", name)
+		}
+		file := evidence.File(u.newest(), held) // as a gateway hands it out
+		if v, err := evidence.Judge(u.charter, file, nil); err != nil || v.Guilt == nil {
+			t.Errorf("%s's only proof against the liar has %d bytes, and the verifier says: %v", name, len(file), err)
+		}
+	}
+}
+
+// A proof has under 8 MiB. It is kept in memory for ever, and read again at each start, and a firm has thirty servers at the intended size.
+func TestBugPaddedProofStaysInEveryMembersMemory(t *testing.T) {
+	knownbug.Open(t, "A2", "a server that the rogue never sent it to holds a proof of")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue := u.seats[0]
+	hostileOffer(u, rogue, u.seats[1], &frame.Evidence{Item: hostilePaddedProof(u, rogue, evidence.MaxFile-1<<10)})
+	u.run(patience)
+	u.losePower(2, 2)
+	u.run(patience)
+	if held := u.node(2).disputes.Proof(rogue); held != nil {
+		if size := len(evidence.Encode(u.charter.Union(), held)); size > 8<<20 {
+			t.Errorf("a server that the rogue never sent it to holds a proof of %d MiB after a restart", size>>20)
+		}
+	}
+}
+
+// The rogue follows, and runs correctly. It inlines each append in its feed, and ends each run with padding, at which
+// parsing stops. The witness's copy of its replica keeps the appended writes, and by them every run.
+// It is not parallel, as it counts the memory of the whole process.
+func TestBugReplayKeepsPaddedFeedsInMemory(t *testing.T) {
+	knownbug.Open(t, "C3", "MiB for one shard; the firm's share is")
+	const writes, padding = 100, 8 << 20
+	u := newUnion(t, longRetention)
+	rogue, victim := u.rogue(2).signer.Member, u.seats[1]
+	u.shard(2).peerAt(1).inlineUntil = u.now + time.Hour
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if !ok || from != rogue || to != victim || len(p.Feeds) != 1 {
+			return false
+		}
+		padded := *p
+		padded.Feeds = []frame.Feed{p.Feeds[0]}
+		padded.Feeds[0].Run = append(slices.Clone(p.Feeds[0].Run), make([]byte, padding)...)
+		u.deliver(from, to, &padded)
+		return true
+	})
+	before := liveBytes()
+	for i := range writes {
+		u.put(fmt.Sprint("key ", i), "v")
+	}
+	u.intercept = nil
+	u.run(promised)
+	if held := liveBytes() - before; held > 128<<20 {
+		t.Errorf("a minute after %d small writes a witness still holds %d MiB for one shard; the firm's share is 96 MiB, and it is %v",
+			writes, held>>20, u.node(1).disputes.State(rogue))
+	}
+	runtime.KeepAlive(u)
+}
+
+// hostileOwnReply returns one of the leader's true replies, to a read of a long key.
+func hostileOwnReply(u *union) (chain.Point, frame.Item) {
+	result := u.do(session.Op{Kind: replica.Get, Key: bytes.Repeat([]byte("k"), replica.MaxKey)})
+	item, err := evidence.Decode(u.charter.Union(), result.Receipt())
+	u.must(err)
+	a := item.(*evidence.Receipt).Authenticator
+	return chain.Point{Number: a.Stream.Number, Position: a.Position, Prev: a.Prev, Digest: a.Digest}, frame.Item{Entry: item.(*evidence.Receipt).Entry}
+}
+
+// A client bounds how many unasked receipts it holds. Each of these parcels repeats a true reply, which the witnesses
+// soon confirm, and has one mark that they never can. That one keeps the whole parcel, in memory and on disk.
+// It is not parallel, as it counts the memory of the whole process.
+func TestBugOneUnaskedReceiptKeepsItsWholeParcel(t *testing.T) {
+	knownbug.Open(t, "C4", "that a firm may leave it, in")
+	const parcels = 140
+	u, spool := newUnion(t, longRetention), new(spoolSize)
+	point, item := hostileOwnReply(u)
+	u.confirm()
+	u.session.Spool = spool
+	rogue := u.rogue(0)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { // or it would admit that it has no such entries
+		ch := challengeIn(f)
+		return to == u.seats[0] && ch != nil && ch.Audit != nil
+	})
+	before, began := liveBytes(), u.now
+	for i := range uint64(parcels) {
+		seal := &chain.Parcel{Points: slices.Repeat([]chain.Point{point}, frame.MaxItems)}
+		items := slices.Repeat([]frame.Item{item}, frame.MaxItems)
+		seal.Points[0], items[0] = chain.Point{Number: point.Number + 1, Position: 1 + i}, frame.Item{}
+		rogue.signer.Seal(rogue.incarnation, []*chain.Parcel{seal})
+		u.deliver(u.seats[0], u.client, &frame.Parcel{Seal: seal, Items: items})
+		if i%7 == 6 {
+			u.run(5 * time.Second)
+		}
+	}
+	u.run(promised)
+	count, _ := u.session.Unconfirmed()
+	if held := liveBytes() - before; held > 512<<20 || *spool > 512<<20 {
+		t.Errorf("after %v the client holds %d unasked receipts of the 32,768 that a firm may leave it, in %d MiB of memory and %d MiB of disk",
+			u.now-began, count, held>>20, *spool>>20)
+	}
+	runtime.KeepAlive(u)
+}
+
+// A client keeps each stream's receipts in order, and looks for a new one's place from the end. The rogue signs positions
+// from the top down, in a stream that the witnesses give up at once, which makes room for more. Parcels are not metered.
+// It is not parallel, as it goes by the processor time of the whole process.
+func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
+	knownbug.Open(t, "H19", "of the client's goroutine in")
+	const lasts = 20 * time.Second
+	u := newUnion(t, longRetention)
+	var spent, longest time.Duration
+	next := uint64(1 << 40)
+	for end := u.now + lasts; u.now < end; u.step() {
+		if held, _ := u.session.Unconfirmed(); held > 7*frame.MaxItems {
+			continue
+		}
+		b, _ := frame.Encode(u.checkers[u.client], u.marks(2, frame.MaxItems, func(int) chain.Point { next--; return chain.Point{Position: next} }))
+		f, err := frame.Decode(u.checkers[u.client], u.seats[2], u.client, b)
+		u.must(err)
+		before := tuning.ProcessorTime()
+		u.session.Handle(transport.Peer{Member: u.seats[2]}, f)
+		took := tuning.ProcessorTime() - before
+		spent, longest = spent+took, max(longest, took)
+	}
+	if spent > lasts/8 {
+		t.Errorf("one server took %v of the client's goroutine in %v, and up to %v for one frame", spent.Round(time.Millisecond), lasts, longest.Round(time.Millisecond))
+	}
+}
+
+// A firm's servers may have sixteen frames among a server's events, and all are handled before its next ping. To judge a
+// sighting a witness goes through all the runs of its verified log, several times. The rogue has restarted often.
+// It is not parallel, as it goes by the processor time of the whole process.
+func TestBugReportsSilenceAServer(t *testing.T) {
+	knownbug.Open(t, "H18", "to one batch; a server that is silent for")
+	const places = 16
+	u := newUnion(t, longRetention)
+	rogue, victim := u.rogue(2).signer.Member, u.seats[1]
+	for range 256 {
+		u.shard(2).openIntact()
+		u.run(2500 * time.Millisecond)
+	}
+	head := u.head(2)
+	sighting := frame.Sighting{Stream: head.Stream}
+	for i := range uint64(frame.MaxReported / frame.MaxSightings) {
+		sighting.Positions = append(sighting.Positions, head.Position+10+i)
+	}
+	b, _ := frame.Encode(u.checkers[victim], &frame.Report{Streams: slices.Repeat([]frame.Sighting{sighting}, frame.MaxSightings)})
+	var took time.Duration
+	for range places {
+		if f, err := frame.Decode(u.checkers[victim], rogue, victim, b); err == nil {
+			before := tuning.ProcessorTime()
+			u.node(1).Handle(transport.Peer{Member: rogue}, f)
+			took += tuning.ProcessorTime() - before
+		}
+	}
+	if took > silentAfter {
+		t.Errorf("%d reports of %d KiB add %v to one batch; a server that is silent for %v is given up as a leader, and after %v as dead",
+			places, len(b)>>10, took.Round(time.Millisecond), silentAfter, deadAfter)
+	}
+}
+
+// A revoked client "can do nothing", and revoking is the remedy for one that floods.
+func TestBugRevokedClientStillLengthensHonestLogs(t *testing.T) {
+	knownbug.Open(t, "A11", "entries to an honest log, which two witnesses must replay")
+	u, _ := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	u.run(patience)
+	revoked, before := u.charter.Named("c2").ID, u.head(0).Position
+	for batch := range uint64(100) {
+		f := new(frame.Requests)
+		for i := range uint64(replica.MaxRequests) {
+			f.Calls = append(f.Calls, frame.Call{Request: replica.Request{Op: replica.Get, Client: revoked, Key: bytes.Repeat([]byte("k"), replica.MaxKey), Nonce: batch<<8 | i}})
+		}
+		hostileOffer(u, revoked, u.seats[0], f)
+		u.step()
+	}
+	if grown := u.head(0).Position - before; grown > 1000 {
+		t.Errorf("in one second a revoked client has added %d entries to an honest log, which two witnesses must replay", grown)
+	}
+}
+
+// hostileOffer hands a server a frame, unless decoding refuses it.
+func hostileOffer(u *union, from, to charter.ID, f frame.Frame) {
+	b, _ := frame.Encode(u.checkers[to], f)
+	if f, err := frame.Decode(u.checkers[to], from, to, b); err == nil {
+		peer := transport.Peer{Member: from}
+		if !u.charter.Member(from).Server {
+			peer.Conn = 2
+		}
+		u.nodes[to].Handle(peer, f)
+	}
+}
+
+// hostileOverhear collects all that servers send to a member which is not running.
+func hostileOverhear(u *union, member charter.ID) (frames *[]frame.Frame) {
+	frames = new([]frame.Frame)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		if to == member {
+			*frames = append(*frames, f)
+		}
+		return to == member
+	})
+	return frames
+}
+
+func hostileShows(u *union, frames []frame.Frame, text string) bool {
+	return slices.ContainsFunc(frames, func(f frame.Frame) bool {
+		b, _ := frame.Encode(u.checkers[u.client], f)
+		return bytes.Contains(b, []byte(text))
+	})
+}
+
+// A revoked client may not audit, so that it learns no more keys. But a server that has left a seat lists its
+// last versions to whoever asks, and the others follow the links in those.
+func TestBugRevokedClientReadsLaterWrites(t *testing.T) {
+	knownbug.Open(t, "A11", "a revoked client is sent a signed write from after its revocation, wit")
+	const secret = "written after the revocation"
+	u, spare := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	home, disk := u.seats[2], u.backup(2)
+	delete(u.nodes, home)
+	u.expectSeat(2, spare)
+	u.put(secret, "v")
+	u.start(home, disk, 2)
+	u.expectSeat(2, home)
+	u.run(patience)
+
+	revoked := u.charter.Named("c2").ID
+	heard := hostileOverhear(u, revoked)
+	hostileOffer(u, revoked, spare, &frame.DiscardedAsk{})
+	if u.run(time.Second); hostileShows(u, *heard, secret) {
+		t.Error("a revoked client is sent a signed write from after its revocation, with its key, writer, time and digest")
+	}
+}
+
+// Eviction is the remedy for a stolen key, and for a server that floods. Nobody is to listen to it any more.
+func TestBugEvictedServerStillReadsEveryLog(t *testing.T) {
+	knownbug.Open(t, "A11", "a server that is evicted, and has no seat, is sent the log of writes f")
+	const secret = "written after the eviction"
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds)
+	evicted := u.charter.Outside(0)[1]
+	signer := chain.Signer{Member: evicted, Union: u.charter.Union(), Key: u.keys[evicted]}
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(evicted).Name})
+	u.run(patience)
+	u.put(secret, "v")
+
+	heard := hostileOverhear(u, evicted)
+	hostileOffer(u, evicted, u.seats[0], &frame.HeadAsk{Server: u.seats[0]})
+	u.run(time.Second)
+	for _, f := range *heard {
+		if tip, ok := f.(*frame.Tip); ok {
+			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: tip.Authenticator}}
+			for _, c := range u.shard(0).log.Checkpoints { // it could walk these by the answers
+				ch.Audit.From = min(c.Position, tip.Authenticator.Position-1)
+				ch.Sign(signer)
+				hostileOffer(u, evicted, u.seats[0], &frame.Evidence{Item: ch})
+			}
+		}
+	}
+	if u.run(patience); hostileShows(u, *heard, secret) {
+		t.Error("a server that is evicted, and has no seat, is sent the log of writes from after its eviction")
+	}
+}

@@ -1,0 +1,702 @@
+package server
+
+import (
+	"bytes"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Restarts, lost disks, moves and amendments that lose a write, give a wrong answer, or stop a shard.
+
+// seatsPaid is a value that can be searched for on a disk.
+const seatsPaid = "f2 pays f3 EUR 100"
+
+func seatsSoonAbsent(d *charter.Draft) {
+	d.Limits.Absence, d.Limits.Grace = charter.Duration(absence), charter.Duration(24*time.Hour)
+}
+
+// seatsUnion runs every server of so many firms. theKey holds seatsPaid, which is confirmed and under a root.
+func seatsUnion(t *testing.T, firms int, edits ...func(*charter.Draft)) *union {
+	u := bootUnionOf(t, firms, longRetention, firstSeeds, edits...)
+	for _, id := range u.charter.Outside(0)[1:] {
+		u.start(id, storage.NewMemory(), firstBoot)
+	}
+	u.put(theKey, seatsPaid)
+	u.writeMuch()
+	u.confirm()
+	return u
+}
+
+// seatsCopies returns the running servers whose disks have a value.
+func seatsCopies(u *union, value string) (ids []charter.ID) {
+	for _, id := range u.charter.Servers() {
+		if n := u.nodes[id]; n != nil {
+			u.must(n.Disk.Scan([]byte{0}, []byte{0xff}, func(_, row []byte) bool {
+				if bytes.Equal(row, []byte(value)) {
+					ids = append(ids, id)
+					return false
+				}
+				return true
+			}))
+		}
+	}
+	return ids
+}
+
+// seatsExpectNoOtherAnswer lets a read of theKey be refused, but not be wrong.
+func seatsExpectNoOtherAnswer(u *union, want string) {
+	u.t.Helper()
+	if r, err := u.try(readOfTheKey); err == nil && string(r.Value) != want {
+		u.t.Errorf("the client reads %q (found: %t) as of revision %d, after it was told that %q is saved", r.Value, r.Found, r.Index, want)
+	}
+}
+
+func seatsExpectACopy(u *union, value string) {
+	u.t.Helper()
+	if len(seatsCopies(u, value)) == 0 {
+		u.t.Errorf("no server has the confirmed value %q any more", value)
+	}
+}
+
+// seatsAwaitSettled waits until some seats have moved, and all three holders have caught up.
+func seatsAwaitSettled(u *union, moved func(charter.Roster) bool) {
+	u.t.Helper()
+	u.await(10*promised, "the seats have moved", func() bool {
+		for _, n := range u.nodes {
+			if s := n.byShard[0]; s != nil && s.seated && moved(s.roster) {
+				u.seats = s.roster.Seats
+				for _, id := range u.seats {
+					if o := u.nodes[id]; o == nil || o.byShard[0] == nil || o.byShard[0].roster != s.roster || o.Status(0).Recovering > 0 {
+						return false
+					}
+				}
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func seatsNaming(u *union, kind charter.Kind, ids ...charter.ID) (changes []charter.Change) {
+	for _, id := range ids {
+		changes = append(changes, charter.Change{Kind: kind, Name: u.charter.Member(id).Name})
+	}
+	return changes
+}
+
+// seatsManifest is what `ledgerwatch backup` would write for a seat's copy.
+func seatsManifest(u *union, seat replica.Seat) *backup.Manifest {
+	roster := u.shard(seat).roster
+	return &backup.Manifest{
+		Union: u.charter.Union().String(), Server: u.charter.Member(u.seats[seat]).Name, Time: time.Unix(1e9, 0).Add(u.now),
+		Shards: []backup.Shard{{Roster: roster.Number, Seats: roster.Seats}},
+	}
+}
+
+// seatsRestore follows docs/operate/changing.md. Servers that are not given a disk keep their own.
+func seatsRestore(u *union, manifests []*backup.Manifest, disks map[charter.ID]*storage.Memory) {
+	u.t.Helper()
+	u.get() // so that the client's charter is the newest
+	changes, err := backup.Restoring(u.newest(), manifests)
+	u.must(err)
+	u.charter = chartertest.Amended(u.newest(), changes...)
+	for _, id := range u.charter.Servers() {
+		if disks[id] != nil {
+			u.start(id, disks[id], uint64(u.now))
+		} else if n := u.nodes[id]; n != nil {
+			u.start(id, n.Disk.(*storage.Memory).Crash(), uint64(u.now))
+		}
+	}
+	u.seats = u.charter.Seats(0)
+	u.run(promised)
+}
+
+func TestBugThreeEmptyDisksServeAnEmptyShard(t *testing.T) {
+	knownbug.Open(t, "W1", "a create-if-absent of a key that exists succeeds, at revision")
+	for name, fresh := range map[string]bool{"to the client that wrote": false, "to another client": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := seatsUnion(t, 4)
+			for _, id := range u.seats {
+				u.start(id, storage.NewMemory(), 7)
+			}
+			if fresh {
+				u.startClient(8)
+			}
+			seatsExpectNoOtherAnswer(u, seatsPaid)
+			if r, err := u.try(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("paid twice"), If: true}); err == nil && !r.Conflict {
+				t.Errorf("a create-if-absent of a key that exists succeeds, at revision %d", r.Index)
+			}
+		})
+	}
+}
+
+// No server can know of the loss. But the client holds a receipt for a later revision than it is then answered at.
+func TestBugClientAcceptsAShardThatWentBack(t *testing.T) {
+	knownbug.Open(t, "W2", "(found: true) as of revision")
+	for name, second := range map[string]func(*union) *storage.Memory{
+		"one old disk and one empty": func(*union) *storage.Memory { return storage.NewMemory() },
+		"two old disks":              func(u *union) *storage.Memory { return u.backup(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := seatsUnion(t, 4, noMoves)
+			u.cutOff(2)
+			u.run(patience)
+			disks := [...]*storage.Memory{u.backup(0), second(u)}
+			u.put(theKey, newer)
+			u.writeMuch()
+			u.start(u.seats[0], disks[0], 7)
+			u.start(u.seats[1], disks[1], 8)
+			u.intercept = nil
+			seatsExpectNoOtherAnswer(u, newer)
+		})
+	}
+}
+
+// Seat 1 goes back to a copy that was taken while it was stopped. Its farewell lets it in on seat 0's grant alone.
+func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
+	knownbug.Open(t, "W4", "(found: true) as of revision")
+	stop := func(u *union) (disk, old *storage.Memory) {
+		u.shard(1).logEvent(replica.Farewell, 0)
+		disk = u.stop(1)
+		return disk, disk.Clone()
+	}
+	t.Run("with a rogue that has kept a process", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 4, noMoves)
+		u.ignoreReminders(0)
+		disk, old := stop(u)
+		kept := u.node(0)
+		u.start(u.seats[0], u.backup(0), 9)
+		u.start(u.seats[1], disk, 10)
+		u.put(theKey, newer)
+		u.confirm()
+
+		u.nodes[u.seats[0]] = kept
+		u.part(1, 2)
+		u.start(u.seats[1], old, 11)
+		u.startClient(2)
+		seatsExpectNoOtherAnswer(u, newer)
+	})
+	t.Run("with an honest server that was paused and waived", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 4, noMoves)
+		disk, old := stop(u)
+		id, paused := u.seats[0], u.node(0)
+		u.switchOff(0)
+		u.start(u.seats[1], disk, 10)
+		u.seats[0] = u.outside()
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.put(theKey, newer)
+		u.confirm()
+
+		u.nodes[id] = paused
+		u.start(u.seats[1], old, 11)
+		u.startClient(2)
+		inside := map[charter.ID]bool{id: true, u.seats[1]: true, u.client: true}
+		u.lose(func(from, to charter.ID, _ frame.Frame) bool { return inside[from] != inside[to] })
+		seatsExpectNoOtherAnswer(u, newer)
+	})
+}
+
+// Both servers that stay lose their disks as the seat moves. The one that leaves is sound, and had every record.
+func TestBugLeaverDeletesTheLastCopy(t *testing.T) {
+	knownbug.Open(t, "L2", "the client reads")
+	t.Parallel()
+	u := seatsUnion(t, 5, seatsSoonAbsent)
+	leaver := u.seats[2]
+	u.amend(seatsNaming(u, charter.DrainServer, leaver)...)
+	u.await(promised, "the seat has moved", func() bool { return !u.nodes[leaver].byShard[0].seated })
+	u.start(u.seats[0], storage.NewMemory(), 7)
+	u.start(u.seats[1], storage.NewMemory(), 8)
+	u.run(promised)
+	u.amend(u.newest().Waiver(0, u.seats)) // it names the leaver
+	u.expectValue(seatsPaid)
+}
+
+// A waiver names three servers, and not the roster that it is meant to replace. No disk is lost.
+func TestBugLateWaiverErasesAShardWhoseSeatsHaveMoved(t *testing.T) {
+	knownbug.Open(t, "L2", "no server has the confirmed value")
+	t.Parallel()
+	u := seatsUnion(t, 7, seatsSoonAbsent)
+	before := u.seats
+	u.amend(seatsNaming(u, charter.DrainServer, before[:]...)...)
+	waiver := u.newest().Waiver(0, before) // proposed now, and signed while the seats move
+	seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Number == 3 })
+	u.expectValue(seatsPaid)
+	u.amend(waiver)
+	u.run(promised)
+	seatsExpectNoOtherAnswer(u, seatsPaid)
+	seatsExpectACopy(u, seatsPaid)
+}
+
+func TestBugRestoreErasesSoundDisks(t *testing.T) {
+	knownbug.Open(t, "L3", "no server has the confirmed value")
+	// The two that stayed lose their disks. The third has every write, and is unseated.
+	t.Run("one seat has moved since the copies", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 5, seatsSoonAbsent)
+		manifests := []*backup.Manifest{seatsManifest(u, 0), seatsManifest(u, 1)}
+		disks := map[charter.ID]*storage.Memory{u.seats[0]: u.backup(0), u.seats[1]: u.backup(1)}
+		u.amend(seatsNaming(u, charter.DrainServer, u.seats[2])...)
+		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Number == 1 })
+		const later = "f3 pays f1 EUR 40"
+		u.put(theKey, later)
+		u.confirm()
+		seatsRestore(u, manifests, disks)
+		seatsExpectACopy(u, later)
+	})
+	// Other shards need the restore. Every server of this one has a sound disk, and keeps it.
+	t.Run("all three have", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 7, seatsSoonAbsent)
+		manifests := []*backup.Manifest{seatsManifest(u, 0), seatsManifest(u, 1), seatsManifest(u, 2)}
+		u.amend(seatsNaming(u, charter.DrainServer, u.seats[:]...)...)
+		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Number == 3 })
+		seatsRestore(u, manifests, nil)
+		seatsExpectNoOtherAnswer(u, seatsPaid)
+		seatsExpectACopy(u, seatsPaid)
+	})
+}
+
+// Seat 1 is being refilled when the firms evict the other two, which stops the shard. They reseat it as the guide says.
+func TestBugWaiverAfterAnEvictionErasesTheShard(t *testing.T) {
+	knownbug.Open(t, "L2", "no server has the confirmed value")
+	t.Parallel()
+	u := seatsUnion(t, 6, seatsSoonAbsent)
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.await(promised, "it has joined", func() bool { return !u.view(1).Waiting })
+	u.amend(seatsNaming(u, charter.EvictServer, u.seats[0], u.seats[2])...)
+	spares := u.newest().Outside(0)
+	u.seats[0], u.seats[2] = spares[0], spares[1]
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.intercept = nil
+	u.run(promised)
+	seatsExpectNoOtherAnswer(u, seatsPaid)
+	seatsExpectACopy(u, seatsPaid)
+}
+
+// Each honest server has once restarted while the other was out of reach, and then lost its disk and been refilled.
+// The rogue has kept one signature of each. Long afterwards it shows both at once, and goes.
+func TestBugOldSignaturesMakeBothHonestServersEraseTheShard(t *testing.T) {
+	knownbug.Open(t, "L7", "no server has the confirmed value")
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	var kept []chain.Authenticator
+	for _, seat := range replica.Seat(0).Others() {
+		u.cutOff(seat) // the rogue only listens
+		u.losePower(seat, 7)
+		u.run(patience)
+		kept = append(kept, u.head(seat))
+		u.intercept = nil
+		u.loseDisk(seat, storage.NewMemory(), 8)
+		u.run(2 * promised)
+	}
+	u.put(theKey, seatsPaid)
+	u.confirm()
+	u.run(patience)
+	u.rogue(0)
+	for _, signed := range kept {
+		u.deliver(u.seats[0], signed.Stream.Server, &frame.Reminder{Authenticator: signed})
+	}
+	u.switchOff(0)
+	u.run(promised)
+	seatsExpectACopy(u, seatsPaid)
+}
+
+// Seat 2 is back from an absence, and still fetching. Seat 0 loses its disk, and seat 1 goes back to a recent copy.
+func TestBugOldDiskIsGivenUpForAnOlderOne(t *testing.T) {
+	knownbug.Open(t, "L5", "the client reads")
+	t.Parallel()
+	u := seatsUnion(t, 4, noMoves)
+	u.cutOff(2)
+	const later = "f3 pays f1 EUR 40"
+	u.put(theKey, later)
+	u.writeMuch()
+	u.writeMuch()
+	old := u.backup(1)
+	u.put("after the copy", "v")
+	u.intercept = nil
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.await(promised, "seat 2 is offered a snapshot", func() bool { return u.view(2).Offer != nil })
+	u.run(patience)
+	u.start(u.seats[0], storage.NewMemory(), 7)
+	u.start(u.seats[1], old, 8)
+	u.run(promised)
+	u.intercept = nil
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(later)
+}
+
+// Each of the three holders is away for longer than absence, in turn, while history is being fetched. No disk is lost.
+func TestBugHistoryIsErasedWhenSeatsMove(t *testing.T) {
+	knownbug.Open(t, "L6", "no server has more than")
+	t.Parallel()
+	u := seatsUnion(t, 7, seatsSoonAbsent)
+	u.put("disputed", "first")
+	u.put("disputed", "second")
+	u.do(session.Op{Kind: replica.Delete, Key: []byte("disputed")})
+	u.writeMuch()
+	u.confirm()
+	home, disks := u.seats, map[charter.ID]*storage.Memory{}
+	loseAll[*frame.Versions](u) // the history is long
+	for seat := range replica.NoSeat {
+		disks[home[seat]] = u.backup(seat)
+		u.switchOff(seat)
+		other := (seat + 1) % replica.NoSeat
+		if !u.happens(absence+promised, func() bool { return u.shard(other).roster.Seats[seat] != home[seat] }) {
+			break
+		}
+		u.expectSeat(seat, u.shard(other).roster.Seats[seat])
+	}
+	u.intercept = nil
+	for _, id := range home {
+		if disks[id] != nil {
+			u.start(id, disks[id], 7)
+		}
+	}
+	u.run(5 * promised)
+	newest := u.do(session.Op{Kind: replica.Get, Key: []byte("disputed"), Heads: true}).Heads.OfKey
+	most := 0
+	for _, n := range u.nodes {
+		versions, err := storage.Versions(n.Disk, 0, newest, replica.AlongKey, 0, 10, false)
+		u.must(err)
+		most = max(most, len(versions))
+	}
+	if most != 3 {
+		t.Fatalf("no server has more than %d of the key's 3 versions", most)
+	}
+}
+
+// Seat 2 is gone for good, and seat 0 keeps being restarted meanwhile, as by a supervisor. The firms sign the waiver that status asks for.
+func TestBugWaiverDoesNotRestartAShardAfterACrashLoop(t *testing.T) {
+	knownbug.Open(t, "H5", "five minutes after the waiver all three are up, and the shard does not")
+	t.Parallel()
+	u := seatsUnion(t, 4, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(24 * time.Hour) })
+	u.switchOff(2)
+	for i := range uint64(260) {
+		u.losePower(0, 100+i)
+		u.run(100 * time.Millisecond)
+	}
+	u.run(promised)
+	u.seats[2] = u.outside()
+	u.amend(u.newest().Waiver(0, u.seats))
+	if !u.servesWithin(5*promised, readOfTheKey) {
+		t.Fatalf("five minutes after the waiver all three are up, and the shard does not serve\n%s", u)
+	}
+}
+
+// No disk is lost. Seat 2 is stopped for so long that its seat begins to move, and rejoins on seat 0's grant while
+// seat 1 is cut off. Seat 0 then crashes. Seat 1 never hears of seat 2's new stream, so seat 0's two grants never pair.
+func TestBugShardHangsAfterAPlannedRestartDuringAMove(t *testing.T) {
+	knownbug.Open(t, "H1", "every server has been up and in reach for ten minutes, and the shard d")
+	t.Parallel()
+	u := seatsUnion(t, 4, seatsSoonAbsent)
+	disk := u.stop(2)
+	u.put(theKey, truth)
+	u.await(absence+promised, "seat 1 has committed the move", func() bool { return u.shard(1).replica.Vacating() != nil })
+	u.cutOff(1)
+	u.start(u.seats[2], disk, 7)
+	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
+	u.losePower(0, 8)
+	u.intercept = nil
+	if !u.servesWithin(10*promised, readOfTheKey) {
+		t.Fatalf("every server has been up and in reach for ten minutes, and the shard does not serve\n%s", u)
+	}
+}
+
+// seatsRestart is a planned restart, after which one peer's grant is enough.
+func seatsRestart(u *union, seat, peer replica.Seat) {
+	u.t.Helper()
+	u.shard(seat).logEvent(replica.Farewell, peer)
+	u.shard(seat).logEvent(replica.Checkpoint, 0)
+	u.step()
+	u.losePower(seat, uint64(u.now))
+	u.await(patience, "it has joined", func() bool { return !u.view(seat).Waiting })
+}
+
+// This is the attack of TestSnapshotAfterASkipUndoesNoConfirmedWrite, while the honest servers have a planned restart
+// in turn. A restart makes a waiver an excuse again, however long ago that was obeyed. No disk is lost.
+func TestBugOldWaiverLetsASnapshotUndoAConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.charter = u.newest()
+	u.expectHealth()
+
+	w := u.mirror()
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	u.run(2 * pingEvery)
+	u.part(1, 2)
+	u.face(w, u.seats[1])
+	u.diverge(w, 0, 3000)
+	stepDown(w.shard())
+	w.shard().logEvent(replica.Campaign, 0)
+	u.await(patience, "the twin leads the next term", func() bool { return w.shard().replica.Leader() == 0 })
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == u.seats[1] && (carries(f, replica.PreVoteAck) || carries(f, replica.PreVote))
+	})
+	u.commitUnseen(w.shard(), 1)
+	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
+		return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
+	})
+	seatsRestart(u, 1, 0)
+	u.twins = nil
+	u.part(0, 1)
+	u.shard(0).logEvent(replica.Transfer, 2)
+	u.await(patience, "seat 2 leads", func() bool { return u.view(2).Lead == 2 })
+
+	u.concealFork()
+	u.part(0, 1)
+	if u.put(theKey, "confirmed"); !u.confirms() {
+		u.expectRecovery()
+		return
+	}
+
+	mayStand := false // so that no term begins before its time
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return carries(f, replica.PreVote) && !(mayStand && from == u.seats[0])
+	})
+	seatsRestart(u, 2, 1)
+	u.part(1, 2)
+	u.run(time.Second)
+	mayStand = true
+	elect := u.saveVote(u.shard(0), 2)
+	u.offerOnlySkips()
+	u.nodes[u.seats[0]] = w.Node
+	elect(w.shard())
+	u.run(promised)
+	u.switchOff(0)
+	u.intercept = nil
+	u.expectProof()
+	u.run(promised)
+	u.expectValue("confirmed")
+}
+
+// seatsRotateOnItsDisk gives a seat's server a new key, and starts it on the directory that it had. It returns
+// nil if that is refused.
+func seatsRotateOnItsDisk(u *union, seat replica.Seat) *Node {
+	name := u.charter.Member(u.seats[seat]).Name
+	u.amend(chartertest.RotateKey(u.newest(), name))
+	u.charter = u.newest()
+	heir := u.charter.Named(name).ID
+	u.keys, u.checkers[heir] = append(u.keys, chartertest.KeyOf(u.charter, heir)), chain.NewChecker(u.charter)
+	n, err := NewNode(NodeConfig{
+		Checker: u.checkers[heir], Key: u.keys[heir], Disk: u.stop(seat), CacheBytes: 1 << 20, Host: u.host(heir, 7), Logger: slog.New(slog.DiscardHandler),
+		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
+	})
+	if err != nil {
+		return nil
+	}
+	u.nodes[heir] = n
+	return n
+}
+
+// A directory is labelled with its server's name, which outlives a key. The new key then signs for the old one's log.
+func TestBugNewKeyOnAnOldDiskIsFramed(t *testing.T) {
+	t.Parallel()
+	u := seatsUnion(t, 4, seatsSoonAbsent)
+	opening, old := u.segmentAt(u.shard(0), 1), u.segmentAt(u.shard(0), 2) // any member may ask for these
+	n := seatsRotateOnItsDisk(u, 0)
+	if n == nil {
+		return
+	}
+	heir := n.signer.Member
+	u.expectSeat(0, heir)
+
+	stream := old.End.Stream
+	stream.Server = heir
+	var signed *chain.Authenticator
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		answer, ok := f.(*frame.Backfill)
+		if ok = ok && answer.End.Stream == stream; ok {
+			signed = &answer.End
+		}
+		return ok
+	})
+	u.deliver(u.rogue(1).signer.Member, heir, &frame.BackfillAsk{FeedAsk: frame.FeedAsk{Stream: stream, From: old.First() + 1}})
+	if u.run(patience); signed == nil {
+		return
+	}
+	proof := &evidence.Segment{Entries: slices.Concat(opening.Entries[:1], old.Entries), End: *signed}
+	if v, err := evidence.Judge(u.charter, evidence.File(n.charter(), proof), nil); err == nil && v.Guilt != nil {
+		t.Fatalf("the verifier finds the honest server %s guilty", u.charter.Member(v.Server).Name)
+	}
+}
+
+// In the other seats such a server runs until its first shard has moved to it, and can then never start again.
+func TestBugNewKeyOnAnOldDiskStopsOnceItHasASeat(t *testing.T) {
+	t.Parallel()
+	u := seatsUnion(t, 4, seatsSoonAbsent)
+	if n := seatsRotateOnItsDisk(u, 1); n != nil {
+		u.expectSeat(1, n.signer.Member)
+	}
+}
+
+// The three servers of a shard are down in turn, two of them with a dead disk. Each seat moves, and the shard is whole
+// again before the next fault. They return in turn. The last has kept its disk, and with it the others' old stream numbers.
+func TestBugReturningServerMakesBothPeersEraseTheShard(t *testing.T) {
+	t.Parallel()
+	u := seatsUnion(t, 7, seatsSoonAbsent)
+	for seat := range replica.NoSeat { // as for an upgrade
+		u.start(u.seats[seat], u.stop(seat), 2)
+		u.run(patience)
+	}
+	home, disks := u.seats, [...]*storage.Memory{storage.NewMemory(), storage.NewMemory(), nil}
+	for seat := range replica.NoSeat {
+		if disks[seat] == nil {
+			disks[seat] = u.backup(seat)
+		}
+		u.switchOff(seat)
+		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Seats[seat] != home[seat] })
+		u.expectValue(seatsPaid)
+	}
+	for seat := range replica.Seat(2) {
+		u.start(home[seat], disks[seat], 3)
+		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Seats[seat] == home[seat] })
+		u.expectValue(seatsPaid)
+	}
+	u.start(home[2], disks[2], 3)
+	u.await(promised, "the last seat is home", func() bool { return u.shard(0).roster.Seats == home })
+	u.seats = home
+	if u.run(promised); !u.servesWithin(promised, readOfTheKey) {
+		t.Errorf("the shard has stopped, and its replicas have logs of %d, %d and %d entries", u.view(0).Last, u.view(1).Last, u.view(2).Last)
+		u.amend(u.newest().Waiver(0, home)) // as status asks
+	}
+	u.expectValue(seatsPaid)
+}
+
+// Two disks are lost, and after a waiver the shard goes on from the third, in an earlier term than those had reached.
+// A later restore has two recent copies, and one from before the waiver.
+func TestBugRestoreLosesWritesFromBeforeItsCopies(t *testing.T) {
+	knownbug.Open(t, "L4", "(found: true) as of revision")
+	t.Parallel()
+	u := seatsUnion(t, 4, noMoves)
+	u.cutOff(2)
+	for range 8 {
+		u.reelect(u.shard(u.view(1).Lead))
+		u.run(time.Second)
+	}
+	u.put("lost with the two disks", "v")
+	manifests, disks := []*backup.Manifest{seatsManifest(u, 0)}, map[charter.ID]*storage.Memory{u.seats[0]: u.backup(0)}
+	u.start(u.seats[0], storage.NewMemory(), 7)
+	u.start(u.seats[1], storage.NewMemory(), 8)
+	u.intercept = nil
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.awaitVerdicts()
+	u.put(theKey, newer)
+	u.confirm()
+	u.run(promised)
+	for _, seat := range replica.Seat(0).Others() {
+		manifests, disks[u.seats[seat]] = append(manifests, seatsManifest(u, seat)), u.backup(seat)
+	}
+	seatsRestore(u, manifests, disks)
+	seatsExpectNoOtherAnswer(u, newer)
+}
+
+// seatsTakeCopy is `ledgerwatch backup`.
+func seatsTakeCopy(u *union, seat replica.Seat) storage.Disk {
+	n, dir, quiet := u.node(seat), u.t.TempDir(), slog.New(slog.DiscardHandler)
+	snapshot, to := backup.Snapshot{View: u.backup(seat).View(), Charter: n.charter()}, filepath.Join(u.t.TempDir(), "copy")
+	go backup.Serve(u.t.Context(), dir, n.charter().Member(n.signer.Member).Name, func() (backup.Snapshot, bool) { return snapshot, true }, quiet)
+	_, err := backup.Take(u.t.Context(), dir, to, 1<<30)
+	u.must(err)
+	disk, err := storage.OpenDisk(to, storage.Options{Logger: quiet})
+	u.must(err)
+	u.t.Cleanup(func() { _ = disk.Close() })
+	return disk
+}
+
+// What `ledgerwatch backup` has made is known to be old. A server that starts on it takes it for the disk that it stopped with.
+func TestBugCopiesAreTakenForCurrentDisks(t *testing.T) {
+	knownbug.Open(t, "W3", "(found: true) as of revision")
+	t.Run("three copies", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 4, noMoves)
+		u.run(patience)
+		disks := [...]storage.Disk{seatsTakeCopy(u, 0), seatsTakeCopy(u, 1), seatsTakeCopy(u, 2)}
+		u.put(theKey, newer)
+		u.confirm()
+		for seat, id := range u.seats {
+			u.start(id, disks[seat], 7)
+		}
+		u.startClient(8)
+		seatsExpectNoOtherAnswer(u, newer)
+	})
+	t.Run("a copy and an empty disk, while the third was away", func(t *testing.T) {
+		t.Parallel()
+		u := seatsUnion(t, 4, noMoves)
+		u.cutOff(2)
+		u.run(patience)
+		disk := seatsTakeCopy(u, 0)
+		u.put(theKey, newer)
+		u.start(u.seats[0], disk, 7)
+		u.start(u.seats[1], storage.NewMemory(), 7)
+		u.intercept = nil
+		u.startClient(8)
+		seatsExpectNoOtherAnswer(u, newer)
+	})
+}
+
+// After a power cut seat 2 stays down for longer than grace, and the shard waits for it. Meanwhile outside witnesses
+// release the other two's logs. Neither has joined, so neither has certified a checkpoint that seat 2 could skip to.
+func TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack(t *testing.T) {
+	knownbug.Open(t, "H4", "all three have been up on their own disks for ten minutes, and the sha")
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	u.confirm()
+	disk := u.backup(2)
+	u.switchOff(2)
+	u.losePower(0, 7)
+	u.losePower(1, 7)
+	for grace := u.charter.Limits().Grace; u.now < 5*grace; {
+		u.expectNoRead()
+	}
+	u.start(u.seats[2], disk, 7)
+	if !u.servesWithin(10*promised, readOfTheKey) {
+		t.Fatalf("all three have been up on their own disks for ten minutes, and the shard does not serve\n%s", u)
+	}
+}
+
+// Seat 1 crashes as a seat moves. Seat 0 then goes back to a copy from after that, so only the successor, which has
+// no records, can show it to be old. Seat 1 returns with every record, and does not count as having any.
+func TestBugOneOldDiskHangsAShardAfterAMove(t *testing.T) {
+	knownbug.Open(t, "H2", "all three have been up for ten minutes, two on their own disks, and th")
+	t.Parallel()
+	u := seatsUnion(t, 5, seatsSoonAbsent)
+	u.amend(seatsNaming(u, charter.DrainServer, u.seats[2])...)
+	u.await(promised, "the seat has moved", func() bool { return u.node(0).charter().Roster(0).Number == 1 })
+	u.seats = u.shard(0).roster.Seats
+	disk := u.node(1).Disk.(*storage.Memory).Crash()
+	u.switchOff(1)
+	u.run(patience)
+	old := u.backup(0)
+	u.run(patience)
+	u.start(u.seats[0], old, 7)
+	u.start(u.seats[1], disk, 8)
+	if !u.servesWithin(10*promised, readOfTheKey) {
+		t.Fatalf("all three have been up for ten minutes, two on their own disks, and the shard does not serve\n%s", u)
+	}
+}
