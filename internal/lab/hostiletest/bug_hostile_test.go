@@ -320,7 +320,8 @@ func TestBugOneFirmsSegmentsKeepAnHonestServerFromAnswering(t *testing.T) {
 // To judge a sighting a witness goes through all the runs of its verified log, several times, and a server's reports
 // are not metered. The rogue shows two honest servers 256 streams in one shard, and then keeps sending them reports.
 // The same reports do no harm before that. The shard that is watched has no seat of the rogue's.
-func TestBugReportsOfOneServerStopAShardOfThreeOthers(t *testing.T) {
+func TestLongBugReportsOfOneServerStopAShardOfThreeOthers(t *testing.T) {
+	labtest.Long(t)
 	const streams, inFlight = 256, 20
 	s := hostileSiege(t, 4, 0)
 	rogue, victims := hostileSigner(s, "s1"), []charter.ID{s.victim.ID, s.Charter.Named("s3").ID}
@@ -411,7 +412,8 @@ func TestBugReportsOfOneServerStopAShardOfThreeOthers(t *testing.T) {
 // A client keeps its receipts in a file for each second, which stays until every one in it is settled, or for a day. The
 // rogue sends two marks a second that no witness can ever compare. All the honest servers' receipts stay with them,
 // though they are confirmed, and the next start reads them all into memory.
-func TestBugTwoMarksASecondKeepAllOfAClientsReceipts(t *testing.T) {
+func TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts(t *testing.T) {
+	labtest.Long(t)
 	s := hostileSiege(t, 4, 0)
 	rogue := &attacker{siege: s, Signer: hostileSigner(s, "s1")}
 	var caller atomic.Pointer[transport.Peer]
