@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -204,33 +205,45 @@ func TestBugOneFrameOfEvidenceTakesGigabytesOfMemory(t *testing.T) {
 	}
 }
 
-// The same segment with a lie at its end is a proof. Honest members pass it on and keep it, and replay it whenever they start.
+// With a lie at its end, such a segment is a proof if it keeps within the bounds on a segment. Honest members pass that on
+// and keep it. Neither one beyond the bounds nor the costliest within them may take a member's memory, then or at a start.
 func TestBugStoredProofTakesItsMemoryAgainAtEveryStart(t *testing.T) {
-	const limit = 512
+	const limit, tooMany = 512, 100
 	s := hostileSiege(t, 4, limit)
-	a := s.as("s1", nil)
-	a.send(&frame.Evidence{Item: hostileDeepSegment(s, 100, true)})
-	a.barrier()
-	c := s.Client("c2")
+	a, c := s.as("s1", nil), s.Client("c2")
 	awaitProof := func() {
-		for end := time.Now().Add(45 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		s.Eventually("s3 to hold the proof", func() error {
 			ctx, cancel := context.WithTimeout(s.Context(), time.Second)
-			status := c.Poll(ctx)
-			if cancel(); slices.ContainsFunc(status.Servers, func(v client.ServerStatus) bool { return v.Name == "s3" && v.Proofs > 0 }) {
-				return
+			defer cancel()
+			if !slices.ContainsFunc(c.Poll(ctx).Servers, func(v client.ServerStatus) bool { return v.Name == "s3" && v.Proofs > 0 }) {
+				return errors.New("it has none")
 			}
-		}
+			return nil
+		})
 	}
+	var costliest *evidence.Segment
+	sort.Search(tooMany/2, func(i int) bool {
+		segment := hostileDeepSegment(s, i+1, true)
+		_, err := segment.Convict(s.checker)
+		if err == nil {
+			costliest = segment
+		}
+		return err != nil
+	})
+	a.send(&frame.Evidence{Item: hostileDeepSegment(s, tooMany, true)})
+	a.send(&frame.Evidence{Item: costliest})
+	a.barrier()
 	awaitProof()
-	if peak := hostilePeakMiB(s, s.Manifest().Servers[2].PID); peak > limit {
-		t.Errorf("a server with --memory-mib %d, to which the rogue sent nothing, has taken %d MiB, and a gateway %d MiB so far",
-			limit, peak, hostilePeakMiB(s, s.Manifest().Gateways[2].PID))
+	for _, server := range s.Manifest().Servers[1:] {
+		if peak := hostilePeakMiB(s, server.PID); peak > limit {
+			t.Errorf("%s, with --memory-mib %d, has taken %d MiB", server.Name, limit, peak)
+		}
 	}
 	s.Must(s.Kill("s2"), s.Kill("s4"), s.Kill("s3"))
 	s.Must(s.Start("s3"))
 	awaitProof()
 	if peak := hostilePeakMiB(s, s.Manifest().Servers[2].PID); peak > limit {
-		t.Errorf("started again, it has taken %d MiB", peak)
+		t.Errorf("started again, s3 has taken %d MiB", peak)
 	}
 }
 
