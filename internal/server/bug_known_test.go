@@ -2,12 +2,10 @@ package server
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -29,66 +27,6 @@ func knownFill(u *union, value string) {
 	}
 	u.await(promised, "the writes are done", func() bool { return done == started })
 	u.run(time.Second)
-}
-
-// A stand-in is cut off just as it gets a seat, and the seat goes home again before it has installed anything.
-// Once the network is whole, it must lead the shards in which it has the first seat, like any other server.
-func TestBugServerThatLostASeatDuringItsRefillNeverLeadsAgain(t *testing.T) {
-	knownbug.Open(t, "H10", "it tells its peers that it is recovering: true, and its status counts")
-	t.Parallel()
-	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards, d.Limits.Absence = 4, charter.Duration(3*time.Second) })
-	knownFill(u, "v")
-	home, spare, disk := u.seats[2], u.outside(), u.backup(2)
-	own := charter.Shard(slices.IndexFunc([]charter.Shard{0, 1, 2, 3}, func(s charter.Shard) bool { return u.charter.Seats(s)[0] == spare }))
-	u.switchOff(2)
-	u.await(promised, "the stand-in has the seat", func() bool { return u.nodes[spare].byShard[0] != nil })
-	u.isolate(spare)
-	u.start(home, disk, 2)
-	u.await(promised, "the seat is home", func() bool { return u.shard(0).roster.Number > 1 && u.shard(0).roster.Seats[2] == home })
-	u.run(2 * patience)
-	u.intercept = nil
-	leads := func() bool { s := u.nodes[spare].byShard[own]; return s.seated && s.replica.Leader() == s.seat }
-	u.run(promised)
-	if !u.happens(10*time.Minute, leads) {
-		t.Fatalf("ten minutes after the last fault it does not lead shard %d, on %v; it tells its peers that it is recovering: %t, and its status counts %d such shards",
-			own, u.node(0).charter().Seats(own), u.node(0).byPeer[spare].recovering, u.nodes[spare].Status(0).Recovering)
-	}
-}
-
-// A follower is cut off just after it has taken a call to relay. The time that it was away is no fault of the leader's,
-// so on its return it must not shut the leader out, which leaves the shard on two copies and confirms nothing.
-func TestBugFollowerBlamesItsLeaderForItsOwnAbsence(t *testing.T) {
-	knownbug.Open(t, "H13", "all three replicas are honest and in touch, and a write took")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.deliver(u.client, u.seats[1], &frame.Relay{Call: frame.Call{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey), Nonce: 1}}})
-	u.cutOff(1)
-	u.run(2 * patience)
-	u.intercept = nil
-	u.run(time.Second)
-	u.put(theKey, "paid")
-	written := u.now
-	if u.await(promised, "the write is confirmed", func() bool { return !u.session.Awaits(written) }); u.now-written > patience {
-		t.Fatalf("all three replicas are honest and in touch, and a write took %v to be confirmed\n%s", u.now-written, u)
-	}
-}
-
-// Calls do not reach the leader for a while, so its followers replace it and ignore it. It then
-// follows correctly. It must be sent the log, or the shard has two copies and confirms nothing.
-func TestBugIgnoredReplicaIsSentNoWrites(t *testing.T) {
-	knownbug.Open(t, "H14", "all three replicas are honest and in touch, and one was without a writ")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.lose(func(_, to charter.ID, f frame.Frame) bool {
-		return to == u.seats[0] && (is[*frame.Requests](f) || is[*frame.Relay](f))
-	})
-	u.put(theKey, "late")
-	u.intercept = nil
-	u.put(theKey, "paid")
-	written, index := u.now, max(u.view(1).Last, u.view(2).Last)
-	if u.await(promised, "seat 0 has the write", func() bool { return u.view(0).Last >= index }); u.now-written > patience {
-		t.Fatalf("all three replicas are honest and in touch, and one was without a write for %v\n%s", u.now-written, u)
-	}
 }
 
 // The leader answers a read that one witness has not been fed, and then opens a blank stream in another process. It
@@ -168,29 +106,6 @@ func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
 	}
 }
 
-// The leader leaves seat 2 out, and stands for election again whenever seat 1 has taken over.
-// The threat model says that seat 1 then keeps the lead for half a minute, in which seat 2 catches up.
-func TestBugLeaderThatLeavesAFollowerOutTakesTheLeadStraightBack(t *testing.T) {
-	knownbug.Open(t, "H20", "for ten minutes the write has had one honest copy, and nobody is suspe")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		return from == u.seats[0] && to == u.seats[2] && (carries(f, replica.Append) || carries(f, replica.Offer) || carries(f, replica.Round))
-	})
-	u.every(moment, func() {
-		if u.view(0).Lead == 1 {
-			u.rogue(0).byShard[0].logEvent(replica.Depose, 0)
-		}
-	})
-	knownFill(u, "v")
-	u.shard(0).logEvent(replica.Checkpoint, 0)
-	u.put(theKey, "paid")
-	written := u.view(1).Last
-	if !u.happens(10*time.Minute, func() bool { return u.view(2).Commit >= written }) {
-		t.Fatalf("for ten minutes the write has had one honest copy, and nobody is suspected: %t\n%s", u.allTrusted(), u)
-	}
-}
-
 // The leader is restarted as planned while seat 2 is down, so what seat 2 later skips spans two streams and must be
 // challenged for. The client shows it receipts from there meanwhile. Those must not keep it from filling the gap.
 func TestBugReceiptsKeepAWitnessFromFillingItsGap(t *testing.T) {
@@ -226,61 +141,6 @@ func TestBugReceiptsKeepAWitnessFromFillingItsGap(t *testing.T) {
 	if !u.happens(10*time.Minute, func() bool { return !u.session.Awaits(back) }) || u.now-back > promised {
 		t.Fatalf("%v after its return, with no load, seat 2 has made %d challenges for a log of %d segments, and its audit lags by %v\n%s",
 			u.now-back, fetched, segments, u.node(2).Status(0).AuditLag, u)
-	}
-}
-
-// This is blackbox's `censor`. It gives no receipts as leader, and keeps standing for election, but would follow, commit
-// and confirm if it were let. Once no caller is left for it to hinder, ignoring it must not hold up confirmation.
-func TestBugIgnoringACensorHoldsUpReceiptsOnAnIdleShard(t *testing.T) {
-	knownbug.Open(t, "H14", "in vain until every receipt is settled")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.observe(func(from, _ charter.ID, f frame.Frame) {
-		p, ok := f.(*frame.Parcel)
-		for i := 0; ok && from == u.seats[0] && i < len(p.Items); i++ {
-			if p.Items[i].Ack != nil {
-				p.Items[i] = frame.Item{}
-			}
-		}
-	})
-	u.every(2*time.Second, func() { u.rogue(0).byShard[0].logEvent(replica.Depose, 0) })
-	for began := u.now; u.now < began+4*time.Minute; u.run(time.Second) {
-		u.put(theKey, truth)
-	}
-	last := u.now
-	if u.await(time.Hour, "every receipt is settled", func() bool { return !u.session.Awaits(last) }); u.now-last > 40*time.Second {
-		t.Fatalf("receipts waited for %v after the last call\n%s", u.now-last, u)
-	}
-}
-
-// Seat 0 is being drained. Seat 1 is down for a while, and seat 2 loses its disk. Seat 0 is elected when they are back, and steps
-// down when their answers are late. They cannot stand until it has refilled them, so they must elect it again.
-func TestBugReplicasThatCannotStandRefuseTheirOnlyCandidate(t *testing.T) {
-	knownbug.Open(t, "H3", "ten minutes after the last fault the shard serves nothing")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	drained, away := u.charter.Member(u.seats[0]), u.backup(1)
-	u.switchOff(1)
-	u.writeMuch()
-	u.amend(chartertest.AddServer("new", u.charter.FirmName(drained.Firm)), charter.Change{Kind: charter.DrainServer, Name: drained.Name})
-	u.start(u.seats[2], storage.NewMemory(), 3)
-	u.start(u.seats[1], away, 2)
-	u.lose(func(_, to charter.ID, f frame.Frame) bool {
-		return to == u.seats[0] && (carries(f, replica.AppendAck) || carries(f, replica.RoundAck))
-	})
-	u.await(promised, "both follow seat 0, and its successor is ready", func() bool {
-		return u.view(1).Lead == 0 && u.view(2).Lead == 0 && u.shard(1).yields(0) && u.shard(2).yields(0)
-	})
-	u.session.Start(readOfTheKey, patience, func(*session.Result, error) {})
-	u.await(promised, "it has stepped down", func() bool { return u.view(0).Lead != 0 })
-	u.intercept = nil
-	served := false
-	for began := u.now; !served && u.now < began+10*time.Minute; {
-		_, err := u.try(readOfTheKey)
-		served = err == nil
-	}
-	if !served {
-		t.Fatalf("ten minutes after the last fault the shard serves nothing\n%s", u)
 	}
 }
 

@@ -386,43 +386,6 @@ func TestBugHistoryIsErasedWhenSeatsMove(t *testing.T) {
 	}
 }
 
-// Seat 2 is gone for good, and seat 0 keeps being restarted meanwhile, as by a supervisor. The firms sign the waiver that status asks for.
-func TestBugWaiverDoesNotRestartAShardAfterACrashLoop(t *testing.T) {
-	knownbug.Open(t, "H5", "five minutes after the waiver all three are up, and the shard does not")
-	t.Parallel()
-	u := seatsUnion(t, 4, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(24 * time.Hour) })
-	u.switchOff(2)
-	for i := range uint64(260) {
-		u.losePower(0, 100+i)
-		u.run(100 * time.Millisecond)
-	}
-	u.run(promised)
-	u.seats[2] = u.outside()
-	u.amend(u.newest().Waiver(0, u.seats))
-	if !u.servesWithin(5*promised, readOfTheKey) {
-		t.Fatalf("five minutes after the waiver all three are up, and the shard does not serve\n%s", u)
-	}
-}
-
-// No disk is lost. Seat 2 is stopped for so long that its seat begins to move, and rejoins on seat 0's grant while
-// seat 1 is cut off. Seat 0 then crashes. Seat 1 never hears of seat 2's new stream, so seat 0's two grants never pair.
-func TestBugShardHangsAfterAPlannedRestartDuringAMove(t *testing.T) {
-	knownbug.Open(t, "H1", "every server has been up and in reach for ten minutes, and the shard d")
-	t.Parallel()
-	u := seatsUnion(t, 4, seatsSoonAbsent)
-	disk := u.stop(2)
-	u.put(theKey, truth)
-	u.await(absence+promised, "seat 1 has committed the move", func() bool { return u.shard(1).replica.Vacating() != nil })
-	u.cutOff(1)
-	u.start(u.seats[2], disk, 7)
-	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
-	u.losePower(0, 8)
-	u.intercept = nil
-	if !u.servesWithin(10*promised, readOfTheKey) {
-		t.Fatalf("every server has been up and in reach for ten minutes, and the shard does not serve\n%s", u)
-	}
-}
-
 // seatsRestart is a planned restart, after which one peer's grant is enough.
 func seatsRestart(u *union, seat, peer replica.Seat) {
 	u.t.Helper()
@@ -656,28 +619,6 @@ func TestBugCopiesAreTakenForCurrentDisks(t *testing.T) {
 		u.startClient(8)
 		seatsExpectNoOtherAnswer(u, newer)
 	})
-}
-
-// After a power cut seat 2 stays down for longer than grace, and the shard waits for it. Meanwhile outside witnesses
-// release the other two's logs. Neither has joined, so neither has certified a checkpoint that seat 2 could skip to.
-func TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack(t *testing.T) {
-	knownbug.Open(t, "H4", "all three have been up on their own disks for ten minutes, and the sha")
-	t.Parallel()
-	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
-	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
-	u.put(theKey, truth)
-	u.confirm()
-	disk := u.backup(2)
-	u.switchOff(2)
-	u.losePower(0, 7)
-	u.losePower(1, 7)
-	for grace := u.charter.Limits().Grace; u.now < 5*grace; {
-		u.expectNoRead()
-	}
-	u.start(u.seats[2], disk, 7)
-	if !u.servesWithin(10*promised, readOfTheKey) {
-		t.Fatalf("all three have been up on their own disks for ten minutes, and the shard does not serve\n%s", u)
-	}
 }
 
 // Seat 1 crashes as a seat moves. Seat 0 then goes back to a copy from after that, so only the successor, which has

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -328,4 +329,32 @@ func TestFollowerIsRefilledAlthoughItsLeaderWithholdsTheSnapshot(t *testing.T) {
 	}
 	u.intercept = func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.SnapshotPart](f) }
 	u.await(2*patience, "it has caught up", func() bool { return u.view(2).Commit == u.view(0).Commit })
+}
+
+// A stand-in loses its disk, and the seat goes home before it is refilled. It is seat 0 of another shard.
+func TestBugSeatThatLeavesDuringARefillKeepsItsServerRecovering(t *testing.T) {
+	knownbug.Open(t, "H10", "in vain until it is handed back the lead of the other shard")
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards, d.Limits.Absence = 2, charter.Duration(absence) })
+	home, spare := u.seats[2], u.outside()
+	if u.charter.Seats(1)[0] != spare {
+		t.Fatal("the test needs the stand-in to lead the other shard")
+	}
+	u.writeMuch()
+	u.writeMuch()
+	disk := u.backup(2)
+	delete(u.nodes, home)
+	u.expectSeat(2, spare)
+	u.run(patience)
+
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { // as if the shard were large
+		part, ok := f.(*frame.SnapshotPart)
+		return ok && to == spare && part.Shard == 0
+	})
+	u.start(spare, storage.NewMemory(), 2)
+	u.await(promised, "it is being refilled", func() bool { s := u.nodes[spare].byShard[0]; return s != nil && s.snapshot.fetch != nil })
+	u.start(home, disk, 2)
+	u.expectSeat(2, home)
+	u.intercept = nil
+	u.await(30*promised, "it is handed back the lead of the other shard", func() bool { return u.nodes[spare].byShard[1].replica.View().Lead == 0 })
 }

@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -170,5 +171,29 @@ func TestAServerThatIsStillAskedStopsOnceItsFarewellIsSealed(t *testing.T) {
 	}
 	if u.now-began > lingerFor+4*TickEvery {
 		t.Errorf("it stopped after %v", u.now-began)
+	}
+}
+
+// No disk is lost. Seat 2 is stopped for so long that its seat begins to move, and rejoins on seat 0's grant while
+// seat 1 is cut off. Seat 0 then crashes. Seat 1 never hears of seat 2's new stream, so seat 0's two grants never pair.
+func TestBugShardHangsAfterAPlannedRestartDuringAMove(t *testing.T) {
+	knownbug.Open(t, "H1", "every server has been up and in reach for ten minutes, and the shard d")
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) {
+		d.Limits.Absence, d.Limits.Grace = charter.Duration(absence), charter.Duration(24*time.Hour)
+	})
+	u.put(theKey, truth)
+	u.writeMuch()
+	u.confirm()
+	disk := u.stop(2)
+	u.put(theKey, truth)
+	u.await(absence+promised, "seat 1 has committed the move", func() bool { return u.shard(1).replica.Vacating() != nil })
+	u.cutOff(1)
+	u.start(u.seats[2], disk, 7)
+	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
+	u.losePower(0, 8)
+	u.intercept = nil
+	if !u.servesWithin(10*promised, readOfTheKey) {
+		t.Fatalf("every server has been up and in reach for ten minutes, and the shard does not serve\n%s", u)
 	}
 }

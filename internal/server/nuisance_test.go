@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -191,13 +192,62 @@ func TestPendingResultsOutlastCheckpoints(t *testing.T) {
 	}
 }
 
-// The leader answers challenges, and so is not suspected, but none of its messages reaches seat 2.
-func TestFollowerTakesOverFromALeaderThatLeavesTheThirdOut(t *testing.T) {
+// A follower is cut off just after it has taken a call to relay. The time that it was away is no fault of the leader's,
+// so on its return it must not shut the leader out, which leaves the shard on two copies and confirms nothing.
+func TestBugFollowerBlamesItsLeaderForItsOwnAbsence(t *testing.T) {
+	knownbug.Open(t, "H13", "all three replicas are honest and in touch, and a write took")
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	u.part(0, 2)
-	u.put(theKey, "while it is left out")
-	written := u.view(1).Last
-	u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
-	u.expectNobodyFramed()
+	u.deliver(u.client, u.seats[1], &frame.Relay{Call: frame.Call{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey), Nonce: 1}}})
+	u.cutOff(1)
+	u.run(2 * patience)
+	u.intercept = nil
+	u.run(time.Second)
+	u.put(theKey, "paid")
+	written := u.now
+	if u.await(promised, "the write is confirmed", func() bool { return !u.session.Awaits(written) }); u.now-written > patience {
+		t.Fatalf("all three replicas are honest and in touch, and a write took %v to be confirmed\n%s", u.now-written, u)
+	}
+}
+
+// Calls do not reach the leader for a while, so its followers replace it and ignore it. It then
+// follows correctly. It must be sent the log, or the shard has two copies and confirms nothing.
+func TestBugIgnoredReplicaIsSentNoWrites(t *testing.T) {
+	knownbug.Open(t, "H14", "all three replicas are honest and in touch, and one was without a writ")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[0] && (is[*frame.Requests](f) || is[*frame.Relay](f))
+	})
+	u.put(theKey, "late")
+	u.intercept = nil
+	u.put(theKey, "paid")
+	written, index := u.now, max(u.view(1).Last, u.view(2).Last)
+	if u.await(promised, "seat 0 has the write", func() bool { return u.view(0).Last >= index }); u.now-written > patience {
+		t.Fatalf("all three replicas are honest and in touch, and one was without a write for %v\n%s", u.now-written, u)
+	}
+}
+
+// This is blackbox's `censor`. It gives no receipts as leader, and keeps standing for election, but would follow, commit
+// and confirm if it were let. Once no caller is left for it to hinder, ignoring it must not hold up confirmation.
+func TestBugIgnoringACensorHoldsUpReceiptsOnAnIdleShard(t *testing.T) {
+	knownbug.Open(t, "H14", "in vain until every receipt is settled")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		p, ok := f.(*frame.Parcel)
+		for i := 0; ok && from == u.seats[0] && i < len(p.Items); i++ {
+			if p.Items[i].Ack != nil {
+				p.Items[i] = frame.Item{}
+			}
+		}
+	})
+	u.every(2*time.Second, func() { u.rogue(0).byShard[0].logEvent(replica.Depose, 0) })
+	for began := u.now; u.now < began+4*time.Minute; u.run(time.Second) {
+		u.put(theKey, truth)
+	}
+	last := u.now
+	if u.await(time.Hour, "every receipt is settled", func() bool { return !u.session.Awaits(last) }); u.now-last > 40*time.Second {
+		t.Fatalf("receipts waited for %v after the last call\n%s", u.now-last, u)
+	}
 }

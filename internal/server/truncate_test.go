@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -92,5 +93,27 @@ func TestCertificatesAndRecordsStayBounded(t *testing.T) {
 	}
 	if first, _, third := work(7), work(8), work(9); third > first*5/4 {
 		t.Errorf("a witness's rows have grown from %d to %d bytes", first, third)
+	}
+}
+
+// After a power cut seat 2 stays down for longer than grace, and the shard waits for it. Meanwhile outside witnesses
+// release the other two's logs. Neither has joined, so neither has certified a checkpoint that seat 2 could skip to.
+func TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack(t *testing.T) {
+	knownbug.Open(t, "H4", "all three have been up on their own disks for ten minutes, and the sha")
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	u.confirm()
+	disk := u.backup(2)
+	u.switchOff(2)
+	u.losePower(0, 7)
+	u.losePower(1, 7)
+	for grace := u.charter.Limits().Grace; u.now < 5*grace; {
+		u.expectNoRead()
+	}
+	u.start(u.seats[2], disk, 7)
+	if !u.servesWithin(10*promised, readOfTheKey) {
+		t.Fatalf("all three have been up on their own disks for ten minutes, and the shard does not serve\n%s", u)
 	}
 }

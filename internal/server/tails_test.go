@@ -1,0 +1,171 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The rogue leads and keeps seat 1 behind. Every few seconds it tells seat 2 to take over, too late for that to succeed.
+// Seat 1 takes those for elections on a long tail, and in the end heeds no candidacy of seat 2's. The rogue then stops.
+// It has signed nothing false, and no frame between the honest replicas is lost.
+func TestBugReplicaThatIsKeptBehindNeverVotesForTheOtherAgain(t *testing.T) {
+	knownbug.Open(t, "H15", "two honest replicas have reached each other for two minutes, and do no")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOffOutsider()
+	rogue, toSecond := u.shard(0), true
+	var takeOver frame.Frame
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		switch {
+		case !ok || from != u.seats[0] || to == u.client:
+			return false
+		case to == u.seats[1]:
+			u.deliverWithout(from, 1, p, func(m *replica.Message) bool { return m.Type == replica.Append || m.Type == replica.Offer })
+		default:
+			u.deliverWithout(from, 2, p, func(*replica.Message) bool { return !toSecond })
+			if carries(f, replica.TakeOver) {
+				takeOver = f
+			}
+		}
+		return true
+	})
+	for u.view(2).Commit < u.view(1).Commit+replica.LongTail {
+		for range 32 {
+			rogue.logEvent(replica.Checkpoint, 0) // each adds an empty entry, as a write would
+		}
+		u.run(5 * moment)
+	}
+	for range 64 {
+		takeOver, toSecond = nil, false
+		rogue.logEvent(replica.Transfer, 2)
+		if !u.happens(patience, func() bool { return takeOver != nil }) {
+			break
+		}
+		stepDown(rogue)
+		rogue.logEvent(replica.Campaign, 0)
+		u.happens(patience, func() bool { return u.view(0).Lead == 0 })
+		u.deliver(u.seats[0], u.seats[2], takeOver)
+		u.run(3 * moment)
+		toSecond = true
+		rogue.logEvent(replica.Tick, 0)
+		u.run(servesAfter + time.Second)
+	}
+	u.switchOff(0)
+	u.intercept = nil
+	if u.run(promised); !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas have reached each other for two minutes, and do not serve\n%s", u)
+	}
+}
+
+// Seat 2 gives its votes to a branch with a short log, and so counts none of those elections. The other branch wins by them, and
+// hands seat 1 so many uncommitted entries that it may not stand. Nor does it vote for seat 2, whose log is behind its own.
+func TestBugShardStopsForGoodAfterAForkThatLeavesALongTail(t *testing.T) {
+	knownbug.Open(t, "H16", "two honest replicas have reached each other for two minutes, and do no")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w, first := u.mirror(), u.shard(0)
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	u.part(1, 2)
+	u.face(w, u.seats[1])
+	concealed, twin := u.intercept, w.shard()
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && to == u.seats[1] && hasMessages(f) || from == u.seats[2] && carries(f, replica.PreVote)
+	})
+	for twin.replica.Leader() == 0 {
+		twin.logEvent(replica.Checkpoint, 0) // each adds an empty entry, until it steps down
+	}
+	stepDown(first)
+	voted := false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if from != u.seats[2] || to != u.seats[0] || !carries(f, replica.PreVoteAck) && !carries(f, replica.VoteAck) {
+			return false
+		}
+		twin.peerAt(2).nuisance, voted = nuisance{}, carries(f, replica.VoteAck)
+		hand(twin, u.received(from, to, f))
+		return voted
+	})
+	for range replica.LongTail {
+		stepDown(twin)
+		voted = false
+		twin.logEvent(replica.Campaign, 0)
+		first.logEvent(replica.Campaign, 0)
+		if !u.happens(patience, func() bool { return voted }) {
+			break
+		}
+	}
+	u.intercept = concealed
+	u.part(0, 2)
+	last := twin.replica.View().Last
+	u.happens(promised, func() bool { return u.view(1).Last == last })
+	u.switchOff(0)
+	u.intercept, u.everyMoment = nil, nil
+	u.expectProof()
+	u.run(promised)
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas have reached each other for two minutes, and do not serve\n%s", u)
+	}
+}
+
+// With no fork, and so no proof. Seat 2 commits a long tail, and the rogue overlooks that. Seat 2 then counts none of the
+// elections by which the rogue doubles what is for it still uncommitted. Seat 1 gets all of it, and may stand no more.
+func TestBugShardStopsForGoodAfterElectionsThatNobodyCounts(t *testing.T) {
+	knownbug.Open(t, "H16", "two honest replicas have reached each other for two minutes, and do no")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOffOutsider()
+	u.concealFork()
+	u.run(2 * pingEvery)
+	rogue := u.shard(0)
+	rogue.logEvent(replica.Transfer, 2)
+	u.await(patience, "seat 2 leads", func() bool { return u.view(0).Lead == 2 && u.view(0).CaughtUp && u.view(1).CaughtUp })
+	u.part(1, 2)
+	commit, toFirst := u.view(0).Commit, false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		switch {
+		case !ok || from == u.client || to == u.client:
+			return false
+		case to == u.seats[0]:
+			u.deliverWithout(from, 0, p, func(m *replica.Message) bool {
+				return from == u.seats[2] && m.Commit > commit || m.Type == replica.PreVote
+			})
+		case to == u.seats[1]:
+			u.deliverWithout(from, 1, p, func(*replica.Message) bool { return !toFirst })
+		default:
+			u.deliverWithout(from, 2, p, func(m *replica.Message) bool { return m.Type == replica.Append })
+		}
+		return true
+	})
+	for range replica.LongTail - 8 { // checkpoints stand for the elections of TestFollowerCannotFillALeadersLogByElectingIt
+		u.shard(2).logEvent(replica.Checkpoint, 0)
+	}
+	u.await(promised, "seat 2 has committed them", func() bool { return u.view(2).Commit == u.view(2).Last })
+	rogue.logEvent(replica.Depose, 0)
+	for u.happens(patience, func() bool { return u.view(0).Lead == 0 }) && u.view(0).Last < commit+2*replica.LongTail {
+		rogue.peerAt(2).nuisance = nuisance{}
+		standAgain(rogue)
+	}
+	last := u.view(0).Last
+	toFirst = true
+	u.happens(promised, func() bool { return u.view(1).Last == last })
+	u.switchOff(0)
+	u.intercept = nil
+	if u.run(promised); !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas have reached each other for two minutes, and do not serve\n%s", u)
+	}
+}
+
+// hasMessages reports whether a frame has any message between replicas.
+func hasMessages(f frame.Frame) bool {
+	p, ok := f.(*frame.Parcel)
+	return ok && slices.ContainsFunc(p.Items, func(item frame.Item) bool { return item.Message != nil })
+}
