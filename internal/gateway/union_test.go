@@ -25,8 +25,15 @@ type union struct {
 
 // newUnion returns a union of four firms, whose servers are yet to start.
 func newUnion(t *testing.T, shards int) *union {
-	c, _ := chartertest.New(4, 4, 2, shards, func(d *charter.Draft) {
-		d.Limits.Patience = charter.Duration(time.Second)
+	return newUnionOf(t, 4, 2, shards, func(d *charter.Draft) { d.Limits.Patience = charter.Duration(time.Second) })
+}
+
+// newUnionOf returns a union with a server for each firm, none of which has started.
+func newUnionOf(t *testing.T, firms, clients, shards int, edits ...func(*charter.Draft)) *union {
+	c, _ := chartertest.New(firms, firms, clients, shards, func(d *charter.Draft) {
+		for _, edit := range edits {
+			edit(d)
+		}
 		for i := range d.Servers {
 			d.Servers[i].Address = labtest.Address(t)
 		}

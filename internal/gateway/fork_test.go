@@ -27,33 +27,33 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// An apiSplit says which of a rogue leader's two processes hear a frame, and which one answers a member.
-type apiSplit struct {
+// A split says which of a rogue leader's two processes hear a frame, and which one answers a member.
+type split struct {
 	hears  func(from charter.ID, f frame.Frame) [2]bool
 	speaks map[charter.ID]int
 }
 
-// An apiForker is two processes that write the very same stream until they are split.
-type apiForker struct {
+// A forker is two processes that write the very same stream until they are split.
+type forker struct {
 	self  charter.ID
 	clock dispute.Host
 	now   time.Duration
 	nodes [2]*server.Node
-	hosts [2]*apiHost
-	split *atomic.Pointer[apiSplit]
+	hosts [2]*forkHost
+	split *atomic.Pointer[split]
 }
 
-type apiHost struct {
+type forkHost struct {
 	now    *time.Duration
 	random *rand.Rand
 	jobs   []func() func()
 }
 
-func (h *apiHost) Now() time.Duration   { return *h.now }
-func (h *apiHost) Random() uint64       { return h.random.Uint64() }
-func (h *apiHost) Go(job func() func()) { h.jobs = append(h.jobs, job) }
+func (h *forkHost) Now() time.Duration   { return *h.now }
+func (h *forkHost) Random() uint64       { return h.random.Uint64() }
+func (h *forkHost) Go(job func() func()) { h.jobs = append(h.jobs, job) }
 
-func (r *apiForker) each(do func(i int, n *server.Node)) {
+func (r *forker) each(do func(i int, n *server.Node)) {
 	r.now = r.clock.Now()
 	for i, n := range r.nodes {
 		do(i, n)
@@ -65,10 +65,10 @@ func (r *apiForker) each(do func(i int, n *server.Node)) {
 	}
 }
 
-func (r *apiForker) Handle(from transport.Peer, f frame.Frame) {
+func (r *forker) Handle(from transport.Peer, f frame.Frame) {
 	hears := [2]bool{true, true}
-	if split := r.split.Load(); split != nil {
-		hears = split.hears(from.Member, f)
+	if by := r.split.Load(); by != nil {
+		hears = by.hears(from.Member, f)
 	}
 	encoded, _ := frame.Encode(r.nodes[0].Checker, f)
 	r.each(func(i int, n *server.Node) {
@@ -78,12 +78,12 @@ func (r *apiForker) Handle(from transport.Peer, f frame.Frame) {
 	})
 }
 
-func (r *apiForker) ServeFull()  { r.each(func(_ int, n *server.Node) { n.ServeFull() }) }
-func (r *apiForker) Tick()       { r.each(func(_ int, n *server.Node) { n.Tick() }) }
-func (r *apiForker) Idle() bool  { return r.nodes[0].Idle() && r.nodes[1].Idle() }
-func (r *apiForker) Leave() bool { return true }
+func (r *forker) ServeFull()  { r.each(func(_ int, n *server.Node) { n.ServeFull() }) }
+func (r *forker) Tick()       { r.each(func(_ int, n *server.Node) { n.Tick() }) }
+func (r *forker) Idle() bool  { return r.nodes[0].Idle() && r.nodes[1].Idle() }
+func (r *forker) Leave() bool { return true }
 
-func (r *apiForker) Audit() (more bool) {
+func (r *forker) Audit() (more bool) {
 	r.each(func(_ int, n *server.Node) {
 		for n.Audit() {
 		}
@@ -91,10 +91,10 @@ func (r *apiForker) Audit() (more bool) {
 	return false
 }
 
-func (r *apiForker) Seal() (all server.Batch, err error) {
+func (r *forker) Seal() (all server.Batch, err error) {
 	var speaks map[charter.ID]int
-	if split := r.split.Load(); split != nil {
-		speaks = split.speaks
+	if by := r.split.Load(); by != nil {
+		speaks = by.speaks
 	}
 	r.each(func(i int, n *server.Node) {
 		batch, failed := n.Seal()
@@ -107,39 +107,39 @@ func (r *apiForker) Seal() (all server.Batch, err error) {
 	return all, err
 }
 
-// An apiFollower is honest, but while the leader is split the network brings it only that leader's frames.
-type apiFollower struct {
+// A follower is honest, but while the leader is split the network brings it only that leader's frames.
+type follower struct {
 	*server.Node
 	leader charter.ID
-	split  *atomic.Pointer[apiSplit]
+	split  *atomic.Pointer[split]
 }
 
-func (n apiFollower) Handle(from transport.Peer, f frame.Frame) {
+func (n follower) Handle(from transport.Peer, f frame.Frame) {
 	if n.split.Load() == nil || from.Member == n.leader {
 		n.Node.Handle(from, f)
 	}
 }
 
-// An apiFork is a union whose first seat can fork. Branch 0 is with seat 1, and is later given up. Branch 1 is with seat 2.
-type apiFork struct {
+// A forkedUnion is a union whose first seat can fork. Branch 0 is with seat 1, and is later given up. Branch 1 is with seat 2.
+type forkedUnion struct {
 	*union
-	split  atomic.Pointer[apiSplit]
+	split  atomic.Pointer[split]
 	padder *client.Client // c4, which only ever writes on branch 1
 }
 
-func apiStartFork(t *testing.T) *apiFork {
-	u := &apiFork{union: apiStoppedUnion(t, 4)}
+func startForkable(t *testing.T) *forkedUnion {
+	u := &forkedUnion{union: newUnionOf(t, 4, 4, 1)}
 	leader := u.Seats(0)[0]
 	for _, id := range u.Servers() {
 		cfg := server.Config{Charter: u.Charter, Key: chartertest.KeyOf(u.Charter, id), Dir: u.dirs[id], Logger: logger(t, u.Member(id).Name)}
 		cfg.NewCore = func(c server.NodeConfig) (_ server.Core, err error) {
 			if id != leader {
 				node, err := server.NewNode(c)
-				return apiFollower{node, leader, &u.split}, err
+				return follower{node, leader, &u.split}, err
 			}
-			r := &apiForker{self: id, clock: c.Host, now: c.Host.Now(), split: &u.split}
+			r := &forker{self: id, clock: c.Host, now: c.Host.Now(), split: &u.split}
 			for i := 0; i < len(r.nodes) && err == nil; i++ {
-				r.hosts[i] = &apiHost{now: &r.now, random: rand.New(rand.NewPCG(1, 1))}
+				r.hosts[i] = &forkHost{now: &r.now, random: rand.New(rand.NewPCG(1, 1))}
 				r.nodes[i], err = server.NewNode(server.NodeConfig{
 					Checker: chain.NewChecker(u.Charter), Key: c.Key, Disk: storage.NewMemory(), CacheBytes: 1 << 20, Host: r.hosts[i], Logger: c.Logger,
 					Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
@@ -159,16 +159,16 @@ func apiStartFork(t *testing.T) *apiFork {
 	return u
 }
 
-func (u *apiFork) client(t *testing.T, name string) *client.Client {
+func (u *forkedUnion) client(t *testing.T, name string) *client.Client {
 	c := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key(name), Logger: logger(t, name)}))
 	t.Cleanup(func() { c.Close() })
 	return c
 }
 
 // fork splits the leader. Client c1's calls go where hears says, and those of c2 and c3 to branch 0.
-func (u *apiFork) fork(t *testing.T, hears func(*frame.Requests) [2]bool) {
+func (u *forkedUnion) fork(t *testing.T, hears func(*frame.Requests) [2]bool) {
 	speaks := map[charter.ID]int{u.Seats(0)[2]: 1, u.Named("c4").ID: 1}
-	u.split.Store(&apiSplit{speaks: speaks, hears: func(from charter.ID, f frame.Frame) (by [2]bool) {
+	u.split.Store(&split{speaks: speaks, hears: func(from charter.ID, f frame.Frame) (by [2]bool) {
 		switch f := f.(type) {
 		case *frame.Requests:
 			if from == u.Named("c1").ID {
@@ -186,7 +186,7 @@ func (u *apiFork) fork(t *testing.T, hears func(*frame.Requests) [2]bool) {
 }
 
 // end stops the rogue, and returns a key's value once the honest replicas serve again.
-func (u *apiFork) end(t *testing.T, key string) (value string) {
+func (u *forkedUnion) end(t *testing.T, key string) (value string) {
 	u.stop[u.Seats(0)[0]]()
 	u.split.Store(nil)
 	reader := u.client(t, "c3")
@@ -205,7 +205,7 @@ func (u *apiFork) end(t *testing.T, key string) (value string) {
 func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
 	knownbug.Open(t, "W5", "but the caller was told: rpc error: code = Unavailable desc = refused,")
 	t.Parallel()
-	u := apiStartFork(t)
+	u := startForkable(t)
 	cfg := u.config(t, "c1")
 	cfg.Timeout = 2 * time.Second
 	d := door{t, open(t, cfg)}
@@ -234,7 +234,7 @@ func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
 func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
 	knownbug.Open(t, "L16", "the second part's write is undone, and its Confirm succeeds; the first")
 	t.Parallel()
-	u := apiStartFork(t)
+	u := startForkable(t)
 	shared := u.client(t, "c2")
 	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
 	must(shared.Put(t.Context(), []byte("first part"), []byte("v")))
@@ -253,7 +253,7 @@ func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
 func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
 	knownbug.Open(t, "L16", "receipts were given up, but Confirm succeeds")
 	t.Parallel()
-	u := apiStartFork(t)
+	u := startForkable(t)
 	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
 	earlier := must(client.Open(cfg))
 	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
