@@ -10,11 +10,12 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
-// maxReplaying bounds the segments that are with the workers. The rest wait here, so that
-// this server's own answers to others do not wait behind them all.
+// maxReplaying bounds one firm's segments that are with the workers. The rest wait here, where
+// they are dropped if their challenge is settled meanwhile.
 const maxReplaying = 2
 
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
@@ -131,9 +132,9 @@ func (d *Tracker) checkAnswers(p *pending) {
 
 // check judges an answer on a worker, since that may mean replaying a segment.
 func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer) {
-	needsReplay := answer.Segment != nil
-	if needsReplay && d.replays.full() {
-		d.replays.wait(func() {
+	needsReplay, replays, payer := answer.Segment != nil, d.replays.Of(d.firm(from.Member)), loop.Own
+	if needsReplay && replays.full() {
+		replays.wait(func() {
 			if !p.isClosed() {
 				d.check(p, from, answer)
 			}
@@ -141,10 +142,11 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 		return
 	}
 	if needsReplay {
-		d.replays.started()
+		replays.started()
+		payer = loop.ForFirm(d.firm(from.Member))
 	}
 	ch := p.challenge
-	d.World.Go(func() func() {
+	d.World.Go(payer, func() func() {
 		began := d.World.Now()
 		outcome, err := judge(d.Checker, ch, answer)
 		took := d.World.Now() - began
@@ -157,7 +159,7 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 				d.accept(p, answer, outcome)
 			}
 			if needsReplay {
-				d.replays.finished()
+				replays.finished()
 			}
 			d.checkAnswers(p)
 		}

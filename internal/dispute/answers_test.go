@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -24,7 +25,7 @@ func (w *slowWorld) Now() time.Duration {
 	return w.union.now
 }
 
-func (w *slowWorld) Go(job func() func()) {
+func (w *slowWorld) Go(_ loop.Payer, job func() func()) {
 	w.jobs, w.working = w.jobs+1, true
 	then := job()
 	w.working = false
@@ -60,7 +61,7 @@ type heldWorld struct {
 	jobs []func() func()
 }
 
-func (w *heldWorld) Go(job func() func()) { w.jobs = append(w.jobs, job) }
+func (w *heldWorld) Go(_ loop.Payer, job func() func()) { w.jobs = append(w.jobs, job) }
 
 // openAudit has a member challenge a server, and returns an answer that has the shape of a true one.
 func openAudit(u *union, by *member, accused charter.ID, entry string) *evidence.Answer {

@@ -3,6 +3,7 @@ package dispute
 import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/loop"
 )
 
 // SpotEvery is how many bytes of data pay for one spot check, in which an outside
@@ -68,7 +69,7 @@ func (a *Audit) ask(from uint64) {
 			carryOn()
 			return
 		}
-		a.tracker.World.Go(func() func() {
+		a.tracker.World.Go(loop.ForFirm(a.tracker.firm(a.target.Stream.Server)), func() func() {
 			if proof := a.Inspect(outcome.Replay); proof != nil {
 				return func() { a.tracker.Accuse(proof) }
 			}

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -106,7 +107,7 @@ func (c *clearedChallenges) find(id string) *clearedChallenge {
 
 // Accuse exposes a server if the verifier's code finds that the proof convicts it.
 func (d *Tracker) Accuse(proof evidence.Proof) {
-	d.World.Go(func() func() {
+	d.World.Go(loop.Own, func() func() {
 		guilt, err := proof.Convict(d.Checker)
 		if err != nil {
 			d.Logger.Warn("a supposed proof does not convict", "error", err)

@@ -54,7 +54,7 @@ type Tracker struct {
 	servers    serverRecords
 	challenges map[wire.Hash]*pending // all that are not closed, by ID
 	cleared    clearedChallenges
-	replays    replayQueue
+	replays    charter.PerFirm[replayQueue]
 	waste      wasteAccounts
 
 	gossipTimer  gossipTimer

@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -48,7 +49,7 @@ func (s *member) Random() uint64              { return s.union.random.Uint64() }
 func (s *member) Keep(id string, file []byte) { s.files[id] = file }
 func (s *member) Drop(id string)              { delete(s.files, id) }
 
-func (s *member) Go(job func() func()) {
+func (s *member) Go(_ loop.Payer, job func() func()) {
 	if then := job(); then != nil {
 		s.union.due = append(s.union.due, then)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -14,7 +15,7 @@ type Host interface {
 	// Random returns bits that nobody else can predict.
 	Random() uint64
 	// Go runs job on any goroutine, and then what it returns on the owner's.
-	Go(job func() (then func()))
+	Go(payer loop.Payer, job func() (then func()))
 }
 
 // A World is a Host with a way to the other members. Frames may be lost.

@@ -21,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -49,9 +50,9 @@ type forkHost struct {
 	jobs   []func() func()
 }
 
-func (h *forkHost) Now() time.Duration   { return *h.now }
-func (h *forkHost) Random() uint64       { return h.random.Uint64() }
-func (h *forkHost) Go(job func() func()) { h.jobs = append(h.jobs, job) }
+func (h *forkHost) Now() time.Duration                 { return *h.now }
+func (h *forkHost) Random() uint64                     { return h.random.Uint64() }
+func (h *forkHost) Go(_ loop.Payer, job func() func()) { h.jobs = append(h.jobs, job) }
 
 func (r *forker) each(do func(i int, n *server.Node)) {
 	r.now = r.clock.Now()

@@ -81,7 +81,7 @@ type Loop struct {
 	bad       rateLimit
 	start     time.Time
 	random    *rand.ChaCha8
-	workers   chan struct{}
+	workers   *workers
 	worked    atomic.Int64 // a time.Duration
 	jobs      sync.WaitGroup
 	stop      chan struct{}
@@ -106,7 +106,7 @@ func Open(cfg Config) (*Loop, error) {
 	l := &Loop{
 		Events: make(chan Event, queued), Checker: cmp.Or(cfg.Beside, chain.NewChecker(cfg.Charter)).Beside(cfg.Charter),
 		start: time.Now().Add(-time.Second), random: rand.NewChaCha8(seed),
-		workers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
+		workers: newWorkers(max(2, runtime.GOMAXPROCS(0)/2)), stop: make(chan struct{}),
 		opened: make(chan struct{}), self: cfg.Charter.Owner(cfg.Key), logger: cfg.Logger,
 		admission: admissionQueue{knock: make(chan struct{}, 1), queues: map[charter.Firm]*firmQueue{}},
 	}
@@ -150,22 +150,6 @@ func (l *Loop) Now() time.Duration { return time.Since(l.start) }
 
 // Random returns unpredictable bits, to the owner only.
 func (l *Loop) Random() uint64 { return l.random.Uint64() }
-
-// Go runs job on a worker, and posts what it returns. Its callers bound their jobs.
-func (l *Loop) Go(job func() func()) {
-	l.jobs.Go(func() {
-		l.workers <- struct{}{}
-		began := l.Now()
-		then := job()
-		l.worked.Add(int64(l.Now() - began))
-		if <-l.workers; then != nil {
-			l.Post(Event{Call: then})
-		}
-	})
-}
-
-// Worked returns how long all the jobs that have ended took.
-func (l *Loop) Worked() time.Duration { return time.Duration(l.worked.Load()) }
 
 // Close disconnects and waits for the jobs. The owner must have stopped.
 func (l *Loop) Close() error {

@@ -3,6 +3,7 @@ package server
 import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
@@ -35,7 +36,7 @@ func (s *shard) supplyBackfill(to transport.Peer, seat replica.Seat, ask *frame.
 	}
 	f := &frame.Backfill{From: ask.From, Salt: n.outbox.salt(to.Member), End: s.authenticate(end)}
 	again := refeeding{ask: &ask.FeedAsk, witness: seat, feed: witness.Feed{Salt: f.Salt}}
-	n.inBackground(func(view storage.Reader) func() {
+	n.inBackground(loop.Defence, func(view storage.Reader) func() {
 		entries, beside, err := storage.ReadSegment(view, s.id, start, end.Position)
 		if err == nil {
 			f.Run, err = again.feedOf(view, start.Position, entries, beside)

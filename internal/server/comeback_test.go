@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -197,17 +198,17 @@ type slowWorld struct {
 	u *union
 }
 
-func (w slowWorld) Go(job func() func()) {
+func (w slowWorld) Go(payer loop.Payer, job func() func()) {
 	doneAt := w.u.now + 200*time.Millisecond
 	var wait func() func()
 	wait = func() func() {
 		if w.u.now < doneAt {
-			w.world.Go(wait)
+			w.world.Go(payer, wait)
 			return nil
 		}
 		return job()
 	}
-	w.world.Go(wait)
+	w.world.Go(payer, wait)
 }
 
 // collude has seat 1 act on all that seat 0 sends, unverified, and certify its checkpoints.

@@ -32,7 +32,7 @@ type slowHost struct {
 	due   map[time.Duration][]func() func()
 }
 
-func (h *slowHost) Go(job func() func()) {
+func (h *slowHost) Go(_ loop.Payer, job func() func()) {
 	h.due[h.u.now+h.takes] = append(h.due[h.u.now+h.takes], job)
 }
 

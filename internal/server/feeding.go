@@ -126,7 +126,7 @@ func (s *shard) feedFromDisk(peer *peerReplica, ask *frame.FeedAsk) {
 	s.log.Flush()
 	to, again := peer.server.address(), refeeding{ask: ask, witness: peer.seat, feed: witness.Feed{Salt: peer.pending.Salt}}
 	n.afterCommit = append(n.afterCommit, func() {
-		n.inBackground(func(view storage.Reader) func() {
+		n.inBackground(n.payerOf(to.Member), func(view storage.Reader) func() {
 			run, err := again.read(view, start, end.Position)
 			return func() {
 				// Requests that were made while this one waited must not be answered as well.

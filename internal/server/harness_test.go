@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -70,9 +71,9 @@ type host struct {
 	random *rand.Rand
 }
 
-func (h host) Now() time.Duration   { return h.u.now }
-func (h host) Random() uint64       { return h.random.Uint64() }
-func (h host) Go(job func() func()) { h.u.jobs = append(h.u.jobs, job) }
+func (h host) Now() time.Duration                 { return h.u.now }
+func (h host) Random() uint64                     { return h.random.Uint64() }
+func (h host) Go(_ loop.Payer, job func() func()) { h.u.jobs = append(h.u.jobs, job) }
 
 // firstBoot is the seed with which the servers of a union start.
 const firstBoot = 1

@@ -185,7 +185,7 @@ func (n *Node) queueReading(r reading) {
 // readNext answers the first ask of a queue on another goroutine, and then goes on to the next.
 func (n *Node) readNext(queue *[]reading) {
 	r := (*queue)[0]
-	n.inBackground(func(view storage.Reader) func() {
+	n.inBackground(n.payerOf(r.to.Member), func(view storage.Reader) func() {
 		versions, err := r.read(view)
 		return func() {
 			if err != nil {

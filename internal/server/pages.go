@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -66,7 +67,7 @@ func (n *Node) readPage(now time.Duration) {
 	}
 	p.reading = true
 	terms := n.charter()
-	n.inBackground(func(view storage.Reader) func() {
+	n.inBackground(loop.Own, func(view storage.Reader) func() {
 		page := storage.ExportPage(view, ask.Shard, &ask.Ask, func(key []byte) bool { return terms.May(ask.from.Member, false, key) })
 		answer := &frame.Page{ID: ask.ID, Page: page.Append(nil)}
 		return func() {

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
@@ -147,7 +148,7 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after ui
 			return
 		}
 		segment := s.signSegment(start, end, after)
-		n.inBackground(func(view storage.Reader) func() {
+		n.inBackground(loop.Defence, func(view storage.Reader) func() {
 			if err := n.fill(segment, view, start, after); err != nil {
 				n.Logger.Error("cannot show a segment of the log", "shard", s.id, "position", start.Position, "error", err)
 				segment = nil

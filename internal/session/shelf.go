@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/loop"
 )
 
 // While a witness is away, every receipt of its shards waits for it, and each takes a kilobyte of memory. So
@@ -203,7 +204,7 @@ func (s *Session) writeBundle(v *server, list []*heldReceipt) {
 			b.uncheckedSince = h.at
 		}
 	}
-	s.Host.Go(func() func() {
+	s.Host.Go(loop.Own, func() func() {
 		err := s.Shelf.Put(b.Label, appendBundle(make([]byte, 0, len(copies)*receiptBytes), copies))
 		return func() {
 			var unwritten []*heldReceipt
@@ -293,7 +294,7 @@ func (h *heldReceipt) ofHolderIn(c *charter.Charter) (held bool) {
 func (s *Session) readBundle(v *server, b *bundle) {
 	b.state = bundleReading
 	c := s.charter()
-	s.Host.Go(func() func() {
+	s.Host.Go(loop.Own, func() func() {
 		content, err := s.Shelf.Get(b.Label)
 		list := parseBundle(content, b)
 		if slices.ContainsFunc(list, func(h *heldReceipt) bool { return !h.ofHolderIn(c) }) {
@@ -370,7 +371,7 @@ func (s *Session) giveUpBundle(v *server, b *bundle, why string) {
 }
 
 func (s *Session) deleteBundle(b *bundle) {
-	s.Host.Go(func() func() {
+	s.Host.Go(loop.Own, func() func() {
 		s.Shelf.Delete(b.Label)
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -65,7 +66,7 @@ func newOutage(t *testing.T) *outage {
 	return o
 }
 
-func (o *outage) Go(job func() func()) { o.jobs = append(o.jobs, job) }
+func (o *outage) Go(_ loop.Payer, job func() func()) { o.jobs = append(o.jobs, job) }
 
 // restart replaces the session by one that has only the disk.
 func (o *outage) restart() {
@@ -103,7 +104,7 @@ func (o *outage) run(d time.Duration, results int) {
 		jobs := o.jobs
 		o.jobs = nil
 		for _, job := range jobs {
-			o.watcher.Go(job)
+			o.watcher.Go(loop.Own, job)
 		}
 		o.Tick()
 		for _, out := range o.Flush() {

@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 )
 
 // A watcher is a watching session, its clock, and the asks that it has sent.
@@ -22,7 +23,7 @@ type watcher struct {
 func (w *watcher) Now() time.Duration { return w.now }
 func (*watcher) Random() uint64       { return 0 }
 
-func (*watcher) Go(job func() func()) {
+func (*watcher) Go(_ loop.Payer, job func() func()) {
 	if then := job(); then != nil {
 		then()
 	}

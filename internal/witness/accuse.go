@@ -25,7 +25,7 @@ func (a *audit) accuse(now time.Duration) {
 	}
 	a.accuseAt = now + accuseEvery
 	w, gate := a.w, a.gate
-	w.inBackground(func(view storage.Reader) func() {
+	w.inBackground(a.payer(), func(view storage.Reader) func() {
 		recorder := storage.Recorder(view, gate.Shard)
 		if fillOutputs(s, gate, recorder) != nil {
 			return nil

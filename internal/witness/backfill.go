@@ -8,6 +8,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -354,7 +355,7 @@ func (w *Witness) startJob(b *backfill, now time.Duration) {
 	}
 	all.current, all.working = b, true
 	replays, shard := b.replays, b.audits[0].shard.id
-	w.inBackground(func(view storage.Reader) func() {
+	w.inBackground(loop.Own, func(view storage.Reader) func() {
 		began := w.World.Now()
 		replayPast(replays, w.Checker, storage.Nodes(view, shard), jobInputs)
 		took := w.World.Now() - began // without the handing over, which on a busy server takes several times as long

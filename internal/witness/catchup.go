@@ -293,7 +293,7 @@ func (w *Witness) Segment(from charter.ID, f *frame.Segment) {
 	if tip := a.verified.tip(); tip != nil && f.After == f.Segment.End.Position && tip.last.Position == f.After {
 		f.Segment.End = tip.last.authenticator()
 	}
-	w.inBackground(func(view storage.Reader) func() {
+	w.inBackground(a.payer(), func(view storage.Reader) func() {
 		replay, err := replaySegment(w.Checker, f, view)
 		return func() {
 			a.endRequest()

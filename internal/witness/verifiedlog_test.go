@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
@@ -34,7 +35,7 @@ var benchCharter, benchKeys = chartertest.New(4, 4, 1, 1)
 
 func (b *bench) Now() time.Duration             { return b.now }
 func (*bench) Random() uint64                   { return 0 }
-func (*bench) Go(func() func())                 {}
+func (*bench) Go(loop.Payer, func() func())     {}
 func (*bench) Send(transport.Peer, frame.Frame) {}
 
 func newBench(t rapid.TB) *bench {

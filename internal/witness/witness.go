@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
@@ -153,13 +154,16 @@ func (w *Witness) isServer(member charter.ID) bool { return w.charter().Member(m
 func (w *Witness) seatedIn(id charter.Shard) bool { return w.shards[id] != nil && w.shards[id].seated }
 
 // inBackground reads the disk as it is now, on another goroutine. What the work returns, if anything, runs on this one.
-func (w *Witness) inBackground(work func(storage.Reader) func()) {
+func (w *Witness) inBackground(payer loop.Payer, work func(storage.Reader) func()) {
 	view := w.Disk.View()
-	w.World.Go(func() func() {
+	w.World.Go(payer, func() func() {
 		defer view.Close()
 		return work(view)
 	})
 }
+
+// payer returns who pays for the jobs that replay an audited server's log.
+func (a *audit) payer() loop.Payer { return loop.ForFirm(a.w.charter().Member(a.server).Firm) }
 
 func (w *Witness) allowanceOf(member charter.ID) *allowance {
 	return &w.quotaOf(member).allowance

@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
@@ -129,8 +128,8 @@ func TestBugOneFrameOfEvidenceTakesGigabytesOfAServer(t *testing.T) {
 
 // The rogue has its victim relay a challenge to the rogue itself, and answers it truly, with a segment that is slow to replay: the
 // replica leads, and has a move to mark but no room for that, so each step looks through a thousand orders.
-func TestBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {
-	knownbug.Open(t, "A7", "an auditor suspects the honest server, whose log has a few entries: th")
+func TestLongBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {
+	labtest.Long(t)
 	const opVacate = byte(replica.Delete) + 2
 	s := newSiege(t)
 	var slow *evidence.Segment

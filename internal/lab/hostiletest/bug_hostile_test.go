@@ -22,7 +22,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/keyfile"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -275,8 +274,8 @@ func hostileSlowSegment(s *siege, shard charter.Shard, signatures int) *frame.Se
 
 // A server has two workers, for all firms. A rogue shows a new stream in three shards, and answers each request for a
 // segment with one that takes many seconds to replay. The honest server must still answer a challenge in time.
-func TestBugOneFirmsSegmentsKeepAnHonestServerFromAnswering(t *testing.T) {
-	knownbug.Open(t, "A7", "after three frames from a rogue, an audit of an honest server in a sha")
+func TestLongBugOneFirmsSegmentsKeepAnHonestServerFromAnswering(t *testing.T) {
+	labtest.Long(t)
 	s := hostileSiege(t, 5, 0)
 	if s.Charter.Named("s5").Firm != s.Charter.Named("s1").Firm {
 		t.Fatal("s1 and s5 are of two firms")

@@ -17,6 +17,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
@@ -89,8 +90,8 @@ type tenure struct {
 	node *server.Node
 }
 
-func (t *tenure) Go(job func() func()) {
-	t.Host.Go(func() func() {
+func (t *tenure) Go(payer loop.Payer, job func() func()) {
+	t.Host.Go(payer, func() func() {
 		then := job()
 		return func() {
 			if then != nil && t.node == t.r.node {

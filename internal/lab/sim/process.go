@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -115,7 +116,7 @@ func (p *process) Random() uint64 { return p.random.Uint64() }
 
 // Go implements [dispute.Host]. Other events come between a job's start, its
 // running and its result.
-func (p *process) Go(job func() func()) {
+func (p *process) Go(_ loop.Payer, job func() func()) {
 	p.jobCount++
 	p.jobs[p.jobCount] = job
 	if !p.replaying {
@@ -129,7 +130,7 @@ func (p *process) scheduleJob(id int) {
 			job := q.jobs[id]
 			delete(q.jobs, id)
 			if then := job(); then != nil {
-				q.Go(func() func() { then(); return nil })
+				q.Go(loop.Own, func() func() { then(); return nil })
 			}
 		})
 	})
