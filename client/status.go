@@ -66,6 +66,8 @@ type ServerStatus struct {
 	// Waits says whose join grants it lacks, and Moves whom it has invited to take a
 	// seat. Long lists are cut short.
 	Waits, Moves []Wait
+	// Empty lists the seats in which it has no log, and is cut short likewise.
+	Empty []EmptyLog
 	// Charter and Digest are the [charter.Charter.Hash] and [charter.Charter.Digest] of its charter.
 	Charter wire.Hash
 	Digest  uint64
@@ -76,6 +78,9 @@ type ServerStatus struct {
 // A Wait names a Shard, and the server that it waits For. If Lost is set then waiting
 // will not help: the shard has lost so much data that it needs an amendment.
 type Wait = frame.Wait
+
+// An EmptyLog names a Shard of which a holder has no log. Founder says that `ledgerwatch init` lets it start that shard.
+type EmptyLog = frame.EmptyLog
 
 // Status returns the union as last polled. See [Config.Watch].
 func (c *Client) Status() (status Status) {
@@ -131,7 +136,7 @@ func (c *Client) status(round uint64) (status Status) {
 			if server.Recovering = int(s.Recovering); age < lagFor {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)
 			}
-			server.Moves = slices.Clone(s.Moves)
+			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++

@@ -65,7 +65,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Found a union:", []*cobra.Command{keygenCommand(), charterCommand()}},
+		{"Found a union:", []*cobra.Command{keygenCommand(), charterCommand(), initCommand()}},
 		{"Run a firm's part:", []*cobra.Command{serveCommand(), gatewayCommand(), backupCommand(), missingCommand()}},
 		{"Use records:", []*cobra.Command{getCommand(), putCommand(), deleteCommand(), historyCommand(), receiptsCommand()}},
 		{"Move records in bulk:", []*cobra.Command{listKeysCommand(), exportCommand(), importCommand()}},

@@ -219,6 +219,7 @@ func TestAWriteWithNoAnswerIsInDoubt(t *testing.T) {
 func (sh shell) serve() (stop map[string]func()) {
 	stop = map[string]func(){}
 	for _, name := range []string{"s1", "s2", "s3", "s4"} {
+		sh.ok("init --charter union.json --key %s.key --data %[1]s", name)
 		stop[name] = sh.background("serve --charter union.json --key %s.key --data %[1]s", name)
 	}
 	address := labtest.Address(sh)

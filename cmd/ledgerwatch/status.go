@@ -40,7 +40,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+remedy(status.Amendment)))
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
 	}
 	return cmd
 }
@@ -51,6 +51,7 @@ func troubles(list []gateway.Trouble) string {
 		return ""
 	}
 	because := map[gateway.Condition]string{
+		gateway.Empty:   "no log on",
 		gateway.Lost:    "data lost on",
 		gateway.Down:    "down, without",
 		gateway.Waiting: "waiting for a join grant from",
@@ -62,6 +63,25 @@ func troubles(list []gateway.Trouble) string {
 		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+gateway.ListShards(t.Shards))
 	}
 	return "\n" + table(rows)
+}
+
+// emptyRemedy tells what to do about shards whose three logs are empty, if there are any.
+func emptyRemedy(list []gateway.Trouble) string {
+	empty := gateway.ShardsIn(list, gateway.Empty)
+	if empty == nil {
+		return ""
+	}
+	return `
+A shard with no log on any of its three servers refuses every call.
+  - If those servers had data, stop them, and check their --data and their volumes.
+  - If the union is new, stop them, delete their data directories, and run
+    ledgerwatch init on each before starting it.
+  - If a former holder or a backup has a copy, see "Three logs are empty" in docs/operations.md.
+  - If every copy is gone for good, the shards can start again WITH NO RECORDS. On two
+    of each shard's servers, stop it, run the first command, and start it. Then propose the second:
+
+    ledgerwatch init --config FILE --shard ` + gateway.ListShards(empty) + `
+    ledgerwatch charter amend union.json ` + gateway.Waiver(empty) + "\n"
 }
 
 // remedy tells how to propose the amendment that shards need, if they need one.

@@ -56,6 +56,14 @@ groups:
           summary: "The audit is {{ $value | humanizeDuration }} behind, so a lie would be caught late."
           action: Find the witness in ledgerwatch_server_audit_lag_seconds, and look at its processor and disk.
 
+      - alert: LedgerwatchShardsEmpty
+        expr: max(ledgerwatch_shards_ailing{condition="empty"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no log on any of their three servers."
+          action: Check that those servers' volumes are mounted. `ledgerwatch status` names them, and says what to do next.
+
       - alert: LedgerwatchShardsNeedAmendment
         expr: max(ledgerwatch_shards_ailing{condition="lost"}) > 0
         for: 1m

@@ -62,7 +62,8 @@ type Status struct {
 	// Waits are for join grants, and Moves for servers that are to take a seat. Each
 	// has the first MaxWaits.
 	Waits, Moves []Wait
-	Charter      wire.Hash // of its newest version
+	Empty        []EmptyLog // the first MaxWaits
+	Charter      wire.Hash  // of its newest version
 	Summary      Summary
 }
 
@@ -74,6 +75,12 @@ type Wait struct {
 	// Lost says that waiting will not help, as too many of the shard's replicas have lost data.
 	// It takes a waive-grant amendment.
 	Lost bool
+}
+
+// An EmptyLog says that a server has a seat in a shard, and no entry of its Raft log.
+type EmptyLog struct {
+	Shard   charter.Shard
+	Founder bool // `ledgerwatch init` lets it start the shard
 }
 
 // MaxWaits bounds the waits in a Status.
@@ -98,6 +105,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 			return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, w.Shard), w.For), w.Lost)
 		})
 	}
+	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
@@ -109,6 +117,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	for _, waits := range []*[]Wait{&f.Waits, &f.Moves} {
 		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32()), r.Bool()} })
 	}
+	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

@@ -32,7 +32,7 @@ func apiStoppedUnion(t *testing.T, firms int, rules ...charter.Rule) *union {
 	})
 	u := &union{Charter: c, stop: map[charter.ID]func(){}, dirs: map[charter.ID]string{}}
 	for _, id := range c.Servers() {
-		u.dirs[id] = t.TempDir()
+		u.dirs[id] = labtest.FounderDir(t, c, id)
 	}
 	return u
 }

@@ -141,8 +141,12 @@ func startForkable(t *testing.T) *forkedUnion {
 			r := &forker{self: id, clock: c.Host, now: c.Host.Now(), split: &u.split}
 			for i := 0; i < len(r.nodes) && err == nil; i++ {
 				r.hosts[i] = &forkHost{now: &r.now, random: rand.New(rand.NewPCG(1, 1))}
+				disk := storage.NewMemory()
+				if err := server.MarkFounder(disk, u.Charter, id); err != nil {
+					return nil, err
+				}
 				r.nodes[i], err = server.NewNode(server.NodeConfig{
-					Checker: chain.NewChecker(u.Charter), Key: c.Key, Disk: storage.NewMemory(), CacheBytes: 1 << 20, Host: r.hosts[i], Logger: c.Logger,
+					Checker: chain.NewChecker(u.Charter), Key: c.Key, Disk: disk, CacheBytes: 1 << 20, Host: r.hosts[i], Logger: c.Logger,
 					Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
 				})
 			}

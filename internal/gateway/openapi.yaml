@@ -444,8 +444,9 @@ components:
         ailing:
           type: object
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [lost, down, waiting, short, moving]
+          required: [empty, lost, down, waiting, short, moving]
           properties:
+            empty: {type: integer, description: "None of its three replicas has a log, and it is not being founded."}
             lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment."}
             down: {type: integer, description: Two or three seats are missing.}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
@@ -472,8 +473,8 @@ components:
       description: The shards that are in one condition because of one server.
       required: [condition, server, shards]
       properties:
-        condition: {type: string, enum: [lost, down, waiting, short, moving]}
-        server: {type: string, description: "The one that says it has lost data, that is missing, whose join grant is awaited, or that is to take a seat."}
+        condition: {type: string, enum: [empty, lost, down, waiting, short, moving]}
+        server: {type: string, description: "The one that says it has lost data or has none, that is missing, whose join grant is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:
       type: object

@@ -17,6 +17,7 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
+	Empty   Condition = "empty"   // none of its three replicas has a log, and it is not being founded
 	Lost    Condition = "lost"    // so many replicas have lost data that it takes an amendment to go on
 	Down    Condition = "down"    // two or three seats are missing
 	Waiting Condition = "waiting" // a replica has restarted, and lacks a join grant
@@ -24,10 +25,10 @@ const (
 	Moving  Condition = "moving"  // a server has been invited to take a seat
 )
 
-var conditions = []Condition{Lost, Down, Waiting, Short, Moving} // worst first
+var conditions = []Condition{Empty, Lost, Down, Waiting, Short, Moving} // worst first
 
 // A Trouble lists the shards that are in one condition because of one server: the one that
-// says it has lost data, that is missing, whose join grant is awaited, or that is to take a seat.
+// says it has lost data or has none, that is missing, whose join grant is awaited, or that is to take a seat.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
@@ -69,6 +70,11 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 			}
 		}
 	}
+	for _, shard := range emptyShards(c, servers) {
+		for _, id := range c.Seats(shard) {
+			note(Empty, id, shard)
+		}
+	}
 	for shard, ids := range missing {
 		for _, id := range ids {
 			if len(ids) == 1 {
@@ -94,20 +100,52 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 	return counts, troubles
 }
 
+// emptyShards returns the shards whose three holders each say that they have no log, unless two of them may start it.
+func emptyShards(c *charter.Charter, servers []client.ServerStatus) (shards []charter.Shard) {
+	said := map[charter.Shard]map[charter.ID]bool{} // whether each is a founder
+	for _, s := range servers {
+		for _, e := range s.Empty {
+			if _, holds := c.SeatOf(e.Shard, s.ID); !holds {
+				continue
+			}
+			if said[e.Shard] == nil {
+				said[e.Shard] = map[charter.ID]bool{}
+			}
+			said[e.Shard][s.ID] = e.Founder
+		}
+	}
+	for shard, holders := range said {
+		all := len(holders) == charter.Seats
+		if maps.DeleteFunc(holders, func(_ charter.ID, founder bool) bool { return !founder }); all && len(holders) < 2 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// ShardsIn returns the shards that are in a condition.
+func ShardsIn(troubles []Trouble, condition Condition) (shards []charter.Shard) {
+	for _, t := range troubles {
+		if t.Condition == condition {
+			shards = append(shards, t.Shards...)
+		}
+	}
+	return distinct(shards)
+}
+
 // neededAmendment returns the arguments of `ledgerwatch charter amend FILE` that let the shards which
 // have lost data go on, or "" if there are none. It unseats nobody, so that a server's false word
 // on who has lost what cannot cost a shard its last good copy.
 func neededAmendment(troubles []Trouble) string {
-	var lost []charter.Shard
-	for _, t := range troubles {
-		if t.Condition == Lost {
-			lost = append(lost, t.Shards...)
-		}
+	if lost := ShardsIn(troubles, Lost); lost != nil {
+		return Waiver(lost)
 	}
-	if lost == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveGrant, ListShards(distinct(lost)))
+	return ""
+}
+
+// Waiver returns the arguments of `ledgerwatch charter amend FILE` for a waiver that keeps every seat.
+func Waiver(shards []charter.Shard) string {
+	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveGrant, ListShards(shards))
 }
 
 // ListShards lists shards in the form that `ledgerwatch charter amend` takes.

@@ -40,7 +40,7 @@ func newUnionOf(t *testing.T, firms, clients, shards int, edits ...func(*charter
 	})
 	u := &union{Charter: c, stop: map[charter.ID]func(){}, dirs: map[charter.ID]string{}}
 	for _, id := range c.Servers() {
-		u.dirs[id] = t.TempDir()
+		u.dirs[id] = labtest.FounderDir(t, c, id)
 	}
 	return u
 }

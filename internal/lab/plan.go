@@ -22,7 +22,7 @@ const RogueCommand = "serve-rogue"
 // gatewayProcs is about as many processors as a gateway can use.
 const gatewayProcs = 8
 
-// plan works out this host's nodes and their command lines.
+// plan works out this host's nodes and their command lines, and prepares a new union's disks.
 func (u *Union) plan(ctx context.Context, cfg Config) error {
 	hosts := u.Hosts()
 	host := cfg.Host
@@ -92,7 +92,7 @@ func (u *Union) plan(ctx context.Context, cfg Config) error {
 			n.command = append(n.command, "--memory-mib", fmt.Sprint(cfg.MemoryMiB))
 		}
 	}
-	return nil
+	return u.initialise(ctx, program)
 }
 
 func (u *Union) planServer(m *charter.Member, command []string, pprof bool) error {

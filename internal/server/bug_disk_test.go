@@ -120,7 +120,7 @@ func TestBugOneFirmsManifestMakesARestoreEmptyTheShard(t *testing.T) {
 
 // Two seats move after the copies are taken. The servers that left have sound disks, and keep them, as step 1 says.
 func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {
-	knownbug.Open(t, "L3", "but a write that was confirmed before that is gone (found: false)")
+	knownbug.Open(t, "L3", "refused, not the leader")
 	t.Parallel()
 	u, _ := diskWideUnion(t, 6)
 	var manifests []*backup.Manifest

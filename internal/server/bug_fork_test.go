@@ -277,7 +277,6 @@ func forkGiveWay(t *testing.T) (u *union, winner replica.Seat) {
 
 // The replica that gives way after a fork erases its records before it has any others. The other one then loses its disk.
 func TestBugOneLostDiskAfterAForkEmptiesTheShard(t *testing.T) {
-	knownbug.Open(t, "L9", "(found: false), and that is confirmed")
 	t.Parallel()
 	u, winner := forkGiveWay(t)
 	u.await(patience, "the other has joined", func() bool { return !u.view(3 - winner).Waiting })
@@ -291,7 +290,7 @@ func TestBugOneLostDiskAfterAForkEmptiesTheShard(t *testing.T) {
 
 // As before, but the firms evict the other replica, and reseat the shard with the one that gave way.
 func TestBugEvictionAfterAForkLosesEveryRecord(t *testing.T) {
-	knownbug.Open(t, "L9", "a record that was confirmed before the fork is lost: the client reads")
+	knownbug.Open(t, "L9", "refused, not the leader")
 	t.Parallel()
 	u, winner := forkGiveWay(t)
 	evicted, seats := u.charter.Member(u.seats[winner]), u.seats

@@ -90,7 +90,7 @@ func TestBugOneInvitationErasesALeaversCopy(t *testing.T) {
 
 // The firms take many times retention to sign the waiver that names the leaver, which restarts meanwhile.
 func TestBugLeaversCopyIsOfNoUseToALateWaiver(t *testing.T) {
-	knownbug.Open(t, "L2", "the client reads")
+	knownbug.Open(t, "L2", "refused, not the leader")
 	t.Parallel()
 	u := keepUnion(t, 5, shortRetention)
 	leaver := keepDrain(u)

@@ -126,26 +126,6 @@ func seatsRestore(u *union, manifests []*backup.Manifest, disks map[charter.ID]*
 	u.run(promised)
 }
 
-func TestBugThreeEmptyDisksServeAnEmptyShard(t *testing.T) {
-	knownbug.Open(t, "W1", "a create-if-absent of a key that exists succeeds, at revision")
-	for name, fresh := range map[string]bool{"to the client that wrote": false, "to another client": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := seatsUnion(t, 4)
-			for _, id := range u.seats {
-				u.start(id, storage.NewMemory(), 7)
-			}
-			if fresh {
-				u.startClient(8)
-			}
-			seatsExpectNoOtherAnswer(u, seatsPaid)
-			if r, err := u.try(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("paid twice"), If: true}); err == nil && !r.Conflict {
-				t.Errorf("a create-if-absent of a key that exists succeeds, at revision %d", r.Index)
-			}
-		})
-	}
-}
-
 // No server can know of the loss. But the client holds a receipt for a later revision than it is then answered at.
 func TestBugClientAcceptsAShardThatWentBack(t *testing.T) {
 	knownbug.Open(t, "W2", "(found: true) as of revision")
@@ -217,7 +197,7 @@ func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
 
 // Both servers that stay lose their disks as the seat moves. The one that leaves is sound, and had every record.
 func TestBugLeaverDeletesTheLastCopy(t *testing.T) {
-	knownbug.Open(t, "L2", "the client reads")
+	knownbug.Open(t, "L2", "refused, not the leader")
 	t.Parallel()
 	u := seatsUnion(t, 5, seatsSoonAbsent)
 	leaver := u.seats[2]

@@ -105,12 +105,19 @@ func bootUnionOf(t *testing.T, firms int, retention time.Duration, seeds [charte
 	})
 	u.checkers, u.seats, u.client = map[charter.ID]*chain.Checker{}, u.charter.Seats(0), u.charter.Clients()[0]
 	for seat, id := range u.seats {
-		u.start(id, storage.NewMemory(), seeds[seat])
+		u.start(id, u.founderDisk(id), seeds[seat])
 	}
 	u.start(u.charter.Outside(0)[0], storage.NewMemory(), firstBoot)
 	u.startClient(seeds[1])
 	u.run(5 * time.Second)
 	return u
+}
+
+// founderDisk returns an empty disk on which `ledgerwatch init` has been run.
+func (u *union) founderDisk(id charter.ID) *storage.Memory {
+	disk := storage.NewMemory()
+	u.must(MarkFounder(disk, u.charter, id))
+	return disk
 }
 
 func (u *union) host(id charter.ID, seed uint64) host {

@@ -428,7 +428,7 @@ func TestSeatDoesNotWaitForAnotherSeatsSuccessor(t *testing.T) {
 	}
 }
 
-// A shard that loses all three disks starts again, and so do its stream numbers. A backup from before then holds higher ones.
+// A shard loses all three disks, and its operators found it again by mistake, so its stream numbers start again. A backup from before then holds higher ones.
 func TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk(t *testing.T) {
 	u, spare := movingUnion(t)
 	for seed := range uint64(3) {
@@ -437,7 +437,7 @@ func TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk(t *testing.T) {
 	}
 	backup := u.backup(2)
 	for seat, id := range u.seats {
-		u.start(id, storage.NewMemory(), uint64(5+seat))
+		u.start(id, u.founderDisk(id), uint64(5+seat))
 	}
 	u.startClient(8)
 	u.put(theKey, newer)

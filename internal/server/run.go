@@ -42,7 +42,7 @@ func (cfg *Config) diskOptions() storage.Options {
 
 // Run serves until ctx ends and the server has handed over its leaderships, or until
 // it must not go on.
-func Run(ctx context.Context, cfg Config) (err error) {
+func Run(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	if cfg.NewCore == nil {
@@ -51,6 +51,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if self := cfg.Charter.Owner(cfg.Key); self == nil || !self.Server {
 		return errNotServer
 	}
+	return cfg.withDisk(func(disk storage.Disk) error { return cfg.serve(ctx, disk) })
+}
+
+// withDisk opens the data directory for as long as use runs.
+func (cfg *Config) withDisk(use func(storage.Disk) error) (err error) {
 	if err := storage.CheckRulesLabel(cfg.Dir); err != nil {
 		return err
 	}
@@ -59,12 +64,16 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	return use(disk)
+}
+
+func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
-	backups, stopBackups := serveBackups(&cfg)
+	backups, stopBackups := serveBackups(cfg)
 	defer stopBackups()
 	d := newDriver(l, cfg.Processors)
 	d.core, err = cfg.NewCore(NodeConfig{

@@ -36,6 +36,7 @@ type shard struct {
 
 	steering
 	opening opening
+	founder founderMark
 	moving
 	churn        churn
 	commitRate   commitRate
@@ -95,6 +96,9 @@ func (s *shard) authenticate(p chain.Point) chain.Authenticator {
 }
 
 func (s *shard) logEvent(p replica.LocalEvent, seat replica.Seat) {
+	if p == replica.Depose && !s.mayStand() {
+		return
+	}
 	s.step(&replica.Input{Kind: replica.KindLocalEvent, Event: p, Seat: seat}, arrival{})
 }
 
@@ -160,6 +164,9 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 		s.log.Append(n.scratch, from.beside)
 	}
 	logged, n.wrote = s.log.Last, true
+	if s.founder.present {
+		s.spendFounderMark(in)
+	}
 
 	now := n.Host.Now()
 	n.activeAt = now

@@ -26,6 +26,7 @@ const (
 	RowEvidence     = 'j' // evidence files
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is
+	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 

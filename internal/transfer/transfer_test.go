@@ -77,7 +77,7 @@ func start(t *testing.T, shards int) *union {
 	})
 	u := &union{T: t, Charter: c, stop: map[charter.ID]func(){}, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))}
 	for _, id := range c.Servers() {
-		cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: t.TempDir(), Logger: u.logger}
+		cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: labtest.FounderDir(t, c, id), Logger: u.logger}
 		if id == c.Seats(0)[2] {
 			cfg.NewCore = func(c server.NodeConfig) (server.Core, error) {
 				node, err := server.NewNode(c)

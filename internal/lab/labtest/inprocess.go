@@ -5,7 +5,10 @@ import (
 	"sync"
 	"testing"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/lab"
+	"quayside.example/ledgerwatch/internal/server"
 )
 
 // Some tests run servers and gateways within their own process, to wrap them or to reach inside.
@@ -19,6 +22,16 @@ func Address(t testing.TB) string {
 	}
 	t.Cleanup(release)
 	return address
+}
+
+// FounderDir returns a data directory on which `ledgerwatch init` has been run, for a server of a [chartertest] union.
+func FounderDir(t testing.TB, c *charter.Charter, id charter.ID) string {
+	t.Helper()
+	cfg := server.Config{Charter: c, Key: chartertest.KeyOf(c, id), Dir: t.TempDir()}
+	if err := server.Init(cfg); err != nil {
+		t.Fatal(err)
+	}
+	return cfg.Dir
 }
 
 // Background runs a function until the test ends, or until stop is called.

@@ -228,6 +228,7 @@ func (w *world) rescue(shard charter.Shard) {
 			seats[i], taken[m.Firm] = m.ID, true
 		}
 	}
+	w.markIfLost(shard, seats)
 	w.waive(shard, seats)
 }
 

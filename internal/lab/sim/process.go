@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/keys"
 )
 
@@ -33,7 +34,11 @@ type member struct {
 }
 
 func newMember(w *world, id charter.ID) *member {
-	return &member{Member: w.charter.Member(id), w: w, key: chartertest.KeyOf(w.charter, id), file: w.charter, machine: newMachine(), desk: newDesk()}
+	m := &member{Member: w.charter.Member(id), w: w, key: chartertest.KeyOf(w.charter, id), file: w.charter, machine: newMachine(), desk: newDesk()}
+	if m.Server && w.charter.Version() == 0 {
+		m.initialised(server.MarkFounder(m.nextDisk, w.charter, id))
+	}
+	return m
 }
 
 // String tells a rotated key from those before it.

@@ -154,7 +154,7 @@ func (t *twins) begin() {
 	if t.started > 0 {
 		return
 	}
-	t.restart(storage.NewMemory())
+	t.restart(t.nextDisk)
 	if t.w.splits { // until then it keeps its good standing
 		t.restUntil = splitBy
 	}
