@@ -141,3 +141,4 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 A review of fc58454 found these. A bug's letter says what it did: L lost data, W gave a wrong answer, A broke accountability or security,
 C crashed a member, and H hung or broke another promise. T is a test that hid things. The README lists [those that are open](../README.md#known-issues).
 
+- [bug-l4-terms-go-back-at-a-waiver.md](bug-l4-terms-go-back-at-a-waiver.md): an old copy won the election after a restore; terms now rise with each waiver.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -221,10 +222,15 @@ func (r *Replica) tryJoin() {
 	}
 }
 
+// firstTerm returns the lowest term of a roster's waiver. The shard may have gone on without disks that had
+// reached later terms than those which are left. A copy of one must never win an election over what was written since.
+func firstTerm(roster charter.Roster) uint64 { return roster.Waiver() << 32 }
+
 func (r *Replica) join(grants ...*Message) {
 	for _, grant := range grants {
 		r.term, r.floor = max(r.term, grant.Term), r.floor.orLater(logPoint{grant.LogTerm, grant.Index})
 	}
+	r.term = max(r.term, firstTerm(r.edition.Roster))
 	r.membership, r.lost, r.farewell = joined, false, NoSeat
 	r.vote = r.seat // no vote is left in this term
 	for seat := range r.peers {

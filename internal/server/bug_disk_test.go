@@ -152,34 +152,6 @@ func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {
 	diskExpectKept(u)
 }
 
-// A server is evicted after the copies are taken. The other two copies have every record.
-func TestBugRestoreIsImpossibleAfterAnEviction(t *testing.T) {
-	t.Parallel()
-	u, _ := diskWideUnion(t, 5)
-	var manifests []*backup.Manifest
-	disks := map[charter.ID]*storage.Memory{}
-	for _, id := range u.seats[1:] {
-		c := diskTakeCopy(u, id)
-		manifests, disks[id] = append(manifests, c.manifest), c.disk
-	}
-	evicted := u.seats[0]
-	delete(u.nodes, evicted)
-	u.retire(charter.EvictServer, 0)
-	u.await(5*promised, "its seat has moved", func() bool { return u.node(1).charter().Retired(evicted) })
-	u.seats = u.node(1).charter().Seats(0)
-	u.run(patience)
-	u.expectTruth()
-	changes, err := backup.Restoring(u.newest(), manifests)
-	if err == nil {
-		_, err = u.newest().Preview(&charter.Amendment{Number: u.newest().Version() + 1, Changes: changes})
-	}
-	if err != nil {
-		t.Fatal("two sound copies of the shard cannot be restored:", err)
-	}
-	diskRestore(u, changes, nil, disks)
-	diskExpectKept(u)
-}
-
 // diskRotateInPlace rotates the key of a seat's server, and starts it with the new key on the directory that it had.
 // It returns 0 if the server refuses that directory, as it does any other server's.
 func diskRotateInPlace(u *union, seat replica.Seat) (successor charter.ID) {

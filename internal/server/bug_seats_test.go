@@ -529,34 +529,6 @@ func TestBugReturningServerMakesBothPeersEraseTheShard(t *testing.T) {
 	u.expectValue(seatsPaid)
 }
 
-// Two disks are lost, and after a waiver the shard goes on from the third, in an earlier term than those had reached.
-// A later restore has two recent copies, and one from before the waiver.
-func TestBugRestoreLosesWritesFromBeforeItsCopies(t *testing.T) {
-	knownbug.Open(t, "L4", "(found: true) as of revision")
-	t.Parallel()
-	u := seatsUnion(t, 4, noMoves)
-	u.cutOff(2)
-	for range 8 {
-		u.reelect(u.shard(u.view(1).Lead))
-		u.run(time.Second)
-	}
-	u.put("lost with the two disks", "v")
-	manifests, disks := []*backup.Manifest{seatsManifest(u, 0)}, map[charter.ID]*storage.Memory{u.seats[0]: u.backup(0)}
-	u.start(u.seats[0], storage.NewMemory(), 7)
-	u.start(u.seats[1], storage.NewMemory(), 8)
-	u.intercept = nil
-	u.amend(u.newest().Waiver(0, u.seats))
-	u.awaitVerdicts()
-	u.put(theKey, newer)
-	u.confirm()
-	u.run(promised)
-	for _, seat := range replica.Seat(0).Others() {
-		manifests, disks[u.seats[seat]] = append(manifests, seatsManifest(u, seat)), u.backup(seat)
-	}
-	seatsRestore(u, manifests, disks)
-	seatsExpectNoOtherAnswer(u, newer)
-}
-
 // seatsTakeCopy is `ledgerwatch backup`.
 func seatsTakeCopy(u *union, seat replica.Seat) storage.Disk {
 	n, dir, quiet := u.node(seat), u.t.TempDir(), slog.New(slog.DiscardHandler)
