@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // MaxFile is above the size of a charter's file with every list full.
 const MaxFile = 64 << 20
+
+// maxObjects bounds the members, changes and the like in a file. An empty one takes fifty times its three bytes once decoded.
+const maxObjects = 1 << 18
 
 // A Draft is the content of a charter's file, which may still lack signatures
 // or be invalid. Keys and signatures are in lower-case hexadecimal.
@@ -115,6 +119,9 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // ParseDraft decodes a charter's file, without judging its terms or signatures.
 func ParseDraft(file []byte) (*Draft, error) {
+	if bytes.Count(file, []byte("{")) > maxObjects {
+		return nil, errors.New("not a charter: it has more parts than any can")
+	}
 	d := new(Draft)
 	dec := json.NewDecoder(bytes.NewReader(file))
 	dec.DisallowUnknownFields()
@@ -181,6 +188,21 @@ func (d *Draft) Union() (wire.Hash, error) {
 		return wire.Hash{}, err
 	}
 	return t.union, nil
+}
+
+// Weight is about how many rosters and members the charter would hold, over all its versions.
+// Each takes some hundred bytes, and a small file can stand for millions.
+func (d *Draft) Weight() int {
+	const memberWeight = 4 // it is in two maps as well
+	rosters, members := 1, len(d.Servers)+len(d.Clients)
+	weight := d.Shards + memberWeight*members
+	for _, a := range d.Amendments {
+		if members += len(a.Changes); slices.ContainsFunc(a.Changes, func(ch Change) bool { return ch.Kind == Restore || ch.Kind == WaiveGrant }) {
+			rosters++
+		}
+		weight += rosters*d.Shards + memberWeight*members
+	}
+	return weight
 }
 
 // Charter returns the charter, if the terms are valid, every signature is

@@ -367,6 +367,7 @@ def signed_reply(charter, r):
     entry = r.str(1280)
     need(H(entry) == digest, "the reply is not the one that was signed")
     answer = reply(Reader(entry))
+    need(int.from_bytes(H(answer.request.key)[-8:], "big") % charter.shards == stream.shard, "the key belongs to another shard")
     deed = f"signed at position {position} a reply to {answer.said}"
     if not r.num(2):
         return stream, answer, None, f"{deed}; no follower has signed it, so it is no receipt for a result"
@@ -407,7 +408,6 @@ def history(charter, r, page):
         stream, answer, follower, deed = signed_reply(charter, r)
         key = answer.request.key
         need(follower and answer.newest, "a history does not begin with two firms' receipt for a read of heads")
-        need(int.from_bytes(H(key)[-8:], "big") % charter.shards == stream.shard, "the key belongs to another shard")
         charter.member(answer.request.client)
         page = Page(stream, key, answer.newest)
     else:

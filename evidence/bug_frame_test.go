@@ -1,7 +1,6 @@
 package evidence_test
 
 import (
-	"fmt"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -109,33 +107,5 @@ func TestBugSmallProofTakesGigabytesToJudge(t *testing.T) {
 	peak := framePeakHeap(func() { _, err = evidence.Judge(c, file, nil) })
 	if peak > allowed {
 		t.Fatalf("a file of %d KiB kept %d MiB alive while it was judged (%v)", len(file)>>10, peak>>20, err)
-	}
-}
-
-// "Two firms that do not hold a shard cannot speak for it", says the format of evidence.
-func TestBugReceiptOfFirmsThatNeverHeldTheKeyIsGenuine(t *testing.T) {
-	knownbug.Open(t, "W7", "in which neither signer's firm has ever had a seat, but the verdict is")
-	c, _ := chartertest.New(8, 8, 1, 64)
-	const theirs charter.Shard = 0
-	leader, follower := c.Seats(theirs)[0], c.Seats(theirs)[1]
-	var key []byte
-	for i := 0; key == nil; i++ {
-		candidate := fmt.Append(nil, "trade-", i)
-		if seats := c.Seats(c.ShardOf(wire.Sum(candidate))); !slices.Contains(seats[:], leader) && !slices.Contains(seats[:], follower) {
-			key = candidate
-		}
-	}
-	reply := (&replica.Reply{
-		Request: replica.Request{Op: replica.Put, Client: c.Clients()[0], Key: key, Session: 1, Value: wire.Sum([]byte("f2 pays f3")), Size: 10},
-		Status:  replica.OK, Index: 9,
-	}).Append(nil)
-	stream := chain.StreamID{Number: 1, Incarnation: chain.Incarnation{1}}
-	ack := (&replica.Message{Type: replica.AppendAck, To: stream, Term: 2, Index: 9, Results: replica.ResultLeaf(reply)}).Append(nil)
-	sign := func(id charter.ID, entry []byte) chain.Authenticator {
-		return frameSigner(c, id).Authenticate(chain.StreamOf(id, theirs, stream), 50, wire.Hash{}, wire.Sum(entry))
-	}
-	receipt := &evidence.Receipt{Authenticator: sign(leader, reply), Entry: reply, Ack: &evidence.Ack{Authenticator: sign(follower, ack), Entry: ack}}
-	if v, err := evidence.Judge(c, evidence.File(c, receipt), nil); err == nil {
-		t.Fatalf("key %q belongs to shard %d, in which neither signer's firm has ever had a seat, but the verdict is:\n%s", key, c.ShardOf(wire.Sum(key)), v.Text)
 	}
 }

@@ -157,8 +157,8 @@ func (j judge) history(first *History, later [][]byte) (*Verdict, error) {
 		return nil, err
 	}
 	c, stream, q := j.Charter(), first.Receipt.Authenticator.Stream, &reply.Request
-	if first.Receipt.Ack == nil || reply.Heads == nil || c.Member(q.Client) == nil || c.ShardOf(wire.Sum(q.Key)) != stream.Shard {
-		return nil, errors.New("the history does not begin with two firms' receipt for a read of it, from the key's shard")
+	if first.Receipt.Ack == nil || reply.Heads == nil || c.Member(q.Client) == nil {
+		return nil, errors.New("the history does not begin with two firms' receipt for a read of it")
 	}
 	t := &Timeline{
 		Key: q.Key, Shard: stream.Shard, AsOf: reply.Index, Reader: j.name(q.Client), ReadAt: timeOf(q), Writes: []SignedWrite{},

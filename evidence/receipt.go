@@ -52,7 +52,7 @@ func (p *Receipt) Read(r *wire.Reader) {
 	})
 }
 
-// Check returns the reply, if its server signed it and any acknowledgement with it is of that reply.
+// Check returns the reply, if a server of its key's shard signed it and any acknowledgement with it is of that reply.
 func (p *Receipt) Check(c *chain.Checker) (*replica.Reply, error) {
 	if wire.Sum(p.Entry) != p.Authenticator.Digest {
 		return nil, errors.New("the reply does not match its authenticator")
@@ -69,7 +69,15 @@ func (p *Receipt) Check(c *chain.Checker) (*replica.Reply, error) {
 			return nil, errors.New("the acknowledgement is not of this reply")
 		}
 	}
-	return replica.ParseReply(p.Entry)
+	reply, err := replica.ParseReply(p.Entry)
+	if err != nil {
+		return nil, err
+	}
+	// Or any two firms that share some shard could speak for every key of the union.
+	if c.Charter().ShardOf(wire.Sum(reply.Request.Key)) != p.Authenticator.Stream.Shard {
+		return nil, errors.New("the key belongs to another shard than the one that the reply is signed for")
+	}
+	return reply, nil
 }
 
 // Check returns the root of results that a follower has signed, and the leader's stream that it

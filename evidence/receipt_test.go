@@ -84,3 +84,21 @@ func TestLeadersRoundIsNoHalfOfAReceipt(t *testing.T) {
 func segmentToEnd(l replicatest.Log) *evidence.Segment {
 	return l.Segment(l.Starts()[len(l.Starts())-1], l.Head().Position)
 }
+
+// Two firms that do not hold a key's shard cannot speak for it, though they share another.
+func TestBugReceiptOfFirmsThatNeverHeldTheKeyIsGenuine(t *testing.T) {
+	h := newHistory(t, union, 0)
+	signed := func(key []byte) *evidence.Receipt {
+		p := h.log.Receipt(h.reply)
+		reply, ack := must(replica.ParseReply(p.Entry)), must(replica.ParseMessage(p.Ack.Entry))
+		reply.Request.Key = key
+		entry := reply.Append(nil)
+		ack.Results = replica.ResultLeaf(entry)
+		return &evidence.Receipt{Authenticator: h.sealed(h.stream(), entry).Authenticator, Entry: entry, Ack: h.sealed(p.Ack.Authenticator.Stream, ack.Append(nil))}
+	}
+	must(judge(signed(h.Key(7, 0))))
+	foreign := signed(union.New(t, 1).Key(7, 0))
+	invalid(t, "with two signatures", foreign, "belongs to another shard")
+	foreign.Ack = nil
+	invalid(t, "with one", foreign, "belongs to another shard")
+}

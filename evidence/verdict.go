@@ -33,6 +33,8 @@ type Verdict struct {
 	Guilt  *Guilt     // nil unless guilt is proven
 	// Open is set for a challenge that is not settled.
 	Open bool
+	// Alone is set for a reply that only one server has signed, which is no receipt.
+	Alone bool
 	// Timeline is set for a history.
 	Timeline *Timeline
 	Text     string // the verdict in plain words
@@ -106,7 +108,7 @@ func (j judge) receipt(p *Receipt) (*Verdict, error) {
 		text = fmt.Sprintf("A genuine receipt, which proves no guilt.\n%s\nServer %s signed for that result too, at position %d of %s.",
 			signed, j.name(second.Stream.Server), second.Position, second.Stream.Describe(j.Charter()))
 	}
-	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Text: text}, nil
+	return &Verdict{Kind: KindReceipt, Server: a.Stream.Server, Alone: p.Ack == nil, Text: text}, nil
 }
 
 func (j judge) loss(l *Loss) (*Verdict, error) {

@@ -171,7 +171,7 @@ func TestAFileThatIsCutOrDamagedSaysSo(t *testing.T) {
 		if _, err := read(file[:at], nil); !errors.Is(err, export.ErrCut) {
 			t.Errorf("cut at %d: %v", at, err)
 		}
-		if _, _, err := export.Sequel(bytes.NewReader(file), int64(at)); !errors.Is(err, export.ErrCut) {
+		if _, err := export.Sequel(bytes.NewReader(file), int64(at), nil); !errors.Is(err, export.ErrCut) {
 			t.Errorf("continuing one that is cut at %d: %v", at, err)
 		}
 		damaged := bytes.Clone(file)
@@ -205,11 +205,11 @@ func TestAnImportedHistoryKeepsTheNewestThatFit(t *testing.T) {
 	for i := range uint64(2000) {
 		versions = append(versions, &replica.Version{Revision: i + 1, Write: replica.Request{Op: replica.Delete, Client: u.Client(0), Key: make([]byte, 1000)}})
 	}
-	first, whole := export.Imported(nil).Merge(export.PastOf(u.Charter(), versions[:10]...), export.PastOf(u.Charter(), versions[5:20]...))
+	first, whole := export.Imported(nil).Merge(u.Charter().Union(), export.PastOf(u.Charter(), versions[:10]...), export.PastOf(u.Charter(), versions[5:20]...))
 	if !whole || len(first) != 1 || len(first[0].Versions) != 20 {
 		t.Fatalf("merged into %d", len(first[0].Versions))
 	}
-	all, whole := first.Merge(export.PastOf(u.Charter(), versions...))
+	all, whole := first.Merge(u.Charter().Union(), export.PastOf(u.Charter(), versions...))
 	if parsed, err := export.ParseImported(all.File()); err != nil || whole || len(all.File()) > replica.MaxValue || parsed[0].Versions[0].Revision != 2000 {
 		t.Errorf("%d bytes: %v", len(all.File()), err)
 	}
@@ -233,7 +233,7 @@ func FuzzExport(f *testing.F) {
 			t.Errorf("it passes with %v", values)
 		}
 		file = binary.BigEndian.AppendUint32(file, uint32(len(body)))
-		_, _, _ = export.Sequel(bytes.NewReader(file), int64(len(file)-int(i)%8))
+		_, _ = export.Sequel(bytes.NewReader(file), int64(len(file)-int(i)%8), nil)
 	})
 }
 
@@ -241,7 +241,7 @@ func FuzzImported(f *testing.F) {
 	u := exporttest.New(f, replicatest.NewUnion("Exports", 1))
 	u.Put("k", "v")
 	u.Delete("k")
-	history, _ := export.Imported(nil).Merge(export.PastOf(u.Charter(), u.Shards[0].Versions...))
+	history, _ := export.Imported(nil).Merge(u.Charter().Union(), export.PastOf(u.Charter(), u.Shards[0].Versions...))
 	f.Add(history.File())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		h, err := export.ParseImported(file)
@@ -253,7 +253,7 @@ func FuzzImported(f *testing.F) {
 		if past, err := h.Check(u.Charter()); err == nil && string(past.Versions[0].Write.Key) != "k" {
 			t.Errorf("it passes with %v", past)
 		}
-		h.Merge(history...)
+		h.Merge(wire.Hash{}, history...)
 	})
 }
 

@@ -174,28 +174,28 @@ func (p *Position) cut(err error) error {
 	return err
 }
 
-// Sequel returns the header of an export that continues one of the given size, and that one's charter. It reads only
+// Sequel returns the header of an export that continues one of the given size, which must be of the charter's union. It reads only
 // the file's ends, and so does not check it. If the links are wrong, the shards' changes will not lead back to them.
-func Sequel(file io.ReaderAt, size int64) (*Header, *charter.Charter, error) {
-	r, err := Open(io.NewSectionReader(file, 0, size), nil)
+func Sequel(file io.ReaderAt, size int64, trusted *charter.Charter) (*Header, error) {
+	r, err := Open(io.NewSectionReader(file, 0, size), trusted)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var last [4]byte
 	if _, err := file.ReadAt(last[:], size-sumSize-4); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	length := int64(binary.BigEndian.Uint32(last[:]))
 	if length < 4 || length > min(MaxPage, size-sumSize-headSize) {
-		return nil, nil, ErrCut
+		return nil, ErrCut
 	}
 	block := make([]byte, headSize+length)
 	if _, err := file.ReadAt(block, size-sumSize-int64(len(block))); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	newest := readLinks(wire.NewReader(block[headSize:]))
 	if block[4] != KindEnd || len(newest) != r.Charter().Shards() || !bytes.Equal(End(newest).Body, block[headSize:]) {
-		return nil, nil, ErrCut
+		return nil, ErrCut
 	}
-	return &Header{Scope: r.Header.Scope, Since: newest}, r.Charter(), nil
+	return &Header{Scope: r.Header.Scope, Since: newest}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -43,7 +44,7 @@ func IsReserved(key []byte) bool { return bytes.HasPrefix(key, []byte(ReservedPr
 // HistoryKey returns the key of the record that holds another key's imported history.
 func HistoryKey(key []byte) []byte { return []byte(HistoryPrefix + wire.Sum(key).String()) }
 
-// Imported is a key's versions in the unions that it came from, in the order of their writers' clocks.
+// Imported is a key's versions in the unions that it came from: that of the last import last, and the others in the order of their writers' clocks.
 type Imported []Past
 
 // A Past is a key's versions in one union. The names are the importer's word, for a reader without that union's charter.
@@ -69,9 +70,9 @@ func PastOf(c *charter.Charter, versions ...*replica.Version) Past {
 	return p
 }
 
-// Merge returns the history with more versions, given in any order. It keeps the newest that fit in a value, and
-// reports whether that is all.
-func (h Imported) Merge(more ...Past) (merged Imported, whole bool) {
+// Merge returns the history with more versions, given in any order, by an import from the union source. It keeps the newest that fit
+// in a value, and reports whether that is all. Those of source count as newest whatever the clocks say, since only they have been checked.
+func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole bool) {
 	for _, p := range slices.Concat(more, h) {
 		i := slices.IndexFunc(merged, func(q Past) bool { return q.Union == p.Union })
 		if i < 0 && len(p.Versions) > 0 {
@@ -84,23 +85,60 @@ func (h Imported) Merge(more ...Past) (merged Imported, whole bool) {
 		slices.SortStableFunc(p.Versions, func(a, b PastVersion) int { return cmp.Compare(b.Revision, a.Revision) })
 		merged[i].Versions = slices.CompactFunc(p.Versions, func(a, b PastVersion) bool { return a.Revision == b.Revision })
 	}
+	time := func(p Past) uint64 {
+		if p.Union == source {
+			return math.MaxUint64
+		}
+		return p.Versions[0].Write.Time
+	}
 	slices.SortFunc(merged, func(a, b Past) int {
-		return cmp.Or(cmp.Compare(a.Versions[0].Write.Time, b.Versions[0].Write.Time), bytes.Compare(a.Union[:], b.Union[:]))
+		return cmp.Or(cmp.Compare(time(a), time(b)), bytes.Compare(a.Union[:], b.Union[:]))
 	})
-	whole = len(merged) <= maxPasts
-	merged = merged[max(0, len(merged)-maxPasts):]
-	room := replica.MaxValue - maxPasts*2*maxName
+	return merged.newestThatFit()
+}
+
+// newestThatFit cuts where the longest version might not fit. If the cut went by the size of the version that stands
+// there, a later merge could put a shorter and older one in its place, and leave a gap.
+func (h Imported) newestThatFit() (kept Imported, whole bool) {
+	const longest = replica.MaxVersion + 2*(2+maxName)
+	kept, room := h[max(0, len(h)-maxPasts):], replica.MaxValue-maxPasts*2*maxName
 	var scratch []byte
-	for i := len(merged) - 1; i >= 0; i-- {
-		for k := range merged[i].Versions {
-			if scratch = merged[i].Versions[k].append(scratch[:0]); len(scratch) > room {
-				merged[i].Versions = merged[i].Versions[:k]
-				return merged[i:], false
+	for i := len(kept) - 1; i >= 0; i-- {
+		for k := range kept[i].Versions {
+			if room < longest && k == 0 {
+				return kept[i+1:], false
+			} else if room < longest {
+				kept[i].Versions = kept[i].Versions[:k]
+				return kept[i:], false
 			}
+			scratch = kept[i].Versions[k].append(scratch[:0])
 			room -= len(scratch)
 		}
 	}
-	return merged, whole
+	return kept, len(kept) == len(h)
+}
+
+// WrittenByRight reports whether the history is of the key that a record's name stands for, and that record's writer has had the
+// right to write that key. Access rules go by prefixes and the name is a hash, so they cannot see to this themselves.
+func (h Imported) WrittenByRight(c *charter.Charter, writer string, name []byte) bool {
+	var key []byte
+	for _, p := range h {
+		for _, v := range p.Versions {
+			if key != nil && !bytes.Equal(v.Write.Key, key) {
+				return false
+			}
+			key = v.Write.Key
+		}
+	}
+	if !bytes.Equal(HistoryKey(key), name) {
+		return false
+	}
+	for version := range c.Version() + 1 { // an importer gives its rights up afterwards
+		if then := c.At(version); then.Named(writer) != nil && then.May(then.Named(writer).ID, true, key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *PastVersion) append(b []byte) []byte {
@@ -144,8 +182,8 @@ func readName(r *wire.Reader) string {
 	return name
 }
 
-// Check returns the part of the history that is of a charter's union, if its versions are of one key, follow one another,
-// and are signed by the writers that it names. No server has signed that they are the newest.
+// Check returns the part of the history that is of a charter's union, if its versions are of one key, go back in order,
+// and are signed by the writers that it names. A writer signs neither its revision nor its link, and no server has signed any of this.
 func (h Imported) Check(c *charter.Charter) (*Past, error) {
 	i := slices.IndexFunc(h, func(p Past) bool { return p.Union == c.Union() })
 	if i < 0 || len(h[i].Versions) == 0 {
@@ -154,6 +192,9 @@ func (h Imported) Check(c *charter.Charter) (*Past, error) {
 	p, checker := &h[i], chain.NewChecker(c)
 	next := p.Versions[0].Link()
 	for _, v := range p.Versions {
+		if v.Revision < next.Revision { // those between had expired when a later export was taken
+			next = v.Link()
+		}
 		var err error
 		if next, err = evidence.CheckVersions(checker, next, replica.AlongKey, []*replica.Version{v.Version}); err != nil {
 			return nil, err
@@ -176,11 +217,15 @@ func (p *Past) Writes() (writes []evidence.SignedWrite) {
 // String lists the versions, oldest first.
 func (p *Past) String() string {
 	var b bytes.Buffer
-	if n := len(p.Versions); n > 0 && p.Versions[n-1].OfKey.Revision != 0 {
-		fmt.Fprintf(&b, "  (there were earlier versions, the last at revision %d)\n", p.Versions[n-1].OfKey.Revision)
-	}
-	for _, w := range p.Writes() {
-		fmt.Fprintf(&b, "  revision %d: %s\n", w.Revision, w)
+	var shown uint64
+	for _, v := range slices.Backward(p.Versions) {
+		if before := v.OfKey.Revision; before != shown && shown == 0 {
+			fmt.Fprintf(&b, "  (there were earlier versions, the last at revision %d)\n", before)
+		} else if before != shown {
+			fmt.Fprintf(&b, "  (versions are MISSING here, the last at revision %d)\n", before)
+		}
+		fmt.Fprintf(&b, "  revision %d: %s\n", v.Revision, evidence.ShowAs(v.Writer, v.Firm, v.Version))
+		shown = v.Revision
 	}
 	return b.String()
 }

@@ -26,13 +26,14 @@ type Reader struct {
 	Defer func(check func() error)
 
 	from    io.Reader
+	trusted *charter.Charter // may be nil
 	checker *chain.Checker
 }
 
 // Open reads the beginning of an export. If a charter is given, the export must be of its union. Otherwise
 // it is checked only against the charter that it brings, which anybody could have made.
 func Open(from io.Reader, trusted *charter.Charter) (*Reader, error) {
-	r := &Reader{from: from}
+	r := &Reader{from: from, trusted: trusted}
 	header, err := r.Position.Read(from)
 	if err != nil {
 		return nil, err
@@ -45,12 +46,10 @@ func Open(from io.Reader, trusted *charter.Charter) (*Reader, error) {
 	if r.Header.Read(fields); header.Kind != KindHeader || terms.Kind != KindCharter || header.Shard+terms.Shard != 0 || fields.Done() != nil {
 		return nil, errors.New("the export does not begin with a header and a charter")
 	}
-	c, err := charter.Parse(terms.Body)
+	c, err := parseCharter(terms.Body, trusted)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("the export's charter: %w", err)
-	case trusted != nil && trusted.Union() != c.Union():
-		return nil, fmt.Errorf("the export is from union %s, but the charter is of union %s", c.Union().Short(), trusted.Union().Short())
+		return nil, err
 	case trusted != nil && !agree(trusted, c):
 		return nil, errors.New("the export's charter has other amendments than this one")
 	case r.Header.Since != nil && len(r.Header.Since) != c.Shards():
@@ -61,6 +60,32 @@ func Open(from io.Reader, trusted *charter.Charter) (*Reader, error) {
 		r.Sections = append(r.Sections, NewSection(&r.Header, charter.Shard(shard)))
 	}
 	return r, nil
+}
+
+// maxStrangersWeight bounds a charter that nobody vouches for, to some two hundred megabytes.
+const maxStrangersWeight = 1 << 21
+
+// parseCharter looks at a charter before it builds it, as anybody can make one up that takes gigabytes.
+// One of the trusted union can be that large only if a quorum of its firms has signed it so.
+func parseCharter(file []byte, trusted *charter.Charter) (*charter.Charter, error) {
+	d, err := charter.ParseDraft(file)
+	var union wire.Hash
+	if err == nil {
+		union, err = d.Union()
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the export's charter: %w", err)
+	case trusted != nil && trusted.Union() != union:
+		return nil, fmt.Errorf("the export is from union %s, but the charter is of union %s", union.Short(), trusted.Union().Short())
+	case trusted == nil && d.Weight() > maxStrangersWeight:
+		return nil, errors.New("the export's charter is too large to be read on its own word: give that union's charter with --charter")
+	}
+	c, err := d.Charter()
+	if err != nil {
+		return nil, fmt.Errorf("the export's charter: %w", err)
+	}
+	return c, nil
 }
 
 func agree(a, b *charter.Charter) bool {
@@ -92,7 +117,7 @@ func (r *Reader) ReadAll() (*Report, error) {
 func (r *Reader) take(b Block) error {
 	switch {
 	case b.Kind == KindCharter && b.Shard == 0:
-		c, err := charter.Parse(b.Body)
+		c, err := parseCharter(b.Body, r.trusted)
 		if err != nil {
 			return err
 		} else if c.Version() <= r.Charter().Version() || !agree(c, r.Charter()) {

@@ -142,3 +142,9 @@ A review of fc58454 found these. A bug's letter says what it did: L lost data, W
 C crashed a member, and H hung or broke another promise. T is a test that hid things. The README lists [those that are open](../README.md#known-issues).
 
 - [bug-l4-terms-go-back-at-a-waiver.md](bug-l4-terms-go-back-at-a-waiver.md): an old copy won the election after a restore; terms now rise with each waiver.
+- [bug-w7-receipt-of-another-shard.md](bug-w7-receipt-of-another-shard.md): A reply counts only if it is signed for its key's own shard.
+- [bug-w8-none-missing.md](bug-w8-none-missing.md): The verifier says of an imported history only that each write is signed by its writer.
+- [bug-w9-gap-in-imported-history.md](bug-w9-gap-in-imported-history.md): Where a full history is cut no longer depends on the size of the version that stands there.
+- [bug-w10-resumed-listing.md](bug-w10-resumed-listing.md): A listing finishes each shard as of the heads at which it began it, or fails.
+- [bug-a13-imported-history-replaced.md](bug-a13-imported-history-replaced.md): An import believes a history only from a client that has had the right to write its key.
+- [bug-c6-export-with-a-heavy-charter.md](bug-c6-export-with-a-heavy-charter.md): An export's charter is looked at before it is built.

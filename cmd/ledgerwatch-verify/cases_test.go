@@ -132,7 +132,7 @@ func changed[T any](v *T, change func(*T)) *T { change(v); return v }
 func (s *suite) receipts() {
 	type receipt = evidence.Receipt
 	genuine, read := s.is("genuine"), func() *receipt { return s.receipt(s.entry(s.got)) }
-	deletion := replica.Request{Op: replica.Delete, Client: s.Client(1), Key: []byte{0, 0xff}, Session: 1 << 60, Seq: 300, Done: 45}
+	deletion := replica.Request{Op: replica.Delete, Client: s.Client(1), Key: s.Key(3, 0), Session: 1 << 60, Seq: 300, Done: 45}
 	s.add("receipt", s.file(read()), genuine, "a read that finds its key, with one signature, under a path of three siblings")
 	s.add("receipt-put", s.file(s.leader.Receipt(s.wrote)), genuine, "a put with a condition, with both signatures, under empty paths")
 	s.add("receipt-refusal", s.file(s.receipt((&replica.Reply{Request: deletion, Status: replica.Busy}).Append(nil))), genuine, "a refused delete")
@@ -187,6 +187,11 @@ func (s *suite) acknowledgements() {
 	s.add("receipt-ack-other-number", reply(stream(leader, func(t *chain.Stream) { t.Number++ }), entry), apart, "the reply is in a later stream than the follower acknowledged")
 	s.add("receipt-ack-other-incarnation", reply(stream(leader, func(t *chain.Stream) { t.Incarnation[15]++ }), entry), apart, "the reply is in another incarnation than the follower acknowledged")
 	s.add("receipt-ack-other-shard", raw(stream(follower, func(t *chain.Stream) { t.Shard = (t.Shard + 1) % 4 }), ackEntry), invalid("the acknowledgement is not"), "the acknowledgement is sealed for another shard")
+	foreign := changed(must(replica.ParseReply(entry)), func(p *replica.Reply) { p.Request.Key = s.Union.New(s.t, 2).Key(0, 0) }).Append(nil)
+	s.add("receipt-key-of-another-shard", s.file(changed(whole(), func(p *receipt) {
+		second := changed(must(replica.ParseMessage(ackEntry)), func(m *replica.Message) { m.Results = p.Path.Root(replica.ResultLeaf(foreign)) }).Append(nil)
+		p.Authenticator, p.Entry, p.Ack = seal(leader, foreign), foreign, &evidence.Ack{Authenticator: seal(follower, second), Entry: second}
+	})), invalid("belongs to another shard"), "two replicas of one shard sign for a key of another")
 	s.add("receipt-ack-by-leader", raw(leader, ackEntry), noSeats, "the leader signs both halves")
 	s.add("receipt-ack-unsigned", s.file(changed(whole(), func(p *receipt) { p.Ack.Authenticator.Signature[40]++ })), invalid("signature is wrong"), "the follower's signature is changed")
 	s.add("receipt-ack-other-entry", s.file(changed(whole(), func(p *receipt) { p.Ack.Authenticator = seal(follower, s.lie) })), noAck, "the follower signed another entry")

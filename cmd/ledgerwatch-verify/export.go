@@ -114,7 +114,8 @@ func verifyImported(c *charter.Charter, file []byte) report {
 	return report{
 		Verdict: "genuine", Exit: exitGenuine, Kind: "imported history",
 		History: &evidence.Timeline{Key: key, Writes: past.Writes(), Earlier: past.Versions[len(past.Versions)-1].OfKey.Revision},
-		Text: fmt.Sprintf("Genuine versions of key %q in union %q, each signed by its writer, with none missing between them.\n%s"+
-			"No server has signed this file, so it does not show that they took effect, or were the last. The export that it came from does.", key, c.Name(), past),
+		Text: fmt.Sprintf("Genuine versions of key %q in union %q, each signed by its writer.\n%s"+
+			"No server has signed this file, so it does not show that they took effect, at these revisions or in this order, or that there were no others. "+
+			"The export that it came from does.", key, c.Name(), past),
 	}
 }

@@ -38,6 +38,8 @@ Exit status:
   1  the evidence is invalid
   2  no verdict: wrong usage, an unreadable file, a bad charter, or unknown rules
   3  the evidence is genuine, but proves no guilt
+
+With --json, "kind" is "receipt" only if two firms have signed. One firm's word is a "signed reply".
 `
 
 // Scripts take 0 for a conviction, so nothing else may exit with it: not even --help or --version.
@@ -160,6 +162,8 @@ func verify(charterPath string, paths []string, key string) report {
 	case g != nil:
 		r.Verdict, r.Exit = "guilty", exitGuilty
 		r.Guilt = &guilty{Shard: g.Stream.Shard, Position: g.Position, After: g.After, Signed: g.Signed, Required: g.Required}
+	case v.Alone:
+		r.Kind = "signed reply" // one firm can make that up, so a script must not take it for a receipt
 	case v.Open:
 		r.Verdict = "open"
 	case v.Kind == evidence.KindChallenge:

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -98,7 +99,7 @@ It reads every key of the union, however few have the prefix.`,
 		if len(l.Scope.Rules) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "By the access rules, this lists %s.\n", l.Scope)
 		}
-		if place, _ := l.Place.MarshalText(); err != nil && l.Place.Begun() {
+		if place, _ := l.Place.MarshalText(); err != nil && l.Place.Begun() && !errors.Is(err, transfer.ErrMomentGone) {
 			return fmt.Errorf("%w\nThe listing is incomplete: go on with --resume %s", err, place)
 		}
 		return err
@@ -221,6 +222,9 @@ func describeImport(done *transfer.Imported, trusted bool) string {
 	text += fmt.Sprintf("Wrote %d records and deleted %d; %d keys were as in the export already.\n", done.Written, done.Deleted, done.Same)
 	if done.Shortened > 0 {
 		text += "Some keys' histories do not fit in 1 MiB, so their oldest versions are only in the export. Keep it.\n"
+	}
+	if done.Ignored > 0 {
+		text += fmt.Sprintf("IGNORED: %d records under %s, in the export or in this union, that were no history left by a client with a right to its key.\n", done.Ignored, export.HistoryPrefix)
 	}
 	if done.Kept > 0 {
 		text += fmt.Sprintf("LEFT ALONE: %d keys that hold something else, among them %q. --overwrite makes them as in the export.\n", done.Kept, done.Examples)

@@ -77,10 +77,12 @@ func (g *Gateway) Export(ctx context.Context, o ExportOptions, meter *Meter) (*e
 }
 
 func (x *exporter) create(ctx context.Context, o ExportOptions) error {
-	var earlier *charter.Charter
 	if x.header = (&export.Header{Scope: export.Scope{Prefix: o.Prefix}}); o.Since != "" {
-		var err error
-		if x.header, earlier, err = sequel(o.Since); err != nil {
+		own, _, err := x.identify(ctx)
+		if err != nil {
+			return err
+		}
+		if x.header, err = sequel(o.Since, own); err != nil {
 			return fmt.Errorf("%s: %w", o.Since, err)
 		}
 	}
@@ -88,9 +90,9 @@ func (x *exporter) create(ctx context.Context, o ExportOptions) error {
 	if err != nil {
 		return err
 	}
-	if earlier == nil {
+	if o.Since == "" {
 		x.header.Scope = readable
-	} else if err := continues(c, earlier, readable, x.header.Scope); err != nil {
+	} else if err := continues(readable, x.header.Scope); err != nil {
 		return fmt.Errorf("%s: %w", o.Since, err)
 	}
 	if x.file, err = os.OpenFile(o.Path+PartialSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); errors.Is(err, fs.ErrExist) {
@@ -105,24 +107,21 @@ func (x *exporter) create(ctx context.Context, o ExportOptions) error {
 	return errors.Join(x.write(export.Block{Kind: export.KindHeader, Body: x.header.Append(nil)}), x.write(export.Block{Kind: export.KindCharter, Body: c.File()}))
 }
 
-func sequel(path string) (*export.Header, *charter.Charter, error) {
+func sequel(path string, own *charter.Charter) (*export.Header, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return export.Sequel(file, info.Size())
+	return export.Sequel(file, info.Size(), own)
 }
 
 // continues checks that a gateway can add to an export that was begun earlier.
-func continues(c, earlier *charter.Charter, readable, scope export.Scope) error {
-	if c.Union() != earlier.Union() {
-		return fmt.Errorf("it is of union %s, but the gateway is of union %s", earlier.Union().Short(), c.Union().Short())
-	}
+func continues(readable, scope export.Scope) error {
 	for _, r := range slices.Concat(readable.Rules, scope.Rules) {
 		if scope.Has(r.Prefix) && !readable.Has(r.Prefix) {
 			return &gateway.Problem{Outcome: gateway.Denied, Reason: fmt.Sprintf("it has the keys that begin with %q, which this gateway may not read: take a new, full export", r.Prefix)}
@@ -137,17 +136,28 @@ func (x *exporter) reopen(ctx context.Context, o ExportOptions) (err error) {
 	if x.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
 		return fmt.Errorf("there is nothing to resume (%w): leave out --resume", err)
 	}
-	r, err := readExport(ctx, x.file, nil, x.meter, "bytes reread")
+	own, _, err := x.identify(ctx)
+	if err != nil {
+		return err
+	}
+	r, err := readExport(ctx, x.file, own, x.meter, "bytes reread")
 	if err != nil {
 		return fmt.Errorf("%s cannot be resumed (%w): delete it, and start again", path, err)
 	}
-	otherPrefix, otherSince := len(o.Prefix) > 0 && !bytes.Equal(o.Prefix, r.Header.Scope.Prefix), o.Since != "" && r.Header.Since == nil
+	otherPrefix, otherSince := len(o.Prefix) > 0 && !bytes.Equal(o.Prefix, r.Header.Scope.Prefix), false
+	if o.Since != "" {
+		wanted, err := sequel(o.Since, own)
+		if err != nil {
+			return fmt.Errorf("%s: %w", o.Since, err)
+		}
+		otherSince = !bytes.Equal(wanted.Append(nil), r.Header.Append(nil))
+	}
 	if otherPrefix || otherSince {
 		return fmt.Errorf("%s was begun with another --prefix or --since: leave those out, or delete it", path)
 	}
-	c, readable, err := x.scope(ctx, r.Header.Scope.Prefix)
+	_, readable, err := x.scope(ctx, r.Header.Scope.Prefix)
 	if err == nil {
-		err = continues(c, r.Charter(), readable, r.Header.Scope)
+		err = continues(readable, r.Header.Scope)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

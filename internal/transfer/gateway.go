@@ -159,14 +159,26 @@ func (g *Gateway) page(ctx context.Context, shard charter.Shard, ask *export.Ask
 	return page, encoded, fields.Done()
 }
 
-// get returns a key's value and revision, which is 0 if it is absent.
-func (g *Gateway) get(ctx context.Context, key []byte) (value []byte, revision uint64, err error) {
+// stored is what a key holds. Its revision is 0 if it is absent.
+type stored struct {
+	value    []byte
+	revision uint64
+	writer   string
+}
+
+func (g *Gateway) read(ctx context.Context, key []byte) (stored, error) {
 	header, value, err := g.call(ctx, http.MethodGet, gateway.KeyPath+url.PathEscape(string(key)), nil, nil)
 	if is(err, gateway.Absent) {
-		return nil, 0, nil
+		return stored{}, nil
 	}
-	revision, _ = gateway.ParseETag(header.Get("ETag"))
-	return value, revision, err
+	revision, _ := gateway.ParseETag(header.Get("ETag"))
+	return stored{value, revision, header.Get(gateway.WriterHeader)}, err
+}
+
+// get returns a key's value and revision, which is 0 if it is absent.
+func (g *Gateway) get(ctx context.Context, key []byte) (value []byte, revision uint64, err error) {
+	held, err := g.read(ctx, key)
+	return held.value, held.revision, err
 }
 
 // swap puts or deletes a key if it is at a revision, and reports whether it is known to have done so.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"quayside.example/ledgerwatch/charter"
@@ -47,6 +48,8 @@ type Tally struct {
 	Examples []string `json:"conflict_examples,omitempty"`
 	// Shortened counts the times that a key's history did not fit in one value, so that its oldest versions are only in the export.
 	Shortened int64 `json:"histories_shortened"`
+	// Ignored counts the records of histories, in the export or in the union, that no writer of their key had left there.
+	Ignored int64 `json:"histories_ignored"`
 }
 
 const maxExamples = 10
@@ -57,6 +60,9 @@ type bookmark struct {
 	ID       string `json:"id"`    // of the export
 	Since    string `json:"since"` // as in its report
 	Complete bool   `json:"complete"`
+	// Waiver is the importing union's last waiver or restore when the import began. A later one
+	// may have taken other shards further back than the bookmark's own, which then says nothing.
+	Waiver uint64 `json:"waiver,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -72,8 +78,9 @@ const (
 type importer struct {
 	*Gateway
 	ImportOptions
-	meter *Meter
-	file  *os.File
+	meter  *Meter
+	file   *os.File
+	target *charter.Charter // of the importing union
 
 	report    *export.Report
 	end       export.Position
@@ -153,7 +160,7 @@ func (m *importer) check(ctx context.Context) error {
 	if err = cmp.Or(signatures.wait(), err); err != nil {
 		return err
 	}
-	m.Charter, m.end = r.Charter(), r.Position
+	m.Charter, m.target, m.end = r.Charter(), target, r.Position
 	m.markKey = fmt.Appendf(nil, "%sfrom/%s/%s", export.ReservedPrefix, m.Charter.Union().Short(), wire.Sum([]byte(m.report.Scope)).Short())
 	return may(m.markKey)
 }
@@ -168,7 +175,10 @@ func (m *importer) findPlace(ctx context.Context) error {
 	if m.markRevision = revision; revision != 0 && json.Unmarshal(value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
-	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end}
+	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target)}
+	if revision != 0 && last.Waiver != m.mark.Waiver {
+		return m.afterWaiver()
+	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
 	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite)
@@ -188,6 +198,22 @@ func (m *importer) findPlace(ctx context.Context) error {
 		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)
 	}
 	return nil
+}
+
+// afterWaiver lets only a full export be imported, from its beginning.
+func (m *importer) afterWaiver() error {
+	if m.mark.Since == "" {
+		return nil
+	}
+	return fmt.Errorf("amendment %d, a waiver or a restore, may have lost part of the imports before it: import the full export again, and then each that continues it", m.mark.Waiver)
+}
+
+// lastWaiver returns the number of the last amendment that waived or restored any shard, or 0.
+func lastWaiver(c *charter.Charter) (version uint64) {
+	for shard := range charter.Shard(c.Shards()) {
+		version = max(version, c.Roster(shard).Waiver())
+	}
+	return version
 }
 
 // load reads the file again, and writes its records. The hashes are checked anew, in case it has changed.
@@ -220,7 +246,14 @@ func (m *importer) load(ctx context.Context) error {
 	} else if report.ID != m.report.ID {
 		return errors.New("the file has changed since it was checked")
 	}
-	return m.flush(ctx, r.Position.Offset, true)
+	if err := m.flush(ctx, r.Position.Offset, true); err != nil {
+		return err
+	}
+	now, err := m.charter(ctx)
+	if err == nil && lastWaiver(now) != m.mark.Waiver {
+		return errors.New("a waiver or a restore came during the import, and may have lost part of it")
+	}
+	return err
 }
 
 // add puts a version in the batch. It copies it, as it would otherwise keep its whole page.
@@ -232,9 +265,8 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 	key := v.Write.Key
 	m.size += e.Size()
 	if export.IsReserved(key) {
-		// Histories from a yet earlier union go on. Bookmarks do not.
-		if earlier, err := export.ParseImported(bytes.Clone(e.Value)); err == nil && newest && bytes.HasPrefix(key, []byte(export.HistoryPrefix)) {
-			m.histories[string(key)] = append(m.histories[string(key)], earlier...)
+		if newest && v.Write.Op == replica.Put && bytes.HasPrefix(key, []byte(export.HistoryPrefix)) { // bookmarks do not go on
+			m.carryOver(&v.Write, bytes.Clone(e.Value))
 		}
 		return nil
 	}
@@ -244,6 +276,20 @@ func (m *importer) add(e *export.Entry, newest bool) error {
 		m.records = append(m.records, record{key, bytes.Clone(e.Value), v.Write.Op == replica.Delete})
 	}
 	return nil
+}
+
+// carryOver puts in the batch a key's history from yet earlier unions. Any client of the exported union may have
+// written that record, so it counts only from one with a right to the key, and never for that union's own versions.
+func (m *importer) carryOver(write *replica.Request, value []byte) {
+	earlier, err := export.ParseImported(value)
+	if err != nil || !earlier.WrittenByRight(m.Charter, m.Charter.Member(write.Client).Name, write.Key) {
+		m.mark.Tally.Ignored++
+		return
+	}
+	earlier = slices.DeleteFunc(earlier, func(p export.Past) bool { return p.Union == m.Charter.Union() })
+	if name := string(write.Key); len(earlier) > 0 {
+		m.histories[name] = append(m.histories[name], earlier...)
+	}
 }
 
 // flush writes the batch, which holds all before an offset. A key is in no other batch but for its history, so the order is free.
@@ -319,22 +365,31 @@ func (m *importer) set(ctx context.Context, r record) error {
 
 // merge adds versions to the record that holds a key's imported history. Adding them twice changes nothing.
 func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past) error {
-	var held []byte
-	for revision := uint64(0); ; {
-		before, _ := export.ParseImported(held) // anything else there is replaced
-		after, whole := before.Merge(pasts...)
+	var held stored
+	for {
+		before, err := export.ParseImported(held.value)
+		believed := err == nil && before.WrittenByRight(m.target, held.writer, key)
+		if !believed {
+			before = nil
+		}
+		after, whole := before.Merge(m.Charter.Union(), pasts...)
 		value := after.File()
-		done, err := bytes.Equal(value, held), error(nil)
+		done := believed && bytes.Equal(value, held.value)
 		if !done {
-			done, err = m.swap(ctx, http.MethodPut, key, value, revision)
+			if done, err = m.swap(ctx, http.MethodPut, key, value, held.revision); err != nil {
+				return err
+			}
 		}
 		if done && !whole {
 			m.count(&m.mark.Tally.Shortened)
 		}
-		if done || err != nil {
-			return err
+		if done && !believed && held.revision != 0 {
+			m.count(&m.mark.Tally.Ignored)
 		}
-		if held, revision, err = m.get(ctx, key); err != nil {
+		if done {
+			return nil
+		}
+		if held, err = m.read(ctx, key); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,37 +23,62 @@ import (
 
 // A Place is how far a listing has come. The zero Place is its beginning.
 type Place struct {
-	// Shards from next on are not begun. Those before it are done, but for the open ones, each of which is up to a key's hash.
+	// Shards from next on are not begun. Those before it are done, but for the open ones.
 	next charter.Shard
-	open map[charter.Shard]wire.Hash
+	open map[charter.Shard]cursor
 }
+
+// A cursor is how far one shard is listed. It is zero until some of its keys have been given.
+type cursor struct {
+	from wire.Hash // the hash of a key
+	// asOf is the shard's state that the keys before that were of. The rest must be of the same, or a
+	// record that a program moves from one key to another could be listed under neither.
+	asOf replica.Heads
+}
+
+func (c *cursor) append(b []byte) []byte {
+	if *c == (cursor{}) {
+		return b
+	}
+	return append(append(wire.AppendUint(c.asOf.OfShard.Append(b), c.asOf.RootIndex), c.asOf.Root[:]...), c.from[:]...)
+}
+
+func (c *cursor) read(r *wire.Reader) {
+	if len(r.Rest()) > 0 {
+		c.asOf.OfShard.Read(r)
+		c.asOf.RootIndex, c.asOf.Root, c.from = r.Uint(), r.Hash(), r.Hash()
+	}
+}
+
+// ErrMomentGone ends a listing that cannot be resumed.
+var ErrMomentGone = errors.New("it has changed since its first keys were listed, and no replica keeps it as it then was: discard what was printed, and list again")
 
 // MarshalText implements [encoding.TextMarshaler].
 func (p Place) MarshalText() ([]byte, error) {
 	text := fmt.Append(nil, p.next)
 	for _, shard := range slices.Sorted(maps.Keys(p.open)) {
-		from := p.open[shard]
-		text = fmt.Appendf(text, ",%d:%x", shard, bytes.TrimRight(from[:], "\x00"))
+		at := p.open[shard]
+		text = base64.RawURLEncoding.AppendEncode(fmt.Appendf(text, ",%d:", shard), at.append(nil))
 	}
 	return text, nil
 }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (p *Place) UnmarshalText(text []byte) error {
-	*p = Place{open: map[charter.Shard]wire.Hash{}}
+	*p = Place{open: map[charter.Shard]cursor{}}
 	for i, part := range strings.Split(string(text), ",") {
-		number, hash, isOpen := strings.Cut(part, ":")
+		number, letters, isOpen := strings.Cut(part, ":")
 		shard, badNumber := strconv.ParseUint(number, 10, 32)
-		digits, badHash := hex.DecodeString(hash)
-		var from wire.Hash
-		malformed := errors.Join(badNumber, badHash) != nil || len(digits) > len(from)
+		encoded, badLetters := base64.RawURLEncoding.DecodeString(letters)
+		var at cursor
+		r := wire.NewReader(encoded)
+		at.read(r)
 		misplaced := isOpen != (i > 0) || isOpen && charter.Shard(shard) >= p.next
-		copy(from[:], digits)
-		if malformed || misplaced {
+		if errors.Join(badNumber, badLetters, r.Done()) != nil || misplaced {
 			return errors.New("give it as the interrupted listing printed it")
 		}
 		if isOpen {
-			p.open[charter.Shard(shard)] = from
+			p.open[charter.Shard(shard)] = at
 		} else {
 			p.next = charter.Shard(shard)
 		}
@@ -86,20 +111,20 @@ func (g *Gateway) List(ctx context.Context, l *Listing, meter *Meter, each func(
 		return fmt.Errorf("that place is in a listing of another union: this one has %d shards", c.Shards())
 	}
 	resumed := l.Place
-	l.Scope, l.Place.open = scope, map[charter.Shard]wire.Hash{}
+	l.Scope, l.Place.open = scope, map[charter.Shard]cursor{}
 	maps.Copy(l.Place.open, resumed.open)
 	meter.begin("shards", int64(c.Shards()))
 	readers := newPool(ctx, l.Parallel)
 	for shard := range charter.Shard(c.Shards()) {
-		from, isOpen := resumed.open[shard]
+		at, isOpen := resumed.open[shard]
 		if shard < resumed.next && !isOpen {
 			meter.add(1, 0)
 			continue
 		}
 		l.mu.Lock()
-		l.Place.open[shard], l.Place.next = from, max(l.Place.next, shard+1)
+		l.Place.open[shard], l.Place.next = at, max(l.Place.next, shard+1)
 		l.mu.Unlock()
-		readers.run((&lister{Gateway: g, Listing: l, terms: c, shard: shard, from: from, meter: meter, each: each}).run)
+		readers.run((&lister{Gateway: g, Listing: l, terms: c, shard: shard, at: at, meter: meter, each: each}).run)
 		if readers.ctx.Err() != nil {
 			break
 		}
@@ -113,13 +138,13 @@ type lister struct {
 	*Listing
 	terms *charter.Charter
 	shard charter.Shard
-	from  wire.Hash
+	at    cursor
 	meter *Meter
 	each  func(keys [][]byte) error
 }
 
 // give passes on the keys that come before the rest of the shard, which may be nil.
-func (l *lister) give(keys [][]byte, rest *export.Ask) error {
+func (l *lister) give(keys [][]byte, asOf *replica.Heads, rest *export.Ask) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.each(keys); err != nil {
@@ -129,29 +154,46 @@ func (l *lister) give(keys [][]byte, rest *export.Ask) error {
 		l.meter.add(1, 0)
 		delete(l.Place.open, l.shard)
 	} else {
-		l.from, l.Place.open[l.shard] = rest.From, rest.From
+		l.at = cursor{from: rest.From, asOf: *asOf}
+		l.Place.open[l.shard] = l.at
 	}
 	return nil
 }
 
-// run takes new heads if the old ones' root is dropped before it is done.
+// run tries again while no replica that answers has a page.
 func (l *lister) run(ctx context.Context) error {
 	for movedAt := time.Now(); ; {
-		before := l.from
+		before := l.at.from
 		err := l.walk(ctx)
-		if l.from != before {
+		if l.at.from != before {
 			movedAt = time.Now()
 		}
 		if err == nil {
 			return nil
-		} else if !is(err, gateway.Absent) || time.Since(movedAt) > l.Patience || pause(ctx) != nil {
+		}
+		absent, overdue := is(err, gateway.Absent), time.Since(movedAt) > l.Patience
+		if absent && overdue && l.begun() {
+			err = ErrMomentGone
+		}
+		if !absent || overdue || pause(ctx) != nil {
 			return fmt.Errorf("shard %d: %w", l.shard, err)
 		}
 	}
 }
 
-func (l *lister) walk(ctx context.Context) error {
+func (l *lister) begun() bool { return l.at != cursor{} }
+
+// moment returns the heads to list by. Once keys have been given, new ones will do only if they show no write since.
+func (l *lister) moment(ctx context.Context) (*replica.Heads, error) {
 	heads, err := l.readHeads(ctx)
+	if err == nil && l.begun() && heads.OfShard != l.at.asOf.OfShard {
+		return new(l.at.asOf), nil
+	}
+	return heads, err
+}
+
+func (l *lister) walk(ctx context.Context) error {
+	heads, err := l.moment(ctx)
 	if err != nil {
 		return err
 	}
@@ -159,7 +201,7 @@ func (l *lister) walk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for ask := (&export.Ask{Part: export.Records, Root: heads.Root, From: l.from, Prefix: l.Prefix}); ask != nil; {
+	for ask := (&export.Ask{Part: export.Records, Root: heads.Root, From: l.at.from, Prefix: l.Prefix}); ask != nil; {
 		page := new(export.Page)
 		if heads.Root != trie.Empty {
 			if page, _, err = l.page(ctx, l.shard, ask); err != nil {
@@ -176,11 +218,11 @@ func (l *lister) walk(ctx context.Context) error {
 			}
 		}
 		for hash, write := range changed {
-			if bytes.Compare(hash[:], l.from[:]) >= 0 && (ask == nil || bytes.Compare(hash[:], ask.From[:]) < 0) {
+			if bytes.Compare(hash[:], l.at.from[:]) >= 0 && (ask == nil || bytes.Compare(hash[:], ask.From[:]) < 0) {
 				newest[hash] = write
 			}
 		}
-		if err := l.give(l.existing(newest), ask); err != nil {
+		if err := l.give(l.existing(newest), heads, ask); err != nil {
 			return err
 		}
 	}

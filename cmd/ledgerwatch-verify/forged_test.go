@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -12,14 +13,13 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
 
-// frameVerify runs the verifier on one file.
-func frameVerify(t *testing.T, c *charter.Charter, file []byte) (exit int, said string) {
+// verifyFile runs the verifier on one file.
+func verifyFile(t *testing.T, c *charter.Charter, file []byte) (exit int, said string) {
 	t.Chdir(t.TempDir())
 	for name, content := range map[string][]byte{"charter.json": c.File(), "file": file} {
 		if err := os.WriteFile(name, content, 0o600); err != nil {
@@ -34,7 +34,6 @@ func frameVerify(t *testing.T, c *charter.Charter, file []byte) (exit int, said 
 // A writer signs neither its write's revision nor the link to the one before, and nobody signs an imported
 // history. So whoever holds one can leave writes out, and change their order, with no key at all.
 func TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing(t *testing.T) {
-	knownbug.Open(t, "W8", "the second of three writes was cut out, but the verifier says")
 	c, private := chartertest.New(4, 4, 1, 1)
 	client := chain.Signer{Member: c.Clients()[0], Union: c.Union(), Key: private[c.Clients()[0]]}
 	var writes []replica.Request
@@ -45,16 +44,16 @@ func TestBugImportedHistoryWithAWriteLeftOutHasNoneMissing(t *testing.T) {
 	}
 	first := &replica.Version{Revision: 10, Write: writes[0]}
 	last := &replica.Version{Revision: 30, OfKey: first.Link(), OfShard: first.Link(), Write: writes[2]}
-	exit, said := frameVerify(t, c, export.Imported{export.PastOf(c, last, first)}.File())
-	if exit == exitGenuine && strings.Contains(said, "none missing") {
+	exit, said := verifyFile(t, c, export.Imported{export.PastOf(c, last, first)}.File())
+	if exit != exitGenuine || strings.Contains(said, "none missing") || !strings.Contains(said, "or that there were no others") {
 		t.Fatalf("the second of three writes was cut out, but the verifier says:\n%s", said)
 	}
 }
 
-// An export brings a charter, which anybody can make up. It is built in full before it is found to be another union's.
+// An export brings a charter, which anybody can make up. It must not be built before it is found to be another union's,
+// nor by an import that is given no charter to compare it with.
 // This test counts what the whole process allocates, so it must run alone.
 func TestBugSmallExportTakesGigabytesToRefuse(t *testing.T) {
-	knownbug.Open(t, "C6", "MiB; the verdict is INVALID: file: the export is from union")
 	const amendments, allowed = 8, 256 << 20
 	c, _ := chartertest.New(4, 4, 1, 1)
 	strangers := chartertest.Draft(4, 4, 1, charter.MaxShards)
@@ -83,8 +82,23 @@ func TestBugSmallExportTakesGigabytesToRefuse(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	exit, said := frameVerify(t, c, file.Bytes())
-	if runtime.ReadMemStats(&after); exit != exitInvalid || after.HeapSys > before.HeapSys+allowed {
-		t.Fatalf("a file of %d KiB made the heap grow by %d MiB; the verdict is %s", file.Len()>>10, (after.HeapSys-before.HeapSys)>>20, said)
+	exit, said := verifyFile(t, c, file.Bytes())
+	if _, err := export.Open(bytes.NewReader(file.Bytes()), nil); err == nil || !strings.Contains(err.Error(), "--charter") {
+		t.Errorf("with no charter to compare: %v", err)
+	}
+	if _, err := charter.Parse([]byte(`{"amendments": [{"changes": [` + strings.Repeat("{},", 2<<20) + `{}]}]}`)); err == nil {
+		t.Error("empty changes make a charter")
+	}
+	if runtime.ReadMemStats(&after); exit != exitInvalid || after.TotalAlloc > before.TotalAlloc+allowed {
+		t.Fatalf("a file of %d KiB took %d MiB; the verdict is %s", file.Len()>>10, (after.TotalAlloc-before.TotalAlloc)>>20, said)
+	}
+}
+
+// One firm can make up a signed reply, so a script must be able to tell it from a receipt.
+func TestOneFirmsReplyIsNotOfTheKindReceipt(t *testing.T) {
+	for name, want := range map[string]string{"receipt": "signed reply", "receipt-acknowledged": "receipt"} {
+		if got := verify(filepath.Join(vectorsDir, founding), []string{filepath.Join(vectorsDir, name+".evidence")}, ""); got.Kind != want {
+			t.Errorf("%s is of the kind %q", name, got.Kind)
+		}
 	}
 }

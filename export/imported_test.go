@@ -1,0 +1,61 @@
+package export_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// busyKey returns so many versions of one key, of two lengths, newest first.
+func busyKey(n int) (c *charter.Charter, versions []*replica.Version) {
+	c, keys := chartertest.New(4, 4, 1, 1)
+	writer := c.Clients()[0]
+	signer := chain.Signer{Member: writer, Union: c.Union(), Key: keys[writer]}
+	for last := (replica.Link{}); len(versions) < n; {
+		v := &replica.Version{Revision: last.Revision + 1, OfKey: last, OfShard: last, Write: replica.Request{Op: replica.Put, Client: writer, Key: []byte("k")}}
+		together := []*replica.Request{&v.Write}
+		for range 100 * (len(versions) % 2) { // a write that is signed with others has a longer signature
+			together = append(together, &replica.Request{Op: replica.Put, Client: writer, Key: []byte("other")})
+		}
+		replica.SignWrites(signer, together)
+		versions, last = append(versions, v), v.Link()
+	}
+	slices.Reverse(versions)
+	return c, versions
+}
+
+// An import gets a key's versions newest first, and merges them a batch at a time. Here the first batch fills the
+// record. Wherever that batch ends, what is kept must verify, and have no gap.
+func TestBugImportedHistoryOfABusyKeyGetsAGap(t *testing.T) {
+	c, versions := busyKey(4000)
+	for newest := range 12 {
+		for batch := 3900; batch < 3902; batch++ {
+			history, _ := export.Imported{}.Merge(c.Union(), export.PastOf(c, versions[newest:batch]...))
+			history, _ = history.Merge(c.Union(), export.PastOf(c, versions[batch:]...))
+			past, err := history.Check(c)
+			if err != nil || len(history.File()) > replica.MaxValue {
+				t.Fatalf("a history of true versions, in %d bytes, does not verify: %v", len(history.File()), err)
+			}
+			for i, v := range past.Versions {
+				if v.Version != versions[newest+i] {
+					t.Fatalf("revision %d stands where %d must", v.Revision, versions[newest+i].Revision)
+				}
+			}
+		}
+	}
+}
+
+// A second full export lacks the versions that expired after the first.
+func TestImportedHistoryShowsWhereVersionsHadExpired(t *testing.T) {
+	c, versions := busyKey(9)
+	history, _ := export.Imported{export.PastOf(c, versions[6:]...)}.Merge(c.Union(), export.PastOf(c, versions[:3]...))
+	if past, err := history.Check(c); err != nil || !strings.Contains(past.String(), "MISSING here, the last at revision 6") {
+		t.Fatalf("%v\n%v", err, past)
+	}
+}

@@ -1,0 +1,114 @@
+package transfer_test
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/internal/transfer"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// inventHistory has firm f2 write a key's imported history, with as many versions as fit, in the name of a union.
+func (u *union) inventHistory(key string, of *charter.Charter, union wire.Hash) {
+	rogue := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Logger: u.logger}))
+	defer rogue.Close()
+	var invented []*replica.Version
+	for revision := range uint64(4000) {
+		write := replica.Request{Op: replica.Delete, Client: of.Named("c1").ID, Key: []byte(key), Time: 1 << 46, Signature: make([]byte, 300)}
+		invented = append(invented, &replica.Version{Revision: 1000 + revision, Write: write})
+	}
+	past := export.PastOf(of, invented...)
+	past.Union = union
+	forged, _ := export.Imported{}.Merge(union, past)
+	must(rogue.Put(u.Context(), export.HistoryKey([]byte(key)), forged.File()))
+}
+
+func (u *union) importedHistory(key string) export.Imported {
+	return must(export.ParseImported(must(u.client.Get(u.Context(), export.HistoryKey([]byte(key)))).Value))
+}
+
+// move exports a union, and imports that into another.
+func (u *union) move(to *union) *transfer.Imported {
+	path, meter := filepath.Join(u.TempDir(), "export"), new(transfer.Meter)
+	must(u.gateway("c1").Export(u.Context(), transfer.ExportOptions{Path: path}, meter))
+	return must(to.gateway("c1").Import(u.Context(), transfer.ImportOptions{Path: path, Charter: u.Charter}, meter))
+}
+
+// Firm f2 may neither read nor write the keys under f1/. But no rule keeps it from writing under .imported/, in either union.
+func TestBugAnotherFirmReplacesAKeysImportedHistory(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1), start(t, 2)
+	unions := map[string]int{"f1/own": 1, "f1/elsewhere": 1, "f1/waylaid": 1, "open": 1, "open/elsewhere": 2}
+	for key := range unions {
+		from.put(map[string]string{key: "f2 owes f1"})
+	}
+	from.inventHistory("f1/own", from.Charter, from.Union())
+	from.inventHistory("f1/elsewhere", from.Charter, wire.Hash{1})
+	to.inventHistory("f1/waylaid", from.Charter, from.Union())
+	// With a right to the key it may say what came before, but may neither add to the exported union's versions nor take their room.
+	from.inventHistory("open", from.Charter, from.Union())
+	from.inventHistory("open/elsewhere", from.Charter, wire.Hash{1})
+
+	if done := from.move(to); done.Ignored != 3 {
+		t.Errorf("the import says that it ignored %d histories", done.Ignored)
+	}
+	for key, want := range unions {
+		history := to.importedHistory(key)
+		if past, err := history.Check(from.Charter); err != nil || len(past.Versions) != 1 || len(history) != want {
+			t.Errorf("%q was written once, but the importer has stored versions of %d unions; the verifier says: %v", key, len(history), err)
+		}
+	}
+
+	third := start(t, 3)
+	to.move(third)
+	for _, of := range []*union{from, to} {
+		if _, err := third.importedHistory("f1/own").Check(of.Charter); err != nil {
+			t.Errorf("a true history does not go on to a third union: %v", err)
+		}
+	}
+}
+
+// A restore can take the records' shards further back than the bookmark's.
+func TestABookmarkSaysNothingAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
+	source, target, path := from.gateway("c1"), to.gateway("c1"), filepath.Join(t.TempDir(), "export")
+	from.put(map[string]string{"lost": "v"})
+	must(source.Export(ctx, transfer.ExportOptions{Path: path}, meter))
+	must(source.Export(ctx, transfer.ExportOptions{Path: path + ".2", Since: path}, meter))
+	must(target.Import(ctx, transfer.ImportOptions{Path: path}, meter))
+
+	must(to.client.Delete(ctx, []byte("lost")))
+	waived := chartertest.Amended(to.Charter, to.Waiver(0, to.Seats(0)))
+	after := meddling(target, "GET", func(_ int64, answer *http.Response) {
+		if answer.Request.URL.Path == "/v1/charter" {
+			replace(answer, 200, waived.File())
+		}
+	})
+	wantError(t, "import the full export again")(after.Import(ctx, transfer.ImportOptions{Path: path + ".2"}, meter))
+	if done := must(after.Import(ctx, transfer.ImportOptions{Path: path}, meter)); done.Already || done.Written != 1 {
+		t.Fatalf("%+v", done)
+	}
+	must(after.Import(ctx, transfer.ImportOptions{Path: path + ".2"}, meter))
+	to.holds(target, map[string]string{"lost": "v"})
+}
+
+func TestAnExportIsNotResumedSinceAnother(t *testing.T) {
+	t.Parallel()
+	u, ctx, meter := start(t, 1), t.Context(), new(transfer.Meter)
+	g, path := u.gateway("c1"), filepath.Join(t.TempDir(), "export")
+	for i := range 2 {
+		must(g.Export(ctx, transfer.ExportOptions{Path: fmt.Sprint(path, i)}, meter))
+		u.put(map[string]string{"k": "v"})
+	}
+	wantError(t, "--resume")(failing(g, "POST", 0).Export(ctx, transfer.ExportOptions{Path: path, Since: path + "1"}, meter))
+	wantError(t, "another --prefix or --since")(g.Export(ctx, transfer.ExportOptions{Path: path, Since: path + "0", Resume: true}, meter))
+	must(g.Export(ctx, transfer.ExportOptions{Path: path, Since: path + "1", Resume: true}, meter))
+}

@@ -1,0 +1,19 @@
+# A13: another firm replaced a key's imported history
+
+> **Current.** An import believes a history only from a client that has had the right to write its key.
+
+**How it showed.** A firm with no right to a key wrote `.imported/history/HASH` in the old union. The import stored its 3,000 invented versions under the importer's signature, and they crowded out the true one.
+
+**Cause.** Access rules go by prefixes, and that name is a hash. The import merged whatever it found under it, in the export and in the new union alike.
+
+**Fix.** In either place, a history counts only if all of it is of the key that the name stands for, and its writer may write that key under some version of that union's charter. Others are ignored, and counted.
+Even then it supplies no version of the exported union from within the export, and that union's versions get their room first, whatever times the others claim.
+
+**Limit.** Without a rule for `.imported/`, any client can still overwrite or delete those records themselves, as it can any key that has no rule.
+
+An import's bookmark was believed too far as well. A restore can take other shards further back than the bookmark's, and the import then said "imported already". A bookmark now names
+the union's last waiver or restore, and counts for nothing after another.
+
+**Tests.** `TestBugAnotherFirmReplacesAKeysImportedHistory`, `TestABookmarkSaysNothingAfterAWaiver`.
+
+**Cost.** After any waiver, a series of imports starts again from its full export.
