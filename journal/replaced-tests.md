@@ -112,3 +112,7 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 | The simulator's list of undone writes | Each is listed | Not if any honest holder was evicted, though only the one that had them matters |
 | The simulator's time for a move | The arbiter's approval comes, or the firms step in | A former arbiter that is silent also lets them step in, however long ago it was replaced |
 | Two tests of catching up | One segment after a power cut, and two while awaiting a snapshot | Three are fetched in each. The first test is now gentler, and the second bounds only repeats |
+
+## Kept receipts
+
+`TestReceiptsAreFoundAcrossDaysUntilTheyExpire` let one receipt with a late time expire the others, which was [L10](bug-l10-receipts-and-the-clock.md). It now lets the same days pass in service, and demands the same lists.

@@ -6,7 +6,7 @@
 //
 // The day comes first so that a day's rows expire with one deletion, and so that today's are never
 // merged with older ones. A search therefore looks once in each day that is kept. The time is in
-// the key too, since after a restore a revision may be written again.
+// the key too, since after a restore a revision may be written again. One more row says when each day expires (expiry.go).
 package archive
 
 import (
@@ -16,10 +16,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,15 +37,14 @@ const (
 
 // An Archive is a [gateway.Archive].
 type Archive struct {
-	keepFor time.Duration
-	today   atomic.Uint32 // as of the last expiry
+	expiry expiry
 
 	mu sync.RWMutex // a search may outlive the gateway's patience
 	db *pebble.DB   // nil once closed
 }
 
 // Open opens the archive in a directory, and makes one if there is none.
-// A receipt is deleted within a day after it has been kept for that long, while others are added.
+// A receipt is deleted within a day after it has been kept for that long, while others are added. Time for which the archive is closed does not count.
 func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, error) {
 	options := &pebble.Options{Logger: pebbleLog{logger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 32 << 20}
 	// Keys come in random order, so a row is merged many times. This leaves the receipt itself where it is.
@@ -60,7 +59,12 @@ func Open(dir string, keepFor time.Duration, logger *slog.Logger) (*Archive, err
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the receipts in %s: %w", dir, err)
 	}
-	return &Archive{db: db, keepFor: keepFor}, nil
+	opened := time.Now()
+	a := &Archive{db: db, expiry: expiry{keepFor: keepFor, uptime: func() time.Duration { return time.Since(opened) }, ends: map[uint32]time.Duration{}}}
+	if err := a.expiry.load(db); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot read the receipts in %s: %w", dir, err), db.Close())
+	}
+	return a, nil
 }
 
 // Close closes the archive.
@@ -69,10 +73,14 @@ func (a *Archive) Close() error {
 	defer a.mu.Unlock()
 	db := a.db
 	a.db = nil
-	return db.Close()
+	a.expiry.mu.Lock()
+	defer a.expiry.mu.Unlock()
+	return errors.Join(db.Set(expiryKey, a.expiry.encode(), pebble.Sync), db.Close())
 }
 
-func dayOf(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / int64(day/time.Second)) }
+func dayOf(t time.Time) uint32 {
+	return uint32(min(max(t.Unix(), 0)/int64(day/time.Second), math.MaxUint32-1))
+}
 
 func dayKey(day uint32) []byte { return binary.BigEndian.AppendUint32(nil, day) }
 
@@ -82,13 +90,13 @@ func rowKey(day uint32, key wire.Hash, revision uint64) []byte {
 
 // Add stores entries, and syncs them.
 func (a *Archive) Add(entries []gateway.KeptReceipt) error {
+	a.expiry.mu.Lock()
+	defer a.expiry.mu.Unlock()
 	batch := a.db.NewBatch()
 	defer batch.Close()
 	var value []byte
 	for _, e := range entries {
-		if today := dayOf(e.Time); a.today.Swap(today) != today {
-			_ = batch.DeleteRange(dayKey(0), dayKey(dayOf(e.Time.Add(-a.keepFor))), nil)
-		}
+		a.expiry.touch(batch, dayOf(e.Time))
 		op := replica.Put
 		if e.Op != op.String() {
 			op = replica.Delete
@@ -109,7 +117,7 @@ func (a *Archive) Find(key []byte, before uint64, limit int) (found []gateway.Ke
 	} else if before == 0 {
 		return nil, nil
 	}
-	rows, err := a.db.NewIter(nil)
+	rows, err := a.db.NewIter(&pebble.IterOptions{UpperBound: expiryKey})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +153,7 @@ func (a *Archive) Since(t time.Time, from []byte, limit int) (found []gateway.Ke
 	if a.db == nil {
 		return nil, nil, errClosed
 	}
-	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: dayKey(dayOf(t))})
+	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: dayKey(dayOf(t)), UpperBound: expiryKey})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -19,15 +20,18 @@ func TestReceiptsAreFoundAcrossDaysUntilTheyExpire(t *testing.T) {
 	defer a.Close()
 	receipt := func(revision uint64) []byte { return bytes.Repeat([]byte{byte(revision)}, 900) }
 	noon := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
-	var entries []gateway.KeptReceipt
+	var uptime time.Duration
+	a.expiry.uptime = func() time.Duration { return uptime }
 	for i, days := range []int{0, 0, 3, 3, 1} { // the clock went back
+		var entries []gateway.KeptReceipt
 		revision := uint64(i + 1)
+		uptime = max(uptime, time.Duration(days)*day)
 		for _, key := range []string{"j", "k", "l"} {
 			entries = append(entries, gateway.KeptReceipt{Key: []byte(key), Revision: revision, Time: noon.AddDate(0, 0, days), Receipt: receipt(revision)})
 		}
-	}
-	if err := a.Add(entries); err != nil || a.db.Flush() != nil {
-		t.Fatal(err)
+		if err := a.Add(entries); err != nil || a.db.Flush() != nil {
+			t.Fatal(err)
+		}
 	}
 	want := func(key string, before uint64, limit int, want string) {
 		t.Helper()
@@ -46,8 +50,52 @@ func TestReceiptsAreFoundAcrossDaysUntilTheyExpire(t *testing.T) {
 	want("k", 5, 3, "[4 3 2]")
 	want("k", 0, 3, "[]")
 	want("m", math.MaxUint64, 10, "[]")
+	uptime = 6 * day
 	if err := a.Add([]gateway.KeptReceipt{{Key: []byte("m"), Revision: 6, Time: noon.Add(6 * day)}}); err != nil {
 		t.Fatal(err)
 	}
 	want("k", math.MaxUint64, 10, "[5 4 3]")
+}
+
+// Clocks need not agree, and a gateway keeps the receipt of every write for as long as it was told to.
+func TestBugOneWrongReadingOfTheClockDeletesKeptReceipts(t *testing.T) {
+	noon := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	for name, clock := range map[string][3]time.Time{
+		"it is a year ahead for one write": {noon, noon.AddDate(1, 0, 0), noon.Add(time.Minute)},
+		"it is set only after a start":     {time.Unix(60, 0), noon, noon.Add(time.Minute)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, err := Open(t.TempDir(), 30*day, slog.Default())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer a.Close()
+			for i, at := range clock {
+				if err := a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(i + 1), Op: "put", Time: at, Receipt: []byte("receipt")}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			found, err := a.Find([]byte("k"), math.MaxUint64, 10)
+			if err != nil || len(found) != len(clock) {
+				t.Fatalf("of %d receipts that were added within a minute, to be kept for 30 days, %d are left (%v)", len(clock), len(found), err)
+			}
+		})
+	}
+}
+
+// The clock runs backwards, so only the time for which the archive was open can tell.
+func TestReceiptsAgeAcrossRestarts(t *testing.T) {
+	dir, noon := t.TempDir(), time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	for run, want := range []int{1, 2, 3, 3} {
+		a, err := Open(dir, 5*day, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.expiry.uptime = func() time.Duration { return 2 * day }
+		err = a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(run + 1), Time: noon.AddDate(0, 0, -run)}})
+		found, _, searchErr := a.Since(time.Time{}, nil, 10)
+		if err := errors.Join(err, searchErr, a.Close()); err != nil || len(found) != want {
+			t.Fatalf("run %d has %d receipts, and should have %d (%v)", run, len(found), want, err)
+		}
+	}
 }
