@@ -59,7 +59,7 @@ type Client struct {
 	spare     []started
 	ticker    *time.Ticker // stopped while the client batches
 	tickedAt  time.Duration
-	missed    int // receipts given up, as far as Confirm has said
+	doubts    doubts
 	waiters   []func() (done bool)
 }
 
@@ -124,6 +124,7 @@ func Open(cfg Config) (*Client, error) {
 
 // recoverReceipts has the session take over those that earlier runs left unconfirmed.
 func (c *Client) recoverReceipts() error {
+	c.doubts = readDoubts(c.dir)
 	labels, err := shelf{c.dir}.labels()
 	for _, label := range labels {
 		c.session.RecoverBundle(label)
@@ -158,5 +159,5 @@ func (c *Client) Close() error {
 	}
 	close(c.stop)
 	<-c.stopped
-	return errors.Join(c.loop.Close(), c.dir.close())
+	return errors.Join(c.closeDoubts(), c.loop.Close(), c.dir.close())
 }

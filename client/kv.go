@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -98,56 +97,6 @@ func (c *Client) CompareAndSwap(ctx context.Context, key []byte, revision uint64
 // Create writes a key if it is absent.
 func (c *Client) Create(ctx context.Context, key, value []byte) (*Result, error) {
 	return c.CompareAndSwap(ctx, key, 0, value)
-}
-
-// ErrUnconfirmed says that some reply will never be confirmed: its server was
-// exposed or has lost its disk, which [Client.Evidence] shows, or it was given up as too old.
-var ErrUnconfirmed = errors.New("some replies could not be confirmed by their witnesses: check for evidence, and do not rely on them")
-
-// Confirm waits until every receipt so far has been confirmed by its shard's other replicas, but for any
-// that is proven guilty. Each has then committed it too. That takes two or three seconds. It returns ErrUnconfirmed if any was
-// given up instead, since the last call that said so.
-func (c *Client) Confirm(ctx context.Context) error {
-	var began time.Duration
-	var verdict error
-	var missed int
-	err := c.await(ctx, func() { began, missed = c.loop.Now(), c.missed }, func() bool {
-		if c.session.Awaits(began) {
-			return false
-		}
-		if c.missed = c.session.Missed(); c.missed > missed {
-			verdict = ErrUnconfirmed
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return verdict
-}
-
-// ConfirmResults is [Client.Confirm] for some of this client's results alone, so trouble
-// in another shard neither delays nor fails it.
-func (c *Client) ConfirmResults(ctx context.Context, results ...*Result) error {
-	var verdict error
-	err := c.await(ctx, func() {}, func() bool {
-		for _, r := range results {
-			c.session.Follow(r)
-		}
-		for _, r := range results {
-			waits, confirmed := c.session.Confirmation(r)
-			if waits {
-				return false
-			} else if !confirmed {
-				verdict = ErrUnconfirmed
-			}
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return verdict
 }
 
 type started struct {

@@ -36,6 +36,7 @@ func (c *Client) run() {
 func (c *Client) tick() {
 	c.tickedAt = c.loop.Now()
 	c.session.Tick()
+	c.noteDoubts()
 	c.checkWaiters()
 	c.dir.tick()
 }

@@ -237,7 +237,6 @@ func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
 
 // Two parts of a program share a client, as its documents say. Each writes, and calls Confirm before it acts.
 func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
-	knownbug.Open(t, "L16", "the second part's write is undone, and its Confirm succeeds; the first")
 	t.Parallel()
 	u := startForkable(t)
 	shared := u.client(t, "c2")
@@ -256,7 +255,6 @@ func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
 
 // A program writes, and is restarted before it has called Confirm. Its directory has kept the receipt, and Confirm waits for that.
 func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
-	knownbug.Open(t, "L16", "receipts were given up, but Confirm succeeds")
 	t.Parallel()
 	u := startForkable(t)
 	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
@@ -272,5 +270,27 @@ func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
 	defer cancel()
 	if err := later.Confirm(ctx); err == nil && value != "v" {
 		t.Fatalf("the write is undone and %d receipts were given up, but Confirm succeeds", later.Status().GivenUpEarlier)
+	}
+}
+
+// The receipt is given up, and so leaves the directory, in a run that never calls Confirm.
+func TestConfirmTellsOfWhatAnEarlierRunGaveUp(t *testing.T) {
+	t.Parallel()
+	u := startForkable(t)
+	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
+	first := must(client.Open(cfg))
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	must(first.Put(t.Context(), []byte("k"), []byte("v")))
+	u.end(t, "k")
+	eventually(t, "the receipt is given up", func() bool { s := first.Status(); return s.GivenUp > 0 && s.Receipts == 0 })
+	must(0, first.Close())
+
+	for _, want := range []error{client.ErrUnconfirmed, nil} {
+		next := must(client.Open(cfg))
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		err := errors.Join(next.Confirm(ctx), next.Close())
+		if cancel(); !errors.Is(err, want) {
+			t.Fatalf("Confirm returns %v, and should return %v", err, want)
+		}
 	}
 }
