@@ -20,7 +20,6 @@ import (
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -205,36 +204,6 @@ func (u *forkedUnion) end(t *testing.T, key string) (value string) {
 	return value
 }
 
-// The Txn's write conflicts on one branch and applies on the other, and the read after it gets no answer.
-// Its caller has asked for confirmation, which is there so that no fork can mislead it.
-func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
-	knownbug.Open(t, "W5", "but the caller was told: rpc error: code = Unavailable desc = refused,")
-	t.Parallel()
-	u := startForkable(t)
-	cfg := u.config(t, "c1")
-	cfg.Timeout = 2 * time.Second
-	d := door{t, open(t, cfg)}
-	c := dial(t, d.Gateway, nil)
-	eventually(t, "the gateway serves", func() bool { return d.status().Serving == 1 && d.send("PUT", "/v1/kv/k", nil).code == 200 })
-	revision := must(c.Get(t.Context(), "k")).Kvs[0].ModRevision
-
-	written := false
-	u.fork(t, func(f *frame.Requests) [2]bool {
-		isWrite := f.Calls[0].Request.Op == replica.Put
-		heard := isWrite || !written
-		written = written || isWrite
-		return [2]bool{heard, heard}
-	})
-	must(u.client(t, "c2").Put(t.Context(), []byte("k"), []byte("a rival's")))
-	_, err := c.Txn(asking(t.Context(), gateway.ConfirmMetadata)).If(atRevision("k", revision)).Then(etcd.OpPut("k", "the Txn's")).Else(etcd.OpGet("k")).Commit()
-	if err == nil {
-		t.Fatal("a Txn was answered as confirmed, though the leader had forked")
-	}
-	if value := u.end(t, "k"); value == "the Txn's" && strings.Contains(err.Error(), "no effect") {
-		t.Fatalf("the key holds %q, but the caller was told: %v", value, err)
-	}
-}
-
 // Two parts of a program share a client, as its documents say. Each writes, and calls Confirm before it acts.
 func TestBugConfirmPassesAnUndoneWriteOnASharedClient(t *testing.T) {
 	t.Parallel()
@@ -292,5 +261,39 @@ func TestConfirmTellsOfWhatAnEarlierRunGaveUp(t *testing.T) {
 		if cancel(); !errors.Is(err, want) {
 			t.Fatalf("Confirm returns %v, and should return %v", err, want)
 		}
+	}
+}
+
+// The Txn's write conflicts on one branch and applies on the other, and the read after it gets no answer.
+func TestBugTxnIsCalledRefusedThoughItsWriteApplied(t *testing.T) {
+	t.Parallel()
+	t.Run("with confirmation", func(t *testing.T) { forkATxn(asking(t.Context(), gateway.ConfirmMetadata), t) })
+	t.Run("without", func(t *testing.T) { forkATxn(t.Context(), t) })
+}
+
+func forkATxn(ctx context.Context, t *testing.T) {
+	t.Parallel()
+	u := startForkable(t)
+	cfg := u.config(t, "c1")
+	cfg.Timeout = 2 * time.Second
+	d := door{t, open(t, cfg)}
+	c := dial(t, d.Gateway, nil)
+	eventually(t, "the gateway serves", func() bool { return d.status().Serving == 1 && d.send("PUT", "/v1/kv/k", nil).code == 200 })
+	revision := must(c.Get(t.Context(), "k")).Kvs[0].ModRevision
+
+	written := false
+	u.fork(t, func(f *frame.Requests) [2]bool {
+		isWrite := f.Calls[0].Request.Op == replica.Put
+		heard := isWrite || !written
+		written = written || isWrite
+		return [2]bool{heard, heard}
+	})
+	must(u.client(t, "c2").Put(t.Context(), []byte("k"), []byte("a rival's")))
+	_, err := c.Txn(ctx).If(atRevision("k", revision)).Then(etcd.OpPut("k", "the Txn's")).Else(etcd.OpGet("k")).Commit()
+	if err == nil {
+		t.Fatal("a Txn was answered, though the leader had forked and ignored its read")
+	}
+	if value := u.end(t, "k"); value == "the Txn's" && strings.Contains(err.Error(), "no effect") {
+		t.Fatalf("the key holds %q, but the caller was told: %v", value, err)
 	}
 }

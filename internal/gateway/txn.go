@@ -88,6 +88,8 @@ func (t *txn) swap(revision uint64) {
 	})
 }
 
+var errContended = &Problem{Unknown, "outcome unknown: other writers kept changing the key between reading and writing it, until the time was up; read the key before you send it again"}
+
 func conditional(write client.Op, revision uint64) client.Op {
 	write.If, write.Expect = true, revision
 	return write
@@ -116,7 +118,7 @@ func (t *txn) decide(got *client.Result) {
 			return
 		}
 		t.leave()
-		t.fail(&Problem{Refused, fmt.Sprintf("refused, with no effect (other writers changed the key %d times between reading and writing it); it is safe to send again", len(t.lost))})
+		t.fail(errContended)
 	})
 }
 
@@ -130,6 +132,19 @@ func (t *txn) perform(op client.Op, then func(*client.Result)) {
 			then(result)
 		}
 	})
+}
+
+// fail is the call's, but for a Txn whose writes have conflicted. Those have left the gateway, and a leader that
+// forks can apply them all the same. So whatever stops the Txn after that, it is not said to have had no effect.
+func (t *txn) fail(problem *Problem) {
+	if len(t.lost) > 0 && problem.Outcome != Unknown {
+		why := "it could not be finished in time"
+		if problem.Outcome == Denied {
+			why = "the access rules do not let this gateway finish it"
+		}
+		problem = &Problem{Unknown, fmt.Sprintf("outcome unknown: the Txn's write met a conflict (%d in all), and then %s; read the key before you send it again", len(t.lost), why)}
+	}
+	t.rpc.fail(problem)
 }
 
 func (t *txn) leave() {
