@@ -151,3 +151,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart too.
 - [bug-w5-txn-called-refused.md](bug-w5-txn-called-refused.md): a Txn that has sent a write is never said to have had no effect.
+- [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.

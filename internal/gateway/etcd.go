@@ -60,7 +60,7 @@ func (g *Gateway) etcdServer() *unary.Server {
 			health.Health_Check_FullMethodName:   method(g, (*rpc).health),
 		},
 		Streams: map[string]bool{pb.Watch_Watch_FullMethodName: true}, MetadataPrefix: "ledgerwatch-",
-		Unknown: unknownMethod, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams, MaxHeld: maxHeld,
+		Unknown: unknownMethod, InDoubt: inDoubt, Handshake: headerTimeout, MaxRequest: maxMessage, MaxCalls: maxStreams, MaxHeld: maxHeld,
 	}
 	if g.cfg.TLS != nil {
 		s.Credentials = credentials.NewTLS(g.cfg.TLS)
@@ -115,14 +115,21 @@ var codeOf = map[Outcome]codes.Code{
 }
 
 // fromNode reports whether the caller is npm's etcd3, or another user of Node's gRPC library.
-func (r *rpc) fromNode() bool { return strings.Contains(r.Agent, "grpc-node") }
+func fromNode(c *unary.Call) bool { return strings.Contains(c.Agent, "grpc-node") }
+
+// inDoubt returns the code for a call that may have had its effect. npm's etcd3 repeats any call on Unknown too, unless it is told not to.
+func inDoubt(c *unary.Call) codes.Code {
+	if fromNode(c) {
+		return codes.FailedPrecondition
+	}
+	return codeOf[Unknown]
+}
 
 // fail ends the call with a problem.
 func (r *rpc) fail(problem *Problem) {
 	code := codeOf[problem.Outcome]
-	// npm's etcd3 repeats any call on Unknown too, unless it is told not to.
-	if problem.Outcome == Unknown && r.fromNode() {
-		code = codes.FailedPrecondition
+	if problem.Outcome == Unknown {
+		code = inDoubt(r.Call)
 	}
 	r.End(nil, status.Error(code, problem.Reason))
 }

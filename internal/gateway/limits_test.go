@@ -99,7 +99,6 @@ func TestBugOneConnectionFillsAGatewaysMemory(t *testing.T) {
 
 // Node's etcd3 repeats any call that ends as Unknown, so a write that has applied must never get that code.
 func TestBugNodeIsInvitedToRepeatAWriteThatApplied(t *testing.T) {
-	knownbug.Open(t, "W11", "call was carried out, but too many replies are unread to keep this one")
 	_, g := serving(t, 1)
 	c, node, key := dial(t, g, nil), dialRaw(t, g), []byte("k")
 	must(c.Put(t.Context(), "k", strings.Repeat("x", replica.MaxValue-1024)))

@@ -57,8 +57,14 @@ func (c *Call) SetTrailer(name, value string) {
 	c.trailer = append(c.trailer, hpack.HeaderField{Name: name, Value: value, Sensitive: true})
 }
 
-// The code must not invite a retry, since the call has had its effect.
-var errUnread = status.Error(codes.Unknown, "the call was carried out, but too many replies are unread to keep this one: make fewer calls at once")
+// carriedOut returns the error for a call that has had its effect, and so must not be repeated.
+func (c *Call) carriedOut(but string) error {
+	code := codes.Unknown
+	if c.conn.InDoubt != nil {
+		code = c.conn.InDoubt(c)
+	}
+	return status.Error(code, "the call was carried out, but "+but)
+}
 
 // End answers with a reply that must not change afterwards, or a status error, or
 // the one and then the other. It never waits for the caller.
@@ -68,7 +74,7 @@ func (c *Call) End(reply proto.Message, err error) {
 	if c.Gone() {
 		reply = nil
 	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
-		reply, err = nil, errUnread
+		reply, err = nil, c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
 	}
 	c.Request, c.reply, c.err = nil, reply, err
 	conn.answered = append(conn.answered, c)

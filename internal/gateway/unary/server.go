@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 )
 
@@ -31,6 +32,9 @@ type Server struct {
 	MetadataPrefix string
 	// Unknown returns the status error for any other path.
 	Unknown func(path string) error
+	// InDoubt returns the code for a call that was carried out, but whose reply cannot be sent. The caller's
+	// library must not repeat a call on it. If it is nil the code is Unknown.
+	InDoubt func(*Call) codes.Code
 	// Credentials, if set, guard every connection.
 	Credentials credentials.TransportCredentials
 	// Handshake is how long a caller has to introduce itself.

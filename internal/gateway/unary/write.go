@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -84,7 +83,7 @@ func (c *conn) answer(call *Call) {
 	}
 	b, err := proto.MarshalOptions{}.MarshalAppend(append(c.encoded[:0], make([]byte, prefixSize)...), call.reply)
 	if err != nil {
-		c.fail(call, status.Errorf(codes.Internal, "the reply cannot be encoded: %v", err))
+		c.fail(call, call.carriedOut("its reply cannot be encoded: "+err.Error()))
 		return
 	}
 	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-prefixSize))
