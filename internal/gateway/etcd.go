@@ -26,7 +26,7 @@ const (
 	// gRPC library, which then tells the gateway the time that they had before they waited.
 	// So it is high enough for a flood to wait here, where it can be refused in time.
 	maxStreams = 1 << 14
-	// maxHeld is the bytes of unfinished requests and unread replies on one connection.
+	// maxHeld is the bytes of unfinished requests and unread replies on one connection, and again those that its waiting calls keep.
 	maxHeld = 512 * replica.MaxValue
 )
 
@@ -35,6 +35,7 @@ type rpc struct {
 	call
 	*unary.Call
 	wantsReceipt bool
+	reserved     int // bytes, for a value that it has read
 }
 
 // Metadata of a call. Each is asked for with the value "true".
@@ -145,6 +146,18 @@ func (r *rpc) perform(op client.Op, then func(*client.Result)) {
 	})
 }
 
+var errCrowded = &Problem{Refused, "refused, with no effect (the connection's calls that wait hold too many values); make fewer calls at once"}
+
+// mayKeep reports whether the connection has room for the call to wait with the result of a read, in place of any before.
+func (r *rpc) mayKeep(got *client.Result) bool {
+	more := max(0, len(got.Value)-r.reserved)
+	if !r.Reserve(more) {
+		return false
+	}
+	r.reserved += more
+	return true
+}
+
 // answer ends the call with a reply that rests on a basis.
 func (r *rpc) answer(reply proto.Message, on basis) {
 	if r.wantsReceipt {
@@ -174,7 +187,11 @@ func (r *rpc) get(q *pb.RangeRequest) error {
 	op, err := getOp(q)
 	if err == nil {
 		r.perform(op, func(result *client.Result) {
-			r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result})
+			if r.confirms && !r.mayKeep(result) {
+				r.fail(errCrowded)
+			} else {
+				r.answer(r.got(q, recordOf(q.Key, result), result.Index), basis{read: result})
+			}
 		})
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -29,7 +30,8 @@ import (
 // A rawCaller speaks gRPC by hand, as Node, and never takes the body of a reply.
 type rawCaller struct {
 	*http2.Framer
-	calls uint32
+	calls    uint32
+	metadata [][2]string // for every call
 }
 
 func dialRaw(t *testing.T, g *gateway.Gateway) *rawCaller {
@@ -53,7 +55,7 @@ func compressed(request proto.Message) []byte {
 func (c *rawCaller) start(method string, body []byte) (id uint32) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, f := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"grpc-encoding", "gzip"}, {"user-agent", "grpc-node-js/1.12"}} {
+	for _, f := range append([][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"grpc-encoding", "gzip"}, {"user-agent", "grpc-node-js/1.12"}}, c.metadata...) {
 		must(0, encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true}))
 	}
 	id, c.calls = 2*c.calls+1, c.calls+1
@@ -73,7 +75,6 @@ func (c *rawCaller) call(method string, request proto.Message) []hpack.HeaderFie
 
 // A connection may hold 512 MiB of requests and replies. While a shard is down, calls wait in the gateway until their time is up.
 func TestBugOneConnectionFillsAGatewaysMemory(t *testing.T) {
-	knownbug.Open(t, "C7", "MiB, and one connection may make")
 	const calls, most = 200, 1 << 30
 	cfg := newUnion(t, 1).config(t, "c1")
 	cfg.Timeout = 20 * time.Second
@@ -94,6 +95,27 @@ func TestBugOneConnectionFillsAGatewaysMemory(t *testing.T) {
 	c.call(pb.KV_Txn_FullMethodName, new(pb.TxnRequest)) // by now the gateway has taken in the others
 	if after := live(); after > before+most {
 		t.Fatalf("%d calls of %d bytes each hold %d MiB, and one connection may make 16,384", calls, len(body), (after-before)>>20)
+	}
+}
+
+// A read that waits for confirmation keeps its value, and while a replica is down it waits until its time is up.
+func TestWaitingReadsHoldOnlySoManyValues(t *testing.T) {
+	const calls = 520
+	u, g := serving(t, 1)
+	must(dial(t, g, nil).Put(t.Context(), "k", strings.Repeat("x", replica.MaxValue)))
+	u.stop[u.Seats(0)[2]]()
+	c := dialRaw(t, g)
+	c.metadata = [][2]string{{gateway.ConfirmMetadata, "true"}}
+	for range calls {
+		c.start(pb.KV_Range_FullMethodName, compressed(&pb.RangeRequest{Key: []byte("k")}))
+	}
+	for {
+		if f, ok := must(c.ReadFrame()).(*http2.MetaHeadersFrame); ok {
+			if answer := fmt.Sprint(f.Fields); !strings.Contains(answer, "hold too many values") {
+				t.Fatalf("%d reads of a mebibyte each were left to wait, and the first answer is %s", calls, answer)
+			}
+			return
+		}
 	}
 }
 

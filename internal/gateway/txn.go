@@ -101,6 +101,11 @@ func (t *txn) read() { t.perform(client.Op{Kind: client.Get, Key: t.key}, t.deci
 func (t *txn) decide(got *client.Result) {
 	succeeded := t.holds(recordOf(t.key, got))
 	b := t.branch(succeeded)
+	if waits := b.writes() || t.confirms; waits && !t.mayKeep(got) {
+		t.leave()
+		t.fail(errCrowded)
+		return
+	}
 	if !b.writes() {
 		t.respond(succeeded, basis{read: got})
 		return
@@ -138,7 +143,7 @@ func (t *txn) perform(op client.Op, then func(*client.Result)) {
 // forks can apply them all the same. So whatever stops the Txn after that, it is not said to have had no effect.
 func (t *txn) fail(problem *Problem) {
 	if len(t.lost) > 0 && problem.Outcome != Unknown {
-		why := "it could not be finished in time"
+		why := "the gateway lacked the time or the room to finish it"
 		if problem.Outcome == Denied {
 			why = "the access rules do not let this gateway finish it"
 		}

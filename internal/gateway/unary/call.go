@@ -33,6 +33,7 @@ type Call struct {
 	heardOut bool  // the caller has sent all that it will
 	window   int64 // bytes of the reply that the caller has room for
 	held     int   // bytes that count towards MaxHeld
+	reserved int   // and those that its handler keeps
 	reply    proto.Message
 	err      error
 	unsent   []byte // of the encoded reply
@@ -57,6 +58,19 @@ func (c *Call) SetTrailer(name, value string) {
 	c.trailer = append(c.trailer, hpack.HeaderField{Name: name, Value: value, Sensitive: true})
 }
 
+// Reserve counts bytes that the handler keeps until the call ends, and reports whether the
+// connection has room for them. Those of the request, as inflated, are counted already.
+func (c *Call) Reserve(bytes int) bool {
+	conn := c.conn
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if conn.reserved+bytes > conn.MaxHeld {
+		return false
+	}
+	conn.reserved, c.reserved = conn.reserved+bytes, c.reserved+bytes
+	return true
+}
+
 // carriedOut returns the error for a call that has had its effect, and so must not be repeated.
 func (c *Call) carriedOut(but string) error {
 	code := codes.Unknown
@@ -76,7 +90,8 @@ func (c *Call) End(reply proto.Message, err error) {
 	} else if size > frameSize && !conn.hold(c, size) { // MaxCalls bounds the small ones
 		reply, err = nil, c.carriedOut("too many replies are unread to keep this one: make fewer calls at once")
 	}
-	c.Request, c.reply, c.err = nil, reply, err
+	conn.reserved -= c.reserved
+	c.reply, c.err = reply, err
 	conn.answered = append(conn.answered, c)
 	first := len(conn.answered) == 1
 	conn.mu.Unlock()

@@ -42,6 +42,7 @@ type conn struct {
 	last     uint32           // the newest stream that was considered
 	handling int              // calls that handlers have had and the writer has not, though their callers may be gone
 	held     int              // the sum of the open calls' held
+	reserved int              // the sum of the reserved of the calls that have not ended, though their callers may be gone
 	draining bool             // no new stream is served
 	ended    bool             // nor any old one
 	writer

@@ -99,6 +99,7 @@ func (c *conn) read() error {
 
 // dispatch gives a call to its handler. The request still has its prefix.
 func (c *conn) dispatch(call *Call) {
+	defer func() { call.Request = nil }()
 	compressed := call.Request[0] != 0
 	if call.Request = call.Request[prefixSize:]; compressed {
 		var err error
@@ -106,6 +107,10 @@ func (c *conn) dispatch(call *Call) {
 			call.End(nil, err)
 			return
 		}
+	}
+	if !call.Reserve(len(call.Request)) {
+		call.End(nil, errCrowded)
+		return
 	}
 	call.handle(call)
 }

@@ -42,7 +42,7 @@ type Server struct {
 	// MaxRequest bounds a request's bytes, and MaxCalls those under way on a connection.
 	MaxRequest, MaxCalls int
 	// MaxHeld bounds a connection's bytes of unfinished requests and of large unsent replies.
-	// The call that would exceed it fails.
+	// The call that would exceed it fails. It bounds as many again for the calls that handlers have: see [Call.Reserve].
 	MaxHeld int
 }
 
