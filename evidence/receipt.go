@@ -90,7 +90,7 @@ func (k *Ack) Check(c *chain.Checker) (leader chain.Stream, results wire.Hash, e
 	}
 	roster, known := c.Charter().Numbered(follower.Shard, m.Roster)
 	if !known || !slices.Contains(roster.Seats[:], follower.Server) || roster.Seats[m.Seat] == follower.Server {
-		return leader, results, errors.New("the acknowledgement is not between two seats of a roster that the charter knows")
+		return leader, results, errors.New("the acknowledgement is not between two seats of a roster that the charter knows: if seats have moved, get the newest charter with `ledgerwatch charter fetch`")
 	}
 	return chain.StreamOf(roster.Seats[m.Seat], follower.Shard, m.To), m.Results, k.Authenticator.CheckSignature(c)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"strings"
 
@@ -161,7 +160,7 @@ func (r *rpc) mayKeep(got *client.Result) bool {
 // answer ends the call with a reply that rests on a basis.
 func (r *rpc) answer(reply proto.Message, on basis) {
 	if r.wantsReceipt {
-		r.SetTrailer(ReceiptMetadata, base64.StdEncoding.EncodeToString(on.decisive().Receipt()))
+		r.SetTrailer(ReceiptMetadata, r.receiptText(on.decisive()))
 	}
 	if !r.confirms {
 		r.End(reply, nil)

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -27,6 +28,19 @@ const (
 
 // ConfirmHeader holds the answer back until it is confirmed, if a request has it as "true".
 const ConfirmHeader = "Ledgerwatch-Confirm"
+
+// maxReceipt keeps an answer's headers within the 4 KiB that proxies take.
+const maxReceipt = 2600
+
+// receiptText returns a result's receipt for a header. A shard's moves only ever grow in number, and a caller that cannot read the
+// headers cannot learn that its write applied. So the moves are left out once they do not fit. A fetched charter has them too.
+func (g *Gateway) receiptText(result *client.Result) string {
+	file := result.Receipt()
+	if len(file) > maxReceipt {
+		file = evidence.Encode(g.charter().Union(), result.Signed())
+	}
+	return base64.StdEncoding.EncodeToString(file)
+}
 
 // ETag returns the entity tag of a revision.
 func ETag(revision uint64) string { return `"` + strconv.FormatUint(revision, 10) + `"` }
@@ -64,7 +78,7 @@ func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, key string) {
 	}
 
 	h := w.Header()
-	h.Set(ReceiptHeader, base64.StdEncoding.EncodeToString(result.Receipt()))
+	h.Set(ReceiptHeader, g.receiptText(result))
 	if c.confirms {
 		if problem := c.confirm(basisOf(op.Kind, result)); problem != nil {
 			sendProblem(w, problem)

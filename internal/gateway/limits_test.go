@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -21,9 +22,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -138,9 +140,8 @@ func TestBugNodeIsInvitedToRepeatAWriteThatApplied(t *testing.T) {
 
 // Each time that a server is away for ten minutes, its seats move twice. Node takes 16 KiB of headers, and nginx 4 or 8.
 func TestBugAnswersOutgrowHTTPClientsAsSeatsMove(t *testing.T) {
-	knownbug.Open(t, "H12", "absences, a caller can read no key of the shard: net")
 	t.Parallel()
-	const absences, nodesLimit = 30, 16 << 10
+	const absences, nodesLimit, proxysLimit = 30, 16 << 10, 4 << 10
 	u := newUnionOf(t, 4, 4, 1)
 	home, spare := u.Seats(0)[2], u.Outside(0)[0]
 	for range absences {
@@ -157,4 +158,9 @@ func TestBugAnswersOutgrowHTTPClientsAsSeatsMove(t *testing.T) {
 		t.Fatalf("after %d absences, a caller can read no key of the shard: %v", absences, err)
 	}
 	got.Body.Close()
+	receipt := got.Header.Get(gateway.ReceiptHeader)
+	fetched := must(charter.Parse([]byte(d.want(200, "GET", "/v1/charter", "").body)))
+	if _, err := evidence.Judge(fetched, must(base64.StdEncoding.DecodeString(receipt)), nil); err != nil || len(receipt) > proxysLimit {
+		t.Fatalf("the receipt has %d bytes, and with the gateway's charter the verdict is: %v", len(receipt), err)
+	}
 }

@@ -329,7 +329,7 @@ components:
       required: true
       schema: {type: string, pattern: '^"[0-9]+"$'}
     Receipt:
-      description: The leader's signed reply, with the signed acknowledgement of a follower of another firm, as an evidence file in base64.
+      description: The leader's signed reply, with the signed acknowledgement of a follower of another firm, as an evidence file in base64. If its shard's seats have moved many times, it verifies only with a charter that was fetched after it.
       required: true
       schema: {type: string, format: byte}
 
