@@ -23,6 +23,8 @@ const versionsWait = 2 * time.Second
 type HistoryOptions struct {
 	From  replica.Link // for a later page: what Next returned for the page before
 	Limit int          // on its versions; at most [evidence.MaxPage]
+	// Confirm waits until the read of the history's head is confirmed, as [Client.ConfirmResults] does.
+	Confirm bool
 }
 
 // ErrNotKept says that no replica which answers has a version. It has expired, or is still being fetched.
@@ -44,6 +46,11 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 		defer cancel()
 	}
 	result, err := c.Do(ctx, read) // for a later page too, which the same access rules govern
+	if err == nil && options.Confirm {
+		if err = c.ConfirmResults(ctx, result); err != nil {
+			err = fmt.Errorf("%w: the history was read, but not confirmed: %w", ErrRefused, err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

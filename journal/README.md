@@ -154,3 +154,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 - [bug-h12-headers-outgrow-clients.md](bug-h12-headers-outgrow-clients.md): a receipt in a header leaves out its shard's moves once they would not fit.
+- [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.

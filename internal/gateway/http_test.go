@@ -212,3 +212,14 @@ func TestHTTP(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartOfAValueIsNotStoredAsTheWhole(t *testing.T) {
+	t.Parallel()
+	_, g := serving(t, 1)
+	d := door{t, g}
+	d.want(200, "PUT", "/v1/kv/k", "EUR 100")
+	d.want(400, "PUT", "/v1/kv/k", "2", "Content-Range", "bytes 4-4/7")
+	if got := d.want(200, "GET", "/v1/kv/k", ""); got.body != "EUR 100" {
+		t.Errorf("the value is now %q", got.body)
+	}
+}

@@ -111,6 +111,7 @@ var (
 	errMethod    = &Problem{Invalid, "a key takes GET, HEAD, PUT or DELETE"}
 	errQuery     = &Problem{Invalid, "a key takes no query: write a question mark in a key as %3F"}
 	errConfirm   = &Problem{Invalid, "give " + ConfirmHeader + " as true or false"}
+	errPart      = &Problem{Invalid, "a value is written whole: send all of it, with no Content-Range"}
 	errCondition = &Problem{Invalid, `the condition is not understood: send either If-Match with one revision, like "17", or If-None-Match: * for a key that must be absent`}
 )
 
@@ -148,6 +149,9 @@ func parseOp(r *http.Request, key string) (client.Op, *Problem) {
 	}
 
 	if op.Kind == client.Put {
+		if r.Header.Get("Content-Range") != "" {
+			return op, errPart // or that part would replace the value
+		}
 		var err error
 		if op.Value, err = io.ReadAll(io.LimitReader(r.Body, replica.MaxValue+1)); err != nil {
 			return op, &Problem{Invalid, fmt.Sprintf("the value did not arrive whole (%v): nothing was written", err)}

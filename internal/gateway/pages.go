@@ -20,9 +20,10 @@ import (
 const maxPages = 32
 
 var (
-	errShard = &Problem{Invalid, "give the shard as a number"}
-	errAsk   = &Problem{Invalid, "the body does not ask for a page: use `ledgerwatch list` or `ledgerwatch export`"}
-	errGone  = &Problem{Absent, "no replica that answers keeps those records or changes"}
+	errShard     = &Problem{Invalid, "give the shard as a number"}
+	errAsk       = &Problem{Invalid, "the body does not ask for a page: use `ledgerwatch list` or `ledgerwatch export`"}
+	errNoConfirm = &Problem{Invalid, "only a key or its history can be confirmed: leave " + ConfirmHeader + " out"}
+	errGone      = &Problem{Absent, "no replica that answers keeps those records or changes"}
 )
 
 func shardOf(r *http.Request) (charter.Shard, bool) {
@@ -34,6 +35,9 @@ func (g *Gateway) serveHeads(w http.ResponseWriter, r *http.Request) {
 	shard, ok := shardOf(r)
 	if !ok {
 		sendProblem(w, errShard)
+		return
+	} else if wanted, understood := parseWish(r.Header.Get(ConfirmHeader)); wanted || !understood {
+		sendProblem(w, errNoConfirm)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout)

@@ -140,3 +140,18 @@ func TestKeptReceiptsOutliveTheGateway(t *testing.T) {
 	}
 	d.want(400, "GET", "/v1/receipts/k?before=then", "")
 }
+
+func TestAWishForConfirmationIsNeverIgnored(t *testing.T) {
+	t.Parallel()
+	u, g := serving(t, 1)
+	d := door{t, g}
+	d.want(200, "PUT", "/v1/kv/k", "v")
+	d.want(200, "GET", "/v1/history/k", "", gateway.ConfirmHeader, "true")
+	d.want(400, "GET", "/v1/history/k", "", gateway.ConfirmHeader, "please")
+	d.want(400, "GET", "/v1/shards/0/heads", "", gateway.ConfirmHeader, "true")
+
+	u.stop[u.Seats(0)[2]]()
+	cfg := u.config(t, "c2")
+	cfg.Timeout = 3 * time.Second
+	door{t, open(t, cfg)}.want(503, "GET", "/v1/history/k", "", gateway.ConfirmHeader, "true")
+}

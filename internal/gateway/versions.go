@@ -72,6 +72,9 @@ func (g *Gateway) serveHistory(w http.ResponseWriter, r *http.Request, key strin
 	if problem == nil && !ok {
 		problem = errHistoryQuery
 	}
+	if options.Confirm, ok = parseWish(r.Header.Get(ConfirmHeader)); !ok {
+		problem = errConfirm
+	}
 	if problem != nil {
 		sendProblem(w, problem)
 		return
