@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -66,6 +67,9 @@ func (r *Replica) apply(index uint64) {
 		if err != nil {
 			r.fail(err)
 			return
+		}
+		if r.keeper != nil && chain.Accountable {
+			r.keeper.Strode(index, r.log.strideTo(index))
 		}
 		r.takeRoot(index, root, e.table.encode(), slices.Delete(r.executions, 0, 1))
 	}

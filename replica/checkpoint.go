@@ -91,7 +91,7 @@ func (k *kept) append(b []byte) []byte {
 			b = p.grant.Append(b)
 		}
 		b = wire.AppendUint(wire.AppendUint(p.acked.append(wire.AppendBool(b, p.condemned)), p.match), p.commit)
-		b = wire.AppendBool(wire.AppendUint(b, p.sent), p.short)
+		b = p.anchor.append(wire.AppendBool(wire.AppendUint(b, p.sent), p.short))
 	}
 	b = k.floor.append(b)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
@@ -132,6 +132,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		p.condemned = r.Bool()
 		p.acked.read(r)
 		p.progress = progress{match: r.Uint(), commit: r.Uint(), sent: r.Uint(), short: r.Bool()}
+		p.anchor.read(r)
 	}
 	k.floor.read(r)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))

@@ -16,7 +16,7 @@ import (
 //
 // From the two grants a stream also learns every term that its server may have voted in, and a
 // floor: a place in the Raft log at or beyond every entry that was committed with its help. It
-// never votes for a log that is behind its floor.
+// never votes for a log that is behind its floor. A floor has no hash, so against a fork a grant also names an anchor (descent.go).
 //
 // A planned stop needs only one grant, so that one firm can restart while another is down. A replica
 // that has joined may end its stream with a farewell that names a peer. The stream that continues it
@@ -103,7 +103,7 @@ func (r *Replica) hear(seat Seat, stream chain.StreamID) bool {
 	if stream.Number <= p.stream.Number {
 		return stream == p.stream
 	}
-	*p = peer{stream: stream, acked: p.acked}
+	*p = peer{stream: stream, acked: p.acked, anchor: p.anchor}
 	if r.offer != nil && r.offer.Seat == seat {
 		r.offer = nil
 	}
@@ -124,7 +124,7 @@ func (r *Replica) grantJoin(in *Input) {
 	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
 	r.tell(in.Seat, &Message{
 		Type: JoinGrant, Answers: in.Position, Term: r.term, Index: floor.index, LogTerm: floor.term,
-		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined,
+		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined, Anchor: r.OwnAnchor(),
 	})
 }
 
@@ -156,17 +156,28 @@ func (r *Replica) granted(in *Input) {
 	case r.membership == joining:
 		r.peers[in.Seat].grant = m
 		r.tryJoin()
-	case r.waives(in.Seat, m) && !m.Lost:
+	case r.waives(in.Seat, m) && !r.lostWith(m):
 		r.floor = logPoint{m.LogTerm, m.Index}
+		r.keepAnchor(in.Seat, m.Anchor)
 	}
 }
 
-// counts reports whether a seat's grant may be one of the two. If both this replica and the
-// issuer have lost data, neither knows what they committed together, and the shard must wait
-// for the firms to accept that.
+// lostWith reports whether both this replica and a grant's issuer have lost data. Neither then knows
+// what they committed together, and the shard must wait for one to be refilled, or for the firms to accept that.
+func (r *Replica) lostWith(grant *Message) bool { return r.lost && grant.Lost }
+
+// counts reports whether a seat's grant may be one of the two.
 func (r *Replica) counts(seat Seat) bool {
 	grant := r.peers[seat].grant
-	return grant != nil && !(r.lost && grant.Lost)
+	return grant != nil && !r.lostWith(grant)
+}
+
+// noteRefill ends a loss once the log has reached the floor. To have joined is not enough:
+// a floor only says what the log lacks, and a proof can waive it.
+func (r *Replica) noteRefill() {
+	if r.membership >= joined && !r.belowFloor(r.log.last()) {
+		r.lost = false
+	}
 }
 
 // condemn does without a seat whose holder is proven guilty.
@@ -231,9 +242,12 @@ func (r *Replica) join(grants ...*Message) {
 		r.term, r.floor = max(r.term, grant.Term), r.floor.orLater(logPoint{grant.LogTerm, grant.Index})
 	}
 	r.term = max(r.term, firstTerm(r.edition.Roster))
-	r.membership, r.lost, r.farewell = joined, false, NoSeat
+	r.membership, r.farewell = joined, NoSeat
 	r.vote = r.seat // no vote is left in this term
-	for seat := range r.peers {
+	for _, seat := range r.others() {
+		if grant := r.peers[seat].grant; grant != nil {
+			r.keepAnchor(seat, grant.Anchor)
+		}
 		r.peers[seat].grant = nil
 	}
 	r.rebuild()

@@ -24,8 +24,15 @@ func (p Point) next(e LogEntry) Point {
 		binary.BigEndian.PutUint64(p.Hash[:], e.Term)
 		return Point{p.Index + 1, p.Hash}
 	}
-	var buf [512]byte
-	return Point{p.Index + 1, wire.Sum(e.append(append(buf[:0], p.Hash[:]...)))}
+	return p.after(e.digest())
+}
+
+// after is next for an entry's digest, which is all that a [Stride] has of it.
+func (p Point) after(digest wire.Hash) Point {
+	var both [2 * hashSize]byte
+	copy(both[:], p.Hash[:])
+	copy(both[hashSize:], digest[:])
+	return Point{p.Index + 1, wire.Sum(both[:])}
 }
 
 // A logPoint is the end of a Raft log, as elections and floors compare it.

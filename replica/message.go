@@ -70,6 +70,11 @@ func (e *LogEntry) append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendUint(b, e.Term), e.Write)
 }
 
+func (e *LogEntry) digest() wire.Hash {
+	var buf [512]byte
+	return wire.Sum(e.append(buf[:0]))
+}
+
 func (e *LogEntry) read(r *wire.Reader) {
 	e.Term = r.UintBelow(maxNumber)
 	if e.Write = r.Bytes(MaxEntry); len(e.Write) == 0 {
@@ -111,7 +116,7 @@ type Message struct {
 	Heartbeat bool // Round, RoundAck: Raft's heartbeat, whose answer has the leader resend what is missing
 	Rejected  bool // AppendAck, PreVoteAck, VoteAck
 	Forced    bool // Vote: the leader is being replaced on purpose
-	Lost      bool // JoinGrant: the issuer has lost data, and has not joined since
+	Lost      bool // JoinGrant: the issuer has lost data, and has not reached its floor since
 	Waives    bool // JoinGrant: the issuer holds a proof against the third seat
 
 	Entries []LogEntry     // Append
@@ -119,6 +124,7 @@ type Message struct {
 	Table   []byte         // Offer: the sessions and orders at Index
 	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
 	Joined  bool           // JoinGrant: the issuer has joined
+	Anchor  Anchor         // JoinGrant: what the issuer has committed
 }
 
 // flags lists the message's booleans in the order of their bits, lowest first. The next
@@ -159,7 +165,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Offer:
 		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
 	case JoinGrant:
-		b = wire.AppendBool(m.Third.Append(b), m.Joined)
+		b = m.Anchor.append(wire.AppendBool(m.Third.Append(b), m.Joined))
 	}
 	return b
 }
@@ -203,6 +209,7 @@ func (m *Message) read(r *wire.Reader) {
 	case JoinGrant:
 		m.Third.Read(r)
 		m.Joined = r.Bool()
+		m.Anchor.read(r)
 	}
 }
 

@@ -139,15 +139,6 @@ func (r *Replica) Marked() bool {
 	return r.Vacating() != nil && r.orders.mark == r.edition.Roster.Number+1
 }
 
-// WouldUnmark reports whether the replica is marked, and an offered snapshot lacks that mark. Only a fork leads to that.
-func (r *Replica) WouldUnmark(offer *Message) bool {
-	if !r.Marked() {
-		return false
-	}
-	t, _ := parseTable(offer.Table) // it came through the gate
-	return t.markHash != r.orders.markHash
-}
-
 // Mark returns the running hash of the log at the last mark that is committed here.
 func (r *Replica) Mark() wire.Hash { return r.orders.markHash }
 

@@ -8,7 +8,7 @@
 // provably at fault, and one that runs it never is.
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go) and their history (version.go),
-// for requests and their results (serve.go, results.go), for restarts (join.go), for messages that Raft could
+// for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (events.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
 package replica
@@ -36,6 +36,8 @@ type Keeper interface {
 	// GaveUp says that an uncommitted write, which this replica may have signed a result for, is
 	// leaving the Raft log at index. After a fork it may have been undone.
 	GaveUp(index uint64, write Request)
+	// Strode gives the stride of the committed log that ends at an index, just before the root there.
+	Strode(end uint64, stride Stride)
 	// Rooted says that the state at index has that root, and that newest version.
 	Rooted(index uint64, root wire.Hash, newest Link) error
 	// Discarded says that the replica starts again from the empty root at index 0.
@@ -86,7 +88,7 @@ type kept struct {
 	installed  uint64 // see [Replica.Installed]
 	membership membership
 	farewell   Seat // the peer whose grant is enough alone, or NoSeat
-	lost       bool // the server has lost data, and has not joined since
+	lost       bool // the server has lost data, and has not reached its floor since
 	edition    Edition
 	peers      [charter.Seats]peer
 	floor      logPoint
@@ -111,6 +113,7 @@ type peer struct {
 	grant     *Message       // its newest join grant, while this replica is joining
 	condemned bool
 	acked     logPoint // the furthest entry that we have acknowledged to it
+	anchor    Anchor   // the furthest that its grants have named
 
 	progress // while we lead
 }
@@ -161,6 +164,7 @@ func (r *Replica) Step(state trie.State, in *Input) ([]Output, error) {
 			r.handleEvent(in.Event, in.Seat)
 		}
 		if r.err == nil {
+			r.noteRefill()
 			r.keepOrder()
 		}
 		if r.err == nil && r.rootIndex > rooted { // a root's worth stays, in case this seat comes to lead

@@ -20,7 +20,7 @@ type View struct {
 	Outside                       bool   // it can take no part until it opens blank with a seat, or a waiver names it
 	Waiting                       bool   // it has not joined
 	Farewell                      Seat   // the peer whose join grant is enough alone, or NoSeat
-	Lost                          bool   // it has lost data, and has not joined since
+	Lost                          bool   // it has lost data, and has not reached its floor since
 	BelowFloor                    bool   // so it may not campaign
 	CaughtUp                      bool   // it is at its floor, and has committed an entry of its leader's own term
 	Transferring                  bool   // it leads, but takes no writes until enough ticks end the hand-over
@@ -76,6 +76,12 @@ func (r *Replica) Committed() Point { return r.log.pointAt(r.commit) }
 // End returns the point at which the log ends.
 func (r *Replica) End() Point { return r.log.pointAt(r.log.lastIndex()) }
 
+// NewestVersion returns the shard's last version that is committed here.
+func (r *Replica) NewestVersion() Link { return r.newestAt(r.commit) }
+
+// ReachesFloorOf reports whether this log ends at or beyond another replica's floor, so that it could be elected to refill that.
+func (r *Replica) ReachesFloorOf(other *Replica) bool { return !other.belowFloor(r.log.last()) }
+
 // Leader returns the seat that the replica follows, which is its own if it leads, or NoSeat.
 func (r *Replica) Leader() Seat { return r.lead }
 
@@ -117,36 +123,12 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 	return r.commit > shared && (r.log.termAt(r.commit) < leader.term || mayHaveTwoLeaders)
 }
 
-// MayUndo reports whether an offered snapshot may lack something that this replica has committed. A snapshot does
-// not show that, so this goes by what Raft rules out. It takes a fork or lost disks.
-func (r *Replica) MayUndo(offer *Input) bool {
-	m := offer.Message
-	overwritten := !r.acked().behind(logPoint{m.LogTerm, m.Index})
-	return !r.log.holds(m.point()) && (overwritten || m.LogTerm < r.log.termAt(r.commit))
-}
-
-// acked returns the furthest entry that this replica has acknowledged to any leader. It is on a majority, so every later log has it.
-func (r *Replica) acked() logPoint {
-	return r.peers[0].acked.orLater(r.peers[1].acked).orLater(r.peers[2].acked)
-}
-
-// TakesBack reports whether a message would have this replica give up an entry that it has acknowledged to a
-// leader, who may have committed it. It takes a fork or lost disks.
-func (r *Replica) TakesBack(m *Message) bool {
-	acked := r.acked()
-	if m.Type != Append && m.Type != Offer || m.Term < r.term || acked.index <= r.commit || acked.index > r.log.lastIndex() {
-		return false
-	}
-	p, _ := r.parting(m)
-	return r.log.point(acked.index) == acked && p.Index <= acked.index && r.log.differs(p)
-}
-
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
 func (r *Replica) HandedOver() uint64 { return r.handedOver }
 
 // Term returns the replica's term.
 func (r *Replica) Term() uint64 { return r.term }
 
-// Installed returns the position at which the replica last replaced its log by a snapshot, or 0. It cannot tell
-// whether a snapshot continues what it had committed, and after a fork one may not.
+// Installed returns the position at which the replica last replaced its log by a snapshot, or 0. To install is a local
+// event, so a rogue can install one that does not continue what it had committed.
 func (r *Replica) Installed() uint64 { return r.installed }

@@ -71,6 +71,10 @@ const (
 	kindVersions
 	kindPageAsk
 	kindPage
+	kindHoldingAsk
+	kindHolding
+	kindStridesAsk
+	kindStrides
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -102,12 +106,16 @@ var kinds = [...]struct {
 	kindHeadAsk:      {func() Frame { return new(HeadAsk) }, audit, transport.Fast},
 	kindSnapshotAsk:  {func() Frame { return new(SnapshotAsk) }, data, transport.Bulk},
 	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
+	kindStridesAsk:   {func() Frame { return new(StridesAsk) }, data, transport.Bulk},
+	kindStrides:      {func() Frame { return new(Strides) }, data, transport.Bulk},
 	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
 	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},
 	kindCharterAsk:   {func() Frame { return new(CharterAsk) }, audit, transport.Fast},
 	kindNews:         {func() Frame { return new(News) }, audit, transport.Fast},
 	kindInvite:       {func() Frame { return new(Invite) }, audit, transport.Fast},
+	kindHoldingAsk:   {func() Frame { return new(HoldingAsk) }, audit, transport.Fast},
+	kindHolding:      {func() Frame { return new(Holding) }, audit, transport.Fast},
 	kindProgress:     {func() Frame { return new(Progress) }, audit, transport.Fast},
 	kindConsent:      {func() Frame { return new(Consent) }, audit, transport.Fast},
 	kindFeedAsk:      {func() Frame { return new(FeedAsk) }, audit, transport.Fast},

@@ -1,16 +1,13 @@
 package server
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -86,7 +83,7 @@ func TestOverlappingRefillsLeaveNoGapInTheSteps(t *testing.T) {
 	u.lose(func(_, to charter.ID, f frame.Frame) bool {
 		return to == u.seats[2] && slow && is[*frame.SnapshotPart](f)
 	})
-	u.start(u.seats[2], storage.NewMemory(), 3)
+	u.shard(2).openBlank(false) // as a successor does: if it had lost data, seat 1 would wait until it is refilled
 	u.await(promised, "seat 2 has an offer", func() bool { return u.view(2).Offer != nil })
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && carries(f, replica.Offer) })
 	for range 2 * replica.RootEvery {
@@ -105,7 +102,6 @@ func TestOverlappingRefillsLeaveNoGapInTheSteps(t *testing.T) {
 // One rogue, and one lost disk. Seat 1 confirms a write and loses its disk. Seat 2 grants its new stream, and only then
 // gets the write and confirms it. So the log that refills seat 1 passes through all that either grant could name.
 func TestBugConfirmationFromALostDiskStillCounts(t *testing.T) {
-	knownbug.Open(t, "L15", "a confirmed write is lost: the client reads")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w := u.mirror()
@@ -149,7 +145,6 @@ func TestBugConfirmationFromALostDiskStillCounts(t *testing.T) {
 // One rogue, and one lost disk. The rogue refills seat 1 with a log that lacks a confirmed write, and the two then
 // move the seat of the replica that has it. No replica gives way.
 func TestBugRefilledReplicaUnseatsTheOneThatHasAConfirmedWrite(t *testing.T) {
-	knownbug.Open(t, "L14", "a confirmed write is lost: the client reads")
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
 	u.put(theKey, truth)
@@ -210,7 +205,7 @@ func TestRoguesOwnSnapshotConfirmsNoEarlierReply(t *testing.T) {
 	u.concealFork()
 	u.run(2 * pingEvery)
 	u.lose(func(from, to charter.ID, f frame.Frame) bool { // the rogue passes on the steps that seat 2 has
-		relayed := strings.Contains(fmt.Sprintf("%T", f), "Steps") && from != u.seats[0]
+		relayed := (is[*frame.StridesAsk](f) || is[*frame.Strides](f)) && from != u.seats[0]
 		if relayed {
 			u.deliver(from, u.seats[3-slices.Index(u.seats[:], from)], f)
 		}
@@ -247,12 +242,7 @@ func TestRoguesOwnSnapshotConfirmsNoEarlierReply(t *testing.T) {
 	u.twins = nil
 	u.offerOnlySkips()
 	stepDown(rogue)
-	u.every(moment, func() {
-		if o, f := rogue.replica.View().Offer, &rogue.snapshot; o != nil && rogue.n.aim(f, 0, o.From, o.Message.Index, o.Message.Root) && rogue.n.pull(f, 0, u.now) {
-			rogue.logEvent(replica.Install, 0)
-			f.abandon()
-		}
-	})
+	u.installUnchecked(0)
 	u.await(promised, "the rogue has seat 2's log", func() bool { return u.view(0).Lead == 2 && u.view(0).CaughtUp })
 	hidden = false
 	u.shard(1).logEvent(replica.Forget, 0)

@@ -195,7 +195,6 @@ func TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite(t *testing.T) {
 // A write is confirmed, so seats 1 and 2 both have it. Seat 1 then loses its disk, and the rogue refills it with a log that
 // lacks the write. Seat 2 has lost nothing, and yet gives up the confirmed write, as the other log ends in a later term.
 func TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne(t *testing.T) {
-	knownbug.Open(t, "L14", "a confirmed write is lost: the client reads")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, first := u.mirror(), u.shard(0)

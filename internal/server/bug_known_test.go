@@ -58,7 +58,6 @@ func TestBugTrueReadOfADisplacedStreamIsGivenUp(t *testing.T) {
 // A successor begins to fetch from a replica that then gives up its branch of a fork. That replica still
 // has the root, but no longer its records. The successor must turn to the root that it is offered now.
 func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
-	knownbug.Open(t, "H21", "after the last fault the guilty server still has its seat, and the sha")
 	t.Parallel()
 	side := func(leader replica.Seat, value string) *union {
 		u := bootUnion(t, longRetention, firstSeeds, movesSoon)
@@ -147,7 +146,6 @@ func TestBugReceiptsKeepAWitnessFromFillingItsGap(t *testing.T) {
 // Seat 0 crashes just as seat 1 moves. Seat 2 then goes back to a slightly older disk, which only the successor can
 // show. Seat 0 has every write and only one disk is old, so the shard must serve again with no amendment.
 func TestBugOneOldDiskJustAfterAMoveStopsTheShard(t *testing.T) {
-	knownbug.Open(t, "H2", "five minutes after the last fault the shard serves nothing")
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, movesSoon)
 	u.put(theKey, truth)

@@ -197,7 +197,6 @@ func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
 
 // Both servers that stay lose their disks as the seat moves. The one that leaves is sound, and had every record.
 func TestBugLeaverDeletesTheLastCopy(t *testing.T) {
-	knownbug.Open(t, "L2", "refused, not the leader")
 	t.Parallel()
 	u := seatsUnion(t, 5, seatsSoonAbsent)
 	leaver := u.seats[2]
@@ -212,7 +211,6 @@ func TestBugLeaverDeletesTheLastCopy(t *testing.T) {
 
 // A waiver names three servers, and not the roster that it is meant to replace. No disk is lost.
 func TestBugLateWaiverErasesAShardWhoseSeatsHaveMoved(t *testing.T) {
-	knownbug.Open(t, "L2", "no server has the confirmed value")
 	t.Parallel()
 	u := seatsUnion(t, 7, seatsSoonAbsent)
 	before := u.seats
@@ -227,7 +225,6 @@ func TestBugLateWaiverErasesAShardWhoseSeatsHaveMoved(t *testing.T) {
 }
 
 func TestBugRestoreErasesSoundDisks(t *testing.T) {
-	knownbug.Open(t, "L3", "no server has the confirmed value")
 	// The two that stayed lose their disks. The third has every write, and is unseated.
 	t.Run("one seat has moved since the copies", func(t *testing.T) {
 		t.Parallel()
@@ -257,7 +254,6 @@ func TestBugRestoreErasesSoundDisks(t *testing.T) {
 
 // Seat 1 is being refilled when the firms evict the other two, which stops the shard. They reseat it as the guide says.
 func TestBugWaiverAfterAnEvictionErasesTheShard(t *testing.T) {
-	knownbug.Open(t, "L2", "no server has the confirmed value")
 	t.Parallel()
 	u := seatsUnion(t, 6, seatsSoonAbsent)
 	loseAll[*frame.SnapshotPart](u) // the shard is large
@@ -276,7 +272,6 @@ func TestBugWaiverAfterAnEvictionErasesTheShard(t *testing.T) {
 // Each honest server has once restarted while the other was out of reach, and then lost its disk and been refilled.
 // The rogue has kept one signature of each. Long afterwards it shows both at once, and goes.
 func TestBugOldSignaturesMakeBothHonestServersEraseTheShard(t *testing.T) {
-	knownbug.Open(t, "L7", "no server has the confirmed value")
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, noMoves)
 	u.put(theKey, truth)
@@ -304,7 +299,6 @@ func TestBugOldSignaturesMakeBothHonestServersEraseTheShard(t *testing.T) {
 
 // Seat 2 is back from an absence, and still fetching. Seat 0 loses its disk, and seat 1 goes back to a recent copy.
 func TestBugOldDiskIsGivenUpForAnOlderOne(t *testing.T) {
-	knownbug.Open(t, "L5", "the client reads")
 	t.Parallel()
 	u := seatsUnion(t, 4, noMoves)
 	u.cutOff(2)
@@ -328,7 +322,6 @@ func TestBugOldDiskIsGivenUpForAnOlderOne(t *testing.T) {
 
 // Each of the three holders is away for longer than absence, in turn, while history is being fetched. No disk is lost.
 func TestBugHistoryIsErasedWhenSeatsMove(t *testing.T) {
-	knownbug.Open(t, "L6", "no server has more than")
 	t.Parallel()
 	u := seatsUnion(t, 7, seatsSoonAbsent)
 	u.put("disputed", "first")
@@ -576,7 +569,6 @@ func TestBugCopiesAreTakenForCurrentDisks(t *testing.T) {
 // Seat 1 crashes as a seat moves. Seat 0 then goes back to a copy from after that, so only the successor, which has
 // no records, can show it to be old. Seat 1 returns with every record, and does not count as having any.
 func TestBugOneOldDiskHangsAShardAfterAMove(t *testing.T) {
-	knownbug.Open(t, "H2", "all three have been up for ten minutes, two on their own disks, and th")
 	t.Parallel()
 	u := seatsUnion(t, 5, seatsSoonAbsent)
 	u.amend(seatsNaming(u, charter.DrainServer, u.seats[2])...)

@@ -125,8 +125,8 @@ func TestWitnessConfirmsOnlyAReplyThatItsHistoryAgreesWith(t *testing.T) {
 	}
 }
 
-// An honest replica leads each branch of a fork. After the proof one installs the other's snapshot, which it cannot
-// tell from a continuation of its own log. What it commits from then on must confirm nothing that it said before.
+// An honest replica leads each branch of a fork. After the proof one is offered the other's snapshot, finds that it does
+// not continue its own log, and gives that up. What it commits from then on must confirm nothing that it said before.
 func TestCommitAfterASnapshotConfirmsNoEarlierReply(t *testing.T) {
 	t.Parallel()
 	side := func(leader replica.Seat) *union {
@@ -152,8 +152,8 @@ func TestCommitAfterASnapshotConfirmsNoEarlierReply(t *testing.T) {
 	near.expectExposure()
 	near.expectTruth()
 	near.readOften(10)
-	if near.shard(1).replica.Installed() == 0 || near.stream(1).Number != 1 {
-		t.Fatalf("it has not installed a snapshot in the same stream\n%s", near)
+	if near.shard(1).replica.Installed() == 0 || near.shard(1).replica.Line().Start == 1 {
+		t.Fatalf("it must have opened blank, and then installed a snapshot\n%s", near)
 	}
 	near.session.Hold(receipt)
 	near.keep(promised, "the undone write is not confirmed", func() bool { return near.session.Awaits(near.now) || near.session.Missed() > 0 })

@@ -81,10 +81,10 @@ func (s *shard) endAsk(taken int, now time.Duration) {
 	p.fruitless++
 }
 
-// fetchedHistory takes in a peer's versions, even late ones, and asks for the next.
+// fetchedHistory takes in versions from a peer or a former holder, even late ones, and asks for the next.
 func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 	s, now := n.byShard[f.Shard], n.Host.Now()
-	if s == nil || !s.seated || s.peerOf(from) == nil {
+	if s == nil || !s.seated || !s.everHeldBy(from) {
 		return
 	}
 	taken, err := s.state.FillGap(f.ByHash)
@@ -149,8 +149,7 @@ const maxReadings = 256
 // A reading is the work of answering one ask.
 type reading struct {
 	to     transport.Peer
-	answer *frame.Versions
-	read   func(storage.Reader) ([][]byte, error)
+	answer func(storage.Reader) (frame.Frame, error)
 }
 
 // age has the store count the time that has passed.
@@ -160,14 +159,16 @@ func (n *Node) age(now time.Duration) {
 }
 
 func (n *Node) showVersions(to transport.Peer, ask *frame.VersionsAsk) {
-	n.queueReading(reading{to, &frame.Versions{ID: ask.ID, Shard: ask.Shard}, func(r storage.Reader) ([][]byte, error) {
-		return storage.Versions(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
+	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) {
+		versions, err := storage.Versions(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
+		return &frame.Versions{ID: ask.ID, Shard: ask.Shard, Versions: versions}, err
 	}})
 }
 
 func (n *Node) showDiscarded(to transport.Peer, ask *frame.DiscardedAsk) {
-	n.queueReading(reading{to, &frame.Versions{ID: ask.ID, Shard: ask.Shard}, func(r storage.Reader) ([][]byte, error) {
-		return storage.Discarded(r, ask.Shard, int(ask.Skip), frame.MaxVersions)
+	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) {
+		versions, err := storage.Discarded(r, ask.Shard, int(ask.Skip), frame.MaxVersions)
+		return &frame.Versions{ID: ask.ID, Shard: ask.Shard, Versions: versions}, err
 	}})
 }
 
@@ -186,14 +187,13 @@ func (n *Node) queueReading(r reading) {
 func (n *Node) readNext(queue *[]reading) {
 	r := (*queue)[0]
 	n.inBackground(n.payerOf(r.to.Member), func(view storage.Reader) func() {
-		versions, err := r.read(view)
+		answer, err := r.answer(view)
 		return func() {
 			if err != nil {
 				n.fail(err)
 				return
 			}
-			r.answer.Versions = versions
-			n.send(r.to, r.answer)
+			n.send(r.to, answer)
 			if *queue = (*queue)[1:]; len(*queue) > 0 {
 				n.readNext(queue)
 			}

@@ -62,6 +62,9 @@ func (k *keeper) Versioned(revision, replaced uint64, version []byte) {
 // GaveUp sets a write aside.
 func (k *keeper) GaveUp(index uint64, write replica.Request) { k.SetAsideWrite(index, &write) }
 
+// Strode stores a stride.
+func (k *keeper) Strode(end uint64, stride replica.Stride) { k.PutStride(end, stride) }
+
 // Rooted stores a root.
 func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error {
 	return k.Keep(index, root, newest)
@@ -70,6 +73,7 @@ func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error
 // Discarded gives up the records. Those that the log still needs go when it does.
 func (k *keeper) Discarded() error {
 	k.shard.snapshot, k.shard.deadBy, k.shard.droppedTo = snapshot{}, 0, 0
+	k.shard.descent, k.shard.stridesPassed, k.shard.stridesDroppedTo = descent{}, 0, 0
 	return k.Reset()
 }
 

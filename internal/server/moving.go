@@ -268,6 +268,9 @@ func (s *shard) consent(id charter.ID) {
 	if ledByStayer := v.Lead != replica.NoSeat && int(v.Lead) != x.seat; !ledByStayer || v.Waiting || x.seat == int(s.seat) {
 		return
 	}
+	if len(s.anchors()) > 0 { // the leaver may have what this log lacks
+		return
+	}
 	// Or three moves in quick succession would leave nobody with the older versions.
 	now := s.n.Host.Now()
 	if lacksHistory := !s.opening.caughtUp || s.awaitsHistory(now); lacksHistory && s.urgency(x.seat, now) != missing {
@@ -318,7 +321,7 @@ func (s *shard) marked() *charter.Move {
 // certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
 	move := s.marked()
-	if move == nil || v.Lead != s.seat && now < s.certifyAt {
+	if move == nil || len(s.anchors()) > 0 || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}
 	s.certifyAt = now + resendAfter

@@ -42,6 +42,7 @@ func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
 	near.onlyThrough(rogue)
 	near.isolate(arbiter)
 	near.start(rogue, storage.NewMemory(), 5)
+	near.installUnchecked(0)
 	near.await(promised, "seat 1 is offered the other branch", func() bool { return near.view(1).Offer != nil })
 	near.run(patience)
 

@@ -106,6 +106,18 @@ func (u *union) ignoreReminders(seat replica.Seat) {
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == id && is[*frame.Reminder](f) })
 }
 
+// installUnchecked has a rogue install whatever snapshot it is offered, whichever log that continues.
+func (u *union) installUnchecked(seat replica.Seat) {
+	n := u.rogue(seat)
+	u.every(moment, func() {
+		s := n.byShard[0]
+		if o, f := s.replica.View().Offer, &s.snapshot; o != nil && n.aim(f, 0, o.From, o.Message.Index, o.Message.Root) && n.pull(f, 0, u.now) {
+			s.logEvent(replica.Install, 0)
+			f.abandon()
+		}
+	})
+}
+
 // campaignEagerly has seat 0 campaign whenever it knows of no leader.
 func (u *union) campaignEagerly() {
 	u.every(TickEvery, func() {

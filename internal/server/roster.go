@@ -88,6 +88,7 @@ func (s *shard) reseat(roster charter.Roster) {
 		}
 	}
 	s.moving, s.relays, s.rejoinAt, s.rejoinWait = moving{}, nil, 0, 0
+	s.inquiry = inquiry{}
 	s.transferAt, s.transferWait = 0, 0 // whoever made it keep the lead may have gone
 	if err := n.witness.Reseat(s.id); err != nil {
 		n.fail(err)

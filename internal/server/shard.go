@@ -37,10 +37,12 @@ type shard struct {
 	steering
 	opening opening
 	founder founderMark
+	inquiry inquiry
 	moving
 	churn        churn
 	commitRate   commitRate
 	snapshot     snapshot
+	descent      descent
 	historyFetch historyFetch
 	certificates certificates
 	retained

@@ -46,8 +46,8 @@ func (s *shard) waits(v *replica.View) (waits []frame.Wait) {
 	for i := range s.peers {
 		p, other := v.Peers[s.peers[i].seat], v.Peers[s.peers[1-i].seat]
 		// An old disk gets no grants. It is kept until both peers are there, so it waits for the one that is not.
-		if server := s.peers[i].server; s.opening.shown != 0 && !lost {
-			if !s.seen(&s.peers[i]) {
+		if server := s.peers[i].server; s.shownOld() && !lost {
+			if !s.answered(&s.peers[i]) {
 				waits = append(waits, frame.Wait{Shard: s.id, For: server.id})
 			}
 			continue

@@ -29,6 +29,9 @@ const (
 // maxReopenWait bounds the time between two blank openings: opening.go.
 const maxReopenWait = time.Minute
 
+// answerLasts is how long a holder's word that it has the records counts: keeping.go.
+const answerLasts = 5 * time.Second
+
 // Nuisances, relays and rationing: nuisance.go, relays.go and rationing.go.
 const (
 	minIgnored, maxIgnored = 10 * time.Second, 10 * time.Minute

@@ -22,6 +22,8 @@ type retained struct {
 
 	dropValuesAt      time.Duration
 	deadBy, droppedTo uint64 // Raft indexes
+
+	stridesPassed, stridesDroppedTo uint64 // the indexes of roots
 }
 
 func (s *shard) checkpointed(now time.Duration) { s.closed = append(s.closed, now) }
@@ -77,7 +79,7 @@ func (s *shard) remind() {
 	}
 }
 
-// dropValues deletes the values that were already dead when it last did, and the versions that have expired.
+// dropValues deletes the values that were already dead when it last did, the versions that have expired, and the strides that nobody needs.
 func (s *shard) dropValues(now time.Duration) {
 	if now < s.dropValuesAt {
 		return
@@ -92,5 +94,6 @@ func (s *shard) dropValues(now time.Duration) {
 	if err := s.state.ExpireVersions(s.n.charter().Limits().History); err != nil {
 		s.n.fail(err)
 	}
+	s.dropStrides()
 	s.deadBy, s.dropValuesAt = v.RootIndex, now+dropValuesEvery+time.Duration(s.n.Host.Random()%uint64(dropValuesEvery/2))
 }

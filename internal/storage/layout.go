@@ -36,6 +36,7 @@ const (
 //	'v' shard revision          a value; this key is the revision's slot
 //	'w' shard revision          a version; a second slot
 //	'y' shard age revision      a version of a branch that was given up at that age
+//	't' shard index             the stride of the Raft log that ends there
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
 //	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds
@@ -56,6 +57,7 @@ const (
 	rowValue     = 'v'
 	rowVersion   = 'w'
 	rowDiscarded = 'y'
+	rowStride    = 't'
 	rowRoot      = 'r'
 	rowGarbage   = 'g'
 	rowNewest    = 'x'

@@ -12,7 +12,7 @@ import (
 // trieGarbage lists whole subtrees, under the ordinal of the last root that needs them.
 const trieGarbage = 'w'
 
-// Reset starts the shard again from the empty root at index 0, with no values or versions,
+// Reset starts the shard again from the empty root at index 0, with no values, versions or strides,
 // and abandons its Fetch. The roots kept so far can be read until they are
 // dropped, as by DropRoots(Ordinal(0)).
 func (s *State) Reset() error {
@@ -24,6 +24,7 @@ func (s *State) Reset() error {
 	}
 	for _, prefix := range [...][]byte{
 		Row(rowValue, s.shard), Row(rowGarbage, s.shard, valueGarbage), Row(rowVersion, s.shard), Row(rowGarbage, s.shard, versionGarbage),
+		Row(rowStride, s.shard),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}

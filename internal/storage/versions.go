@@ -135,6 +135,25 @@ func (s *State) Missing() (from replica.Link, above uint64) {
 	return g.next, g.end.Revision
 }
 
+// WholeThrough returns a revision at or below which no version is missing, if any is missing at all.
+func (s *State) WholeThrough() uint64 {
+	if len(s.gaps) == 0 {
+		return 0
+	}
+	return s.gaps[0].end.Revision
+}
+
+// HeldAtOrBelow returns the highest revision, up to one, that is neither in a gap nor beyond the newest version.
+func (s *State) HeldAtOrBelow(revision uint64) uint64 {
+	revision = min(revision, max(s.versioned, s.newest.Revision))
+	for _, g := range slices.Backward(s.gaps) {
+		if g.end.Revision < revision && revision <= g.next.Revision {
+			revision = g.end.Revision
+		}
+	}
+	return revision
+}
+
 // FillGap stores as much of what is [State.Missing] as it finds among versions, which are by
 // their hashes and may come from anybody. It returns how many it has gone back.
 //

@@ -39,6 +39,8 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 		return frame.Ahead
 	} else if v.Commit < reply.Index {
 		return frame.Gone
+	} else if !s.agreedThrough(reply.Index) {
+		return frame.Ahead
 	}
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided
 	// only on another branch of a fork, a rogue could still have it applied here, over a later write.

@@ -17,14 +17,16 @@ import (
 // committed a point that the stream had committed at or after the reply. Being on the stream is not
 // enough: if its server has forked, that branch may be the one that is given up. Nor does a later commit
 // count for a reply if the stream has installed a snapshot in between, as that may be of the other branch.
+// After a peer has restarted, a confirmation may also wait for that one (agreement.go).
 
 // A commit says that a run had committed a point of the Raft log by a position.
 type commit struct {
 	run       *run
 	position  uint64
 	point     replica.Point
-	term      uint64 // that the stream was in
-	installed uint64 // the position of its last snapshot
+	term      uint64         // that the stream was in
+	installed uint64         // the position of its last snapshot
+	third     chain.StreamID // that it heard of the third seat's
 }
 
 // commits are those of an audit that this server's replica has yet to reach.
@@ -35,23 +37,27 @@ type commits struct {
 	// replica's log no longer shows that far back. They are then compared with this point.
 	ledTerm uint64
 	led     replica.Point
+
+	agreement agreement
 }
 
 const maxCommits = 16
 
-func (c *commits) add(next commit) {
-	n := len(c.waiting)
-	if repeats := n > 0 && c.waiting[n-1].run == next.run && c.waiting[n-1].point == next.point; repeats || n == maxCommits {
-		c.waiting = c.waiting[:n-1]
+func addCommit(list []commit, next commit) []commit {
+	n := len(list)
+	if repeats := n > 0 && list[n-1].run == next.run && list[n-1].point == next.point; repeats || n == maxCommits {
+		list = list[:n-1]
 	}
-	c.waiting = append(c.waiting, next)
+	return append(list, next)
 }
 
 // capAt makes the commits of a run say nothing beyond its last verified entry.
 func (c *commits) capAt(r *run) {
-	for i := range c.waiting {
-		if c.waiting[i].run == r {
-			c.waiting[i].position = min(c.waiting[i].position, r.last.Position)
+	for _, list := range [...][]commit{c.waiting, c.agreement.held} {
+		for i := range list {
+			if list[i].run == r {
+				list[i].position = min(list[i].position, r.last.Position)
+			}
 		}
 	}
 }
@@ -66,16 +72,20 @@ func (a *audit) noteCommit() {
 
 // noteCommitOf notes what a run had committed by a position, at which its replica was as given.
 func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
-	c := commit{r, position, theirs.Committed(), theirs.Term(), theirs.Installed()}
+	c := commit{r, position, theirs.Committed(), theirs.Term(), theirs.Installed(), chain.StreamID{}}
+	if a.resident() {
+		c.third = theirs.Hears(a.third().seat)
+	}
 	if led := a.commits.led; led.Index >= c.point.Index && theirs.Holds(led) {
 		a.committed(&c)
 	} else {
-		a.commits.add(c)
+		a.commits.waiting = addCommit(a.commits.waiting, c)
 	}
 	a.noteOwnProgress()
 }
 
-func (a *audit) committed(c *commit) {
+// confirm counts all of a run up to a commit as committed here.
+func (a *audit) confirm(c *commit) {
 	doubts := a.verified.commitThrough(c.run, c.position, c.installed)
 	a.verified.changed = a.verified.changed || doubts || c.run != a.verified.tip() || !a.present() // a stream that goes on shows it again
 	if doubts {
@@ -97,6 +107,7 @@ func (a *audit) noteLeadership(own *replica.Replica) {
 // noteOwnProgress is called after each step of this server's replica, while its log still shows what it committed.
 func (a *audit) noteOwnProgress() {
 	a.findRoot()
+	a.passHeld()
 	if a.commits.ledTerm != 0 || a.own().Leader() == a.seat {
 		a.noteLeadership(a.own())
 	}
@@ -310,7 +321,8 @@ func (a *audit) mayCommit(r *run) bool {
 		if next != r && (next.origin == beginning || next.origin == unseen) {
 			return !a.resident() // a former witness says only what it has found
 		}
-		if slices.ContainsFunc(a.commits.waiting, func(c commit) bool { return c.run == next }) {
+		ofNext := func(c commit) bool { return c.run == next }
+		if slices.ContainsFunc(a.commits.waiting, ofNext) || slices.ContainsFunc(a.commits.agreement.held, ofNext) {
 			return true
 		}
 	}

@@ -63,7 +63,7 @@ var plants = []plant{
 		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
 	}},
 	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
-	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !(r.lost && grant.Lost)", ""}}},
+	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !r.lostWith(grant)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
 	{"stayer-needs-no-mark", harm, []edit{
 		{"replica/edition.go", " && next.Mark == r.orders.markHash", ""},

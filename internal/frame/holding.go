@@ -1,0 +1,62 @@
+package frame
+
+import (
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A HoldingAsk comes from a server that would give up its copy of a shard. It asks a holder what that has.
+type HoldingAsk struct {
+	Shard  charter.Shard
+	Roster uint64
+	Nonce  uint64
+	Newest replica.Link // the last version that the asker has committed
+}
+
+func (*HoldingAsk) kind() kind { return kindHoldingAsk }
+
+func (f *HoldingAsk) append(b []byte, _ *coder) []byte {
+	return f.Newest.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Roster), f.Nonce))
+}
+
+func (f *HoldingAsk) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Roster, f.Nonce = readShard(r, c), r.Uint(), r.Uint()
+	f.Newest.Read(r)
+}
+
+// A CopyState is what a holder says of its own copy of a shard.
+type CopyState byte
+
+// The states of a copy.
+const (
+	CopyInDoubt  CopyState = iota // it is lost or old, or its holder may be about to give it up
+	CopyUnfilled                  // its holder has lost nothing, and has yet to be sent the records
+	CopySound                     // it has the records
+)
+
+// Holding answers a HoldingAsk. It is unsigned, as only its receiver acts on it.
+type Holding struct {
+	Shard     charter.Shard
+	Nonce     uint64
+	Copy      CopyState
+	HasNewest bool // the version that the ask names
+	// Lacks is the newest version that the holder is missing, or zero. It is missing none at or below LacksAbove.
+	Lacks      replica.Link
+	LacksAbove uint64
+	// Wants asks for the versions from Lacks back, as the holder's peers cannot supply them.
+	Wants bool
+}
+
+func (*Holding) kind() kind { return kindHolding }
+
+func (f *Holding) append(b []byte, _ *coder) []byte {
+	b = wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, f.Shard), f.Nonce), byte(f.Copy)), f.HasNewest)
+	return wire.AppendBool(wire.AppendUint(f.Lacks.Append(b), f.LacksAbove), f.Wants)
+}
+
+func (f *Holding) read(r *wire.Reader, c *coder) {
+	f.Shard, f.Nonce, f.Copy, f.HasNewest = readShard(r, c), r.Uint(), CopyState(r.UintBelow(uint64(CopySound)+1)), r.Bool()
+	f.Lacks.Read(r)
+	f.LacksAbove, f.Wants = r.Uint(), r.Bool()
+}

@@ -1,0 +1,226 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A server gives up its copy of a shard only on the present word of the shard's holders. One that is
+// asking, or is otherwise in doubt, never says that it has the records. So of two honest servers at most
+// one can rely on the other, whatever a rogue shows them and however late a frame comes.
+
+// An inquiry is a server's asking, for as long as it has a reason to give up its copy. Every break in that starts a new one.
+type inquiry struct {
+	nonce       uint64
+	lastDue     time.Duration
+	askAt, wait time.Duration
+	heldSince   time.Duration // when two holders had first said that they have the records, or 0
+	answers     [charter.Seats]answer
+	warned      bool // that the copy has writes which the shard lacks
+}
+
+// An answer is what a holder has said, as its asker understands it.
+type answer struct {
+	at        time.Duration // 0 if there is none
+	copy      frame.CopyState
+	hasNewest bool
+	lacks     replica.Link
+	// hasHistory says that the holder is missing no versions that this server could give it.
+	hasHistory bool
+}
+
+func (a answer) given() bool { return a.at != 0 }
+func (a answer) sound() bool { return a.copy == frame.CopySound }
+func (a answer) whole() bool { return a.sound() && a.hasHistory }
+
+func (q *inquiry) underWay(now time.Duration) bool {
+	return q.nonce != 0 && now-q.lastDue < answerLasts
+}
+
+// askHolders is called every tick for as long as there is a reason to give up the copy.
+func (s *shard) askHolders(now time.Duration) {
+	q := &s.inquiry
+	if !q.underWay(now) {
+		*q = inquiry{nonce: s.n.Host.Random() | 1}
+	}
+	if q.lastDue = now; now < q.askAt {
+		return
+	}
+	q.askAt = now + s.backOff(&q.wait, resendAfter)
+	ask := &frame.HoldingAsk{Shard: s.id, Roster: s.roster.Number, Nonce: q.nonce, Newest: s.replica.NewestVersion()}
+	for _, id := range s.roster.Seats {
+		if id != s.n.signer.Member && !s.n.disputes.Shunned(id) {
+			s.n.send(transport.Peer{Member: id}, ask)
+		}
+	}
+}
+
+// copyState is what this holder says of its copy.
+func (s *shard) copyState(now time.Duration) frame.CopyState {
+	switch v := s.replica.View(); {
+	case v.Outside, v.Lost, s.shownOld(), s.inquiry.underWay(now):
+		return frame.CopyInDoubt
+	case v.Last == 0, v.BelowFloor, !s.holdsMark():
+		return frame.CopyUnfilled
+	}
+	return frame.CopySound
+}
+
+// showHolding answers a server that holds the shard, or has held it.
+func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
+	s, now := n.byShard[ask.Shard], n.Host.Now()
+	if s == nil || !s.seated || !s.everHeldBy(to.Member) {
+		return
+	}
+	if s.roster.Number != ask.Roster {
+		n.disputes.Inquire(to)
+		return
+	}
+	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest), LacksAbove: s.state.WholeThrough()}
+	f.Lacks, _ = s.state.Missing()
+	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
+	n.send(to, f)
+}
+
+func (s *shard) everHeldBy(id charter.ID) bool {
+	return slices.Contains(s.n.charter().Holders(s.id), id)
+}
+
+// hasVersion reports whether the version that a link names is on this disk. A zero link names none that could be missing.
+func (s *shard) hasVersion(link replica.Link) bool {
+	if link.Revision == 0 {
+		return true
+	}
+	encoded, err := storage.Version(s.n.Disk, s.id, link.Revision)
+	if err != nil {
+		s.n.fail(err)
+	}
+	_, err = link.Open(encoded)
+	return err == nil
+}
+
+// toldHolding notes a holder's word, and hands it the versions that only this copy may have.
+func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
+	s, now := n.byShard[f.Shard], n.Host.Now()
+	if s == nil || !s.inquiry.underWay(now) || f.Nonce != s.inquiry.nonce || !s.heldBy(from.Member) {
+		return
+	}
+	a := &s.inquiry.answers[slices.Index(s.roster.Seats[:], from.Member)]
+	advanced := a.lacks != f.Lacks
+	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: f.Lacks, hasHistory: true}
+	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
+	case f.Lacks.Revision == 0:
+	case s.hasVersion(f.Lacks):
+		if a.hasHistory = false; f.Wants {
+			n.showVersions(from, &frame.VersionsAsk{Shard: s.id, From: f.Lacks, Along: replica.AlongShard, Limit: frame.MaxVersions, Replaced: true})
+		}
+		if f.Wants && advanced {
+			s.inquiry.askAt, s.inquiry.wait = 0, 0
+		}
+	case f.LacksAbove < below && below < f.Lacks.Revision:
+		a.hasHistory = false // versions are taken from the newest back, so its turn is still to come
+	}
+	if q := &s.inquiry; q.heldSince == 0 && s.holdersThat(answer.sound) >= 2 {
+		q.heldSince = now
+	}
+	s.warnIfPassedOver()
+	s.reopenIfDue(now)
+}
+
+// saidBy returns the present word of a seat's holder.
+func (s *shard) saidBy(seat replica.Seat) answer {
+	q, now := &s.inquiry, s.n.Host.Now()
+	if a := q.answers[seat]; q.underWay(now) && now-a.at < answerLasts && !s.n.disputes.Shunned(s.roster.Seats[seat]) {
+		return a
+	}
+	return answer{}
+}
+
+// holdersThat counts the holders whose present word passes a test.
+func (s *shard) holdersThat(passes func(answer) bool) (count int) {
+	for seat := range replica.NoSeat {
+		if passes(s.saidBy(seat)) {
+			count++
+		}
+	}
+	return count
+}
+
+// released reports whether a server with no seat may give up its copy. That takes the word of all three holders.
+// Two will do after grace, or a rogue could pin the copy for ever, and also if two invite this server back.
+func (s *shard) released(now time.Duration) bool {
+	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
+		return s.holdersThat(answer.sound) >= 2
+	}
+	needed := charter.Seats
+	if s.n.invitedByTwo(s.id, now) {
+		needed = 2
+	}
+	return s.holdersThat(func(a answer) bool { return a.whole() && !s.passedOver(a) }) >= needed
+}
+
+// passedOver reports whether a waiver has had a holder go on without some of what this copy has committed.
+// The firms then have grace in which to name this server in another.
+func (s *shard) passedOver(a answer) bool {
+	return !a.hasNewest && s.replica.AwaitsEnactment()
+}
+
+func (s *shard) warnIfPassedOver() {
+	if q := &s.inquiry; !s.seated && !q.warned && s.holdersThat(func(a answer) bool { return a.whole() && s.passedOver(a) }) >= 2 {
+		q.warned = true
+		s.n.Logger.Warn("a waiver has passed over this server's copy of a shard, which has writes that its holders lack; "+
+			"the copy is kept for grace, so take a backup of it now if those are wanted", "shard", s.id)
+	}
+}
+
+// canBeRefilled reports whether a holder may give up a disk that is old. Until then that is kept as it is,
+// since it may be the best copy left, and a waiver can name it.
+func (s *shard) canBeRefilled() bool {
+	for i := range s.peers {
+		peer := &s.peers[i]
+		a := s.saidBy(peer.seat)
+		if agrees := a.whole() || a.copy == frame.CopyUnfilled; !agrees && !peer.server.shunned() && !s.servesWithThird(peer) {
+			return false
+		}
+	}
+	return s.couldRefill(&s.peers[0]) || s.couldRefill(&s.peers[1])
+}
+
+// couldRefill reports whether a peer says that it has the records, and its replay bears that out.
+func (s *shard) couldRefill(peer *peerReplica) bool {
+	theirs := s.presentReplay(peer)
+	if theirs == nil || !s.saidBy(peer.seat).whole() {
+		return false
+	}
+	// A log from before the present roster may be longer than any that is left, as the firms have accepted.
+	own := s.replica.View()
+	anyLength := own.Outside || s.replica.AwaitsEnactment()
+	return theirs.End().Index > 0 && (anyLength || theirs.End().Index >= own.Commit)
+}
+
+// presentReplay returns a peer's replica as last replayed, or nil. That of an earlier process may have had another disk.
+func (s *shard) presentReplay(peer *peerReplica) *replica.Replica {
+	r := s.n.witness.Replica(peer.server.id, s.id)
+	if r == nil || r.Stream().Incarnation != peer.server.incarnation || r.Edition().Roster != s.roster {
+		return nil
+	}
+	return r
+}
+
+// servesWithThird reports whether the third replica's log shows a peer with a longer log than this one.
+// Otherwise a rogue could stay out of reach for ever, and have this replica add to a log that no witness can follow or release.
+func (s *shard) servesWithThird(peer *peerReplica) bool {
+	third := s.third(peer)
+	r := s.presentReplay(third)
+	if r == nil || !third.server.usable() {
+		return false
+	}
+	v, last := r.View(), s.replica.View().Last
+	return v.CaughtUp && v.Commit > last && (v.Lead == peer.seat || v.Peers[peer.seat].Match > last)
+}

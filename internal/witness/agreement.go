@@ -1,0 +1,86 @@
+package witness
+
+import (
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/internal/dispute"
+)
+
+// A client adds up two witnesses' confirmations, which may be given far apart.
+//
+// Attack: one honest replica confirms a write, and loses its disk. The other grants its new stream, and only then
+// commits the write and confirms it. Its grant did not name the write, so a rogue refills the first without it.
+//
+// Defence: a reply that may be older than a peer's present stream is confirmed only once that stream is seen to have
+// committed it. A reply that was logged after its server had heard of the stream needs no such wait, as no earlier stream saw it.
+
+// An agreement is what an audit has seen of its server's commits, since this server's own log last began.
+type agreement struct {
+	line uint64 // the start of this server's own line
+	// held are committed here, and wait for a peer, the oldest first.
+	held []commit
+	// through is the last index that the stream by has committed, with the same hash as this server's replica.
+	through uint64
+	by      chain.StreamID
+	// The run fresh has been confirmed up to a point at which it heard the third seat's stream third.
+	fresh *run
+	third chain.StreamID
+}
+
+// currentAgreement returns the agreement, which starts afresh if this server has given up its log.
+func (a *audit) currentAgreement() *agreement {
+	if line := a.own().Line().Start; a.commits.agreement.line != line {
+		a.commits.agreement = agreement{line: line}
+	}
+	return &a.commits.agreement
+}
+
+// committed notes that this server's replica has committed what the audited stream had.
+func (a *audit) committed(c *commit) {
+	g := a.currentAgreement()
+	if stream := c.run.last.stream.ID(); stream == g.by {
+		g.through = max(g.through, c.point.Index)
+	} else if stream.Number >= g.by.Number {
+		g.through, g.by = c.point.Index, stream
+	}
+	g.held = addCommit(g.held, *c)
+	for _, each := range a.shard.audits {
+		each.passHeld()
+	}
+}
+
+// agreesThrough reports whether the stream that this replica hears of the audited server has committed its log up to an index.
+// A server that is proven guilty is not waited for.
+func (a *audit) agreesThrough(index uint64) bool {
+	g := a.currentAgreement()
+	return g.through >= index && g.by == a.own().Hears(a.seat) || a.w.Disputes.State(a.server) == dispute.Exposed
+}
+
+// agreedThrough reports whether both peers have committed this replica's log up to an index.
+func (s *shard) agreedThrough(index uint64) bool {
+	return !slices.ContainsFunc(s.peers[:], func(a *audit) bool { return a != nil && !a.agreesThrough(index) })
+}
+
+// passHeld confirms the commits that wait for nothing more.
+func (a *audit) passHeld() {
+	if len(a.commits.agreement.held) == 0 || !a.resident() {
+		return
+	}
+	g := a.currentAgreement()
+	for len(g.held) > 0 && a.mayConfirm(&g.held[0]) {
+		c := g.held[0]
+		g.held = slices.Delete(g.held, 0, 1)
+		if slices.Contains(a.verified.runs, c.run) {
+			g.fresh, g.third = c.run, c.third
+			a.confirm(&c)
+		}
+	}
+}
+
+func (a *audit) mayConfirm(c *commit) bool {
+	g, third := &a.commits.agreement, a.third()
+	newerThanThird := g.fresh == c.run && g.third == c.third && c.third == a.own().Hears(third.seat)
+	// A server that has left committed nothing beyond the mark of its move, which every later log has.
+	return (!a.present() || a.agreesThrough(c.point.Index)) && (newerThanThird || third.agreesThrough(c.point.Index))
+}
