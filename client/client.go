@@ -22,8 +22,8 @@ import (
 type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private // of one of the charter's clients
-	// Dir keeps unconfirmed receipts and evidence across restarts, for one process at
-	// a time. If it is empty they are kept in memory only.
+	// Dir keeps unconfirmed receipts, evidence, and how far each shard has got, across restarts, for one
+	// process at a time. If it is empty they are kept in memory only.
 	Dir string
 	// Routes optionally names a JSON file that maps servers' names to the addresses
 	// to dial in place of the charter's.
@@ -41,6 +41,7 @@ type Client struct {
 	dates *datedStore
 	loop  *loop.Loop
 	dir   *dir
+	water *highWaterFile
 
 	mu       sync.Mutex
 	started  []started // operations that the client's goroutine has not taken yet
@@ -99,6 +100,9 @@ func Open(cfg Config) (*Client, error) {
 			return nil, err
 		}
 		sc.Spool, sc.Shelf = spooler{c.dir}, shelf{c.dir}
+		if c.water, sc.HighWater, err = openHighWater(c.dir); err != nil {
+			return nil, errors.Join(err, c.dir.close())
+		}
 	}
 	c.dates = &datedStore{dir: c.dir, since: c.dir.dates()}
 	sc.Store = c.dates
@@ -112,6 +116,8 @@ func Open(cfg Config) (*Client, error) {
 	sc.Checker, sc.Host = c.loop.Checker, c.loop
 	if c.session, err = session.New(sc); err == nil && c.dir != nil {
 		err = c.recoverReceipts()
+	} else if errors.Is(err, session.ErrHighWater) {
+		err = fmt.Errorf("%s: %w: check the directory and the charter, or delete that file to go on without it", c.water.path(), err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.loop.Close(), c.dir.close())
@@ -159,5 +165,5 @@ func (c *Client) Close() error {
 	}
 	close(c.stop)
 	<-c.stopped
-	return errors.Join(c.closeDoubts(), c.loop.Close(), c.dir.close())
+	return errors.Join(c.closeDoubts(), c.loop.Close(), c.water.close(c.session), c.dir.close())
 }

@@ -37,6 +37,9 @@
 // log it can cause a stale read, or undo a write, before it is proven guilty. A program
 // that must not act on such an answer can call [Client.Confirm] first.
 //
+// If a shard loses so many disks that it goes back behind what the client was told, its operations
+// fail until the firms sign a waiver. [Client.Status] lists it. With a Dir that outlasts a restart.
+//
 // A program that may have to show what it was told keeps the Result's Receipt, which
 // ledgerwatch-verify checks offline.
 package client

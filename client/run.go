@@ -39,6 +39,7 @@ func (c *Client) tick() {
 	c.noteDoubts()
 	c.checkWaiters()
 	c.dir.tick()
+	c.water.tick(c.session)
 }
 
 // take hands the session the operations that were started.

@@ -35,6 +35,7 @@ type Status struct {
 	// GivenUp counts this run's receipts that will never be confirmed, and GivenUpEarlier
 	// those that it found in its directory, which an earlier run may have had confirmed.
 	GivenUp, GivenUpEarlier int
+	Rollbacks               []Rollback
 }
 
 // ServerStatus describes one server. Its State is this client's own finding; the
@@ -118,6 +119,7 @@ func (c *Client) Poll(ctx context.Context) (status Status) {
 func (c *Client) status(round uint64) (status Status) {
 	status.Receipts, status.AuditLag = c.session.Unconfirmed()
 	status.GivenUp, status.GivenUpEarlier = c.session.Missed(), c.session.MissedEarlier()
+	status.Rollbacks = c.session.Rollbacks()
 	for _, id := range c.Charter().Servers() {
 		m, state := c.Charter().Member(id), c.session.Disputes().State(id)
 		server := ServerStatus{ID: id, Name: m.Name, Firm: c.Charter().FirmName(m.Firm), State: state.String()}

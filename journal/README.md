@@ -155,3 +155,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 - [bug-h12-headers-outgrow-clients.md](bug-h12-headers-outgrow-clients.md): a receipt in a header leaves out its shard's moves once they would not fit.
 - [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.
+- [bug-w2-a-shard-that-went-back.md](bug-w2-a-shard-that-went-back.md): a client remembers how far each shard has got, and refuses one that has less until a waiver or a proof says why.

@@ -116,3 +116,7 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 ## Kept receipts
 
 `TestReceiptsAreFoundAcrossDaysUntilTheyExpire` let one receipt with a late time expire the others, which was [L10](bug-l10-receipts-and-the-clock.md). It now lets the same days pass in service, and demands the same lists.
+
+## A shard that has gone back
+
+The simulator has one more case in which the firms sign a waiver: an honest client refuses a shard because it has [gone back](bug-w2-a-shard-that-went-back.md), and two of its seats had failed. Any other such refusal that lasts fails the run.

@@ -41,7 +41,7 @@ func (r *rpc) endpointStatus(*pb.StatusRequest) error {
 		}
 		response.DbSize = max(response.DbSize, 1) // etcdctl divides by it
 		response.DbSizeInUse = response.DbSize
-		if n := serving(polled, shards); n < shards {
+		if n := serving(r.charter(), polled); n < shards {
 			response.Errors = []string{fmt.Sprintf("%d of %d shards have no leader that answers: see `ledgerwatch status`", shards-n, shards)}
 		}
 		r.End(response, nil)

@@ -448,7 +448,7 @@ components:
           required: [empty, lost, down, waiting, short, moving]
           properties:
             empty: {type: integer, description: "None of its three replicas has a log, and it is not being founded."}
-            lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment."}
+            lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
             down: {type: integer, description: Two or three seats are missing.}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
             short: {type: integer, description: One seat is missing.}
@@ -475,7 +475,7 @@ components:
       required: [condition, server, shards]
       properties:
         condition: {type: string, enum: [empty, lost, down, waiting, short, moving]}
-        server: {type: string, description: "The one that says it has lost data or has none, that is missing, whose join grant is awaited, or that is to take a seat."}
+        server: {type: string, description: "The one that says it has lost data or has none, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:
       type: object

@@ -28,7 +28,7 @@ const (
 var conditions = []Condition{Empty, Lost, Down, Waiting, Short, Moving} // worst first
 
 // A Trouble lists the shards that are in one condition because of one server: the one that
-// says it has lost data or has none, that is missing, whose join grant is awaited, or that is to take a seat.
+// says it has lost data or has none, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
@@ -36,7 +36,7 @@ type Trouble struct {
 }
 
 // diagnose counts the shards in each condition, and lists the troubles, worst first.
-func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]int, []Trouble) {
+func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...client.Rollback) (map[Condition]int, []Trouble) {
 	type cause struct {
 		condition Condition
 		server    charter.ID
@@ -44,6 +44,13 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus) (map[Condition]
 	found := map[cause][]charter.Shard{}
 	note := func(condition Condition, server charter.ID, shard charter.Shard) {
 		found[cause{condition, server}] = append(found[cause{condition, server}], shard)
+	}
+	for _, r := range rollbacks {
+		for _, signer := range r.Signers {
+			if c.Member(signer) != nil { // an earlier run may have had a newer charter
+				note(Lost, signer, r.Shard)
+			}
+		}
 	}
 	missing := map[charter.Shard][]charter.ID{}
 	for _, s := range servers {

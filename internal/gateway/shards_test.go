@@ -36,3 +36,24 @@ func TestAServerCanSayOnlyOfItselfThatItHasLostData(t *testing.T) {
 		t.Errorf("a server is believed about a shard that it does not hold: %v", troubles)
 	}
 }
+
+func TestAShardThatWentBackNeedsAWaiverAndDoesNotServe(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	seats := c.Seats(0)
+	polled := client.Status{
+		Servers:   []client.ServerStatus{{ID: seats[0], Reachable: true, Leads: 1}},
+		Rollbacks: []client.Rollback{{Revision: 17, Signers: [2]charter.ID(seats[:2])}},
+	}
+	counts, troubles := diagnose(c, polled.Servers, polled.Rollbacks...)
+	if counts[Lost] != 1 || serving(c, polled) != 0 || neededAmendment(troubles) != "waive-grant 0 --accept-possible-loss" {
+		t.Errorf("%d serving, troubles %v, amendment %q", serving(c, polled), troubles, neededAmendment(troubles))
+	}
+}
+
+func TestAServerServesNoMoreShardsThanItHasSeats(t *testing.T) {
+	c, _ := chartertest.New(8, 8, 1, 16)
+	s1 := c.Named("s1").ID
+	if n := serving(c, client.Status{Servers: []client.ServerStatus{{ID: s1, Reachable: true, Leads: 1000}}}); n != len(c.ShardsOf(s1)) {
+		t.Errorf("on one server's word %d shards serve, and it has %d seats", n, len(c.ShardsOf(s1)))
+	}
+}

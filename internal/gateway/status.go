@@ -20,7 +20,7 @@ type Status struct {
 	Firm    string       `json:"firm"`            // the gateway's
 	Client  string       `json:"client"`
 	Shards  int          `json:"shards"`
-	// Serving is how many shards the reachable servers say that they lead.
+	// Serving is how many shards the reachable servers say that they lead, less any that have gone back.
 	Serving int `json:"serving"`
 	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
 	Ailing   map[Condition]int `json:"ailing"`
@@ -93,8 +93,8 @@ func (g *Gateway) status(ctx context.Context) Status {
 			LogBytes: s.LogBytes, DiskFree: s.DiskFree, DiskSize: s.DiskSize, Sent: Traffic(s.Sent),
 		})
 	}
-	status.Serving = serving(polled, c.Shards())
-	status.Ailing, status.Troubles = diagnose(c, polled.Servers)
+	status.Serving = serving(c, polled)
+	status.Ailing, status.Troubles = diagnose(c, polled.Servers, polled.Rollbacks...)
 	status.Amendment = neededAmendment(status.Troubles)
 	return status
 }
@@ -109,13 +109,14 @@ func Label(c *charter.Charter, id charter.ID) string {
 }
 
 // serving is capped because two servers may each claim a shard, when one was
-// polled before a handover and the other after it.
-func serving(status client.Status, shards int) int {
+// polled before a handover and the other after it. No server counts for more than its seats,
+// and a shard that this gateway refuses does not serve it.
+func serving(c *charter.Charter, status client.Status) int {
 	n := 0
 	for _, s := range status.Servers {
 		if s.Reachable {
-			n += s.Leads
+			n += min(max(s.Leads, 0), len(c.ShardsOf(s.ID)))
 		}
 	}
-	return min(n, shards)
+	return max(0, min(n, c.Shards())-len(status.Rollbacks))
 }

@@ -126,29 +126,6 @@ func seatsRestore(u *union, manifests []*backup.Manifest, disks map[charter.ID]*
 	u.run(promised)
 }
 
-// No server can know of the loss. But the client holds a receipt for a later revision than it is then answered at.
-func TestBugClientAcceptsAShardThatWentBack(t *testing.T) {
-	knownbug.Open(t, "W2", "(found: true) as of revision")
-	for name, second := range map[string]func(*union) *storage.Memory{
-		"one old disk and one empty": func(*union) *storage.Memory { return storage.NewMemory() },
-		"two old disks":              func(u *union) *storage.Memory { return u.backup(1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := seatsUnion(t, 4, noMoves)
-			u.cutOff(2)
-			u.run(patience)
-			disks := [...]*storage.Memory{u.backup(0), second(u)}
-			u.put(theKey, newer)
-			u.writeMuch()
-			u.start(u.seats[0], disks[0], 7)
-			u.start(u.seats[1], disks[1], 8)
-			u.intercept = nil
-			seatsExpectNoOtherAnswer(u, newer)
-		})
-	}
-}
-
 // Seat 1 goes back to a copy that was taken while it was stopped. Its farewell lets it in on seat 0's grant alone.
 func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
 	knownbug.Open(t, "W4", "(found: true) as of revision")

@@ -144,6 +144,7 @@ func (u *union) startClient(seed uint64) {
 	u.checkers[u.client] = chain.NewChecker(u.charter)
 	u.session, err = session.New(session.Config{
 		Checker: u.checkers[u.client], Key: u.keys[u.client], Host: u.host(u.client, seed), Logger: slog.New(slog.DiscardHandler), Clock: func() time.Time { return time.Unix(1e9+int64(seed), 0) },
+		Credulous: true,
 	})
 	u.must(err)
 }

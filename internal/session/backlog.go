@@ -97,6 +97,10 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes places
 	for ; len(places) > 0; places = places[1:] {
 		h := places[0].shard
+		if s.goneBack(h) {
+			s.withhold(h)
+			continue
+		}
 		full := places[0].full
 		if stillFull := full != nil && !full.silent && !full.open(now); stillFull || h.down && now < h.tryAt {
 			s.backlogged = append(s.backlogged, places[0])
@@ -128,6 +132,16 @@ func (s *Session) pick(now time.Duration) []*call {
 		}
 	}
 	return sending
+}
+
+// withhold keeps back the calls of a shard that has gone back. A write that is never sent can be refused, and lifts no revision.
+func (s *Session) withhold(h *shard) {
+	for len(h.backlog) > 0 && h.backlog[0].done == nil {
+		h.backlog[0], h.backlog = nil, h.backlog[1:]
+	}
+	if len(h.backlog) > 0 {
+		s.backlogged = append(s.backlogged, backlogPlace{shard: h})
+	}
 }
 
 // tickBacklogs gives up the calls that have waited too long.

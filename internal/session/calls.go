@@ -29,6 +29,7 @@ type shard struct {
 	servedAt    time.Duration // when a receipt last came
 	relayAt     time.Duration // when a call may next be relayed
 	relayCredit int           // calls that may be relayed before then
+	water       highWater
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -56,7 +57,9 @@ type call struct {
 	deadline  time.Duration
 	shedAt    time.Duration // half way there
 	startedAt time.Duration
-	queued    bool // in its shard's backlog
+	queued    bool       // in its shard's backlog
+	after     *milestone // that its shard had reached when it began, or nil
+	lookback  *lookback  // that it is a part of, or nil if it is a caller's
 
 	active, dormant bool // listed as such in the Session
 
@@ -113,18 +116,27 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, fmt.Errorf("%w: too many operations are under way; send fewer", ErrRefused))
 		return
 	}
-	id := s.charter().ShardOf(wire.Sum(op.Key))
+	h := s.shard(s.charter().ShardOf(wire.Sum(op.Key)))
+	if len(h.waiting)+len(h.backlog) >= maxBacklog {
+		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, h.id))
+		return
+	}
+	s.begin(h, op, timeout, done)
+}
+
+func (s *Session) shard(id charter.Shard) *shard {
 	if s.shards[id] == nil {
 		s.shards[id] = &shard{id: id, seats: s.charter().Seats(id), session: s.first}
 	}
-	if h := s.shards[id]; len(h.waiting)+len(h.backlog) >= maxBacklog {
-		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, id))
-		return
-	}
+	return s.shards[id]
+}
+
+// begin starts a call. Its done is called later, and never before begin returns.
+func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Result, error)) *call {
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: s.shards[id], done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		value:   op.Value, shard: h, after: h.water.reached, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)
@@ -146,6 +158,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 	default:
 		s.holdForbidden(c)
 	}
+	return c
 }
 
 func (s *Session) queueWrite(c *call) {
@@ -230,6 +243,9 @@ func (s *Session) giveUp(c *call) {
 	kind := ErrRefused
 	if c.inDoubt() {
 		kind = ErrUnknown
+	}
+	if s.goneBack(c.shard) {
+		c.why = c.shard.water.whyGoneBack()
 	}
 	s.finish(c, nil, fmt.Errorf("%w (shard %d: %s)", kind, c.shard.id, c.why))
 }

@@ -23,7 +23,7 @@ func (s *Session) relay(c *call, now time.Duration) {
 	h, waited := c.shard, now-c.startedAt
 	stalled := waited >= 2*relayAfter || waited >= relayAfter && now-h.servedAt >= relayAfter
 	due := stalled && now >= h.relayAt || h.relayCredit > 0
-	if !due || !c.sent || !chain.Accountable {
+	if !due || !c.sent || s.goneBack(h) || !chain.Accountable {
 		return
 	}
 	h.relayAt, h.relayCredit = now+relayEvery, max(0, h.relayCredit-1)

@@ -87,6 +87,9 @@ func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
 	case signed && reply.Status.Succeeded():
+		if !s.follows(c, p, h) {
+			return
+		}
 	case signed && reply.Status == replica.Expired && reply.Record.Revision > q.Seq:
 		h.accepted = true
 		s.renumber(c, reply.Record.Revision, h)
@@ -104,7 +107,8 @@ func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 		return
 	}
 	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
-	if h.accepted = true; item.Ack != nil {
+	h.accepted = c.lookback == nil // no caller relies on that
+	if item.Ack != nil {
 		h.countersigner = item.Ack.Authenticator.Stream.Server
 	}
 	s.spot(p, i)
@@ -214,7 +218,7 @@ func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 		h.next, h.numbered = min(first, 1<<61), nil
 	}
 	c.shard.down, s.sendable = false, true
-	again := &call{request: c.request, value: c.value, shard: c.shard, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
+	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
 	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++

@@ -2,7 +2,7 @@
 //
 // A write's way through a Session: Start numbers it (calls.go). Flush signs and sends it
 // (backlog.go), once its server has room (window.go). Handle keeps the receipt (receipts.go),
-// and then ends the call or has it tried again (replies.go). Tick reports the receipt
+// and then ends the call or has it tried again (replies.go), as when its shard has gone back (highwater.go). Tick reports the receipt
 // until both witnesses have compared it (reports.go), or no longer can (missed.go). If that
 // takes long, it waits on disk (shelf.go).
 //
@@ -44,6 +44,11 @@ type Config struct {
 	Spool Spool
 	Store dispute.Store
 	Files [][]byte
+	// HighWater is what [Session.TakeHighWater] last returned in an earlier run, or nil.
+	HighWater []byte
+	// Credulous makes the Session keep no high-water marks. Only tests of servers set it: their one
+	// client stands for many, and must not hide a shard's fault by refusing it.
+	Credulous bool
 	// Shelf, if set, takes the receipts that have long waited for a witness, once there are MinBundle for
 	// one. Zero means a number that suits a disk.
 	Shelf     Shelf
@@ -70,6 +75,7 @@ type Session struct {
 	out       []frame.Outgoing
 
 	backlogs
+	highWaters
 	shelving
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
@@ -115,6 +121,9 @@ func New(cfg Config) (*Session, error) {
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
+	if err := s.recoverHighWater(cfg.HighWater); err != nil {
+		return nil, err
+	}
 	s.drawSpot()
 	if cfg.Store == nil {
 		cfg.Store = noStore{}
@@ -155,6 +164,8 @@ func (s *Session) charter() *charter.Charter { return s.Checker.Charter() }
 func (s *Session) name(v *server) string { return s.charter().Member(v.id).Name }
 
 func (s *Session) shunned(id charter.ID) bool { return s.disputes.Shunned(id) }
+
+func (s *Session) exposed(id charter.ID) bool { return s.disputes.State(id) == dispute.Exposed }
 
 // Disputes returns the client's challenges and evidence.
 func (s *Session) Disputes() *dispute.Tracker { return s.disputes }
@@ -203,6 +214,7 @@ func (s *Session) Tick() {
 	now := s.Host.Now()
 	s.tickForbidden(now)
 	s.tickEnded(now)
+	s.tickHighWaters()
 	s.tickCalls(now)
 	s.report(now)
 	s.disputes.Tick()

@@ -17,6 +17,7 @@ type desk struct {
 	tickets     uint64
 	shelf       shelf
 	files       evidenceStore
+	highWater   []byte
 	readsUntil  time.Duration    // before which its workers write nothing
 	session     *session.Session // of the running process
 	unconfirmed []*operation     // answered in that process, oldest first
@@ -57,6 +58,7 @@ func startClient(p *process) {
 	cfg := session.Config{
 		Checker: p.checker, Key: p.key, Host: p, Logger: p.logger(), Clock: func() time.Time { return epoch.Add(w.now + skew) },
 		Watch: p.watches(), Spool: &p.desk, Store: p.files, Shelf: p.shelf, MinBundle: minBundle,
+		HighWater: p.highWater, Credulous: !p.watches() || p.member == w.steward,
 	}
 	if w.skewed {
 		skew = w.between(-time.Hour, time.Hour)
@@ -89,7 +91,12 @@ func startClient(p *process) {
 			}
 		})
 	}
-	p.every(session.TickEvery, s.Tick)
+	p.every(session.TickEvery, func() {
+		s.Tick()
+		if saved := s.TakeHighWater(); saved != nil {
+			p.highWater = saved
+		}
+	})
 	p.every(100*ms, p.noteConfirmed)
 	if p.work(); p.rogue && w.chance(0.5) {
 		p.every(pick(w, 100*ms, 500*ms), p.meddle)

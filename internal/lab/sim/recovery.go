@@ -194,6 +194,7 @@ func (r *recovery) allowForNews() {
 func (r *recovery) checkAll() {
 	r.checkAnomalies()
 	r.checkServing()
+	r.checkRollbacks()
 	r.checkProofs()
 	r.checkTrust()
 	if r.phase == settling {
@@ -293,6 +294,22 @@ func (r *recovery) checkServing() {
 		r.lacks(serves, "shard %d, on %v, owes %d operations", shard, r.seats(shard), probe.owed)
 		if r.now-probe.servedAt >= rescueAfter && r.stepIn(shard, r.whyWait(shard)) {
 			return // a new server may be yet to start
+		}
+	}
+}
+
+// checkRollbacks demands that no honest client goes on refusing a shard for having gone back. If two of its
+// seats had failed that can be true, and the firms sign the waiver. Some clients are credulous, so that such refusals hide no stale read.
+func (r *recovery) checkRollbacks() {
+	for _, p := range r.running(r.clients) {
+		for _, back := range p.session.Rollbacks() {
+			if p.standing() != charter.Active {
+				break
+			}
+			r.lacks(serves, "%s refuses shard %d, which has gone back behind revision %d", p, back.Shard, back.Revision)
+			if mayHaveLost := r.damage[back.Shard].unconfirmedUntil > 0; mayHaveLost && r.stepIn(back.Shard, "a client has seen it go back") {
+				return
+			}
 		}
 	}
 }

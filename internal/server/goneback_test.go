@@ -1,0 +1,188 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// When two disks go back unseen, no server can know of the loss. But a client has been told of what is gone.
+
+// waryUnion is a union whose client keeps high-water marks, as every real one does.
+func waryUnion(t *testing.T) *union {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.session.Credulous = false
+	u.put(theKey, truth)
+	u.writeMuch()
+	u.confirm()
+	return u
+}
+
+// restartWaryClient starts the client again, with what its last run had saved.
+func (u *union) restartWaryClient(seed uint64) {
+	cfg := u.session.Config
+	if saved := u.session.TakeHighWater(); saved != nil {
+		cfg.HighWater = saved
+	}
+	cfg.Host = u.host(u.client, seed)
+	var err error
+	u.session, err = session.New(cfg)
+	u.must(err)
+}
+
+// asAnotherClient runs calls in a session that knows nothing of the union's own.
+func (u *union) asAnotherClient(calls func()) {
+	own, checker := u.session, u.checkers[u.client]
+	u.startClient(uint64(u.now / moment))
+	calls()
+	u.session, u.checkers[u.client] = own, checker
+}
+
+// goBackUnseen has two seats lose what happens meanwhile, while the third is cut off.
+func (u *union) goBackUnseen(secondIsEmpty bool, meanwhile func()) {
+	u.cutOff(2)
+	u.run(patience)
+	first, second := u.backup(0), u.backup(1)
+	if secondIsEmpty {
+		second = storage.NewMemory()
+	}
+	meanwhile()
+	u.start(u.seats[0], first, uint64(u.now))
+	u.start(u.seats[1], second, uint64(u.now))
+	u.intercept = nil
+}
+
+func (u *union) expectGoneBack() {
+	u.t.Helper()
+	if r, err := u.try(readOfTheKey); err == nil {
+		u.t.Fatalf("the client reads %q (found: %t) as of revision %d, after it was told of more", r.Value, r.Found, r.Index)
+	} else if !strings.Contains(err.Error(), "gone back") || len(u.session.Rollbacks()) != 1 {
+		u.t.Fatalf("the client names %v, and is told: %v", u.session.Rollbacks(), err)
+	}
+}
+
+func TestBugClientAcceptsAShardThatWentBack(t *testing.T) {
+	for name, secondIsEmpty := range map[string]bool{"one old disk and one empty": true, "two old disks": false} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			u.goBackUnseen(secondIsEmpty, func() { u.put(theKey, newer); u.writeMuch() })
+			u.expectGoneBack()
+		})
+	}
+}
+
+func TestAShardThatWentBackIsRefusedUntilAWaiver(t *testing.T) {
+	u := waryUnion(t)
+	for round := range uint64(2) { // the first waiver does not excuse the second loss
+		u.goBackUnseen(false, func() { u.put(theKey, newer) })
+		u.restartWaryClient(10 + round)
+		if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte("sent"), Value: []byte("v")}); !errors.Is(err, session.ErrUnknown) {
+			t.Fatalf("a write that the shard has applied ends with: %v", err)
+		}
+		u.asAnotherClient(u.writeMuch)
+		u.restartWaryClient(20 + round)
+		u.expectGoneBack()
+		unsent := session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("unsent")}
+		if _, err := u.try(unsent); !errors.Is(err, session.ErrRefused) {
+			t.Fatalf("a write that need not be sent ends with: %v", err)
+		}
+
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.expectTruth()
+		u.confirm()
+		if list := u.session.Rollbacks(); list != nil {
+			t.Fatalf("after the waiver the client still names %v", list)
+		}
+	}
+}
+
+// By the time of the client's next call, the shard's revision is higher than any that it has seen.
+func TestOthersWritesDoNotHideThatAShardWentBack(t *testing.T) {
+	overwrite := func(u *union) {
+		for i := range 20 {
+			u.put(theKey, fmt.Sprint("other ", i))
+		}
+	}
+	for name, c := range map[string]struct{ lost, later func(*union) }{
+		"a put, and other keys are written": {func(u *union) { u.put(theKey, newer) }, (*union).writeMuch},
+		"a delete":                          {func(u *union) { u.do(session.Op{Kind: replica.Delete, Key: []byte(theKey)}) }, (*union).writeMuch},
+		"a put that it has only read":       {func(u *union) { u.asAnotherClient(func() { u.put(theKey, newer) }); u.get() }, (*union).writeMuch},
+		"its revision goes to another put":  {func(u *union) { u.writeOften("early", 8); u.put(theKey, newer) }, overwrite},
+		"the key is written later":          {func(u *union) { u.put(theKey, newer) }, func(u *union) { u.writeMuch(); overwrite(u) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			u.goBackUnseen(false, func() { c.lost(u) })
+			u.asAnotherClient(func() { c.later(u) })
+			u.expectGoneBack()
+		})
+	}
+}
+
+func (u *union) writeOften(key string, times int) {
+	for range times {
+		u.put(key, "v")
+	}
+}
+
+func TestRestartsAreNotTakenForGoingBack(t *testing.T) {
+	u := waryUnion(t)
+	for i, meanwhile := range []func(){func() {}, u.writeMuch, func() { u.writeOften(theKey, 5); u.put(theKey, truth) }} {
+		u.put(theKey, truth)
+		u.asAnotherClient(meanwhile)
+		for seat := range replica.NoSeat {
+			u.losePower(seat, uint64(10+i))
+		}
+		u.run(promised / 2)
+		began := u.now
+		if u.expectTruth(); u.now-began > time.Second {
+			t.Fatalf("the first read took %v", u.now-began)
+		}
+	}
+}
+
+func TestAProofExcusesOnlyWhatAForkCanUndo(t *testing.T) {
+	t.Run("a write on a branch that is given up", func(t *testing.T) {
+		u := waryUnion(t)
+		w := u.mirror()
+		u.confirm()
+		u.part(1, 2)
+		u.face(w, u.seats[2])
+		u.writeOften(theKey, 3)
+		u.face(w, u.client)
+		u.session.Start(readOfTheKey, time.Hour, func(r *session.Result, _ error) {
+			if !u.session.Disputes().Shunned(u.seats[0]) {
+				t.Errorf("before any proof, the client reads %q from the other branch", r.Value)
+			}
+		})
+		u.await(patience, "the client refuses the shard", func() bool { return u.session.Rollbacks() != nil })
+		u.intercept = nil
+		u.await(promised, "the read is answered", func() bool { return u.session.UnderWay() == 0 })
+	})
+	t.Run("a confirmed write, and disks that go back long after", func(t *testing.T) {
+		u := waryUnion(t)
+		old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+		u.put(theKey, newer)
+		u.confirm()
+		w := u.mirror()
+		u.face(w, u.seats[2])
+		u.diverge(w, 1, 2)
+		u.expectProof()
+		u.switchOff(0)
+		proof := u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof)
+		u.session.Disputes().Accuse(proof)
+		for _, seat := range []replica.Seat{1, 2} {
+			u.start(u.seats[seat], old[seat], 9)
+			u.node(seat).disputes.Accuse(proof)
+		}
+		u.expectGoneBack()
+	})
+}

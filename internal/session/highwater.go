@@ -1,0 +1,224 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// If two or three of a shard's disks go back together, no server may be left that knows. Only
+// the clients do, so each remembers how far it has seen every shard get, and holds later results against that.
+//
+// A result as of a lower revision than one that came before the call began shows at once that the shard has gone back.
+// But others' writes can lift the revision again before this client calls. So a result is also accepted only from a stream that
+// signed the highest one, and therefore still has its log, or after the newest change has been found in its key's history (lookback.go).
+//
+// The client then sends that shard nothing, until the firms waive the loss or a proof explains it.
+
+// A milestone is a revision that two servers have told the client of.
+type milestone struct {
+	revision  uint64
+	waiver    uint64 // the last that those two knew of
+	signers   [2]chain.Stream
+	confirmed bool
+	receipt   *heldReceipt // while it may yet be confirmed
+
+	// If it is a change: of which key, and the digest of the value that was written.
+	key   []byte
+	value wire.Hash
+}
+
+// highWater is how far a client has seen one shard get. Each milestone may be nil.
+type highWater struct {
+	reached *milestone // the highest revision as of which it was answered
+	changed *milestone // the newest change that it has seen, of a key that it may read
+	lost    *milestone // one that the shard was then found to lack
+
+	lookback *lookback // that is under way
+	listed   bool      // among the Session's unsettled shards
+}
+
+func (w *highWater) milestones() [3]**milestone {
+	return [...]**milestone{&w.reached, &w.changed, &w.lost}
+}
+
+// highWaters is what a Session keeps about the high-water marks of all shards.
+type highWaters struct {
+	unsettled []*shard // Tick has work to do on these
+	revised   bool     // since they were last taken for saving
+}
+
+// binds reports whether a shard must still have a milestone. Only what came after it can excuse its loss: a waiver, or a proof against one
+// of its own signers, who were not exposed when it was accepted. No fork undoes what is confirmed, so no proof excuses that.
+func (s *Session) binds(m *milestone) bool {
+	if m == nil || s.charter().Roster(m.signers[0].Shard).Waiver() > m.waiver {
+		return false
+	}
+	return m.confirmed || !s.exposed(m.signers[0].Server) && !s.exposed(m.signers[1].Server)
+}
+
+func (s *Session) goneBack(h *shard) bool { return s.binds(h.water.lost) }
+
+func (m *milestone) sharesStreamWith(other *milestone) bool {
+	return slices.Contains(m.signers[:], other.signers[0]) || slices.Contains(m.signers[:], other.signers[1])
+}
+
+// milestoneOf returns what a result with two signatures says of its shard.
+func milestoneOf(p *frame.Parcel, i int) *milestone {
+	item := &p.Items[i]
+	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
+	return &milestone{
+		revision: item.Reply.Index, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
+		signers: [...]chain.Stream{p.Seal.Stream(i), item.Ack.Authenticator.Stream},
+	}
+}
+
+// follows reports whether a result with two signatures goes on from all that the client has been told of its shard, and if so notes
+// how far it has got. Otherwise the call is put off. Trying it again is safe, and a write then gets the result that it had.
+func (s *Session) follows(c *call, p *frame.Parcel, receipt *heldReceipt) bool {
+	if !chain.Accountable || s.Credulous {
+		return true
+	}
+	h, w, shown := c.shard, &c.shard.water, milestoneOf(p, receipt.point)
+	switch {
+	case s.goneBack(h):
+	case w.reached != nil && shown.waiver < w.reached.waiver:
+		c.why = "it was answered by servers that have yet to hear of a waiver"
+	case s.binds(c.after) && shown.revision < c.leastRevision():
+		s.noteLost(h, c.after)
+	case c.lookback != nil:
+		c.lookback.shown = shown
+		return true
+	case s.mustLookBack(w, shown):
+		c.why = "the shard's servers have restarted, and it is not yet known to have kept its records"
+		s.lookBack(h)
+	default:
+		shown.receipt = receipt
+		s.noteChange(h, shown, p.Items[receipt.point].Reply)
+		s.noteReached(h, shown)
+		return true
+	}
+	if c.at != nil && c.at.id == p.Seal.Server {
+		s.land(c)
+		c.backOff(s.Host.Now())
+	}
+	return false
+}
+
+// leastRevision returns the lowest revision that a true result of the call can have.
+func (c *call) leastRevision() uint64 {
+	if c.request.Op == replica.Get {
+		return c.after.revision
+	}
+	return c.after.revision + 1
+}
+
+func (s *Session) noteReached(h *shard, shown *milestone) {
+	switch old := h.water.reached; {
+	case !s.binds(old) || shown.revision > old.revision:
+	case shown.revision == old.revision && !shown.sharesStreamWith(old):
+		shown.confirmed = old.confirmed
+	default:
+		return
+	}
+	h.water.reached = shown
+	s.unsettle(h)
+}
+
+// noteChange remembers the change that a reply has made or read, if that is the newest so far.
+func (s *Session) noteChange(h *shard, shown *milestone, reply *replica.Reply) {
+	revision, value := reply.Record.Revision, reply.Record.Value
+	if reply.Changed() {
+		revision, value = reply.Index, reply.Request.Value
+	} else if !reply.Found() {
+		return
+	}
+	if old := h.water.changed; s.binds(old) && revision <= old.revision || !s.mayRead(reply.Request.Key) {
+		return
+	}
+	change := *shown
+	change.revision, change.key, change.value = revision, slices.Clone(reply.Request.Key), value
+	h.water.changed = &change
+	s.unsettle(h)
+}
+
+func (s *Session) mayRead(key []byte) bool { return s.charter().May(s.signer.Member, false, key) }
+
+func (s *Session) noteLost(h *shard, m *milestone) {
+	h.water.lost = m
+	s.unsettle(h)
+	s.Logger.Warn("a shard has gone back behind what this client was told, and is refused until a proof explains that or the firms sign a waiver; see `ledgerwatch status`",
+		"shard", h.id, "revision", m.revision, "leader", s.name(s.server(m.signers[0].Server)), "follower", s.name(s.server(m.signers[1].Server)))
+}
+
+// whyGoneBack is the reason that a call to a shard which has gone back is given.
+func (w *highWater) whyGoneBack() string {
+	return fmt.Sprintf("it has gone back behind revision %d, which this client was told of; unless a proof of a fork follows, disks were lost, and `ledgerwatch status` names the waiver that it needs", w.lost.revision)
+}
+
+func (s *Session) unsettle(h *shard) {
+	if s.revised = true; !h.water.listed {
+		h.water.listed, s.unsettled = true, append(s.unsettled, h)
+	}
+}
+
+// tickHighWaters follows up the shards whose milestones are not settled.
+func (s *Session) tickHighWaters() {
+	s.unsettled = slices.DeleteFunc(s.unsettled, func(h *shard) bool {
+		w := &h.water
+		s.tickLookback(h)
+		s.tickLost(h)
+		w.listed = w.lost != nil || w.lookback != nil
+		for _, m := range w.milestones() {
+			if s.settle(*m); *m != nil && (*m).receipt != nil {
+				w.listed = true
+			}
+		}
+		return !w.listed
+	})
+}
+
+// tickLost asks for news that would excuse a shard's loss, and takes the shard back once there is some.
+func (s *Session) tickLost(h *shard) {
+	switch {
+	case s.goneBack(h):
+		s.inquireAnywhere()
+	case h.water.lost != nil:
+		s.Logger.Info("a waiver or a proof explains why a shard went back, so it is used again", "shard", h.id)
+		h.water.lost, s.revised = nil, true
+	}
+}
+
+// settle lets go of a milestone's receipt once that has its verdict, or has left memory.
+func (s *Session) settle(m *milestone) {
+	if m == nil || m.receipt == nil {
+		return
+	}
+	if r := m.receipt; r.missed || r.shelved {
+		m.receipt = nil
+	} else if r.left == 0 {
+		m.receipt, m.confirmed, s.revised = nil, true, true
+	}
+}
+
+// A Rollback is a Shard that lacks a Revision which two servers, its Signers, had told the client of.
+type Rollback struct {
+	Shard    charter.Shard
+	Revision uint64
+	Signers  [2]charter.ID
+}
+
+// Rollbacks lists the shards that the client refuses because they have gone back.
+func (s *Session) Rollbacks() (list []Rollback) {
+	for _, h := range s.unsettled {
+		if m := h.water.lost; s.binds(m) {
+			list = append(list, Rollback{h.id, m.revision, [...]charter.ID{m.signers[0].Server, m.signers[1].Server}})
+		}
+	}
+	return list
+}
