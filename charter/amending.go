@@ -19,6 +19,7 @@ type amending struct {
 	heirs    map[ID]ID // of the servers whose keys were rotated
 	added    []ID
 	waived   map[Shard][Seats]ID
+	counted  map[Shard][]ID // see [Charter.CountsOn]
 	restores bool
 }
 
@@ -33,7 +34,7 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	next.firms = slices.Clone(c.firms)
 	next.named, next.withKey = maps.Clone(c.named), maps.Clone(c.withKey)
 
-	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}}
+	r := &amending{Charter: &next, taken: claims{}, heirs: map[ID]ID{}, waived: map[Shard][Seats]ID{}, counted: map[Shard][]ID{}}
 	for _, f := range c.firms {
 		r.taken[[2]string{"name", f.name}], r.taken[[2]string{"key", f.key.String()}] = f.name, f.name
 	}
@@ -51,14 +52,11 @@ func (c *Charter) apply(a *Amendment) (*Charter, error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
-	if len(r.waived) > 0 || !slices.Equal(c.active(), next.active()) {
+	if len(r.waived) > 0 || !slices.Equal(c.Active(), next.Active()) {
 		next.layout = r.place()
 	}
 	if len(r.waived) > 0 {
-		next.rosters = c.rosters.clone(len(next.members))
-		for s, seats := range r.waived {
-			next.record(s, Roster{Number: uint64(next.Version()) << 32, Seats: seats}, nil)
-		}
+		r.recordWaivers()
 	}
 	return &next, nil
 }
@@ -94,7 +92,7 @@ func (r *amending) make(ch Change) (err error) {
 	case Restore:
 		takes, err = Change{Kind: ch.Kind, Term: ch.Term}, r.restore(ch.Term)
 	case WaiveGrant:
-		takes, err = Change{Kind: ch.Kind, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
+		takes, err = Change{Kind: ch.Kind, Name: ch.Name, Term: ch.Term, Shard: ch.Shard, Seats: ch.Seats}, r.waive(ch)
 	default:
 		return errors.New("there is no such change: see `ledgerwatch charter amend --help`, or use a newer version of this program")
 	}
@@ -202,21 +200,6 @@ func (r *amending) restore(term string) (err error) {
 	return nil
 }
 
-func (r *amending) waive(ch Change) error {
-	var seats [Seats]ID
-	for i := range min(Seats, len(ch.Seats)) {
-		var key [32]byte
-		if seats[i] = r.named[ch.Seats[i]]; unhex(key[:], ch.Seats[i]) { // no name is that long
-			seats[i] = r.withKey[key]
-		}
-	}
-	if _, twice := r.waived[ch.Shard]; twice || !r.has(ch.Shard) || len(ch.Seats) != Seats || !r.diverse(seats) {
-		return fmt.Errorf("name a shard below %d, once, and three servers of different firms", r.shards)
-	}
-	r.waived[ch.Shard] = seats
-	return nil
-}
-
 // check judges the union that all the changes together leave.
 func (r *amending) check() error {
 	if len(r.servers) > MaxServers || len(r.clients) > MaxClients {
@@ -226,7 +209,7 @@ func (r *amending) check() error {
 		return err
 	}
 	staffed := map[Firm]bool{}
-	for _, id := range r.active() {
+	for _, id := range r.Active() {
 		m := r.Member(id)
 		staffed[m.Firm] = true
 		if err := r.taken.address(m.Name, m.Address); err != nil {
@@ -246,7 +229,7 @@ func (r *amending) check() error {
 	return nil
 }
 
-// active returns the active servers, in order.
-func (c *Charter) active() []ID {
+// Active returns the active servers, in order.
+func (c *Charter) Active() []ID {
 	return slices.DeleteFunc(slices.Clone(c.servers), func(id ID) bool { return c.Member(id).Standing != Active })
 }

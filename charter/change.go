@@ -23,9 +23,11 @@ const (
 	RotateFirmKey Kind = "rotate-firm-key" // Name, the new Key
 	// SetTerm gives one of the [Terms] (Name) a new value (Term).
 	SetTerm Kind = "set-term"
-	// WaiveGrant (Shard, Seats) reseats a shard by the firms' authority, and
+	// WaiveGrant (Shard, Seats, Term, Name) reseats a shard by the firms' authority, and
 	// accepts that it may lose writes. The roster's number is the version << 32.
 	// It may keep a draining server, which could have the only copy.
+	// Term is the number of the roster that it replaces, unless that is 0: see [Charter.CheckTimely].
+	// Name may list, with commas, servers that have to bring a log of the shard: see [Charter.CountsOn].
 	// Files and signatures keep the name that it first had: see [Kind.String].
 	WaiveGrant Kind = "waive-voucher"
 	// Restore is a waiver for every shard that the amendment has no other for, on the servers of its home.
@@ -65,7 +67,7 @@ type Change struct {
 	Term    string   `json:"term,omitempty"`
 	Rules   []Rule   `json:"rules,omitempty"`
 	Shard   Shard    `json:"shard,omitzero"`
-	Seats   []string `json:"seats,omitempty"` // servers' names, or keys
+	Seats   []string `json:"seats,omitempty"` // servers, as [Charter.ServerCalled] takes them
 }
 
 func (ch *Change) texts() []*string {
@@ -84,17 +86,4 @@ func (ch *Change) read(r *wire.Reader) {
 		readText(s, r)
 	}
 	ch.Rules, ch.Shard, ch.Seats = wire.ReadList(r, MaxRules, (*Rule).read), Shard(r.Uint32()), readTexts(r)
-}
-
-// Waiver returns the change that reseats a shard with those servers.
-func (c *Charter) Waiver(s Shard, seats [Seats]ID) Change {
-	ch := Change{Kind: WaiveGrant, Shard: s}
-	for _, id := range seats {
-		if m := c.Member(id); c.Named(m.Name) == m {
-			ch.Seats = append(ch.Seats, m.Name)
-		} else {
-			ch.Seats = append(ch.Seats, m.Key.String())
-		}
-	}
-	return ch
 }

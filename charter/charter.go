@@ -90,6 +90,7 @@ type Charter struct {
 	signed           []byte  // the last amendment
 	layout           *layout // shared by versions that do not differ in it
 	restoredTo       time.Time
+	countsOn         map[Shard][]ID
 	rosters
 }
 

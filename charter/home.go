@@ -37,7 +37,7 @@ func (m *mover) cost(load, strangers int) int { return 20*load + m.fair*stranger
 
 // place returns the layout after the changes, having moved few seats.
 func (r *amending) place() *layout {
-	active := r.active()
+	active := r.Active()
 	m := &mover{amending: r, home: slices.Clone(r.layout.home), load: make([]int, len(r.members)+1), fair: Seats * r.shards / len(active)}
 	for s, seats := range r.waived {
 		m.home[s] = seats

@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
@@ -53,8 +51,10 @@ type ServerStatus struct {
 	// Recovering counts the shards on which it has not caught up, with a leader and with its
 	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
-	Suspects   []string // the servers that it suspects for an unanswered challenge
-	Proofs     int      // counts those against which it holds a proof
+	// Whole are the shards on which it has caught up, and has a leader.
+	Whole    []charter.Shard
+	Suspects []string // the servers that it suspects for an unanswered challenge
+	Proofs   int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
 	Sent          Traffic
@@ -139,6 +139,7 @@ func (c *Client) status(round uint64) (status Status) {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
+			server.Whole = slices.Clone(s.Whole)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++
@@ -151,43 +152,6 @@ func (c *Client) status(round uint64) (status Status) {
 		status.Servers = append(status.Servers, server)
 	}
 	return status
-}
-
-// CheckReady returns an error if taking over a charter would switch the union to rules that some server
-// is not known to have. Such a server would stop. It waits until ctx ends for those that do not answer.
-func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
-	if next.Rules() <= c.Charter().Rules() {
-		return nil
-	}
-	var unready []string
-	for _, s := range c.Poll(ctx).Servers {
-		m := next.Member(s.ID)
-		switch gone := m == nil || m.Standing == charter.Evicted || next.Retired(s.ID); {
-		case gone || s.State == dispute.Exposed.String():
-		case !s.Reachable:
-			unready = append(unready, s.Name+" does not answer")
-		case switched(next, s.Charter):
-			return nil // the switch is spreading already
-		case s.Build.Rules < next.Rules():
-			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", s.Name, s.Build.Rules))
-		}
-	}
-	if len(unready) > 0 {
-		const most = 8
-		return fmt.Errorf("%w: %d servers are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict them in the same amendment",
-			ErrRefused, len(unready), next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
-	}
-	return nil
-}
-
-// switched reports whether a hash is that of a version of the charter that has its newest rules.
-func switched(c *charter.Charter, hash wire.Hash) bool {
-	for v := c.Version(); v >= 0 && c.At(v).Rules() == c.Rules(); v-- {
-		if c.At(v).Hash() == hash {
-			return true
-		}
-	}
-	return false
 }
 
 // Sent returns the bytes that this client has sent.

@@ -156,3 +156,10 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h12-headers-outgrow-clients.md](bug-h12-headers-outgrow-clients.md): a receipt in a header leaves out its shard's moves once they would not fit.
 - [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.
 - [bug-w2-a-shard-that-went-back.md](bug-w2-a-shard-that-went-back.md): a client remembers how far each shard has got, and refuses one that has less until a waiver or a proof says why.
+- [bug-l3-restore-after-moves.md](bug-l3-restore-after-moves.md): a restore now goes by the disks that servers will start from, and keeps sound ones.
+- [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
+- [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.
+- [bug-w6-missing-and-clocks.md](bug-w6-missing-and-clocks.md): `missing` no longer compares a server's clock with the gateway's.
+- [bug-h11-missing-and-write-only-keys.md](bug-h11-missing-and-write-only-keys.md): a write that the gateway may not read back is listed as unsure.
+- [bug-a12-check-before-a-switch.md](bug-a12-check-before-a-switch.md): a status no longer shows that a switch of rules is spreading, and `fetch` does not spread one.
+- [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.

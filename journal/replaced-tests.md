@@ -120,3 +120,10 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 ## A shard that has gone back
 
 The simulator has one more case in which the firms sign a waiver: an honest client refuses a shard because it has [gone back](bug-w2-a-shard-that-went-back.md), and two of its seats had failed. Any other such refusal that lasts fails the run.
+
+## Restores
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestRestoringSaysWhatMayBeLostAndFindsTheCopies` | With three copies from before a move, it expects the successor in the third seat, where it expected the leaver | To unseat the successor was [L3](bug-l3-restore-after-moves.md). The time that it demands is the same |
+| `TestBugRestoreErasesSoundDisks` | Former holders start from the copies that they named, and in some cases sound disks are described. It demands that the last write is read, and not only that some disk has it | The guide has changed. A former holder that keeps its disk now refuses to start, as `TestBugRestoreCountsOnCopiesThatSoundDisksReplace` demands |

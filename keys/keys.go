@@ -43,6 +43,7 @@ const (
 	ForTried       Purpose = "tried"       // a member delivered a challenge and waited in vain
 	ForLoss        Purpose = "loss"        // a server admits that it lost part of its log
 	ForCertificate Purpose = "certificate" // a witness has verified a checkpoint, and perhaps lets its server drop what precedes it
+	ForManifest    Purpose = "manifest"    // a server says what a copy of its disk holds
 )
 
 // SeedSize is the size of a private key's seed.

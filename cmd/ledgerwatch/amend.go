@@ -111,6 +111,15 @@ func amendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if ch.Kind == charter.Restore {
+			if d.Pending != nil {
+				return errors.New("a restore is an amendment of its own: have the firms sign the pending one first, or withdraw it")
+			}
+			if c, err = withChartersOf(c, args[2:]); err != nil {
+				return err
+			}
+			d = c.Draft()
+		}
 		if d.Pending == nil {
 			d.Pending = &charter.Amendment{Number: c.Version() + 1}
 		}
@@ -165,27 +174,29 @@ func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter
 	return []charter.Change{ch}, err
 }
 
-// waiving returns the waiver for one shard. The next in line takes the seat of a server that is leaving.
+// waiving returns the waiver for one shard. The next in line takes the seat of a server that is leaving, or evicted.
 func waiving(c *charter.Charter, shard string, leaving, chosen []string) (charter.Change, error) {
 	number, err := strconv.ParseUint(shard, 10, 32)
 	if err != nil || number >= uint64(c.Shards()) {
 		return charter.Change{}, fmt.Errorf("there is no shard %q: choose from 0 to %d", shard, c.Shards()-1)
 	}
-	ch := charter.Change{Kind: charter.WaiveGrant, Shard: charter.Shard(number)}
-	seats := c.Seats(ch.Shard)
+	s, seats := charter.Shard(number), c.Seats(charter.Shard(number))
+	var names []string
 	for _, id := range seats {
-		ch.Seats = append(ch.Seats, c.Member(id).Name)
+		names = append(names, c.Member(id).Name)
 	}
-	for _, server := range leaving {
-		seat := slices.Index(ch.Seats, server)
-		if seat < 0 {
-			return ch, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", ch.Shard, ch.Seats, server)
+	if len(leaving) > 0 && !slices.Contains(names, leaving[0]) {
+		return charter.Change{}, fmt.Errorf("by this file shard %d is held by %v, not %q: get the newest with `ledgerwatch charter fetch`", s, names, leaving[0])
+	}
+	for seat, id := range seats {
+		if slices.Contains(leaving, names[seat]) || c.Member(id).Standing == charter.Evicted {
+			// A shard that has used up its moves has no successors, and so the other servers come last.
+			next := slices.Concat(c.Successors(s, seat), c.Outside(s), c.Active())
+			seats = c.Refilled(seats, seat, slices.DeleteFunc(next, func(other charter.ID) bool { return other == id }))
 		}
-		// A shard that has used up its moves has no successors. It has an outside witness
-		// all the same, since four firms have active servers.
-		seats[seat] = slices.Concat(c.Successors(ch.Shard, seat), c.Outside(ch.Shard))[0]
 	}
-	if ch.Seats = c.Waiver(ch.Shard, seats).Seats; chosen != nil {
+	ch := c.Waiver(s, seats)
+	if chosen != nil {
 		ch.Seats = chosen
 	}
 	return ch, nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,12 +21,24 @@ func backupCommand() *cobra.Command {
 		Use: "backup --data DIR COPY", Short: "Take a consistent copy of a running server's disk", Args: cobra.ExactArgs(1),
 		Long: `Copy the disk of the server that runs in DIR, as of one moment, to the new directory COPY.
 Run this on the server's machine, as its user. The server goes on serving. COPY is a data
-directory for that server, and has no private key. See "Restoring" in docs/operate/changing.md.`,
+directory for that server, and has no private key.
+
+With --keep-disk nothing is copied, and COPY has only the files that a restore is worked out
+from. That is for a server whose disk has survived, and is the one that it last served from.
+See "Restoring" in docs/operate/changing.md.`,
 	})
 	var dataDir string
 	required(cmd, &dataDir, "data", "the running server's data `DIR`")
 	rate := cmd.Flags().Uint32("mib-per-second", 64, "how fast to copy, in `MiB`")
+	keepDisk := cmd.Flags().Bool("keep-disk", false, "only describe the disk, which the server will keep in a restore")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *keepDisk {
+			m, err := backup.Describe(cmd.Context(), dataDir, args[0])
+			if err != nil {
+				return err
+			}
+			return report(cmd, m, fmt.Sprintf("%s describes the disk of %s, with its replicas of %d shards. It is not a copy: keep that disk.\n", args[0], m.Server, len(m.Shards)))
+		}
 		if *rate == 0 {
 			return usageError("--mib-per-second is 0: give at least 1")
 		}
@@ -45,9 +59,34 @@ func restoring(c *charter.Charter, paths []string) ([]charter.Change, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := m.Verify(c); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		manifests = append(manifests, m)
 	}
 	return backup.Restoring(c, manifests)
+}
+
+// withChartersOf returns a charter with the amendments and moves of those that lie beside some copies.
+// They are signed, so it does not matter who has sent them.
+func withChartersOf(c *charter.Charter, paths []string) (*charter.Charter, error) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && !info.IsDir() {
+			path = filepath.Dir(path)
+		}
+		path = filepath.Join(path, backup.CharterFile)
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		other, err := readCharter(path)
+		if err == nil && other.Union() == c.Union() {
+			c, err = learn(c, other)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("cannot add %s to the charter: %w", path, err)
+		}
+	}
+	return c, nil
 }
 
 func missingCommand() *cobra.Command {
@@ -57,7 +96,7 @@ func missingCommand() *cobra.Command {
 restore. The gateway must have run with --keep-receipts. The exit status is 1 if any is missing.`,
 	})
 	r := remoteFlags(cmd)
-	since := cmd.Flags().String("since", "", "look at the writes from this `TIME` on, like 2027-01-31T09:00:00Z (default: an hour before the time that the last restore names)")
+	since := cmd.Flags().String("since", "", "look at the writes from this `TIME` on, like 2027-01-31T09:00:00Z by the gateway's clock (default: all whose receipts are kept)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		all := gateway.Missing{Writes: []gateway.MissingWrite{}}
 		for more := true; more; more = all.Next != "" {
@@ -67,7 +106,11 @@ restore. The gateway must have run with --keep-receipts. The exit status is 1 if
 			}
 			all.Since, all.Next, all.Checked, all.Writes = page.Since, page.Next, all.Checked+page.Checked, append(all.Writes, page.Writes...)
 		}
-		text := fmt.Sprintf("Of %d writes that this gateway has acknowledged since %s, %d are missing.\n", all.Checked, all.Since.Format(time.RFC3339), len(all.Writes))
+		which := "whose receipts this gateway has kept"
+		if *since != "" {
+			which += " since " + all.Since.Format(time.RFC3339)
+		}
+		text := fmt.Sprintf("Of %d writes %s, %d are missing.\n", all.Checked, which, len(all.Writes))
 		if len(all.Writes) == 0 {
 			return report(cmd, all, text)
 		}
@@ -76,7 +119,7 @@ restore. The gateway must have run with --keep-receipts. The exit status is 1 if
 		for _, w := range all.Writes {
 			note := ""
 			if w.Unsure {
-				note = "its history is not kept that far back, so it may be there"
+				note = "its history cannot be read that far back, so it may be there"
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%+q\t%d\t%s", w.Time.Format(time.RFC3339), w.Op, w.Key, w.Revision, note))
 		}

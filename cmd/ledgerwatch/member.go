@@ -27,6 +27,10 @@ func memberFlags(cmd *cobra.Command, role string) *member {
 
 func (m *member) keyFlags(cmd *cobra.Command) {
 	required(cmd, &m.key, "key", "the `FILE` with the "+m.role+"'s private key")
+	m.routesFlag(cmd)
+}
+
+func (m *member) routesFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&m.routesFile, "routes", "", "a JSON `FILE`, like {\"s3\": \"host:port\"}, that overrides where servers are dialled")
 }
 
@@ -35,14 +39,20 @@ func (m *member) load() (*charter.Charter, *keys.Private, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	key, err := m.keyIn(c)
+	return c, key, err
+}
+
+// keyIn reads the member's key, which must be one of a charter's.
+func (m *member) keyIn(c *charter.Charter) (*keys.Private, error) {
 	key, err := keyfile.Read(m.key)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if self := c.Owner(key); self == nil || self.Server != (m.role == "server") {
-		return nil, nil, fmt.Errorf("the key in %s is not that of a %s in the charter: `ledgerwatch charter show` lists them, and this one is %s", m.key, m.role, key.Public())
+		return nil, fmt.Errorf("the key in %s is not that of a %s in the charter: `ledgerwatch charter show` lists them, and this one is %s", m.key, m.role, key.Public())
 	}
-	return c, key, nil
+	return key, nil
 }
 
 // openClient returns a client that keeps nothing on disk.

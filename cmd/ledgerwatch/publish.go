@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -14,6 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/keys"
 )
 
 const (
@@ -118,13 +120,23 @@ func polling(cmd *cobra.Command, do func(d *charter.Draft, m *member, timeout ti
 func publishCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "publish FILE --key FILE", Short: "Send a charter's amendments to the servers",
-		Long: "Send the amendments in FILE to the servers, and wait until all that answer have them.\nThe others, and the gateways, learn them from those.",
+		Long: "Send the amendments in FILE to the servers, and wait until all that answer have them.\nThe others, and the gateways, learn them from those.\n\n" +
+			"It first asks the servers whether they are ready. It refuses a switch to rules that one lacks, a waiver\n" +
+			"for a shard that has moved since, and to do without a server that may have a shard's only whole copy.",
 	}
+	accepted := cmd.Flags().Bool("accept-possible-loss", false, "evict or unseat a server although it may have the only whole copy of a shard")
 	return polling(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
 		if s := readinessOf(d); s.Pending != nil {
 			return fmt.Errorf("amendment %d is not in force: %s", s.Pending.Number, s.Pending.Problem)
 		}
-		if err := checkReady(cmd, m, timeout); err != nil {
+		c, err := d.Charter()
+		if err != nil {
+			return err
+		}
+		switch err := awaitReady(cmd, m, c, timeout, *accepted); {
+		case errors.Is(err, client.ErrNeededCopy):
+			return fmt.Errorf("%w. Wait until `ledgerwatch status` shows the shard whole, after a waiver if it needs one. To give that copy up for good, add --accept-possible-loss", err)
+		case err != nil:
 			return err
 		}
 		_, cl, err := m.openClient(cmd)
@@ -140,41 +152,94 @@ func publishCommand() *cobra.Command {
 	})
 }
 
-// checkReady asks the servers whether they know the rules that a charter switches to. A client spreads
-// the amendments that it has, so this one is opened with those from before the switch.
-func checkReady(cmd *cobra.Command, m *member, timeout time.Duration) error {
-	c, key, err := m.load()
-	if err != nil || c.Rules() == charter.FirstRules {
-		return err
+// awaitReady returns nil once the servers are ready for a charter's amendments. It waits for shards that are recovering, unless a loss is accepted.
+func awaitReady(cmd *cobra.Command, m *member, next *charter.Charter, timeout time.Duration, lossAccepted bool) error {
+	if !slices.ContainsFunc(next.Draft().Amendments, client.NeedsCheck) {
+		return nil
 	}
-	before := c
-	for before.Rules() == c.Rules() {
-		before = c.At(before.Version() - 1)
-	}
-	if before.Owner(key) == nil {
-		return nil // servers admit a client that was enrolled later only once they have switched
-	}
-	cl, err := client.Open(client.Config{Charter: before, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelError)})
+	cl, err := m.openWithoutSpreading(cmd, next, timeout)
 	if err != nil {
 		return err
 	}
 	defer cl.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), min(stragglers, timeout))
-	defer cancel()
-	return cl.CheckReady(ctx, c)
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		ctx, cancel := context.WithTimeout(cmd.Context(), min(stragglers, timeout))
+		err := cl.CheckReady(ctx, next)
+		switch cancel(); {
+		case !errors.Is(err, client.ErrNeededCopy):
+			return err
+		case lossAccepted:
+			return nil
+		case time.Since(began) > timeout || cmd.Context().Err() != nil:
+			return err
+		}
+	}
+}
+
+// openWithoutSpreading returns a client that lacks those of a charter's amendments which need a check, as a client
+// spreads all that it has. It learns from the servers the ones that they have.
+func (m *member) openWithoutSpreading(cmd *cobra.Command, c *charter.Charter, timeout time.Duration) (cl *client.Client, err error) {
+	key, err := m.keyIn(c)
+	if err != nil {
+		return nil, err
+	}
+	versions := versionsToAskWith(c, key)
+	for i, version := range versions {
+		cl, err = client.Open(client.Config{Charter: version, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelError)})
+		// If none of a version's servers is left, then what followed it was published long ago.
+		if err != nil || i == len(versions)-1 || anyAnswers(cmd.Context(), cl, min(stragglers, timeout)) {
+			break
+		}
+		if err := cl.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return cl, err
+}
+
+// versionsToAskWith returns the versions from just before the first amendment that needs a check, and before the last, or else
+// the charter itself. Those that lack the client are of no account: only a server that is past them would admit it.
+func versionsToAskWith(c *charter.Charter, key *keys.Private) (versions []*charter.Charter) {
+	for _, a := range c.Draft().Amendments {
+		if before := c.At(a.Number - 1); client.NeedsCheck(a) && before.Owner(key) != nil {
+			versions = append(versions[:min(len(versions), 1)], before)
+		}
+	}
+	if versions == nil {
+		return []*charter.Charter{c}
+	}
+	return versions
+}
+
+func anyAnswers(ctx context.Context, cl *client.Client, within time.Duration) bool {
+	for began := time.Now(); time.Since(began) < within && ctx.Err() == nil; {
+		round, cancel := context.WithTimeout(ctx, pollEvery)
+		servers := cl.Poll(round).Servers
+		if cancel(); slices.ContainsFunc(servers, func(s client.ServerStatus) bool { return s.Digest != 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 func fetchCharterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "fetch FILE --key FILE", Short: "Add to a charter the amendments and moves that the servers know"}
 	return polling(cmd, func(d *charter.Draft, m *member, timeout time.Duration) error {
-		_, cl, err := m.openClient(cmd)
+		file, err := readCharter(m.charter)
+		if err != nil {
+			return err
+		}
+		cl, err := m.openWithoutSpreading(cmd, file, timeout)
 		if err != nil {
 			return err
 		}
 		defer cl.Close()
 		// What was learnt is signed, so it is worth keeping even if some server differs.
 		t, failed := awaitAmendments(cmd, cl, timeout, true)
-		c := cl.Charter()
+		c, err := learn(file, cl.Charter())
+		if err != nil {
+			return err
+		}
 		if err := cmp.Or(writeFile(m.charter, settled(c, d.Pending).Encode()), failed); err != nil {
 			return err
 		}
@@ -185,6 +250,9 @@ func fetchCharterCommand() *cobra.Command {
 		text := "Every seat is at home."
 		if r.Away > 0 {
 			text = fmt.Sprintf("%d of the %d seats are not at home.", r.Away, charter.Seats*c.Shards())
+		}
+		if c.Version() > t.Version {
+			text += fmt.Sprintf("\nThe servers lack amendment %d of this file: see `ledgerwatch charter publish`.", t.Version+1)
 		}
 		return report(cmd, r, fmt.Sprintf("%s. Saved in %s.\n%s\n", t, m.charter, text))
 	})

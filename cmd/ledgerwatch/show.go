@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/gateway"
 )
 
 func showCharterCommand() *cobra.Command {
@@ -116,10 +117,24 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		case charter.Restore:
 			fmt.Fprintf(&b, "  Restart every shard from whatever disks its servers have. WRITES ACKNOWLEDGED AFTER %s MAY BE LOST.\n", ch.Term)
 		case charter.WaiveGrant:
-			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", strings.Join(ch.Seats, ", "), ch.Shard)
+			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", serversCalled(c, ch.Seats), ch.Shard)
+			if ch.Name != "" {
+				fmt.Fprintf(&b, "    Its seats have moved since the copies of %s were taken. They must start from those, even if their disks are sound.\n", serversCalled(c, strings.Split(ch.Name, ",")))
+			}
 		}
 	}
 	return b.String()
+}
+
+// serversCalled lists by name the servers that a waiver names in any way.
+func serversCalled(c *charter.Charter, texts []string) string {
+	names := slices.Clone(texts)
+	for i, text := range texts {
+		if id := c.ServerCalled(text); id != 0 {
+			names[i] = gateway.Label(c, id)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // seatsApart counts the seats on which two placements of c's shards differ.

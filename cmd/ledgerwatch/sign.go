@@ -21,13 +21,19 @@ func signCommand() *cobra.Command {
 
 Two different amendments in force under one number would split the union, and that
 takes firms that sign both. So each amendment that you sign is recorded beside your
-key, in a file whose name ends in .signed. Keep the two together.`,
+key, in a file whose name ends in .signed. Keep the two together.
+
+A waiver is refused if FILE shows that its shard has moved since it was proposed. With
+--client-key the servers are asked too, as "charter publish" will ask them.`,
 	})
 	var keyPath string
 	required(cmd, &keyPath, "key", "the `FILE` with the firm's private key")
 	union := cmd.Flags().String("union", "", "sign only if the founding terms have this `HASH`, as show printed it when you read them")
 	amendment := cmd.Flags().String("amendment", "", "sign only the amendment that has this `HASH`")
 	insteadOf := cmd.Flags().String("instead-of", "", "sign although you have signed the amendment with this `HASH` under the same number")
+	asker := &member{role: "client"}
+	cmd.Flags().StringVar(&asker.key, "client-key", "", "sign only if the servers are ready for the amendment, and ask them with the client's key in this `FILE`")
+	asker.routesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := readDraft(args[0])
 		if err != nil {
@@ -55,6 +61,14 @@ key, in a file whose name ends in .signed. Keep the two together.`,
 		// Whoever says that it has read the founding terms has not agreed to more.
 		case (expects("amendment") || expects("union")) && s.Pending.Hash != *amendment:
 			return fmt.Errorf("the pending amendment has the hash %s, which you did not give with --amendment: read it again before you sign", s.Pending.Hash)
+		}
+		if err := s.now.CheckTimely(d.Pending); err != nil {
+			return fmt.Errorf("%w. Withdraw it, and propose it anew if the shard still needs it", err)
+		}
+		if asker.key != "" {
+			if err := awaitReady(cmd, asker, s.proposed, stragglers, false); err != nil {
+				return err
+			}
 		}
 		if err := s.now.Sign(d.Pending, key); err != nil {
 			return err

@@ -24,6 +24,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/keys"
 )
 
 // The files that a copy has beside those of a data directory.
@@ -46,12 +47,16 @@ const (
 )
 
 // A Manifest says what a copy holds. It is the server's own word, and nothing secret.
+// It is signed, so that one firm cannot pass for two.
 type Manifest struct {
 	Union  string    `json:"union"`
 	Server string    `json:"server"`
 	Time   time.Time `json:"time"` // by the server's clock; the copy has all that it had by then
 	Rules  int       `json:"rules"`
 	Shards []Shard   `json:"shards"` // in which its replica was taking part
+	// Kept says that there is no copy: the server's operator has said that its disk is sound, and that it will keep that.
+	Kept      bool   `json:"kept,omitempty"`
+	Signature []byte `json:"signature"`
 }
 
 // A Shard is one replica in a copy.
@@ -59,6 +64,8 @@ type Shard struct {
 	Shard  charter.Shard             `json:"shard"`
 	Roster uint64                    `json:"roster"`
 	Seats  [charter.Seats]charter.ID `json:"seats"`
+	// Leaderless says that the replica had no leader, so its seat may have moved without its knowing.
+	Leaderless bool `json:"leaderless,omitempty"`
 }
 
 // A Snapshot is a server's disk as of one commit. Whoever receives it closes the view.
@@ -66,11 +73,15 @@ type Snapshot struct {
 	View    storage.View
 	Charter *charter.Charter
 	Shards  []Shard
+	// Unjoined are replicas that wait for join grants. Only the server's operator can know that their logs are not old.
+	Unjoined []Shard
+	Key      *keys.Private // signs the manifest, if set
 }
 
 type request struct {
 	Address netip.AddrPort
 	Secret  string
+	Kept    bool // so only the header is wanted
 }
 
 // A header comes first, and then chunks, of which only the last has no rows.
@@ -113,18 +124,24 @@ func send(ctx context.Context, r request, server string, take func() (Snapshot, 
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	manifest := Manifest{Server: server, Time: time.Now().UTC()}
+	manifest := Manifest{Server: server, Time: time.Now().UTC(), Kept: r.Kept}
 	snapshot, ok := take()
 	if !ok {
 		return errors.New("the server is stopping")
 	}
 	defer snapshot.View.Close()
 	manifest.Union, manifest.Rules, manifest.Shards = snapshot.Charter.Union().String(), snapshot.Charter.Rules(), snapshot.Shards
+	if manifest.Kept {
+		manifest.Shards = slices.Concat(snapshot.Shards, snapshot.Unjoined)
+	}
+	if snapshot.Key != nil {
+		manifest.Sign(snapshot.Charter, snapshot.Key)
+	}
 	encoder := gob.NewEncoder(conn)
 	write := func(v any) error {
 		return errors.Join(conn.SetWriteDeadline(time.Now().Add(patience)), encoder.Encode(v))
 	}
-	if err := write(header{r.Secret, manifest, snapshot.Charter.File()}); err != nil {
+	if err := write(header{r.Secret, manifest, snapshot.Charter.File()}); err != nil || r.Kept {
 		return err
 	}
 	return sendRows(snapshot.View, write)
@@ -152,12 +169,35 @@ func sendRows(view storage.View, write func(any) error) error {
 
 // Take copies the disk of the server that runs in a data directory to a new directory, at up to so many bytes a second.
 // That directory appears only when the copy is whole and synced. It is a data directory for the same server.
-func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (_ *Manifest, err error) {
+func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (*Manifest, error) {
+	return receive(ctx, dataDir, to, func(dir string, h *header, read func(any) error) error {
+		if err := receiveRows(dir, read, bytesPerSecond); err != nil {
+			return err
+		}
+		return storage.WriteRulesLabel(dir, h.Manifest.Rules)
+	})
+}
+
+// Describe is like [Take], but copies no rows. It is for a restore in which the server keeps its disk.
+func Describe(ctx context.Context, dataDir, to string) (*Manifest, error) {
+	return receive(ctx, dataDir, to, nil)
+}
+
+// CheckNotJustADescription refuses, as a data directory, one that [Describe] has made. It would pass for an empty disk.
+func CheckNotJustADescription(dir string) error {
+	if m, _ := ReadManifest(dir); m != nil && m.Kept {
+		return fmt.Errorf("%s only describes the disk of %s, and has no records: start from that disk", dir, m.Server)
+	}
+	return nil
+}
+
+// receive makes a directory with a server's manifest and charter, and has fill add the rows unless that is nil.
+func receive(ctx context.Context, dataDir, to string, fill func(dir string, h *header, read func(any) error) error) (*Manifest, error) {
 	to = filepath.Clean(to)
 	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is there already: name a new directory for the copy", to)
 	}
-	conn, secret, err := ask(ctx, dataDir)
+	conn, secret, err := ask(ctx, dataDir, fill == nil)
 	if err != nil {
 		return nil, err
 	}
@@ -181,13 +221,15 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (_ *Manif
 		return nil, fmt.Errorf("cannot make the copy's directory: %w", err)
 	}
 	defer os.RemoveAll(partial)
-	if err := receiveRows(partial, read, bytesPerSecond); err != nil {
-		return nil, err
+	if fill != nil {
+		if err := fill(partial, &h, read); err != nil {
+			return nil, err
+		}
 	}
 	manifest, _ := json.Marshal(h.Manifest)
 	err = errors.Join(
 		writeSynced(filepath.Join(partial, ManifestFile), manifest), writeSynced(filepath.Join(partial, CharterFile), h.Charter),
-		storage.WriteRulesLabel(partial, h.Manifest.Rules), // which syncs the directory
+		syncPath(partial),
 	)
 	if err == nil {
 		err = errors.Join(os.Rename(partial, to), syncPath(filepath.Dir(to)))
@@ -196,14 +238,14 @@ func Take(ctx context.Context, dataDir, to string, bytesPerSecond int) (_ *Manif
 }
 
 // ask leaves a request in a data directory, and returns the connection that the server then makes.
-func ask(ctx context.Context, dataDir string) (conn net.Conn, secret string, err error) {
+func ask(ctx context.Context, dataDir string, kept bool) (conn net.Conn, secret string, err error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, "", err
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	r, path := request{listener.Addr().(*net.TCPAddr).AddrPort(), rand.Text()}, filepath.Join(dataDir, requestFile)
+	r, path := request{listener.Addr().(*net.TCPAddr).AddrPort(), rand.Text(), kept}, filepath.Join(dataDir, requestFile)
 	file, _ := json.Marshal(r)
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		return nil, "", fmt.Errorf("cannot ask the server for a copy (%w): check --data, and run this as the server's user", err)

@@ -9,11 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/storage"
 )
@@ -74,40 +71,5 @@ func TestCopyIsWholeOrAbsent(t *testing.T) {
 	defer copied.Close()
 	if !slices.Equal(rowsOf(t, copied), rowsOf(t, disk)) {
 		t.Error("the copy differs")
-	}
-}
-
-func TestRestoringSaysWhatMayBeLostAndFindsTheCopies(t *testing.T) {
-	founded, _ := chartertest.New(4, 4, 1, 1)
-	home, spare := founded.Seats(0), founded.Outside(0)[0]
-	moved := chartertest.Moved(founded, 0, 0, spare)
-	at := func(c *charter.Charter, server charter.ID, hour int) *Manifest {
-		return &Manifest{
-			Union: c.Union().String(), Server: c.Member(server).Name, Time: time.Date(2030, 1, 1, hour, 0, 0, 0, time.UTC),
-			Shards: []Shard{{Roster: c.Roster(0).Number, Seats: c.Seats(0)}},
-		}
-	}
-	for name, c := range map[string]struct {
-		copies []*Manifest
-		seats  [charter.Seats]charter.ID
-		says   string
-	}{
-		"three copies":         {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 3), at(founded, home[2], 2)}, home, "T02"},
-		"two after a move":     {[]*Manifest{at(founded, home[1], 1), at(moved, spare, 3), at(moved, home[2], 4)}, moved.Seats(0), "T03"},
-		"one after a move":     {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 2), at(moved, home[2], 4)}, home, "T01"},
-		"one copy":             {copies: []*Manifest{at(founded, home[0], 1)}, says: "needs two"},
-		"one copy named twice": {copies: []*Manifest{at(founded, home[0], 1), at(founded, home[0], 2)}, says: "two copies of"},
-	} {
-		changes, err := Restoring(moved, c.copies)
-		if err != nil {
-			if c.seats[0] != 0 || !strings.Contains(err.Error(), c.says) {
-				t.Errorf("%s: %v", name, err)
-			}
-			continue
-		}
-		restored := chartertest.Amended(moved, changes...)
-		if got := restored.Roster(0); got.Seats != c.seats || got.Waiver() != 1 || !strings.Contains(restored.RestoredTo().Format(time.RFC3339), c.says) {
-			t.Errorf("%s: the roster is %+v, and the union goes back to %v", name, got, restored.RestoredTo())
-		}
 	}
 }

@@ -62,8 +62,9 @@ type Status struct {
 	// Waits are for join grants, and Moves for servers that are to take a seat. Each
 	// has the first MaxWaits.
 	Waits, Moves []Wait
-	Empty        []EmptyLog // the first MaxWaits
-	Charter      wire.Hash  // of its newest version
+	Empty        []EmptyLog      // the first MaxWaits
+	Whole        []charter.Shard // on which it has caught up, and has a leader
+	Charter      wire.Hash       // of its newest version
 	Summary      Summary
 }
 
@@ -106,6 +107,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		})
 	}
 	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
+	b = wire.AppendList(b, f.Whole, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
@@ -118,6 +120,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32()), r.Bool()} })
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
+	f.Whole = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

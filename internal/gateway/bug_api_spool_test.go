@@ -52,7 +52,7 @@ func (n *apiPinner) Seal() (server.Batch, error) {
 func TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk(t *testing.T) {
 	knownbug.Open(t, "C5", "bytes, and the next start loads")
 	t.Parallel()
-	u := apiStoppedUnion(t, 4)
+	u := newUnionOf(t, 4, 4, 1)
 	rogue := u.Seats(0)[2]
 	for _, id := range u.Servers() {
 		cfg := server.Config{Charter: u.Charter, Key: chartertest.KeyOf(u.Charter, id), Dir: u.dirs[id], Logger: logger(t, u.Member(id).Name)}

@@ -1,8 +1,11 @@
 package gateway_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -10,9 +13,12 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/internal/server"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 func TestGatewaysFollowAmendments(t *testing.T) {
@@ -71,5 +77,42 @@ func TestGatewaysFollowAmendments(t *testing.T) {
 	served := must(charter.Parse([]byte(other.want(200, "GET", "/v1/charter", "").body)))
 	if served.Version() != 2 || !served.Retired(1) || d.want(200, "GET", "/v1/kv/f1/a", "").body != "kept" {
 		t.Errorf("the gateway serves version %d, in which s1 held %v", served.Version(), served.ShardsOf(1))
+	}
+}
+
+// A boaster says in its status that it has some version of the charter.
+type boaster struct {
+	*server.Node
+	claims wire.Hash
+}
+
+func (n boaster) Seal() (server.Batch, error) {
+	batch, err := n.Node.Seal()
+	for _, out := range batch.Frames {
+		if status, ok := out.Frame.(*frame.Status); ok {
+			status.Charter = n.claims
+		}
+	}
+	return batch, err
+}
+
+// A switch of the rules is refused while any server is silent, as one that lacks them would stop. The rogue
+// needs only the amendment's hash, which every firm is shown before it signs.
+func TestBugOneServerDefeatsTheCheckBeforeASwitchOfRules(t *testing.T) {
+	t.Parallel()
+	u := newUnionOf(t, 4, 2, 1)
+	next := chartertest.Amended(u.Charter, charter.Change{Kind: charter.SetTerm, Name: "rules", Term: strconv.Itoa(replica.NewestRules)})
+	servers := u.Servers()
+	u.start(t, servers[1:3]...)
+	u.run(t, server.Config{Charter: u.Charter, Key: chartertest.KeyOf(u.Charter, servers[3]), Dir: u.dirs[servers[3]], Logger: logger(t, "rogue"),
+		NewCore: func(c server.NodeConfig) (server.Core, error) {
+			node, err := server.NewNode(c)
+			return boaster{node, next.Hash()}, err
+		},
+	})
+	d := door{t, open(t, u.config(t, "c1"))}
+	eventually(t, "the rogue answers", func() bool { return d.status().Servers[3].Reachable })
+	if got := d.send("POST", "/v1/charter", bytes.NewReader(next.File())); got.code != 409 || !strings.Contains(got.body, "s1 does not answer") {
+		t.Fatalf("the rules are switched, though s1 has never answered: %s", got.body)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -24,8 +25,6 @@ const MissingPath = "/v1/missing"
 const (
 	missingPage = 2048 // receipts that one request looks at
 	keysAtOnce  = 64
-	// clockMargin allows for a gateway's clock that is behind the servers'.
-	clockMargin = time.Hour
 )
 
 // Missing is one page of the search for missing writes.
@@ -42,7 +41,7 @@ type MissingWrite struct {
 	Revision uint64    `json:"revision"`
 	Op       string    `json:"op"`
 	Time     time.Time `json:"time"`
-	Unsure   bool      `json:"unsure"` // no replica that answers keeps the history that far back
+	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or no replica that answers keeps its history that far back
 }
 
 // A keptWrite is a kept receipt with the reply in it.
@@ -64,13 +63,14 @@ func (g *Gateway) findMissing(ctx context.Context, since, after string) (*Missin
 	if g.receipts == nil {
 		return nil, errNotKept
 	}
-	page, restored := &Missing{Writes: []MissingWrite{}}, g.charter().RestoredTo()
+	// The time that a restore names is by servers' clocks, and says nothing of the times in the archive.
+	page := &Missing{Since: time.Unix(0, 0).UTC(), Writes: []MissingWrite{}}
 	cursor, err := hex.DecodeString(after)
-	if page.Since = restored.Add(-clockMargin); since != "" && err == nil {
+	if since != "" && err == nil {
 		page.Since, err = time.Parse(time.RFC3339, since)
 	}
-	if err != nil || since == "" && restored.IsZero() {
-		return nil, &Problem{Invalid, "give since as a time like 2027-01-31T09:00:00Z, unless the union has been restored; and after as the last page gave it"}
+	if err != nil {
+		return nil, &Problem{Invalid, "give since as a time like 2027-01-31T09:00:00Z, and after as the last page gave it"}
 	}
 	kept, next, err := g.cfg.Archive.Since(page.Since, cursor, missingPage)
 	if err == nil {
@@ -118,11 +118,13 @@ func (g *Gateway) lookUp(ctx context.Context, kept []KeptReceipt, page *Missing)
 }
 
 // missingOf follows a key's history back past some writes, and returns those that it does not meet.
-func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite) (missing []MissingWrite, err error) {
+func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite) ([]MissingWrite, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
 	defer cancel()
 	result, err := g.client.Do(ctx, client.Op{Kind: client.Get, Key: key, Heads: true})
-	if err != nil {
+	if errors.Is(err, client.ErrDenied) { // it may write the key but not read it, and so cannot tell
+		return listMissing(key, writes, math.MaxUint64), nil
+	} else if err != nil {
 		return nil, err
 	}
 	oldest := slices.MinFunc(writes, func(a, b keptWrite) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
@@ -137,10 +139,15 @@ func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite)
 		writes = slices.DeleteFunc(writes, func(w keptWrite) bool { return w.isAmong(versions) })
 		link = versions[len(versions)-1].OfKey
 	}
+	return listMissing(key, writes, link.Revision), nil
+}
+
+// listMissing describes writes that were not met in a history, of which the revisions up to unread could not be read.
+func listMissing(key []byte, writes []keptWrite, unread uint64) (missing []MissingWrite) {
 	for _, w := range writes {
-		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= link.Revision})
+		missing = append(missing, MissingWrite{Key: key, Revision: w.Revision, Op: w.Op, Time: w.Time, Unsure: w.Revision <= unread})
 	}
-	return missing, nil
+	return missing
 }
 
 // isAmong reports whether the write left one of some versions, which are newest first. After a restore another may have its revision.

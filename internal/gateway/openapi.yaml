@@ -163,7 +163,7 @@ paths:
       tags: [records]
       summary: Which of the writes whose receipts this gateway has kept are not in their keys' histories, as after a restore.
       parameters:
-        - {name: since, in: query, description: "From when to look. After a restore the default is an hour before the time that it names.", schema: {type: string}}
+        - {name: since, in: query, description: "From when to look, by the gateway's clock. The default is to look at every receipt that is kept.", schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
       responses:
         "200":
@@ -528,7 +528,7 @@ components:
               revision: {type: integer}
               op: {type: string, enum: [put, delete]}
               time: {type: string, format: date-time, description: By the gateway's clock.}
-              unsure: {type: boolean, description: "No replica that answers keeps the key's history that far back, so it may be there."}
+              unsure: {type: boolean, description: "The gateway may not read the key, or no replica that answers keeps its history that far back, so it may be there."}
     Traffic:
       type: object
       required: [data, commitment, audit, ping]

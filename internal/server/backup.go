@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 
 	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // serveBackups answers requests for a copy of the disk, from its own goroutine, until stop is called.
@@ -30,13 +32,32 @@ func serveBackups(cfg *Config) (wanted <-chan func(backup.Snapshot), stop func()
 func (n *Node) giveSnapshot() {
 	select {
 	case give := <-n.Backups:
-		snapshot := backup.Snapshot{View: n.Disk.View(), Charter: n.charter()}
+		snapshot := backup.Snapshot{View: n.Disk.View(), Charter: n.charter(), Key: n.Key}
 		for _, s := range n.shards {
-			if v := s.replica.View(); s.seated && !v.Waiting && !v.BelowFloor {
-				snapshot.Shards = append(snapshot.Shards, backup.Shard{Shard: s.id, Roster: s.roster.Number, Seats: s.roster.Seats})
+			v := s.replica.View()
+			entry := backup.Shard{Shard: s.id, Roster: s.roster.Number, Seats: s.roster.Seats, Leaderless: v.Lead == replica.NoSeat}
+			switch lacksRecords := v.Last == 0 || v.Outside || v.Lost || v.BelowFloor || s.opening.shown != 0; {
+			case !s.seated || lacksRecords:
+			case v.Waiting:
+				snapshot.Unjoined = append(snapshot.Unjoined, entry)
+			default:
+				snapshot.Shards = append(snapshot.Shards, entry)
 			}
 		}
 		give(snapshot)
 	default:
 	}
+}
+
+// checkRestoredFrom refuses a disk from before a restore that lacks a log on which that counts. The server has left
+// the shard since its copy was taken, and has kept its sound disk. The shard would go on without that copy.
+func (s *shard) checkRestoredFrom() error {
+	c := s.n.charter()
+	roster := c.Roster(s.id)
+	isNews := roster.Number == roster.Waiver()<<32 && s.replica.Edition().Roster.Number < roster.Number
+	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.replica.View().Last == 0 {
+		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up: "+
+			"move the data directory aside, and start from the copy whose %s you sent", roster.Waiver(), s.id, backup.ManifestFile)
+	}
+	return nil
 }

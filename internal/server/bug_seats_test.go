@@ -99,33 +99,6 @@ func seatsNaming(u *union, kind charter.Kind, ids ...charter.ID) (changes []char
 	return changes
 }
 
-// seatsManifest is what `ledgerwatch backup` would write for a seat's copy.
-func seatsManifest(u *union, seat replica.Seat) *backup.Manifest {
-	roster := u.shard(seat).roster
-	return &backup.Manifest{
-		Union: u.charter.Union().String(), Server: u.charter.Member(u.seats[seat]).Name, Time: time.Unix(1e9, 0).Add(u.now),
-		Shards: []backup.Shard{{Roster: roster.Number, Seats: roster.Seats}},
-	}
-}
-
-// seatsRestore follows docs/operate/changing.md. Servers that are not given a disk keep their own.
-func seatsRestore(u *union, manifests []*backup.Manifest, disks map[charter.ID]*storage.Memory) {
-	u.t.Helper()
-	u.get() // so that the client's charter is the newest
-	changes, err := backup.Restoring(u.newest(), manifests)
-	u.must(err)
-	u.charter = chartertest.Amended(u.newest(), changes...)
-	for _, id := range u.charter.Servers() {
-		if disks[id] != nil {
-			u.start(id, disks[id], uint64(u.now))
-		} else if n := u.nodes[id]; n != nil {
-			u.start(id, n.Disk.(*storage.Memory).Crash(), uint64(u.now))
-		}
-	}
-	u.seats = u.charter.Seats(0)
-	u.run(promised)
-}
-
 // Seat 1 goes back to a copy that was taken while it was stopped. Its farewell lets it in on seat 0's grant alone.
 func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
 	knownbug.Open(t, "W4", "(found: true) as of revision")
@@ -199,34 +172,6 @@ func TestBugLateWaiverErasesAShardWhoseSeatsHaveMoved(t *testing.T) {
 	u.run(promised)
 	seatsExpectNoOtherAnswer(u, seatsPaid)
 	seatsExpectACopy(u, seatsPaid)
-}
-
-func TestBugRestoreErasesSoundDisks(t *testing.T) {
-	// The two that stayed lose their disks. The third has every write, and is unseated.
-	t.Run("one seat has moved since the copies", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 5, seatsSoonAbsent)
-		manifests := []*backup.Manifest{seatsManifest(u, 0), seatsManifest(u, 1)}
-		disks := map[charter.ID]*storage.Memory{u.seats[0]: u.backup(0), u.seats[1]: u.backup(1)}
-		u.amend(seatsNaming(u, charter.DrainServer, u.seats[2])...)
-		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Number == 1 })
-		const later = "f3 pays f1 EUR 40"
-		u.put(theKey, later)
-		u.confirm()
-		seatsRestore(u, manifests, disks)
-		seatsExpectACopy(u, later)
-	})
-	// Other shards need the restore. Every server of this one has a sound disk, and keeps it.
-	t.Run("all three have", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 7, seatsSoonAbsent)
-		manifests := []*backup.Manifest{seatsManifest(u, 0), seatsManifest(u, 1), seatsManifest(u, 2)}
-		u.amend(seatsNaming(u, charter.DrainServer, u.seats[:]...)...)
-		seatsAwaitSettled(u, func(r charter.Roster) bool { return r.Number == 3 })
-		seatsRestore(u, manifests, nil)
-		seatsExpectNoOtherAnswer(u, seatsPaid)
-		seatsExpectACopy(u, seatsPaid)
-	})
 }
 
 // Seat 1 is being refilled when the firms evict the other two, which stops the shard. They reseat it as the guide says.

@@ -2,10 +2,13 @@ package server
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/backup"
@@ -35,13 +38,21 @@ func newRestoring(t *testing.T, firms int, edits ...func(*charter.Draft)) restor
 }
 
 // takeCopies has running servers give copies of their disks.
-func (r restoring) takeCopies(servers ...charter.ID) {
+func (r restoring) takeCopies(servers ...charter.ID) { r.describe(false, servers) }
+
+// keepDisks is `ledgerwatch backup --keep-disk`, just before the servers stop.
+func (r restoring) keepDisks(servers ...charter.ID) { r.describe(true, servers) }
+
+func (r restoring) describe(kept bool, servers []charter.ID) {
 	r.t.Helper()
 	for _, id := range servers {
 		n, asks := r.nodes[id], make(chan func(backup.Snapshot), 1)
 		n.Backups = asks
 		asks <- func(s backup.Snapshot) {
 			defer s.View.Close()
+			if kept {
+				s.Shards = append(s.Shards, s.Unjoined...)
+			}
 			r.disks[id] = n.Disk.(*storage.Memory).Clone()
 			r.manifests[id] = &backup.Manifest{
 				Union: s.Charter.Union().String(), Server: s.Charter.Member(id).Name, Time: time.Unix(1e9, 0).Add(r.now), Shards: s.Shards,
@@ -51,22 +62,26 @@ func (r restoring) takeCopies(servers ...charter.ID) {
 	}
 }
 
-// sign stops every server, and has the firms sign the restore that the manifests lead to.
-func (r restoring) sign() {
-	r.t.Helper()
+// propose works out the restore from the manifests, and the newest charter that any member has.
+func (r restoring) propose() (*charter.Charter, []charter.Change, error) {
 	newest := r.newest()
+	var manifests []*backup.Manifest
 	for _, id := range r.charter.Servers() {
 		if n := r.nodes[id]; n != nil && n.charter().Roster(0).Number > newest.Roster(0).Number {
 			newest = n.charter()
 		}
-	}
-	var manifests []*backup.Manifest
-	for _, id := range r.charter.Servers() {
 		if m := r.manifests[id]; m != nil {
 			manifests = append(manifests, m)
 		}
 	}
 	changes, err := backup.Restoring(newest, manifests)
+	return newest, changes, err
+}
+
+// sign stops every server, and has the firms sign the restore.
+func (r restoring) sign() {
+	r.t.Helper()
+	newest, changes, err := r.propose()
 	r.must(err)
 	clear(r.nodes)
 	r.charter = chartertest.Amended(newest, changes...)
@@ -137,5 +152,103 @@ func TestBugRestoreIsImpossibleAfterAnEviction(t *testing.T) {
 	r.switchOff(0)
 	r.replace(charter.EvictServer, 0)
 	r.restore()
+	r.expectTruth()
+}
+
+// A firm that has no seat in the shard sends a backup.json which says that it has, beside two servers that never had one.
+func TestBugOneFirmsManifestMakesARestoreEmptyTheShard(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 6)
+	r.takeCopies(r.charter.Servers()...)
+	spares := [charter.Seats]charter.ID(r.charter.Outside(0))
+	lie := r.manifests[spares[0]]
+	lie.Time, lie.Shards = lie.Time.Add(time.Minute), []backup.Shard{{Seats: spares}}
+	if _, _, err := r.propose(); err == nil || !strings.Contains(err.Error(), "the copy of "+lie.Server+" is false") {
+		t.Fatalf("the false manifest gives %v", err)
+	}
+	delete(r.manifests, spares[0])
+	r.restore()
+	r.expectTruth()
+}
+
+func TestRestoreTakesCopiesOfAShardThatHasMoved(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 5)
+	r.replace(charter.DrainServer, 2)
+	r.takeCopies(r.seats[:]...)
+	r.restore()
+	r.expectTruth()
+}
+
+// Seats move after the copies are taken, and a write is confirmed that only the present holders have.
+func TestBugRestoreErasesSoundDisks(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		moved, sound []replica.Seat
+		described    bool // the sound disks' firms send their manifests, as they should
+		restarted    bool // after the others were lost, so that they cannot join
+	}{
+		"one seat has moved, and only its disk is sound":         {moved: []replica.Seat{2}, sound: []replica.Seat{2}, described: true},
+		"one seat has moved, and nobody says that":               {moved: []replica.Seat{2}, sound: []replica.Seat{2}},
+		"all three have, and all are sound":                      {moved: []replica.Seat{0, 1, 2}, sound: []replica.Seat{0, 1, 2}, described: true},
+		"all three have, and nobody says that they are sound":    {moved: []replica.Seat{0, 1, 2}, sound: []replica.Seat{0, 1, 2}},
+		"all three have, and one is sound":                       {moved: []replica.Seat{0, 1, 2}, sound: []replica.Seat{1}, described: true},
+		"all three have, and one is sound but cannot join":       {moved: []replica.Seat{0, 1, 2}, sound: []replica.Seat{1}, described: true, restarted: true},
+		"all three have, and two are sound but neither can join": {moved: []replica.Seat{0, 1, 2}, sound: []replica.Seat{1, 2}, described: true, restarted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t, 7)
+			r.takeCopies(r.seats[:]...)
+			r.replace(charter.DrainServer, c.moved...)
+			r.put(theKey, newer)
+			r.confirm()
+			present := r.seats
+			for seat := range replica.Seat(charter.Seats) {
+				if !slices.Contains(c.sound, seat) {
+					r.switchOff(seat)
+				}
+			}
+			for _, seat := range c.sound {
+				if c.restarted {
+					r.losePower(seat, 7)
+				}
+				if r.disks[present[seat]] = r.backup(seat); c.described {
+					r.keepDisks(present[seat])
+				}
+			}
+			r.restore()
+			r.expectValue(newer)
+			if c.described && len(c.sound) > 1 && r.seats != present {
+				t.Errorf("the shard is taken from %v, and given to %v", present, r.seats)
+			}
+		})
+	}
+}
+
+// Two seats move after the copies are taken, and then the three holders lose their disks.
+// The servers that left have sound disks, which no longer have the shard.
+func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 6)
+	leavers := [...]charter.ID{r.seats[0], r.seats[1]}
+	r.takeCopies(leavers[:]...)
+	r.replace(charter.DrainServer, 0, 1)
+	sound := map[charter.ID]*storage.Memory{}
+	for _, id := range leavers {
+		r.await(10*promised, "the leaver has given up its log", func() bool { return r.nodes[id].byShard[0].empty() })
+		r.run(time.Second)
+		sound[id] = r.nodes[id].Disk.(*storage.Memory).Clone()
+	}
+	r.sign()
+	for id, disk := range sound {
+		_, err := NewNode(NodeConfig{
+			Checker: chain.NewChecker(r.charter), Key: r.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: r.host(id, 8), Logger: slog.New(slog.DiscardHandler),
+		})
+		if err == nil || !strings.Contains(err.Error(), "start from the copy") {
+			t.Fatalf("a start from the sound disk gives %v", err)
+		}
+	}
+	r.startAll()
 	r.expectTruth()
 }

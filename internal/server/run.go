@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -56,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 // withDisk opens the data directory for as long as use runs.
 func (cfg *Config) withDisk(use func(storage.Disk) error) (err error) {
-	if err := storage.CheckRulesLabel(cfg.Dir); err != nil {
+	if err := errors.Join(backup.CheckNotJustADescription(cfg.Dir), storage.CheckRulesLabel(cfg.Dir)); err != nil {
 		return err
 	}
 	disk, err := storage.OpenDisk(cfg.Dir, cfg.diskOptions())

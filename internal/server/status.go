@@ -22,6 +22,8 @@ func (n *Node) Status(round uint64) *frame.Status {
 		}
 		if !s.opening.caughtUp || s.awaitsHistory(n.Host.Now()) {
 			status.Recovering++
+		} else if s.replica.View().CaughtUp && s.opening.shown == 0 {
+			status.Whole = append(status.Whole, s.id)
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
+)
+
+// ErrNeededCopy reports an amendment that does without a server whose copy of a shard may be the best that is left.
+var ErrNeededCopy = errors.New("its copy may be the only whole one")
+
+// surveyEvery is how often the servers are asked again, until they and the client know the same charter.
+const surveyEvery = 250 * time.Millisecond
+
+// NeedsCheck reports whether an amendment can do harm that only the running servers can tell of.
+func NeedsCheck(a charter.Amendment) bool {
+	return slices.ContainsFunc(a.Changes, func(ch charter.Change) bool {
+		switchesRules := ch.Kind == charter.SetTerm && ch.Name == "rules"
+		return switchesRules || ch.Kind == charter.WaiveGrant || ch.Kind == charter.Restore || ch.Kind == charter.EvictServer
+	})
+}
+
+// CheckReady asks the servers whether the amendments of a charter that they lack are safe to spread. It refuses
+//
+//   - a switch to rules that some server is not known to have, as such a server would stop;
+//   - a waiver for a shard that has moved since it was proposed ([charter.ErrLate]);
+//   - and last, to evict or unseat a server that a shard cannot yet do without ([ErrNeededCopy]).
+//
+// It waits until ctx ends for servers that do not answer. No server's word shows that an amendment
+// is spreading already: only its arrival does.
+func (c *Client) CheckReady(ctx context.Context, next *charter.Charter) error {
+	amendments := next.Draft().Amendments
+	unknown := func(live *charter.Charter) []charter.Amendment {
+		if known := next.At(live.Version()); known == nil || known.Hash() != live.Hash() {
+			return nil // nothing is new, or the two conflict and nothing will be learnt
+		}
+		return amendments[live.Version():]
+	}
+	if !slices.ContainsFunc(unknown(c.Charter()), NeedsCheck) {
+		return nil
+	}
+	s := c.survey(ctx, next)
+	fresh := unknown(s.live)
+	if !slices.ContainsFunc(fresh, NeedsCheck) {
+		return nil
+	}
+	for _, check := range []func() error{s.checkRules, s.checkHeard, func() error { return s.checkTimely(fresh) }, s.checkCopies} {
+		if err := check(); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+	}
+	return nil
+}
+
+// A survey is what the servers have said, the charter that they go by, and the one that they are to be given.
+type survey struct {
+	servers    []ServerStatus
+	live, next *charter.Charter
+}
+
+// survey polls the servers until the client has the amendments and moves of all that matter, or ctx ends.
+func (c *Client) survey(ctx context.Context, next *charter.Charter) *survey {
+	s := &survey{live: c.Charter(), next: next}
+	var first uint64
+	c.call(func() { first = c.session.Poll() })
+	lagging := func(server ServerStatus) bool {
+		return !s.gone(server) && (!server.Reachable || server.Digest != s.live.Digest())
+	}
+	for {
+		round, cancel := context.WithTimeout(ctx, surveyEvery)
+		c.Poll(round)
+		c.call(func() { s.servers, s.live = c.status(first).Servers, c.Charter() })
+		if ctx.Err() != nil || !slices.ContainsFunc(s.servers, lagging) {
+			cancel()
+			return s
+		}
+		<-round.Done()
+		cancel()
+	}
+}
+
+func exposed(server ServerStatus) bool { return server.State == dispute.Exposed.String() }
+
+// gone reports whether a server will have no part in the union.
+func (s *survey) gone(server ServerStatus) bool {
+	m := s.next.Member(server.ID)
+	return m == nil || m.Standing == charter.Evicted || s.next.Retired(m.ID) && s.live.Retired(m.ID) || exposed(server)
+}
+
+func (s *survey) checkRules() error {
+	if s.next.Rules() <= s.live.Rules() {
+		return nil
+	}
+	var unready []string
+	for _, server := range s.servers {
+		switch {
+		case s.gone(server):
+		case !server.Reachable:
+			unready = append(unready, server.Name+" does not answer")
+		case server.Build.Rules < s.next.Rules():
+			unready = append(unready, fmt.Sprintf("%s knows them only up to %d", server.Name, server.Build.Rules))
+		}
+	}
+	if len(unready) == 0 {
+		return nil
+	}
+	const most = 8
+	return fmt.Errorf("%d servers are not ready for version %d of the rules (%s): have their firms upgrade and start them, or evict them in the same amendment",
+		len(unready), s.next.Rules(), strings.Join(unready[:min(len(unready), most)], ", "))
+}
+
+// checkHeard demands answers from two firms, since one could keep a move to itself.
+func (s *survey) checkHeard() error {
+	firms := map[string]bool{}
+	for _, server := range s.servers {
+		if server.Reachable && !exposed(server) {
+			firms[server.Firm] = true
+		}
+	}
+	if len(firms) < 2 {
+		return fmt.Errorf("servers of %d firms have answered, and it takes two to tell who holds the shards now: check that they run, and that they know this client", len(firms))
+	}
+	return nil
+}
+
+func (s *survey) checkTimely(amendments []charter.Amendment) (err error) {
+	c, moves := s.live, s.next.AllMoves()
+	for i := range amendments {
+		c, _ = c.Moved(moves...) // those that follow a waiver are of no use before it
+		if err := c.CheckTimely(&amendments[i]); err != nil {
+			return fmt.Errorf("%w. Have every firm destroy this file, fetch the charter into an earlier one, and propose it anew if the shard still needs it", err)
+		}
+		if c, err = c.Preview(&amendments[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCopies looks at each server that is to be evicted or unseated. A proven liar's copy is not worth keeping.
+func (s *survey) checkCopies() error {
+	byID := map[charter.ID]ServerStatus{}
+	for _, server := range s.servers {
+		byID[server.ID] = server
+	}
+	for _, server := range s.servers {
+		for _, shard := range s.live.EverHeld(server.ID) {
+			if lacking := s.needs(shard, server, byID); len(lacking) > 0 && !exposed(server) {
+				return fmt.Errorf("shard %d cannot do without %s yet, as %w: these have not caught up, have no leader, or do not answer: %s",
+					shard, server.Name, ErrNeededCopy, strings.Join(lacking, ", "))
+			}
+		}
+	}
+	return nil
+}
+
+// needs returns the other holders of a shard that do not say that they are whole, if that is a reason to keep a server.
+func (s *survey) needs(shard charter.Shard, server ServerStatus, byID map[charter.ID]ServerStatus) (lacking []string) {
+	isWhole := func(id charter.ID) bool { return slices.Contains(byID[id].Whole, shard) }
+	waived := s.next.Roster(shard).Waiver() > uint64(s.live.Version())
+	stays := func(id charter.ID) bool {
+		_, seated := s.next.SeatOf(shard, id)
+		return s.next.Member(id).Standing != charter.Evicted && (seated || !waived)
+	}
+	whole := 0
+	for _, id := range s.live.Seats(shard) {
+		if isWhole(id) && stays(id) {
+			whole++
+		} else if !isWhole(id) && !exposed(byID[id]) && id != server.ID {
+			lacking = append(lacking, byID[id].Name)
+		}
+	}
+	evicted := s.next.Member(server.ID).Standing == charter.Evicted && s.live.Member(server.ID).Standing != charter.Evicted
+	switch {
+	case waived && !stays(server.ID) && isWhole(server.ID) && whole == 0: // the waiver passes over a better copy
+	case !waived && evicted && whole == 0: // nothing can ever seat it again, and a waiver may yet want to
+	case !waived && evicted && isWhole(server.ID): // one other's word that it is whole is not enough
+	default:
+		return nil
+	}
+	return lacking
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"errors"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+)
+
+// In a union of six, s1, s2 and s3 hold the one shard.
+func TestNoAmendmentDoesWithoutANeededCopy(t *testing.T) {
+	founded, _ := chartertest.New(6, 6, 1, 1)
+	moved := chartertest.Moved(founded, 0, 0, 4)
+	evict := func(name string) charter.Change { return charter.Change{Kind: charter.EvictServer, Name: name} }
+	withoutFirst := founded.Waiver(0, [...]charter.ID{4, 2, 3})
+	type changes = []charter.Change
+	for name, c := range map[string]struct {
+		live    *charter.Charter
+		states  string // of each server: whole, recovering, silent, exposed, or nothing to say
+		changes changes
+		refused bool
+	}{
+		"all are whole":                         {founded, "www---", changes{evict("s1")}, false},
+		"it is gone":                            {founded, "sww---", changes{evict("s1")}, false},
+		"it is gone, and a peer is recovering":  {founded, "swr---", changes{evict("s1")}, false},
+		"a peer is recovering":                  {founded, "wwr---", changes{evict("s1")}, true},
+		"two, while the third is recovering":    {founded, "wwr---", changes{evict("s1"), evict("s2")}, true},
+		"after a fork":                          {founded, "wer---", changes{evict("s1")}, true},
+		"after a fork, and it is cut off":       {founded, "ser---", changes{evict("s1")}, true},
+		"a proven liar":                         {founded, "err---", changes{evict("s1")}, false},
+		"a stranger to the shard":               {founded, "rrr---", changes{evict("s4")}, false},
+		"a leaver, while no holder is whole":    {moved, "-rrr--", changes{evict("s1")}, true},
+		"a waiver for one that is gone":         {founded, "srr---", changes{withoutFirst, evict("s1")}, false},
+		"a waiver that passes over the best":    {founded, "wrr---", changes{withoutFirst}, true},
+		"a waiver that keeps a whole copy":      {founded, "wwr---", changes{withoutFirst}, false},
+		"a waiver that keeps everybody's seats": {founded, "wrr---", changes{founded.Waiver(0, founded.Seats(0))}, false},
+	} {
+		s := &survey{live: c.live, next: chartertest.Amended(c.live, c.changes...)}
+		for i, id := range c.live.Servers() {
+			server := ServerStatus{ID: id, Name: c.live.Member(id).Name, Reachable: c.states[i] != 's'}
+			switch c.states[i] {
+			case 'w':
+				server.Whole = []charter.Shard{0}
+			case 'e':
+				server.State = "exposed"
+			}
+			s.servers = append(s.servers, server)
+		}
+		if err := s.checkCopies(); errors.Is(err, ErrNeededCopy) != c.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/lab/labtest"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// expectPublished checks how many amendments the servers have, by a copy of the charter from before any.
+func (sh shell) expectPublished(founded *charter.Charter, version int) {
+	sh.Helper()
+	sh.write("fetched.json", founded.File())
+	if got := decode[tally](sh, sh.ok("charter fetch fetched.json --key c2.key --json")); got.Version != version {
+		sh.Fatalf("the servers have amendment %d, not %d", got.Version, version)
+	}
+}
+
+// A seat moves while a waiver is being signed.
+func TestLateWaiverIsNeitherSignedNorPublished(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	sh.serve()
+	sh.ok("put k v")
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(sh))
+	sh.ok("charter amend union.json drain-server s1")
+	sh.agree()
+	sh.write("now.json", sh.read("union.json"))
+	sh.ok("charter amend union.json waive-grant 0 --accept-possible-loss")
+	sh.background("serve --charter now.json --key s5.key --data s5")
+	sh.ok("charter publish now.json --key c2.key --timeout 1m")
+	sh.until("charter fetch now.json --key c2.key", func(out string) bool { return strings.Contains(out, "Every seat is at home") })
+
+	const late = "shard 0 has moved since amendment 2 was proposed"
+	sh.want(exitError, "charter sign union.json --key f1.key --client-key c1.key", late)
+	sh.write("refreshed.json", sh.read("union.json"))
+	sh.ok("charter fetch refreshed.json --key c1.key")
+	sh.want(exitError, "charter sign refreshed.json --key f1.key", late)
+
+	sh.agree() // by firms that ask nobody
+	sh.want(exitError, "charter publish union.json --key c2.key --accept-possible-loss", late)
+	sh.want(0, "charter fetch union.json --key c2.key", "The servers lack amendment 2")
+	sh.expectPublished(founded, 1)
+	sh.want(0, "get k", "v")
+}
+
+func TestFetchDoesNotSpreadASwitchOfRulesThatIsRefused(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	sh.serve()["s4"]()
+	sh.ok("charter amend union.json set-term rules %d", replica.NewestRules)
+	sh.agree()
+	sh.want(exitError, "charter publish union.json --key c2.key", "s4 does not answer")
+	sh.ok("charter fetch union.json --key c2.key")
+	sh.want(0, "charter check union.json", "up to amendment 1")
+	sh.expectPublished(founded, 0)
+}
+
+func TestEvictionWaitsUntilTheOtherHoldersAreWhole(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	stop := sh.serve()
+	sh.ok("put k v")
+	stop["s2"]()
+	stop["s3"]()
+	sh.ok("charter amend union.json add-server s5 %s --firm f1 --address %s", sh.ok("keygen s5.key"), labtest.Address(sh))
+	sh.ok("charter amend union.json evict-server s1")
+	sh.agree()
+	sh.want(exitError, "charter publish union.json --key c2.key --timeout 3s", "shard 0 cannot do without s1 yet")
+	sh.expectPublished(founded, 0)
+
+	for _, name := range []string{"s2", "s3"} {
+		sh.background("serve --charter fetched.json --key %s.key --data %[1]s", name)
+	}
+	sh.want(0, "charter publish union.json --key c2.key --timeout 1m", "servers have amendment 1")
+}
+
+// The status names a waiver that keeps every seat, but none may seat an evicted server.
+func TestWaiverGivesAnEvictedServersSeatToTheNextInLine(t *testing.T) {
+	sh := newShell(t)
+	c, _ := chartertest.New(5, 5, 1, 1)
+	sh.write("union.json", chartertest.Amended(c, charter.Change{Kind: charter.EvictServer, Name: "s2"}).File())
+	sh.want(0, "charter amend union.json waive-grant 0 --accept-possible-loss", "go on without the copy at s2")
+}

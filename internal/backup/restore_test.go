@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+)
+
+// at returns the manifest of a server's copy, taken at some hour under a charter.
+func at(c *charter.Charter, server charter.ID, hour int) *Manifest {
+	m := &Manifest{Union: c.Union().String(), Server: c.Member(server).Name, Time: time.Date(2030, 1, 1, hour, 0, 0, 0, time.UTC)}
+	for _, s := range c.ShardsOf(server) {
+		m.Shards = append(m.Shards, Shard{Shard: s, Roster: c.Roster(s).Number, Seats: c.Seats(s)})
+	}
+	return m
+}
+
+func leaderless(m *Manifest) *Manifest {
+	m.Shards[0].Leaderless = true
+	return m
+}
+
+func TestRestoringSaysWhatMayBeLostAndFindsTheCopies(t *testing.T) {
+	founded, _ := chartertest.New(4, 4, 1, 1)
+	home, spare := founded.Seats(0), founded.Outside(0)[0]
+	moved := chartertest.Moved(founded, 0, 0, spare)
+	present, unknown := moved.Seats(0), chartertest.Moved(moved, 0, 1, home[0])
+	twice := at(moved, spare, 3)
+	twice.Shards = append(twice.Shards, twice.Shards...)
+	for name, c := range map[string]struct {
+		copies []*Manifest
+		seats  [charter.Seats]charter.ID
+		says   string
+	}{
+		"three copies":          {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 3), at(founded, home[2], 2)}, present, "T02"},
+		"two after a move":      {[]*Manifest{at(founded, home[1], 1), at(moved, spare, 3), at(moved, home[2], 4)}, present, "T03"},
+		"one after a move":      {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 2), at(moved, home[2], 4)}, home, "T01"},
+		"only the successor's":  {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 2), at(moved, spare, 4)}, [...]charter.ID{home[0], home[1], spare}, "T01"},
+		"a leaver was cut off":  {[]*Manifest{leaderless(at(founded, home[0], 9)), at(founded, home[1], 3), at(founded, home[2], 2)}, present, "T02"},
+		"both had no leader":    {[]*Manifest{leaderless(at(moved, spare, 3)), leaderless(at(moved, home[2], 4))}, present, "T03"},
+		"one copy":              {copies: []*Manifest{at(founded, home[0], 1)}, says: "needs two"},
+		"one copy named twice":  {copies: []*Manifest{at(founded, home[0], 1), at(founded, home[0], 2)}, says: "two copies of"},
+		"one shard named twice": {copies: []*Manifest{twice}, says: "two copies of"},
+		"the charter is stale":  {copies: []*Manifest{at(founded, home[1], 1), at(founded, home[2], 2), at(unknown, spare, 3)}, says: "that this charter lacks"},
+	} {
+		changes, err := Restoring(moved, c.copies)
+		if err != nil {
+			if c.seats[0] != 0 || !strings.Contains(err.Error(), c.says) {
+				t.Errorf("%s: %v", name, err)
+			}
+			continue
+		}
+		restored := chartertest.Amended(moved, changes...)
+		if got := restored.Roster(0); got.Seats != c.seats || got.Waiver() != 1 || !strings.Contains(restored.RestoredTo().Format(time.RFC3339), c.says) {
+			t.Errorf("%s: the roster is %+v, and the union goes back to %v", name, got, restored.RestoredTo())
+		}
+	}
+}
+
+// Two of a shard's servers have copies. The third has since been evicted, as one that is gone for good should be.
+func TestBugNoRestoreFromCopiesTakenBeforeAnEviction(t *testing.T) {
+	founded, _ := chartertest.New(5, 5, 1, 1)
+	seats := founded.Seats(0)
+	evicted := chartertest.Amended(founded, charter.Change{Kind: charter.EvictServer, Name: founded.Member(seats[2]).Name})
+	for _, c := range []*charter.Charter{evicted, chartertest.Moved(evicted, 0, 2, evicted.Home(0)[2])} {
+		changes, err := Restoring(c, []*Manifest{at(founded, seats[0], 1), at(founded, seats[1], 2), at(founded, seats[2], 3)})
+		must(t, err)
+		c, err = c.Amend(chartertest.Amend(c, changes...))
+		must(t, err)
+		if got := c.Seats(0); got[0] != seats[0] || got[1] != seats[1] || c.RestoredTo().Hour() != 1 {
+			t.Fatalf("the shard is restored to %v on %v, and its copies are of %v", c.RestoredTo(), got, seats[:2])
+		}
+	}
+}
+
+// Every server's key is rotated after the copies are taken, so every shard needs a waiver that cannot go by names.
+func TestRestoreOfThousandsOfShardsFitsInAnAmendment(t *testing.T) {
+	c, _ := chartertest.New(8, 24, 1, 4000)
+	var manifests []*Manifest
+	var rotations []charter.Change
+	for i, id := range c.Servers() {
+		rotation := chartertest.RotateKey(c, c.Member(id).Name)
+		rotation.Address = fmt.Sprintf("new-%d.example:7400", i)
+		manifests, rotations = append(manifests, at(c, id, 1)), append(rotations, rotation)
+	}
+	c = chartertest.Amended(c, rotations...)
+	changes, err := Restoring(c, manifests)
+	must(t, err)
+	_, err = c.Amend(chartertest.Amend(c, changes...))
+	must(t, err)
+}
+
+// One firm sends a second manifest in another's name, so as to be both of a shard's two copies.
+func TestManifestMustBeSignedByItsServer(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	sent := func(server, signer charter.ID) (m *Manifest) {
+		made := at(c, server, 1)
+		made.Sign(c, chartertest.KeyOf(c, signer))
+		file, _ := json.Marshal(made)
+		must(t, json.Unmarshal(file, &m))
+		return m
+	}
+	must(t, sent(1, 1).Verify(c))
+	edited := sent(1, 1)
+	edited.Time = edited.Time.Add(time.Hour)
+	for name, m := range map[string]*Manifest{"unsigned": at(c, 1, 1), "another's": sent(1, 2), "edited": edited} {
+		if m.Verify(c) == nil {
+			t.Errorf("a manifest that is %s is taken", name)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# H11: one write-only key made `missing` fail for all
+
+> **Current.** Such a write is listed as unsure.
+
+**How it showed.** A gateway had written a key that it may not read. `missing` then answered 503, and listed none of its other lost writes.
+
+**Cause.** The refusal of one read failed the whole page.
+
+**Fix.** The writes of such a key are listed as unsure, since the gateway cannot tell.
+
+**Test.** `TestBugMissingFailsForAllKeysIfOneIsWriteOnly`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# W6: `missing` said that nothing was lost if clocks differed
+
+> **Current.** It looks at every kept receipt.
+
+**How it showed.** After a restore, a gateway whose clock was three hours behind checked no write, and exited with 0.
+
+**Cause.** It looked from an hour before the time that the restore names. That time is by servers' clocks, and the archive's are by the gateway's.
+
+**Fix.** It looks at every receipt that is kept. `--since` narrows that, by the gateway's own clock.
+
+**Test.** `TestBugMissingOverlooksLostWritesIfClocksDiffer`.
+
+**Cost.** The search takes as long as the archive is large. Writes whose versions have outlived `history` are listed as unsure.
