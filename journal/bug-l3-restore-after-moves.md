@@ -12,7 +12,9 @@ So present holders that had every write were unseated, and former holders starte
 - A server that keeps a sound disk sends a manifest of that disk, which `backup --keep-disk` writes. It also lists replicas that wait for a join grant, on their operator's word.
   Two such holders are the newest pair, so their shard keeps its seats.
 - Beside the two newest copies of one roster, the third seat goes to a copy of a later roster, or else to a holder that has come since. Raft then elects the best of the three.
-- Where seats have moved, the waiver names the two servers whose copies it counts on. Each refuses a disk from before the restore that has no log of the shard.
+- If no two copies are of one roster, the latest and one of another firm will do: it has all that was written under earlier rosters. The first trial on real processes needed that.
+  A shard with fewer can be given a waiver of its own, so that it does not hold up the others.
+- Where seats have moved, the waiver names the servers whose earlier copies it counts on. Each refuses a disk from before the restore that has no log of the shard.
 - A copy that had no leader counts only while its roster stands. The shard may have moved on without it, long before the time on its manifest.
 - Waivers in a restore call servers by number. By key, those for 2,000 shards did not fit in an amendment.
 

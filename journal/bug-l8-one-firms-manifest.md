@@ -7,7 +7,7 @@
 **Cause.** The seats were taken from the one newest manifest, and checked against nothing.
 
 **Fix.** A manifest is refused unless the charter has that very roster, with the manifest's server in it. Rosters are signed by three firms, and `charter amend` learns those that it lacks
-from the charters that come with the copies. A shard goes to two copies of one roster, and so of two firms. Each server signs its manifest, or one firm could send a second in another's name.
+from the charters that come with the copies. A shard goes to copies of two firms. Each server signs its manifest, or one firm could send a second in another's name.
 
 A liar can still claim a later time than is true, and so be one of the two. The other has every write that was confirmed before the time which the restore names.
 It can also claim the third seat of a shard that it has held, and keep a better disk out. That costs only writes from after that time.

@@ -112,13 +112,12 @@ func amendCommand() *cobra.Command {
 			return err
 		}
 		if ch.Kind == charter.Restore {
-			if d.Pending != nil {
-				return errors.New("a restore is an amendment of its own: have the firms sign the pending one first, or withdraw it")
-			}
 			if c, err = withChartersOf(c, args[2:]); err != nil {
 				return err
 			}
+			pending := d.Pending
 			d = c.Draft()
+			d.Pending = pending
 		}
 		if d.Pending == nil {
 			d.Pending = &charter.Amendment{Number: c.Version() + 1}
@@ -130,7 +129,7 @@ func amendCommand() *cobra.Command {
 		if len(d.Pending.Signatures) > 0 && !*unsign {
 			return errors.New("firms have signed the pending amendment: put it in force first, or give --drop-signatures and have them sign again")
 		}
-		changes, err := complete(c, ch, args[2:])
+		changes, err := complete(c, d.Pending.Changes, ch, args[2:])
 		if err != nil {
 			return err
 		}
@@ -147,13 +146,13 @@ func amendCommand() *cobra.Command {
 	return cmd
 }
 
-// complete fills in a change from its arguments.
-func complete(c *charter.Charter, ch charter.Change, args []string) (_ []charter.Change, err error) {
+// complete fills in a change from its arguments, to follow some earlier ones.
+func complete(c *charter.Charter, earlier []charter.Change, ch charter.Change, args []string) (_ []charter.Change, err error) {
 	switch ch.Kind {
 	case charter.AddServer, charter.AddClient, charter.RotateKey, charter.AddFirm, charter.RotateFirmKey:
 		ch.Name, ch.Key = args[0], args[1]
 	case charter.Restore:
-		return restoring(c, args)
+		return restoring(c, earlier, args)
 	case charter.SetTerm:
 		ch.Name, ch.Term = args[0], args[1]
 	case charter.SetAccess:

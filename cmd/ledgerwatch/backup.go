@@ -52,7 +52,14 @@ See "Restoring" in docs/operate/changing.md.`,
 }
 
 // restoring returns the changes that restore a union from the copies at some paths.
-func restoring(c *charter.Charter, paths []string) ([]charter.Change, error) {
+func restoring(c *charter.Charter, earlier []charter.Change, paths []string) ([]charter.Change, error) {
+	var waived []charter.Shard
+	for _, ch := range earlier {
+		if ch.Kind != charter.WaiveGrant {
+			return nil, fmt.Errorf("a restore cannot follow %s in one amendment: have the firms sign the pending one first, or withdraw it", ch.Kind)
+		}
+		waived = append(waived, ch.Shard)
+	}
 	var manifests []*backup.Manifest
 	for _, path := range paths {
 		m, err := backup.ReadManifest(path)
@@ -64,7 +71,7 @@ func restoring(c *charter.Charter, paths []string) ([]charter.Change, error) {
 		}
 		manifests = append(manifests, m)
 	}
-	return backup.Restoring(c, manifests)
+	return backup.Restoring(c, manifests, waived...)
 }
 
 // withChartersOf returns a charter with the amendments and moves of those that lie beside some copies.

@@ -117,13 +117,18 @@ func describeChanges(c *charter.Charter, changes []charter.Change) string {
 		case charter.Restore:
 			fmt.Fprintf(&b, "  Restart every shard from whatever disks its servers have. WRITES ACKNOWLEDGED AFTER %s MAY BE LOST.\n", ch.Term)
 		case charter.WaiveGrant:
-			fmt.Fprintf(&b, "  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", serversCalled(c, ch.Seats), ch.Shard)
-			if ch.Name != "" {
-				fmt.Fprintf(&b, "    Its seats have moved since the copies of %s were taken. They must start from those, even if their disks are sound.\n", serversCalled(c, strings.Split(ch.Name, ",")))
-			}
+			b.WriteString(describeWaiver(c, ch))
 		}
 	}
 	return b.String()
+}
+
+func describeWaiver(c *charter.Charter, ch charter.Change) string {
+	text := fmt.Sprintf("  Seat %s in shard %d without waiting for a missing replica or for lost data. ACKNOWLEDGED WRITES MAY BE LOST.\n", serversCalled(c, ch.Seats), ch.Shard)
+	if ch.Name != "" {
+		text += fmt.Sprintf("    It counts on copies from before its seats moved, which these must start from: %s.\n", serversCalled(c, strings.Split(ch.Name, ",")))
+	}
+	return text
 }
 
 // serversCalled lists by name the servers that a waiver names in any way.

@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,7 @@ func TestRestoringSaysWhatMayBeLostAndFindsTheCopies(t *testing.T) {
 		"only the successor's":  {[]*Manifest{at(founded, home[0], 1), at(founded, home[1], 2), at(moved, spare, 4)}, [...]charter.ID{home[0], home[1], spare}, "T01"},
 		"a leaver was cut off":  {[]*Manifest{leaderless(at(founded, home[0], 9)), at(founded, home[1], 3), at(founded, home[2], 2)}, present, "T02"},
 		"both had no leader":    {[]*Manifest{leaderless(at(moved, spare, 3)), leaderless(at(moved, home[2], 4))}, present, "T03"},
+		"one of each roster":    {[]*Manifest{at(founded, home[0], 1), at(moved, spare, 4)}, [...]charter.ID{spare, home[0], home[1]}, "T01"},
 		"one copy":              {copies: []*Manifest{at(founded, home[0], 1)}, says: "needs two"},
 		"one copy named twice":  {copies: []*Manifest{at(founded, home[0], 1), at(founded, home[0], 2)}, says: "two copies of"},
 		"one shard named twice": {copies: []*Manifest{twice}, says: "two copies of"},
@@ -60,6 +62,22 @@ func TestRestoringSaysWhatMayBeLostAndFindsTheCopies(t *testing.T) {
 			t.Errorf("%s: the roster is %+v, and the union goes back to %v", name, got, restored.RestoredTo())
 		}
 	}
+}
+
+func TestShardWithAWaiverOfItsOwnHoldsUpNoRestore(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 4)
+	copies := []*Manifest{at(c, 1, 1), at(c, 2, 2)}
+	var waived []charter.Shard
+	for shard := range charter.Shard(c.Shards()) {
+		if seats := c.Seats(shard); !slices.Contains(seats[:], 1) || !slices.Contains(seats[:], 2) {
+			waived = append(waived, shard)
+		}
+	}
+	if _, err := Restoring(c, copies); err == nil {
+		t.Fatalf("shards %v are restored from one copy each", waived)
+	}
+	_, err := Restoring(c, copies, waived...)
+	must(t, err)
 }
 
 // Two of a shard's servers have copies. The third has since been evicted, as one that is gone for good should be.

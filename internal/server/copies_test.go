@@ -252,3 +252,16 @@ func TestBugRestoreCountsOnCopiesThatSoundDisksReplace(t *testing.T) {
 	r.startAll()
 	r.expectTruth()
 }
+
+// No two disks that are left held the shard at the same time.
+func TestRestoreFromASoundDiskAndACopyOfAnEarlierRoster(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 6)
+	r.takeCopies(r.seats[0])
+	r.replace(charter.DrainServer, 0)
+	r.put(theKey, newer)
+	r.confirm()
+	r.keepDisks(r.seats[0])
+	r.restore()
+	r.expectValue(newer)
+}
