@@ -51,13 +51,15 @@ func (n *Node) giveSnapshot() {
 
 // checkRestoredFrom refuses a disk from before a restore that lacks a log on which that counts. The server has left
 // the shard since its copy was taken, and has kept its sound disk. The shard would go on without that copy.
+//
+// It is for a start only. A server that hears of a restore while it runs may just have lost its disk, years later.
 func (s *shard) checkRestoredFrom() error {
 	c := s.n.charter()
 	roster := c.Roster(s.id)
 	isNews := roster.Number == roster.Waiver()<<32 && s.replica.Edition().Roster.Number < roster.Number
-	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.replica.View().Last == 0 {
+	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.log.Head.Position > 0 && s.empty() {
 		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up: "+
-			"move the data directory aside, and start from the copy whose %s you sent", roster.Waiver(), s.id, backup.ManifestFile)
+			"move the data directory aside, and start from the copy whose %s you sent, or from nothing if the shard serves already", roster.Waiver(), s.id, backup.ManifestFile)
 	}
 	return nil
 }

@@ -265,3 +265,20 @@ func TestRestoreFromASoundDiskAndACopyOfAnEarlierRoster(t *testing.T) {
 	r.restore()
 	r.expectValue(newer)
 }
+
+// Long after a restore that counted on its copy, a server loses its disk, and is started with the founding charter.
+func TestServerOnWhoseCopyARestoreCountedCanLoseItsDisk(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 5)
+	founding, stayer := r.charter, r.seats[0]
+	r.takeCopies(r.seats[:2]...)
+	r.replace(charter.DrainServer, 2)
+	r.restore()
+	restored := r.charter
+	r.charter = founding
+	r.start(stayer, storage.NewMemory(), 11)
+	r.charter = restored
+	r.run(promised)
+	r.expectHealth()
+	r.expectTruth()
+}

@@ -45,10 +45,6 @@ func (n *Node) goByRules(rules int) error {
 }
 
 func (s *shard) keepUp() {
-	if err := s.checkRestoredFrom(); err != nil {
-		s.n.fail(err)
-		return
-	}
 	edition := replica.EditionOf(s.n.charter(), s.id)
 	if edition.Roster != s.roster {
 		for seat, home := range s.n.charter().Home(s.id) {
