@@ -268,17 +268,15 @@ func receiveRows(dir string, read func(any) error, bytesPerSecond int) (err erro
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	for due := time.Now(); ; time.Sleep(time.Until(due)) {
 		var next chunk
-		if err := read(&next); err != nil || len(next.Keys) == 0 {
+		if err := read(&next); err != nil {
 			return err
+		} else if len(next.Keys) == 0 {
+			return storage.MarkBackup(disk)
 		}
 		for i, key := range next.Keys {
 			disk.Set(key, next.Values[i])
 		}
-		synced, err := disk.Commit()
-		if err == nil {
-			err = synced()
-		}
-		if err != nil {
+		if err := storage.CommitAndSync(disk); err != nil {
 			return err
 		}
 		due = due.Add(chunkBytes * time.Second / time.Duration(bytesPerSecond))

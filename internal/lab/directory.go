@@ -61,6 +61,9 @@ func (d *Directory) KeyFile(name string) string { return filepath.Join(d.Path, "
 // DataDir returns the path of a server's or gateway's disk.
 func (d *Directory) DataDir(name string) string { return filepath.Join(d.Path, "data", name) }
 
+// runDir stands for the machines' /run, where servers keep what must not be copied with their disks.
+func (d *Directory) runDir() string { return filepath.Join(d.Path, "run") }
+
 // LogFile returns the path of what a server or gateway printed, in all its runs.
 func (d *Directory) LogFile(name string) string { return filepath.Join(d.Path, "logs", name+".log") }
 

@@ -47,7 +47,7 @@ func stagger(ctx context.Context, turn int) error {
 // launch starts a new run of a node.
 func (u *Union) launch(n *node) error {
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.procs))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.procs), "RUNTIME_DIRECTORY="+u.runDir())
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	run, err := spawn(cmd, u.LogFile(n.name), func(p *process) { u.ended(n, p) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/internal/backup"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -62,4 +63,32 @@ func (s *shard) checkRestoredFrom() error {
 			"move the data directory aside, and start from the copy whose %s you sent, or from nothing if the shard serves already", roster.Waiver(), s.id, backup.ManifestFile)
 	}
 	return nil
+}
+
+// What `ledgerwatch backup` has made is known to be old, even if no peer is left that could show it. So it is
+// marked, and a replica that starts on it neither joins nor lets others join. That ends when it gives the
+// log up to be refilled, or when the firms accept it by a waiver that the copy does not know.
+
+// A backupMark says that a replica's log is from a backup.
+type backupMark struct {
+	present bool
+	waiver  uint64 // the last that the copy knows
+}
+
+// isUnvouchedBackup reports whether the replica's log is from a backup that nothing has vouched for yet.
+func (s *shard) isUnvouchedBackup() bool { return s.backup.present }
+
+// loadBackupMark is called when the log is recovered, and before it learns a newer charter.
+func (s *shard) loadBackupMark() error {
+	row, err := s.n.Disk.Get(storage.Row(storage.RowBackup, s.id))
+	s.backup = backupMark{present: row != nil, waiver: s.replica.Edition().Roster.Waiver()}
+	return err
+}
+
+// spendBackupMark deletes the mark if an input gives up the log, or comes after a later waiver.
+func (s *shard) spendBackupMark(in *replica.Input) {
+	if gaveUp := in.Kind == replica.KindOpen && in.Blank(); gaveUp || s.roster.Waiver() > s.backup.waiver {
+		s.backup = backupMark{}
+		s.n.Disk.Delete(storage.Row(storage.RowBackup, s.id))
+	}
 }

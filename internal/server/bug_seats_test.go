@@ -2,22 +2,16 @@ package server
 
 import (
 	"bytes"
-	"log/slog"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/backup"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -97,52 +91,6 @@ func seatsNaming(u *union, kind charter.Kind, ids ...charter.ID) (changes []char
 		changes = append(changes, charter.Change{Kind: kind, Name: u.charter.Member(id).Name})
 	}
 	return changes
-}
-
-// Seat 1 goes back to a copy that was taken while it was stopped. Its farewell lets it in on seat 0's grant alone.
-func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
-	knownbug.Open(t, "W4", "(found: true) as of revision")
-	stop := func(u *union) (disk, old *storage.Memory) {
-		u.shard(1).logEvent(replica.Farewell, 0)
-		disk = u.stop(1)
-		return disk, disk.Clone()
-	}
-	t.Run("with a rogue that has kept a process", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 4, noMoves)
-		u.ignoreReminders(0)
-		disk, old := stop(u)
-		kept := u.node(0)
-		u.start(u.seats[0], u.backup(0), 9)
-		u.start(u.seats[1], disk, 10)
-		u.put(theKey, newer)
-		u.confirm()
-
-		u.nodes[u.seats[0]] = kept
-		u.part(1, 2)
-		u.start(u.seats[1], old, 11)
-		u.startClient(2)
-		seatsExpectNoOtherAnswer(u, newer)
-	})
-	t.Run("with an honest server that was paused and waived", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 4, noMoves)
-		disk, old := stop(u)
-		id, paused := u.seats[0], u.node(0)
-		u.switchOff(0)
-		u.start(u.seats[1], disk, 10)
-		u.seats[0] = u.outside()
-		u.amend(u.newest().Waiver(0, u.seats))
-		u.put(theKey, newer)
-		u.confirm()
-
-		u.nodes[id] = paused
-		u.start(u.seats[1], old, 11)
-		u.startClient(2)
-		inside := map[charter.ID]bool{id: true, u.seats[1]: true, u.client: true}
-		u.lose(func(from, to charter.ID, _ frame.Frame) bool { return inside[from] != inside[to] })
-		seatsExpectNoOtherAnswer(u, newer)
-	})
 }
 
 // Both servers that stay lose their disks as the seat moves. The one that leaves is sound, and had every record.
@@ -351,66 +299,6 @@ func TestBugOldWaiverLetsASnapshotUndoAConfirmedWrite(t *testing.T) {
 	u.expectValue("confirmed")
 }
 
-// seatsRotateOnItsDisk gives a seat's server a new key, and starts it on the directory that it had. It returns
-// nil if that is refused.
-func seatsRotateOnItsDisk(u *union, seat replica.Seat) *Node {
-	name := u.charter.Member(u.seats[seat]).Name
-	u.amend(chartertest.RotateKey(u.newest(), name))
-	u.charter = u.newest()
-	heir := u.charter.Named(name).ID
-	u.keys, u.checkers[heir] = append(u.keys, chartertest.KeyOf(u.charter, heir)), chain.NewChecker(u.charter)
-	n, err := NewNode(NodeConfig{
-		Checker: u.checkers[heir], Key: u.keys[heir], Disk: u.stop(seat), CacheBytes: 1 << 20, Host: u.host(heir, 7), Logger: slog.New(slog.DiscardHandler),
-		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{} },
-	})
-	if err != nil {
-		return nil
-	}
-	u.nodes[heir] = n
-	return n
-}
-
-// A directory is labelled with its server's name, which outlives a key. The new key then signs for the old one's log.
-func TestBugNewKeyOnAnOldDiskIsFramed(t *testing.T) {
-	t.Parallel()
-	u := seatsUnion(t, 4, seatsSoonAbsent)
-	opening, old := u.segmentAt(u.shard(0), 1), u.segmentAt(u.shard(0), 2) // any member may ask for these
-	n := seatsRotateOnItsDisk(u, 0)
-	if n == nil {
-		return
-	}
-	heir := n.signer.Member
-	u.expectSeat(0, heir)
-
-	stream := old.End.Stream
-	stream.Server = heir
-	var signed *chain.Authenticator
-	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
-		answer, ok := f.(*frame.Backfill)
-		if ok = ok && answer.End.Stream == stream; ok {
-			signed = &answer.End
-		}
-		return ok
-	})
-	u.deliver(u.rogue(1).signer.Member, heir, &frame.BackfillAsk{FeedAsk: frame.FeedAsk{Stream: stream, From: old.First() + 1}})
-	if u.run(patience); signed == nil {
-		return
-	}
-	proof := &evidence.Segment{Entries: slices.Concat(opening.Entries[:1], old.Entries), End: *signed}
-	if v, err := evidence.Judge(u.charter, evidence.File(n.charter(), proof), nil); err == nil && v.Guilt != nil {
-		t.Fatalf("the verifier finds the honest server %s guilty", u.charter.Member(v.Server).Name)
-	}
-}
-
-// In the other seats such a server runs until its first shard has moved to it, and can then never start again.
-func TestBugNewKeyOnAnOldDiskStopsOnceItHasASeat(t *testing.T) {
-	t.Parallel()
-	u := seatsUnion(t, 4, seatsSoonAbsent)
-	if n := seatsRotateOnItsDisk(u, 1); n != nil {
-		u.expectSeat(1, n.signer.Member)
-	}
-}
-
 // The three servers of a shard are down in turn, two of them with a dead disk. Each seat moves, and the shard is whole
 // again before the next fault. They return in turn. The last has kept its disk, and with it the others' old stream numbers.
 func TestBugReturningServerMakesBothPeersEraseTheShard(t *testing.T) {
@@ -442,50 +330,6 @@ func TestBugReturningServerMakesBothPeersEraseTheShard(t *testing.T) {
 		u.amend(u.newest().Waiver(0, home)) // as status asks
 	}
 	u.expectValue(seatsPaid)
-}
-
-// seatsTakeCopy is `ledgerwatch backup`.
-func seatsTakeCopy(u *union, seat replica.Seat) storage.Disk {
-	n, dir, quiet := u.node(seat), u.t.TempDir(), slog.New(slog.DiscardHandler)
-	snapshot, to := backup.Snapshot{View: u.backup(seat).View(), Charter: n.charter()}, filepath.Join(u.t.TempDir(), "copy")
-	go backup.Serve(u.t.Context(), dir, n.charter().Member(n.signer.Member).Name, func() (backup.Snapshot, bool) { return snapshot, true }, quiet)
-	_, err := backup.Take(u.t.Context(), dir, to, 1<<30)
-	u.must(err)
-	disk, err := storage.OpenDisk(to, storage.Options{Logger: quiet})
-	u.must(err)
-	u.t.Cleanup(func() { _ = disk.Close() })
-	return disk
-}
-
-// What `ledgerwatch backup` has made is known to be old. A server that starts on it takes it for the disk that it stopped with.
-func TestBugCopiesAreTakenForCurrentDisks(t *testing.T) {
-	knownbug.Open(t, "W3", "(found: true) as of revision")
-	t.Run("three copies", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 4, noMoves)
-		u.run(patience)
-		disks := [...]storage.Disk{seatsTakeCopy(u, 0), seatsTakeCopy(u, 1), seatsTakeCopy(u, 2)}
-		u.put(theKey, newer)
-		u.confirm()
-		for seat, id := range u.seats {
-			u.start(id, disks[seat], 7)
-		}
-		u.startClient(8)
-		seatsExpectNoOtherAnswer(u, newer)
-	})
-	t.Run("a copy and an empty disk, while the third was away", func(t *testing.T) {
-		t.Parallel()
-		u := seatsUnion(t, 4, noMoves)
-		u.cutOff(2)
-		u.run(patience)
-		disk := seatsTakeCopy(u, 0)
-		u.put(theKey, newer)
-		u.start(u.seats[0], disk, 7)
-		u.start(u.seats[1], storage.NewMemory(), 7)
-		u.intercept = nil
-		u.startClient(8)
-		seatsExpectNoOtherAnswer(u, newer)
-	})
 }
 
 // Seat 1 crashes as a seat moves. Seat 0 then goes back to a copy from after that, so only the successor, which has

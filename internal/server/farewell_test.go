@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
@@ -23,9 +24,13 @@ func (u *union) stop(seat replica.Seat) *storage.Memory {
 	return n.Disk.(*storage.Memory).Crash()
 }
 
+// keepTokens has a farewell count only with its token, as on a real machine.
+func (u *union) keepTokens() { u.tokens = map[charter.ID]chain.Incarnation{} }
+
 func TestReplicasRestartGracefullyWhileTheThirdIsDown(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
+	u.keepTokens()
 	away := u.backup(2)
 	delete(u.nodes, u.seats[2])
 	u.run(3 * time.Second)
@@ -106,7 +111,71 @@ func TestFarewellCannotBeUsedByTwoProcesses(t *testing.T) {
 	u.expectNoSplit(u.twins...)
 }
 
-// A limit. Seat 1 goes back to a backup that ends in a farewell to the rogue, which has kept a process that
+// Seat 1 goes back to a copy that was taken while it was stopped. Its farewell must not let it in on seat 0's grant alone.
+func TestBugCopyFromAPlannedStopServesStaleReads(t *testing.T) {
+	stop := func(u *union) (disk, old *storage.Memory) {
+		u.shard(1).logEvent(replica.Farewell, 0)
+		disk = u.stop(1)
+		return disk, disk.Clone()
+	}
+	t.Run("with a rogue that has kept a process", func(t *testing.T) {
+		t.Parallel()
+		u := confirmedUnion(t)
+		u.keepTokens()
+		u.ignoreReminders(0)
+		disk, old := stop(u)
+		kept := u.node(0)
+		u.start(u.seats[0], u.backup(0), 9)
+		u.start(u.seats[1], disk, 10)
+		u.put(theKey, newer)
+		u.confirm()
+
+		u.nodes[u.seats[0]] = kept
+		u.part(1, 2)
+		u.start(u.seats[1], old, 11)
+		u.startClient(2)
+		u.expectNoRead()
+	})
+	t.Run("with an honest server that was paused and waived", func(t *testing.T) {
+		t.Parallel()
+		u := confirmedUnion(t)
+		u.keepTokens()
+		disk, old := stop(u)
+		id, paused := u.seats[0], u.node(0)
+		u.switchOff(0)
+		u.start(u.seats[1], disk, 10)
+		u.seats[0] = u.outside()
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.put(theKey, newer)
+		u.confirm()
+
+		u.nodes[id] = paused
+		u.start(u.seats[1], old, 11)
+		u.startClient(2)
+		inside := map[charter.ID]bool{id: true, u.seats[1]: true, u.client: true}
+		u.lose(func(from, to charter.ID, _ frame.Frame) bool { return inside[from] != inside[to] })
+		u.expectNoRead()
+	})
+}
+
+// A reboot loses the token, and nothing else.
+func TestFarewellWithNoTokenNeedsBothGrantsAndKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	away, line := u.backup(2), u.shard(1).replica.Line().Start
+	delete(u.nodes, u.seats[2])
+	u.run(3 * time.Second)
+	disk := u.stop(1)
+	u.keepTokens()
+	u.start(u.seats[1], disk, 10)
+	u.keep(promised/2, "it waits for both grants", func() bool { return u.view(1).Waiting })
+	u.start(u.seats[2], away, 11)
+	if u.expectHealth(); u.shard(1).replica.Line().Start != line {
+		t.Error("it has given up its log")
+	}
+}
+
+// A limit. Seat 1 goes back, token and all, to a backup that ends in a farewell to the rogue, which has kept a process that
 // never heard of the restart in between. The two serve a stale read by correct runs, while seat 2 is out of
 // seat 1's reach. But that read is never confirmed, and no confirmed write is lost.
 func TestOldFarewellToARogueLosesNoConfirmedWrite(t *testing.T) {

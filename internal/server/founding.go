@@ -52,7 +52,7 @@ func MarkFounder(disk storage.Disk, c *charter.Charter, server charter.ID) error
 			disk.Set(founderRow(shard), wire.AppendUint(nil, uint64(0)))
 		}
 	}
-	return commitAndSync(disk)
+	return storage.CommitAndSync(disk)
 }
 
 // MarkLost writes the marks that let lost shards start again empty, once the firms have signed a waiver
@@ -64,15 +64,7 @@ func MarkLost(disk storage.Disk, c *charter.Charter, server charter.ID, shards .
 	for _, shard := range shards {
 		disk.Set(founderRow(shard), wire.AppendUint(nil, c.Roster(shard).Waiver()+1))
 	}
-	return commitAndSync(disk)
-}
-
-func commitAndSync(disk storage.Disk) error {
-	synced, err := disk.Commit()
-	if err != nil {
-		return err
-	}
-	return synced()
+	return storage.CommitAndSync(disk)
 }
 
 // Init is `ledgerwatch init`. It marks a data directory for a new union or, if any are given, for lost shards.

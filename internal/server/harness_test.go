@@ -57,6 +57,10 @@ type union struct {
 	jobs []func() func()
 	sent map[charter.ID]transport.Tally // what each server is told that it has sent
 
+	// tokens, if set, has each machine's token of a planned stop. Otherwise every farewell counts, as it does
+	// for a rogue, and for a machine that goes back with its memory.
+	tokens map[charter.ID]chain.Incarnation
+
 	twins  []*twin
 	rogues map[charter.ID]bool // a proof against any other server fails the test
 
@@ -131,7 +135,15 @@ func (u *union) start(id charter.ID, disk storage.Disk, seed uint64) {
 }
 
 func (u *union) newNode(id charter.ID, disk storage.Disk, seed uint64) *Node {
+	token := u.tokens[id]
+	delete(u.tokens, id)
 	n, err := NewNode(NodeConfig{
+		StoppedHere: func(last chain.Incarnation) bool { return u.tokens == nil || last == token },
+		NoteStop: func(this chain.Incarnation) {
+			if u.tokens != nil {
+				u.tokens[id] = this
+			}
+		},
 		Checker: u.checkers[id], Key: u.keys[id], Disk: disk, CacheBytes: 1 << 20, Host: u.host(id, seed), Logger: slog.New(slog.DiscardHandler),
 		Usage: func() (time.Duration, transport.Tally) { return 0, u.sent[id] },
 	})

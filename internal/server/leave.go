@@ -37,6 +37,9 @@ func (n *Node) Leave() (left bool) {
 		for _, s := range n.shards {
 			s.sayFarewell()
 		}
+		if n.NoteStop != nil {
+			n.NoteStop(n.incarnation)
+		}
 	}
 	return false
 }

@@ -22,6 +22,8 @@ type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private
 	Dir     string
+	// RunDir is where the token of a planned stop is kept. If it is empty, every restart needs both join grants.
+	RunDir string
 	// Listen and Routes are as in package transport.
 	Listen, Routes string
 	CacheBytes     int // for records and values, and a quarter more for the index; 128 MiB if zero
@@ -77,15 +79,16 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 	backups, stopBackups := serveBackups(cfg)
 	defer stopBackups()
 	d := newDriver(l, cfg.Processors)
-	d.core, err = cfg.NewCore(NodeConfig{
+	node := NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
 		Host: l, Backups: backups, Logger: cfg.Logger,
 		Usage: func() (time.Duration, transport.Tally) { return tuning.ProcessorTime(), l.Sent() },
 		Pace:  d.pace, PeakMemory: tuning.PeakMemory, Load: d.measureLoad,
 		Label: func(rules int) error { return storage.WriteRulesLabel(cfg.Dir, rules) },
 		Space: func() (free, size uint64) { return storage.Space(cfg.Dir) },
-	})
-	if err != nil {
+	}
+	cfg.useToken(&node)
+	if d.core, err = cfg.NewCore(node); err != nil {
 		return err
 	}
 	cfg.Logger.Info("serving", "union", cfg.Charter.Name(), "server", cfg.Charter.Owner(cfg.Key).Name)

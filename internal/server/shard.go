@@ -38,6 +38,7 @@ type shard struct {
 	opening opening
 	founder founderMark
 	inquiry inquiry
+	backup  backupMark
 	moving
 	churn        churn
 	commitRate   commitRate
@@ -168,6 +169,9 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 	logged, n.wrote = s.log.Last, true
 	if s.founder.present {
 		s.spendFounderMark(in)
+	}
+	if s.backup.present {
+		s.spendBackupMark(in)
 	}
 
 	now := n.Host.Now()

@@ -49,6 +49,15 @@ type Disk interface {
 	Close() error
 }
 
+// CommitAndSync commits a batch, and waits until it is durable.
+func CommitAndSync(disk Disk) error {
+	synced, err := disk.Commit()
+	if err != nil {
+		return err
+	}
+	return synced()
+}
+
 func nothingToSync() error { return nil }
 
 // owned copies a value and keeps an empty one apart from an absent one.

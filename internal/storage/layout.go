@@ -27,6 +27,7 @@ const (
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
+	RowBackup       = 'B' // shard → its log is from a backup
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/server"
@@ -16,6 +17,7 @@ import (
 // A machine is what a server has beyond its processes.
 type machine struct {
 	nextDisk *storage.Memory   // that its next process starts on
+	token    chain.Incarnation // of its last planned stop, until its next start
 	backups  []*storage.Memory // copies of its disks as they once were
 	// behind is set from the loss of a disk, or a waiver, until the server has again,
 	// on disk, all that it may have acknowledged.
@@ -44,7 +46,8 @@ const spotScale = 8 << 10
 
 func (p *process) nodeConfig() server.NodeConfig {
 	return server.NodeConfig{
-		Checker: p.checker, Key: p.key, Disk: p.disk, CacheBytes: p.cacheBytes, Host: p, Logger: p.logger(),
+		StoppedHere: func(chain.Incarnation) bool { return true }, // as a rogue would have it
+		Checker:     p.checker, Key: p.key, Disk: p.disk, CacheBytes: p.cacheBytes, Host: p, Logger: p.logger(),
 		Usage: func() (time.Duration, transport.Tally) { return 0, transport.Tally{Data: spotScale * p.dataSent} },
 	}
 }
@@ -52,7 +55,10 @@ func (p *process) nodeConfig() server.NodeConfig {
 func startServer(p *process) {
 	p.disk, p.cacheBytes, p.replicas = p.nextDisk, pick(p.w, 1<<10, 1<<20), map[charter.Shard]*replica.Replica{}
 	cfg := p.nodeConfig()
-	cfg.Step = p.step
+	token := p.token
+	cfg.Step, p.token = p.step, chain.Incarnation{}
+	cfg.StoppedHere = func(last chain.Incarnation) bool { return last == token }
+	cfg.NoteStop = func(this chain.Incarnation) { p.token = this }
 	node, err := server.NewNode(cfg)
 	if err != nil {
 		p.failed(err)

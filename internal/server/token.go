@@ -1,0 +1,100 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A farewell says that a disk lacks nothing. But every copy of that disk says so too, however old it has become,
+// and a rogue that it names could serve stale reads with it. So a farewell counts only with a token: the
+// incarnation that said it, in a file that is not on the disk, and that the next start deletes.
+
+// DefaultRunDir returns a directory for the token that is in memory, if the system has one, and so in no image of its disks.
+func DefaultRunDir() string {
+	if dirs := filepath.SplitList(os.Getenv("RUNTIME_DIRECTORY")); len(dirs) > 0 { // systemd's
+		return dirs[0]
+	}
+	parent := "/dev/shm"
+	if _, err := os.Stat(parent); err != nil {
+		parent = os.TempDir()
+	}
+	return filepath.Join(parent, fmt.Sprint("ledgerwatch-", os.Getuid()))
+}
+
+// useToken takes the token of the last stop, and has a Node leave that of the next. A server without
+// one is only slower to rejoin, so no failure here stops it.
+func (cfg *Config) useToken(node *NodeConfig) {
+	if cfg.RunDir == "" {
+		return
+	}
+	warn := func(err error) {
+		cfg.Logger.Warn("after a planned stop this server will need join grants from both peers: mend --run-dir", "why", err)
+	}
+	path := filepath.Join(cfg.RunDir, fmt.Sprintf("%s-%.16s", cfg.Charter.Union().Short(), cfg.Key.Public()))
+	if err := checkRunDir(cfg.RunDir, cfg.Dir); err != nil {
+		warn(err)
+		return
+	}
+	token, err := takeFile(path)
+	if err != nil {
+		warn(err)
+		return
+	}
+	node.StoppedHere = func(last chain.Incarnation) bool { return bytes.Equal(token, last[:]) }
+	node.NoteStop = func(this chain.Incarnation) {
+		err := checkRunDir(cfg.RunDir, cfg.Dir) // it may have been cleaned away since
+		if err == nil {
+			err = os.WriteFile(path, this[:], 0o600)
+		}
+		if err != nil {
+			warn(err)
+		}
+	}
+}
+
+// checkRunDir makes the directory if need be. It refuses one that another user could plant a token in, or that is copied with the data.
+func checkRunDir(dir, dataDir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	if !private(info) {
+		return fmt.Errorf("another user can write to %s", dir)
+	}
+	if inside, err := filepath.Rel(realPath(dataDir), realPath(dir)); err == nil && filepath.IsLocal(inside) {
+		return fmt.Errorf("%s is inside the data directory", dir)
+	}
+	return nil
+}
+
+// realPath returns a path from the root and through no link, or "" if there is none.
+func realPath(path string) string {
+	path, _ = filepath.Abs(path)
+	path, _ = filepath.EvalSymlinks(path)
+	return path
+}
+
+// takeFile reads a file and deletes it. One that is absent is empty.
+func takeFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, errors.Join(err, os.Remove(path))
+}
+
+// hasStaleFarewell reports whether the log, as recovered, ends in a farewell for which this machine has no token.
+func (s *shard) hasStaleFarewell() bool {
+	saidFarewell := s.replica.View().Farewell != replica.NoSeat
+	return saidFarewell && (s.n.StoppedHere == nil || !s.n.StoppedHere(s.replica.Stream().Incarnation))
+}

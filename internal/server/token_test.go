@@ -1,0 +1,44 @@
+package server
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter/chartertest"
+)
+
+// startWithToken returns what a start in two directories gives its Node.
+func startWithToken(dataDir, runDir string) (node NodeConfig) {
+	c, keys := chartertest.New(4, 4, 1, 1)
+	cfg := Config{Charter: c, Key: keys[c.Servers()[0]], Dir: dataDir, RunDir: runDir, Logger: slog.New(slog.DiscardHandler)}
+	cfg.useToken(&node)
+	return node
+}
+
+func TestTokenIsGoodForOneStart(t *testing.T) {
+	t.Parallel()
+	data, run, stopped := t.TempDir(), filepath.Join(t.TempDir(), "run"), chain.Incarnation{1}
+	startWithToken(data, run).NoteStop(stopped)
+	if next := startWithToken(data, run); !next.StoppedHere(stopped) || next.StoppedHere(chain.Incarnation{2}) {
+		t.Error("the next start does not know which incarnation stopped")
+	}
+	if startWithToken(data, run).StoppedHere(stopped) {
+		t.Error("the token counts twice")
+	}
+}
+
+func TestTokenIsNotKeptWhereItCouldBeCopiedOrPlanted(t *testing.T) {
+	t.Parallel()
+	data, shared := t.TempDir(), t.TempDir()
+	if err := os.Chmod(shared, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	for _, run := range []string{data, filepath.Join(data, "run"), shared} {
+		if startWithToken(data, run).StoppedHere != nil {
+			t.Errorf("a token in %s would count", run)
+		}
+	}
+}
