@@ -163,3 +163,8 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h11-missing-and-write-only-keys.md](bug-h11-missing-and-write-only-keys.md): a write that the gateway may not read back is listed as unsure.
 - [bug-a12-check-before-a-switch.md](bug-a12-check-before-a-switch.md): a status no longer shows that a switch of rules is spreading, and `fetch` does not spread one.
 - [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
+- [bug-w1-three-empty-disks.md](bug-w1-three-empty-disks.md): three volumes that were not mounted passed for a new union; `ledgerwatch init`.
+- [bug-w3-backups-taken-for-current.md](bug-w3-backups-taken-for-current.md): a copy is marked as one, and neither joins nor grants.
+- [bug-w4-farewell-in-a-copy.md](bug-w4-farewell-in-a-copy.md): a farewell counts only with a token that is not on the disk.
+- [bug-a1-new-key-on-an-old-disk.md](bug-a1-new-key-on-an-old-disk.md): a directory is labelled with its key, and not only its name.
+- [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.

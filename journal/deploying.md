@@ -18,7 +18,7 @@ booted Debian 12 (`debootstrap`, systemd 252, Linux 6.1) in `qemu-system-x86_64`
 | `SIGKILL` | Restarted once, and trusted again |
 | `stop` of a server, `restart` of the gateway | Exit status 0, well within the time allowed |
 | Power off and on | All five came up by themselves, with the records |
-| An unknown or a missing line in the settings | Status 2, and no restart |
+| An unknown or a missing line in the settings | Status 2, and no restart. It now restarts, since [a panic has that status too](bug-c8-no-restart-after-a-panic.md) |
 | A key file that is not there | Status 1, and restarts for ever. The unit's comment had said that no mistake in the settings would be tried again |
 | `data` outside `/var/lib/ledgerwatch/NAME` | **`read-only file system`**, though the example's comment sent the operator to choose a disk. With `ReadWritePaths=` it serves |
 

@@ -29,6 +29,7 @@ type shell struct {
 
 func newShell(t *testing.T) shell {
 	t.Chdir(t.TempDir())
+	t.Setenv("RUNTIME_DIRECTORY", "run")
 	return shell{T: t}
 }
 

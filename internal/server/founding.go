@@ -147,11 +147,11 @@ func (s *shard) spendFounderMark(in *replica.Input) {
 	}
 }
 
-// explainEmptyDisk says what to do on the first start without `init`, unless the server has no seat to found.
+// explainEmptyDisk says what to do on a first start without `init`, if the server has any seat.
 func (n *Node) explainEmptyDisk() {
 	if slices.ContainsFunc(n.shards, func(s *shard) bool { return s.seated }) {
 		n.Logger.Warn("the data directory is empty, so this server's shards will be copied from its peers. " +
 			"If it should not be, stop the server, and check --data and that its volume is mounted. " +
-			"If the union is new, stop the server, delete the directory, and run `ledgerwatch init` first")
+			"If the union is new, `ledgerwatch init` was left out: see \"Three logs are empty\" in docs/operations.md")
 	}
 }
