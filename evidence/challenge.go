@@ -34,6 +34,9 @@ type AuditDemand struct {
 	// From is the last position that the challenger has audited, or 0. The answer
 	// holds it and what follows, or else the stream's opening.
 	From uint64
+	// Backdated is the origin's word that Target was signed after its position was released. The origin itself
+	// then takes no answer but a proof or an admission of loss. To everybody else it changes nothing.
+	Backdated bool
 }
 
 // A SendDemand asks the accused to log an input from the origin.
@@ -72,7 +75,7 @@ func (*Challenge) Kind() Kind { return KindChallenge }
 func (ch *Challenge) appendBody(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ch.Origin), ch.Accused), ch.Shard)
 	b = appendOptional(b, ch.Audit, func(a *AuditDemand, b []byte) []byte {
-		return wire.AppendUint(a.Target.Append(b), a.From)
+		return wire.AppendBool(wire.AppendUint(a.Target.Append(b), a.From), a.Backdated)
 	})
 	return appendOptional(b, ch.Send, func(s *SendDemand, b []byte) []byte {
 		return appendOptional(wire.AppendBytes(b, s.Entry), s.Sender, (*Sender).Append)
@@ -92,7 +95,7 @@ func (ch *Challenge) Read(r *wire.Reader) {
 	ch.Origin, ch.Accused, ch.Shard = charter.ID(r.Uint32()), charter.ID(r.Uint32()), charter.Shard(r.Uint32())
 	ch.Audit = readOptional(r, func(a *AuditDemand, r *wire.Reader) {
 		a.Target.Read(r)
-		a.From = r.Uint()
+		a.From, a.Backdated = r.Uint(), r.Bool()
 	})
 	ch.Send = readOptional(r, func(s *SendDemand, r *wire.Reader) {
 		s.Entry = r.Bytes(replica.MaxEntry)

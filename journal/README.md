@@ -168,3 +168,14 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-w4-farewell-in-a-copy.md](bug-w4-farewell-in-a-copy.md): a farewell counts only with a token that is not on the disk.
 - [bug-a1-new-key-on-an-old-disk.md](bug-a1-new-key-on-an-old-disk.md): a directory is labelled with its key, and not only its name.
 - [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
+- [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
+- [bug-a3-lie-forgotten.md](bug-a3-lie-forgotten.md): a message expires, but its signature stays.
+- [bug-a4-lie-forgotten-at-restart.md](bug-a4-lie-forgotten-at-restart.md): signatures that wait are on disk.
+- [bug-a6-fork-in-hand.md](bug-a6-fork-in-hand.md): every signature is compared with the strays.
+- [bug-a9-strays-starve-the-gap.md](bug-a9-strays-starve-the-gap.md): the reasons to challenge a server take turns.
+- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): the client that asked knows that the result is new, and suspects the server.
+- [bug-a10-fork-with-a-witness-cut-off.md](bug-a10-fork-with-a-witness-cut-off.md): witnesses compare the signatures that they could not verify, too.
+- [bug-h22-true-receipts-given-up.md](bug-h22-true-receipts-given-up.md): a displaced stream is followed to its end, and a request for a history is looked up.
+- [bug-h23-receipts-wait-after-refills.md](bug-h23-receipts-wait-after-refills.md): a report pays for reading each version only once.
+- [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
+- [bug-p5-liar-hides-its-log.md](bug-p5-liar-hides-its-log.md): open, as no proof can exist; the liar ends suspected, or with an admission on its record.

@@ -33,7 +33,7 @@ They can already move the third seat to a successor that believes what they give
 
 **Writes need no move.** Later the black-box check had one replica away while the leader answered, and then rolled the leader back. It gave up 1,690 true receipts, with no rogue and no move.
 The reason for waiting for a move does not apply to a write that changed its key: either it is in the witness's own history or it is not. So those are now always looked up. We also weighed
-replaying the ended stream, for the reads. But two firms can each keep a displaced process running, and those give stale reads by correct runs. A read that is given up is the only sign of that, so it stays so.
+replaying the ended stream, for the reads. But two firms can each keep a displaced process running, and those give stale reads by correct runs. A read that is given up is the only sign of that, so it stayed so, until [H22](bug-h22-true-receipts-given-up.md).
 
 **What an attack on it found.** A key's history shows only what left a version. A delete of nothing, or a failed swap, could be confirmed on one branch of a fork and applied on the other.
 So the witness also demands that the write can no longer apply, and follows the history back to the revision that it expected. A stale read from a fork is confirmed too. We had written that

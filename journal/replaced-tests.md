@@ -97,6 +97,7 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 | `TestAccessRules` | The client came to refuse first, so the test passed without the servers' check | `TestServersApplyAccessRulesToAClientThatDoesNot` |
 | Two tests of stand-ins | Deleted with the mechanism. A lie went unproven while one witness was evicted and the other silent | Both are back, and the client tips off a stand-in |
 | `TestADisplacedServerThatStillRunsIsReported` | Deleted. An idle one was not reported | It is back, and the process is told |
+| `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | Deleted. A signature that waited to be compared was forgotten at a restart | Both are back, written anew, and it is [kept](strays.md) |
 | The simulator's runs | Smaller unions, shorter storms, fewer faults, less load, no audits on demand | Seeds from 1,000,000 have the old sizes. The tests run 80 of them, where they ran 480 |
 | Its time limit | A minute to settle, and another to read back | One minute for both |
 | Its demands | Four were dropped: replicas catch up, amendments are enacted, receipts from after the recovery are confirmed, no error is logged without a cause | All are back. The first showed that a rogue leader could keep a replica behind for good; the other follower now takes over |
@@ -107,7 +108,6 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 |---|---|---|
 | Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
-| `TestSilentServerIsPursuedAfterItsWitnessRestarts`, `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | A signature that waits to be compared outlasts a restart | It is forgotten. Nobody has acted on it, but no proof follows |
 | The tests of package `hunger` | A flood of challenges does not lengthen the batch interval | They went with the package. The interval now follows the machine's load, which a flood can raise, and no test bounds that |
 | The simulator's list of undone writes | Each is listed | Not if any honest holder was evicted, though only the one that had them matters |
 | The simulator's time for a move | The arbiter's approval comes, or the firms step in | A former arbiter that is silent also lets them step in, however long ago it was replaced |

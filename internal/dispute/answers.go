@@ -20,6 +20,8 @@ const maxReplaying = 2
 
 var errStray = errors.New("the segment is from another part of the stream than the challenge asks for")
 
+var errBackdated = errors.New("this member saw the entry signed after it was released, so only an admission of loss will do")
+
 // An answerInbox holds the answers to one challenge that have yet to be found true or false.
 // It has one from the accused and one from each firm at most, so that false ones crowd out no true one.
 type answerInbox struct {
@@ -148,7 +150,7 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 	ch := p.challenge
 	d.World.Go(payer, func() func() {
 		began := d.World.Now()
-		outcome, err := judge(d.Checker, ch, answer)
+		outcome, err := d.judge(ch, answer)
 		took := d.World.Now() - began
 		return func() {
 			p.answers.judged(from, p.accused.id, err)
@@ -166,11 +168,17 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 	})
 }
 
-func judge(c *chain.Checker, ch *evidence.Challenge, answer *evidence.Answer) (evidence.Outcome, error) {
+// judge runs on a worker.
+func (d *Tracker) judge(ch *evidence.Challenge, answer *evidence.Answer) (evidence.Outcome, error) {
 	if answer.Strays(ch) {
 		return evidence.Outcome{}, errStray
 	}
-	return answer.Settle(c, ch)
+	outcome, err := answer.Settle(d.Checker, ch)
+	knownLie := ch.Origin == d.Signer.Member && ch.Audit != nil && ch.Audit.Backdated
+	if err == nil && knownLie && outcome.Proof == nil && answer.Loss == nil {
+		err = errBackdated
+	}
+	return outcome, err
 }
 
 // reject acts on an answer that does not meet its challenge.

@@ -16,7 +16,6 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -174,109 +173,6 @@ func TestBugForkProofThatAWitnessBuildsCannotBeRead(t *testing.T) {
 	if convicted, refusal := frameVerdicts(u, rogue); !convicted {
 		t.Fatalf("a minute after its witnesses met, no member has a file that convicts the rogue of its fork; the verifier says: %v; its other witness holds it %v",
 			refusal, u.node(1).disputes.State(rogue))
-	}
-}
-
-// frameAccountedFor reports whether seat 0 is exposed or suspected, or has admitted a loss, at either of its witnesses.
-func frameAccountedFor(u *union) bool {
-	return u.distrusted(0) || u.admitsLoss(0, 1) || u.admitsLoss(0, 2)
-}
-
-// frameFalseMessage returns a message to seat 1 that seat 0 has signed at a position, and that no correct run sends.
-func frameFalseMessage(u *union, stream chain.StreamID, position uint64) *frame.Parcel {
-	m := &replica.Message{Type: replica.Offer, Seat: 1, To: u.stream(1), Term: u.view(0).Term, Index: 8 * replica.RootEvery, LogTerm: u.view(0).Term, Root: wire.Hash{1}, Table: []byte{0, 0}}
-	return u.forge(0, stream, position, frame.Item{Entry: m.Append(nil)})
-}
-
-// The rogue sends a false message between two true signatures, and its feed some seconds late. The witness
-// then verifies that very position with another hash, which is a fork.
-func TestBugLieIsForgottenIfItsFeedComesLate(t *testing.T) {
-	knownbug.Open(t, "A3", "but there is no proof; suspicion or admission: false")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	rogue, witness, s := u.seats[0], u.seats[1], u.shard(0)
-	u.delay(7*time.Second, func(from, to charter.ID, f frame.Frame) bool {
-		return from == rogue && to == witness && !is[*frame.Ping](f)
-	})
-	mark := func() {
-		u.pad(1)
-		u.deliver(rogue, witness, &frame.Parcel{Seal: new(u.head(0)).Parcel(), Items: []frame.Item{{}}})
-	}
-	mark()
-	u.pad(1)
-	position := s.log.Head.Position
-	u.deliver(rogue, witness, frameFalseMessage(u, u.stream(0), position))
-	mark()
-	u.run(8 * time.Second)
-	u.intercept = nil
-	if !u.happens(promised, func() bool { return u.exposed(0, 1) }) {
-		t.Fatalf("the witness had a false message at position %d, and has verified the log up to %d, but there is no proof; suspicion or admission: %t",
-			position, u.node(1).witness.Latest(rogue, 0).Position, frameAccountedFor(u))
-	}
-}
-
-// The witness loses power a few seconds after the false message came, and before the rogue has shown that part of its log.
-func TestBugLieIsForgottenIfItsWitnessRestarts(t *testing.T) {
-	knownbug.Open(t, "A4", "the rogue is neither exposed nor suspected, and has admitted nothing")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	rogue, witness := u.seats[0], u.seats[1]
-	u.deliver(rogue, witness, frameFalseMessage(u, u.stream(0), u.head(0).Position+20))
-	u.run(3 * time.Second)
-	u.losePower(1, 8)
-	u.readOften(20)
-	if !u.happens(promised, func() bool { return frameAccountedFor(u) }) {
-		t.Fatalf("the rogue is neither exposed nor suspected, and has admitted nothing\n%s", u)
-	}
-}
-
-// Two signatures at one position are a proof by themselves, in whichever stream they are.
-func TestBugForkInHandIsNotProvenOffTheFollowedStream(t *testing.T) {
-	knownbug.Open(t, "A6", "both witnesses were handed two replies that are signed at one position")
-	t.Parallel()
-	for name, place := range map[string]func(u *union) (chain.StreamID, uint64){
-		"in a stream that the witnesses have not heard of": func(*union) (chain.StreamID, uint64) { return madeUp(9), 30 },
-		"at a released position":                           func(u *union) (chain.StreamID, uint64) { u.awaitDropped(0); return u.stream(0), 30 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := newUnion(t, shortRetention)
-			stream, position := place(u)
-			var both []evidence.Receipt
-			for _, value := range []string{truth, falsehood} {
-				entry := (&replica.Reply{
-					Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)},
-					Status:  replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(value))},
-				}).Append(nil)
-				both = append(both, evidence.Receipt{Authenticator: u.forge(0, stream, position, frame.Item{Entry: entry}).Seal.Authenticator(0), Entry: entry})
-			}
-			for _, witness := range u.seats[1:] {
-				u.deliver(u.client, witness, &frame.Receipts{Receipts: both})
-			}
-			if !u.happens(promised, func() bool { return u.exposed(0, 1) }) {
-				t.Fatalf("both witnesses were handed two replies that are signed at one position, and have no proof\n%s", u)
-			}
-		})
-	}
-}
-
-// "A liar that hides its log escapes the proof, but ... it is suspected or must admit that it has lost the log."
-func TestBugLiarIsTrustedWithNothingOnItsRecord(t *testing.T) {
-	knownbug.Open(t, "A5", "it signed a false value for a fresh read, and is neither exposed nor s")
-	t.Parallel()
-	for name, lie := range map[string]func(u *union){
-		"at a released position":                     func(u *union) { u.lieAt(30) },
-		"in a stream that never was, numbered lower": func(u *union) { u.lieAs(madeUp(0), 30) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := newUnion(t, shortRetention)
-			u.awaitDropped(0)
-			lie(u)
-			if !u.happens(2*promised, func() bool { return frameAccountedFor(u) }) {
-				t.Fatalf("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing\n%s", u)
-			}
-		})
 	}
 }
 

@@ -6,11 +6,8 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -27,32 +24,6 @@ func knownFill(u *union, value string) {
 	}
 	u.await(promised, "the writes are done", func() bool { return done == started })
 	u.run(time.Second)
-}
-
-// The leader answers a read that one witness has not been fed, and then opens a blank stream in another process. It
-// shows the end of the old stream to whoever challenges for it, so that witness can still confirm the read.
-func TestBugTrueReadOfADisplacedStreamIsGivenUp(t *testing.T) {
-	knownbug.Open(t, "H22", "a true read was given up, though its server admits no loss and shows i")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	u.confirm()
-	u.part(0, 2)
-	u.expectTruth()
-	u.step()
-	old, end := u.rogue(0).byShard[0], u.head(0)
-	u.start(u.seats[0], storage.NewMemory(), 2)
-	u.intercept = nil
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		ch := challengeIn(f)
-		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != end.Stream {
-			return false
-		}
-		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(old, ch.Audit.From)}})
-		return true
-	})
-	if u.awaitVerdicts(); u.session.Missed() > 0 {
-		t.Fatalf("a true read was given up, though its server admits no loss and shows its log\n%s", u)
-	}
 }
 
 // A successor begins to fetch from a replica that then gives up its branch of a fork. That replica still
@@ -102,44 +73,6 @@ func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
 	near.intercept = nil
 	if !near.happens(dragsAfter+promised, func() bool { return near.shard(1).roster.Seats[0] == spare }) {
 		t.Fatalf("%v after the last fault the guilty server still has its seat, and the shard two copies\n%s", dragsAfter+promised, near)
-	}
-}
-
-// The leader is restarted as planned while seat 2 is down, so what seat 2 later skips spans two streams and must be
-// challenged for. The client shows it receipts from there meanwhile. Those must not keep it from filling the gap.
-func TestBugReceiptsKeepAWitnessFromFillingItsGap(t *testing.T) {
-	knownbug.Open(t, "A9", "after its return, with no load, seat")
-	t.Parallel()
-	const eachSegment = 200 * time.Millisecond // to build it, send it and replay it
-	u := newUnion(t, longRetention)
-	away := u.backup(2)
-	u.switchOff(2)
-	serve := func(segments int) {
-		for range segments {
-			for range frame.MaxOldPositions {
-				u.session.Start(readOfTheKey, promised, func(_ *session.Result, err error) { u.must(err) })
-			}
-			u.put(theKey, truth)
-			u.shard(0).logEvent(replica.Checkpoint, 0)
-		}
-		u.run(patience)
-	}
-	serve(2)
-	u.start(u.seats[0], u.stop(0), 2)
-	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
-	serve(50)
-	u.delay(eachSegment, func(_, _ charter.ID, f frame.Frame) bool { return segmentIn(f) != nil })
-	segments, fetched := len(u.shard(0).log.Checkpoints), 0
-	u.observe(func(_, _ charter.ID, f frame.Frame) {
-		if ch := challengeIn(f); ch != nil && ch.Audit != nil {
-			fetched++
-		}
-	})
-	u.start(u.seats[2], away, 3)
-	back := u.now
-	if !u.happens(10*time.Minute, func() bool { return !u.session.Awaits(back) }) || u.now-back > promised {
-		t.Fatalf("%v after its return, with no load, seat 2 has made %d challenges for a log of %d segments, and its audit lags by %v\n%s",
-			u.now-back, fetched, segments, u.node(2).Status(0).AuditLag, u)
 	}
 }
 

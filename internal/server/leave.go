@@ -40,6 +40,7 @@ func (n *Node) Leave() (left bool) {
 		if n.NoteStop != nil {
 			n.NoteStop(n.incarnation)
 		}
+		n.witness.KeepAll()
 	}
 	return false
 }

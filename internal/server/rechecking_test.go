@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -131,5 +132,51 @@ func TestConflictIsNotConfirmedIfItsWriteWasApplied(t *testing.T) {
 	near.confirm()
 	if confirmsAfterCrossing(near, far, swap) && seen == "mine" {
 		t.Fatalf("a swap is confirmed to have failed, and a confirmed read has seen its value\n%s", near)
+	}
+}
+
+// The leader loses its disk before seat 2 has replayed a thousand writes of one key. Each is looked up in that key's history.
+func TestReceiptsOfABusyKeyAreLookedUpInTime(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.cutOff(2)
+	for range 1000 {
+		u.put(theKey, truth)
+	}
+	u.run(patience)
+	u.intercept = nil
+	u.loseDisk(0, storage.NewMemory(), 2)
+	u.confirm()
+}
+
+// A leader's answer is in doubt at a witness that next sees it install a snapshot, so the witness looks it up.
+func TestRequestForAHistoryIsLookedUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	ask := func() *replica.Reply {
+		item, err := evidence.Decode(u.charter.Union(), u.do(session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: true}).Receipt())
+		u.must(err)
+		reply, err := replica.ParseReply(item.(*evidence.Receipt).Entry)
+		u.must(err)
+		return reply
+	}
+	first := ask()
+	u.put("other", "v")
+	second := ask()
+	u.put(theKey, newer)
+	last := ask()
+	u.confirm()
+	verdictOn := func(reply replica.Reply, heads *replica.Heads) frame.Verdict {
+		reply.Heads = heads
+		return u.node(2).witness.Report(u.client, &frame.Report{Streams: []frame.Sighting{{Stream: u.head(0).Stream, Reply: reply.Append(nil)}}}).Verdicts[0]
+	}
+	replies := []*replica.Reply{first, second, last}
+	for i, reply := range replies {
+		for k, other := range replies {
+			if confirmed := verdictOn(*reply, other.Heads) == frame.Confirmed; confirmed != (i == k) {
+				t.Errorf("reply %d with the heads of reply %d is confirmed: %t", i, k, confirmed)
+			}
+		}
 	}
 }

@@ -95,11 +95,15 @@ func (h *heldReceipt) foundBy(which int) bool { return h.by[which].state != unch
 // mayBeLookedUp reports whether a witness's history of the key may stand in for the stream. That shows for certain
 // whether a write changed the key. But it cannot show that any other result was recent, so two firms could
 // have a stale read confirmed by it. That is allowed only across a move, by which they could do as much anyway.
+// The answer to a request for a history also names a root, which only a replay checks. So it must have been found on the stream.
 func (h *heldReceipt) mayBeLookedUp(shard charter.Shard, roster uint64) bool {
 	if !h.accepted || h.entry == nil {
 		return false
 	}
 	reply, err := replica.ParseReply(h.entry)
+	if err == nil && reply.Heads != nil {
+		return roster == frame.AnyRoster
+	}
 	return err == nil && reply.Changed() || h.precedes(shard, roster)
 }
 

@@ -150,6 +150,7 @@ func (s *Session) supplied(f *frame.Value) {
 func (s *Session) unacceptable(c *call, p *frame.Parcel, i int) {
 	v, now := s.server(p.Seal.Server), s.Host.Now()
 	s.inquire(v)
+	s.noteUnsigned(v, c, p, i)
 	if item := &p.Items[i]; len(item.Entry) <= evidence.MaxReply && now >= v.handOverAt {
 		v.handOverAt = now + probeEvery // the others go with the reports
 		reply := evidence.Receipt{Authenticator: p.Seal.Authenticator(i), Entry: item.Entry}

@@ -23,6 +23,7 @@ const (
 	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
 	RowNewDigests   = 'H' // run, position → the digests that one batch added, which RowDigests then leaves out
 	RowVerified     = 'P' // batch → the signatures that those lead to, until RowDigests has later ones
+	RowStray        = 'S' // shard, server, stream, position → a signature that a witness has yet to compare
 	RowEvidence     = 'j' // evidence files
 	RowCertificates = 'k' // shard, witness → its newest certificates of this server's checkpoints
 	RowOwner        = 'l' // whose disk this is

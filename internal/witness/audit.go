@@ -2,7 +2,6 @@ package witness
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -21,6 +20,8 @@ type audit struct {
 	seat   replica.Seat // that the server has, or had last
 	gate   replica.Gate
 	quota  *quota
+	// challenges is shared with the other audits of its server.
+	challenges *challengeTurns
 
 	// target is a signature on the highest-numbered stream that the server has itself sent. The
 	// inbox and the feed are of that stream, and none with a lower number is heard again.
@@ -42,8 +43,8 @@ type audit struct {
 	commits   commits
 	certifier certifier
 	grant     *Message             // that waits for the third replica's stream
-	replaced  *chain.Authenticator // the end of a line that another has replaced, until it is challenged for
-	strays    []pendingAuth        // that neither the verified log nor the inbox has a place for
+	replaced  *chain.Authenticator // the end of a line that another has replaced, until a challenge for it is answered
+	strays    strays
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration
@@ -54,6 +55,7 @@ type audit struct {
 	remindAt      time.Duration
 	showAt        time.Duration
 	overdueAt     time.Duration
+	straysAt      time.Duration
 }
 
 func newAudit(w *Witness, gate replica.Gate) *audit {
@@ -61,7 +63,8 @@ func newAudit(w *Witness, gate replica.Gate) *audit {
 	a.inbox.quota, a.replay.feed.quota, a.verified = a.quota, a.quota, verifiedLog{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
-	a.catching.seenAt = map[charter.ID]time.Duration{}
+	a.catching.seenAt, a.strays.audit = map[charter.ID]time.Duration{}, a
+	w.challenges.add(a)
 	a.reseat()
 	return a
 }
@@ -135,23 +138,21 @@ func (a *audit) hear(c pendingAuth) {
 	}
 	rejoins := c.message != nil && c.message.joins() && a.waived()
 	switch {
+	case !a.reads():
+		return
 	case c.stream == a.target.stream:
 	case c.stream.Number > a.target.stream.Number || rejoins:
 		a.retarget(c.signature, c.at)
 	default:
 		a.remind(&a.target, c.at)
-		return
+		c.message = nil // it has no effect, but it may be a lie
 	}
 	a.compare(c)
 }
 
-// retarget turns to another stream. The last thing that the old one signed must still be accounted for.
+// retarget turns to another stream. All that the old one signed must still be accounted for.
 func (a *audit) retarget(to signature, now time.Duration) {
-	if a.inbox.first() != nil {
-		a.addStray(*a.inbox.last())
-	}
-	a.inbox.clear()
-	a.replay.feed.clear()
+	a.leaveInbox()
 	a.target, a.grant = to, nil
 	a.catching.newStream(now)
 }
@@ -167,13 +168,14 @@ func (a *audit) remind(signed *signature, now time.Duration) {
 
 // compare sees to it that a pending authenticator meets the log, now or when the audit has come that far.
 func (a *audit) compare(c pendingAuth) {
+	a.exposeConflict(&c, a.strays.at(c.stream, c.Position))
 	if a.onItsWayTo(c.stream, c.Position) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
 		a.wake()
 	} else if !a.settle(&c) {
-		a.addStray(c)
+		a.offerStray(&c)
 	}
 }
 
@@ -257,9 +259,10 @@ func (a *audit) verify() {
 		c, verified := a.inbox.first(), a.verified.tip().last.Position
 		switch {
 		case c.Position <= verified:
-			// One that the verified log lacks was skipped. Its message is late, and a client brings its receipt again.
 			a.noteCurrent(c.at)
-			a.settle(new(a.inbox.pop()))
+			if passed := a.inbox.pop(); !a.settle(&passed) && a.resident() {
+				a.keep(&passed) // it was skipped
+			}
 		case !a.replay.reached(c.Position):
 			return
 		case !a.replay.agrees(c.Head):
@@ -315,7 +318,7 @@ func (a *audit) deliver(c *pendingAuth) {
 // awaitThird has the entry that comes with the grant compared.
 func (a *audit) awaitThird() {
 	if signed, third := a.grant.third, a.third(); signed != nil && third != nil && third == a.w.find(signed.Stream.Server, signed.Stream.Shard) {
-		third.compare(pendingAuth{signature: signatureOf(signed), at: a.w.World.Now()})
+		third.compare(pendingAuth{signature: signatureOf(signed), at: a.w.World.Now(), bringer: a.server})
 	}
 }
 
@@ -347,13 +350,12 @@ func (a *audit) passesThrough(signed *chain.Authenticator) bool {
 	return ok && hash == signed.Hash()
 }
 
-// stop frees all that waits, and the replay. The verified log stays.
+// stop frees all that waits, and the replay. The verified log and the strays stay.
 func (a *audit) stop() {
-	a.inbox.clear()
-	a.replay.feed.clear()
+	a.leaveInbox()
 	a.leaveTip()
 	a.replay.becomeAbsent()
-	a.grant, a.strays, a.catching.queued = nil, nil, false
+	a.grant, a.catching.queued = nil, false
 	a.setRequest(idle)
 }
 
@@ -373,7 +375,9 @@ func (a *audit) forgetUnverified(r *run) {
 
 func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	if a.over() {
+		a.inbox.clear()
 		a.stop()
+		a.strays.drop(func(*stray) bool { return true })
 		a.verified.flush() // or it would keep the journal for ever
 		return
 	}
@@ -385,9 +389,11 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		return
 	}
 	a.choresAt = now + choresEvery
-	a.noteOverdue(now)
+	if a.resident() {
+		a.keepInbox(now - keepAfter)
+	}
 	a.inbox.expire(now - messageLife)
-	a.strays = slices.DeleteFunc(a.strays, func(c pendingAuth) bool { return a.settle(&c) })
+	a.settleStrays(now)
 	if a.target.detach(); a.verified.tip() != nil {
 		a.verified.tip().last.detach()
 	}

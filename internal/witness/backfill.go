@@ -403,7 +403,7 @@ func (a *audit) giveUpBackfill(p *pastReplay, now time.Duration) {
 		after.gap.challenged = true
 	}
 	if p.end != nil {
-		a.addStray(pendingAuth{signature: signatureOf(new(*p.end)), at: now - strayWait})
+		a.offerStray(&pendingAuth{signature: signatureOf(new(*p.end)), at: now - strayWait})
 	}
 	p.finish(failed)
 }

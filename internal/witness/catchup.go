@@ -183,7 +183,11 @@ func (a *audit) askForFeed(now, waited time.Duration) {
 	c.feedAskAt, c.refedAt = now+c.feedAskWait, now
 	forgotten := thirdHelps && now-a.verified.tip().currentAt > outputLife && !a.third().refeeding(now) // are the messages that it would point to
 	c.inlined = !thirdHelps || !gap && p.mayStep() || forgotten
-	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: p.head.Position + 1, Inline: c.inlined})
+	from := p.head.Position + 1
+	if p.closed != nil { // it lacks the signature on that checkpoint, which comes with the feed of the segment before
+		from = p.checkpoint.Position - 1
+	}
+	a.w.send(a.server, &frame.FeedAsk{Stream: a.target.stream, From: from, Inline: c.inlined})
 }
 
 // keepsUp reports whether the replay is following its feed, or may soon be.

@@ -106,6 +106,7 @@ func (a *audit) release(batch *certificateBatch) {
 		c.released, c.aging = c.aging[0].checkpointOf, c.aging[1:]
 	}
 	if c.released != before {
+		a.verified.changed = true
 		batch.add(a.newRelease())
 	}
 	a.dropReleased()
@@ -116,6 +117,16 @@ func (a *audit) awaitPostponed() { a.certifier.postponedUntil = a.w.presence.now
 
 func (a *audit) newRelease() evidence.Certificate {
 	return evidence.NewCertificate(a.w.Signer, a.certifier.released.stream, a.certifier.released.Head, true)
+}
+
+// appendRelease appends the audit's release if it covers a signature, and the list has room and lacks it.
+func (a *audit) appendRelease(list []evidence.Certificate, signed *chain.Authenticator) []evidence.Certificate {
+	released := &a.certifier.released
+	covers := (&evidence.Certificate{Stream: released.stream, Checkpoint: released.Head, Release: true}).Releases(signed.Stream, signed.Position)
+	if !covers || len(list) == frame.MaxCertificates || slices.ContainsFunc(list, func(c evidence.Certificate) bool { return c.Stream == released.stream }) {
+		return list
+	}
+	return append(list, a.newRelease())
 }
 
 // awaitsSkipped reports whether some history before a checkpoint has yet to be replayed. A resident witness

@@ -5,75 +5,69 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
-	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 )
 
-// A witness challenges a server for three reasons, the most pressing first. Asking gets it no nearer
-// to an authenticator that the server has signed. Somebody has brought an authenticator that the
-// verified log has no place for. Or it has skipped some history, and has yet to replay that.
+// A witness challenges a server for three reasons. Asking gets it no nearer to an authenticator that the
+// server has signed. It holds a stray, which the verified log has no place for. Or it has skipped some
+// history, and has yet to replay that.
 //
 // An answer is a whole segment, so only one challenge to each server is open at a time. If that
-// goes unanswered the server is suspected, which a second would add nothing to.
+// goes unanswered the server is suspected, which a second would add nothing to. The reasons take
+// turns, and so do the shards: there is no end to strays or stalls while a gap is open, or if a rogue wants none.
 
-// challenges is the servers that have one of this witness's open.
-type challenges struct {
-	open map[charter.ID]bool
-	last int // the audit that last made one
+// challenges has the turns of each audited server, in order of creation, so that a simulation repeats.
+type challenges []*challengeTurns
+
+// reasons is how many reasons there are to challenge.
+const reasons = 3
+
+// challengeTurns says whose turn it is to challenge one server.
+type challengeTurns struct {
+	audits     []*audit
+	open       bool
+	nextReason int
+	nextAudit  [reasons]int
 }
 
-// maxStrays bounds an audit's strays. Nothing has been acted on for their sake, so one that is
-// crowded out only lets a failed lie go unproven.
-const maxStrays = 16
-
-// addStray keeps a pending authenticator that the verified log may come to cover, or else that the server must account for.
-func (a *audit) addStray(c pendingAuth) {
-	known := slices.ContainsFunc(a.strays, func(s pendingAuth) bool { return s.Head == c.Head })
-	place, _ := a.seek(c.stream, c.Position)
-	if needless := known || place == released || !a.resident(); needless || len(a.strays) >= maxStrays {
-		return
+func (c *challenges) add(a *audit) {
+	i := slices.IndexFunc(*c, func(t *challengeTurns) bool { return t.audits[0].server == a.server })
+	if i < 0 {
+		i, *c = len(*c), append(*c, new(challengeTurns))
 	}
-	c.message, c.entry, c.payer = nil, nil, nil
-	c.detach()
-	a.strays = append(a.strays, c)
+	a.challenges = (*c)[i]
+	a.challenges.audits = append(a.challenges.audits, a)
 }
 
-// noteOverdue makes a stray of the furthest authenticator that has waited too long. A server that signs far
-// ahead, and keeps its log growing, never stalls the replay. It must still show that entry or admit a loss.
-func (a *audit) noteOverdue(now time.Duration) {
-	if now < a.overdueAt {
-		return
-	}
-	for _, c := range slices.Backward(a.inbox.pending) {
-		if now-c.at > messageLife {
-			a.overdueAt = now + overdueEvery
-			a.addStray(c)
-			return
-		}
-	}
-}
-
-// challengeAll makes the challenges that are due, for the audits in turn.
+// challengeAll makes the challenges that are due.
 func (w *Witness) challengeAll(now time.Duration) {
-	for _, try := range [...]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped} {
-		for i, start := 0, w.challenges.last+1; i < len(w.audits); i++ {
-			at := (start + i) % len(w.audits)
-			if try(w.audits[at], now) {
-				w.challenges.last = at
+	for _, t := range w.challenges {
+		t.challengeNext(now)
+	}
+}
+
+// challengeNext makes the challenge whose turn it is, unless one is open.
+func (t *challengeTurns) challengeNext(now time.Duration) {
+	tries := [reasons]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped}
+	for k := 0; k < reasons && !t.open; k++ {
+		reason := (t.nextReason + k) % reasons
+		for i := range t.audits {
+			at := (t.nextAudit[reason] + i) % len(t.audits)
+			if a := t.audits[at]; !a.over() && tries[reason](a, now) {
+				t.nextReason, t.nextAudit[reason] = reason+1, at+1
+				return
 			}
 		}
 	}
 }
 
-func (a *audit) mayChallenge() bool { return !a.w.challenges.open[a.server] && !a.over() }
-
 // challenge demands the segment that follows a position, on the way to a signature.
 func (a *audit) challenge(target chain.Authenticator, from uint64, answered func(*evidence.Answer, *evidence.Replay)) {
 	w := a.w
-	w.challenges.open[a.server] = true
+	a.challenges.open = true
 	ch := &evidence.Challenge{Accused: a.server, Shard: a.shard.id, Audit: &evidence.AuditDemand{Target: target, From: from}}
 	w.Disputes.Ask(ch, func(answer *evidence.Answer, outcome evidence.Outcome) {
-		delete(w.challenges.open, a.server)
+		a.challenges.open = false
 		if answer == nil || a.over() {
 			return
 		}
@@ -84,14 +78,14 @@ func (a *audit) challenge(target chain.Authenticator, from uint64, answered func
 		if answer.Loss != nil && a.follows(answer.Loss.Stream) {
 			a.endStream(answer.Loss.Stream)
 		}
-		w.challengeAll(w.World.Now())
+		a.noteAnswer(target.Stream, answer, outcome.Replay)
+		a.challenges.challengeNext(w.World.Now())
 	})
 }
 
 func (a *audit) endStream(stream chain.Stream) {
 	a.ended = stream
-	a.inbox.clear()
-	a.replay.feed.clear()
+	a.leaveInbox()
 }
 
 // maxLosses bounds the admissions that an audit keeps. One that is crowded out is asked for again.
@@ -115,7 +109,7 @@ func (a *audit) challengeStall(now time.Duration) bool {
 		wait *= 4
 	}
 	stalled := c.stalledAt != 0 && a.inbox.first() != nil && c.request != checking
-	if !stalled || now < max(c.stalledAt, c.challengedAt)+wait || !a.mayChallenge() {
+	if !stalled || now < max(c.stalledAt, c.challengedAt)+wait {
 		return false
 	}
 	from, stream := uint64(0), a.target.stream
@@ -135,37 +129,71 @@ func (a *audit) challengeStall(now time.Duration) bool {
 	return true
 }
 
-// strayIsDue reports whether a stray has waited long enough for catching up to reach it. A backfill
-// does reach it, or is given up.
-func (a *audit) strayIsDue(c *pendingAuth, now time.Duration) bool {
-	switch waited := now - c.at; {
-	case waited < strayWait, a.catching.queued, a.gaps(c.stream).Holds(c.Position):
-		return false
-	case len(a.w.turns.waiting) > 0, a.postponed(c.stream).Holds(c.Position), a.level() && a.onItsWayTo(c.stream, c.Position) && a.w.Reachable(a.server):
-		if a.w.Reachable(a.server) { // it has that long from its return
-			waited = now - max(c.at, a.catching.unreachableAt)
+// dueStray returns the stray whose turn it is to be challenged for, or nil, and whether the replay was on its way to that.
+func (a *audit) dueStray(now time.Duration) (due *stray, awaited bool) {
+	var incomplete []int
+	for i, r := range a.verified.runs {
+		if r.incomplete() {
+			incomplete = append(incomplete, i)
 		}
-		return waited >= postponedStrayWait
 	}
-	return true
+	advances := a.level() && (a.w.Reachable(a.server) || a.needsSegment())
+	for _, s := range slices.Backward(a.strays.all) {
+		if due != nil && due.triedAt <= s.triedAt || s.answered && a.displacedBefore(s.stream, s.Position) == nil {
+			continue
+		}
+		gap := slices.IndexFunc(incomplete, func(i int) bool { return a.verified.gapHolds(i, s.stream, s.Position) })
+		inGap, ahead := gap >= 0, a.onItsWayTo(s.stream, s.Position)
+		switch waited := now - s.at; {
+		case waited < strayWait, ahead && waited < messageLife, (inGap || ahead) && now < a.overdueAt:
+		case inGap && a.backfillable(incomplete[gap]) && (s.matched || a.thirdAway() && !a.w.Reachable(a.server)):
+		case (inGap || ahead && advances || len(a.w.turns.waiting) > 0) && a.waitedInTouch(s, now) < postponedStrayWait:
+		default:
+			due, awaited = s, inGap || ahead
+		}
+	}
+	return due, awaited
+}
+
+// waitedInTouch returns how long a stray has waited. If its server has been out of reach, that counts from its return.
+func (a *audit) waitedInTouch(s *stray, now time.Duration) time.Duration {
+	if a.w.Reachable(a.server) {
+		return now - max(s.at, a.catching.unreachableAt)
+	}
+	return now - s.at
 }
 
 // challengeStray replays the one segment that holds a stray. Any proof that comes of it goes to the tracker by itself.
 func (a *audit) challengeStray(now time.Duration) bool {
-	if end := a.replaced; end != nil && a.mayChallenge() {
-		a.replaced = nil
-		a.challenge(*end, end.Position-1, func(*evidence.Answer, *evidence.Replay) {})
+	if end := a.replaced; end != nil {
+		a.challenge(*end, end.Position-1, func(*evidence.Answer, *evidence.Replay) {
+			if a.replaced == end {
+				a.replaced, a.verified.changed = nil, true
+			}
+		})
 		return true
 	}
-	i := slices.IndexFunc(a.strays, func(c pendingAuth) bool { return a.strayIsDue(&c, now) })
-	if i < 0 || !a.mayChallenge() {
+	if len(a.strays.all) == 0 || a.catching.queued || now < a.straysAt {
 		return false
 	}
-	stray := a.strays[i]
-	if a.strays = slices.Delete(a.strays, i, i+1); a.settle(&stray) {
+	a.straysAt = now + straysEvery
+	a.settleStrays(now)
+	s, awaited := a.dueStray(now)
+	if s == nil {
 		return false
 	}
-	a.challenge(stray.authenticator(), stray.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
+	target := a.w.authenticatorOf(s)
+	if target == nil {
+		return false
+	}
+	if s.triedAt = now; awaited {
+		a.overdueAt = now + overdueEvery
+	}
+	if r := a.displacedBefore(s.stream, s.Position); r != nil {
+		a.challengeDisplaced(r, target)
+		return true
+	}
+	a.challenge(*target, s.Position-1, func(_ *evidence.Answer, p *evidence.Replay) {
 		if p != nil {
 			a.exposeFork(stretchesOf(p))
 		}
@@ -183,7 +211,7 @@ func (a *audit) challengeSkipped(time.Duration) bool {
 	if i == len(a.verified.runs) {
 		return false
 	}
-	if away := a.present() && !a.w.Reachable(a.server); away || a.quota.segments > 0 || !a.mayChallenge() {
+	if away := a.present() && !a.w.Reachable(a.server); away || a.quota.segments > 0 {
 		return false
 	}
 	r := a.verified.runs[i]

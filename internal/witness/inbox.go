@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -54,6 +55,8 @@ type pendingAuth struct {
 	message *Message   // that entry, if the server may act on it
 	payer   *allowance // of whoever brought it, until it is kept
 	pin     *pin       // while it points into a parcel
+	bringer charter.ID // who passed it on, or 0 if it is from its own server
+	kept    bool       // as a stray too
 }
 
 // size is about the memory that the authenticator keeps alive, but for its parcel.
@@ -103,10 +106,11 @@ func (b *inbox) add(c pendingAuth) (conflict *pendingAuth) {
 		return &b.pending[i]
 	case found:
 		known := &b.pending[i]
+		known.bringer = min(known.bringer, c.bringer) // the server itself, if it has sent either
 		addsSomething := known.entry == nil && c.entry != nil || known.message == nil && c.message != nil
 		if addsSomething && b.quota.bytes < b.quota.maxBytes {
 			b.count(known, -1)
-			c.at = known.at
+			c.at, c.bringer, c.kept = known.at, known.bringer, known.kept
 			*known = c
 			b.count(known, +1)
 		}
@@ -180,8 +184,8 @@ func (b *inbox) clear() {
 	}
 }
 
-// expire gives up the messages that came before a time. The first and the last authenticator stay, so
-// that the server must still show its log that far.
+// expire gives up the messages that came before a time, whose signatures are strays by then. The first and the
+// last authenticator stay here too, so that catching up still aims that far.
 func (b *inbox) expire(before time.Duration) {
 	if len(b.pending) == 0 || b.pending[0].at >= before {
 		return

@@ -20,6 +20,8 @@ const (
 	maxVersionsBack = 1 << 11
 	// versionCost is what reading one version costs, in hashes.
 	versionCost = 64
+	// knownVersionCost is what passing one costs that was read for an earlier reply of the same report.
+	knownVersionCost = 1
 	// bytesPerHash is how much of a table of sessions is parsed in the time of one hash.
 	bytesPerHash = 16
 )
@@ -31,7 +33,7 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 		return frame.Ahead
 	}
 	reply, err := replica.ParseReply(entry)
-	if err != nil || !reply.Status.Succeeded() || reply.Heads != nil {
+	if err != nil || !reply.Status.Succeeded() {
 		return frame.Gone
 	}
 	own := w.Own(s.id)
@@ -67,8 +69,7 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 	link := replica.Newest(&record)
 	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && link.Revision > reply.Request.Expect }
 	for walked := 0; link.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
-		*budget -= versionCost
-		version := w.version(s, link)
+		version := w.version(s, link, budget)
 		if missing, _ := s.state.Missing(); version == nil && missing.Revision != 0 {
 			return frame.Ahead
 		}
@@ -82,17 +83,62 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 		}
 		link = version.OfKey
 	}
+	if reply.Heads != nil {
+		return w.verdictOnHeads(s, reply, found, budget)
+	}
 	return verdictOn(reply, found, next)
 }
 
-// version returns the version that a link names, or nil if it is not on this disk.
-func (w *Witness) version(s *shard, link replica.Link) *replica.Version {
-	encoded, err := storage.Version(w.Disk, s.id, link.Revision)
+// version returns the version that a link names, or nil if it is not on this disk. The receipts of a busy key
+// all lead back through the same versions, so a report pays for reading each only once.
+func (w *Witness) version(s *shard, link replica.Link, budget *int) *replica.Version {
+	if version := w.versionsRead[link]; version != nil {
+		*budget -= knownVersionCost
+		return version
+	}
+	version, _ := link.Open(w.readVersion(s, link.Revision, budget))
+	w.versionsRead[link] = version
+	return version
+}
+
+func (w *Witness) readVersion(s *shard, revision uint64, budget *int) []byte {
+	*budget -= versionCost
+	encoded, err := storage.Version(w.Disk, s.id, revision)
 	if err != nil {
 		w.Fail(err)
 	}
-	version, _ := link.Open(encoded)
-	return version
+	return encoded
+}
+
+// verdictOnHeads compares the answer to a request for a history with the version of its key that the request found,
+// which may be nil, and with the shard's newest at the time. That one's hash covers every write before it.
+func (w *Witness) verdictOnHeads(s *shard, reply *replica.Reply, found *replica.Version, budget *int) frame.Verdict {
+	var ofKey replica.Link
+	if found != nil {
+		ofKey = found.Link()
+	}
+	if reply.Heads.OfKey != ofKey {
+		return frame.Gone
+	}
+	if newest := w.newestAt(s, reply.Index, budget); newest.Revision <= reply.Index && newest == reply.Heads.OfShard {
+		return frame.Confirmed
+	}
+	if missing, _ := s.state.Missing(); missing.Revision != 0 {
+		return frame.Ahead
+	}
+	return frame.Gone
+}
+
+// newestAt returns what the first version after a committed index names as the shard's newest before it.
+// That is the newest at the index, unless some versions are not on this disk.
+func (w *Witness) newestAt(s *shard, index uint64, budget *int) replica.Link {
+	newest := w.Own(s.id).NewestVersion()
+	for revision := index + 1; revision <= min(newest.Revision, index+maxVersionsBack); revision++ {
+		if next, err := replica.ParseVersion(w.readVersion(s, revision, budget)); err == nil {
+			return next.OfShard
+		}
+	}
+	return newest
 }
 
 // leftBy reports whether a version, which may be nil, is that of a write.

@@ -150,6 +150,9 @@ func (a *audit) seek(stream chain.Stream, position uint64) (place, frame.Span) {
 	if a.admittedLost(stream, position) {
 		return offLine, lost
 	}
+	if a.displacedBefore(stream, position) != nil {
+		return coming, lost
+	}
 	for i, r := range a.verified.runs {
 		switch {
 		case !r.follows(stream, position):
@@ -193,6 +196,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	mayRead := payer.has(3*reportBudget, w.World.Now())
 	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
 	spans := make([]frame.Span, n)
+	defer clear(w.versionsRead)
 	for k := range n {
 		i := (k + int(report.Salt%uint64(n))) % n // so that the budget does not always go to the same sightings
 		s := &report.Streams[i]
@@ -206,6 +210,8 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		case a != nil && !w.isServer(from) && a.refilling():
 			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
 			a.awaitPostponed()
+		case a != nil && a.contradicts(report.Salt, s):
+			f.Verdicts[i] = frame.Differs
 		case a != nil:
 			f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
 			f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
@@ -260,6 +266,15 @@ func (a *audit) refilling() bool {
 	}
 	index, _ := a.shard.state.Latest()
 	return index == 0 && a.own().View().Offer != nil
+}
+
+// contradicts reports whether a sighting of one position differs from a signature that waits to be compared here.
+func (a *audit) contradicts(salt uint64, s *frame.Sighting) bool {
+	if len(s.Positions) != 1 {
+		return false
+	}
+	hash, waits := a.waitingAt(s.Stream, s.Positions[0])
+	return waits && frame.DigestOf(salt, []wire.Hash{hash}) != s.Digest
 }
 
 // judge compares one sighting with the verified log.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -20,7 +21,10 @@ func (a *audit) save() {
 	a.verified.changed = false
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.server), a.shard.id), a.waiver)
 	b = append(wire.AppendUint(wire.AppendUint(b, a.commits.ledTerm), a.commits.led.Index), a.commits.led.Hash[:]...)
-	b = a.verified.append(a.certifier.newest.append(b))
+	b = a.certifier.released.append(a.verified.append(a.certifier.newest.append(b)))
+	if a.replaced != nil {
+		b = a.replaced.Append(b)
+	}
 	a.w.Disk.Set(binary.BigEndian.AppendUint32(storage.Row(storage.RowAudit, a.shard.id), uint32(a.server)), b)
 }
 
@@ -33,7 +37,14 @@ func (w *Witness) loadAudit(_, row []byte) error {
 	a.waiver = in.Uint()
 	a.commits.ledTerm, a.commits.led = in.Uint(), replica.Point{Index: in.Uint(), Hash: in.Hash()}
 	a.certifier.newest.read(in)
-	if a.verified.read(in); in.Done() != nil {
+	if a.verified.read(in); len(in.Rest()) > 0 { // the rows of earlier builds end here
+		a.certifier.released.read(in)
+	}
+	if len(in.Rest()) > 0 {
+		a.replaced = new(chain.Authenticator)
+		a.replaced.Read(in)
+	}
+	if in.Done() != nil {
 		return fmt.Errorf("the verified log of an audit: %w", in.Err())
 	}
 	if tip := a.verified.tip(); tip != nil {

@@ -19,6 +19,9 @@ import (
 //
 // Every run is reported until the other has matched its end, and so also the last entry before a
 // skip or before a stream ended. A witness that has left the shard goes on reporting for as long.
+//
+// Strays are reported too. A rogue can keep one witness from verifying anything, but what it has
+// signed for that one may still differ from what the other has verified, or merely holds.
 
 // swapProgress is how far another witness has matched one run.
 type swapProgress struct {
@@ -46,7 +49,8 @@ type sentSighting struct {
 	audit  *audit
 	run    *run
 	signed signature
-	newest bool // it was the end of the run
+	newest bool   // it was the end of the run
+	stray  *stray // in place of a run
 }
 
 // eagerSwaps is how many reports of a run are sent before they become rarer.
@@ -180,12 +184,16 @@ func (w *Witness) swap(now time.Duration) {
 	w.swaps.nextAt = now + swapEvery
 	round := map[charter.ID]*sentSwap{}
 	// A server's streams go together, which names it once.
-	for _, a := range slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) }) {
+	audits := slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) })
+	for _, a := range audits {
 		for _, r := range a.verified.runs {
 			if !a.over() {
 				a.reportRun(r, round, now)
 			}
 		}
+	}
+	for _, a := range audits {
+		a.reportStrays(round, len(audits), now)
 	}
 	for _, id := range slices.Sorted(maps.Keys(round)) {
 		w.swaps.sent[id] = [2]*sentSwap{round[id], w.swaps.sent[id][0]}
@@ -202,11 +210,7 @@ func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Durat
 		if eager := r == a.verified.tip() && a.w.Reachable(p.witness); now < p.nextAt && !eager {
 			continue
 		}
-		sent := round[p.witness]
-		if sent == nil {
-			sent = &sentSwap{report: frame.Report{Salt: a.w.World.Random()}}
-			round[p.witness] = sent
-		}
+		sent := a.w.reportTo(p.witness, round)
 		if len(sent.sightings)+2 > frame.MaxSightings {
 			continue
 		}
@@ -214,17 +218,56 @@ func (a *audit) reportRun(r *run, round map[charter.ID]*sentSwap, now time.Durat
 			r.last.detach()
 			p.pinned = r.last
 		} else if p.pinned.Position != r.last.Position {
-			sent.add(a, r, r.last)
+			sent.addRun(a, r, r.last)
 		}
-		sent.add(a, r, p.pinned)
+		sent.addRun(a, r, p.pinned)
 		if p.tries++; p.tries >= eagerSwaps {
 			p.nextAt = now + maxSwapWait
 		}
 	}
 }
 
-func (s *sentSwap) add(a *audit, r *run, signed signature) {
-	s.sightings = append(s.sightings, sentSighting{a, r, signed, signed.Position == r.last.Position})
+// reportTo returns a round's report to a witness.
+func (w *Witness) reportTo(witness charter.ID, round map[charter.ID]*sentSwap) *sentSwap {
+	if round[witness] == nil {
+		round[witness] = &sentSwap{report: frame.Report{Salt: w.World.Random()}}
+	}
+	return round[witness]
+}
+
+// maxStraysReported bounds one audit's part of a round.
+const maxStraysReported = 256
+
+// reportStrays adds the strays whose turn it is to a round, in which so many audits have equal parts.
+func (a *audit) reportStrays(round map[charter.ID]*sentSwap, audits int, now time.Duration) {
+	var due []*stray
+	for _, s := range a.strays.all {
+		if !s.matched && (s.answered || now-s.at >= reportStrayAfter) && (s.reportedAt == 0 || now-s.reportedAt >= maxSwapWait) {
+			due = append(due, s)
+		}
+	}
+	witnesses := slices.DeleteFunc(a.otherWitnesses(), func(id charter.ID) bool { return a.resident() && !a.w.Reachable(id) })
+	if len(due) == 0 || len(witnesses) == 0 {
+		return
+	}
+	slices.SortStableFunc(due, func(s, t *stray) int { return cmp.Compare(s.reportedAt, t.reportedAt) })
+	for _, s := range due[:min(len(due), maxStraysReported, 1+frame.MaxSightings/audits)] {
+		for _, id := range witnesses {
+			if sent := a.w.reportTo(id, round); len(sent.sightings) < frame.MaxSightings {
+				sent.add(sentSighting{audit: a, signed: signature{Head: s.Head, stream: s.stream}, stray: s})
+				s.reportedAt = now
+			}
+		}
+	}
+}
+
+func (s *sentSwap) addRun(a *audit, r *run, signed signature) {
+	s.add(sentSighting{audit: a, run: r, signed: signed, newest: signed.Position == r.last.Position})
+}
+
+func (s *sentSwap) add(sighting sentSighting) {
+	signed := &sighting.signed
+	s.sightings = append(s.sightings, sighting)
 	s.report.Streams = append(s.report.Streams, frame.Sighting{
 		Stream: signed.stream, Positions: []uint64{signed.Position}, Digest: frame.DigestOf(s.report.Salt, []wire.Hash{signed.Hash}),
 	})
@@ -240,7 +283,11 @@ func (w *Witness) Verdicts(from charter.ID, f *frame.Verdicts) {
 		return
 	}
 	for k, s := range sent[i].sightings {
-		s.judged(from, f.Verdicts[k])
+		if s.stray != nil {
+			s.audit.strayJudged(s.stray, from, f.Verdicts[k])
+		} else {
+			s.judged(from, f.Verdicts[k])
+		}
 	}
 	sent[i] = nil
 	w.swaps.sent[from] = sent
@@ -264,6 +311,19 @@ func (s *sentSighting) judged(by charter.ID, verdict frame.Verdict) {
 		}
 	case frame.Exposed:
 		w.Disputes.Consider(transport.Peer{Member: by}, &frame.Summary{Servers: []frame.Standing{{Server: s.audit.server, Exposed: true}}})
+	}
+}
+
+// strayJudged takes in another witness's verdict on a stray.
+func (a *audit) strayJudged(s *stray, by charter.ID, verdict frame.Verdict) {
+	switch {
+	case a.strays.at(s.stream, s.Position) != s: // it has been dropped since
+	case verdict == frame.Confirmed, verdict == frame.Found, verdict == frame.Gone:
+		s.matched = true
+	case verdict == frame.Differs && !a.provingFork():
+		if signed := a.w.authenticatorOf(s); signed != nil {
+			a.w.send(by, &frame.Tip{Authenticator: *signed})
+		}
 	}
 }
 

@@ -36,13 +36,19 @@ const (
 	messageLife = 5 * time.Second
 	// outputLife is how long a message is kept for feeds to point to.
 	outputLife = 4 * time.Second
+	// keepAfter is how long a signature waits in memory alone. Few wait longer, unless the replay is stuck.
+	keepAfter = feedAskLater
+	// straysEvery is the least time between two searches for a stray to challenge for.
+	straysEvery = 250 * time.Millisecond
+	// reportStrayAfter is how long a stray waits before the other witness is asked to compare it.
+	reportStrayAfter = 10 * time.Second
 	// strayWait is how long an authenticator from off the followed stream waits, in case catching up reaches it.
 	strayWait = 1500 * time.Millisecond
 	// postponedStrayWait is the same for one that the replay is on its way to. Its server could drag that out for ever.
 	postponedStrayWait = 30 * time.Second
 	// postponedReturn is how long a client is given to report again the receipts that were put off: several of its rounds.
 	postponedReturn = 15 * time.Second
-	// overdueEvery is the least time between two challenges for pending authenticators that catching up has not reached.
+	// overdueEvery is the least time between two challenges for strays that the replay is on its way to.
 	overdueEvery = 15 * time.Second
 	// accuseEvery is the time between attempts at a proof, which may need a root that is not here yet.
 	accuseEvery = time.Second

@@ -63,6 +63,10 @@ type run struct {
 	spans     []*hashSpan // see oldHashes
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
+	// unshown says that its server was challenged for what follows last, and did not show it.
+	unshown bool
+	// refusedAt is when it first showed that with messages that this witness has not verified, or 0.
+	refusedAt time.Duration
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -118,6 +122,11 @@ func (c *verifiedLog) covering(stream chain.Stream, position uint64) *run {
 		}
 	}
 	return nil
+}
+
+// gapHolds reports whether a position of a stream lies between the run at an index and the one before.
+func (c *verifiedLog) gapHolds(i int, stream chain.Stream, position uint64) bool {
+	return c.runs[i].follows(stream, position) && (i == 0 || c.runs[i-1].precedes(stream, position))
 }
 
 // maxRuns bounds a verified log. A server that opens streams faster than they are released loses its

@@ -73,6 +73,8 @@ type Witness struct {
 	presence   presence
 	spot       spotChecks
 
+	versionsRead map[replica.Link]*replica.Version // for the report that is being answered
+
 	steps replica.Scratch
 	entry []byte // the input being replayed
 	row   []byte // the one being written
@@ -135,11 +137,14 @@ func (w *Witness) quotaOf(member charter.ID) *quota {
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
 	w := &Witness{
-		Config: cfg, shards: map[charter.Shard]*shard{},
-		challenges: challenges{open: map[charter.ID]bool{}}, swaps: swaps{sent: map[charter.ID][2]*sentSwap{}},
-		spot: spotChecks{busy: map[charter.ID]bool{}, next: map[charter.ID]time.Duration{}},
+		Config: cfg, shards: map[charter.Shard]*shard{}, versionsRead: map[replica.Link]*replica.Version{},
+		swaps: swaps{sent: map[charter.ID][2]*sentSwap{}},
+		spot:  spotChecks{busy: map[charter.ID]bool{}, next: map[charter.ID]time.Duration{}},
 	}
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
+		return nil, err
+	}
+	if err := storage.Each(w.Disk, storage.RowStray, w.loadStray); err != nil {
 		return nil, err
 	}
 	return w, w.loadJournal()
@@ -350,23 +355,36 @@ func (w *Witness) Stepped(id charter.Shard) {
 }
 
 // Compare checks a genuine authenticator against its stream, if this server is a witness of it.
-func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil, nil) }
+func (w *Witness) Compare(signed *chain.Authenticator) { w.compare(signed, nil, 0) }
 
-// Receipts compares the signed replies that a client hands over.
-func (w *Witness) Receipts(from charter.ID, receipts []evidence.Receipt) {
+// Receipts compares the signed replies that a client hands over. For those that are too old it returns its
+// releases, as the client may know that they were signed only just now.
+func (w *Witness) Receipts(from charter.ID, receipts []evidence.Receipt) (releases []evidence.Certificate) {
 	for i := range receipts {
-		w.compare(new(receipts[i].Authenticator), slices.Clone(receipts[i].Entry), w.allowanceOf(from))
+		signed := &receipts[i].Authenticator
+		w.compare(new(*signed), slices.Clone(receipts[i].Entry), from)
+		if a := w.residentAudit(signed.Stream); a != nil {
+			releases = a.appendRelease(releases, signed)
+		}
 	}
+	return releases
 }
 
-func (w *Witness) compare(signed *chain.Authenticator, entry []byte, payer *allowance) {
+func (w *Witness) compare(signed *chain.Authenticator, entry []byte, bringer charter.ID) {
 	a := w.residentAudit(signed.Stream)
 	if a == nil {
 		a = w.find(signed.Stream.Server, signed.Stream.Shard)
 	}
-	if a != nil && !a.over() {
-		a.compare(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), entry: entry, payer: payer})
+	if a == nil || a.over() {
+		return
 	}
+	c := pendingAuth{signature: signatureOf(signed), at: w.World.Now(), entry: entry, bringer: bringer}
+	if bringer != 0 {
+		c.payer = w.allowanceOf(bringer)
+	} else if !a.reads() {
+		return
+	}
+	a.compare(c)
 }
 
 // Tip acts on an authenticator that a member passed on.
@@ -377,7 +395,7 @@ func (w *Witness) Tip(from charter.ID, tip *frame.Tip) {
 	case tip.Why == frame.ToSpot:
 		w.spotCheck(from, a)
 	default:
-		w.compare(a, nil, w.allowanceOf(from))
+		w.compare(a, nil, from)
 	}
 }
 

@@ -1,0 +1,474 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A signature that a witness has read is kept until it is compared. Seat 0 is the rogue.
+
+// accountedFor reports whether seat 0 is exposed or suspected, or has admitted a loss, at either of its witnesses.
+func (u *union) accountedFor() bool {
+	return u.distrusted(0) || u.admitsLoss(0, 1) || u.admitsLoss(0, 2)
+}
+
+// falseMessage returns a message to seat 1 that seat 0 has signed at a position, and that no correct run sends.
+func (u *union) falseMessage(stream chain.StreamID, position uint64) *frame.Parcel {
+	m := &replica.Message{Type: replica.Offer, Seat: 1, To: u.stream(1), Term: u.view(0).Term, Index: 8 * replica.RootEvery, LogTerm: u.view(0).Term, Root: wire.Hash{1}, Table: []byte{0, 0}}
+	return u.forge(0, stream, position, frame.Item{Entry: m.Append(nil)})
+}
+
+// The rogue sends a false message between two true signatures, and its feed some seconds late. The witness
+// then verifies that very position with another hash, which is a fork.
+func TestBugLieIsForgottenIfItsFeedComesLate(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue, witness := u.seats[0], u.seats[1]
+	u.delay(7*time.Second, func(from, to charter.ID, f frame.Frame) bool {
+		return from == rogue && to == witness && !is[*frame.Ping](f)
+	})
+	position := u.lieBetweenMarks()
+	u.run(8 * time.Second)
+	u.intercept = nil
+	if !u.happens(promised, func() bool { return u.exposed(0, 1) }) {
+		t.Fatalf("the witness had a false message at position %d, and has verified the log up to %d, but there is no proof; suspicion or admission: %t",
+			position, u.node(1).witness.Latest(rogue, 0).Position, u.accountedFor())
+	}
+}
+
+// The witness loses power a few seconds after the false message came, and before the rogue has shown that part of its log.
+func TestBugLieIsForgottenIfItsWitnessRestarts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue, witness := u.seats[0], u.seats[1]
+	u.deliver(rogue, witness, u.falseMessage(u.stream(0), u.head(0).Position+20))
+	u.run(3 * time.Second)
+	u.losePower(1, 8)
+	u.readOften(20)
+	if !u.happens(promised, func() bool { return u.accountedFor() }) {
+		t.Fatalf("the rogue is neither exposed nor suspected, and has admitted nothing\n%s", u)
+	}
+}
+
+// Two signatures at one position are a proof by themselves, in whichever stream they are.
+func TestBugForkInHandIsNotProvenOffTheFollowedStream(t *testing.T) {
+	t.Parallel()
+	for name, place := range map[string]func(u *union) (chain.StreamID, uint64){
+		"in a stream that the witnesses have not heard of": func(*union) (chain.StreamID, uint64) { return madeUp(9), 30 },
+		"at a released position":                           func(u *union) (chain.StreamID, uint64) { u.awaitDropped(0); return u.stream(0), 30 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			stream, position := place(u)
+			var both []evidence.Receipt
+			for _, value := range []string{truth, falsehood} {
+				entry := (&replica.Reply{
+					Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)},
+					Status:  replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(value))},
+				}).Append(nil)
+				both = append(both, evidence.Receipt{Authenticator: u.forge(0, stream, position, frame.Item{Entry: entry}).Seal.Authenticator(0), Entry: entry})
+			}
+			for _, witness := range u.seats[1:] {
+				u.deliver(u.client, witness, &frame.Receipts{Receipts: both})
+			}
+			if !u.happens(promised, func() bool { return u.exposed(0, 1) }) {
+				t.Fatalf("both witnesses were handed two replies that are signed at one position, and have no proof\n%s", u)
+			}
+		})
+	}
+}
+
+// "A liar that hides its log escapes the proof, but ... it is suspected or must admit that it has lost the log."
+func TestBugLiarIsTrustedWithNothingOnItsRecord(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(u *union){
+		"at a released position":                     func(u *union) { u.lieAt(30) },
+		"in a stream that never was, numbered lower": func(u *union) { u.lieAs(madeUp(0), 30) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			u.awaitDropped(0)
+			lie(u)
+			if !u.happens(2*promised, func() bool { return u.accountedFor() }) {
+				t.Fatalf("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing\n%s", u)
+			}
+		})
+	}
+}
+
+// The leader is restarted as planned while seat 2 is down, so what seat 2 later skips spans two streams and must be
+// challenged for. The client shows it receipts from there meanwhile. Those must not keep it from filling the gap.
+func TestBugReceiptsKeepAWitnessFromFillingItsGap(t *testing.T) {
+	t.Parallel()
+	const eachSegment = 200 * time.Millisecond // to build it, send it and replay it
+	u := newUnion(t, longRetention)
+	away := u.backup(2)
+	u.switchOff(2)
+	serve := func(segments int) {
+		for range segments {
+			for range frame.MaxOldPositions {
+				u.session.Start(readOfTheKey, promised, func(_ *session.Result, err error) { u.must(err) })
+			}
+			u.put(theKey, truth)
+			u.shard(0).logEvent(replica.Checkpoint, 0)
+		}
+		u.run(patience)
+	}
+	serve(2)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	serve(50)
+	u.delay(eachSegment, func(_, _ charter.ID, f frame.Frame) bool { return segmentIn(f) != nil })
+	segments, fetched := len(u.shard(0).log.Checkpoints), 0
+	u.observe(func(_, _ charter.ID, f frame.Frame) {
+		if ch := challengeIn(f); ch != nil && ch.Audit != nil {
+			fetched++
+		}
+	})
+	u.start(u.seats[2], away, 3)
+	back := u.now
+	if !u.happens(10*time.Minute, func() bool { return !u.session.Awaits(back) }) || u.now-back > promised {
+		t.Fatalf("%v after its return, with no load, seat 2 has made %d challenges for a log of %d segments, and its audit lags by %v\n%s",
+			u.now-back, fetched, segments, u.node(2).Status(0).AuditLag, u)
+	}
+}
+
+// The leader answers a read that one witness has not been fed, and then opens a blank stream in another process. It
+// shows the end of the old stream to whoever challenges for it, so that witness can still confirm the read.
+func TestBugTrueReadOfADisplacedStreamIsGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.part(0, 2)
+	u.expectTruth()
+	u.step()
+	u.displaceLeader()
+	if u.awaitVerdicts(); u.session.Missed() > 0 {
+		t.Fatalf("a true read was given up, though its server admits no loss and shows its log\n%s", u)
+	}
+}
+
+// Two firms that keep displaced processes running can give stale reads by correct runs. So the follower's
+// acknowledgement must be in the log that the witness follows, which here has been displaced too.
+func TestReadOfTwoDisplacedStreamsIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	disk := u.backup(1)
+	u.cutOff(2)
+	u.expectTruth()
+	u.step()
+	u.start(u.rogue(1).signer.Member, disk, 2)
+	u.displaceLeader()
+	u.ignoreReminders(1)
+	u.await(2*promised, "the read is given up", func() bool { return u.session.Missed() > 0 })
+}
+
+// displaceLeader mends the network, and starts seat 0 on an empty disk. Its old process still answers for the old stream.
+func (u *union) displaceLeader() {
+	old, end := u.rogue(0).byShard[0], u.head(0)
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	u.intercept = nil
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ch := challengeIn(f)
+		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != end.Stream {
+			return false
+		}
+		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(old, ch.Audit.From)}})
+		return true
+	})
+}
+
+// trueMark has seat 0 log one more entry, and returns its signature on that.
+func (u *union) trueMark() *frame.Parcel {
+	u.pad(1)
+	return &frame.Parcel{Seal: new(u.head(0)).Parcel(), Items: []frame.Item{{}}}
+}
+
+// lieBetweenMarks hands seat 1 a false message between two true signatures. It returns the position of the lie.
+func (u *union) lieBetweenMarks() uint64 {
+	u.deliver(u.seats[0], u.seats[1], u.trueMark())
+	u.pad(1)
+	position := u.shard(0).log.Head.Position
+	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), position))
+	u.deliver(u.seats[0], u.seats[1], u.trueMark())
+	return position
+}
+
+// The witness has no feed for the lie, and is kept from the other witness, so it must prove the lie itself.
+func TestLieOutlastsWhatEmptiesTheInbox(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(u *union){
+		"a new stream": func(u *union) {
+			u.run(time.Second)
+			u.start(u.seats[0], u.backup(0), 2)
+		},
+		"a skip": func(u *union) {
+			for range 5 {
+				u.pad(2000)
+				u.run(2 * moment)
+			}
+			u.shard(0).logEvent(replica.Checkpoint, 0)
+			u.run(time.Second)
+		},
+		"a planned stop": func(u *union) { u.start(u.seats[1], u.stop(1), 2) },
+		"a thousand true signatures": func(u *union) {
+			for range 1000 {
+				u.deliver(u.seats[0], u.seats[1], u.trueMark())
+			}
+			u.run(2 * patience)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.part(1, 2)
+			apart := u.intercept
+			u.cutOff(1)
+			u.lieBetweenMarks()
+			then(u)
+			u.intercept = apart
+			u.awaitProof(0, 1)
+		})
+	}
+}
+
+// Nobody else has seen the signature, and its server is never heard again.
+func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	position := u.head(0).Position + 20
+	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), position))
+	u.switchOff(0)
+	u.run(2 * time.Second)
+	u.losePower(1, 8)
+	u.await(promised, "it is challenged for that signature, and suspected", func() bool {
+		return slices.ContainsFunc(u.node(1).disputes.Files(), func(f dispute.File) bool {
+			ch, ok := f.Item.(*evidence.Challenge)
+			return ok && ch.Audit != nil && ch.Audit.Target.Position == position
+		})
+	})
+}
+
+func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.part(0, 1)
+	u.lieBetweenMarks()
+	u.run(2 * time.Second)
+	u.losePower(1, 8)
+	u.intercept = nil
+	u.expectProof()
+}
+
+// hideLog has seat 0 show no feed and no segment to some seats.
+func (u *union) hideLog(from ...replica.Seat) {
+	u.lose(func(sender, to charter.ID, f frame.Frame) bool {
+		if sender != u.seats[0] {
+			return false
+		}
+		if p, ok := f.(*frame.Parcel); ok && slices.ContainsFunc(from, func(seat replica.Seat) bool { return u.seats[seat] == to }) {
+			p.Feeds = nil
+		}
+		return segmentIn(f) != nil || is[*frame.Backfill](f)
+	})
+}
+
+// Seat 1 is cut off while the rogue forks, and is afterwards shown signatures on the other branch, but no log.
+func TestForkIsProvenThoughAWitnessIsShownNoLog(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hiddenFrom []replica.Seat
+		back       uint64 // from the signature that seat 2 is shown
+	}{
+		"if the other has verified that position": {[]replica.Seat{1}, 1},
+		"if the other holds only a signature too": {[]replica.Seat{1, 2}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.hideLog(c.hiddenFrom...)
+			hidden := u.intercept
+			u.cutOff(1)
+			u.pad(1)
+			u.deliver(u.seats[0], u.seats[2], u.trueMark())
+			position := u.head(0).Position - c.back
+			u.run(2 * patience)
+			u.intercept = hidden
+			u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), position))
+			u.switchOff(0)
+			u.expectProof()
+		})
+	}
+}
+
+// The rogue's admission settles the challenge, but not the comparison with the other witness.
+func TestForkIsProvenThoughItsServerAdmitsLosingOneBranch(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.cutOff(1)
+	u.readOften(5)
+	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), u.head(0).Position-1))
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	u.intercept = nil
+	u.part(1, 2)
+	u.await(promised, "it admits the loss", func() bool { return u.admitsLoss(0, 1) })
+	u.run(patience)
+	u.intercept = nil
+	u.expectProof()
+}
+
+// Neither witness has verified anything since the fork, and no position is signed for both. All that they hold
+// fits one honest log, so there is nothing to prove.
+func TestForkWithNoConflictingSignaturesEndsInStandingSuspicion(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	for i, witness := range u.seats[1:] {
+		u.deliver(u.seats[0], witness, u.falseMessage(u.stream(0), u.head(0).Position+10+uint64(i)))
+	}
+	u.switchOff(0)
+	suspected := func() bool { return u.heldAs(0, dispute.Suspected) }
+	u.await(promised, "both suspect it", suspected)
+	u.keep(2*promised, "both suspect it", suspected)
+}
+
+// lieAndWipe has seat 0 sign a false message that nobody can check yet, and come back with an empty disk.
+func lieAndWipe(t *testing.T) *union {
+	u := newUnion(t, longRetention)
+	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), u.head(0).Position+20))
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	return u
+}
+
+func TestLiarThatHidesItsLogAdmitsALossOrIsSuspected(t *testing.T) {
+	t.Parallel()
+	for name, answers := range map[string]bool{"if it answers": true, "if it does not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := lieAndWipe(t)
+			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+				return !answers && from == u.seats[0] && is[*frame.Evidence](f)
+			})
+			onRecord := func() bool { return answers && u.admitsLoss(0, 1) || !answers && u.heldAs(0, dispute.Suspected) }
+			u.await(promised, "it is on the liar's record", onRecord)
+			u.keep(promised, "it is on the liar's record", onRecord)
+			u.expectTruth()
+		})
+	}
+}
+
+// An honest server that has lost its disk leaves the same behind: a signature, and no log that leads to it.
+func TestBugLiarThatHidesItsLogIsNotProvenGuilty(t *testing.T) {
+	knownbug.Open(t, "P5", "there is no proof; suspicion or admission: true")
+	t.Parallel()
+	u := lieAndWipe(t)
+	if !u.happens(promised, func() bool { return u.exposed(0, 1) }) {
+		t.Fatalf("a witness holds the false message, and there is no proof; suspicion or admission: %t", u.accountedFor())
+	}
+}
+
+// The witness is fed past many checkpoints, whose signatures it lacks. It may replay no further than the first,
+// and has no certificate to skip to.
+func TestWitnessThatLacksACheckpointsSignatureDoesNotCrawl(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOff(2)
+	u.observe(func(from, to charter.ID, f frame.Frame) {
+		if p, ok := f.(*frame.Parcel); ok && from == u.seats[0] && to == u.seats[1] {
+			p.Seal, p.Items = &chain.Parcel{Server: from, Incarnation: p.Seal.Incarnation}, nil
+		}
+	})
+	for range 40 {
+		u.pad(2)
+		u.shard(0).logEvent(replica.Checkpoint, 0)
+	}
+	u.run(2 * time.Second)
+	u.intercept = nil
+	segments, began := u.watchSegments(u.seats[0], u.seats[1]), u.now
+	u.get()
+	end := u.head(0).Position
+	u.await(promised, "it has verified all", func() bool { return u.node(1).witness.Latest(u.seats[0], 0).Position >= end })
+	if u.now-began > patience || len(*segments) > 0 {
+		t.Fatalf("that took %v, and %d segments", u.now-began, len(*segments))
+	}
+}
+
+// Releases would answer any other challenge for that position.
+func TestClientGoesOnSuspectingALiarThatShowsOnlyReleases(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.lieAt(30)
+	suspected := func() bool { return u.session.Disputes().State(u.seats[0]) == dispute.Suspected }
+	u.await(promised, "the client suspects it", suspected)
+	u.keep(2*promised, "the client suspects it, and nobody else takes its word", func() bool { return suspected() && u.heldAs(0, dispute.Trusted) })
+	u.expectTruth()
+}
+
+// A true result loses its second signature, and its client reaches the witnesses only when that position is released.
+func TestOldResultIsNotTakenForABackdatedOne(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if p, ok := f.(*frame.Parcel); ok && to == u.client {
+			p.Items[0].Ack = nil
+		}
+		return from == u.client && to != u.seats[0]
+	})
+	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
+	u.run(time.Second)
+	u.awaitDropped(0)
+	u.intercept = nil
+	releases := 0
+	u.observe(func(_, to charter.ID, f frame.Frame) {
+		if ch := challengeIn(f); ch != nil && ch.Audit != nil && ch.Audit.Backdated {
+			t.Fatal("the client takes the result for backdated")
+		} else if to == u.client && is[*frame.Certificates](f) {
+			releases++
+		}
+	})
+	u.await(promised, "the client is shown both releases", func() bool { return releases >= 2 })
+	u.expectHealth()
+}
+
+// The rogue signs without end where no log leads. Its witness stops reading it, and keeps what came first.
+func TestServerWhoseShareIsFullIsNotRead(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.hideLog(1)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Evidence](f) })
+	const first, rounds = 1 << 20, 40
+	for round := range rounds {
+		junk := &frame.Parcel{Seal: new(chain.Parcel), Items: make([]frame.Item, frame.MaxItems)}
+		for i := range junk.Items {
+			junk.Seal.Points = append(junk.Seal.Points, chain.Point{Number: u.stream(0).Number, Position: uint64(first + round*frame.MaxItems + i)})
+		}
+		u.rogue(0).signer.Seal(u.stream(0).Incarnation, []*chain.Parcel{junk.Seal})
+		u.deliver(u.seats[0], u.seats[1], junk)
+		u.run(2 * time.Second)
+	}
+	stored := 0
+	u.must(storage.Each(u.node(1).Disk, storage.RowStray, func(_, _ []byte) error { stored++; return nil }))
+	if stored > 4*frame.MaxItems {
+		t.Fatalf("it stores %d of %d signatures", stored, rounds*frame.MaxItems)
+	}
+	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: u.forge(0, u.stream(0), first+1, frame.Item{Entry: []byte("other")}).Seal.Authenticator(0)})
+	u.expectProof()
+}

@@ -1,0 +1,13 @@
+# A6: two signatures at one position were not made into a proof
+
+> **Current.** Every signature is compared with the strays.
+
+**How it showed.** Both witnesses were handed two replies at one position, in an unknown stream or in released history, and had no proof.
+
+**Cause.** Only the inbox compared signatures with each other, and it holds only what lies ahead in the followed stream.
+
+**Fix.** Both are [strays](strays.md) now, and each signature that comes is compared with the stray at its position.
+
+**Test.** `TestBugForkInHandIsNotProvenOffTheFollowedStream`.
+
+**Cost.** A challenge for each released position that somebody brings, which two releases answer.

@@ -1,0 +1,14 @@
+# H23: after refills, receipts waited for over a minute
+
+> **Current.** A report pays for reading each version only once.
+
+**How it showed.** After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
+
+**Causes.** Two were found, each by a test that fails every time; the run itself depends on timing, and was not traced. A refilled witness fills its gap by challenges, which receipts starved: that is [A9](bug-a9-strays-starve-the-gap.md).
+And a receipt whose log is lost is looked up by walking back through its key's versions. Each receipt paid for its whole walk from its firm's allowance, so a busy key's cost grew with the square of their number.
+
+**Fix.** The versions that a report has read are kept until it is answered, and passing one again costs a sixty-fourth.
+
+**Test.** `TestReceiptsOfABusyKeyAreLookedUpInTime`.
+
+**Cost.** Up to 4,096 versions in memory during one report.
