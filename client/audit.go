@@ -144,9 +144,9 @@ func (c *Client) audit(ctx context.Context, target chain.Authenticator, receipt 
 	}
 	err := c.await(ctx, begin, func() bool {
 		disputes := c.session.Disputes()
-		switch proof, open := disputes.Proof(server), disputes.Overdue(run.Waiting); {
-		case proof != nil:
-			report.Verdict, report.File = "proof", c.encode(proof)
+		switch open := disputes.Overdue(run.Waiting); {
+		case disputes.State(server) == dispute.Exposed:
+			report.Verdict, report.File = "proof", c.encode(disputes.Proof(server))
 		case open != nil:
 			report.Verdict, report.File = "open", c.encode(open)
 		case !run.Done:

@@ -11,6 +11,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/keyfile"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
@@ -96,7 +97,7 @@ func Open(cfg Config) (*Client, error) {
 	var err error
 	if cfg.Dir != "" {
 		limits := cfg.Charter.Limits() // a receipt waits for a witness that is away until another may stand in
-		if c.dir, sc.Files, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
+		if c.dir, sc.Kept, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
 		sc.Spool, sc.Shelf = spooler{c.dir}, shelf{c.dir}
@@ -104,7 +105,7 @@ func Open(cfg Config) (*Client, error) {
 			return nil, errors.Join(err, c.dir.close())
 		}
 	}
-	c.dates = &datedStore{dir: c.dir, since: c.dir.dates()}
+	c.dates = &datedStore{dir: c.dir, unsaved: dispute.MemoryStore{}, since: c.dir.dates()}
 	sc.Store = c.dates
 	c.loop, err = loop.Open(loop.Config{
 		Charter: cfg.Charter, Key: cfg.Key, Routes: cfg.Routes, Logger: logger, Beside: beside,

@@ -48,7 +48,8 @@ type spool struct {
 	written time.Time
 }
 
-func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][]byte, error) {
+// openDir also returns the IDs of the evidence files.
+func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, []string, error) {
 	d := &dir{path: path, keepFor: keepFor, logger: logger, spools: map[uint64]*spool{}}
 	d.writing, d.syncing = make(chan struct{}, 1), make(chan struct{}, 1)
 	for _, sub := range []string{"evidence", "receipts", shelfDir} {
@@ -61,15 +62,16 @@ func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, [][
 		return nil, nil, fmt.Errorf("%s is in use by another client; give each its own directory: %w", path, err)
 	}
 	entries, err := os.ReadDir(filepath.Join(path, "evidence"))
-	var files [][]byte
+	var ids []string
 	for _, e := range entries {
-		file, readErr := os.ReadFile(d.evidencePath(e.Name()))
-		files, err = append(files, file), errors.Join(err, readErr)
+		// One that cannot be read may be an amendment or a proof, without which the client must not start.
+		_, readErr := os.ReadFile(d.evidencePath(e.Name()))
+		ids, err = append(ids, e.Name()), errors.Join(err, readErr)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, d.lock.Close())
 	}
-	return d, files, nil
+	return d, ids, nil
 }
 
 func (d *dir) evidencePath(id string) string { return filepath.Join(d.path, "evidence", id) }
@@ -231,9 +233,18 @@ func (d *dir) close() (err error) {
 	return errors.Join(err, finish(d.current, d.rotate()), d.lock.Close())
 }
 
-// Keep stores an evidence file.
-func (d *dir) Keep(id string, content []byte) {
-	d.check(replaceFile(d.evidencePath(id), filepath.Join(d.path, "evidence.new"), content))
+// Keep stores an evidence file, and reports whether it could.
+func (d *dir) Keep(id string, content []byte) bool {
+	err := replaceFile(d.evidencePath(id), filepath.Join(d.path, "evidence.new"), content)
+	d.check(err)
+	return err == nil
+}
+
+// Load returns an evidence file, or nil.
+func (d *dir) Load(id string) []byte {
+	file, err := os.ReadFile(d.evidencePath(id))
+	d.check(err)
+	return file
 }
 
 // replaceFile writes a file whole or not at all.

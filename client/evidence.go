@@ -33,7 +33,7 @@ func (c *Client) Cleared() []Evidence { return c.list((*dispute.Tracker).Cleared
 func (c *Client) list(files func(*dispute.Tracker) []dispute.File) (list []Evidence) {
 	c.call(func() {
 		for _, f := range files(c.session.Disputes()) {
-			list = append(list, Evidence{ID: f.ID, Kind: f.Item.Kind().String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server, Since: c.dates.since[f.ID]})
+			list = append(list, Evidence{ID: f.ID, Kind: f.Kind.String(), Server: c.Charter().Member(f.Server).Name, Member: f.Server, Since: c.dates.since[f.ID]})
 		}
 	})
 	return list
@@ -47,9 +47,10 @@ func (c *Client) HeldSince(id string) (since time.Time) {
 
 // A datedStore notes when each piece of evidence is first kept. A directory keeps that as the file's time.
 type datedStore struct {
-	dir   *dir // may be nil
-	since map[string]time.Time
-	holds func(id string) bool
+	dir     *dir                // may be nil
+	unsaved dispute.MemoryStore // what there is no directory for, or it could not take
+	since   map[string]time.Time
+	holds   func(id string) bool
 }
 
 // manyDates is when those of challenges that are long settled are forgotten.
@@ -62,13 +63,23 @@ func (s *datedStore) Keep(id string, file []byte) {
 		}
 		s.since[id] = time.Now().UTC().Truncate(time.Second)
 	}
-	if s.dir != nil {
-		s.dir.Keep(id, file)
+	if s.dir != nil && s.dir.Keep(id, file) {
+		s.unsaved.Drop(id)
 		s.dir.date(id, s.since[id])
+	} else {
+		s.unsaved.Keep(id, file)
 	}
 }
 
+func (s *datedStore) Load(id string) []byte {
+	if file := s.unsaved.Load(id); file != nil || s.dir == nil {
+		return file
+	}
+	return s.dir.Load(id)
+}
+
 func (s *datedStore) Drop(id string) {
+	s.unsaved.Drop(id)
 	if s.dir != nil {
 		s.dir.Drop(id)
 	}

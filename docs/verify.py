@@ -438,6 +438,25 @@ def fork(charter, r, _):
     return "guilty", stream, f"signed both {one.hex()} and {other.hex()} at position {position}", None
 
 
+def check_bounds(charter, r):
+    """Reads a segment. Whether it deviates takes the reference, but one beyond the bounds shows nothing."""
+    start = r.at
+    r.fixed(32)
+    kinds = [r.str(2**22)[:1] for _ in range(r.num(2**16 + 1))][2:]
+    after = kinds[kinds.index(b"\7"):] if b"\7" in kinds else []
+    need(not any(b"\1" <= kind <= b"\6" for kind in after), "an input follows the segment's closing checkpoint")
+    authenticator(charter, r)
+    for _ in range(r.num(2**16 + 1)):
+        r.str(2**13)
+    if r.num(2):
+        for _ in range(r.num(2**16 + 1)):
+            climb(r, b""), r.fixed(64)
+        if r.num(2):  # a handover, whose signature bears only on a clean segment
+            r.id(), r.fixed(16), r.id(), r.num(), r.num(), r.fixed(64), climb(r, b""), r.fixed(64)
+        r.fixed(64)
+    need(r.at - start <= 16 << 20, "the segment is too large")
+
+
 def skip_moves(r):
     count = r.num(2**12 + 1)
     need(count > 0, "an empty list of moves is not left out")
@@ -455,6 +474,8 @@ def judge(charter, file, page):
     need(r.fixed(32) == charter.union, "the file is from another union")
     kind = r.fixed(1)[0]
     need(1 <= kind <= 7, "the file is of no known kind")
+    if kind == 2:
+        check_bounds(charter, r)
     if kind not in (1, 3, 7):
         return "none", "this is no fork, receipt or history: use ledgerwatch-verify", None
     verdict, stream, deed, page = {1: fork, 3: receipt, 7: history}[kind](charter, r, page)

@@ -27,8 +27,7 @@ import (
 
 const magic = "ledgerwatch evidence 2\n"
 
-// MaxFile bounds an evidence file. The reference's checkpoints keep real ones
-// well below it.
+// MaxFile bounds an evidence file. Any item fits in it, with the longest list of moves: see [MaxSegment].
 const MaxFile = 24 << 20
 
 // A Kind says what a file holds.
@@ -79,6 +78,7 @@ func KindOf(file []byte) Kind {
 const maxMoves = 1 << 12
 
 // File is Encode with the moves of the item's shard, for a reader who may lack them.
+// If there are too many it takes the oldest, so that a file which could be judged once always can.
 func File(c *charter.Charter, item Item) []byte {
 	file := Encode(c.Union(), item)
 	if moves := c.Moves(shardOf(item)); len(moves) > 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -16,9 +17,6 @@ type Trail struct {
 	Digests []wire.Hash
 	To      chain.Authenticator
 }
-
-// MaxTrail bounds the digests in a trail.
-const MaxTrail = 1 << 17
 
 // TrailOf returns the trail that is an authenticator alone.
 func TrailOf(a chain.Authenticator) Trail {
@@ -39,6 +37,9 @@ func (t *Trail) Read(r *wire.Reader) {
 }
 
 func (t *Trail) check(c *chain.Checker) error {
+	if len(t.Digests) > MaxTrail {
+		return errors.New("a trail is longer than a file can hold")
+	}
 	head := t.From
 	for _, digest := range t.Digests {
 		head = head.Next(digest)
@@ -62,6 +63,9 @@ func (f *Fork) Append(b []byte) []byte { return f.B.Append(f.A.Append(b)) }
 
 // Read decodes the fork.
 func (f *Fork) Read(r *wire.Reader) { f.A.Read(r); f.B.Read(r) }
+
+// Accused returns the server of its first side.
+func (f *Fork) Accused() charter.ID { return f.A.To.Stream.Server }
 
 // Convict returns the guilt that the fork proves.
 func (f *Fork) Convict(c *chain.Checker) (*Guilt, error) {

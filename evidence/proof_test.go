@@ -228,6 +228,13 @@ func TestNoCutConvicts(t *testing.T) {
 			} else if last > first+1 {
 				break
 			}
+			beyond := func(checkpoint uint64) bool {
+				isInput := func(e replicatest.Entry) bool { return replica.KindOf(e.Bytes).IsInput() }
+				return first+1 < checkpoint && checkpoint < last && slices.ContainsFunc(h.log.Entries[checkpoint:last], isInput)
+			}
+			if slices.ContainsFunc(h.log.Starts(), beyond) {
+				why = "follows its closing checkpoint"
+			}
 			invalid(t, "a cut", h.log.Segment(first, last), why)
 			invalid(t, "a cut in self-contained form", h.log.Full(first, last), why)
 		}
@@ -327,7 +334,7 @@ func TestUnknownRulesConvictNobody(t *testing.T) {
 	for name, s := range map[string]*evidence.Segment{
 		"a first opening": h.log.Branch(0, newer(1), h.entry(h.reply)).Segment(1, 2),
 		"a checkpoint":    h.lie(h.start, newer(h.start), h.entry(h.reply)),
-		"an upgrade":      h.lie(h.opening, newer(h.opening), newer(h.opening+1)),
+		"an upgrade":      h.log.Branch(h.opening-1, newer(h.opening), newer(h.opening+1)).Segment(h.end, h.opening+1),
 	} {
 		if v, err := judge(s); !errors.Is(err, replica.ErrUnknownRules) {
 			t.Errorf("%s: %+v, %v", name, v, err)

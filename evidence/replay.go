@@ -67,12 +67,15 @@ func (p *Replay) Contradicts(a *chain.Authenticator) *Fork {
 // Replay checks that the segment is signed, and runs the reference over it with
 // its own proof nodes. An error means that it shows nothing, either way.
 func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
-	state, err := trie.Open(s.ProofNodes)
+	if err := s.checkBounds(s.size()); err != nil {
+		return nil, err
+	}
+	state, err := trie.OpenProof(s.ProofNodes)
 	if err != nil {
 		return nil, fmt.Errorf("the proof nodes: %w", err)
 	}
 	journal := &trie.Journal{State: state}
-	p, err := s.ReplayOn(c, journal)
+	p, err := s.replay(c, journal, 0)
 	if err == nil {
 		p.Advances = journal.Advances
 	}
@@ -82,7 +85,7 @@ func (s *Segment) Replay(c *chain.Checker) (*Replay, error) {
 // ReplayOn is Replay with records read from state, for whoever must find out
 // which proof nodes the segment needs.
 func (s *Segment) ReplayOn(c *chain.Checker, state trie.State) (*Replay, error) {
-	return s.replay(c, state, 0)
+	return s.ReplayAfter(c, state, 0)
 }
 
 func (s *Segment) replay(c *chain.Checker, state trie.State, verified uint64) (*Replay, error) {
@@ -120,6 +123,9 @@ func (s *Segment) replay(c *chain.Checker, state trie.State, verified uint64) (*
 // Its Full is not signed, or the verifier would take those for the first messages' senders. So guilt that
 // this finds is no proof.
 func (s *Segment) ReplayAfter(c *chain.Checker, state trie.State, verified uint64) (*Replay, error) {
+	if err := s.checkBounds(s.size()); err != nil {
+		return nil, err
+	}
 	return s.replay(c, state, verified)
 }
 

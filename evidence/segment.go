@@ -2,16 +2,10 @@ package evidence
 
 import (
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
-)
-
-// Bounds on decoding, far above what the reference lets a segment reach.
-const (
-	maxEntries    = 1 << 16
-	maxProofNodes = 1 << 16
-	maxProofNode  = 1 << 13
 )
 
 // A Segment is a run of entries from a checkpoint, or from a blank opening, up
@@ -66,16 +60,23 @@ func (s *Segment) Append(b []byte) []byte {
 
 // Read decodes the segment.
 func (s *Segment) Read(r *wire.Reader) {
+	before := len(r.Rest())
 	s.Prev = r.Hash()
-	s.Entries = r.Strings(maxEntries, replica.MaxEntry)
+	s.Entries = r.Strings(MaxEntries, replica.MaxEntry)
 	s.End.Read(r)
 	s.ProofNodes = r.Strings(maxProofNodes, maxProofNode)
 	s.Full = readOptional(r, func(f *Full, r *wire.Reader) {
-		f.Senders = wire.ReadList(r, maxEntries, (*Sender).Read)
+		f.Senders = wire.ReadList(r, MaxEntries, (*Sender).Read)
 		f.Handover = readOptional(r, (*chain.Authenticator).Read)
 		r.Fill(f.Signature[:])
 	})
+	if err := s.checkBounds(before - len(r.Rest())); r.Err() == nil && err != nil {
+		r.Fail(err.Error())
+	}
 }
+
+// Accused returns the server whose log it claims to be.
+func (s *Segment) Accused() charter.ID { return s.End.Stream.Server }
 
 // First returns the position of the first entry.
 func (s *Segment) First() uint64 { return s.End.Position + 1 - uint64(len(s.Entries)) }

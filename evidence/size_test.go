@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/trie"
@@ -65,6 +66,82 @@ func largestProof(t *testing.T, keys int, sieges ...siege) {
 	}
 }
 
+// A shard of four billion records has eight full branches on the way to a key. Its clients have filled the leaf there, so that each new key
+// splits one. They also write the same few keys for as long as a segment lasts, which adds no proof node but makes new ones at every root.
+func TestNoBoundHarmsAnHonestServer(t *testing.T) {
+	for _, s := range []siege{{reads: 1150, short: true}, {writes: 1400, short: true}, {writes: 500, repeats: true, short: true}, {heavy: true, pending: 140, writes: 500}} {
+		state, root := denseTrie(t)
+		_, _, fits := s.run(t, state, root, 1<<20)
+		log, first, _ := s.run(t, state, root, fits)
+		segment := log.Full(first, log.Starts()[slices.Index(log.Starts(), first)+1])
+		ch := &evidence.Challenge{Accused: log.Member, Audit: &evidence.AuditDemand{Target: log.Authenticator(log.Head().Position), From: first}}
+		ch.Sign(one.Signer(one.Client(0)))
+		if v, err := evidence.Judge(one.Charter(), encode(one, ch), encode(one, &evidence.Answer{Challenge: ch.ID(), Segment: segment})); err != nil || v.Open || v.Guilt != nil {
+			t.Fatalf("%+v: the answer to a challenge is judged %+v, %v", s, v, err)
+		}
+		made := &countedNodes{Source: state.(trie.Source)}
+		for _, a := range must(segment.Replay(one.Checker)).Advances {
+			must(trie.Apply(made, trie.Ref{Hash: a.Root}, a.Changes))
+		}
+		for what, n := range map[string][2]int{
+			"bytes": {len(segment.Append(nil)), evidence.MaxSegment}, "entries": {len(segment.Entries), evidence.MaxEntries},
+			"proof nodes": {len(segment.ProofNodes), 1 << 16}, "nodes made": {made.count, trie.MaxMade},
+		} {
+			if t.Logf("%+v: %d %s", s, n[0], what); n[0] > n[1]*4/5 {
+				t.Errorf("that leaves little room under %d", n[1])
+			}
+		}
+		segment.Full.Senders[len(segment.Full.Senders)-1].Signature[0]++
+		segment.SignFull(one.Signer(log.Member))
+		convicts(t, one, segment, log.Member)
+	}
+}
+
+// countedNodes counts what changes make, in a trie that has it all already.
+type countedNodes struct {
+	trie.Source
+	count int
+}
+
+func (c *countedNodes) Add(wire.Hash, *trie.Node) uint64 { c.count++; return 0 }
+func (*countedNodes) Retire(trie.Ref)                    {}
+func (*countedNodes) Displace(*trie.Record)              {}
+
+// denseTrie returns the part of such a shard's trie that a siege can reach.
+func denseTrie(t *testing.T) (trie.State, wire.Hash) {
+	const depth, far = 8, 1 << 60
+	h := one.New(t, 0)
+	var reached []trie.Record
+	for i := range 3500 {
+		reached = append(reached, trie.Record{Key: wire.Sum(h.Key(i, 0))}, trie.Record{Key: wire.Sum(h.Key(i, replica.MaxKey))})
+	}
+	slices.SortFunc(reached, trie.Compare)
+	var nodes [][]byte
+	var build func(at trie.Path, reached []trie.Record) trie.Ref
+	build = func(at trie.Path, reached []trie.Record) trie.Ref {
+		n := &trie.Node{Count: trie.LeafSize << (4 * (depth - at.Depth))}
+		switch {
+		case len(reached) == 0:
+			return trie.Ref{Hash: wire.Hash{1}, Count: n.Count}
+		case at.Depth == depth:
+			for i := range trie.LeafSize {
+				r := trie.Record{Key: reached[0].Key, Revision: far, Created: far, Version: far, Writer: 1 << 31}
+				r.Key[depth/2], r.Key[31] = byte(i<<4), ^r.Key[31]
+				n.Records = append(n.Records, r)
+			}
+		default:
+			n.Children = new([trie.Fanout]trie.Ref)
+			for i, part := range at.Split(reached) {
+				n.Children[i] = build(at.Child(i), part)
+			}
+		}
+		nodes = append(nodes, n.Append(nil))
+		return trie.Ref{Hash: n.Hash(), Count: n.Count}
+	}
+	root := build(trie.Path{}, reached)
+	return must(trie.Open(nodes)), root.Hash
+}
+
 var one = replicatest.NewUnion("test", 1)
 
 // A siege is one way to spend a segment.
@@ -74,6 +151,8 @@ type siege struct {
 	pending int  // reads of the longest keys that a heavy checkpoint holds
 	resigns bool // the last step refuses all that is pending, and does not commit it
 	reads   int  // of fresh keys
+	writes  int  // of fresh keys, committed
+	repeats bool // the segment is filled with writes of the same sixteen keys, and not with messages
 	offers  int  // of snapshots with the largest table
 }
 
@@ -170,6 +249,23 @@ func (g siege) run(t *testing.T, state trie.State, root wire.Hash, messages int)
 		say(offer)
 	}
 	ask(g.reads, 0, replica.Get)
+	for left := g.writes; left > 0 && !ended; left -= replica.MaxRequests {
+		ask(min(left, replica.MaxRequests), 0, replica.Put)
+		commit()
+	}
+	var few [16][]byte // one for each place in which a replica remembers the keys that it has counted
+	for i := range 200 {
+		few[wire.Sum(h.Key(i, 0))[0]%16] = h.Key(i, 0)
+	}
+	for ; g.repeats && !ended && fits < messages; fits++ {
+		batch := make([]replica.Request, replica.MaxRequests)
+		for i := range batch {
+			keys++
+			batch[i] = h.Sign(replica.Request{Op: replica.Put, Client: h.Client(1), Key: few[i%16], Session: 1, Seq: uint64(keys), Done: uint64(keys)})
+		}
+		s.Serve(batch...)
+		commit()
+	}
 	for ; !ended && fits < messages; fits++ {
 		say(replica.Message{Type: replica.RoundAck, Term: far + 1, Index: far, LogTerm: far, Commit: far, Hint: far, LogHash: wire.Hash{1}, Results: wire.Hash{1}})
 	}

@@ -13,6 +13,8 @@ import (
 // A Proof is a *Fork or a *Segment.
 type Proof interface {
 	Item
+	// Accused returns the server that it claims to convict, which may be no member.
+	Accused() charter.ID
 	// Convict returns the guilt that is proven, or why none is.
 	Convict(c *chain.Checker) (*Guilt, error)
 }

@@ -127,3 +127,16 @@ The simulator has one more case in which the firms sign a waiver: an honest clie
 |---|---|---|
 | `TestRestoringSaysWhatMayBeLostAndFindsTheCopies` | With three copies from before a move, it expects the successor in the third seat, where it expected the leaver | To unseat the successor was [L3](bug-l3-restore-after-moves.md). The time that it demands is the same |
 | `TestBugRestoreErasesSoundDisks` | Former holders start from the copies that they named, and in some cases sound disks are described. It demands that the last write is read, and not only that some disk has it | The guide has changed. A former holder that keeps its disk now refuses to start, as `TestBugRestoreCountsOnCopiesThatSoundDisksReplace` demands |
+
+## The bounds on a segment
+
+With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gigabytes.md), a run of several segments is no proof, and a deviation is judged by the tracker and not by the decoder.
+
+| Test | It was | It is |
+|---|---|---|
+| `TestNoCutConvicts` | Every cut from a checkpoint on is "just what the rules require" | The same, but that a cut with an input after its closing checkpoint is invalid for that reason |
+| `TestUnknownRulesConvictNobody` | Its upgrade was shown from two checkpoints before | From the last |
+| The frames that must not decode | An honest segment as a proof | A fork whose sides agree. `TestOneFirmsFalseProofsNeitherConvictNorHoldUpATrueOne` has the segments, and the simulator replays each that is sent against an honest server |
+| `TestBugPaddedProofStaysInEveryMembersMemory` | No member holds a proof of over 8 MiB | The largest that the bounds allow spreads, and no member keeps any of it in memory. One beyond them is refused in `TestBugPaddedProofIsRefusedByTheVerifier` |
+| `TestBugStoredProofTakesItsMemoryAgainAtEveryStart` | It waited in vain for a proof that is beyond the bounds, and then passed | It also sends the costliest within them, and demands that this spreads and outlasts a restart |
+| `TestBugOneFrameOfEvidenceTakesGigabytesOfAServer` | The same attack as `…OfMemory`, from a client | That test sends from a client too, with half the memory |

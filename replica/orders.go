@@ -172,6 +172,10 @@ func (r *Replica) vacate(m *charter.Move) {
 
 // order proposes an entry, if there is room and none like it is waiting.
 func (r *Replica) order(entry []byte, like func(order) bool) {
+	// Room comes first, as it bounds the search. An invented checkpoint can have thousands of orders.
+	if r.log.weightOf(r.commit, r.log.lastIndex())+weight(entry, &Request{}) > maxUncommitted {
+		return
+	}
 	for index := r.commit + 1; index <= r.log.lastIndex(); index++ {
 		if data := r.log.at(index).data; isOrder(data) {
 			if o, _ := parseOrder(data); like(o) {
@@ -179,10 +183,8 @@ func (r *Replica) order(entry []byte, like func(order) bool) {
 			}
 		}
 	}
-	if r.log.weightOf(r.commit, r.log.lastIndex())+weight(entry, &Request{}) <= maxUncommitted {
-		r.propose([]*pb.Entry{{Data: entry}})
-		r.drain(nil)
-	}
+	r.propose([]*pb.Entry{{Data: entry}})
+	r.drain(nil)
 }
 
 // propose hands Raft entries, which the next drain puts in the log. Raft takes none while

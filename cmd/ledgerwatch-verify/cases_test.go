@@ -367,6 +367,12 @@ func (s *suite) deviations() {
 	s.add("deviation-framed-sender", s.file(changed(s.leader.Full(2, s.got), func(d *segment) { d.Full.Senders[0].Signature[0]++ })), invalid("self-contained segment's signature"), "the same change, made by someone else")
 	s.add("deviation-honest", s.file(s.leader.Segment(2, s.put)), invalid("just what the rules require"), "an honest log, cut off after a request")
 	s.add("deviation-entry-dropped", s.file(changed(lie(), func(d *segment) { d.Entries = slices.Delete(d.Entries, 3, 4) })), invalid("do not hash"), "an entry is left out")
+	long := s.leader.Clone()
+	long.LogEvent(replica.Checkpoint, 0)
+	closed := long.Head().Position
+	long.LogEvent(replica.Tick, 0)
+	s.add("deviation-after-checkpoint", s.file(long.Branch(closed, s.lie).Segment(2, closed+1)), guilty, "a false entry, just after the closing checkpoint")
+	s.add("deviation-overrun", s.file(long.Branch(closed+1, s.lie).Segment(2, closed+2)), invalid("closing checkpoint"), "the same, after a further input, and so in the next segment").Basic = "invalid"
 	s.add("deviation-unknown-rules", s.file(s.leader.Branch(0, []byte{byte(replica.KindOpen), 100}).Segment(1, 1)), none("unknown rules"), "rules version 100")
 }
 

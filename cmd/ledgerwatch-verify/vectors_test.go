@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -12,6 +13,10 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica/replicatest"
+	"quayside.example/ledgerwatch/trie"
 )
 
 var update = flag.Bool("update", false, "write the test vectors afresh")
@@ -86,7 +91,7 @@ func TestVectors(t *testing.T) {
 	}
 }
 
-func TestVectorsInPython(t *testing.T) {
+func findPython(t *testing.T) string {
 	python, err := exec.LookPath("python3")
 	if err != nil && os.Getenv("LEDGERWATCH_PYTHON") == "" {
 		t.Skip("there is no python3; set LEDGERWATCH_PYTHON=1 to fail without it")
@@ -94,6 +99,11 @@ func TestVectorsInPython(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(os.ReadFile(secondVerifier)) // so that a change to it is not answered from Go's cache
+	return python
+}
+
+func TestVectorsInPython(t *testing.T) {
+	python := findPython(t)
 	byCharter := map[string][]vector{}
 	for _, v := range committed() {
 		if v.Basic != "" {
@@ -124,5 +134,31 @@ func TestVectorsInPython(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// These cases are too large to be kept among the vectors. The second verifier judges no deviation, but knows the bounds on one.
+func TestBothVerifiersAndTheDocumentAgreeOnTheBounds(t *testing.T) {
+	python, document := findPython(t), string(must(os.ReadFile("../../docs/evidence-format.md")))
+	for _, figure := range []int{evidence.MaxFile, evidence.MaxSegment, evidence.MaxEntries, evidence.MaxTrail, trie.MaxMade} {
+		if !strings.Contains(strings.ReplaceAll(document, ",", ""), fmt.Sprintf("| %d |", figure)) {
+			t.Errorf("the document's table of bounds lacks %d", figure)
+		}
+	}
+	u := replicatest.NewUnion("Test vectors", 4)
+	for name, sized := range replicatest.ProofsAtTheBounds(u.Signer(u.Charter().Seats(0)[0]), 0) {
+		for excess, want := range []string{"guilty", "invalid"} {
+			proof, path, charterPath := sized(excess), filepath.Join(t.TempDir(), "proof"), filepath.Join(vectorsDir, founding)
+			must(0, os.WriteFile(path, evidence.File(u.Charter(), proof), 0o600))
+			if got := verify(charterPath, []string{path}, ""); got.Verdict != want {
+				t.Errorf("%s, %d beyond the bound: %s", name, excess, got.Text)
+			}
+			if want == "guilty" && proof.Kind() == evidence.KindDeviation {
+				want = "none"
+			}
+			if said, _ := exec.CommandContext(t.Context(), python, "-I", "-S", secondVerifier, charterPath, path).CombinedOutput(); !bytes.HasPrefix(said, []byte(want+":")) {
+				t.Errorf("%s, %d beyond the bound, in Python: %s", name, excess, said)
+			}
+		}
 	}
 }

@@ -56,6 +56,8 @@ type pending struct {
 	answeredOtherAt time.Duration // when the accused first answered another challenge, or 0
 	movesCompared   int           // how many of the shard's moves the accused has been asked for
 
+	// reloaded says that an earlier run had found it overdue. It stays in the store until it is closed.
+	reloaded bool
 }
 
 func (p *pending) isOverdue() bool { return p.state == stateOverdue }
@@ -67,7 +69,7 @@ func (p *pending) isRelayed() bool { return p.route == routeRelayed }
 func (p *pending) isForeignAudit() bool { return p.isForeign() && p.challenge.Audit != nil }
 
 func (p *pending) file() File {
-	return File{ID: fileID(p.id), Server: p.challenge.Accused, Item: p.challenge}
+	return File{ID: fileID(p.id), Server: p.challenge.Accused, Kind: evidence.KindChallenge, item: p.challenge}
 }
 
 func (p *pending) becomeQueued() {
@@ -137,8 +139,10 @@ func (d *Tracker) close(p *pending, answer *evidence.Answer, outcome evidence.Ou
 	wasOverdue := p.isOverdue()
 	p.becomeClosed()
 	delete(d.challenges, p.id)
-	if wasOverdue {
+	if wasOverdue || p.reloaded {
 		d.Store.Drop(fileID(p.id))
+	}
+	if wasOverdue {
 		if answer != nil {
 			d.cleared.add(p.file(), answer)
 			d.noteLateAnswer(p)

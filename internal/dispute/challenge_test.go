@@ -163,12 +163,24 @@ func TestAnOverdueChallengeIsTriedAgainAfterARestart(t *testing.T) {
 	s := newScene(t)
 	s.ask(s.auditChallenge(2))
 	s.run(s.patience + step)
-	s.asker.Tracker = NewTracker(s.asker.Config, slices.Collect(maps.Values(s.asker.files)))
+	s.asker.Tracker = NewTracker(s.asker.Config, slices.Collect(maps.Keys(s.asker.files)))
 	s.expectState(s.asker, Trusted)
 	if len(s.asker.challenges) != 1 {
 		t.Fatalf("%d challenges were loaded", len(s.asker.challenges))
 	}
 	s.run(s.patience + step)
+	s.expectState(s.asker, Suspected)
+}
+
+func TestAnOverdueChallengeOutlastsTwoQuickRestarts(t *testing.T) {
+	s := newScene(t)
+	s.ask(s.auditChallenge(2))
+	s.run(s.patience + step)
+	for range 2 {
+		s.asker.Tracker = NewTracker(s.asker.Config, slices.Collect(maps.Keys(s.asker.files)))
+		s.run(step)
+	}
+	s.run(s.patience)
 	s.expectState(s.asker, Suspected)
 }
 

@@ -23,6 +23,7 @@
 //
 // Evidence (gossip.go) and changes to the charter (chartersync.go) spread by pulling: a member
 // says briefly what it has, and the hearer asks for what it lacks. Only signatures are believed.
+// Proofs are judged one at a time, and then kept in the store alone (proofs.go).
 //
 //	Frame       Says                                               Is answered by
 //	Summary     which servers I have evidence on; which charter    Want, CharterAsk

@@ -155,12 +155,20 @@ func (d *Tracker) lackedEvidence(s *serverRecord, theirs frame.Standing) frame.S
 // many bytes of what it asks for in a second, and may save up so many. The rest it must ask for again.
 const gossipBytesPerSecond, gossipBytesSaved = 64 << 20, 32 << 20
 
+func gossipTime(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / gossipBytesPerSecond
+}
+
+// mayOblige reports whether a member's firm has some of its share left.
+func (d *Tracker) mayOblige(to transport.Peer) bool {
+	return *d.gossipPaidAt.Of(d.firm(to.Member)) <= d.World.Now()+gossipTime(gossipBytesSaved)
+}
+
 // oblige sends a member what it has asked for, unless its firm has had its share.
 func (d *Tracker) oblige(to transport.Peer, f frame.Frame) {
-	timeFor := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / gossipBytesPerSecond }
-	paidAt, now := d.gossipPaidAt.Of(d.firm(to.Member)), d.World.Now()
-	if *paidAt <= now+timeFor(gossipBytesSaved) {
-		*paidAt = max(*paidAt, now) + timeFor(frame.Size(f))
+	if d.mayOblige(to) {
+		paidAt := d.gossipPaidAt.Of(d.firm(to.Member))
+		*paidAt = max(*paidAt, d.World.Now()) + gossipTime(frame.Size(f))
 		d.World.Send(to, f)
 	}
 }
@@ -171,8 +179,10 @@ func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 		if s == nil {
 			continue
 		}
-		if standing.Exposed && s.proof != nil {
-			d.oblige(to, &frame.Evidence{Item: s.proof.Item})
+		if standing.Exposed && d.mayOblige(to) {
+			if proof := d.Proof(s.id); proof != nil {
+				d.oblige(to, &frame.Evidence{Item: proof})
+			}
 		}
 		if overdue := s.firstOpen((*pending).isOverdue); standing.Suspected && overdue != nil {
 			if p := d.chooseForOthers(overdue); p != nil {
@@ -181,7 +191,7 @@ func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 		}
 		if standing.Losses > 0 {
 			for _, f := range s.losses {
-				d.oblige(to, &frame.Evidence{Item: f.Item})
+				d.oblige(to, &frame.Evidence{Item: f.item})
 			}
 		}
 	}

@@ -9,8 +9,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/loop"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
 )
 
@@ -24,7 +22,9 @@ const (
 type File struct {
 	ID     string
 	Server charter.ID
-	Item   evidence.Item
+	Kind   evidence.Kind
+
+	item evidence.Item // nil for a proof, which is only in the store
 }
 
 func fileID(h wire.Hash) string { return hex.EncodeToString(h[:12]) }
@@ -94,7 +94,7 @@ func (c *clearedChallenges) add(challenge File, answer *evidence.Answer) {
 			excess = i + 1
 		}
 	}
-	size := frame.Size(&frame.Evidence{Item: challenge.Item}) + frame.Size(&frame.Evidence{Item: answer})
+	size := frame.Size(&frame.Evidence{Item: challenge.item}) + frame.Size(&frame.Evidence{Item: answer})
 	*c = append(slices.Delete(*c, 0, excess), clearedChallenge{challenge, answer, size})
 }
 
@@ -105,38 +105,11 @@ func (c *clearedChallenges) find(id string) *clearedChallenge {
 	return nil
 }
 
-// Accuse exposes a server if the verifier's code finds that the proof convicts it.
-func (d *Tracker) Accuse(proof evidence.Proof) {
-	d.World.Go(loop.Own, func() func() {
-		guilt, err := proof.Convict(d.Checker)
-		if err != nil {
-			d.Logger.Warn("a supposed proof does not convict", "error", err)
-			return nil
-		}
-		return func() { d.expose(proof, guilt) }
-	})
-}
-
-func (d *Tracker) expose(proof evidence.Proof, guilt *evidence.Guilt) {
-	s := d.servers.findOrAdd(guilt.Stream.Server)
-	if s.proof != nil {
-		return
-	}
-	s.proof = d.keep(s.id, proof)
-	d.Logger.Error("a server is exposed", "server", d.name(s.id), "proof", s.proof.ID, "kind", proof.Kind(),
-		"shard", guilt.Stream.Shard, "signed", guilt.Signed, "required", guilt.Required)
-	d.closeAll(s)
-	// Nobody gossips to it from now on. It may be merely broken, and then its operator should know.
-	if slices.Contains(peerReplicas(d.charter(), s.id), d.Signer.Member) {
-		d.sendSummary(transport.Peer{Member: s.id}, s.standing())
-	}
-}
-
 func (d *Tracker) recordLoss(loss *evidence.Loss) {
 	s := d.servers.findOrAdd(loss.Stream.Server)
 	// One admission stands for all the shards that an incarnation lost.
 	known := slices.ContainsFunc(s.losses, func(f *File) bool {
-		return f.Item.(*evidence.Loss).Stream.Incarnation == loss.Stream.Incarnation
+		return f.item.(*evidence.Loss).Stream.Incarnation == loss.Stream.Incarnation
 	})
 	if !known && len(s.losses) < maxLosses {
 		s.losses = append(s.losses, d.keep(s.id, loss))
@@ -146,7 +119,7 @@ func (d *Tracker) recordLoss(loss *evidence.Loss) {
 
 // keep stores a proof or an admission of loss, and has it gossiped.
 func (d *Tracker) keep(server charter.ID, item evidence.Item) *File {
-	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Item: item}
+	f := &File{ID: fileID(wire.Sum(evidence.Encode(d.Signer.Union, item))), Server: server, Kind: item.Kind(), item: item}
 	d.Store.Keep(f.ID, evidence.File(d.charter(), item))
 	d.gossipTimer.evidenceChanged(d.World.Now())
 	return f
@@ -182,20 +155,14 @@ func (d *Tracker) Cleared() (files []File) {
 // a challenge its answer. Both are nil if there is none.
 func (d *Tracker) Find(id string) (evidence.Item, *evidence.Answer) {
 	for _, f := range d.Files() {
-		if f.ID == id {
-			return f.Item, nil
+		if f.ID == id && f.item == nil {
+			return d.Proof(f.Server), nil
+		} else if f.ID == id {
+			return f.item, nil
 		}
 	}
 	if c := d.cleared.find(id); c != nil {
-		return c.Item, c.answer
+		return c.item, c.answer
 	}
 	return nil, nil
-}
-
-// Proof returns the proof against a server, or nil.
-func (d *Tracker) Proof(server charter.ID) evidence.Item {
-	if s := d.servers.find(server); s != nil && s.proof != nil {
-		return s.proof.Item
-	}
-	return nil
 }

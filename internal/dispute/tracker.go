@@ -29,7 +29,21 @@ func (s State) String() string { return [...]string{"trusted", "suspected", "exp
 type Store interface {
 	Keep(id string, file []byte)
 	Drop(id string)
+	// Load returns a file that was kept, in this run or an earlier one, or nil.
+	Load(id string) []byte
 }
+
+// A MemoryStore is the Store of a member that has no disk.
+type MemoryStore map[string][]byte
+
+// Keep stores a file.
+func (s MemoryStore) Keep(id string, file []byte) { s[id] = file }
+
+// Drop deletes a file.
+func (s MemoryStore) Drop(id string) { delete(s, id) }
+
+// Load returns a file, or nil.
+func (s MemoryStore) Load(id string) []byte { return s[id] }
 
 // Config is what a Tracker shares with the rest of its member.
 type Config struct {
@@ -56,6 +70,7 @@ type Tracker struct {
 	cleared    clearedChallenges
 	replays    charter.PerFirm[replayQueue]
 	waste      wasteAccounts
+	supposed   proofQueue
 
 	gossipTimer  gossipTimer
 	gossipPaidAt charter.PerFirm[time.Duration] // see oblige
@@ -68,8 +83,8 @@ type Tracker struct {
 	amendedAt time.Duration // when the charter last was
 }
 
-// NewTracker returns a tracker that holds the files which its store had kept.
-func NewTracker(cfg Config, files [][]byte) *Tracker {
+// NewTracker returns a tracker that holds the files which its store had kept under some IDs.
+func NewTracker(cfg Config, kept []string) *Tracker {
 	d := &Tracker{
 		Config:     cfg,
 		timeouts:   newTimeouts(cfg.Checker.Charter().Limits().Patience),
@@ -80,12 +95,22 @@ func NewTracker(cfg Config, files [][]byte) *Tracker {
 		exchange:   charterExchange{askedAt: map[charter.ID]time.Duration{}},
 		conflicts:  conflicts{},
 	}
+	var files [][]byte
+	for _, id := range kept {
+		file := d.Store.Load(id)
+		if kind := evidence.KindOf(file); kind == evidence.KindFork || kind == evidence.KindDeviation {
+			d.supposed.stored = append(d.supposed.stored, id)
+		} else {
+			files = append(files, file)
+		}
+	}
 	evidenceFiles := d.loadCharterChanges(files)
 	for _, file := range evidenceFiles {
 		if err := d.loadEvidence(file); err != nil {
 			d.Logger.Warn("ignoring a damaged evidence file", "error", err)
 		}
 	}
+	d.judgeNext()
 	return d
 }
 
@@ -95,8 +120,6 @@ func (d *Tracker) loadEvidence(file []byte) error {
 		return err
 	}
 	switch item := item.(type) {
-	case evidence.Proof:
-		d.Accuse(item)
 	case *evidence.Loss:
 		if err := item.Check(d.Checker); err != nil {
 			return err
@@ -106,8 +129,12 @@ func (d *Tracker) loadEvidence(file []byte) error {
 		if err := item.Check(d.Checker); err != nil {
 			return err
 		}
-		d.Store.Drop(fileID(item.ID())) // it is kept again if it is overdue again
 		d.relay(fromStore, item)
+		if p := d.challenges[item.ID()]; p != nil {
+			p.reloaded = true
+		} else {
+			d.Store.Drop(fileID(item.ID()))
+		}
 	}
 	return nil
 }
@@ -158,11 +185,13 @@ func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
 	return true
 }
 
-// receiveEvidence relies on package frame, which has checked all but an answer.
+// receiveEvidence relies on package frame, which has checked all but a deviation and an answer.
 func (d *Tracker) receiveEvidence(from transport.Peer, f *frame.Evidence) bool {
 	switch item := f.Item.(type) {
-	case evidence.Proof:
+	case *evidence.Fork:
 		d.expose(item, f.Guilt)
+	case *evidence.Segment:
+		d.receiveDeviation(from, item)
 	case *evidence.Loss:
 		d.recordLoss(item)
 	case *evidence.Answer:

@@ -48,6 +48,7 @@ func (s *member) Now() time.Duration          { return s.union.now }
 func (s *member) Random() uint64              { return s.union.random.Uint64() }
 func (s *member) Keep(id string, file []byte) { s.files[id] = file }
 func (s *member) Drop(id string)              { delete(s.files, id) }
+func (s *member) Load(id string) []byte       { return s.files[id] }
 
 func (s *member) Go(_ loop.Payer, job func() func()) {
 	if then := job(); then != nil {

@@ -10,12 +10,12 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// Evidence carries an evidence file. Once decoded, a proof convicts, and a
-// challenge or a loss is genuine. An answer can only be checked by whoever holds
-// its challenge.
+// Evidence carries an evidence file. Once decoded, a fork convicts, and a challenge or a loss is
+// genuine. A deviation is only within the bounds, since to replay it here would hold up its connection.
+// An answer can only be checked by whoever holds its challenge.
 type Evidence struct {
 	Item  evidence.Item
-	Guilt *evidence.Guilt // set by decoding, for a proof
+	Guilt *evidence.Guilt // set by decoding, for a fork
 }
 
 func (*Evidence) kind() kind { return kindEvidence }
@@ -31,7 +31,7 @@ func (f *Evidence) read(r *wire.Reader, c *coder) {
 			return err
 		}
 		switch item := f.Item.(type) {
-		case evidence.Proof:
+		case *evidence.Fork:
 			f.Guilt, err = item.Convict(c.checker)
 		case *evidence.Challenge:
 			if from := c.checker.Charter().Member(c.from); item.Audit != nil && from != nil && from.Standing == charter.Revoked {

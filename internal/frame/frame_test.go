@@ -282,7 +282,7 @@ func TestRefusals(t *testing.T) {
 		"an entry that was not sealed":       tampered,
 		"another server's seal":              stolen,
 		"a feed for no shard":                s.parcel([]Feed{{Shard: 4, Number: 1}}),
-		"an honest segment as a proof":       &Evidence{Item: l.Full(2, s.reply)},
+		"a fork whose sides agree":           &Evidence{Item: &evidence.Fork{A: evidence.TrailOf(l.Authenticator(2)), B: evidence.TrailOf(l.Authenticator(2))}},
 		"an invalid challenge":               &Evidence{Item: reversed},
 		"an unsigned loss":                   &Evidence{Item: disowned},
 		"a server's own certificate":         &Certificates{Certificates: []evidence.Certificate{s.certificate(s.leader, false)}},

@@ -11,86 +11,13 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
-	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
-	"quayside.example/ledgerwatch/wire"
 )
-
-// hostilePaddedProof returns a true proof against a server whose file has exactly so many bytes. The
-// padding follows the entry that convicts, so no replay looks at it.
-func hostilePaddedProof(u *union, id charter.ID, size int) *evidence.Segment {
-	u.rogues[id] = true
-	signer := chain.Signer{Member: id, Union: u.charter.Union(), Key: u.keys[id]}
-	build := func(padding int) *evidence.Segment {
-		s := &evidence.Segment{Entries: [][]byte{{byte(replica.KindRefusal), byte(replica.Unsound)}}}
-		for ; padding > 0; padding -= 3 << 20 {
-			s.Entries = append(s.Entries, make([]byte, min(padding, 3<<20)))
-		}
-		var head, before chain.Head
-		for _, entry := range s.Entries {
-			before, head = head, head.Next(wire.Sum(entry))
-		}
-		s.End = signer.Authenticate(chain.StreamOf(id, 0, madeUp(1)), head.Position, before.Hash, wire.Sum(s.Entries[len(s.Entries)-1]))
-		return s
-	}
-	const room = 1 << 10
-	return build(size - room + size - room - len(evidence.Encode(u.charter.Union(), build(size-room))) + room)
-}
-
-// A member keeps the first proof that it gets against a server, and looks for no other. A rogue that is about to lie hands
-// round one against itself that just fits in a file. Its seat then moves, and each member adds that move to the file.
-func TestBugPaddedProofIsRefusedByTheVerifier(t *testing.T) {
-	knownbug.Open(t, "A2", "bytes, and the verifier says: the file is larger than any evidence can")
-	u, spare := movingUnion(t)
-	rogue := u.seats[0]
-	proof := hostilePaddedProof(u, rogue, evidence.MaxFile)
-	for _, id := range []charter.ID{u.seats[1], u.seats[2]} {
-		hostileOffer(u, rogue, id, &frame.Evidence{Item: proof})
-	}
-	u.lieAt(u.head(0).Position + 1)
-	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) && u.exposed(0, 2) })
-	delete(u.nodes, rogue)
-	u.expectSeat(0, spare)
-	u.session.Poll()
-	u.run(promised)
-
-	holders := map[string]*dispute.Tracker{"the client": u.session.Disputes()}
-	for id, n := range u.nodes {
-		holders[u.charter.Member(id).Name] = n.disputes
-	}
-	for name, holder := range holders {
-		held := holder.Proof(rogue)
-		if held == nil {
-			t.Fatalf("%s holds no proof", name)
-		}
-		file := evidence.File(u.newest(), held) // as a gateway hands it out
-		if v, err := evidence.Judge(u.charter, file, nil); err != nil || v.Guilt == nil {
-			t.Errorf("%s's only proof against the liar has %d bytes, and the verifier says: %v", name, len(file), err)
-		}
-	}
-}
-
-// A proof has under 8 MiB. It is kept in memory for ever, and read again at each start, and a firm has thirty servers at the intended size.
-func TestBugPaddedProofStaysInEveryMembersMemory(t *testing.T) {
-	knownbug.Open(t, "A2", "a server that the rogue never sent it to holds a proof of")
-	t.Parallel()
-	u := newUnion(t, longRetention)
-	rogue := u.seats[0]
-	hostileOffer(u, rogue, u.seats[1], &frame.Evidence{Item: hostilePaddedProof(u, rogue, evidence.MaxFile-1<<10)})
-	u.run(patience)
-	u.losePower(2, 2)
-	u.run(patience)
-	if held := u.node(2).disputes.Proof(rogue); held != nil {
-		if size := len(evidence.Encode(u.charter.Union(), held)); size > 8<<20 {
-			t.Errorf("a server that the rogue never sent it to holds a proof of %d MiB after a restart", size>>20)
-		}
-	}
-}
 
 // The rogue follows, and runs correctly. It inlines each append in its feed, and ends each run with padding, at which
 // parsing stops. The witness's copy of its replica keeps the appended writes, and by them every run.

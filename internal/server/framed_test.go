@@ -199,7 +199,7 @@ func (f *framer) expectNoLoss() {
 		if s := n.byShard[0]; s != nil && (s.opening.shown != 0 || s.replica.View().Lost) {
 			f.t.Fatalf("server %d takes its sound disk for an old one\n%s", id, f.union)
 		}
-		if slices.ContainsFunc(n.disputes.Files(), func(file dispute.File) bool { return file.Item.Kind() != evidence.KindChallenge }) {
+		if slices.ContainsFunc(n.disputes.Files(), func(file dispute.File) bool { return file.Kind != evidence.KindChallenge }) {
 			f.t.Fatalf("server %d holds an admission of loss or a proof\n%s", id, f.union)
 		}
 	}

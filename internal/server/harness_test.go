@@ -476,7 +476,7 @@ func (u *union) exposed(rogue, at replica.Seat) bool {
 // admitsLoss reports whether a seat holds another's admission of loss.
 func (u *union) admitsLoss(loser, at replica.Seat) bool {
 	return slices.ContainsFunc(u.node(at).disputes.Files(), func(f dispute.File) bool {
-		return f.Server == u.seats[loser] && f.Item.Kind() == evidence.KindLoss
+		return f.Server == u.seats[loser] && f.Kind == evidence.KindLoss
 	})
 }
 

@@ -260,7 +260,8 @@ func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
 	u.losePower(1, 8)
 	u.await(promised, "it is challenged for that signature, and suspected", func() bool {
 		return slices.ContainsFunc(u.node(1).disputes.Files(), func(f dispute.File) bool {
-			ch, ok := f.Item.(*evidence.Challenge)
+			item, _ := u.node(1).disputes.Find(f.ID)
+			ch, ok := item.(*evidence.Challenge)
 			return ok && ch.Audit != nil && ch.Audit.Target.Position == position
 		})
 	})

@@ -16,9 +16,9 @@ import (
 const queuesPart = 8
 
 func (n *Node) openWitness() error {
-	var files [][]byte
-	err := storage.Each(n.Disk, storage.RowEvidence, func(_, file []byte) error {
-		files = append(files, append([]byte(nil), file...))
+	var kept []string
+	err := storage.Each(n.Disk, storage.RowEvidence, func(key, _ []byte) error {
+		kept = append(kept, string(key[1:]))
 		return nil
 	})
 	if err != nil {
@@ -26,7 +26,7 @@ func (n *Node) openWitness() error {
 	}
 	n.disputes = dispute.NewTracker(dispute.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: evidenceStore{n}, Logger: n.Logger, Amended: n.keepUp,
-	}, files)
+	}, kept)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,
 		Own: func(id charter.Shard) *replica.Replica { return n.byShard[id].replica }, Reachable: n.reaches, Deliver: n.deliver, Fail: n.fail,
@@ -54,6 +54,14 @@ func (s evidenceStore) Keep(id string, file []byte) {
 }
 
 func (s evidenceStore) Drop(id string) { s.n.Disk.Delete(append([]byte{storage.RowEvidence}, id...)) }
+
+func (s evidenceStore) Load(id string) []byte {
+	file, err := s.n.Disk.Get(append([]byte{storage.RowEvidence}, id...))
+	if err != nil {
+		s.n.fail(err)
+	}
+	return file
+}
 
 // auditBudget is how many inputs are replayed between two looks at the network.
 const auditBudget = 32

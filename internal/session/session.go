@@ -40,10 +40,10 @@ type Config struct {
 	Watch bool
 
 	// Spool and Store keep receipts and evidence across restarts, and may be nil.
-	// Files is what the store had kept.
+	// Kept has the IDs of the files that the store had kept.
 	Spool Spool
 	Store dispute.Store
-	Files [][]byte
+	Kept  []string
 	// HighWater is what [Session.TakeHighWater] last returned in an earlier run, or nil.
 	HighWater []byte
 	// Credulous makes the Session keep no high-water marks. Only tests of servers set it: their one
@@ -128,18 +128,13 @@ func New(cfg Config) (*Session, error) {
 	}
 	s.drawSpot()
 	if cfg.Store == nil {
-		cfg.Store = noStore{}
+		cfg.Store = dispute.MemoryStore{}
 	}
 	s.disputes = dispute.NewTracker(dispute.Config{
 		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Store: cfg.Store, Logger: cfg.Logger, Amended: s.amended,
-	}, cfg.Files)
+	}, cfg.Kept)
 	return s, nil
 }
-
-type noStore struct{}
-
-func (noStore) Keep(string, []byte) {}
-func (noStore) Drop(string)         {}
 
 type world struct {
 	dispute.Host

@@ -88,7 +88,7 @@ func (h *History) Add(replay *evidence.Replay) (*evidence.Fork, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := trie.Open(s.ProofNodes)
+	state, err := trie.OpenProof(s.ProofNodes)
 	if err == nil {
 		_, err = s.ReplayOn(h.Checker, onlooker{state, h, gate})
 	}

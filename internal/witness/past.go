@@ -72,8 +72,9 @@ const parsedBytes = 48 << 10
 
 func (p *pastReplay) active() bool { return p != nil && p.state != filled && p.state != failed }
 
+// askedFor reports whether an answer is to the last request, and no longer than one segment can be.
 func (p *pastReplay) askedFor(f *frame.Backfill) bool {
-	return f.From == p.from && f.End.Stream == p.stream && f.End.Position >= p.from
+	return f.From == p.from && f.End.Stream == p.stream && f.End.Position >= p.from && f.End.Position-p.from < evidence.MaxEntries
 }
 
 // bytes is about the memory that the replay holds.
@@ -254,7 +255,7 @@ func (p *pastReplay) step(job *pastJob, in *replica.Input) (ok bool) {
 	p.keys.Note(in)
 	job.budget -= 1 + p.push(job.entry, outputs)>>10
 	job.steps.Reuse()
-	return true
+	return len(p.links) <= evidence.MaxTrail // or they could be neither read from the disk again nor put in a proof
 }
 
 // push extends the chain by an entry and the outputs that follow it, and returns their size.

@@ -74,58 +74,6 @@ func (r *frameRun) sign() *evidence.Segment {
 	return &r.Segment
 }
 
-// deepTrie invents a trie in which each key lies at the greatest depth.
-func (r *frameRun) deepTrie(at trie.Path, records []trie.Record) trie.Ref {
-	n := &trie.Node{Records: records, Count: uint64(len(records))}
-	if at.Depth < trie.MaxDepth {
-		n = &trie.Node{Children: new([trie.Fanout]trie.Ref)}
-		for i, part := range at.Split(records) {
-			if len(part) > 0 {
-				n.Children[i] = r.deepTrie(at.Child(i), part)
-				n.Count += n.Children[i].Count
-			}
-		}
-		if n.Count <= trie.LeafSize { // a sibling that nothing opens makes it a branch
-			n.Children[slices.IndexFunc(n.Children[:], trie.Ref.IsEmpty)] = trie.Ref{Hash: wire.Hash{1}, Count: trie.LeafSize}
-			n.Count += trie.LeafSize
-		}
-	}
-	r.ProofNodes, r.nodes[n.Hash()] = append(r.ProofNodes, n.Append(nil)), n
-	return trie.Ref{Hash: n.Hash(), Count: n.Count}
-}
-
-// One frame, which proves nothing and so costs its sender nothing. Its memory grows with its length, and it may be four times as long.
-func TestBugOneFrameOfEvidenceTakesGigabytesOfAServer(t *testing.T) {
-	s := newSiege(t)
-	client, shard := s.as("c1", nil), s.shards(true)[0]
-	r := frameNewRun(s.as("s1", nil), shard)
-	var keys [][]byte
-	var records []trie.Record
-	for range replica.RootEvery {
-		keys = append(keys, s.key(shard))
-		records = append(records, trie.Record{Key: wire.Sum(keys[len(keys)-1]), Revision: 1, Version: 1})
-	}
-	slices.SortFunc(records, trie.Compare)
-	leader := r.seat.Others()[0]
-	r.begin(leader, nil, r.deepTrie(trie.Path{}, records).Hash, []byte{0, 0})
-	for r.replica.End().Index < 40_000 {
-		end := r.replica.End()
-		m := &replica.Message{Type: replica.Append, Seat: r.seat, To: r.stream.ID(), Term: 2, Index: end.Index, LogTerm: min(end.Index, 2), LogHash: end.Hash, Commit: end.Index + replica.RootEvery}
-		for i, key := range keys {
-			seq := end.Index + uint64(i)
-			q := replica.Request{Op: replica.Put, Client: client.Member, Key: key, Session: 1, Seq: seq, Done: seq}
-			replica.SignWrites(client.Signer, []*replica.Request{&q})
-			m.Entries = append(m.Entries, replica.LogEntry{Term: 2, Write: q.Append(nil)})
-		}
-		r.step(&replica.Input{Kind: replica.KindReceive, Verified: true, From: s.Charter.Seats(shard)[leader], Seat: leader, Stream: r.stream.ID(), Position: 1, Message: m})
-	}
-	b := client.encode(&frame.Evidence{Item: r.sign()})
-	s.Logf("the frame has %d KiB", len(b)>>10)
-	client.offer(b)
-	client.barrier()
-	s.withstood("one supposed proof")
-}
-
 // The rogue has its victim relay a challenge to the rogue itself, and answers it truly, with a segment that is slow to replay: the
 // replica leads, and has a move to mark but no room for that, so each step looks through a thousand orders.
 func TestLongBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {

@@ -7,10 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"sort"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,18 +34,6 @@ func hostileSiege(t *testing.T, servers int, memoryMiB uint32) *siege {
 	s.Rand = rand.New(s.bytes)
 	s.Must(u.Kill("s1"))
 	return s
-}
-
-// hostilePeakMiB returns the most memory that a process has had resident. What it says itself may be its parent's figure.
-func hostilePeakMiB(s *siege, pid int) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err != nil {
-		s.Must(s.Crashes())
-		s.Skip("this system does not tell a process's peak memory")
-	}
-	kib, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
-	s.Must(err)
-	return kib >> 10
 }
 
 func hostileSigner(s *siege, name string) chain.Signer {
@@ -114,136 +99,6 @@ func (r *hostileRun) hear(from replica.Seat, m replica.Message) {
 
 func (r *hostileRun) segment() *evidence.Segment {
 	return &evidence.Segment{Entries: r.entries, End: r.signer.Authenticate(r.stream, r.head.Position, r.prev, wire.Sum(r.entries[len(r.entries)-1]))}
-}
-
-// hostileNodes is an invented trie.
-type hostileNodes map[wire.Hash]*trie.Node
-
-func (h hostileNodes) Load(ref trie.Ref) (*trie.Node, error) {
-	if n := h[ref.Hash]; n != nil {
-		return n, nil
-	}
-	return nil, trie.ErrMissing
-}
-
-// deepen returns a subtree in which the path of each key is as long as a path can be. It is held open
-// by a neighbour at the bottom, which nothing reads.
-func (h hostileNodes) deepen(keys []wire.Hash, depth int) trie.Ref {
-	n := &trie.Node{Children: new([trie.Fanout]trie.Ref)}
-	for i := range n.Children {
-		below := slices.DeleteFunc(slices.Clone(keys), func(key wire.Hash) bool { return trie.Nibble(&key, depth) != i })
-		if len(below) > 0 && depth == trie.MaxDepth-1 {
-			n.Children[i^1] = trie.Ref{Hash: wire.Hash{1}, Count: trie.LeafSize + 1}
-		} else if len(below) > 0 {
-			n.Children[i] = h.deepen(below, depth+1)
-		}
-	}
-	for _, child := range n.Children {
-		n.Count += child.Count
-	}
-	h[n.Hash()] = n
-	return trie.Ref{Hash: n.Hash(), Count: n.Count}
-}
-
-// hostileDeepSegment returns a genuine segment in which a follower installs such a trie, and then writes
-// each of its keys so many times. It is a correct run, unless it is to end in a lie.
-func hostileDeepSegment(s *siege, times int, lies bool) *evidence.Segment {
-	shard, nodes, writer := s.shards(true)[0], hostileNodes{}, hostileSigner(s, "c1")
-	var keys [][]byte
-	var hashes []wire.Hash
-	for range replica.RootEvery {
-		keys = append(keys, s.key(shard))
-		hashes = append(hashes, wire.Sum(keys[len(keys)-1]))
-	}
-	root := nodes.deepen(hashes, 0).Hash
-	r := hostileNewRun(s, shard, 9, &trie.Scratch{Stored: nodes})
-	leader := r.seat().Others()[0]
-	for _, from := range r.seat().Others() {
-		r.hear(from, replica.Message{Type: replica.JoinGrant, Answers: 2, Term: 2, Third: chain.StreamID{Number: 1}})
-	}
-	emptyTable := new(replica.Link).Append([]byte{0})
-	r.hear(leader, replica.Message{Type: replica.Offer, Term: 2, Index: replica.RootEvery, LogTerm: 2, LogHash: wire.Hash{1}, Root: root, Table: emptyTable})
-	r.step(&replica.Input{Kind: replica.KindLocalEvent, Event: replica.Install})
-	seq := uint64(0)
-	for range times {
-		end := r.replica.End()
-		m := replica.Message{Type: replica.Append, Term: 2, Index: end.Index, LogTerm: 2, LogHash: end.Hash, Commit: end.Index + replica.RootEvery}
-		for _, key := range keys {
-			seq++
-			q := &replica.Request{Op: replica.Put, Client: writer.Member, Key: key, Session: 1, Seq: seq, Done: seq}
-			replica.SignWrites(writer, []*replica.Request{q})
-			m.Entries = append(m.Entries, replica.LogEntry{Term: 2, Write: q.Append(nil)})
-		}
-		r.hear(leader, m)
-	}
-	if got := r.replica.Committed().Index; got != uint64(1+times)*replica.RootEvery {
-		s.Fatalf("the invented run has committed only up to %d", got)
-	}
-	if lies {
-		r.push([]byte{byte(replica.KindRefusal), byte(replica.Unsound)})
-	}
-	segment := r.segment()
-	for _, n := range nodes {
-		segment.ProofNodes = append(segment.ProofNodes, n.Append(nil))
-	}
-	return segment
-}
-
-// Whoever is sent a supposed proof replays it, and keeps every trie node that the replay makes. This frame is an
-// eighth of the largest file that is allowed, and it proves nothing against its sender.
-func TestBugOneFrameOfEvidenceTakesGigabytesOfMemory(t *testing.T) {
-	const limit = 1024
-	s := hostileSiege(t, 4, limit)
-	a := s.as("s1", nil)
-	b := a.encode(&frame.Evidence{Item: hostileDeepSegment(s, 200, false)})
-	before := hostilePeakMiB(s, s.Manifest().Servers[1].PID)
-	a.sendBytes(b)
-	a.barrier()
-	if peak := hostilePeakMiB(s, s.Manifest().Servers[1].PID); peak > limit {
-		t.Errorf("one frame of %.1f MiB took a server with --memory-mib %d from %d MiB to %d MiB", float64(len(b))/(1<<20), limit, before, peak)
-	}
-}
-
-// With a lie at its end, such a segment is a proof if it keeps within the bounds on a segment. Honest members pass that on
-// and keep it. Neither one beyond the bounds nor the costliest within them may take a member's memory, then or at a start.
-func TestBugStoredProofTakesItsMemoryAgainAtEveryStart(t *testing.T) {
-	const limit, tooMany = 512, 100
-	s := hostileSiege(t, 4, limit)
-	a, c := s.as("s1", nil), s.Client("c2")
-	awaitProof := func() {
-		s.Eventually("s3 to hold the proof", func() error {
-			ctx, cancel := context.WithTimeout(s.Context(), time.Second)
-			defer cancel()
-			if !slices.ContainsFunc(c.Poll(ctx).Servers, func(v client.ServerStatus) bool { return v.Name == "s3" && v.Proofs > 0 }) {
-				return errors.New("it has none")
-			}
-			return nil
-		})
-	}
-	var costliest *evidence.Segment
-	sort.Search(tooMany/2, func(i int) bool {
-		segment := hostileDeepSegment(s, i+1, true)
-		_, err := segment.Convict(s.checker)
-		if err == nil {
-			costliest = segment
-		}
-		return err != nil
-	})
-	a.send(&frame.Evidence{Item: hostileDeepSegment(s, tooMany, true)})
-	a.send(&frame.Evidence{Item: costliest})
-	a.barrier()
-	awaitProof()
-	for _, server := range s.Manifest().Servers[1:] {
-		if peak := hostilePeakMiB(s, server.PID); peak > limit {
-			t.Errorf("%s, with --memory-mib %d, has taken %d MiB", server.Name, limit, peak)
-		}
-	}
-	s.Must(s.Kill("s2"), s.Kill("s4"), s.Kill("s3"))
-	s.Must(s.Start("s3"))
-	awaitProof()
-	if peak := hostilePeakMiB(s, s.Manifest().Servers[2].PID); peak > limit {
-		t.Errorf("started again, s3 has taken %d MiB", peak)
-	}
 }
 
 // hostileSlowSegment returns a segment of a correct run with so many signatures in it, the last of them false.

@@ -15,6 +15,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
@@ -148,7 +149,7 @@ func (r *Rogue) Handle(from transport.Peer, f frame.Frame) {
 func (r *Rogue) hush(f frame.Frame) frame.Frame {
 	switch f := f.(type) {
 	case *frame.Evidence:
-		if f.Guilt != nil && f.Guilt.Stream.Server == r.signer.Member {
+		if proof, ok := f.Item.(evidence.Proof); ok && proof.Accused() == r.signer.Member {
 			return nil
 		}
 	case *frame.Summary:

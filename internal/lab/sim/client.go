@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -16,14 +17,16 @@ type desk struct {
 	spool       map[uint64][]byte
 	tickets     uint64
 	shelf       shelf
-	files       evidenceStore
 	highWater   []byte
+	files       dispute.MemoryStore
 	readsUntil  time.Duration    // before which its workers write nothing
 	session     *session.Session // of the running process
 	unconfirmed []*operation     // answered in that process, oldest first
 }
 
-func newDesk() desk { return desk{spool: map[uint64][]byte{}, shelf: shelf{}, files: evidenceStore{}} }
+func newDesk() desk {
+	return desk{spool: map[uint64][]byte{}, shelf: shelf{}, files: dispute.MemoryStore{}}
+}
 
 // Keep implements [session.Spool].
 func (d *desk) Keep(record []byte) uint64 {
@@ -45,11 +48,6 @@ func (s shelf) Delete(label session.Label)                    { delete(s, label)
 // minBundle is small enough for a simulated client to reach.
 const minBundle = 8
 
-type evidenceStore map[string][]byte
-
-func (s evidenceStore) Keep(id string, file []byte) { s[id] = file }
-func (s evidenceStore) Drop(id string)              { delete(s, id) }
-
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func startClient(p *process) {
@@ -63,9 +61,7 @@ func startClient(p *process) {
 	if w.skewed {
 		skew = w.between(-time.Hour, time.Hour)
 	}
-	for _, id := range slices.Sorted(maps.Keys(p.files)) {
-		cfg.Files = append(cfg.Files, p.files[id])
-	}
+	cfg.Kept = slices.Sorted(maps.Keys(p.files))
 	s, err := session.New(cfg)
 	if err != nil {
 		w.breach(noError, "%s cannot start: %v", p.member, err)

@@ -80,7 +80,8 @@ func (w *world) describe(item evidence.Item) string {
 func (w *world) describeFiles(p *process, accused *member) (text string) {
 	for _, f := range p.disputes().Files() {
 		if f.Server == accused.ID {
-			text += "; " + w.describe(f.Item)
+			item, _ := p.disputes().Find(f.ID)
+			text += "; " + w.describe(item)
 		}
 	}
 	return text

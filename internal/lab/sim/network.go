@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -204,7 +205,9 @@ func (w *world) delivered(from, to *process, f frame.Frame, b []byte) {
 	if to.rogue {
 		w.plunder(from.member, to.member, f, b)
 	}
-	if e, ok := f.(*frame.Evidence); ok && e.Guilt != nil && !w.member(e.Guilt.Stream.Server).rogue {
-		w.breach(noFraming, "%s showed %s a proof against %s: %+v", from, to, w.member(e.Guilt.Stream.Server), *e.Guilt)
+	if e, ok := f.(*frame.Evidence); ok {
+		if proof, ok := e.Item.(evidence.Proof); ok {
+			w.checkOffered(from, to, proof)
+		}
 	}
 }

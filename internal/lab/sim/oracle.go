@@ -10,8 +10,10 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // The promises, as a [Breach] names them.
@@ -170,24 +172,49 @@ func (w *world) checkEvidence(p *process) {
 		w.checkMoves(p.member, p.checker.Charter())
 	}
 	for _, f := range p.disputes().Files() {
-		if accused := w.member(f.Server); f.Item.Kind() == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
+		if accused := w.member(f.Server); f.Kind == evidence.KindLoss && !accused.rogue && !accused.lostDisk {
 			w.breach(noFraming, "%s holds an admission of loss from %s, which lost nothing", p, accused)
 		}
 	}
 	for _, accused := range w.servers {
+		if p.disputes().State(accused.ID) != dispute.Exposed {
+			continue
+		}
 		switch proof := p.disputes().Proof(accused.ID); {
-		case proof == nil:
 		case !accused.rogue:
-			w.breach(noFraming, "%s holds a %s against %s", p, proof.Kind(), accused)
-		case !accused.proven && !p.rogue:
+			w.breach(noFraming, "%s holds a proof against %s", p, accused)
+		case p.rogue:
+		case proof == nil:
+			w.breach(linearizable, "%s holds %s exposed, and has no proof to show", p, accused)
+		default:
 			w.verify(accused, evidence.File(p.checker.Charter(), proof))
-			w.count("rogues proven by a " + proof.Kind().String())
+			if !accused.proven {
+				w.count("rogues proven by a " + proof.Kind().String())
+			}
+			accused.proven = true
 		}
 	}
 }
 
-// verify has the standalone verifier judge a proof, given the amendments but no move.
+// checkOffered judges a supposed proof on its way. Whatever an honest member offers must pass the verifier, and nothing may convict an honest server.
+func (w *world) checkOffered(from, to *process, proof evidence.Proof) {
+	if !from.rogue {
+		w.verify(w.member(proof.Accused()), evidence.File(from.checker.Charter(), proof))
+	}
+	if accused := to.checker.Charter().Member(proof.Accused()); accused != nil && !w.member(accused.ID).rogue {
+		if guilt, err := proof.Convict(to.checker); err == nil {
+			w.breach(noFraming, "%s showed %s a proof against %s: %+v", from, to, w.member(accused.ID), *guilt)
+		}
+	}
+}
+
+// verify has the standalone verifier judge a proof's file, given the amendments but no move. Each file is judged once.
 func (w *world) verify(accused *member, file []byte) {
+	digest := wire.Sum(file)
+	if slices.Contains(w.verified, digest) {
+		return
+	}
+	w.verified = append(w.verified, digest)
 	c := w.founding
 	for _, amendment := range w.charter.Amendments(0) {
 		c, _ = c.Amend(amendment) // each was valid when it was signed
@@ -196,5 +223,4 @@ func (w *world) verify(accused *member, file []byte) {
 	if err != nil || verdict.Guilt == nil || verdict.Server != accused.ID {
 		w.breach(linearizable, "the verifier does not convict %s on the proof that members hold: %v", accused, err)
 	}
-	accused.proven = true
 }

@@ -367,7 +367,7 @@ func (r *recovery) checkAnomalies() {
 func (r *recovery) checkProofs() {
 	r.checkAnomalies()
 	for _, accused := range r.servers {
-		holds := func(p *process) bool { return p.disputes().Proof(accused.ID) != nil }
+		holds := func(p *process) bool { return p.disputes().State(accused.ID) == dispute.Exposed }
 		if !slices.ContainsFunc(r.running(r.servers), holds) {
 			continue
 		}
@@ -440,7 +440,7 @@ func (r *recovery) checkRefills() {
 			if len(stayers) < 2 || r.damage[shard].contested {
 				continue
 			}
-			due := holder.standing() != charter.Active || stayers[0].disputes().Proof(holder.ID) != nil
+			due := holder.standing() != charter.Active || stayers[0].disputes().State(holder.ID) == dispute.Exposed
 			for _, m := range r.honest(r.servers) {
 				fits := m.Firm != stayers[0].Firm && m.Firm != stayers[1].Firm && m != holder && m.standing() == charter.Active
 				home := m.ID == r.charter.Home(shard)[i] && !holder.rogue

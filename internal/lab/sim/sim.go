@@ -27,6 +27,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // Options change what a run tells, and never what happens in it.
@@ -77,11 +78,12 @@ type world struct {
 	founding *charter.Charter
 	charter  *charter.Charter // with every amendment, and every move that an honest server has learnt
 	// checker lends its memory to every member's, so that each signature is verified once.
-	checker *chain.Checker
-	members []*member // by ID, from 1
-	servers []*member
-	clients []*member
-	steward *member // an honest client that the firms leave alone, and let read every key
+	checker  *chain.Checker
+	verified []wire.Hash // of the proofs' files that the verifier has judged
+	members  []*member   // by ID, from 1
+	servers  []*member
+	clients  []*member
+	steward  *member // an honest client that the firms leave alone, and let read every key
 
 	net    network
 	load   load

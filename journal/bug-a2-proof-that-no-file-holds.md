@@ -1,0 +1,25 @@
+# A2: a proof that the verifier refuses
+
+> **Current.** One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
+
+**How it showed.** A member keeps the first proof against a server, and looks for no other. So a rogue got in first, with a proof against itself that no file could hold. It sent 25 MiB of signed junk as a segment; or a proof just
+under the limit of a file, which its own seat's move then pushed over; or 134,000 entries as one backfill, from which its witness built a trail that could not be read. Such a proof also stayed in every member's memory.
+
+**Cause.** The bounds were the decoder's. What was built in memory, or came in another frame, met none, and nothing kept a segment clear of the limit of a file.
+
+**Fix.** [evidence/bounds.go](../evidence/bounds.go) has the bounds, and both decoding and replaying apply them first. A segment has at most 16 MiB, which leaves room for the longest list of moves. A trail is checked too.
+A member judges a proof of its own making only after it has encoded and decoded it. A backfill is of one segment, so a witness never holds a longer trail than it can show.
+A proof goes to the store, and is read again when somebody asks for it. A client that has no directory, or cannot write to it, keeps the file in memory.
+
+A rogue cannot hide behind the bounds. Its witness's proof is of a run that was correct up to the guilty entry, and the reference closes a segment at about half of them. In a shard of four billion records
+whose clients do their worst, the largest had 10 MB, 10,000 proof nodes and 30,000 nodes made.
+
+**Limit.** A file lists a shard's oldest 4,096 moves. Evidence about a roster beyond those needs a charter from `charter fetch`. That takes at least four waivers of one shard.
+
+With it, an overdue challenge stays in the store across a start. It was dropped until it was overdue again, so two quick restarts forgot a suspicion.
+
+**Tests.** `TestBugOversizedProofShutsOutEveryTrueOne`, `TestBugForkProofThatAWitnessBuildsCannotBeRead`, `TestBugPaddedProofIsRefusedByTheVerifier`, `TestBugPaddedProofStaysInEveryMembersMemory`,
+`TestEachBoundHoldsInMemoryAndInAFile`, `TestLargestProofVerifiesAfterAnyNumberOfMoves`, `TestNoBoundHarmsAnHonestServer`, `TestBothVerifiersAndTheDocumentAgreeOnTheBounds`, `TestAnOverdueChallengeOutlastsTwoQuickRestarts`.
+In every run the simulator gives the verifier each proof that an honest member sends or holds. Before, it gave it only the first that it found.
+
+**Cost.** The format of evidence is narrower. To hand a proof out takes a read of the disk.
