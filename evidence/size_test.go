@@ -169,7 +169,7 @@ func largestTable() []byte {
 		}
 		b = wire.AppendCount(wire.AppendUint(wire.AppendUint(append(b, 1), far+1), far), replica.Window)
 		for seq := range replica.Window {
-			b = wire.AppendUint(wire.AppendUint(append(wire.AppendCount(b, seq), byte(replica.OK)), far), 8*far)
+			b = wire.AppendUint(wire.AppendUint(append(append(wire.AppendCount(b, seq), "8 bytes."...), byte(replica.OK)), far), 8*far)
 		}
 	}
 	return replica.Link{Revision: far}.Append(b)

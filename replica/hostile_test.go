@@ -136,7 +136,7 @@ func table(first charter.ID, clients, sessions, results int, base uint64) []byte
 		for s := range uint64(sessions) {
 			b = wire.AppendCount(wire.AppendUint(wire.AppendUint(b, base+1+s), base), results)
 			for seq := range results {
-				b = wire.AppendUint(wire.AppendUint(append(wire.AppendCount(b, seq), byte(replica.OK)), base), base*4)
+				b = wire.AppendUint(wire.AppendUint(append(append(wire.AppendCount(b, seq), "8 bytes."...), byte(replica.OK)), base), base*4)
 			}
 		}
 	}

@@ -37,7 +37,7 @@ type Reply struct {
 	Heads *Heads
 	// Index is the Raft index as of which a Get was answered or at which a write
 	// was decided, which is the revision that it wrote. For Expired it is the
-	// highest closed session, and for NotLeader the leader's seat plus one, or 0.
+	// client's highest session, and for NotLeader the leader's seat plus one, or 0.
 	Index uint64
 }
 

@@ -32,9 +32,20 @@ type session struct {
 
 type result struct {
 	seq    uint64
+	write  fingerprint
 	status Status
 	index  uint64
 	before uint64 // the key's revision
+}
+
+// A fingerprint tells a write from another of the same name. A client names each write once, unless its memory is rolled
+// back with its machine. Only that client can sign such a write, so the fingerprint need be safe only against chance.
+type fingerprint [8]byte
+
+func fingerprintOf(q *Request) fingerprint {
+	var body [160]byte
+	sum := wire.Sum(q.AppendBody(body[:0]))
+	return fingerprint(sum[:])
 }
 
 // find returns the element of a sorted list that has the key, inserting fresh if
@@ -59,19 +70,23 @@ func (t *sessions) once(q *Request, firstSeq uint64, apply func() result) result
 	}
 	c, _ := find(&t.clients, func(c clientSessions) charter.ID { return c.id }, clientSessions{id: q.Client})
 	if q.Session <= c.closed {
-		return result{status: Expired, index: c.closed}
+		return c.expired()
 	}
 	s, found := find(&c.open, func(s session) uint64 { return s.id }, session{id: q.Session})
 	if !found {
 		t.size++
 	}
 	if q.Seq < s.done {
-		return result{status: Expired, index: c.closed}
+		return c.expired()
 	}
 	slot, found := find(&s.results, func(r result) uint64 { return r.seq }, result{seq: q.Seq})
+	write := fingerprintOf(q)
+	if found && slot.write != write {
+		return c.expired()
+	}
 	if !found {
 		*slot = apply()
-		slot.seq = q.Seq
+		slot.seq, slot.write = q.Seq, write
 		t.size++
 	}
 	res := *slot
@@ -89,6 +104,16 @@ func (t *sessions) once(q *Request, firstSeq uint64, apply func() result) result
 		t.closeOldest(t.heaviest())
 	}
 	return res
+}
+
+// expired refuses a write, and names the client's highest session. The lowest is closed first, so a
+// new one must be above that, or its own first write could close it.
+func (c *clientSessions) expired() result {
+	highest := c.closed
+	if len(c.open) > 0 {
+		highest = c.open[len(c.open)-1].id
+	}
+	return result{status: Expired, index: highest}
 }
 
 // spent reports whether once would no longer apply a write.
@@ -127,7 +152,8 @@ func (t *sessions) append(b []byte) []byte {
 		return wire.AppendList(b, c.open, func(s *session, b []byte) []byte {
 			b = wire.AppendUint(wire.AppendUint(b, s.id), s.done)
 			return wire.AppendList(b, s.results, func(res *result, b []byte) []byte {
-				b = append(wire.AppendUint(b, res.seq-s.done), byte(res.status))
+				b = append(wire.AppendUint(b, res.seq-s.done), res.write[:]...)
+				b = append(b, byte(res.status))
 				return wire.AppendUint(wire.AppendUint(b, res.index), res.before)
 			})
 		})
@@ -160,6 +186,7 @@ func (t *sessions) read(r *wire.Reader) {
 			var nextSeq uint64
 			s.results = wire.ReadList(r, Window, func(res *result, r *wire.Reader) {
 				res.seq = s.done + rising(&nextSeq, Window)
+				r.Fill(res.write[:])
 				if res.status = Status(r.Byte()); !res.status.Succeeded() {
 					r.Fail("a result that is a refusal")
 				}

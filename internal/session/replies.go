@@ -247,11 +247,12 @@ func (s *Session) tickEnded(now time.Duration) {
 }
 
 // expired ends a write whose session the shard has closed, to make room for others under the same
-// key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session.
-func (s *Session) expired(c *call, closed uint64) {
+// key. A copy may have applied before that, so it is never signed anew. Later writes go in a new session,
+// above the highest that the shard knows, so that it is the last to be closed.
+func (s *Session) expired(c *call, highest uint64) {
 	h := c.shard
-	if h.session <= closed && closed < 1<<62-1<<41 {
-		h.session, h.next, h.numbered = closed+1+s.Host.Random()>>24, 0, nil
+	if highest = max(highest, h.session); c.request.Session == h.session && highest < 1<<62-1<<41 {
+		h.session, h.next, h.numbered = highest+1+s.Host.Random()>>28, 0, nil
 	}
 	c.why = "the shard has closed this client's session"
 	s.giveUp(c)

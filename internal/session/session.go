@@ -34,7 +34,7 @@ type Config struct {
 	Host    dispute.Host
 	Logger  *slog.Logger
 	// Clock tells the wall-clock time, which every write is signed with. One that is far behind
-	// can also cost the first write to each shard an unknown outcome.
+	// can also cost one write to each shard an unknown outcome.
 	Clock func() time.Time
 	// Watch makes the Session poll the servers in turn, for their status and evidence.
 	Watch bool
