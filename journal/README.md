@@ -182,3 +182,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
 - [bug-c1-evidence-takes-gigabytes.md](bug-c1-evidence-takes-gigabytes.md): A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
 - [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
+- [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.

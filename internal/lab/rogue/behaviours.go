@@ -1,5 +1,7 @@
 package rogue
 
+import "slices"
+
 // Honest is the order that ends any behaviour.
 const Honest = "honest"
 
@@ -73,9 +75,9 @@ func Behaviours() []Behaviour {
 }
 
 func find(name string) *script {
-	for i := range scripts {
-		if scripts[i].Name == name {
-			return &scripts[i]
+	for _, s := range slices.Concat(scripts, stages) {
+		if s.Name == name {
+			return &s
 		}
 	}
 	return nil

@@ -49,6 +49,7 @@ type Rogue struct {
 	byShard map[charter.Shard]*seat
 
 	conduct conduct
+	doubles doubles
 	struck  bool
 	seizeAt time.Duration
 	askedAt map[charter.ID]time.Duration // each client's last request

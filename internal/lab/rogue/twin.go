@@ -166,11 +166,16 @@ type process struct {
 // Every row of a disk lies between these.
 var firstRow, beyondRows = []byte{0}, []byte{0xff}
 
-// spawn starts a process on a copy of a disk. It runs the unmodified program if step is nil.
-func (r *Rogue) spawn(from storage.Disk, step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)) *process {
+func copyDisk(from storage.Disk) (*storage.Memory, error) {
 	view, disk := from.View(), storage.NewMemory()
 	defer view.Close()
-	if r.err = view.Scan(firstRow, beyondRows, func(key, value []byte) bool { disk.Set(key, value); return true }); r.err != nil {
+	return disk, view.Scan(firstRow, beyondRows, func(key, value []byte) bool { disk.Set(key, value); return true })
+}
+
+// spawn starts a process on a copy of a disk. It runs the unmodified program if step is nil.
+func (r *Rogue) spawn(from storage.Disk, step func(charter.Shard, *replica.Replica, trie.State, *replica.Input) ([]replica.Output, error)) *process {
+	var disk *storage.Memory
+	if disk, r.err = copyDisk(from); r.err != nil {
 		return nil
 	}
 	cfg := r.cfg
@@ -201,15 +206,23 @@ func (p *process) seal() []frame.Outgoing {
 	if !p.busy() {
 		return nil
 	}
-	for p.Audit() {
+	frames, err := sealAll(p.Node)
+	if err != nil {
+		p.r.err = err
 	}
-	batch, err := p.Seal()
+	return frames
+}
+
+// sealAll has a Node finish its audits, and returns what it has to send once that is on its disk.
+func sealAll(n *server.Node) ([]frame.Outgoing, error) {
+	for n.Audit() {
+	}
+	batch, err := n.Seal()
 	if err == nil {
 		err = batch.Synced()
 	}
 	if err != nil {
-		p.r.err = err
-		return nil
+		return nil, err
 	}
-	return batch.Frames
+	return batch.Frames, nil
 }
