@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -334,7 +333,6 @@ func TestFollowerIsRefilledAlthoughItsLeaderWithholdsTheSnapshot(t *testing.T) {
 
 // A stand-in loses its disk, and the seat goes home before it is refilled. It is seat 0 of another shard.
 func TestBugSeatThatLeavesDuringARefillKeepsItsServerRecovering(t *testing.T) {
-	knownbug.Open(t, "H10", "in vain until it is handed back the lead of the other shard")
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Shards, d.Limits.Absence = 2, charter.Duration(absence) })
 	home, spare := u.seats[2], u.outside()

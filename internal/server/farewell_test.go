@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -246,7 +245,6 @@ func TestAServerThatIsStillAskedStopsOnceItsFarewellIsSealed(t *testing.T) {
 // No disk is lost. Seat 2 is stopped for so long that its seat begins to move, and rejoins on seat 0's grant while
 // seat 1 is cut off. Seat 0 then crashes. Seat 1 never hears of seat 2's new stream, so seat 0's two grants never pair.
 func TestBugShardHangsAfterAPlannedRestartDuringAMove(t *testing.T) {
-	knownbug.Open(t, "H1", "every server has been up and in reach for ten minutes, and the shard d")
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) {
 		d.Limits.Absence, d.Limits.Grace = charter.Duration(absence), charter.Duration(24*time.Hour)

@@ -7,26 +7,31 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// Seat 2 is gone for good, and seat 0 keeps being restarted meanwhile, as by a supervisor. The firms sign the waiver that status asks for.
-func TestBugWaiverDoesNotRestartAShardAfterACrashLoop(t *testing.T) {
-	knownbug.Open(t, "H5", "five minutes after the waiver all three are up, and the shard does not")
-	t.Parallel()
+// crashLoop switches seat 2 off, and restarts seat 0 more often than a verified log has room for. It returns seat 2's disk too.
+func crashLoop(t *testing.T) (*union, storage.Disk) {
 	u := bootUnion(t, longRetention, firstSeeds, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(24 * time.Hour) })
 	u.put(theKey, truth)
 	u.writeMuch()
 	u.confirm()
+	disk := u.backup(2)
 	u.switchOff(2)
 	for i := range uint64(260) {
 		u.losePower(0, 100+i)
 		u.run(100 * time.Millisecond)
 	}
 	u.run(promised)
+	return u, disk
+}
+
+// Seat 2 is gone for good, and seat 0 keeps being restarted meanwhile, as by a supervisor. The firms sign the waiver that status asks for.
+func TestBugWaiverDoesNotRestartAShardAfterACrashLoop(t *testing.T) {
+	t.Parallel()
+	u, _ := crashLoop(t)
 	u.seats[2] = u.outside()
 	u.amend(u.newest().Waiver(0, u.seats))
 	if !u.servesWithin(5*promised, readOfTheKey) {
@@ -34,10 +39,20 @@ func TestBugWaiverDoesNotRestartAShardAfterACrashLoop(t *testing.T) {
 	}
 }
 
+// The same crash loop, but seat 2 comes back with its disk. That needs no amendment.
+func TestShardGoesOnAfterACrashLoopOnceItsThirdReplicaIsBack(t *testing.T) {
+	t.Parallel()
+	u, disk := crashLoop(t)
+	u.start(u.seats[2], disk, 7)
+	if !u.servesWithin(5*promised, readOfTheKey) {
+		t.Fatalf("all three have been up for five minutes, and the shard does not serve\n%s", u)
+	}
+	u.expectTruth()
+}
+
 // Seat 0 is being drained. Seat 1 is down for a while, and seat 2 loses its disk. Seat 0 is elected when they are back, and steps
 // down when their answers are late. They cannot stand until it has refilled them, so they must elect it again.
 func TestBugReplicasThatCannotStandRefuseTheirOnlyCandidate(t *testing.T) {
-	knownbug.Open(t, "H3", "ten minutes after the last fault the shard serves nothing")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	drained, away := u.charter.Member(u.seats[0]), u.backup(1)

@@ -195,7 +195,6 @@ func TestPendingResultsOutlastCheckpoints(t *testing.T) {
 // A follower is cut off just after it has taken a call to relay. The time that it was away is no fault of the leader's,
 // so on its return it must not shut the leader out, which leaves the shard on two copies and confirms nothing.
 func TestBugFollowerBlamesItsLeaderForItsOwnAbsence(t *testing.T) {
-	knownbug.Open(t, "H13", "all three replicas are honest and in touch, and a write took")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.deliver(u.client, u.seats[1], &frame.Relay{Call: frame.Call{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey), Nonce: 1}}})
@@ -208,6 +207,20 @@ func TestBugFollowerBlamesItsLeaderForItsOwnAbsence(t *testing.T) {
 	if u.await(promised, "the write is confirmed", func() bool { return !u.session.Awaits(written) }); u.now-written > patience {
 		t.Fatalf("all three replicas are honest and in touch, and a write took %v to be confirmed\n%s", u.now-written, u)
 	}
+}
+
+// The same, if the follower's process is held up while the leader is replaced.
+func TestFollowerDoesNotBlameItsLeaderForItsOwnPause(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.deliver(u.client, u.seats[1], &frame.Relay{Call: frame.Call{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey), Nonce: 1}}})
+	paused := u.node(1)
+	u.switchOff(1)
+	u.run(2 * patience)
+	standAgain(u.shard(0))
+	u.run(patience)
+	u.nodes[u.seats[1]] = paused
+	u.keep(2*patience, "the leader is not ignored", func() bool { return u.shard(1).peerAt(0).nuisance.until == 0 })
 }
 
 // Calls do not reach the leader for a while, so its followers replace it and ignore it. It then

@@ -155,6 +155,15 @@ func (s *shard) relayAnswered(from charter.ID, p *frame.Parcel, i int) {
 	}
 }
 
+// stopRelayClocks takes the time since the last tick off what the relayed calls have waited. A leader
+// answers only for the time in which this replica was running, and following it.
+func (s *shard) stopRelayClocks(now time.Duration) {
+	for i := range s.relays {
+		r := &s.relays[i]
+		r.since = min(now, r.since+now-s.n.lastTick)
+	}
+}
+
 // endRelays drops the calls that were relayed in an earlier term. How long they waited still counts
 // against that term's leader, which could otherwise have itself elected anew whenever its time was nearly up.
 func (s *shard) endRelays(term uint64, now time.Duration) {
@@ -177,8 +186,8 @@ func (n *nuisance) unservedLately(now time.Duration) time.Duration {
 // watchRelays passes calls on to the leader, and replaces one that lets any wait too long.
 func (s *shard) watchRelays(v *replica.View, leader *peerReplica, now time.Duration) {
 	c := s.n.charter()
-	// It is no fault of the leader's if it needs this replica, or if this server was held up.
-	excused := !s.third(leader).server.usable() || v.BelowFloor || v.Offer != nil || s.n.wasPaused(now)
+	// It is no fault of the leader's if it needs this replica.
+	excused := !s.third(leader).server.usable() || v.BelowFloor || v.Offer != nil
 	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool {
 		q := &r.call.Request
 		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience

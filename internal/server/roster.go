@@ -87,6 +87,9 @@ func (s *shard) reseat(roster charter.Roster) {
 			peer.pending.Salt = n.outbox.salt(p.id)
 		}
 	}
+	if !s.seated {
+		s.snapshot.abandon() // nothing else ends a refill that has installed nothing, and the server would say for ever that it is recovering
+	}
 	s.moving, s.relays, s.rejoinAt, s.rejoinWait = moving{}, nil, 0, 0
 	s.inquiry = inquiry{}
 	s.transferAt, s.transferWait = 0, 0 // whoever made it keep the lead may have gone

@@ -1,6 +1,8 @@
 package server
 
-import "time"
+import (
+	"time"
+)
 
 // TickEvery is how often a Node needs Tick.
 const TickEvery = 50 * time.Millisecond
@@ -78,6 +80,7 @@ const (
 	maxTransferWait = 32 * time.Second
 	deposeAfter     = 3 * time.Second // time for a returned server to clear itself
 	maxDeposeWait   = 5 * time.Minute
+	steppedDownFor  = time.Second     // longer than a hand-over takes
 	desperate       = 5 * time.Second // without a leader; then even a suspect will do
 )
 

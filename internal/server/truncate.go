@@ -38,6 +38,9 @@ func (s *shard) truncate(now time.Duration) {
 	s.dropValues(now)
 
 	drop, releases := 0, s.certificates.releases(s.n.charter())
+	if s.keepsLogForPeers() {
+		releases = nil
+	}
 	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= releases[1].Checkpoint.Position {
 		drop++
 	}
@@ -59,6 +62,11 @@ func (s *shard) truncate(now time.Duration) {
 		}
 	}
 }
+
+// keepsLogForPeers reports whether to keep even what is released. A peer that has been away skips only to a checkpoint that
+// the other peer has certified. That one certifies none until it has joined, for which it may need the one that is away.
+// So while the shard has no leader, this log may be the only way back for both.
+func (s *shard) keepsLogForPeers() bool { return s.seated && s.replica.Leader() == replica.NoSeat }
 
 func remindEvery(limits charter.Limits) time.Duration { return limits.Retention/2 + 2*time.Second }
 

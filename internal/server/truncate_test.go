@@ -8,7 +8,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -99,7 +98,6 @@ func TestCertificatesAndRecordsStayBounded(t *testing.T) {
 // After a power cut seat 2 stays down for longer than grace, and the shard waits for it. Meanwhile outside witnesses
 // release the other two's logs. Neither has joined, so neither has certified a checkpoint that seat 2 could skip to.
 func TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack(t *testing.T) {
-	knownbug.Open(t, "H4", "all three have been up on their own disks for ten minutes, and the sha")
 	t.Parallel()
 	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
 	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
