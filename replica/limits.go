@@ -17,7 +17,7 @@ const (
 // RootEvery is the distance between the Raft indexes at which roots are taken.
 const RootEvery = 128
 
-// LongTail is the number of uncommitted entries at which a leader steps down at its next checkpoint.
+// LongTail is the number of uncommitted entries at which a leader takes no more writes, and steps down at its next checkpoint.
 // A replica that has twice as many may not stand for election.
 const LongTail = maxTail / 4
 
@@ -40,6 +40,7 @@ const (
 // These bound a checkpoint. See [weight] for the unit.
 const (
 	maxUncommitted = 256 << 10 // weight of the log beyond the commit index
+	minWeight      = 512       // of a write
 	maxKept        = 256 << 10 // weight of the log kept for a follower that lags
 	maxTail        = 1 << 12   // entries, empty ones included, beyond the commit index
 	maxPending     = 512 << 10 // results that await a follower's acknowledgement; see [resultSize]

@@ -88,7 +88,7 @@ func weight(encoded []byte, q *Request) int {
 	if len(encoded) == 0 {
 		return 0
 	}
-	return max(len(encoded), 512) + int(q.Size)/64
+	return max(len(encoded), minWeight) + int(q.Size)/64
 }
 
 func (l *raftLog) lastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }

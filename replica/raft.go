@@ -161,7 +161,7 @@ func (r *Replica) send(msg *pb.Message) {
 	case pb.MsgPreVoteResp:
 		m.Type, m.Answers = PreVoteAck, r.answering
 	case pb.MsgVote:
-		m.Type, m.Forced = Vote, len(msg.Context) > 0
+		m.Type, m.Forced, m.Commit = Vote, len(msg.Context) > 0, r.commit // so that the voter can tell how long the tail is
 	case pb.MsgVoteResp:
 		m.Type, m.Answers = VoteAck, r.answering
 	case pb.MsgSnap:

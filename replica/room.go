@@ -8,7 +8,8 @@ func (r *Replica) Room() int {
 	if r.membership != joined || !r.leads() {
 		return math.MaxInt
 	}
-	return maxUncommitted - r.log.weightOf(r.commit, r.log.lastIndex())
+	entries := int(LongTail - min(r.tail(), LongTail)) // empty ones weigh nothing, but count
+	return min(maxUncommitted-r.log.weightOf(r.commit, r.log.lastIndex()), entries*minWeight)
 }
 
 // Weigh returns how much of the Room a request would take.

@@ -31,7 +31,7 @@ func (r *Replica) serve(requests []Request) {
 			results.add(new(r.read(q, r.lookAhead())))
 		default:
 			r.scratch.entry = q.Append(r.scratch.entry[:0])
-			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted {
+			if w := weight(r.scratch.entry, q); tail+w <= maxUncommitted && r.tail()+uint64(len(entries)) < LongTail {
 				tail, room = tail+w, room-resultSize(q)
 				writes, entries = append(writes, q), append(entries, &pb.Entry{Data: r.scratch.keep()}) // Raft copies it
 			} else {

@@ -6,19 +6,15 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 )
 
 // The leader leaves seat 2 out, and stands for election again whenever seat 1 has taken over.
 // The threat model says that seat 1 then keeps the lead for half a minute, in which seat 2 catches up.
 func TestBugLeaderThatLeavesAFollowerOutTakesTheLeadStraightBack(t *testing.T) {
-	knownbug.Open(t, "H20", "for ten minutes the write has had one honest copy, and nobody is suspe")
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		return from == u.seats[0] && to == u.seats[2] && (carries(f, replica.Append) || carries(f, replica.Offer) || carries(f, replica.Round))
-	})
+	u.leaveOut()
 	u.every(moment, func() {
 		if u.view(0).Lead == 1 {
 			u.rogue(0).byShard[0].logEvent(replica.Depose, 0)
@@ -41,4 +37,57 @@ func TestFollowerTakesOverFromALeaderThatLeavesTheThirdOut(t *testing.T) {
 	written := u.view(1).Last
 	u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
 	u.expectNobodyFramed()
+}
+
+// A rogue leader has more ways to keep seat 2 behind than to stand again at once.
+func TestLeaderCannotKeepAFollowerOut(t *testing.T) {
+	t.Parallel()
+	for name, trick := range map[string]func(u *union){
+		"by asking only that follower for its vote": func(u *union) {
+			u.lose(func(from, to charter.ID, f frame.Frame) bool {
+				return from == u.seats[0] && to == u.seats[1] && carries(f, replica.Vote)
+			})
+			u.every(moment, func() {
+				if u.view(0).Lead == 1 {
+					u.shard(0).logEvent(replica.Depose, 0)
+				}
+			})
+		},
+		"by keeping its terms short": func(u *union) {
+			u.every(leftOutAfter/2, func() {
+				if u.view(0).Lead == 0 {
+					standAgain(u.shard(0))
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.leaveOut()
+			u.writeMuch()
+			u.put(theKey, "paid")
+			trick(u)
+			written := u.view(1).Last
+			u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
+		})
+	}
+}
+
+func TestATrickleOfEntriesDoesNotHideThatAFollowerIsLeftOut(t *testing.T) {
+	var trickle, busy leftOut
+	for second := range uint64(promised / time.Second) {
+		trickle.note(second, 1000+10*second, time.Second)
+		busy.note(1000*second, 1000*(second+5), time.Second)
+	}
+	if !trickle.lasted(leftOutAfter) || busy.lasted(leftOutAfter) {
+		t.Fatalf("with an entry a second: %+v; five seconds behind: %+v", trickle, busy)
+	}
+}
+
+// leaveOut has seat 0 send seat 2 nothing as its leader.
+func (u *union) leaveOut() {
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && to == u.seats[2] && (carries(f, replica.Append) || carries(f, replica.Offer) || carries(f, replica.Round))
+	})
 }

@@ -11,6 +11,7 @@ import (
 // may be as slow as it likes. No proof comes of that. So a replica ignores a peer, for a time that
 // doubles, if it keeps ending terms without then serving, or if as leader it gives no receipt for a
 // request that this replica has passed on. It heeds the peer again if the shard then has no leader.
+// Meanwhile the peer may still follow: one that was sent no writes could confirm none, and it may well be honest.
 
 // A peer is ignored once its faults add up to maxFaults. An election that this replica agreed to
 // beforehand counts for little, since an honest peer may have to try several times.
@@ -24,50 +25,20 @@ type nuisance struct {
 	leadsSince   time.Duration // 0 unless it leads
 	since, until time.Duration // it is ignored
 	lasts        time.Duration
+	readmittedAt time.Duration // when it last ended a term although it was ignored, or 0
 	followedAt   time.Duration // by the third replica, while this one was ignoring it
 	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
 	unserved, unservedAt time.Duration
-	elections            elections
-}
-
-// elections counts those on a long tail of uncommitted entries, in which a peer has asked for this
-// replica's vote or given it its own. Each adds to that tail, and a replica whose tail is too long may not
-// stand. So a rogue that kept holding elections, and let nothing commit, could leave a shard that no honest
-// replica can ever lead.
-type elections struct {
-	count int
-	last  uint64 // the end of the candidate's log at the latest
-}
-
-// maxElections is far more than an honest peer needs to commit something, and adds little to a long tail.
-const maxElections = 64
-
-// spent reports whether the peer has had its elections, and none has led to a commit.
-func (e *elections) spent(commit uint64) bool { return e.count >= maxElections && commit <= e.last }
-
-// noteElection counts a vote, or a request for one, that is heeded.
-func (s *shard) noteElection(peer *peerReplica, m *replica.Message) {
-	switch commit := s.replica.Committed().Index; {
-	case m.Type == replica.Vote:
-		peer.nuisance.elections.note(m.Index, commit)
-	case m.Type == replica.VoteAck && !m.Rejected:
-		peer.nuisance.elections.note(s.replica.View().Last, commit)
-	}
-}
-
-func (e *elections) note(last, commit uint64) {
-	if commit > e.last {
-		e.count = 0
-	}
-	if last >= commit+replica.LongTail {
-		e.count, e.last = e.count+1, last
-	}
 }
 
 // termEndedBy counts a message that has raised this replica's term, if its sender started that term of
 // its own accord. Otherwise a rogue leader could hand over to one honest replica until the other ignored it.
 func (s *shard) termEndedBy(peer *peerReplica, m *replica.Message, now time.Duration) {
 	n, theirs := &peer.nuisance, s.n.witness.Replica(peer.server.id, s.id)
+	if s.ignores(peer, now) {
+		n.readmittedAt = now
+		return
+	}
 	// Only its replay can clear the peer, and a rogue can spoil that at will.
 	if theirs != nil && (theirs.View().Vote != peer.seat || theirs.HandedOver() == m.Term) {
 		return
@@ -122,6 +93,24 @@ func (s *shard) ignore(peer *peerReplica, now time.Duration, why string) {
 // ignores reports whether a peer is being ignored, and the shard can do without it.
 func (s *shard) ignores(peer *peerReplica, now time.Duration) bool {
 	return now < peer.nuisance.until && s.third(peer).server.usable()
+}
+
+// letsFollow reports whether to heed a message although its sender is ignored. That is so for an acknowledgement. But a peer that
+// has stood in vain is in a later term, and can follow only once this one has ended. It may end one now and then,
+// and more often if there is no caller to be held up.
+func (s *shard) letsFollow(peer *peerReplica, m *replica.Message, now time.Duration) bool {
+	if !m.Type.Acknowledges() {
+		return false
+	}
+	if m.Term <= s.replica.Term() {
+		return true
+	}
+	every, last := readmitEvery, max(peer.nuisance.since, peer.nuisance.readmittedAt)
+	if now-s.calledAt > idleAfter {
+		every = idleReadmitEvery
+	}
+	v := s.replica.View()
+	return v.Lead == s.seat && v.CaughtUp && now-last > every
 }
 
 // heedAgain ends the ignoring of a peer if the shard has gone without a leader meanwhile. It must

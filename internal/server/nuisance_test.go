@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -226,7 +225,6 @@ func TestFollowerDoesNotBlameItsLeaderForItsOwnPause(t *testing.T) {
 // Calls do not reach the leader for a while, so its followers replace it and ignore it. It then
 // follows correctly. It must be sent the log, or the shard has two copies and confirms nothing.
 func TestBugIgnoredReplicaIsSentNoWrites(t *testing.T) {
-	knownbug.Open(t, "H14", "all three replicas are honest and in touch, and one was without a writ")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.lose(func(_, to charter.ID, f frame.Frame) bool {
@@ -241,10 +239,25 @@ func TestBugIgnoredReplicaIsSentNoWrites(t *testing.T) {
 	}
 }
 
+// Both others ignore seat 2 for a long time, and it has stood in vain. It must follow again although the calls never cease.
+func TestIgnoredReplicaThatHasStoodInVainFollowsAgainUnderLoad(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	for _, seat := range replica.Seat(2).Others() {
+		for range 6 {
+			u.shard(seat).ignore(u.shard(seat).peerAt(2), u.now, "the test says so")
+		}
+	}
+	u.shard(2).logEvent(replica.Depose, 0)
+	u.put(theKey, "paid")
+	written := u.now
+	u.every(time.Second, func() { u.session.Start(readOfTheKey, promised, func(_ *session.Result, err error) { u.must(err) }) })
+	u.await(promised, "the write is confirmed", func() bool { return !u.session.Awaits(written) })
+}
+
 // This is blackbox's `censor`. It gives no receipts as leader, and keeps standing for election, but would follow, commit
 // and confirm if it were let. Once no caller is left for it to hinder, ignoring it must not hold up confirmation.
 func TestBugIgnoringACensorHoldsUpReceiptsOnAnIdleShard(t *testing.T) {
-	knownbug.Open(t, "H14", "in vain until every receipt is settled")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.observe(func(from, _ charter.ID, f frame.Frame) {

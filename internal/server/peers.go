@@ -136,6 +136,14 @@ func (n *Node) wasPaused(now time.Duration) bool {
 	return now-n.lastTick > max(n.tickIn, TickEvery)+3*TickEvery
 }
 
+// ranSinceLastTick returns the time since the last tick, unless this server was held up.
+func (n *Node) ranSinceLastTick(now time.Duration) time.Duration {
+	if n.wasPaused(now) {
+		return 0
+	}
+	return now - n.lastTick
+}
+
 func (n *Node) ping(now time.Duration) {
 	every, active, recovering := pingEvery, now-n.activeAt < activeFor, n.timeRecovery(now)
 	if active {

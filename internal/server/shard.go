@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A shard is this server's replica of one shard, with its chain and its records.
@@ -33,6 +34,7 @@ type shard struct {
 	queued    bool           // the Node lists it as having some
 	proposals *proposalQueue // calls that wait for room, or nil
 	relays    []relay        // as a follower
+	calledAt  time.Duration  // when it last logged a request, or was asked to sign a result
 
 	steering
 	opening opening
@@ -54,15 +56,19 @@ type peerReplica struct {
 	seat   replica.Seat
 	server *peerServer
 	feeding
-	returning returning
-	sent      watched
-	lagging   lagging
-	leftOut   leftOut
-	offers    offers
-	nuisance  nuisance
-	supplier  supplier
-	awaits    []awaited     // the requests that it has relayed to this leader
-	hastenAt  time.Duration // when its request to join may next hasten a campaign
+	returning    returning
+	sent         watched
+	lagging      lagging
+	leftOut      leftOut
+	elections    elections
+	offers       offers
+	nuisance     nuisance
+	supplier     supplier
+	awaits       []awaited     // the requests that it has relayed to this leader
+	leftOneOutAt time.Duration // when it was last seen to lead, and leave a follower out; or 0
+	stoodIn      uint64        // the last term in which it was seen ahead of the leader
+	stoodAt      time.Duration
+	hastenAt     time.Duration // when its request to join may next hasten a campaign
 }
 
 func (s *shard) peerAt(seat replica.Seat) *peerReplica {
@@ -176,6 +182,9 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 
 	now := n.Host.Now()
 	n.activeAt = now
+	if in.Kind == replica.KindRequests || in.Message != nil && in.Message.Results != (wire.Hash{}) {
+		s.calledAt = now
+	}
 	for i := range s.peers {
 		s.feed(&s.peers[i], in, from, heard, outputs, now)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -15,7 +14,6 @@ import (
 // Seat 1 takes those for elections on a long tail, and in the end heeds no candidacy of seat 2's. The rogue then stops.
 // It has signed nothing false, and no frame between the honest replicas is lost.
 func TestBugReplicaThatIsKeptBehindNeverVotesForTheOtherAgain(t *testing.T) {
-	knownbug.Open(t, "H15", "two honest replicas have reached each other for two minutes, and do no")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.switchOffOutsider()
@@ -67,7 +65,6 @@ func TestBugReplicaThatIsKeptBehindNeverVotesForTheOtherAgain(t *testing.T) {
 // Seat 2 gives its votes to a branch with a short log, and so counts none of those elections. The other branch wins by them, and
 // hands seat 1 so many uncommitted entries that it may not stand. Nor does it vote for seat 2, whose log is behind its own.
 func TestBugShardStopsForGoodAfterAForkThatLeavesALongTail(t *testing.T) {
-	knownbug.Open(t, "H16", "two honest replicas have reached each other for two minutes, and do no")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, first := u.mirror(), u.shard(0)
@@ -89,7 +86,8 @@ func TestBugShardStopsForGoodAfterAForkThatLeavesALongTail(t *testing.T) {
 		if from != u.seats[2] || to != u.seats[0] || !carries(f, replica.PreVoteAck) && !carries(f, replica.VoteAck) {
 			return false
 		}
-		twin.peerAt(2).nuisance, voted = nuisance{}, carries(f, replica.VoteAck)
+		twin.peerAt(2).forgive()
+		voted = carries(f, replica.VoteAck)
 		hand(twin, u.received(from, to, f))
 		return voted
 	})
@@ -118,7 +116,6 @@ func TestBugShardStopsForGoodAfterAForkThatLeavesALongTail(t *testing.T) {
 // With no fork, and so no proof. Seat 2 commits a long tail, and the rogue overlooks that. Seat 2 then counts none of the
 // elections by which the rogue doubles what is for it still uncommitted. Seat 1 gets all of it, and may stand no more.
 func TestBugShardStopsForGoodAfterElectionsThatNobodyCounts(t *testing.T) {
-	knownbug.Open(t, "H16", "two honest replicas have reached each other for two minutes, and do no")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.switchOffOutsider()
@@ -151,7 +148,7 @@ func TestBugShardStopsForGoodAfterElectionsThatNobodyCounts(t *testing.T) {
 	u.await(promised, "seat 2 has committed them", func() bool { return u.view(2).Commit == u.view(2).Last })
 	rogue.logEvent(replica.Depose, 0)
 	for u.happens(patience, func() bool { return u.view(0).Lead == 0 }) && u.view(0).Last < commit+2*replica.LongTail {
-		rogue.peerAt(2).nuisance = nuisance{}
+		rogue.peerAt(2).forgive()
 		standAgain(rogue)
 	}
 	last := u.view(0).Last
@@ -168,4 +165,48 @@ func TestBugShardStopsForGoodAfterElectionsThatNobodyCounts(t *testing.T) {
 func hasMessages(f frame.Frame) bool {
 	p, ok := f.(*frame.Parcel)
 	return ok && slices.ContainsFunc(p.Items, func(item frame.Item) bool { return item.Message != nil })
+}
+
+// forgive has a rogue's replica drop all that would keep it from holding elections with a peer.
+func (peer *peerReplica) forgive() {
+	peer.nuisance, peer.elections, peer.leftOneOutAt = nuisance{}, elections{}, 0
+}
+
+// Seat 1 has a long tail that seat 2 lacks, so only it can lead. Each time that seat 2 elects it, the term ends before anything
+// is committed, as a rogue or the network may arrange. However often that was, seat 2 must vote for it again.
+func TestElectionsThatFailOnALongTailBarNobodyForGood(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOff(0)
+	u.await(patience, "seat 1 leads", func() bool { return u.view(2).Lead == 1 && u.view(2).CaughtUp })
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[1] && carries(f, replica.Append) })
+	for u.view(1).Lead == 1 {
+		u.shard(1).logEvent(replica.Checkpoint, 0) // each adds an empty entry, until it steps down
+	}
+	first := u.view(1).Last
+	u.every(100*time.Millisecond, func() {
+		if u.shard(2).peerAt(1).nuisance = (nuisance{}); u.view(1).Lead == 1 {
+			standAgain(u.shard(1))
+		}
+	})
+	u.run(2 * promised)
+	if won := u.view(1).Last - first; won < electionsInARow || won > 5*electionsInARow {
+		t.Fatalf("in two minutes it has won %d elections", won)
+	}
+	u.intercept, u.everyMoment = nil, nil
+	if !u.servesWithin(2*promised, readTheKey) {
+		t.Fatalf("two honest replicas have reached each other for two minutes, and do not serve\n%s", u)
+	}
+}
+
+func TestAYearOfElectionsWithBothPeersLeavesATailThatAFollowerTakes(t *testing.T) {
+	var e elections
+	last := uint64(replica.LongTail)
+	for now := time.Duration(0); now < 365*24*time.Hour; now = max(now, e.pausedUntil) {
+		e.note(last, 0, now)
+		last += 2
+	}
+	if last > maxHandedTail {
+		t.Fatalf("the tail has %d entries", last)
+	}
 }

@@ -18,7 +18,7 @@ const (
 	refeedEvery = 80 * time.Millisecond
 )
 
-// A replica that its leader leaves out: steer.go.
+// A replica that its leader leaves out: leftout.go.
 const (
 	leftOutAfter = 10 * time.Second
 	// returningFor is how long a server that is back may be behind because its shards catch up in turn.
@@ -26,7 +26,12 @@ const (
 	// takeOverEvery is longer than faultsForgotten, so a rogue that only pretends
 	// cannot make one honest replica a nuisance to the other.
 	takeOverEvery = faultsForgotten + 5*time.Second
+	// passedOverFor is how long the old leader then gets no vote.
+	passedOverFor = 30 * time.Second
 )
+
+// minElectionPause is the first pause in the elections on a long tail: tails.go.
+const minElectionPause = 10 * time.Second
 
 // maxReopenWait bounds the time between two blank openings: opening.go.
 const maxReopenWait = time.Minute
@@ -40,10 +45,12 @@ const (
 	heedAfter              = 3 * time.Second // without a leader
 	servesAfter            = 2 * time.Second // as leader
 	faultsForgotten        = 30 * time.Second
-	relayEvery             = 500 * time.Millisecond
-	rationFor, rationEvery = 5 * time.Second, 30 * time.Second
-	quickFetch             = 1500 * time.Millisecond
-	settleFor              = 500 * time.Millisecond
+	// A peer that is ignored may end a term this often, in order to follow. A shard is idle once it has had no call for idleAfter.
+	readmitEvery, idleReadmitEvery, idleAfter = 45 * time.Second, 3 * time.Second, 5 * time.Second
+	relayEvery                                = 500 * time.Millisecond
+	rationFor, rationEvery                    = 5 * time.Second, 30 * time.Second
+	quickFetch                                = 1500 * time.Millisecond
+	settleFor                                 = 500 * time.Millisecond
 )
 
 // Pings: peers.go.

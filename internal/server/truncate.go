@@ -1,8 +1,10 @@
 package server
 
 import (
+	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -38,10 +40,7 @@ func (s *shard) truncate(now time.Duration) {
 	s.dropValues(now)
 
 	drop, releases := 0, s.certificates.releases(s.n.charter())
-	if s.keepsLogForPeers() {
-		releases = nil
-	}
-	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= releases[1].Checkpoint.Position {
+	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= min(releases[1].Checkpoint.Position, s.peersResumeAt()) {
 		drop++
 	}
 	if drop > 0 {
@@ -63,10 +62,20 @@ func (s *shard) truncate(now time.Duration) {
 	}
 }
 
-// keepsLogForPeers reports whether to keep even what is released. A peer that has been away skips only to a checkpoint that
-// the other peer has certified. That one certifies none until it has joined, for which it may need the one that is away.
-// So while the shard has no leader, this log may be the only way back for both.
-func (s *shard) keepsLogForPeers() bool { return s.seated && s.replica.Leader() == replica.NoSeat }
+// peersResumeAt returns the position from which the log is kept even if it is released. A peer that has been away skips only
+// to a checkpoint that the other peer has certified. That one certifies none until it has joined, for which it may need the one
+// that is away. So while there is no leader, the log since the last such checkpoint may be the only way back for both.
+func (s *shard) peersResumeAt() uint64 {
+	if !s.seated || s.replica.Leader() != replica.NoSeat {
+		return chain.MaxPosition
+	}
+	for _, c := range slices.Backward(s.certificates.list) {
+		if !c.Release && s.heldBy(c.Member) {
+			return c.Checkpoint.Position
+		}
+	}
+	return 0
+}
 
 func remindEvery(limits charter.Limits) time.Duration { return limits.Retention/2 + 2*time.Second }
 

@@ -233,7 +233,7 @@ func TestFollowerCannotFillALeadersLogByElectingIt(t *testing.T) {
 		u.shard(0).logEvent(replica.Checkpoint, 0)
 	}
 	u.everyMoment = func() {
-		rogue.peers[0].nuisance = nuisance{}
+		rogue.peers[0].forgive()
 		if rogue.campaignAt = u.now + time.Hour; u.view(2).Lead == 0 {
 			rogue.logEvent(replica.Depose, 0) // it cannot win, but the term ends
 		}
