@@ -69,6 +69,8 @@ type ServerStatus struct {
 	Waits, Moves []Wait
 	// Empty lists the seats in which it has no log, and is cut short likewise.
 	Empty []EmptyLog
+	// Stalls lists the seats in which it has no leader, and is cut short likewise.
+	Stalls []Stall
 	// Charter and Digest are the [charter.Charter.Hash] and [charter.Charter.Digest] of its charter.
 	Charter wire.Hash
 	Digest  uint64
@@ -82,6 +84,9 @@ type Wait = frame.Wait
 
 // An EmptyLog names a Shard of which a holder has no log. Founder says that `ledgerwatch init` lets it start that shard.
 type EmptyLog = frame.EmptyLog
+
+// A Stall names a Shard in which a holder has had no leader, For how long, and the Cause that it sees.
+type Stall = frame.Stall
 
 // Status returns the union as last polled. See [Config.Watch].
 func (c *Client) Status() (status Status) {
@@ -140,6 +145,7 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
 			server.Whole = slices.Clone(s.Whole)
+			server.Stalls = slices.Clone(s.Stalls)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++

@@ -85,6 +85,9 @@ func (r *Replica) ReachesFloorOf(other *Replica) bool { return !other.belowFloor
 // Leader returns the seat that the replica follows, which is its own if it leads, or NoSeat.
 func (r *Replica) Leader() Seat { return r.lead }
 
+// Satisfies reports whether the replica's log reaches another one's floor, so that the other may vote for it.
+func (r *Replica) Satisfies(voter *Replica) bool { return !voter.belowFloor(r.log.last()) }
+
 // Holds reports whether the replica's log passes through a point.
 func (r *Replica) Holds(p Point) bool { return r.log.holds(p) }
 

@@ -40,7 +40,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
 	}
 	return cmd
 }
@@ -51,18 +51,27 @@ func troubles(list []gateway.Trouble) string {
 		return ""
 	}
 	because := map[gateway.Condition]string{
-		gateway.Empty:   "no log on",
-		gateway.Lost:    "data lost on",
-		gateway.Down:    "down, without",
-		gateway.Waiting: "waiting for a join grant from",
-		gateway.Short:   "short of the replica on",
-		gateway.Moving:  "moving to",
+		gateway.Empty:      "no log on",
+		gateway.Lost:       "data lost on",
+		gateway.Down:       "down, without",
+		gateway.Leaderless: "no leader, says",
+		gateway.Waiting:    "waiting for a join grant from",
+		gateway.Short:      "short of the replica on",
+		gateway.Moving:     "moving to",
 	}
 	rows := []string{"CONDITION\tSHARDS"}
 	for _, t := range list {
 		rows = append(rows, because[t.Condition]+" "+t.Server+"\t"+gateway.ListShards(t.Shards))
 	}
 	return "\n" + table(rows)
+}
+
+// stalls tells why shards have no leader, and what to do.
+func stalls(list []gateway.Stall) (text string) {
+	for _, s := range list {
+		text += fmt.Sprintf("\nNo leader in shards %s (%s).\n  %s\n  %s\n", gateway.ListShards(s.Shards), s.Reason, s.Explanation, s.Remedy)
+	}
+	return text
 }
 
 // emptyRemedy tells what to do about shards whose three logs are empty, if there are any.

@@ -80,13 +80,21 @@ groups:
           summary: "{{ $value }} shards wait for a join grant from {{ $labels.server }}."
           action: Have that server started. If it is gone for good, the firms must go on without it, by a waive-grant amendment.
 
+      - alert: LedgerwatchShardsLeaderless
+        expr: max by (reason) (ledgerwatch_shards_leaderless) > 0
+        for: 30s # a shard is counted once it has had none for as long
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have had no leader for a minute. The reason is: {{ $labels.reason }}."
+          action: Run `ledgerwatch status`, which names them, and says what to do for that reason.
+
       - alert: LedgerwatchShardsNotServing
         expr: min(ledgerwatch_shards - ledgerwatch_shards_serving) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no leader that this firm can reach."
-          action: The console says which servers they lack.
+          action: Run `ledgerwatch status`, which says which servers they lack.
 
       - alert: LedgerwatchDiskLow
         expr: min by (server, firm) (ledgerwatch_server_disk_free_bytes / ledgerwatch_server_disk_size_bytes) < 0.15

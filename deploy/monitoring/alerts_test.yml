@@ -78,6 +78,16 @@ tests:
       - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="LedgerwatchShardsNeedAmendment"}', value: 1}]}
       - {expr: *firing, eval_time: 5m}
 
+  - name: shards that have no leader alert with the reason
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerwatch"}', values: 1x10}
+      - {series: 'ledgerwatch_shards_leaderless{reason="election"}', values: 2x4 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m}
+      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="LedgerwatchShardsLeaderless", reason="election"}', value: 1}]}
+      - {expr: *firing, eval_time: 6m}
+
   - name: a new admission of loss alerts for an hour, and so do receipts that were given up
     interval: 1m
     input_series:

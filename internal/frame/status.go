@@ -64,6 +64,7 @@ type Status struct {
 	Waits, Moves []Wait
 	Empty        []EmptyLog      // the first MaxWaits
 	Whole        []charter.Shard // on which it has caught up, and has a leader
+	Stalls       []Stall         // the first MaxWaits
 	Charter      wire.Hash       // of its newest version
 	Summary      Summary
 }
@@ -83,6 +84,26 @@ type EmptyLog struct {
 	Shard   charter.Shard
 	Founder bool // `ledgerwatch init` lets it start the shard
 }
+
+// A Stall says that a server's replica of a shard has had no leader that commits, for how long, and why.
+type Stall struct {
+	Shard charter.Shard
+	For   time.Duration
+	Cause StallCause
+}
+
+// A StallCause is what one replica can see of the reason. If the replicas see several, the lowest is to be mended first.
+type StallCause byte
+
+// The causes.
+const (
+	PeerUnreachable StallCause = iota
+	EntriesLost                // no replica's log reaches this one's floor
+	LogsDiffer                 // it has committed what its leader lacks
+	NotJoined
+	Refilling // there is a leader, but no follower has its log yet
+	NoMajority
+)
 
 // MaxWaits bounds the waits in a Status.
 const MaxWaits = 512
@@ -108,6 +129,9 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	}
 	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
 	b = wire.AppendList(b, f.Whole, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
+	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
+		return append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
+	})
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
@@ -121,6 +145,9 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
 	f.Whole = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
+	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
+		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1))}
+	})
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

@@ -78,10 +78,13 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	gauge("shards", "Shards in the charter.", float64(status.Shards))
 	gauge("shards_serving", "Shards that a reachable server leads.", float64(status.Serving))
 	for condition, n := range status.Ailing {
-		gauge("shards_ailing", "Shards that are empty or have lost data, or are down, waiting for a join grant, short of a replica, or moving.", float64(n), "condition", string(condition))
+		gauge("shards_ailing", "Shards that are empty or have lost data, or are down, leaderless, waiting for a join grant, short of a replica, or moving.", float64(n), "condition", string(condition))
 	}
 	for _, t := range status.Troubles {
 		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))
+	}
+	for _, s := range status.Leaderless {
+		gauge("shards_leaderless", "Shards that have no leader, by the reason.", float64(len(s.Shards)), "reason", s.Reason)
 	}
 	gauge("audit_lag_seconds", "The worst audit lag of any server, or of this gateway's receipts.", status.AuditLag)
 	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))

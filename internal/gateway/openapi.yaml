@@ -431,7 +431,7 @@ components:
         charter_version: {type: integer, description: The number of amendments that the gateway now knows.}
     Status:
       type: object
-      required: [name, union, charter_version, rules, build, firm, client, shards, serving, ailing, troubles, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
+      required: [name, union, charter_version, rules, build, firm, client, shards, serving, ailing, troubles, leaderless, needed_amendment, servers, audit_lag_s, unconfirmed_receipts, receipts_given_up, earlier_receipts_given_up, sent_bytes]
       properties:
         name: {type: string, description: The union's.}
         union: {type: string, description: The hash of the founding charter.}
@@ -445,15 +445,17 @@ components:
         ailing:
           type: object
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [empty, lost, down, waiting, short, moving]
+          required: [empty, lost, down, leaderless, waiting, short, moving]
           properties:
             empty: {type: integer, description: "None of its three replicas has a log, and it is not being founded."}
             lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
             down: {type: integer, description: Two or three seats are missing.}
+            leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
+        leaderless: {type: array, items: {$ref: "#/components/schemas/Stall"}}
         needed_amendment:
           type: string
           description: >-
@@ -469,13 +471,22 @@ components:
         receipts_given_up: {type: integer, description: Receipts of this run that were given up unconfirmed.}
         earlier_receipts_given_up: {type: integer, description: Receipts of earlier runs that this one gave up. They may have been confirmed then.}
         sent_bytes: {$ref: "#/components/schemas/Traffic"}
+    Stall:
+      type: object
+      description: The shards that are leaderless or down for one reason.
+      required: [reason, shards, explanation, remedy]
+      properties:
+        reason: {type: string, enum: [unreachable, lost, differ, joining, refilling, election]}
+        shards: {type: array, items: {type: integer}}
+        explanation: {type: string}
+        remedy: {type: string}
     Trouble:
       type: object
       description: The shards that are in one condition because of one server.
       required: [condition, server, shards]
       properties:
-        condition: {type: string, enum: [empty, lost, down, waiting, short, moving]}
-        server: {type: string, description: "The one that says it has lost data or has none, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat."}
+        condition: {type: string, enum: [empty, lost, down, leaderless, waiting, short, moving]}
+        server: {type: string, description: "The one that says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:
       type: object

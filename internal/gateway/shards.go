@@ -17,22 +17,27 @@ type Condition string
 // The conditions. A seat is missing if its server is exposed or evicted, or does
 // not answer this gateway.
 const (
-	Empty   Condition = "empty"   // none of its three replicas has a log, and it is not being founded
-	Lost    Condition = "lost"    // so many replicas have lost data that it takes an amendment to go on
-	Down    Condition = "down"    // two or three seats are missing
-	Waiting Condition = "waiting" // a replica has restarted, and lacks a join grant
-	Short   Condition = "short"   // one seat is missing
-	Moving  Condition = "moving"  // a server has been invited to take a seat
+	Empty      Condition = "empty"      // none of its three replicas has a log, and it is not being founded
+	Lost       Condition = "lost"       // so many replicas have lost data that it takes an amendment to go on
+	Down       Condition = "down"       // two or three seats are missing
+	Leaderless Condition = "leaderless" // it has had no leader for half a minute, whatever the cause
+	Waiting    Condition = "waiting"    // a replica has restarted, and lacks a join grant
+	Short      Condition = "short"      // one seat is missing
+	Moving     Condition = "moving"     // a server has been invited to take a seat
 )
 
-var conditions = []Condition{Empty, Lost, Down, Waiting, Short, Moving} // worst first
+var conditions = []Condition{Empty, Lost, Down, Leaderless, Waiting, Short, Moving} // worst first
 
 // A Trouble lists the shards that are in one condition because of one server: the one that
-// says it has lost data or has none, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat.
+// says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
 	Shards    []charter.Shard `json:"shards"`
+}
+
+func isMissing(c *charter.Charter, s *client.ServerStatus) bool {
+	return !s.Reachable || s.State == "exposed" || c.Member(s.ID).Standing == charter.Evicted
 }
 
 // diagnose counts the shards in each condition, and lists the troubles, worst first.
@@ -54,7 +59,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 	}
 	missing := map[charter.Shard][]charter.ID{}
 	for _, s := range servers {
-		if !s.Reachable || s.State == "exposed" || c.Member(s.ID).Standing == charter.Evicted {
+		if isMissing(c, &s) {
 			for _, shard := range c.ShardsOf(s.ID) {
 				missing[shard] = append(missing[shard], s.ID)
 			}
@@ -80,6 +85,14 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 	for _, shard := range emptyShards(c, servers) {
 		for _, id := range c.Seats(shard) {
 			note(Empty, id, shard)
+		}
+	}
+	for shard, stalled := range stalledShards(c, servers) {
+		for _, id := range stalled.sayers {
+			note(Leaderless, id, shard)
+		}
+		for _, id := range stalled.losers {
+			note(Lost, id, shard)
 		}
 	}
 	for shard, ids := range missing {

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // In a running union the seats are refilled too soon for a test to be sure of seeing this.
@@ -55,5 +58,35 @@ func TestAServerServesNoMoreShardsThanItHasSeats(t *testing.T) {
 	s1 := c.Named("s1").ID
 	if n := serving(c, client.Status{Servers: []client.ServerStatus{{ID: s1, Reachable: true, Leads: 1000}}}); n != len(c.ShardsOf(s1)) {
 		t.Errorf("on one server's word %d shards serve, and it has %d seats", n, len(c.ShardsOf(s1)))
+	}
+}
+
+func TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 8)
+	seats := c.Seats(3)
+	says := func(id charter.ID, lasted time.Duration, cause frame.StallCause) client.ServerStatus {
+		stall := client.Stall{Shard: 3, For: lasted, Cause: cause}
+		return client.ServerStatus{ID: id, Reachable: true, Stalls: []client.Stall{stall, stall}}
+	}
+	denies := func(id charter.ID) client.ServerStatus { return client.ServerStatus{ID: id, Reachable: true} }
+	first := says(seats[0], time.Minute, frame.NoMajority)
+	for name, each := range map[string]struct {
+		servers           []client.ServerStatus
+		reason, amendment string
+	}{
+		"one of three":           {servers: []client.ServerStatus{first, denies(seats[1]), denies(seats[2])}},
+		"one, and an outsider":   {servers: []client.ServerStatus{first, denies(seats[1]), denies(seats[2]), says(c.Outside(3)[0], time.Minute, frame.NoMajority)}},
+		"during an election":     {servers: []client.ServerStatus{says(seats[0], time.Second, frame.NoMajority), says(seats[1], time.Second, frame.NoMajority)}},
+		"two, one just started":  {[]client.ServerStatus{first, says(seats[1], time.Second, frame.NotJoined), denies(seats[2])}, "joining", ""},
+		"one of two that answer": {[]client.ServerStatus{says(seats[0], time.Minute, frame.PeerUnreachable), denies(seats[1]), {ID: seats[2]}}, "unreachable", ""},
+		"after lost disks":       {[]client.ServerStatus{first, says(seats[1], time.Minute, frame.EntriesLost), denies(seats[2])}, "lost", "waive-grant 3 --accept-possible-loss"},
+	} {
+		counts, troubles := diagnose(c, each.servers)
+		stalls := explainStalls(stalledShards(c, each.servers), ShardsIn(troubles, Down))
+		if named := each.reason != ""; named != (counts[Leaderless] == 1) || named != (len(stalls) == 1) || neededAmendment(troubles) != each.amendment {
+			t.Errorf("%s: troubles %v, stalls %v", name, troubles, stalls)
+		} else if named && (stalls[0].Reason != each.reason || !strings.Contains(stalls[0].Remedy, "waive-grant 3 ")) {
+			t.Errorf("%s: %+v", name, stalls[0])
+		}
 	}
 }

@@ -25,6 +25,8 @@ type Status struct {
 	// Ailing counts shards by condition, and Troubles says which, and whose doing it is.
 	Ailing   map[Condition]int `json:"ailing"`
 	Troubles []Trouble         `json:"troubles"`
+	// Leaderless says why shards have no leader, and what to do.
+	Leaderless []Stall `json:"leaderless"`
 	// Amendment is what to give `ledgerwatch charter amend FILE` if any shard is [Lost], and otherwise empty.
 	Amendment string         `json:"needed_amendment"`
 	Servers   []ServerStatus `json:"servers"`
@@ -95,6 +97,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	}
 	status.Serving = serving(c, polled)
 	status.Ailing, status.Troubles = diagnose(c, polled.Servers, polled.Rollbacks...)
+	status.Leaderless = explainStalls(stalledShards(c, polled.Servers), ShardsIn(status.Troubles, Down))
 	status.Amendment = neededAmendment(status.Troubles)
 	return status
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,75 @@ func TestBugReplicasThatCannotStandRefuseTheirOnlyCandidate(t *testing.T) {
 	}
 	if !served {
 		t.Fatalf("ten minutes after the last fault the shard serves nothing\n%s", u)
+	}
+}
+
+// expectStall waits until two running seats say that they have had no leader for a minute, and demands the cause that comes first.
+func (u *union) expectStall(cause frame.StallCause) {
+	u.t.Helper()
+	u.run(promised + patience)
+	var causes []frame.StallCause
+	for seat := range replica.NoSeat {
+		if u.node(seat) == nil {
+			continue
+		}
+		if stalls := u.node(seat).Status(0).Stalls; len(stalls) == 1 && stalls[0].For >= promised {
+			causes = append(causes, stalls[0].Cause)
+		}
+	}
+	if len(causes) < 2 || slices.Min(causes) != cause {
+		u.t.Fatalf("the replicas give the causes %v, not %v\n%s", causes, cause, u)
+	}
+}
+
+func (u *union) expectNoStall() {
+	u.t.Helper()
+	u.await(promised, "no replica says that it has no leader", func() bool {
+		return len(u.node(0).Status(0).Stalls)+len(u.node(1).Status(0).Stalls)+len(u.node(2).Status(0).Stalls) == 0
+	})
+}
+
+// Seat 2 misses a write. Seat 1 loses its disk, and joins. Before it is refilled seat 0 loses its disk too, so no log reaches
+// their floors. The status must say that data is lost, and the waiver that it then names must work.
+func TestStatusNamesAShardThatHasLostTwoDisksInTurn(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && carries(f, replica.Append) })
+	u.put("other", "on two disks")
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		return carries(f, replica.Append) || carries(f, replica.Offer)
+	})
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.await(promised, "seat 1 has joined", func() bool { return !u.view(1).Waiting })
+	u.start(u.seats[0], storage.NewMemory(), 3)
+	u.intercept = nil
+	u.expectStall(frame.EntriesLost)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectTruth()
+	u.expectNoStall()
+}
+
+func TestStatusSaysWhyAShardHasNoLeader(t *testing.T) {
+	t.Parallel()
+	losing := func(kind replica.Type) func(*union) {
+		return func(u *union) {
+			u.lose(func(_, _ charter.ID, f frame.Frame) bool { return carries(f, kind) })
+			u.losePower(0, 2)
+			u.losePower(1, 2)
+		}
+	}
+	for cause, stall := range map[frame.StallCause]func(*union){
+		frame.PeerUnreachable: func(u *union) { u.cutOff(2); u.losePower(0, 2) },
+		frame.NotJoined:       losing(replica.JoinGrant),
+		frame.NoMajority:      losing(replica.PreVote),
+	} {
+		u := newUnion(t, longRetention)
+		u.expectNoStall()
+		stall(u)
+		u.expectStall(cause)
+		u.intercept = nil
+		u.expectTruth()
+		u.expectNoStall()
 	}
 }

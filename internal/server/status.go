@@ -31,6 +31,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if s.empty() && len(status.Empty) < frame.MaxWaits {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}
+		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {
+			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: n.Host.Now() - s.stalledSince, Cause: s.stallCause()})
+		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
 			status.Waits = append(status.Waits, s.waits(&v)...)

@@ -18,6 +18,7 @@ const conditions = {
   empty: ["exposed", "Empty", "By its own word, no log on"],
   lost: ["exposed", "Data lost", "By its own word, on"],
   down: ["exposed", "Down", "No quorum without"],
+  leaderless: ["exposed", "No leader", "By the word of"],
   waiting: ["suspected", "Waiting", "For a join grant from"],
   short: ["suspected", "Short", "Of the replica on"],
   moving: ["moving", "Moving", "To"],
@@ -108,6 +109,7 @@ function shardList() {
         h("span", {}, `${because} `, serverButton(t.server)),
         h("span", {class: "aside", title: `Shards ${t.shards.join(", ")}`}, numbers(t.shards))))),
       more,
+      condition === "leaderless" && h("p", {}, status.leaderless.map(s => `${s.explanation} ${s.remedy}`).join(" ")),
       condition === "empty" && h("p", {}, "Check that those servers' volumes are mounted. ", h("code", {}, "ledgerwatch status"), " says what to do next."),
       condition === "lost" && h("p", {}, "If this lasts, the firms must accept that writes may be lost: ",
         h("code", {}, `ledgerwatch charter amend union.json ${status.needed_amendment}`)));

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Whatever keeps a shard from having a leader, its replicas say so in their status, with the cause as far as each can see it.
+
+// watchStall notes since when the replica has had no leader that commits.
+func (s *shard) watchStall(now time.Duration) {
+	if v := s.replica.View(); !s.seated || s.isLed(&v) {
+		s.stalledSince = 0
+	} else {
+		s.stalledSince = cmp.Or(s.stalledSince, now)
+	}
+}
+
+// isLed reports whether the replica has a leader that has committed an entry of its own term, and has a follower.
+func (s *shard) isLed(v *replica.View) bool {
+	switch v.Lead {
+	case replica.NoSeat:
+		return false
+	case s.seat:
+		return v.CaughtUp && (s.followed(v, 0) || s.followed(v, 1))
+	}
+	if v.CaughtUp {
+		return true
+	}
+	theirs := s.n.witness.Replica(s.peerAt(v.Lead).server.id, s.id)
+	return theirs != nil && theirs.Leader() == v.Lead && theirs.View().CaughtUp
+}
+
+func (s *shard) stallCause() frame.StallCause {
+	switch v := s.replica.View(); {
+	case s.peers[0].server.awaited() || s.peers[1].server.awaited():
+		return frame.PeerUnreachable
+	case v.Waiting && s.needsWaiver(&v), s.nobodyReachesFloor():
+		return frame.EntriesLost
+	case s.contradictsLeader(&v):
+		return frame.LogsDiffer
+	case v.Waiting:
+		return frame.NotJoined
+	case v.Offer != nil:
+		return frame.Refilling
+	}
+	return frame.NoMajority
+}
+
+// awaited reports whether a peer is out of reach, and would be of use if it were not.
+func (p *peerServer) awaited() bool { return !p.usable() && !p.shunned() }
+
+// nobodyReachesFloor reports whether all the logs that could be elected are seen, and this replica may vote for none.
+func (s *shard) nobodyReachesFloor() bool {
+	for i := range s.peers {
+		p := s.peers[i].server
+		if theirs := s.n.witness.Replica(p.id, s.id); !p.shunned() && (theirs == nil || theirs.Satisfies(s.replica)) {
+			return false
+		}
+	}
+	return !s.replica.Satisfies(s.replica)
+}
+
+func (s *shard) contradictsLeader(v *replica.View) bool {
+	if v.Lead == replica.NoSeat || v.Lead == s.seat {
+		return false
+	}
+	theirs := s.n.witness.Replica(s.peerAt(v.Lead).server.id, s.id)
+	return theirs != nil && s.replica.Contradicts(theirs)
+}
