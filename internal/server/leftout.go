@@ -36,7 +36,7 @@ func awaitsOtherThanLeader(v replica.View) bool { return v.Waiting || v.Offer !=
 
 // watchThird deposes a leader that leaves the third replica out, and reports whether it did.
 func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
-	if !s.leftOut.lasted(leftOutAfter / 2) {
+	if !s.isLeftOut() {
 		s.third(third).leftOneOutAt = 0 // it leads again. Or a rogue that pretends could have each of the other two pass over the other
 	}
 	l, theirs := &third.leftOut, s.n.witness.Replica(third.server.id, s.id)
@@ -68,16 +68,18 @@ func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duratio
 // sooner of the two watches, so that the peer does not get this replica's vote after the take-over.
 func (s *shard) watchSelf(v *replica.View, now time.Duration) {
 	leader, follower := s.leaderOfThird()
+	if awaitsOtherThanLeader(*v) || v.Commit >= s.leftOut.target {
+		s.leftOut = leftOut{}
+	}
 	if leader == nil {
 		return
 	}
-	if awaitsOtherThanLeader(*v) {
-		s.leftOut = leftOut{}
-	}
-	if s.leftOut.note(v.Commit, follower.Committed().Index, s.n.ranSinceLastTick(now)); s.leftOut.lasted(leftOutAfter / 2) {
+	if s.leftOut.note(v.Commit, follower.Committed().Index, s.n.ranSinceLastTick(now)); s.isLeftOut() {
 		leader.leftOneOutAt = now
 	}
 }
+
+func (s *shard) isLeftOut() bool { return s.leftOut.lasted(leftOutAfter / 2) }
 
 // leaderOfThird returns the peer that the replays of both show leading, and the other one's replay; or nils.
 func (s *shard) leaderOfThird() (leader *peerReplica, follower *replica.Replica) {
@@ -99,5 +101,5 @@ func (s *shard) passesOver(peer *peerReplica, term uint64, now time.Duration) bo
 	}
 	theirs := s.n.witness.Replica(peer.server.id, s.id)
 	handedTheLead := theirs != nil && theirs.HandedOver() == term
-	return !handedTheLead && min(s.leaderlessFor(now), now-peer.leftOneOutAt) <= desperate
+	return !handedTheLead && min(s.stalledFor(now), now-peer.leftOneOutAt) <= desperate
 }

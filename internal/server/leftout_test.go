@@ -74,6 +74,21 @@ func TestLeaderCannotKeepAFollowerOut(t *testing.T) {
 	}
 }
 
+// The leader leaves seat 2 out, and takes no notice of seat 1's bid to take over. Seat 1 is being drained,
+// so seat 2 would rather not vote for it. But its leader is of no use to it.
+func TestFollowerThatIsLeftOutVotesForTheOnlyOtherCandidate(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.leaveOut()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[0] && (carries(f, replica.Vote) || carries(f, replica.PreVote))
+	})
+	u.put(theKey, "paid")
+	written := u.view(1).Last
+	u.every(moment, func() { u.shard(2).successors = []successor{{id: u.outside(), seat: 1, ready: true}} })
+	u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
+}
+
 func TestATrickleOfEntriesDoesNotHideThatAFollowerIsLeftOut(t *testing.T) {
 	var trickle, busy leftOut
 	for second := range uint64(promised / time.Second) {

@@ -19,6 +19,8 @@ func (s *shard) watchStall(now time.Duration) {
 	}
 }
 
+func (s *shard) stalledFor(now time.Duration) time.Duration { return now - cmp.Or(s.stalledSince, now) }
+
 // isLed reports whether the replica has a leader that has committed an entry of its own term, and has a follower.
 func (s *shard) isLed(v *replica.View) bool {
 	switch v.Lead {

@@ -32,7 +32,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}
 		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {
-			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: n.Host.Now() - s.stalledSince, Cause: s.stallCause()})
+			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause()})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++
