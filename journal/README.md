@@ -183,3 +183,17 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-c1-evidence-takes-gigabytes.md](bug-c1-evidence-takes-gigabytes.md): A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
 - [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
 - [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.
+- [bug-h1-planned-restart-during-a-move.md](bug-h1-planned-restart-during-a-move.md): a replica that joined on one grant makes itself heard by the other peer.
+- [bug-h3-only-candidate-barred.md](bug-h3-only-candidate-barred.md): a leader that has stepped down is forgotten, and one that is of no use is no reason to bar another.
+- [bug-h4-server-back-after-grace.md](bug-h4-server-back-after-grace.md): a stopped shard keeps the log that an absent replica will need.
+- [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
+- [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
+- [bug-h10-seat-lost-during-a-refill.md](bug-h10-seat-lost-during-a-refill.md): a refill ends with its seat.
+- [bug-h13-follower-blames-its-absence.md](bug-h13-follower-blames-its-absence.md): a relayed call's clock stops while the follower has no leader, or is held up.
+- [bug-h14-ignored-replica-gets-no-writes.md](bug-h14-ignored-replica-gets-no-writes.md): a peer that is ignored may still follow, and so confirm.
+- [bug-h15-kept-behind-never-votes.md](bug-h15-kept-behind-never-votes.md): elections on a long tail are slowed, never barred, and counted by the candidate's own tail.
+- [bug-h16-long-uncommitted-tail.md](bug-h16-long-uncommitted-tail.md): no leader can hand a follower a tail with which it could not stand.
+- [bug-h20-follower-kept-out.md](bug-h20-follower-kept-out.md): a leader that leaves a follower out is passed over by both.
+- [bug-p14-crash-while-another-is-down.md](bug-p14-crash-while-another-is-down.md): open, and why two replicas cannot serve after a crash while the third is down.
+- [bug-p16-two-old-disks.md](bug-p16-two-old-disks.md): open, and why two old disks cannot always be noticed.
+- [bug-p29-witness-that-confirms-nothing.md](bug-p29-witness-that-confirms-nothing.md): open, and why a client cannot do without a silent witness.

@@ -248,6 +248,7 @@ func TestIgnoredReplicaThatHasStoodInVainFollowsAgainUnderLoad(t *testing.T) {
 			u.shard(seat).ignore(u.shard(seat).peerAt(2), u.now, "the test says so")
 		}
 	}
+	u.keepTheLead()
 	u.shard(2).logEvent(replica.Depose, 0)
 	u.put(theKey, "paid")
 	written := u.now

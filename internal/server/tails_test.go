@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -208,5 +209,25 @@ func TestAYearOfElectionsWithBothPeersLeavesATailThatAFollowerTakes(t *testing.T
 	}
 	if last > maxHandedTail {
 		t.Fatalf("the tail has %d entries", last)
+	}
+}
+
+// Writes on top of a thousand empty entries would use up the room that is kept for elections.
+func TestLeaderTakesNoWriteOnALongTail(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	leader := u.shard(0)
+	tail := func() uint64 { return u.view(0).Last - u.view(0).Commit }
+	for tail() < replica.LongTail-1 {
+		leader.logEvent(replica.Checkpoint, 0) // each adds an empty entry
+	}
+	writes := make([]replica.Request, 3)
+	for i := range writes {
+		writes[i] = replica.Request{Op: replica.Delete, Client: u.client, Key: []byte(theKey), Session: 1, Seq: uint64(i + 1)}
+		replica.SignWrites(chain.Signer{Member: u.client, Union: u.charter.Union(), Key: u.keys[u.client]}, []*replica.Request{&writes[i]})
+	}
+	leader.stepWith(&replica.Input{Kind: replica.KindRequests, Requests: writes}, arrival{}, make([][]byte, len(writes)))
+	if tail() != replica.LongTail || leader.replica.Room() != 0 {
+		t.Fatalf("it has %d uncommitted entries, and room for a weight of %d", tail(), leader.replica.Room())
 	}
 }

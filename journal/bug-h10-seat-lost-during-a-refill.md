@@ -1,0 +1,13 @@
+# H10: a server that lost a seat during its refill never led again
+
+> **Current.** A refill ends with its seat.
+
+**How it showed.** A stand-in was being refilled when the seat went home. Its pings said that it was recovering until it restarted, so it was handed the lead of no shard.
+
+**Cause.** Only a blank opening ended a fetch, and a replica that had installed nothing had no log to give up.
+
+**Fix.** `reseat` abandons the fetch, and what it has staged.
+
+**Tests.** `TestBugSeatThatLeavesDuringARefillKeepsItsServerRecovering`.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# H16: a long uncommitted tail stopped the shard for good
+
+> **Current.** Only elections that an honest replica counts add to a long tail, and a follower checks the tail that it is handed.
+
+**How it showed.** A rogue handed one replica 2,048 uncommitted entries, and stopped. That replica might not stand, and would not vote for the other's shorter log.
+
+**Cause.** The bound was kept by the voter, who did not know the tail. The rogue overlooked a commit index, or won on one branch of a fork by votes that were given to another.
+
+**Fix.** The voter [goes by the candidate's tail](bug-h15-kept-behind-never-votes.md). A leader takes no write on a tail of 1,024. A follower takes no append that would leave it with over 1,792, unless the third
+seat's holder is exposed or evicted, or a waiver is yet to be enacted: an honest leader may then have been handed nearly as much.
+
+**What is left.** The counts are in memory, so each restart of an honest server gives a rogue 16 elections and short pauses again. After a fork the room that is left, 256 entries, lasts for about four days in which the honest replicas never meet.
+
+**Tests.** `TestBugShardStopsForGoodAfterElectionsThatNobodyCounts`, `TestBugShardStopsForGoodAfterAForkThatLeavesALongTail`, and `TestLeaderTakesNoWriteOnALongTail`.
+
+**Cost.** The rules changed: such a write is told `Busy`. Writes alone never make so long a tail.
