@@ -40,7 +40,7 @@ func (s *shard) stallCause() frame.StallCause {
 	switch v := s.replica.View(); {
 	case s.peers[0].server.awaited() || s.peers[1].server.awaited():
 		return frame.PeerUnreachable
-	case v.Waiting && s.needsWaiver(&v), s.nobodyReachesFloor():
+	case s.needsWaiver(&v), s.nobodyReachesFloor():
 		return frame.EntriesLost
 	case s.contradictsLeader(&v):
 		return frame.LogsDiffer
@@ -70,6 +70,7 @@ func (s *shard) contradictsLeader(v *replica.View) bool {
 	if v.Lead == replica.NoSeat || v.Lead == s.seat {
 		return false
 	}
-	theirs := s.n.witness.Replica(s.peerAt(v.Lead).server.id, s.id)
-	return theirs != nil && s.replica.Contradicts(theirs)
+	leader := s.peerAt(v.Lead)
+	theirs := s.n.witness.Replica(leader.server.id, s.id)
+	return theirs != nil && (s.replica.Contradicts(theirs) || s.offerDiverges(v, leader, theirs))
 }

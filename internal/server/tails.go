@@ -68,5 +68,5 @@ func (s *shard) handsTooLongATail(leader *peerReplica, m *replica.Message) bool 
 	if m.Type != replica.Append || m.Index+uint64(len(m.Entries)) <= commit+maxHandedTail {
 		return false
 	}
-	return !s.third(leader).server.shunned() && s.replica.View().Enacted >= s.roster.Waiver()
+	return !s.third(leader).server.shunned() && !s.replica.AwaitsEnactment()
 }
