@@ -82,7 +82,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="ledgerwatch"}', values: 1x10}
-      - {series: 'ledgerwatch_shards_leaderless{reason="election"}', values: 2x4 stale}
+      - {series: 'ledgerwatch_shards_leaderless{reason="election"}', values: 2x4 0x5}
     promql_expr_test:
       - {expr: *firing, eval_time: 0m}
       - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="LedgerwatchShardsLeaderless", reason="election"}', value: 1}]}

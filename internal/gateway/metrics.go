@@ -83,8 +83,12 @@ func (v view) Collect(out chan<- prometheus.Metric) {
 	for _, t := range status.Troubles {
 		gauge("server_ailing_shards", "Shards that are in that condition because of the server.", float64(len(t.Shards)), "server", t.Server, "condition", string(t.Condition))
 	}
+	leaderless := map[string]int{}
 	for _, s := range status.Leaderless {
-		gauge("shards_leaderless", "Shards that have no leader, by the reason.", float64(len(s.Shards)), "reason", s.Reason)
+		leaderless[s.Reason] = len(s.Shards)
+	}
+	for _, s := range stallsByCause {
+		gauge("shards_leaderless", "Shards that have no leader, by the reason.", float64(leaderless[s.Reason]), "reason", s.Reason)
 	}
 	gauge("audit_lag_seconds", "The worst audit lag of any server, or of this gateway's receipts.", status.AuditLag)
 	gauge("unconfirmed_receipts", "This gateway's receipts that still await a witness.", float64(status.Receipts))

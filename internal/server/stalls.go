@@ -42,7 +42,7 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.PeerUnreachable
 	case s.needsWaiver(&v), s.nobodyReachesFloor():
 		return frame.EntriesLost
-	case s.contradictsLeader(&v):
+	case s.diverged && v.Lead != replica.NoSeat:
 		return frame.LogsDiffer
 	case v.Waiting:
 		return frame.NotJoined
@@ -64,13 +64,4 @@ func (s *shard) nobodyReachesFloor() bool {
 		}
 	}
 	return !s.replica.Satisfies(s.replica)
-}
-
-func (s *shard) contradictsLeader(v *replica.View) bool {
-	if v.Lead == replica.NoSeat || v.Lead == s.seat {
-		return false
-	}
-	leader := s.peerAt(v.Lead)
-	theirs := s.n.witness.Replica(leader.server.id, s.id)
-	return theirs != nil && (s.replica.Contradicts(theirs) || s.offerDiverges(v, leader, theirs))
 }
