@@ -9,6 +9,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 )
 
 // A slowWorld is a world in which every job takes a second.
@@ -106,13 +107,22 @@ func TestAnotherFirmsFalseAnswerMakesNoServerSuspected(t *testing.T) {
 func TestOneFirmCannotHaveAClientAuditEveryServerAtOnce(t *testing.T) {
 	u := newUnion(t, 240)
 	client, rogue := u.member(u.charter.Clients()[0]), u.member(2)
-	for _, id := range u.charter.Servers() {
-		target := u.signed(id, "entry")
-		ch := &evidence.Challenge{Accused: id, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target}}
-		ch.Sign(rogue.Signer)
-		client.Handle(transport.Peer{Member: rogue.Signer.Member}, &frame.Evidence{Item: ch})
+	handOn := func(triedBy ...charter.ID) (open int) {
+		for _, id := range u.charter.Servers() {
+			target := u.signed(id, "entry")
+			ch := &evidence.Challenge{Accused: id, Shard: target.Stream.Shard, Audit: &evidence.AuditDemand{Target: target}}
+			ch.Sign(rogue.Signer)
+			for _, by := range triedBy {
+				ch.Tried = append(ch.Tried, evidence.Say(u.member(by).Signer, keys.ForTried, ch.ID()))
+			}
+			client.Handle(transport.Peer{Member: rogue.Signer.Member}, &frame.Evidence{Item: ch})
+		}
+		return len(client.challenges)
 	}
-	if open := len(client.challenges); open == 0 || open > 32 {
+	if open := handOn(2, 10, 18); open != 0 {
 		t.Errorf("the client has asked %d servers for a segment, on one firm's word", open)
+	}
+	if open := handOn(2, 3, 4); open == 0 || open > 32 {
+		t.Errorf("the client has asked %d servers for a segment, on three firms' word that one has handed on", open)
 	}
 }

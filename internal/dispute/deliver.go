@@ -5,6 +5,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // Ask signs a challenge and delivers it until it is settled. Then it calls done, with no
-// answer if the server was exposed or evicted instead, or the shard has conflicting moves.
+// answer if the server was exposed or evicted instead, the shard has conflicting moves, or this member may no longer audit it.
 func (d *Tracker) Ask(ch *evidence.Challenge, done func(*evidence.Answer, evidence.Outcome)) {
 	ch.Sign(d.Signer)
 	d.Deliver(ch, done)
@@ -107,7 +108,7 @@ func (d *Tracker) tickChallenges(now, elapsed time.Duration, paused bool) {
 				d.askRelays(p)
 			}
 			if waited > d.patienceFor(p, now) {
-				if d.excusedByConflict(p.challenge) {
+				if d.excusedByConflict(p.challenge) || !frame.MayAudit(d.charter(), d.Signer.Member, p.challenge.Shard) {
 					excused = append(excused, p)
 				} else if !p.isOverdue() {
 					d.suspect(p)

@@ -185,7 +185,7 @@ func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 			}
 		}
 		if overdue := s.firstOpen((*pending).isOverdue); standing.Suspected && overdue != nil {
-			if p := d.chooseForOthers(overdue); p != nil {
+			if p := d.chooseForOthers(overdue); p != nil && frame.MayAudit(d.charter(), to.Member, p.challenge.Shard) {
 				d.oblige(to, &frame.Evidence{Item: p.challenge})
 			}
 		}

@@ -42,8 +42,8 @@ func (r *relayPolicy) holdOff(firm charter.Firm, until time.Duration) {
 	r.nextAt[firm] = until
 }
 
-// patienceFor returns how long a challenge may go unanswered. A firm can hand an audit challenge to every member at
-// once, each for another segment, which is more than an honest server can build in time. So once one of a firm's
+// patienceFor returns how long a challenge may go unanswered. A firm can hand an audit challenge to every witness at
+// once, each for another segment, which may be more than an honest server can build in time. So once one of a firm's
 // has been overdue here and was then answered, that server is given longer for the next ones.
 func (d *Tracker) patienceFor(p *pending, now time.Duration) time.Duration {
 	if p.isForeignAudit() && now < *p.accused.relay.lenientUntil.Of(d.firm(p.challenge.Origin)) {
@@ -59,10 +59,22 @@ func (d *Tracker) noteLateAnswer(p *pending) {
 }
 
 // relaysFor reports whether this member takes up others' challenges to a server. A server
-// does if it is a witness of any shard that the other has ever held. A client always does, as it is
-// told only of the challenges that it asks about.
+// does if it is a witness of any shard that the other has ever held. A client does for any server: but see triedByEnough.
 func (d *Tracker) relaysFor(s *serverRecord) bool {
 	return s.witnessed.refresh(d.Signer.Member, s.id, d.charter()) || d.World.Now() < s.relay.invitedUntil
+}
+
+// triedByEnough reports whether servers of more than a third of the firms, or of three, have waited for a challenge in
+// vain. A client takes up no other audit challenge. The charter bounds a server's witnesses, but not the clients, and
+// one firm could have each of those ask for another segment, which is more than an honest server can build in time.
+func (d *Tracker) triedByEnough(ch *evidence.Challenge) bool {
+	firms := map[charter.Firm]bool{}
+	for _, w := range ch.Tried {
+		if d.isServer(w.Member) {
+			firms[d.firm(w.Member)] = true
+		}
+	}
+	return len(firms) >= min(d.charter().Firms()/3+1, charter.Seats)
 }
 
 // Invited has this member relay challenges to a successor for a while. The two replicas that stay
@@ -166,6 +178,9 @@ func (d *Tracker) beginRelaying(from transport.Peer, id wire.Hash, ch *evidence.
 		return nil
 	}
 	if ch.Audit != nil && from != fromStore {
+		if !d.isServer(d.Signer.Member) && !d.triedByEnough(ch) {
+			return nil
+		}
 		paidAt := d.auditsPaidAt.Of(d.firm(from.Member))
 		if *paidAt >= now+auditsSaved*auditEvery {
 			return nil
@@ -182,13 +197,17 @@ func (d *Tracker) beginRelaying(from transport.Peer, id wire.Hash, ch *evidence.
 }
 
 // addTried adds to a challenge the signatures of members who tried it in vain, one for each firm.
+// A server's takes the place of a client's, as only those count in triedByEnough.
 func (d *Tracker) addTried(p *pending, signatures ...evidence.Word) {
 	ch := *p.challenge
-	ch.Tried = slices.Clip(ch.Tried)
+	ch.Tried = slices.Clone(ch.Tried)
 	for _, added := range signatures {
 		sameFirm := func(held evidence.Word) bool { return d.sameFirm(held.Member, added.Member) }
-		if len(ch.Tried) < evidence.MaxTried && !slices.ContainsFunc(ch.Tried, sameFirm) {
+		switch i := slices.IndexFunc(ch.Tried, sameFirm); {
+		case i < 0 && len(ch.Tried) < evidence.MaxTried:
 			ch.Tried = append(ch.Tried, added)
+		case i >= 0 && d.isServer(added.Member) && !d.isServer(ch.Tried[i].Member):
+			ch.Tried[i] = added
 		}
 	}
 	p.challenge = &ch

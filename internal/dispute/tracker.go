@@ -164,8 +164,12 @@ func (d *Tracker) Ended(server charter.ID) bool {
 }
 
 // Handle acts on a frame that is for the tracker, and reports whether it was. A
-// challenge to the member itself is not.
+// challenge to the member itself is not. It also takes any frame that its sender may no longer send.
 func (d *Tracker) Handle(from transport.Peer, f frame.Frame) bool {
+	if !frame.Admitted(d.charter(), from.Member, f) {
+		d.sendSummary(from) // so that it asks for the amendment, if it has not heard of that
+		return true
+	}
 	switch f := f.(type) {
 	case *frame.Summary:
 		d.Notice(from, f.Charter)

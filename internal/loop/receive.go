@@ -15,14 +15,14 @@ const turnAwayPause = time.Millisecond
 // receive runs on a connection's goroutine, and holds the sender back while it waits.
 func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	e, sender := Event{From: from}, l.Checker.Charter().Member(from.Member)
-	if l.self.Server {
+	if l.self.Server && !l.putOut(sender) {
 		if batch, calls, ok := frame.PeekRequests(b); ok {
 			l.request(sender, waiter{Event: e, weight: weight(calls, len(b)), since: l.Now()}, batch, b)
 			return
 		}
 	}
 	source, large := l.sourceOf(sender), len(b) > largeFrame
-	if l.self.Server || !frame.Routine(b) { // a client's routine frames take longer to decode than to handle
+	if l.self.Server || !frame.Routine(b) || l.putOut(sender) { // a client's routine frames take longer to decode than to handle
 		if e.source, e.large = source, large; !source.enter(large) {
 			return
 		}
@@ -33,6 +33,11 @@ func (l *Loop) receive(from transport.Peer, _ transport.Lane, b []byte) {
 	} else if e.source != nil {
 		e.source.giveUp(e.large)
 	}
+}
+
+// putOut reports whether a member takes nothing from its firm's shares. Its key may be in a thief's hands.
+func (l *Loop) putOut(m *charter.Member) bool {
+	return m.Standing != charter.Active && frame.PutOut(l.Checker.Charter(), m.ID)
 }
 
 // request puts a batch of requests in its firm's queue, or turns it away before any of its signatures

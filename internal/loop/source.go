@@ -26,7 +26,7 @@ const (
 	maxCharged = time.Second
 )
 
-// A source is a firm's servers, or its clients.
+// A source is a firm's servers, or its clients, or all the members that are revoked or evicted.
 type source struct {
 	loop          *Loop
 	metered       bool
@@ -40,14 +40,18 @@ type source struct {
 type sourceName struct {
 	firm    charter.Firm
 	servers bool
+	putOut  bool
 }
 
 func (l *Loop) sourceOf(m *charter.Member) *source {
-	name := sourceName{m.Firm, m.Server}
+	name := sourceName{firm: m.Firm, servers: m.Server}
+	if l.putOut(m) {
+		name = sourceName{putOut: true}
+	}
 	s, ok := l.sources.Load(name)
 	if !ok {
 		s, _ = l.sources.LoadOrStore(name, &source{
-			loop: l, metered: !m.Server || !l.self.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
+			loop: l, metered: !name.servers || !l.self.Server, places: make(chan struct{}, placesEach), large: make(chan struct{}, largeEach),
 			decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorShare)), decodingLarge: make(chan struct{}, 1),
 		})
 	}

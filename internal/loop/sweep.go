@@ -115,6 +115,9 @@ func (b *sweeper) run() {
 // take decodes a frame on the assumption that its signatures are good.
 func (b *sweeper) take(from transport.Peer, bytes []byte) bool {
 	sender, now := b.Checker.Charter().Member(from.Member), b.Now()
+	if b.putOut(sender) {
+		return false
+	}
 	spent, before := b.spent.Of(sender.Firm), b.batch.Len()
 	if spent.bytes += len(bytes); spent.bytes > bytesEach || !frame.Routine(bytes) || now < b.keptOut[sender.ID] {
 		return false

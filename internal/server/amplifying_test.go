@@ -249,7 +249,8 @@ func TestLateAnswersThatAMemberKeepsTakeBoundedMemory(t *testing.T) {
 	for range 12 {
 		u.get()
 		ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0), From: from}}
-		u.challenge(0, u.client, ch)
+		ch.Sign(u.node(0).signer)
+		u.deliver(u.seats[0], u.client, u.triedInVain(ch))
 		u.await(promised, "it is overdue", func() bool { return tracker.Overdue(ch) != nil })
 		nodes := answer.Segment.ProofNodes
 		answer.Segment.ProofNodes = append(nodes, slices.Repeat(nodes[:1], min(60_000, 12<<20/len(nodes[0])))...)

@@ -20,6 +20,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/keys"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -69,12 +70,19 @@ func (u *union) crowd() map[charter.ID]*session.Session {
 	return crowd
 }
 
-// The rogue hands every honest member a challenge of its own, each for another segment, as often as they will take
-// one. Each member waits for its turn like any honest challenger, so together they all wait too long.
-func TestChallengesThatHonestMembersRelayKeepNoServerSuspected(t *testing.T) {
-	t.Parallel()
-	const members, segments, toBuildOne = 100, 100, 200 * time.Millisecond
-	u := bootUnionOf(t, 4, longRetention, firstSeeds, func(d *charter.Draft) { d.Clients = chartertest.Draft(4, 4, members, 1).Clients })
+// triedInVain returns a challenge with the word of two firms' servers that it has gone unanswered.
+func (u *union) triedInVain(ch *evidence.Challenge) *frame.Evidence {
+	for _, n := range []*Node{u.node(2), u.nodes[u.outside()]} {
+		ch.Tried = append(ch.Tried, evidence.Say(n.signer, keys.ForTried, ch.ID()))
+	}
+	return &frame.Evidence{Item: ch}
+}
+
+// auditFlood starts so many clients. Seat 2 hands each a challenge to seat 0 for another segment, as often as they will take
+// one, in the frame that wrap makes. So it does to the servers that are given.
+func auditFlood(t *testing.T, clients int, wrap func(*union, *evidence.Challenge) *frame.Evidence, servers func(*union) []charter.ID) (*union, map[charter.ID]*session.Session) {
+	const segments, toBuildOne = 100, 200 * time.Millisecond
+	u := bootUnionOf(t, 4, longRetention, firstSeeds, func(d *charter.Draft) { d.Clients = chartertest.Draft(4, 4, clients, 1).Clients })
 	u.put(theKey, truth)
 	for range segments {
 		u.get()
@@ -85,13 +93,59 @@ func TestChallengesThatHonestMembersRelayKeepNoServerSuspected(t *testing.T) {
 	crowd, checkpoints, signed := u.crowd(), slices.Clone(u.shard(0).log.Checkpoints), 0
 	u.every(patience/2, func() {
 		u.node(0).defence.built = builtSegments{} // real segments are too large for it to keep many
-		for _, id := range u.charter.Clients()[1:] {
+		target := u.head(0)
+		next := func() frame.Frame {
 			signed++
-			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0), From: checkpoints[signed%segments].Position + uint64(signed/segments%2)}}
+			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: target, From: checkpoints[signed%segments].Position + uint64(signed/segments%2)}}
 			ch.Sign(u.node(2).signer)
-			crowd[id].Handle(transport.Peer{Member: u.seats[2]}, &frame.Evidence{Item: ch})
+			return wrap(u, ch)
+		}
+		for _, id := range u.charter.Clients()[1:] {
+			crowd[id].Handle(transport.Peer{Member: u.seats[2]}, next())
+		}
+		for _, id := range servers(u) {
+			u.deliver(u.seats[2], id, next())
 		}
 	})
+	return u, crowd
+}
+
+// suspecting counts the clients that do not trust seat 0.
+func (u *union) suspecting(crowd map[charter.ID]*session.Session) (n int) {
+	for _, s := range crowd {
+		if s.Disputes().State(u.seats[0]) != dispute.Trusted {
+			n++
+		}
+	}
+	return n
+}
+
+func TestBugRelayedAuditsMakeAnHonestServerSuspected(t *testing.T) {
+	t.Parallel()
+	onItsOwnWord := func(u *union, ch *evidence.Challenge) *frame.Evidence {
+		ch.Tried = []evidence.Word{evidence.Say(u.node(2).signer, keys.ForTried, ch.ID())}
+		return &frame.Evidence{Item: ch}
+	}
+	witnesses := func(u *union) []charter.ID { return []charter.ID{u.seats[1], u.outside()} }
+	for clients, lasts := range map[int]time.Duration{100: promised, 400: 5 * promised} {
+		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+			t.Parallel()
+			u, crowd := auditFlood(t, clients, onItsOwnWord, witnesses)
+			u.every(time.Second, func() {
+				if n, byPeer, deposed := u.suspecting(crowd), !u.node(1).trusts(u.seats[0]), u.view(1).Lead != 0; n > 0 || byPeer || deposed {
+					t.Fatalf("an honest server that answers every challenge is suspected by %d clients; by its honest peer: %t; it has lost the lead: %t", n, byPeer, deposed)
+				}
+			})
+			u.run(lasts)
+		})
+	}
+}
+
+// Two firms say that they have tried each challenge, so every client takes one up. Each waits for its turn
+// like any honest challenger, and together they all wait too long.
+func TestChallengesThatHonestMembersRelayKeepNoServerSuspected(t *testing.T) {
+	t.Parallel()
+	u, crowd := auditFlood(t, 100, (*union).triedInVain, func(*union) []charter.ID { return nil })
 	// An honest witness meanwhile has challenges of its own, of both kinds.
 	u.every(patience, func() {
 		audit := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0)}}
@@ -99,14 +153,7 @@ func TestChallengesThatHonestMembersRelayKeepNoServerSuspected(t *testing.T) {
 		u.session.Disputes().Ask(u.challengeToRead(u.client, uint64(u.now)), func(*evidence.Answer, evidence.Outcome) {})
 	})
 	u.keep(promised, "those with challenges of their own trust it", func() bool { return !u.distrusted(0) })
-	u.keep(promised/2, "the others have stopped suspecting it", func() bool {
-		for _, s := range crowd {
-			if s.Disputes().State(u.seats[0]) != dispute.Trusted {
-				return false
-			}
-		}
-		return !u.distrusted(0)
-	})
+	u.keep(promised/2, "the others have stopped suspecting it", func() bool { return u.suspecting(crowd) == 0 && !u.distrusted(0) })
 }
 
 // challengeToRead returns a client's challenge to seat 0 to log a read.

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -99,7 +100,7 @@ func TestLeaderCannotKeepARevokedClientWritingByAFalseFeed(t *testing.T) {
 	u.every(200*time.Millisecond, func() {
 		seq++
 		key = fmt.Append(nil, "late ", u.now/time.Second)
-		u.deliver(revoked, u.seats[0], &frame.Requests{Calls: []frame.Call{u.signedPut(revoked, seq, key)}})
+		rogue.request(transport.Peer{Member: revoked}, &frame.Requests{Calls: []frame.Call{u.signedPut(revoked, seq, key)}}) // it turns nobody away
 	})
 	u.run(time.Second)
 	u.must(u.session.Learn(amended))

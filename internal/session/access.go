@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
 )
 
 // A write is said to have had no effect only if it never left the client: a server could sign a
@@ -47,6 +48,17 @@ func (s *Session) agreeing(c *call) (n int) {
 		}
 	}
 	return n
+}
+
+// revoked reports whether this client knows that its key no longer counts. Servers then answer none of its calls.
+func (s *Session) revoked() bool { return frame.PutOut(s.charter(), s.signer.Member) }
+
+func (s *Session) endRevoked(c *call) {
+	if c.why = "this client's key is revoked"; c.inDoubt() {
+		s.giveUp(c)
+	} else {
+		s.finish(c, nil, s.denial())
+	}
 }
 
 // A revocation is the ErrDenied of a client whose key no longer counts.

@@ -150,6 +150,8 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 		c.request.Value, c.request.Size = wire.Sum(op.Value), uint32(len(op.Value))
 	}
 	switch {
+	case op.Kind == replica.Get && s.revoked():
+		s.endRevoked(c)
 	case op.Kind == replica.Get:
 		c.request.Nonce = s.Host.Random()
 		s.launch(c)
@@ -284,6 +286,8 @@ func (s *Session) tickCalls(now time.Duration) {
 			s.land(c)
 			s.retry(c, now)
 		case c.actAt == 0 || now < c.actAt:
+		case s.revoked():
+			s.endRevoked(c)
 		case c.at != nil:
 			c.timeouts++
 			c.at.shrink(c.sentAt, now)

@@ -66,6 +66,8 @@ type Witness struct {
 	nextRun   uint32
 	parcels   uint64 // heard so far
 
+	putOutAllowance allowance // of all the members that are revoked or evicted
+
 	challenges challenges
 	turns      turns
 	backfills  backfills
@@ -171,6 +173,9 @@ func (w *Witness) inBackground(payer loop.Payer, work func(storage.Reader) func(
 func (a *audit) payer() loop.Payer { return loop.ForFirm(a.w.charter().Member(a.server).Firm) }
 
 func (w *Witness) allowanceOf(member charter.ID) *allowance {
+	if frame.PutOut(w.charter(), member) {
+		return &w.putOutAllowance
+	}
 	return &w.quotaOf(member).allowance
 }
 

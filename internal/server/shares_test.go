@@ -12,18 +12,18 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
 )
 
+// In these tests a rogue has something small keep much memory alive, or take much time.
+
 // The rogue follows, and runs correctly. It inlines each append in its feed, and ends each run with padding, at which
 // parsing stops. The witness's copy of its replica keeps the appended writes, and by them every run.
 // It is not parallel, as it counts the memory of the whole process.
 func TestBugReplayKeepsPaddedFeedsInMemory(t *testing.T) {
-	knownbug.Open(t, "C3", "MiB for one shard; the firm's share is")
 	const writes, padding = 100, 8 << 20
 	u := newUnion(t, longRetention)
 	rogue, victim := u.rogue(2).signer.Member, u.seats[1]
@@ -52,8 +52,8 @@ func TestBugReplayKeepsPaddedFeedsInMemory(t *testing.T) {
 	runtime.KeepAlive(u)
 }
 
-// hostileOwnReply returns one of the leader's true replies, to a read of a long key.
-func hostileOwnReply(u *union) (chain.Point, frame.Item) {
+// longReply returns one of the leader's true replies, to a read of a long key.
+func (u *union) longReply() (chain.Point, frame.Item) {
 	result := u.do(session.Op{Kind: replica.Get, Key: bytes.Repeat([]byte("k"), replica.MaxKey)})
 	item, err := evidence.Decode(u.charter.Union(), result.Receipt())
 	u.must(err)
@@ -65,10 +65,9 @@ func hostileOwnReply(u *union) (chain.Point, frame.Item) {
 // soon confirm, and has one mark that they never can. That one keeps the whole parcel, in memory and on disk.
 // It is not parallel, as it counts the memory of the whole process.
 func TestBugOneUnaskedReceiptKeepsItsWholeParcel(t *testing.T) {
-	knownbug.Open(t, "C4", "that a firm may leave it, in")
 	const parcels = 140
 	u, spool := newUnion(t, longRetention), new(spoolSize)
-	point, item := hostileOwnReply(u)
+	point, item := u.longReply()
 	u.confirm()
 	u.session.Spool = spool
 	rogue := u.rogue(0)
@@ -100,7 +99,6 @@ func TestBugOneUnaskedReceiptKeepsItsWholeParcel(t *testing.T) {
 // from the top down, in a stream that the witnesses give up at once, which makes room for more. Parcels are not metered.
 // It is not parallel, as it goes by the processor time of the whole process.
 func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
-	knownbug.Open(t, "H19", "of the client's goroutine in")
 	const lasts = 20 * time.Second
 	u := newUnion(t, longRetention)
 	var spent, longest time.Duration
@@ -126,7 +124,6 @@ func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
 // sighting a witness goes through all the runs of its verified log, several times. The rogue has restarted often.
 // It is not parallel, as it goes by the processor time of the whole process.
 func TestBugReportsSilenceAServer(t *testing.T) {
-	knownbug.Open(t, "H18", "to one batch; a server that is silent for")
 	const places = 16
 	u := newUnion(t, longRetention)
 	rogue, victim := u.rogue(2).signer.Member, u.seats[1]
@@ -151,109 +148,5 @@ func TestBugReportsSilenceAServer(t *testing.T) {
 	if took > silentAfter {
 		t.Errorf("%d reports of %d KiB add %v to one batch; a server that is silent for %v is given up as a leader, and after %v as dead",
 			places, len(b)>>10, took.Round(time.Millisecond), silentAfter, deadAfter)
-	}
-}
-
-// A revoked client "can do nothing", and revoking is the remedy for one that floods.
-func TestBugRevokedClientStillLengthensHonestLogs(t *testing.T) {
-	knownbug.Open(t, "A11", "entries to an honest log, which two witnesses must replay")
-	u, _ := movingUnion(t)
-	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
-	u.run(patience)
-	revoked, before := u.charter.Named("c2").ID, u.head(0).Position
-	for batch := range uint64(100) {
-		f := new(frame.Requests)
-		for i := range uint64(replica.MaxRequests) {
-			f.Calls = append(f.Calls, frame.Call{Request: replica.Request{Op: replica.Get, Client: revoked, Key: bytes.Repeat([]byte("k"), replica.MaxKey), Nonce: batch<<8 | i}})
-		}
-		hostileOffer(u, revoked, u.seats[0], f)
-		u.step()
-	}
-	if grown := u.head(0).Position - before; grown > 1000 {
-		t.Errorf("in one second a revoked client has added %d entries to an honest log, which two witnesses must replay", grown)
-	}
-}
-
-// hostileOffer hands a server a frame, unless decoding refuses it.
-func hostileOffer(u *union, from, to charter.ID, f frame.Frame) {
-	b, _ := frame.Encode(u.checkers[to], f)
-	if f, err := frame.Decode(u.checkers[to], from, to, b); err == nil {
-		peer := transport.Peer{Member: from}
-		if !u.charter.Member(from).Server {
-			peer.Conn = 2
-		}
-		u.nodes[to].Handle(peer, f)
-	}
-}
-
-// hostileOverhear collects all that servers send to a member which is not running.
-func hostileOverhear(u *union, member charter.ID) (frames *[]frame.Frame) {
-	frames = new([]frame.Frame)
-	u.lose(func(_, to charter.ID, f frame.Frame) bool {
-		if to == member {
-			*frames = append(*frames, f)
-		}
-		return to == member
-	})
-	return frames
-}
-
-func hostileShows(u *union, frames []frame.Frame, text string) bool {
-	return slices.ContainsFunc(frames, func(f frame.Frame) bool {
-		b, _ := frame.Encode(u.checkers[u.client], f)
-		return bytes.Contains(b, []byte(text))
-	})
-}
-
-// A revoked client may not audit, so that it learns no more keys. But a server that has left a seat lists its
-// last versions to whoever asks, and the others follow the links in those.
-func TestBugRevokedClientReadsLaterWrites(t *testing.T) {
-	knownbug.Open(t, "A11", "a revoked client is sent a signed write from after its revocation, wit")
-	const secret = "written after the revocation"
-	u, spare := movingUnion(t)
-	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
-	home, disk := u.seats[2], u.backup(2)
-	delete(u.nodes, home)
-	u.expectSeat(2, spare)
-	u.put(secret, "v")
-	u.start(home, disk, 2)
-	u.expectSeat(2, home)
-	u.run(patience)
-
-	revoked := u.charter.Named("c2").ID
-	heard := hostileOverhear(u, revoked)
-	hostileOffer(u, revoked, spare, &frame.DiscardedAsk{})
-	if u.run(time.Second); hostileShows(u, *heard, secret) {
-		t.Error("a revoked client is sent a signed write from after its revocation, with its key, writer, time and digest")
-	}
-}
-
-// Eviction is the remedy for a stolen key, and for a server that floods. Nobody is to listen to it any more.
-func TestBugEvictedServerStillReadsEveryLog(t *testing.T) {
-	knownbug.Open(t, "A11", "a server that is evicted, and has no seat, is sent the log of writes f")
-	const secret = "written after the eviction"
-	t.Parallel()
-	u := bootUnionOf(t, 5, longRetention, firstSeeds)
-	evicted := u.charter.Outside(0)[1]
-	signer := chain.Signer{Member: evicted, Union: u.charter.Union(), Key: u.keys[evicted]}
-	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(evicted).Name})
-	u.run(patience)
-	u.put(secret, "v")
-
-	heard := hostileOverhear(u, evicted)
-	hostileOffer(u, evicted, u.seats[0], &frame.HeadAsk{Server: u.seats[0]})
-	u.run(time.Second)
-	for _, f := range *heard {
-		if tip, ok := f.(*frame.Tip); ok {
-			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: tip.Authenticator}}
-			for _, c := range u.shard(0).log.Checkpoints { // it could walk these by the answers
-				ch.Audit.From = min(c.Position, tip.Authenticator.Position-1)
-				ch.Sign(signer)
-				hostileOffer(u, evicted, u.seats[0], &frame.Evidence{Item: ch})
-			}
-		}
-	}
-	if u.run(patience); hostileShows(u, *heard, secret) {
-		t.Error("a server that is evicted, and has no seat, is sent the log of writes from after its eviction")
 	}
 }

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// In these tests the sender is a client that is revoked, or a server that is evicted.
+
+// deliverIfSound hands a server a frame, unless decoding refuses it.
+func (u *union) deliverIfSound(from, to charter.ID, f frame.Frame) {
+	b, _ := frame.Encode(u.checkers[to], f)
+	if f, err := frame.Decode(u.checkers[to], from, to, b); err == nil {
+		peer := transport.Peer{Member: from}
+		if !u.charter.Member(from).Server {
+			peer.Conn = 2
+		}
+		u.nodes[to].Handle(peer, f)
+	}
+}
+
+// A revoked client "can do nothing", and revoking is the remedy for one that floods.
+func TestBugRevokedClientStillLengthensHonestLogs(t *testing.T) {
+	u, _ := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	u.run(patience)
+	revoked, before := u.charter.Named("c2").ID, u.head(0).Position
+	for batch := range uint64(100) {
+		f := new(frame.Requests)
+		for i := range uint64(replica.MaxRequests) {
+			f.Calls = append(f.Calls, frame.Call{Request: replica.Request{Op: replica.Get, Client: revoked, Key: bytes.Repeat([]byte("k"), replica.MaxKey), Nonce: batch<<8 | i}})
+		}
+		u.deliverIfSound(revoked, u.seats[0], f)
+		u.step()
+	}
+	if grown := u.head(0).Position - before; grown > 1000 {
+		t.Errorf("in one second a revoked client has added %d entries to an honest log, which two witnesses must replay", grown)
+	}
+}
+
+// overhear collects all that servers send to a member which is not running.
+func (u *union) overhear(member charter.ID) (frames *[]frame.Frame) {
+	frames = new([]frame.Frame)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		if to == member {
+			*frames = append(*frames, f)
+		}
+		return to == member
+	})
+	return frames
+}
+
+func (u *union) shows(frames []frame.Frame, text string) bool {
+	return slices.ContainsFunc(frames, func(f frame.Frame) bool {
+		b, _ := frame.Encode(u.checkers[u.client], f)
+		return bytes.Contains(b, []byte(text))
+	})
+}
+
+// A server that has left a seat lists its last versions to whoever may audit, and the others follow the links in those.
+func TestBugRevokedClientReadsLaterWrites(t *testing.T) {
+	const secret = "written after the revocation"
+	u, spare := movingUnion(t)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: "c2"})
+	home, disk := u.seats[2], u.backup(2)
+	delete(u.nodes, home)
+	u.expectSeat(2, spare)
+	u.put(secret, "v")
+	u.start(home, disk, 2)
+	u.expectSeat(2, home)
+	u.run(patience)
+
+	revoked := u.charter.Named("c2").ID
+	heard := u.overhear(revoked)
+	u.deliverIfSound(revoked, spare, &frame.DiscardedAsk{})
+	if u.run(time.Second); u.shows(*heard, secret) {
+		t.Error("a revoked client is sent a signed write from after its revocation, with its key, writer, time and digest")
+	}
+}
+
+// Eviction is the remedy for a stolen key, and for a server that floods. Nobody is to listen to it any more.
+func TestBugEvictedServerStillReadsEveryLog(t *testing.T) {
+	const secret = "written after the eviction"
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds)
+	evicted := u.charter.Outside(0)[1]
+	signer := chain.Signer{Member: evicted, Union: u.charter.Union(), Key: u.keys[evicted]}
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(evicted).Name})
+	u.run(patience)
+	u.put(secret, "v")
+
+	heard := u.overhear(evicted)
+	u.deliverIfSound(evicted, u.seats[0], &frame.HeadAsk{Server: u.seats[0]})
+	u.run(time.Second)
+	for _, f := range *heard {
+		if tip, ok := f.(*frame.Tip); ok {
+			ch := &evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: tip.Authenticator}}
+			for _, c := range u.shard(0).log.Checkpoints { // it could walk these by the answers
+				ch.Audit.From = min(c.Position, tip.Authenticator.Position-1)
+				ch.Sign(signer)
+				u.deliverIfSound(evicted, u.seats[0], &frame.Evidence{Item: ch})
+			}
+		}
+	}
+	if u.run(patience); u.shows(*heard, secret) {
+		t.Error("a server that is evicted, and has no seat, is sent the log of writes from after its eviction")
+	}
+}
+
+// A move may wait for a long time, and the server is needed in that shard meanwhile.
+func TestEvictedServerWithASeatReadsNoOtherShard(t *testing.T) {
+	t.Parallel()
+	c, _ := chartertest.New(5, 5, 1, 10)
+	evicted := c.Servers()[0]
+	c = chartertest.Amended(c, charter.Change{Kind: charter.EvictServer, Name: c.Member(evicted).Name})
+	for shard := range charter.Shard(c.Shards()) {
+		_, seated := c.SeatOf(shard, evicted)
+		for _, f := range []frame.Frame{
+			&frame.Evidence{Item: &evidence.Challenge{Shard: shard}}, &frame.SegmentAsk{Stream: chain.Stream{Shard: shard}},
+			&frame.VersionsAsk{Shard: shard}, &frame.DiscardedAsk{Shard: shard},
+		} {
+			if frame.Admitted(c, evicted, f) != seated {
+				t.Errorf("%T for shard %d, in which it has a seat: %t, is admitted: %t", f, shard, seated, !seated)
+			}
+		}
+	}
+}
+
+// No server answers its calls or its challenges, and it must not conclude that they are at fault.
+func TestClientThatHasNotHeardOfItsRevocationIsToldAndSuspectsNobody(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	amended := chartertest.Amended(u.charter, charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(u.client).Name})
+	for _, n := range u.nodes {
+		u.must(n.disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	}
+	u.session.Disputes().Ask(u.challengeToRead(u.client, 1), func(*evidence.Answer, evidence.Outcome) {})
+	for op, want := range map[*session.Op]error{&readOfTheKey: session.ErrDenied, {Kind: replica.Put, Key: []byte(theKey)}: session.ErrUnknown} {
+		u.session.Start(*op, promised, func(_ *session.Result, err error) {
+			if !errors.Is(err, want) || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("a call ends with %q, and not with %q and the reason", err, want)
+			}
+		})
+	}
+	u.await(time.Second, "both calls have ended", func() bool { return u.session.UnderWay() == 0 })
+	u.keep(3*patience, "it suspects nobody", func() bool { return u.session.Disputes().State(u.seats[0]) == dispute.Trusted })
+}
