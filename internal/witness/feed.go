@@ -255,7 +255,8 @@ func (p *runParser) parse(items []fed, room int) (_ []fed, size int) {
 }
 
 func (item *fed) readLiteral(r *wire.Reader) {
-	if literal, err := replica.ParseInput(r.Bytes(replica.MaxEntry)); err == nil {
+	// A replay keeps parts of its inputs, which must not keep the whole run alive.
+	if literal, err := replica.ParseInput(bytes.Clone(r.Bytes(replica.MaxEntry))); err == nil {
 		item.input = *literal
 	}
 	if item.input.Kind == replica.KindReceive {
@@ -288,6 +289,7 @@ func (item *fed) readRequests(r *wire.Reader, n int) {
 			q.Nonce = binary.BigEndian.Uint64(nonce[:])
 		default:
 			q.Read(r)
+			q.Key, q.Signature = bytes.Clone(q.Key), bytes.Clone(q.Signature) // as in readLiteral
 		}
 	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -195,7 +196,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 	// A report must leave enough for the receipts that its verdicts may call for.
 	mayRead := payer.has(3*reportBudget, w.World.Now())
 	f := &frame.Verdicts{Salt: report.Salt, Verdicts: make([]frame.Verdict, n), Version: uint64(w.charter().Version())}
-	spans := make([]frame.Span, n)
+	spans, searched := make([]frame.Span, n), 0
 	defer clear(w.versionsRead)
 	for k := range n {
 		i := (k + int(report.Salt%uint64(n))) % n // so that the budget does not always go to the same sightings
@@ -212,7 +213,10 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			a.awaitPostponed()
 		case a != nil && a.contradicts(report.Salt, s):
 			f.Verdicts[i] = frame.Differs
+		case a != nil && searched >= reportBudget && a.searchCost(s) > 0:
+			f.Verdicts[i] = frame.Ahead
 		case a != nil:
+			searched += a.searchCost(s)
 			f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
 			f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
@@ -231,6 +235,13 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		}
 	}
 	return f
+}
+
+// searchCost is about how many runs are looked at to judge a sighting. The audited server chooses their number, so one
+// report may have only reportBudget looked at. The first few are free, so that no such server keeps others from their turn.
+func (a *audit) searchCost(s *frame.Sighting) int {
+	const freeRuns = 8
+	return max(0, len(a.verified.runs)-freeRuns) * bits.Len(uint(len(s.Positions))|1)
 }
 
 // giveVerdict fits a verdict to the member that is to get it, and does what giving it calls for.
