@@ -22,7 +22,7 @@ func (c *Client) Confirm(ctx context.Context) error {
 	var began time.Duration
 	var verdict error
 	err := c.await(ctx, func() { began = c.loop.Now() }, func() bool {
-		if c.session.Awaits(began) {
+		if c.session.AwaitsResult(began) {
 			return false
 		}
 		if c.doubts.told = c.givenUp(); c.doubts.told > 0 {

@@ -119,6 +119,7 @@ func (s *Session) prune(v *server, now time.Duration) {
 			s.miss(q, func(h *heldReceipt) bool {
 				if h.left == 1 {
 					h.parcel.left++ // so that the spool keeps it
+					s.discharge(h.parcel)
 				}
 				return h.left == 1
 			})

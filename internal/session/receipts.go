@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"quayside.example/ledgerwatch/chain"
@@ -32,14 +34,15 @@ type ledger struct {
 	streams map[chain.Stream]*sighted
 	count   int
 	missed  toll
-	// unaccepted counts the authenticators that are not of an accepted result.
+	// unaccepted counts the authenticators of the parcels that hold anything but accepted results: see charge.
 	unaccepted charter.PerFirm[int]
 
 	reportTurn int // the server whose reports are looked at next
 
 	// Scratch space.
-	bare   []frame.Item
-	record []byte
+	bare    []frame.Item
+	strayed []*queue
+	record  []byte
 }
 
 type heldParcel struct {
@@ -51,6 +54,10 @@ type heldParcel struct {
 	bundle  *bundle // that it was read back from, or nil
 	earlier bool    // from an earlier run
 	left    int     // receipts that are not confirmed twice
+
+	receipts  []heldReceipt // one for each of the seal's points, unless it is from the shelf
+	spooledAt time.Duration
+	charged   bool // to its firm, in ledger.unaccepted
 }
 
 // A heldReceipt is one that waits to be confirmed.
@@ -65,7 +72,6 @@ type heldReceipt struct {
 	confirmedBy   charter.ID    // the first of them
 	countersigner charter.ID    // the witness whose acknowledgement came with it, or 0 if that is not known
 	accepted      bool          // the client acted on it
-	counted       bool          // among its firm's unaccepted ones
 	missed        bool          // it has been counted as given up
 	refuted       bool          // a witness that was shown the reply has not found it
 	by            [2]comparison // of each witness
@@ -139,6 +145,7 @@ type queue struct {
 	witness *server
 	held    []*heldReceipt // by ascending position
 	highest uint64         // no position in held is higher
+	strays  int            // at the end of held, which are not in their places until sortIn
 	oldest  time.Duration  // when the first of them came; a server chooses its positions
 	tipped  time.Duration  // when a stand-in was last shown one of them
 	listed  bool
@@ -151,18 +158,42 @@ type queue struct {
 // hold keeps a parcel's receipts, on disk too, but without their values.
 // It fills all, which has room for one each.
 func (s *Session) hold(p *frame.Parcel, all []heldReceipt) {
-	var ticket uint64
-	if s.Spool != nil {
-		l := &s.ledger
-		for i := range p.Items {
-			l.bare = append(l.bare, frame.Item{Entry: keptEntry(&p.Items[i])})
-		}
-		l.record, _ = frame.Append(wire.AppendUint(l.record[:0], p.Seal.Server), s.Checker, &frame.Parcel{Seal: p.Seal, Items: l.bare})
-		ticket = s.Spool.Keep(l.record)
-		clear(l.bare)
-		l.bare = l.bare[:0]
+	if parcel := s.holdInMemory(p, all, false); s.Spool != nil {
+		s.spool(parcel)
 	}
-	s.holdSpooled(p, all, ticket, false)
+}
+
+// spool writes a parcel's record, in place of any that it has.
+func (s *Session) spool(p *heldParcel) {
+	l := &s.ledger
+	for i := range p.receipts {
+		l.bare = append(l.bare, frame.Item{Entry: p.receipts[i].entry})
+	}
+	l.record, _ = frame.Append(wire.AppendUint(l.record[:0], p.seal.Server), s.Checker, &frame.Parcel{Seal: p.seal, Items: l.bare})
+	ticket := s.Spool.Keep(l.record)
+	clear(l.bare)
+	if l.bare = l.bare[:0]; p.spooled {
+		s.Spool.Done(p.ticket)
+	}
+	p.ticket, p.spooled, p.spooledAt = ticket, true, s.Host.Now()
+}
+
+// charge counts a parcel against its server's firm, if it has anything but accepted results. It counts in full, and
+// until the last of it is settled, since any one receipt keeps all the others in memory and on disk.
+func (s *Session) charge(p *heldParcel) {
+	for i := range p.receipts {
+		p.charged = p.charged || !p.receipts[i].accepted
+	}
+	if p.charged {
+		*s.unacceptedOf(p.seal.Server) += len(p.receipts)
+	}
+}
+
+func (s *Session) discharge(p *heldParcel) {
+	if p.charged {
+		p.charged = false
+		*s.unacceptedOf(p.seal.Server) -= len(p.receipts)
+	}
 }
 
 // keptEntry returns an item's entry, or nil if that is too long for a reply. Its authenticator is then kept alone.
@@ -187,14 +218,16 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	from := charter.ID(r.Uint32())
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
 	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
-		s.holdSpooled(p, make([]heldReceipt, len(p.Items)), ticket, true)
+		parcel := s.holdInMemory(p, make([]heldReceipt, len(p.Items)), true)
+		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
+		s.charge(parcel)
 	} else {
 		s.Spool.Done(ticket)
 	}
 }
 
-func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64, earlier bool) {
-	parcel := &heldParcel{earlier: earlier, seal: p.Seal, ticket: ticket, spooled: s.Spool != nil, left: len(p.Items)}
+func (s *Session) holdInMemory(p *frame.Parcel, all []heldReceipt, earlier bool) *heldParcel {
+	parcel := &heldParcel{earlier: earlier, seal: p.Seal, left: len(p.Items), receipts: all}
 	if !earlier {
 		parcel.charter = s.charter()
 	}
@@ -211,6 +244,12 @@ func (s *Session) holdSpooled(p *frame.Parcel, all []heldReceipt, ticket uint64,
 		s.await(&sighted.queues[0], h)
 		s.await(&sighted.queues[1], h)
 	}
+	for _, q := range s.ledger.strayed {
+		q.sortIn()
+	}
+	clear(s.ledger.strayed)
+	s.ledger.strayed = s.ledger.strayed[:0]
+	return parcel
 }
 
 func (s *Session) sighted(stream chain.Stream) *sighted {
@@ -232,19 +271,37 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	return t
 }
 
+// await adds a receipt to a queue, and lists that for sortIn if the receipt belongs further forward.
 func (s *Session) await(q *queue, h *heldReceipt) {
-	i := len(q.held)
-	for h.position < q.highest && i > 0 && q.held[i-1].position > h.position {
-		i--
+	if q.strays > 0 || h.position < q.highest {
+		if q.strays++; q.strays == 1 {
+			s.ledger.strayed = append(s.ledger.strayed, q)
+		}
 	}
-	s.awaitAt(q, i, h)
+	s.join(q, h)
 }
 
-func (s *Session) awaitAt(q *queue, i int, h *heldReceipt) {
+// sortIn moves the strays to their places. It moves no other receipt twice, in whatever order a server has signed them.
+func (q *queue) sortIn() {
+	end := len(q.held) - q.strays
+	strays := slices.Clone(q.held[end:])
+	slices.SortStableFunc(strays, byPosition)
+	for n, h := range slices.Backward(strays) {
+		i := sort.Search(end, func(i int) bool { return q.held[i].position > h.position })
+		copy(q.held[i+n+1:], q.held[i:end])
+		q.held[i+n], end = h, i
+	}
+	q.strays = 0
+}
+
+func byPosition(a, b *heldReceipt) int { return cmp.Compare(a.position, b.position) }
+
+// join puts a receipt at the end of a queue.
+func (s *Session) join(q *queue, h *heldReceipt) {
 	if q.highest = max(q.highest, h.position); len(q.held) == 0 || h.at < q.oldest {
 		q.oldest = h.at
 	}
-	if q.held = slices.Insert(q.held, i, h); !q.listed {
+	if q.held = append(q.held, h); !q.listed {
 		q.witness, q.later = s.witnessOf(q), postponed{}
 		q.listed, q.witness.queues = true, append(q.witness.queues, q)
 	}
@@ -268,9 +325,7 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 			return false
 		}
 		if h.left--; h.left == 0 {
-			if s.ledger.count--; h.counted {
-				*s.unacceptedOf(q.sighted.stream.Server)--
-			}
+			s.ledger.count--
 			s.release(h.parcel)
 		}
 		return true
@@ -279,7 +334,10 @@ func (s *Session) strike(q *queue, gone func(*heldReceipt) bool) {
 
 // release says that one of a parcel's receipts no longer needs the copy on disk that the parcel stands for.
 func (s *Session) release(p *heldParcel) {
-	switch p.left--; {
+	if p.left--; p.left == 0 {
+		s.discharge(p)
+	}
+	switch {
 	case p.left > 0:
 	case p.spooled:
 		p.spooled = false
@@ -312,9 +370,18 @@ func (s *Session) Unconfirmed() (count int, oldest time.Duration) {
 
 // Awaits reports whether any receipt that had arrived by a time is unconfirmed.
 func (s *Session) Awaits(by time.Duration) bool {
+	return s.awaitsAny(by, func(*heldReceipt) bool { return true })
+}
+
+// AwaitsResult is Awaits for the receipts of results that were accepted. Any server can sign others that are never settled.
+func (s *Session) AwaitsResult(by time.Duration) bool {
+	return s.awaitsAny(by, func(h *heldReceipt) bool { return h.accepted && h.at <= by })
+}
+
+func (s *Session) awaitsAny(by time.Duration, counts func(*heldReceipt) bool) bool {
 	for _, v := range s.servers {
 		for _, q := range v.queues {
-			if len(q.held) > 0 && q.oldest <= by {
+			if q.oldest <= by && slices.ContainsFunc(q.held, counts) {
 				return true
 			}
 		}

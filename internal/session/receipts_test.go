@@ -121,7 +121,7 @@ func TestEveryReceiptThatIsGivenUpIsLoggedAndCountedOnce(t *testing.T) {
 			hold := func(position uint64, earlier bool) {
 				a := chain.Authenticator{Stream: stream(w), Position: position}
 				one := make([]heldReceipt, 1)
-				w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, one, 0, earlier)
+				w.holdInMemory(&frame.Parcel{Seal: a.Parcel(), Items: make([]frame.Item, 1)}, one, earlier)
 				one[0].accepted = true
 			}
 			hold(1, true)
@@ -150,7 +150,7 @@ func TestOnlyASuccessWaitsToBeCommitted(t *testing.T) {
 	for status, waits := range map[replica.Status]bool{replica.OK: true, replica.Conflict: true, replica.NotLeader: false} {
 		w := newWatcher(t, 8)
 		a := chain.Authenticator{Stream: chain.Stream{Server: w.charter().Seats(0)[0]}, Position: 1}
-		w.holdSpooled(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, make([]heldReceipt, 1), 0, true)
+		w.holdInMemory(&frame.Parcel{Seal: a.Parcel(), Items: []frame.Item{{Reply: &replica.Reply{Status: status}}}}, make([]heldReceipt, 1), true)
 		if w.answerAll(3*reportEvery, frame.Found); w.Awaits(w.now) != waits {
 			t.Errorf("a reply with status %v was only found, and waits: %t", status, !waits)
 		}

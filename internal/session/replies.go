@@ -25,20 +25,16 @@ func (s *Session) hear(p *frame.Parcel) {
 	if len(p.Items) == 0 || s.shunned(p.Seal.Server) {
 		return
 	}
-	unaccepted := s.unacceptedOf(p.Seal.Server)
-	if *unaccepted+len(p.Items) > maxUnaccepted {
+	if *s.unacceptedOf(p.Seal.Server)+len(p.Items) > maxUnaccepted {
 		s.hearAcceptedOnly(p)
 		return
 	}
 	receipts := make([]heldReceipt, len(p.Items))
 	s.hold(p, receipts)
 	for i := range receipts {
-		h := &receipts[i]
-		if s.replied(p, h); !h.accepted {
-			h.counted = true
-			*unaccepted++
-		}
+		s.replied(p, &receipts[i])
 	}
+	s.charge(receipts[0].parcel)
 }
 
 // maxUnaccepted bounds what a client holds of one firm's besides the results that it accepted. Nothing
@@ -52,6 +48,9 @@ func (s *Session) unacceptedOf(server charter.ID) *int {
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
 func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
 	for i := range p.Items {
+		if p.Items[i].Reply == nil {
+			continue
+		}
 		one := []heldReceipt{{point: i}}
 		if s.replied(p, &one[0]); one[0].accepted {
 			countersigner := one[0].countersigner

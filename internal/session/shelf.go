@@ -23,6 +23,7 @@ const (
 	// A new receipt stays in memory for shelveAfter, in which nearly all are confirmed. One that is read back
 	// stays for turnLasts, which is long enough for it to be handed over if it gets no verdict.
 	shelveAfter, turnLasts = 6 * time.Second, 30 * time.Second
+	respoolAfter           = shelveAfter + 2*reportEvery
 	// putOffFor is how much longer the turn of a receipt may last that its witness has yet to replay.
 	putOffFor = 90 * time.Second
 	// The receipts in a bundle. Fewer than minBundle are not worth a file.
@@ -122,7 +123,25 @@ func (s *Session) tendShelf(v *server, now time.Duration) {
 	if overdue := v.overdue(now); len(overdue) >= s.MinBundle && !writing && now >= s.restUntil {
 		s.shelve(v, overdue)
 	}
+	if now >= s.restUntil {
+		s.respool(v, now)
+	}
 	s.readBack(v, now)
+}
+
+// respool writes again the records of the few receipts that are neither settled nor shelved in the usual time. The spool drops only
+// whole files, so with one such receipt a second a rogue could keep all others on the disk, for the next start to load.
+func (s *Session) respool(v *server, now time.Duration) {
+	for _, q := range v.queues {
+		if now-q.oldest < respoolAfter {
+			continue
+		}
+		for _, h := range q.held {
+			if p := h.parcel; p.spooled && now-p.spooledAt >= respoolAfter {
+				s.spool(p)
+			}
+		}
+	}
 }
 
 // renewTurns keeps in memory what was read back from a witness's line, which thus stays in the order of time.
@@ -339,11 +358,11 @@ func (s *Session) holdAgain(list []*heldReceipt) {
 			if !slices.Contains(touched, q) {
 				touched = append(touched, q)
 			}
-			s.awaitAt(q, len(q.held), h)
+			s.join(q, h)
 		}
 	}
 	for _, q := range touched {
-		slices.SortStableFunc(q.held, func(a, b *heldReceipt) int { return cmp.Compare(a.position, b.position) })
+		slices.SortStableFunc(q.held, byPosition)
 		q.later.draining = true // they are old, and so are reported a slice at a time
 		q.noteUnchecked(s.Host.Now())
 	}
