@@ -5,7 +5,8 @@
 // (receive.go) or, while the owner is busy, with all others in a sweep (sweep.go), as often as
 // the machine can afford (pace.go). At a server,
 // requests then wait in the admission queue (admission.go), and other frames take one of their sender's
-// places among the events (source.go). At a client only those do that are not routine.
+// places among the events (source.go), and its turn (turns.go). At a client only those take a place that are
+// not routine. Firms have shares of the workers too (workers.go).
 package loop
 
 import (
@@ -78,6 +79,7 @@ type Loop struct {
 	interval  atomic.Int64   // a time.Duration
 	sending   sync.WaitGroup // what SendSoon has left to another goroutine
 	sources   sync.Map       // a sourceName to its *source
+	behind    []*source      // those with events that are put off; the owner's
 	bad       rateLimit
 	start     time.Time
 	random    *rand.ChaCha8

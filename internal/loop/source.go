@@ -35,6 +35,7 @@ type source struct {
 	// gets one processor for its large frames, and a part of all for the others, however many connections it has.
 	decoding, decodingLarge chan struct{}
 	paidAt                  atomic.Int64 // when its share will have paid for the time that it has taken
+	turn
 }
 
 type sourceName struct {

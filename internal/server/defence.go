@@ -23,11 +23,15 @@ import (
 const (
 	maxBuilding = 2  // segments being built, and likewise send challenges being logged
 	maxRecent   = 16 // answers kept, as many members may deliver one challenge; and no more than about maxBuiltBytes
+
+	// A send challenge carries its values. A party may have so many bytes of them waiting, and small ones besides.
+	maxSendBytes, smallSend = 16 << 20, 16 << 10
 )
 
 // defence is a server's queues of what others demand, and its latest answers.
 type defence struct {
 	segments, sends demandQueue
+	sendBytes       map[party]int
 	recent          []recentAnswer
 	built           builtSegments
 }
@@ -71,12 +75,28 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 		return
 	}
 	id, firm := ch.ID(), n.charter().Member(from.Member).Firm
+	deliverer := party{firm, n.charter().Member(ch.Origin).Firm != firm}
 	if ch.Send != nil {
-		n.queueIn(&n.defence.sends, party{firm: firm}, demand{from, id, func(done func()) { n.answerSend(from, id, ch, done) }})
+		n.queueSend(from, deliverer, id, ch)
 		return
 	}
-	relayed := n.charter().Member(ch.Origin).Firm != firm
-	n.queueIn(&n.defence.segments, party{firm, relayed}, demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
+	n.queueIn(&n.defence.segments, deliverer, demand{from, id, func(done func()) { n.answerAudit(from, id, ch, done) }})
+}
+
+// queueSend queues a send challenge, unless it is large and its party has many that wait. It is then delivered again later.
+func (n *Node) queueSend(from transport.Peer, deliverer party, id wire.Hash, ch *evidence.Challenge) {
+	waiting, size := n.defence.sendBytes, frame.Size(&frame.Evidence{Item: ch})
+	if size > smallSend && waiting[deliverer] >= maxSendBytes {
+		return
+	}
+	meet := func(done func()) {
+		waiting[deliverer] -= size
+		n.answerSend(from, id, ch, done)
+	}
+	waiting[deliverer] += size
+	if !n.queueIn(&n.defence.sends, party{firm: deliverer.firm}, demand{from, id, meet}) {
+		waiting[deliverer] -= size
+	}
 }
 
 // answerSend logs the input of a send challenge. It keeps its turn until that is on disk, so no batch logs more than maxBuilding.
@@ -94,16 +114,18 @@ func (n *Node) queueDemand(next demand) {
 	n.queueIn(&n.defence.segments, party{firm: n.charter().Member(next.from.Member).Firm}, next)
 }
 
-func (n *Node) queueIn(q *demandQueue, p party, next demand) {
+// queueIn reports whether the demand is new, and its asker has room for it.
+func (n *Node) queueIn(q *demandQueue, p party, next demand) (queued bool) {
 	i := slices.IndexFunc(q.turns, func(a *asker) bool { return a.member == next.from.Member && a.party == p })
 	if i < 0 {
 		i, q.turns = len(q.turns), append(q.turns, &asker{member: next.from.Member, party: p})
 	}
 	repeated := func(o demand) bool { return o.id == next.id && o.from == next.from }
 	if a := q.turns[i]; len(a.queue) < dispute.MaxDelivered && !slices.ContainsFunc(a.queue, repeated) {
-		a.queue = append(a.queue, next)
+		a.queue, queued = append(a.queue, next), true
 	}
 	n.defend(q)
+	return queued
 }
 
 // defend starts on as many demands as there is room for. An asker that has been served goes to
@@ -121,6 +143,7 @@ func (n *Node) defend(q *demandQueue) {
 			q.serving--
 			q.turns = slices.DeleteFunc(q.turns, func(o *asker) bool { return o == a })
 			q.sendToBack(a.party)
+			a.queue[0] = demand{}
 			if a.queue, a.served = a.queue[1:], false; len(a.queue) > 0 {
 				q.turns = append(q.turns, a)
 			}

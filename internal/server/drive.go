@@ -20,16 +20,18 @@ const (
 
 	// Bounds on the weight of the requests that one seal takes in.
 	minRoom, maxRoom = 16, 1024
-	// maxHandled bounds a batch. If the disk stalls, the server stops reading.
-	maxHandled = 4096
+	// A batch is full at maxHandled frames, or fullBatch bytes. If the disk stalls, the server then stops reading.
+	// Whatever can wait for the next batch, and may write megabytes, must also wait then.
+	maxHandled, fullBatch = 4096, 32 << 20
 )
 
 // A driver is the server's one goroutine. Other servers' frames come first, then
 // the audit, and clients' requests get the room that is left. It builds the next
 // batch while the last one syncs, so the slower the disk, the more each sync covers.
 type driver struct {
-	core Core
-	loop *loop.Loop
+	core       Core
+	loop       *loop.Loop
+	batchBytes func() int // that the core has written since its last seal
 
 	stirred    bool           // since the last Tick
 	processors *tuning.Server // or nil
@@ -61,7 +63,8 @@ type driver struct {
 func newDriver(l *loop.Loop, processors *tuning.Server) *driver {
 	return &driver{
 		loop: l, processors: processors, room: maxRoom, longest: longestInterval, batches: make(chan Batch, 1), synced: make(chan error, 1),
-		intervals: loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
+		batchBytes: func() int { return 0 },
+		intervals:  loop.Pace{Shortest: shortestInterval, Longest: longestInterval},
 	}
 }
 
@@ -83,9 +86,7 @@ func (d *driver) drive(ctx context.Context) error {
 				return err
 			}
 		}
-		for n := len(d.events()); n > 0; n-- {
-			d.handle(<-d.loop.Events)
-		}
+		d.handleArrived()
 		now := d.loop.Now()
 		if now >= d.tickAt && (!d.swept || now >= d.tickAt+d.interval) { // a sweep's seal comes first
 			d.tickedAt, d.tickAt = now, now+TickEvery
@@ -96,7 +97,7 @@ func (d *driver) drive(ctx context.Context) error {
 			d.mayAudit()
 		}
 		wakeAt, knock, synced := d.tickAt, d.loop.Knock(), d.synced
-		switch due := d.interval == 0 || d.swept || d.pressed || d.handled >= maxHandled; {
+		switch due := d.interval == 0 || d.swept || d.pressed || d.batchIsFull(); {
 		case !due: // the next sweep will do for all three
 			wakeAt, knock, synced = wakeAt+d.interval, nil, nil
 		case d.syncing && d.pressed:
@@ -117,6 +118,9 @@ func (d *driver) drive(ctx context.Context) error {
 			if !d.core.Audit() {
 				d.unauditedSince = 0
 			}
+			continue
+		}
+		if d.events() != nil && d.loop.RunEarly(d.handleFrame) {
 			continue
 		}
 		timer.Reset(max(wakeAt-now, time.Millisecond))
@@ -141,16 +145,27 @@ func (d *driver) endSync(err error) error {
 	return err
 }
 
+func (d *driver) handleArrived() {
+	if d.events() != nil {
+		d.loop.RunDue(d.handleFrame)
+	}
+	for n := len(d.loop.Events); n > 0 && d.events() != nil; n-- {
+		d.handle(<-d.loop.Events)
+	}
+}
+
+func (d *driver) batchIsFull() bool { return d.handled >= maxHandled || d.batchBytes() >= fullBatch }
+
 // events is nil while the batch is full.
 func (d *driver) events() <-chan loop.Event {
-	if d.handled >= maxHandled && !d.core.Idle() {
+	if d.batchIsFull() && !d.core.Idle() {
 		return nil
 	}
 	return d.loop.Events
 }
 
 func (d *driver) handle(e loop.Event) {
-	e.Run(d.handleFrame)
+	d.loop.RunInTurn(e, d.handleFrame)
 	if d.swept = d.swept || e.Sweep; e.Call != nil {
 		d.handled++
 		d.stir()

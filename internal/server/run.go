@@ -79,6 +79,7 @@ func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
 	backups, stopBackups := serveBackups(cfg)
 	defer stopBackups()
 	d := newDriver(l, cfg.Processors)
+	d.batchBytes = disk.Pending
 	node := NodeConfig{
 		Checker: l.Checker, Key: cfg.Key, Disk: disk, CacheBytes: cfg.CacheBytes, RefillBytes: cfg.RefillBytes, MemoryBytes: cfg.MemoryBytes,
 		Host: l, Backups: backups, Logger: cfg.Logger,

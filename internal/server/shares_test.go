@@ -11,11 +11,13 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // In these tests a rogue has something small keep much memory alive, or take much time.
@@ -149,4 +151,27 @@ func TestBugReportsSilenceAServer(t *testing.T) {
 		t.Errorf("%d reports of %d KiB add %v to one batch; a server that is silent for %v is given up as a leader, and after %v as dead",
 			places, len(b)>>10, took.Round(time.Millisecond), silentAfter, deadAfter)
 	}
+}
+
+// The server's disk stalls, so that it answers none. It is not parallel, as it counts the memory of the whole process.
+func TestOneFirmsSendChallengesWaitInBoundedMemory(t *testing.T) {
+	u := newUnion(t, longRetention)
+	rogue, value := chain.Signer{Member: u.clientOf(2), Union: u.charter.Union(), Key: u.keys[u.clientOf(2)]}, make([]byte, replica.MaxValue)
+	before, answered := liveBytes(), 0
+	for seq := range uint64(dispute.MaxDelivered) {
+		q := &replica.Request{Op: replica.Put, Client: rogue.Member, Key: []byte("large"), Session: 1, Seq: seq, Value: wire.Sum(value), Size: replica.MaxValue}
+		replica.SignWrites(rogue, []*replica.Request{q})
+		in := replica.Input{Kind: replica.KindRequests, Requests: []replica.Request{*q}}
+		ch := &evidence.Challenge{Accused: u.seats[0], Send: &evidence.SendDemand{Entry: in.Append(nil), Values: [][]byte{value}}}
+		ch.Sign(rogue)
+		u.deliver(rogue.Member, u.seats[0], &frame.Evidence{Item: ch})
+		u.deliver(u.seats[2], u.seats[0], &frame.Evidence{Item: ch})
+	}
+	if held := liveBytes() - before; held > 2*maxSendBytes {
+		t.Errorf("the challenges that one firm has delivered take %d MiB", held>>20)
+	}
+	u.session.Disputes().Ask(u.challengeToRead(u.client, 1), func(*evidence.Answer, evidence.Outcome) { answered++ })
+	u.await(time.Second, "all that it has taken in is answered, and another firm's challenge too", func() bool {
+		return answered == 1 && u.node(0).defence.sendBytes[party{firm: u.charter.Member(rogue.Member).Firm}] == 0
+	})
 }

@@ -37,6 +37,8 @@ type Disk interface {
 	Delete(key []byte)
 	// DeleteRange deletes the keys in [lo, hi).
 	DeleteRange(lo, hi []byte)
+	// Pending returns about how many bytes have been written since the last Commit, which refuses a gigabyte.
+	Pending() int
 	// Commit applies the pending writes as one batch, without waiting. The
 	// batch is durable when synced returns nil. Call each synced once, in order
 	// of commit, from any goroutine. After an error from either, the server must

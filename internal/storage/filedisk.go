@@ -191,6 +191,13 @@ func belowMark(hi []byte) []byte {
 	return hi
 }
 
+func (d *fileDisk) Pending() int {
+	if d.pending == nil {
+		return 0
+	}
+	return len(d.pending.bytes)
+}
+
 func (d *fileDisk) Commit() (func() error, error) {
 	b := d.pending
 	if b != nil && len(b.bytes) > maxBatch {

@@ -14,6 +14,7 @@ type Memory struct {
 	committed tree
 	durable   atomic.Pointer[tree]
 	dirty     bool
+	pending   int // bytes
 }
 
 type tree struct {
@@ -40,7 +41,7 @@ func (m *Memory) Clone() *Memory { return memoryOf(m.committed) }
 func (m *Memory) Set(key, value []byte) {
 	b := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 	m.m.ReplaceOrInsert(b[:len(key):len(key)], b[len(key):])
-	m.dirty = true
+	m.dirty, m.pending = true, m.pending+len(b)
 }
 
 // Delete implements [Disk].
@@ -61,13 +62,16 @@ func (m *Memory) Scan(lo, hi []byte, each func(key, value []byte) bool) error {
 	return tree{m.m.Clone()}.Scan(lo, hi, each)
 }
 
+// Pending implements [Disk].
+func (m *Memory) Pending() int { return m.pending }
+
 // Commit implements [Disk].
 func (m *Memory) Commit() (func() error, error) {
 	if !m.dirty {
 		return nothingToSync, nil
 	}
 	t := tree{m.m.Clone()}
-	m.committed, m.dirty = t, false
+	m.committed, m.dirty, m.pending = t, false, 0
 	return func() error {
 		m.durable.Store(&t)
 		return nil

@@ -196,3 +196,19 @@ func TestALaterLogThatIsGivenUpHidesNoBranch(t *testing.T) {
 	}
 	r.hasDiscarded(t, r.versions[2])
 }
+
+func TestOnlyTheEndOfALongBranchIsSetAside(t *testing.T) {
+	const last = 3 * MaxDiscarded
+	sender, r := newWriter(t).write("ab"), newWriter(t).write("ab")
+	for revision := uint64(3); revision <= last; revision++ {
+		r.PutVersion(revision, 0, []byte("of the branch"))
+	}
+	r.installFrom(sender.write("bb"))
+	got(r.FillGap(r.page(sender, 2)))
+	r.holds(t, sender, 1, 2, 3, 4)
+	setAside := 0
+	orPanic(Each(r.disk, rowDiscarded, func(_, _ []byte) error { setAside++; return nil }))
+	if left := got(Version(r.disk, testShard, last/2)); setAside < MaxDiscarded || setAside > MaxDiscarded+2 || left != nil {
+		t.Fatalf("one batch sets %d versions aside, and leaves %q", setAside, left)
+	}
+}

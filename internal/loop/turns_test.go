@@ -1,0 +1,70 @@
+package loop
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/transport"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// The rogue's servers keep all their places filled with frames that take 25 ms each. The owner takes turns as a server does.
+func TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs(t *testing.T) {
+	const toHandle, lasts = 25 * time.Millisecond, 20 * time.Second
+	for name, busy := range map[string]bool{"busy": true, "idle": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, _ := chartertest.New(4, 4, 1, 1)
+				l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now(), stop: make(chan struct{})}
+				defer close(l.stop)
+				go func() {
+					for round := range uint64(2 * lasts / toHandle) {
+						ask, _ := frame.Encode(l.Checker, &frame.StatusAsk{Round: round})
+						l.receive(transport.Peer{Member: c.Servers()[1]}, transport.Fast, ask)
+					}
+				}()
+				var handled uint64
+				handle := func(_ transport.Peer, f frame.Frame) {
+					if f.(*frame.StatusAsk).Round != handled {
+						t.Fatal("the frames are out of order")
+					}
+					handled++
+					time.Sleep(toHandle)
+				}
+				var longest time.Duration
+				for began := l.Now(); began < lasts; began = l.Now() {
+					synctest.Wait()
+					l.RunDue(handle)
+					for n := len(l.Events); n > 0; n-- {
+						l.RunInTurn(<-l.Events, handle)
+					}
+					if busy || !l.RunEarly(handle) {
+						time.Sleep(time.Millisecond)
+					}
+					longest = max(longest, l.Now()-began)
+				}
+				share := float64(time.Duration(handled)*toHandle) / float64(lasts)
+				if longest > 4*toHandle || busy && (share < 0.45 || share > 0.55) || !busy && share < 0.9 {
+					t.Errorf("the longest turn took %v, and the rogue had %.2f of the time", longest, share)
+				}
+			})
+		})
+	}
+}
+
+func TestRevokedClientTakesNothingOfItsFirmsShares(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 8, 1)
+	c = chartertest.Amended(c, charter.Change{Kind: charter.RevokeClient, Name: "c1"})
+	l := &Loop{Events: make(chan Event, queued), Checker: chain.NewChecker(c), self: c.Member(c.Servers()[0]), start: time.Now()}
+	revoked, other := c.Named("c1"), c.Named("c5")
+	read, _ := frame.Encode(l.Checker, &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: revoked.ID, Key: []byte("k")}}}})
+	l.receive(transport.Peer{Member: revoked.ID}, transport.Fast, read)
+	if e := <-l.Events; l.Waiting() || other.Firm != revoked.Firm || e.source == l.sourceOf(other) || !e.source.metered {
+		t.Error("its request is in the admission queue, or has a place of its firm's, or is not metered")
+	}
+}
