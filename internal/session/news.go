@@ -74,6 +74,7 @@ func (s *Session) reroute() {
 			}
 			return twice
 		})
+		s.sortInStrays()
 	}
 }
 

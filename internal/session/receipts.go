@@ -244,11 +244,7 @@ func (s *Session) holdInMemory(p *frame.Parcel, all []heldReceipt, earlier bool)
 		s.await(&sighted.queues[0], h)
 		s.await(&sighted.queues[1], h)
 	}
-	for _, q := range s.ledger.strayed {
-		q.sortIn()
-	}
-	clear(s.ledger.strayed)
-	s.ledger.strayed = s.ledger.strayed[:0]
+	s.sortInStrays()
 	return parcel
 }
 
@@ -271,7 +267,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 	return t
 }
 
-// await adds a receipt to a queue, and lists that for sortIn if the receipt belongs further forward.
+// await adds a receipt to a queue. It may be out of order until sortInStrays, which the caller must call.
 func (s *Session) await(q *queue, h *heldReceipt) {
 	if q.strays > 0 || h.position < q.highest {
 		if q.strays++; q.strays == 1 {
@@ -279,6 +275,14 @@ func (s *Session) await(q *queue, h *heldReceipt) {
 		}
 	}
 	s.join(q, h)
+}
+
+func (s *Session) sortInStrays() {
+	for _, q := range s.ledger.strayed {
+		q.sortIn()
+	}
+	clear(s.ledger.strayed)
+	s.ledger.strayed = s.ledger.strayed[:0]
 }
 
 // sortIn moves the strays to their places. It moves no other receipt twice, in whatever order a server has signed them.
