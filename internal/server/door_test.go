@@ -15,23 +15,10 @@ import (
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
-	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
 
 // In these tests the sender is a client that is revoked, or a server that is evicted.
-
-// deliverIfSound hands a server a frame, unless decoding refuses it.
-func (u *union) deliverIfSound(from, to charter.ID, f frame.Frame) {
-	b, _ := frame.Encode(u.checkers[to], f)
-	if f, err := frame.Decode(u.checkers[to], from, to, b); err == nil {
-		peer := transport.Peer{Member: from}
-		if !u.charter.Member(from).Server {
-			peer.Conn = 2
-		}
-		u.nodes[to].Handle(peer, f)
-	}
-}
 
 // A revoked client "can do nothing", and revoking is the remedy for one that floods.
 func TestBugRevokedClientStillLengthensHonestLogs(t *testing.T) {
