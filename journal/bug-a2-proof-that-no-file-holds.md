@@ -12,14 +12,14 @@ A member judges a proof of its own making only after it has encoded and decoded 
 A proof goes to the store, and is read again when somebody asks for it. A client that has no directory, or cannot write to it, keeps the file in memory.
 
 A rogue cannot hide behind the bounds. Its witness's proof is of a run that was correct up to the guilty entry, and the reference closes a segment at about half of them. In a shard of four billion records
-whose clients do their worst, the largest had 10 MB, 10,000 proof nodes and 30,000 nodes made.
+whose clients do their worst, none had over 10 MB, 12,000 proof nodes or 30,000 nodes made.
 
 **Limit.** A file lists a shard's oldest 4,096 moves. Evidence about a roster beyond those needs a charter from `charter fetch`. That takes at least four waivers of one shard.
 
 With it, an overdue challenge stays in the store across a start. It was dropped until it was overdue again, so two quick restarts forgot a suspicion.
 
 **Tests.** `TestBugOversizedProofShutsOutEveryTrueOne`, `TestBugForkProofThatAWitnessBuildsCannotBeRead`, `TestBugPaddedProofIsRefusedByTheVerifier`, `TestBugPaddedProofStaysInEveryMembersMemory`,
-`TestEachBoundHoldsInMemoryAndInAFile`, `TestLargestProofVerifiesAfterAnyNumberOfMoves`, `TestNoBoundHarmsAnHonestServer`, `TestBothVerifiersAndTheDocumentAgreeOnTheBounds`, `TestAnOverdueChallengeOutlastsTwoQuickRestarts`.
+`TestOneBackfillOfManySegmentsLeavesNoHashThatCannotBeShown`, `TestEachBoundHoldsInMemoryAndInAFile`, `TestLargestProofVerifiesAfterAnyNumberOfMoves`, `TestNoBoundHarmsAnHonestServer`, `TestBothVerifiersAndTheDocumentAgreeOnTheBounds`, `TestAnOverdueChallengeOutlastsTwoQuickRestarts`.
 In every run the simulator gives the verifier each proof that an honest member sends or holds. Before, it gave it only the first that it found.
 
 **Cost.** The format of evidence is narrower. To hand a proof out takes a read of the disk.

@@ -117,30 +117,63 @@ func (u *union) longBackfill(ask *frame.BackfillAsk) *frame.Backfill {
 	}
 }
 
+// backfillAllAtOnce has seat 0 give a longBackfill whenever it is asked for one.
+func (u *union) backfillAllAtOnce() (answered *bool) {
+	answered, rogue := new(bool), u.seats[0]
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.BackfillAsk)
+		if ok && to == rogue {
+			long := u.longBackfill(ask)
+			u.jobs = append(u.jobs, func() func() { return func() { u.deliverIfSound(rogue, from, long) } })
+			*answered = true
+		}
+		return ok
+	})
+	return answered
+}
+
+// padBeyondATrail lengthens seat 0's log by more entries than a trail may have.
+func (u *union) padBeyondATrail() {
+	for range evidence.MaxTrail/2000 + 2 {
+		u.pad(2000)
+		u.run(2 * moment)
+	}
+}
+
+// A witness that took such an answer would store a trail that it could never read again. A later lie about those positions would go unproven.
+func TestOneBackfillOfManySegmentsLeavesNoHashThatCannotBeShown(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	skipped := u.head(0).Position + 1000
+	u.cutOff(2)
+	u.padBeyondATrail()
+	u.intercept = nil
+	answered := u.backfillAllAtOnce()
+	if u.run(promised); !*answered {
+		t.Fatal("the witness has not asked for what it skipped")
+	}
+	u.intercept = nil
+	u.run(promised)
+	u.part(1, 2)
+	u.losePower(2, 2)
+	u.run(patience)
+	u.deliver(u.client, u.seats[2], &frame.Tip{Authenticator: u.invent(0, skipped)})
+	u.awaitProof(0, 2)
+}
+
 // The rogue has one witness skip to the other's branch, and then feeds it all that it has skipped at once. The witness
 // would find the fork, but its proof would have a longer trail than any file may.
 func TestBugForkProofThatAWitnessBuildsCannotBeRead(t *testing.T) {
 	near, far := twoSides(t, longRetention)
 	u, rogue := near, near.seats[0]
-	for range evidence.MaxTrail/2000 + 2 {
-		u.pad(2000)
-		u.run(2 * moment)
-	}
+	u.padBeyondATrail()
 	readStale(near, far)
 	u.shard(0).logEvent(replica.Checkpoint, 0)
 	u.run(patience)
 	u.takeIn(far, u.seats[2])
 	u.part(1, 2)
-	asked := false
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		ask, ok := f.(*frame.BackfillAsk)
-		if asked = asked || ok; ok && to == rogue {
-			long := u.longBackfill(ask)
-			u.jobs = append(u.jobs, func() func() { return func() { u.deliverIfSound(rogue, from, long) } })
-		}
-		return ok
-	})
-	if u.happens(promised/2, func() bool { return u.exposed(0, 2) }); !asked {
+	answered := u.backfillAllAtOnce()
+	if u.happens(promised/2, func() bool { return u.exposed(0, 2) }); !*answered {
 		t.Fatal("the witness has not asked for what it skipped")
 	}
 	u.switchOff(0)
@@ -152,7 +185,7 @@ func TestBugForkProofThatAWitnessBuildsCannotBeRead(t *testing.T) {
 // A member keeps the first proof that it gets against a server, and looks for no other. A rogue that is about to lie hands
 // round one against itself that just fits in a file. Its seat then moves, and each member adds that move to the file.
 func TestBugPaddedProofIsRefusedByTheVerifier(t *testing.T) {
-	for bytes, convicts := range map[int]bool{almostAFile: false, evidence.MaxSegment: true} {
+	for bytes, convicts := range map[int]bool{almostAFile: false, evidence.MaxSegment + 1: false, evidence.MaxSegment: true} {
 		t.Run(fmt.Sprint(bytes, " bytes"), func(t *testing.T) {
 			u, spare := movingUnion(t)
 			rogue, proof := u.seats[0], replicatest.PaddedProof(u.rogue(0).signer, 0, bytes)
