@@ -51,10 +51,10 @@ type ServerStatus struct {
 	// Recovering counts the shards on which it has not caught up, with a leader and with its
 	// audits, since it started. If it lost its disk, no other disk of those shards may be lost yet.
 	Recovering int
-	// Whole are the shards on which it has caught up, and has a leader.
-	Whole    []charter.Shard
-	Suspects []string // the servers that it suspects for an unanswered challenge
-	Proofs   int      // counts those against which it holds a proof
+	// Whole are the shards on which it has caught up, and has a leader. Kept are those that it has left, and still has a copy of.
+	Whole, Kept []charter.Shard
+	Suspects    []string // the servers that it suspects for an unanswered challenge
+	Proofs      int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
 	Sent          Traffic
@@ -144,8 +144,8 @@ func (c *Client) status(round uint64) (status Status) {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
-			server.Whole = slices.Clone(s.Whole)
 			server.Stalls = slices.Clone(s.Stalls)
+			server.Whole, server.Kept = slices.Clone(s.Whole), slices.Clone(s.Kept)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++

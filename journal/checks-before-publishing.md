@@ -12,6 +12,9 @@ Whether an amendment is *valid* cannot depend on any of that, since members lear
   it is itself whole and another is not. A waiver is refused if it unseats a whole replica and keeps none. `publish` waits for that to pass, up to its `--timeout`.
   A rogue can hold up an eviction by saying that it is not whole, so `--accept-possible-loss` overrides this check. A proven liar's copy is not waited for.
 
+A copy that a leaver has kept is of use only if somebody knows of it. So a status lists those too, and for a shard with three empty logs `needed_amendment` is a waiver that seats
+every former holder with a copy (`TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy`). It names none while a later holder than those is silent.
+
 A client spreads every amendment that it has. So these commands, and `fetch`, ask with a version of the charter from before those that need a check, and learn the published ones from the servers.
 
 **Limit.** Whoever holds a file with enough signatures can spread it unchecked, and a seat can move in the second between the check and the spreading.

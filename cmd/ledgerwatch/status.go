@@ -85,7 +85,8 @@ A shard with no log on any of its three servers refuses every call.
   - If those servers had data, stop them, and check their --data and their volumes.
   - If the union is new and holds no record yet, ledgerwatch init was left out. Stop
     every server, delete their data directories, and run it on each before starting it.
-  - If a former holder or a backup has a copy, see "Three logs are empty" in docs/operations.md.
+  - If a former holder has a copy, start it, and a waiver that seats it is named below.
+    For that, and for backups, see "Three logs are empty" in docs/operations.md.
   - If every copy is gone for good, the shards can start again WITH NO RECORDS. On two
     of each shard's servers, stop it, run the first command, and start it. Then propose the second:
 

@@ -65,6 +65,7 @@ type Status struct {
 	Empty        []EmptyLog      // the first MaxWaits
 	Whole        []charter.Shard // on which it has caught up, and has a leader
 	Stalls       []Stall         // the first MaxWaits
+	Kept         []charter.Shard // in which it has no seat, but still a log
 	Charter      wire.Hash       // of its newest version
 	Summary      Summary
 }
@@ -128,10 +129,12 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		})
 	}
 	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
-	b = wire.AppendList(b, f.Whole, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
 	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
 		return append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
 	})
+	for _, shards := range [][]charter.Shard{f.Whole, f.Kept} {
+		b = wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
+	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
 
@@ -144,10 +147,12 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32()), r.Bool()} })
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
-	f.Whole = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
 		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1))}
 	})
+	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept} {
+		*shards = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
+	}
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)
 }

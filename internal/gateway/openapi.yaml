@@ -459,7 +459,7 @@ components:
         needed_amendment:
           type: string
           description: >-
-            Empty, unless shards are in the condition `lost`. Then it is what to give
+            Empty, unless shards are in the condition `lost`, or are `empty` while a former holder has a copy. Then it is what to give
             `ledgerwatch charter amend FILE` so that they go on from the data that is left.
           example: waive-grant 1,4,6 --accept-possible-loss
         servers:

@@ -163,6 +163,43 @@ func neededAmendment(troubles []Trouble) string {
 	return ""
 }
 
+// waiverForKeptCopies is like neededAmendment, for empty shards of which former holders have kept copies.
+// One command gives all its shards the same seats, so any others are left for the next.
+func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus) string {
+	var shards []charter.Shard
+	var chosen [charter.Seats]charter.ID
+	for _, shard := range distinct(emptyShards(c, servers)) {
+		if seats, found := withKeptCopies(c, shard, servers); found && (shards == nil || seats == chosen) {
+			shards, chosen = append(shards, shard), seats
+		}
+	}
+	if shards == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s --seats=%s", Waiver(shards), strings.Join(c.Waiver(shards[0], chosen).Seats, ","))
+}
+
+// withKeptCopies seats in an empty shard every former holder that says it has a copy, the latest first, so that no false
+// claim keeps a true one out. It finds none while a later holder than those is silent, as that may have a better copy.
+func withKeptCopies(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) (seats [charter.Seats]charter.ID, found bool) {
+	holders := c.Holders(shard)
+	var keepers []charter.ID
+	for _, id := range holders[charter.Seats:] {
+		i := slices.IndexFunc(servers, func(s client.ServerStatus) bool { return s.ID == id })
+		switch {
+		case c.Member(id).Standing == charter.Evicted, i >= 0 && servers[i].State == "exposed":
+		case i >= 0 && slices.Contains(servers[i].Kept, shard):
+			keepers = append(keepers, id)
+		case keepers == nil && (i < 0 || !servers[i].Reachable):
+			return seats, false
+		}
+	}
+	for seat := range seats {
+		seats = c.Refilled(seats, seat, slices.Concat(keepers, holders[:charter.Seats], c.Active()))
+	}
+	return seats, keepers != nil
+}
+
 // Waiver returns the arguments of `ledgerwatch charter amend FILE` for a waiver that keeps every seat.
 func Waiver(shards []charter.Shard) string {
 	return fmt.Sprintf("%s %s --accept-possible-loss", charter.WaiveGrant, ListShards(shards))

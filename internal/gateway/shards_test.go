@@ -90,3 +90,36 @@ func TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Two seats have moved, and then all three holders have lost their disks.
+func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
+	founded, _ := chartertest.New(6, 6, 1, 1)
+	c := chartertest.Moved(chartertest.Moved(founded, 0, 0, 4), 0, 1, 5)
+	for states, want := range map[string]string{ // of each server: it has kept a copy, is empty, is silent, or has nothing to say
+		"-keee-": "s2,s4,s5",
+		"kkeee-": "s2,s1,s4",
+		"k-eee-": "s1,s4,s5",
+		"skeee-": "s2,s4,s5",
+		"kseee-": "", // the later copy may only be out of reach
+		"kk-ee-": "", // a holder has a log
+		"--eeek": "", // it has never held the shard
+	} {
+		var servers []client.ServerStatus
+		for i, id := range c.Servers() {
+			s := client.ServerStatus{ID: id, Reachable: states[i] != 's'}
+			switch states[i] {
+			case 'k':
+				s.Kept = []charter.Shard{0}
+			case 'e':
+				s.Empty = []client.EmptyLog{{}}
+			}
+			servers = append(servers, s)
+		}
+		if want != "" {
+			want = "waive-grant 0 --accept-possible-loss --seats=" + want
+		}
+		if got := waiverForKeptCopies(c, servers); got != want {
+			t.Errorf("%s: the status names %q, not %q", states, got, want)
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (n *Node) giveSnapshot() {
 		for _, s := range n.shards {
 			v := s.replica.View()
 			entry := backup.Shard{Shard: s.id, Roster: s.roster.Number, Seats: s.roster.Seats, Leaderless: v.Lead == replica.NoSeat}
-			switch lacksRecords := v.Last == 0 || v.Outside || v.Lost || v.BelowFloor || s.opening.shown != 0; {
+			switch lacksRecords := s.empty() || v.Outside || v.Lost || v.BelowFloor || s.shownOld(); {
 			case !s.seated || lacksRecords:
 			case v.Waiting:
 				snapshot.Unjoined = append(snapshot.Unjoined, entry)

@@ -282,3 +282,15 @@ func TestServerOnWhoseCopyARestoreCountedCanLoseItsDisk(t *testing.T) {
 	r.expectHealth()
 	r.expectTruth()
 }
+
+// A server that was started on a copy by mistake must not be able to call that its sound disk.
+func TestDiskThatIsABackupIsNotDescribedAsSound(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t, 4, noMoves)
+	id, disk := r.seats[0], r.markedCopy(0)
+	r.switchOff(1)
+	r.start(id, disk, 7)
+	if r.keepDisks(id); len(r.manifests[id].Shards) > 0 {
+		t.Fatalf("its manifest lists %v", r.manifests[id].Shards)
+	}
+}

@@ -18,11 +18,14 @@ func (n *Node) Status(round uint64) *frame.Status {
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
 		if !s.seated {
+			if !s.empty() {
+				status.Kept = append(status.Kept, s.id)
+			}
 			continue
 		}
 		if !s.opening.caughtUp || s.awaitsHistory(n.Host.Now()) {
 			status.Recovering++
-		} else if s.replica.View().CaughtUp && s.opening.shown == 0 {
+		} else if s.replica.View().CaughtUp && !s.shownOld() {
 			status.Whole = append(status.Whole, s.id)
 		}
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
