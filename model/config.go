@@ -2,7 +2,7 @@
 //
 // It shares no code with the servers. Three seats run a small Raft (raft.go), join one another after
 // every start (join.go) and act only on what they have replayed (witness.go). Two can move the third
-// (move.go). One seat may belong to a rogue (rogue.go). Search tries every order of every step (steps.go)
+// (move.go). What is committed only grows (descent.go). One seat may belong to a rogue (rogue.go). Search tries every order of every step (steps.go)
 // within a Scenario's bounds, and checks each state against the promises (properties.go). README.md says
 // what is left out.
 package model
@@ -21,6 +21,10 @@ type Scenario struct {
 	Move       bool // the second seat may move to a successor
 	Rivals     bool // so may the first from the same roster, and a rogue's once it is proven guilty
 	Farewells  bool // a stream may end with a farewell, before a restart or an opening
+
+	// Snapshots, beside a rogue and with no move, adds all of descent.go: a leader may offer a snapshot, a witness may
+	// skip on an old certificate, grants name anchors, and witnesses confirm one at a time.
+	Snapshots bool
 
 	Restarts     uint8 // restarts of honest servers
 	Losses       uint8 // how many of those may be on an empty or an old disk
@@ -84,6 +88,13 @@ const (
 	MarkedGivesUp         // a replica that has committed a mark may give up its log
 	FarewellBeforeJoining // a replica may say farewell before it holds its grants
 	FarewellToEitherPeer  // after a farewell, the grant of either peer is enough
+
+	// The rule of descent, its parts and a draft.
+
+	NoDescent            // a replica installs any snapshot that ends beyond its commit index
+	SnapshotJudgedByAcks // instead, it refuses one that ends before what it has acknowledged, or in too early a term
+	NoAnchor             // a grant gives a floor, but does not name its issuer's commit by hash
+	ConfirmsAlone        // a witness confirms what its own replica has committed, and the client adds that up
 
 	// Drafts of rule D.
 

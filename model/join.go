@@ -80,6 +80,7 @@ func (r *run) onJoinRequest(m *message) (message, bool) {
 		issuer: me.stream, third: other.hears, through: other.verified, forked: other.forked,
 		term: me.term, floor: r.floorFor(me, from), lostData: me.lostData, joined: r.Farewells && me.serving(),
 	}
+	answer.log = r.anchorFor(m.to, m.from)
 	if r.isRogue(m.to) {
 		answer.grant.through, answer.grant.forked = everyProcess, 0 // it names whatever entry suits it
 	}
@@ -140,6 +141,7 @@ func (r *run) onJoinGrant(m *message) bool {
 	r.verify(m)
 	known.hears, known.line = m.sender, m.line
 	known.grant = m.grant
+	r.takeAnchor(m)
 	other := &me.peers[remaining(me.seat, from)]
 	switch {
 	case r.convicted:

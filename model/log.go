@@ -54,7 +54,7 @@ func (l raftLog) termAt(index uint8) uint8 {
 
 func (l raftLog) pointAt(index uint8) point { return point(l.termAt(index)<<4 | index) }
 func (l raftLog) last() point               { return l.pointAt(l.length()) }
-func (l raftLog) extends(o raftLog) bool    { return l.upTo(o.length()) == o }
+func (l raftLog) extends(o raftLog) bool    { return l.shared(o) == o.length() }
 
 // shared returns the length of the prefix that two logs have in common.
 func (l raftLog) shared(o raftLog) uint8 {

@@ -13,6 +13,7 @@ const (
 	voteGranted
 	appendEntries // also a round: it carries the results that rest on its log
 	bareRound     // results without their log, only under RoundCommitsNothing
+	snapshotOffer // a committed log, of which the receiver is shown only the end
 	acknowledgement
 )
 
@@ -31,7 +32,7 @@ type message struct {
 	lostData   bool   // in a refusal: the receiver's disk is shown to be empty or old
 
 	last   point   // in a vote request
-	log    raftLog // in an append, and repeated in its acknowledgement
+	log    raftLog // in an append or a snapshot, and repeated in its acknowledgement; in a grant, the anchor
 	commit uint8
 
 	// An append of the leader's whole log carries the results of its writes, and of a read that returns
@@ -140,6 +141,8 @@ func (m message) String() string {
 		return fmt.Sprintf("a vote in term %d", m.term)
 	case appendEntries:
 		return fmt.Sprintf("an append of %v (term %d, commit %d)", m.log, m.term, m.commit)
+	case snapshotOffer:
+		return fmt.Sprintf("a snapshot of %v (term %d)", m.log, m.term)
 	case bareRound:
 		return fmt.Sprintf("a round with results from %v", m.log)
 	default:

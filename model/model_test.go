@@ -26,6 +26,8 @@ var small = map[string]Scenario{
 	"mark-and-fork":       {Rogue: true, Start: MarkAndFork, Terms: 3, Entries: 3, Copies: 1, Restarts: 1, Move: true, Rivals: true},
 	"twin-restarts":       {Rogue: true, Start: TwinRestarts, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Farewells: true},
 	"farewell-and-rogue":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Farewells: true},
+	"snapshot-and-skip":   {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 3, Writes: 4, Copies: 1, Snapshots: true},
+	"fork-and-refill":     {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 1, Writes: 2, Copies: 1, Restarts: 1, Losses: 1, Snapshots: true},
 	"one-loss":            {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1},
 	"loss-and-restart":    {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 2, Losses: 1},
 	"old-disk":            {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, OldDisks: true},
@@ -60,6 +62,10 @@ var large = map[string]Scenario{
 	"rivals-and-election":   {Rogue: true, Start: RivalOrders, Terms: 2, Entries: 3, Copies: 1, Move: true, Rivals: true},
 	"rivals-and-restart":    {Rogue: true, Start: RivalOrders, Terms: 1, Entries: 2, Copies: 1, Restarts: 1, Move: true, Rivals: true},
 	"mark-and-restarts":     {Rogue: true, Start: MarkAndFork, Terms: 3, Entries: 4, Writes: 1, Copies: 1, Restarts: 2, Move: true, Rivals: true},
+	"snapshot-and-rival":    {Rogue: true, Start: RivalLeader, Terms: 2, Entries: 3, Writes: 3, Copies: 1, Snapshots: true},
+	"snapshot-and-delay":    {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Delay: true, Snapshots: true},
+	"snapshot-and-restart":  {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1, Snapshots: true},
+	"longer-refill":         {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1, Losses: 1, Snapshots: true},
 	"farewell-and-opening":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Openings: 1, Numbers: 2, Restarts: 1, Farewells: true},
 	"farewell-and-twins":    {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 2, Numbers: 2, Farewells: true},
 	"farewell-and-move":     {Rogue: true, Start: EmptyLog, Terms: 2, Entries: 3, Writes: 1, Restarts: 1, Move: true, Farewells: true},
@@ -120,6 +126,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"NoThirdSignature", NoThirdSignature, "rival-orders", OneMove},
 		{"LeaverNeverRefuses", LeaverNeverRefuses, "rival-orders", OneMove},
 		{"MarkedGivesUp", MarkedGivesUp, "mark-and-fork", ConfirmedKept},
+		{"NoDescent", NoDescent, "snapshot-and-skip", ConfirmedKept},
+		{"NoAnchor", NoAnchor, "fork-and-refill", ConfirmedKept},
+		{"ConfirmsAlone", ConfirmsAlone, "fork-and-refill", ConfirmedKept},
 	})
 }
 
@@ -148,6 +157,7 @@ func TestEachDraftFails(t *testing.T) {
 		{"SwapNewestOnly", SwapNewestOnly, "fork", Linearizable},
 		{"FarewellBeforeJoining", FarewellBeforeJoining, "farewell-and-loss", Linearizable},
 		{"FarewellToEitherPeer", FarewellToEitherPeer, "twin-restarts", ServesAgain},
+		{"SnapshotJudgedByAcks", SnapshotJudgedByAcks, "snapshot-and-skip", ConfirmedKept},
 	})
 }
 

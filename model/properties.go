@@ -19,7 +19,7 @@ func (r *run) acceptResults(m *message) {
 	switch {
 	case written.has(madeUp):
 		r.broken = NothingMadeUp
-	case r.forkIsProvable():
+	case r.forkIsProvable(), r.onlyConfirmedCounts():
 	case !ordered || !read.extends(m.accepted):
 		r.broken = Linearizable
 	case written.extends(r.accepted):
@@ -32,6 +32,7 @@ func (r *run) finishStep() {
 	r.useOutsider = false
 	r.certify()
 	r.confirm(r.honestHolders())
+	r.confirmSingly()
 	if r.moved && r.Rivals { // for a client that has not heard of the move
 		r.confirm([]process{first, second})
 	}
@@ -39,15 +40,25 @@ func (r *run) finishStep() {
 }
 
 func (r *run) confirm(holders []process) {
-	everywhere := r.replicas[holders[0]].committed()
+	log := r.replicas[holders[0]].log
+	everywhere := log.length()
 	for _, p := range holders {
-		everywhere = everywhere.upTo(everywhere.shared(r.replicas[p].committed()))
+		everywhere = min(everywhere, r.replicas[p].commit, log.shared(r.replicas[p].log))
 	}
-	if records := everywhere.records(); records != r.confirmed && records.extends(r.confirmed) {
+	r.passConfirm(log.upTo(everywhere).records())
+}
+
+func (r *run) passConfirm(records raftLog) {
+	if records == r.confirmed || r.confirmed.extends(records) {
+		return
+	}
+	if r.telling {
+		r.story += "  Confirm passes for " + records.String() + "\n"
+	}
+	if records.extends(r.confirmed) {
 		r.confirmed = records
-		if r.telling {
-			r.story += "  Confirm passes for " + records.String() + "\n"
-		}
+	} else {
+		r.confirmedRival = r.Snapshots
 	}
 }
 
@@ -66,7 +77,7 @@ func (r *run) judge() {
 			return
 		}
 	}
-	if !kept && !r.lossesClashed {
+	if r.confirmedRival || !kept && !r.lossesClashed {
 		r.broken = ConfirmedKept
 		return
 	}

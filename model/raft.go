@@ -81,6 +81,8 @@ func (r *run) onRaftMessage(m *message) (message, bool) {
 		r.propose(m.to, noValue)
 	case appendEntries:
 		return r.onAppend(m)
+	case snapshotOffer:
+		return r.onSnapshot(m)
 	case bareRound:
 		answer := r.acknowledge(m)
 		answer.commit = 0
@@ -93,6 +95,9 @@ func (r *run) onRaftMessage(m *message) (message, bool) {
 
 func (r *run) onAppend(m *message) (message, bool) {
 	me, from := &r.replicas[m.to], r.replicas[m.from].seat
+	if r.missesAnchor(m.to, m.log) {
+		return message{}, false
+	}
 	me.status = follower // a leader of the same term may have stepped down by now
 	index, agreed := m.log.length(), me.log.shared(m.log)
 	for r.has(NoHashInPoints) && agreed < index && me.log[agreed].term() == m.log[agreed].term() {
@@ -124,6 +129,7 @@ func (r *run) giveUpCommitted(m *message) bool {
 		return false
 	}
 	r.openBlank(m.to, me.stream.number+1, true)
+	r.repairing |= only(m.to)
 	r.tell(m.to, "gives up its committed entries, and opens blank")
 	return true
 }

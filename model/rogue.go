@@ -169,6 +169,7 @@ func (r *run) forgetRogue() {
 		r.replicas[p].peers[thirdSeat] = peer{}
 	}
 	r.branches = [processes]branch{}
+	r.descents[first].certified, r.descents[second].certified = 0, 0
 	r.incarnations[thirdSeat], r.openings, r.copies = 0, 0, 0
 }
 

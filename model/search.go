@@ -167,10 +167,13 @@ func (w *world) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(w)),
 // pack appends a world as its differences from another: for each byte that differs, the distance from
 // the last such byte and its value. A distance of zero ends the list.
 func pack(packed []byte, w, base *world) []byte {
-	last, original := -1, base.bytes()
-	for i, b := range w.bytes() {
-		if b != original[i] || i-last == 255 {
-			packed = append(packed, byte(i-last), b)
+	last, changed, original := -1, w.bytes(), base.bytes()
+	for i := 0; i < len(changed); i++ {
+		for i+8 < len(changed) && i+8-last < 255 && [8]byte(changed[i:]) == [8]byte(original[i:]) { // most of it is the same
+			i += 8
+		}
+		if changed[i] != original[i] || i-last == 255 {
+			packed = append(packed, byte(i-last), changed[i])
 			last = i
 		}
 	}

@@ -14,7 +14,8 @@ const (
 
 	// These lie a few steps into a rogue's run, so that a small search reaches what comes much later.
 
-	DoubleVote   // the rogue has forked, and elected both honest replicas in term 2
+	RivalWrites  // the rogue leads, has forked, and has one write on each branch, which it has yet to send
+	DoubleVote   // it has forked, and elected both honest replicas in term 2
 	RivalLeader  // it has forked, and both it and the first seat lead term 2
 	CloneAndMove // it has kept a process that a later stream displaced, and the second seat has moved
 	SideBranch   // as RivalLeader; the first seat has a write confirmed, and the rogue has a longer log without it
@@ -44,6 +45,11 @@ func begin(s *Scenario, faults Faults) run {
 			r.replicas[p].seat = seat(p)
 			r.openBlank(p, 1, false)
 		}
+	case RivalWrites:
+		r.beginServing(0, third)
+		r.copyProcess(third)
+		r.write(third)
+		r.write(spare)
 	case DoubleVote:
 		r.beginServing(1)
 		r.splitElection(second, spare)

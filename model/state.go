@@ -113,6 +113,8 @@ type world struct {
 	branches [processes]branch
 	delayed  message
 
+	descents [2]descent // of the two honest replicas beside a rogue
+
 	incarnations [3]uint8 // how many each seat has used
 	convicted    bool     // the honest replicas hold a proof against the rogue
 
@@ -124,8 +126,9 @@ type world struct {
 	vacated         seat // by that move
 
 	// What clients know.
-	accepted  raftLog // the most records that a receipt has shown
-	confirmed raftLog // the most records that have passed Confirm
+	accepted       raftLog // the most records that a receipt has shown
+	confirmed      raftLog // the most records that have passed Confirm
+	confirmedRival bool    // so have records that part from those
 
 	// What has been used of the bounds.
 	writes, restarts, losses, copies, openings uint8

@@ -108,6 +108,7 @@ func (r *run) raftSteps(p, to process, next func(run)) {
 			break
 		}
 	}
+	r.snapshotSteps(p, to, next)
 	if r.has(RoundCommitsNothing) {
 		n := *r
 		n.send(n.replicate(bareRound, p, to, me.log.length()), next)
@@ -156,6 +157,7 @@ func (r *run) restartSteps(p process, next func(run)) {
 
 	n = restart
 	n.replicas[p] = replica{seat: me.seat}
+	n.forgetDescent(p)
 	if p == successor {
 		n.replicas[p].roster = 1
 	}

@@ -73,7 +73,7 @@ func (r *run) routeTo(p, witness process) route {
 	switch {
 	case rivals == 0 && r.has(NoRuleC|NoLineCheck):
 		return byReplay
-	case r.otherWitnessCertifies(p, witness, rivals):
+	case r.otherWitnessCertifies(p, witness, rivals), rivals != 0 && r.hasOldCertificate(p, witness):
 		return bySkip
 	case rivals != 0 && r.useOutsider && r.has(AnyFirmCertifies):
 		return byOutsider
@@ -119,6 +119,7 @@ func (r *run) verify(m *message) {
 	switch m.audit.route {
 	case bySkip:
 		r.leaveBranch(known.verified, m.from)
+		r.keepCertificate(m.to, known)
 		r.tell(m.to, "skips to a checkpoint that the other witness signed")
 	case byOutsider:
 		b.unseen |= m.audit.forked &^ b.shown
@@ -182,6 +183,8 @@ func (r *run) inherit(p process, from processSet) {
 			}
 		}
 	}
+	update(&r.descents[first].certified)
+	update(&r.descents[second].certified)
 	update(&r.delayed.audit.heirs)
 	if r.delayed.grant.through != everyProcess {
 		update(&r.delayed.grant.through)
