@@ -82,6 +82,15 @@ func (r *Replica) NewestVersion() Link { return r.newestAt(r.commit) }
 // ReachesFloorOf reports whether this log ends at or beyond another replica's floor, so that it could be elected to refill that.
 func (r *Replica) ReachesFloorOf(other *Replica) bool { return !other.belowFloor(r.log.last()) }
 
+// LoggedAt returns the point at an index from the log's base to its end, and the write there. Its Op is 0 if
+// the entry is no write, or is the base.
+func (r *Replica) LoggedAt(index uint64) (Point, Request) {
+	if index == r.log.base.index {
+		return r.log.pointAt(index), Request{}
+	}
+	return r.log.pointAt(index), r.log.at(index).write()
+}
+
 // Leader returns the seat that the replica follows, which is its own if it leads, or NoSeat.
 func (r *Replica) Leader() Seat { return r.lead }
 

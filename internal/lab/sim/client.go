@@ -22,6 +22,7 @@ type desk struct {
 	readsUntil  time.Duration    // before which its workers write nothing
 	session     *session.Session // of the running process
 	unconfirmed []*operation     // answered in that process, oldest first
+	givenUp     int              // receipts, by that process, as of the oracle's last look
 }
 
 func newDesk() desk {
@@ -74,7 +75,7 @@ func startClient(p *process) {
 		s.Recover(p.spool[ticket], ticket)
 	}
 	flushing := false
-	p.session, p.unconfirmed = s, nil
+	p.session, p.unconfirmed, p.givenUp = s, nil, 0
 	p.pump = func() {
 		if flushing || s.Idle() {
 			return

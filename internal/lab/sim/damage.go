@@ -43,6 +43,10 @@ type damage struct {
 
 	unfilled []*member // new holders that have yet to get the records
 
+	// lossUntil is when the last of those losses and waivers was made good, or 0 if there has been none.
+	lossUntil time.Duration
+	leftOutAt map[*member]time.Duration // when a waiver last took each server's seat
+
 	twoRogues bool // two rogue firms have held seats at once
 	contested bool // honest servers have stored rival moves
 
@@ -93,6 +97,9 @@ func (w *world) failedSeats(shard charter.Shard) (failed, empty int) {
 func (w *world) assess(shard charter.Shard) {
 	d := &w.damage[shard]
 	rogues := slices.DeleteFunc(w.seats(shard), func(m *member) bool { return !m.rogue })
+	if len(d.losses) > 0 || d.waived {
+		d.lossUntil = forever
+	}
 	d.twoRogues = d.twoRogues || len(rogues) >= 2
 	failed, empty := w.failedSeats(shard)
 	mayLose := failed >= 2 && (empty < failed || d.waived) // two empty disks must wait for the firms
@@ -121,7 +128,7 @@ func (w *world) recovered(m *member) {
 		if slices.ContainsFunc(w.honest(w.servers), behind) {
 			continue
 		}
-		d.losses, d.waived = nil, false
+		d.losses, d.waived, d.lossUntil = nil, false, min(d.lossUntil, w.now)
 		if !d.twoRogues { // those two can go on answering a client that knows no better
 			d.unconfirmedUntil, d.allUntil = min(d.unconfirmedUntil, w.now), min(d.allUntil, w.now)
 		}

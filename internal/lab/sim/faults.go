@@ -55,6 +55,9 @@ func (w *world) scheduleFaults() {
 	if w.splits {
 		w.after(w.between(sec, splitBy), w.split)
 	}
+	if w.saga != nil {
+		w.after(w.between(sec, 4*sec), func() { w.saga.strike(w) })
+	}
 	for at := sec; at < w.storm; at += w.between(0, sec) {
 		w.after(at, func() {
 			if m := w.anyHolder(); m.process != nil {
@@ -213,17 +216,24 @@ func (w *world) loseDiskBeside(tolerated int, m *member, old bool, down time.Dur
 		return
 	}
 	w.crash(m, down)
+	cause := w.replaceDisk(m, old)
+	m.behind = true
+	for _, shard := range w.charter.EverHeld(m.ID) {
+		w.lose(shard, m, cause)
+	}
+}
+
+// replaceDisk has a server that is down start again on an empty disk, or on an old one if it has any.
+func (w *world) replaceDisk(m *member, old bool) loss {
+	m.lost = append(m.lost, lostDisk{m.nextDisk, w.now})
 	cause := emptyDisk
-	m.nextDisk = storage.NewMemory()
+	m.nextDisk, m.lostDisk = storage.NewMemory(), true
 	if old && len(m.backups) > 0 {
 		cause, m.nextDisk = oldDisk, pick(w, m.backups...).Clone()
 	}
 	w.logf("%s gets %s", m, cause)
 	w.count("lost disks: " + string(cause))
-	m.behind, m.lostDisk = true, true
-	for _, shard := range w.charter.EverHeld(m.ID) {
-		w.lose(shard, m, cause)
-	}
+	return cause
 }
 
 // ambush aims at a moment that chance seldom hits. Two replicas

@@ -204,6 +204,9 @@ func (w *world) waive(shard charter.Shard, seats [charter.Seats]charter.ID) {
 		}
 	}
 	for i, m := range before {
+		if !slices.Contains(seats[:], m.ID) {
+			w.damage[shard].leftOutAt[m] = w.now
+		}
 		// A seat may be moving just now, and its next holder is not in the amendment.
 		moving := w.firstToKnow[moveName{shard, number, i}] != nil
 		if moving || !slices.Contains(seats[:], m.ID) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/internal/session"
@@ -40,6 +39,8 @@ type operation struct {
 	// it had given up before the call.
 	answeredAt time.Duration
 	missed     int
+
+	result *session.Result // until its receipt is confirmed or given up
 }
 
 func (o *operation) confirmed() bool { return o.confirmedAt != 0 }
@@ -151,7 +152,7 @@ func (p *process) answered(o *operation, r *session.Result) {
 		o.Value, o.writer = string(r.Value), r.Writer
 		p.w.load.revisions[o.Key] = r.Revision
 	}
-	o.answeredAt = p.Now()
+	o.answeredAt, o.result = p.Now(), r
 	p.unconfirmed = append(p.unconfirmed, o)
 	if w := p.w; w.heavy() && w.healedAt == 0 && w.chance(0.005) {
 		p.after(w.between(0, 15*sec), func() { p.auditReceipt(r.Receipt()) })
@@ -159,21 +160,17 @@ func (p *process) answered(o *operation, r *session.Result) {
 }
 
 func (p *process) auditReceipt(file []byte) {
-	item, _, err := evidence.Open(p.checker.Charter(), file)
-	if err != nil {
-		p.w.breach(noError, "%s cannot read its own receipt: %v", p, err)
-		return
-	}
 	p.w.count("audits on demand")
-	started := dispute.StartAudit(p.disputes(), item.(*evidence.Receipt).Authenticator, func() {})
+	started := dispute.StartAudit(p.disputes(), p.readReceipt(file).Authenticator, func() {})
 	p.w.load.audits = append(p.w.load.audits, audit{started, p})
 }
 
 // noteConfirmed does what the client's Confirm would, if it were called after every answer.
 func (p *process) noteConfirmed() {
+	p.checkGivenUp()
 	for len(p.unconfirmed) > 0 && !p.session.Awaits(p.unconfirmed[0].answeredAt) {
 		o := p.unconfirmed[0]
-		p.unconfirmed = p.unconfirmed[1:]
+		p.unconfirmed, o.result = p.unconfirmed[1:], nil
 		if p.session.Missed() == o.missed {
 			o.confirmedAt = p.w.now
 			p.w.count("operations confirmed")

@@ -178,6 +178,9 @@ func (p *process) receive(sender *process, peer transport.Peer, b []byte) {
 		p.session.Handle(peer, f)
 		return
 	}
+	if !p.rogue {
+		p.heardAt[sender] = p.w.now
+	}
 	p.apply(func(q *process) {
 		if q == p {
 			q.core.Handle(peer, f)

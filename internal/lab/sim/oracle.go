@@ -25,10 +25,16 @@ const (
 	noFraming    = "there is no proof against an honest server"
 	cleared      = "every honest server is trusted again"
 
+	confirmedHolds = "what passed Confirm is linearizable, whoever is proven guilty"
+	givenUp        = "no receipt is given up without a cause"
+	leadsReturn    = "every shard is led from its first seat again"
+	auditEnds      = "the audit catches up"
+
+	lastCopy   = "no honest server erases the last honest copy of a committed write"
 	spread     = "a proof reaches everyone"
 	level      = "every honest replica catches up"
 	versioned  = "every confirmed write is in its key's history, in order"
-	confirms   = "Confirm returns if nobody cheats"
+	confirms   = "Confirm returns if no holder cheats"
 	oneCharter = "every honest server ends with the same charter"
 	oneMove    = "no two honest members hold different moves from one roster"
 	refilled   = "every seat that should move does"
@@ -37,8 +43,8 @@ const (
 	noSpinning = "nobody goes round in circles"
 )
 
-// An anomaly is something wrong in what a shard's clients were told, which only a
-// proof against one of its rogues makes good.
+// An anomaly is something wrong in what a shard's clients were told and did not have confirmed, which
+// only a proof against one of its holders makes good.
 type anomaly struct {
 	shard  charter.Shard
 	detail string
@@ -61,6 +67,9 @@ func (w *world) judgeHistories() (anomalies []anomaly) {
 		}
 		if err := w.linearize(operations, d); err != nil {
 			anomalies = append(anomalies, anomaly{shard, err.Error()})
+			if err := w.linearize(asConfirmed(operations), d); err != nil && !d.twoRogues {
+				w.breach(confirmedHolds, "shard %d: %v", shard, err)
+			}
 		}
 	}
 	return anomalies
@@ -137,7 +146,7 @@ func (w *world) linearize(operations []*operation, d *damage) error {
 	for _, o := range operations {
 		op := o.Operation
 		if d.concedes(o) && op.Outcome != history.Refused {
-			op = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, Outcome: history.Unknown}
+			op = o.unanswered()
 		} else if o.wrote() {
 			if other := writes[o.Index]; other != nil {
 				return fmt.Errorf("a split brain, with two writes at revision %d: %s; and %s", o.Index, other.describe(), o.describe())
@@ -159,11 +168,30 @@ func (w *world) linearize(operations []*operation, d *damage) error {
 	return errors.New(summary)
 }
 
-// convicted reports whether a server is proven guilty whose firm has held the shard.
+// convicted reports whether a server that has held the shard is proven guilty. The proof may be about another
+// of its shards, as members keep only one against each server.
 func (w *world) convicted(shard charter.Shard) bool {
-	return slices.ContainsFunc(w.servers, func(m *member) bool {
-		return m.proven && slices.ContainsFunc(w.charter.Holders(shard), func(id charter.ID) bool { return w.member(id).Firm == m.Firm })
-	})
+	return slices.ContainsFunc(w.holders(shard), func(m *member) bool { return m.proven })
+}
+
+// asConfirmed returns what a client would have made of its operations if it had acted on none before Confirm passed.
+// No proof excuses an anomaly in that.
+func asConfirmed(operations []*operation) (cautious []*operation) {
+	for _, o := range operations {
+		c := *o
+		if c.confirmed() {
+			c.Return = c.confirmedAt
+		} else if c.Outcome != history.Refused {
+			c.Operation = o.unanswered()
+		}
+		cautious = append(cautious, &c)
+	}
+	return cautious
+}
+
+// unanswered returns an operation as if its outcome were unknown.
+func (o *operation) unanswered() history.Operation {
+	return history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, Outcome: history.Unknown}
 }
 
 // checkEvidence judges the moves, the proofs and the admissions of loss that a process holds.

@@ -42,6 +42,9 @@ type plan struct {
 
 	// waylaying is the chance that a fault is aimed at each step of a move.
 	waylaying float64
+
+	// A saga is a fault of many steps, which goes on beside the others. Only long runs have one.
+	saga *fault
 }
 
 // A scenario says who fails in a run, beyond crashes and the network.
@@ -77,14 +80,17 @@ var scenarios = [10]scenario{
 // kinds of fault at once, more load, and audits on demand. The light ones before it are quicker.
 const HeavyFrom = 1_000_000
 
-func (w *world) heavy() bool { return w.result.Seed >= HeavyFrom }
+func (w *world) heavy() bool { return w.result.Seed >= HeavyFrom && !w.long() }
 
 func (w *world) drawPlan() {
 	p := &w.plan
 	p.scenario = scenarios[w.result.Seed%10]
-	if w.heavy() {
+	switch {
+	case w.long():
+		w.drawLongPlan()
+	case w.heavy():
 		w.drawHeavyPlan()
-	} else {
+	default:
 		w.drawLightPlan()
 	}
 	if p.splits {
@@ -97,6 +103,9 @@ func (w *world) drawPlan() {
 	var names []string
 	for _, f := range p.faults {
 		names = append(names, f.name)
+	}
+	if p.saga != nil {
+		names = append(names, "all along, "+p.saga.name)
 	}
 	w.result.Plan = fmt.Sprintf("%+v, %d firms, %d servers, %d shards, %+v; for %.0f s, every %v, %q; datagrams %t (lost %g, repeated %g, late %g); %d bursts",
 		p.scenario, p.firms, p.serverCount, p.shards, p.limits, p.storm.Seconds(), p.faultGap, names, p.datagrams, p.loss, p.repeat, p.stray, p.bursts)
@@ -203,6 +212,9 @@ func (w *world) found() {
 	w.founding, w.checker = w.charter, chain.NewChecker(w.charter)
 	w.enrol()
 	w.net, w.firstToKnow, w.damage = newNetwork(), map[moveName]*member{}, make([]damage, w.shards)
+	for shard := range w.shards {
+		w.logs, w.damage[shard].leftOutAt = append(w.logs, logTree{}), map[*member]time.Duration{}
+	}
 	w.heldMoves, w.markedSeats = map[rosterName]heldMove{}, map[rosterName]int{}
 	w.recruit()
 	w.logf("%s", w.result.Plan)

@@ -26,7 +26,7 @@ type phase byte
 const (
 	settling    phase = iota // every shard must take a write, and the union must come to rest
 	readingBack              // every key that was ever written must be read
-	proving                  // every anomaly must have its proof
+	proving                  // every anomaly must have its proof, and all in honest hands must be as before the storm
 	truncating               // in a run that lingers, old history must be dropped
 )
 
@@ -208,6 +208,11 @@ func (r *recovery) checkAll() {
 		r.checkCalmReads()
 		r.checkVersions()
 	}
+	if r.phase == proving {
+		r.checkConfirmBesideRogues()
+		r.checkLeaders()
+		r.checkAuditLag()
+	}
 	if r.phase == truncating {
 		r.checkTruncation()
 	}
@@ -346,10 +351,43 @@ func (r *recovery) checkLevel() {
 			r.lacks(level, "the honest replicas of shard %d, on %v, have committed %v", shard, r.seats(shard), commits)
 		}
 	}
-	troubled := func(shard charter.Shard) bool { return len(r.honest(r.seats(shard))) < charter.Seats }
 	for _, p := range r.running(r.servers) {
-		if !slices.ContainsFunc(r.charter.EverHeld(p.ID), troubled) && p.status().Recovering > 0 {
+		if r.untroubled(p.member) && p.status().Recovering > 0 {
 			r.lacks(level, "%s is still recovering", p)
+		}
+	}
+}
+
+// inHonestHands reports whether all three holders of a shard keep the rules and are listened to.
+func (w *world) inHonestHands(shard charter.Shard) bool {
+	return len(w.honest(w.seats(shard))) == charter.Seats
+}
+
+// untroubled reports whether all the shards that a server has held are in honest hands.
+func (w *world) untroubled(m *member) bool {
+	return !slices.ContainsFunc(w.charter.EverHeld(m.ID), func(shard charter.Shard) bool { return !w.inHonestHands(shard) })
+}
+
+// checkLeaders demands that the lead goes back to seat 0, which spreads the work evenly.
+func (r *recovery) checkLeaders() {
+	for shard := range charter.Shard(r.shards) {
+		first := r.seats(shard)[0]
+		if p := first.process; p != nil && r.untroubled(first) && first.standing() == charter.Active {
+			if held := p.replicas[shard]; held == nil || held.Leader() != 0 {
+				r.lacks(leadsReturn, "%s does not lead shard %d, on %v", p, shard, r.seats(shard))
+			}
+		}
+	}
+}
+
+// maxAuditLag is for a union at rest.
+const maxAuditLag = 5 * sec
+
+// checkAuditLag demands that witnesses have checked all that their honest peers have logged.
+func (r *recovery) checkAuditLag() {
+	for _, p := range r.running(r.servers) {
+		if lag := p.status().AuditLag; lag > maxAuditLag && r.untroubled(p.member) {
+			r.lacks(auditEnds, "the audit of %s lags by %v", p, lag)
 		}
 	}
 }
@@ -390,15 +428,6 @@ func (r *recovery) checkTrust() {
 			if p.disputes().State(accused.ID) != dispute.Trusted {
 				r.lacks(cleared, "%s still suspects %s%s", p, accused, r.describeFiles(p, accused))
 			}
-		}
-	}
-}
-
-// checkConfirm demands that, where nobody cheats, the receipts of the storm are all confirmed or given up.
-func (r *recovery) checkConfirm() {
-	for _, p := range r.running(r.clients) {
-		if r.rogueFirms == 0 && len(p.unconfirmed) > 0 && p.standing() == charter.Active {
-			r.lacks(confirms, "%s still waits for %s", p, p.unconfirmed[0].describe())
 		}
 	}
 }
@@ -477,7 +506,9 @@ func (r *recovery) checkTruncation() {
 			if r.closed[at] == 0 {
 				r.closed[at] = checkpoints[len(checkpoints)-1].Position
 			}
-			if checkpoints[0].Position < r.closed[at] {
+			// A server that comes back empty and has no seat opens a stream that nobody audits, and adds nothing to it.
+			onlyOpened := p.lostDisk && !p.seated(at.shard) && r.closed[at] <= 2
+			if checkpoints[0].Position < r.closed[at] && !onlyOpened {
 				r.lacks(truncated, "%s still keeps shard %d from position %d, not %d", p, at.shard, checkpoints[0].Position, r.closed[at])
 			}
 		}

@@ -24,6 +24,7 @@ type machine struct {
 	behind    bool
 	lostDisk  bool // at any time
 	slowUntil time.Duration
+	lost      []lostDisk
 }
 
 func newMachine() machine { return machine{nextDisk: storage.NewMemory()} }
@@ -37,6 +38,7 @@ type serverProcess struct {
 	replicas          map[charter.Shard]*replica.Replica
 	stored            *charter.Charter // the newest on its disk
 	sealing, auditing bool
+	hearsay
 	recording
 }
 
@@ -54,6 +56,7 @@ func (p *process) nodeConfig() server.NodeConfig {
 
 func startServer(p *process) {
 	p.disk, p.cacheBytes, p.replicas = p.nextDisk, pick(p.w, 1<<10, 1<<20), map[charter.Shard]*replica.Replica{}
+	p.hearsay = newHearsay()
 	cfg := p.nodeConfig()
 	token := p.token
 	cfg.Step, p.token = p.step, chain.Incarnation{}
@@ -71,8 +74,11 @@ func startServer(p *process) {
 // step runs the reference unchanged, and notices when it commits a move.
 func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	p.replicas[shard] = r
-	moving, marked := r.Vacating() != nil, r.Marked()
+	moving, marked, end := r.Vacating() != nil, r.Marked(), p.w.logs[shard].learn(r)
 	outputs, err := r.Step(state, in)
+	if err == nil {
+		p.checkErasure(shard, r, end)
+	}
 	if move := r.Vacating(); err == nil && move != nil && !moving {
 		p.w.logf("%s commits the move of seat %d of shard %d to %s", p, move.Seat, shard, p.w.member(move.To))
 		p.w.waylay(move)

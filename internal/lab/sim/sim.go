@@ -7,6 +7,8 @@
 // (firms.go). In most seeds a firm or two cheat: they run several processes under
 // one key (twins.go), and sign whatever they like (forge.go).
 //
+// After every step of an honest replica, copies.go demands that it has not erased the last copy of a write.
+//
 // Then every fault ends, and an oracle judges the run by its outcome alone: what
 // clients were told (oracle.go), and whether the union recovers (recovery.go). It
 // does not know what a rogue did. Where a shard has had more failures than the
@@ -88,7 +90,8 @@ type world struct {
 	net    network
 	load   load
 	loot   loot
-	damage []damage // by shard
+	damage []damage  // by shard
+	logs   []logTree // by shard
 	// firstToKnow holds the first honest server to store each move.
 	firstToKnow map[moveName]*member
 	heldMoves   map[rosterName]heldMove
@@ -98,7 +101,7 @@ type world struct {
 
 // maxEvents is far beyond what any five simulated minutes take, so reaching it means that something spins.
 func (w *world) maxEvents() int {
-	if w.heavy() {
+	if w.heavy() || w.long() {
 		return 5_000_000
 	}
 	return 1_000_000

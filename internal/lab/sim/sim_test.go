@@ -19,42 +19,51 @@ func survey(t *testing.T, first uint64, count int) *Survey {
 	return s
 }
 
+func longSurvey(t *testing.T, first uint64, count int) *Survey {
+	if os.Getenv("LEDGERWATCH_LONG") != "1" {
+		t.Skip("set LEDGERWATCH_LONG=1 to run it")
+	}
+	return survey(t, first, count)
+}
+
+// expectEach demands that some things have happened. A simulation that never gets anywhere keeps every promise.
+func expectEach(t *testing.T, s *Survey, events ...string) {
+	for _, what := range events {
+		if s.Counts[what] == 0 {
+			t.Errorf("no run had any of: %s", what)
+		}
+	}
+}
+
 func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
 
 func TestPromisesHoldInHeavyRuns(t *testing.T) { survey(t, HeavyFrom, 12) }
 
 func TestLongPromisesHoldInHeavyRuns(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run it")
-	}
-	s := survey(t, HeavyFrom, 80)
-	for _, what := range []string{"audits on demand", "amendments: drain-server", "amendments: evict-server", "amendments: set-access"} {
-		if s.Counts[what] == 0 {
-			t.Errorf("no run had any of: %s", what)
-		}
-	}
+	s := longSurvey(t, HeavyFrom, 80)
+	expectEach(t, s, "audits on demand", "amendments: drain-server", "amendments: evict-server", "amendments: set-access")
 }
 
 func TestLongPromisesHold(t *testing.T) {
-	if os.Getenv("LEDGERWATCH_LONG") != "1" {
-		t.Skip("set LEDGERWATCH_LONG=1 to run it")
-	}
-	s := survey(t, 1, 600)
-	// A simulation that never gets anywhere keeps every promise.
-	for _, what := range []string{
+	s := longSurvey(t, 1, 600)
+	expectEach(t, s,
 		"operations confirmed", "lost disks: an old disk", "lost disks: an empty disk", "moves", "moves waylaid", "rival moves marked", "amendments: waive-grant",
 		"graceful stops", "frames forged", "tricks: copies a running process", "rogues proven by a fork", "rogues proven by a deviation",
 		"histories: judged in full", "histories: two seats failed", "histories: two rogue firms shared the shard",
-	} {
-		if s.Counts[what] == 0 {
-			t.Errorf("no run had any of: %s", what)
-		}
-	}
+	)
+}
+
+func TestPromisesHoldInLongRuns(t *testing.T) { survey(t, LongFrom, 10) }
+
+func TestLongPromisesHoldInLongRuns(t *testing.T) {
+	s := longSurvey(t, LongFrom, 60)
+	expectEach(t, s, "sagas played to the end: "+inTurn.name, "sagas played to the end: "+orphaned.name,
+		"lost disks of servers with no seat", "waivers that name a leaver's copy", "copies given up")
 }
 
 func TestSameSeedSameTrace(t *testing.T) {
 	seen := map[uint64]bool{}
-	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9, HeavyFrom + 1} {
+	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9, HeavyFrom + 1, LongFrom + 4} {
 		first, second := Run(seed, Options{}), Run(seed, Options{Log: new(strings.Builder), Frames: true})
 		if first.Trace != second.Trace || seen[first.Trace] {
 			t.Errorf("seed %d gave the traces %x and %x, which must be equal and unlike any other seed's", seed, first.Trace, second.Trace)
