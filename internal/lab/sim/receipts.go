@@ -9,35 +9,26 @@ import (
 
 // A client may give up a receipt only for one of the causes in [world.whyGivenUp], and waits for ever for none.
 
-// checkGivenUp demands a cause for each receipt that a client has given up since the last call.
+// checkGivenUp demands a cause for each receipt that a client has given up since the last call. It cannot see those
+// that have been on the client's shelf, where they go after six seconds.
 func (p *process) checkGivenUp() {
-	w, missed := p.w, p.session.Missed()
-	if missed == p.givenUp || p.rogue {
+	if p.session.Missed() == p.givenUp || p.rogue {
 		return
 	}
-	p.givenUp = missed
-	explained := p.member == w.steward && w.healedAt != 0 // it then reads keys' histories too, which are no operations
+	p.givenUp = p.session.Missed()
 	for _, o := range p.unconfirmed {
 		if o.result == nil {
 			continue
 		}
-		waits, confirmed := p.session.Confirmation(o.result)
-		if confirmed {
+		if waits, confirmed := p.session.Confirmation(o.result); waits || confirmed {
 			continue
 		}
 		why := p.whyGivenUp(o)
-		explained = explained || why != "" // one that seems to wait may have been given up on the shelf
-		switch {
-		case waits:
-		case why == "":
-			w.breach(givenUp, "%s gives up %s", p, o.describe())
-		default:
-			o.result = nil
-			w.count("receipts given up: " + why)
+		if why == "" {
+			p.w.breach(givenUp, "%s gives up %s", p, o.describe())
 		}
-	}
-	if !explained {
-		w.breach(givenUp, "%s gives up a receipt from its shelf", p)
+		o.result = nil
+		p.w.count("receipts given up: " + why)
 	}
 }
 

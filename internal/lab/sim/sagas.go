@@ -45,7 +45,7 @@ func (w *world) drawLongPlan() {
 	p.serverCount, p.shards = p.firms+pick(w, 0, 0, 1), pick(w, 1, 1, 1, 2)
 	p.storm, p.faultGap = w.between(61*sec, 80*sec), pick(w, 2*sec, 4*sec, 8*sec)
 	w.drawLimits()
-	p.limits.Absence = pick(w, 2*sec, 2*sec, 4*sec)
+	p.limits.Absence = 2 * sec
 	if p.saga == nil {
 		w.drawLongFaults()
 	} else if w.chance(0.5) { // or the saga would seldom get to its end
@@ -58,6 +58,7 @@ func (w *world) drawLongPlan() {
 
 func (w *world) drawLongFaults() {
 	p := &w.plan
+	p.limits.Absence = pick(w, 2*sec, 2*sec, 4*sec)
 	p.faults = append(some(w, 0.4, faults), fault{"long absence", (*world).absent})
 	p.faults, p.waylaying = append(p.faults, some(w, 0.25, upheavals)...), pick(w, 0, 0.2, 0.6)
 	if p.losses {
@@ -113,14 +114,20 @@ func (w *world) isInvited(m *member) bool {
 // A step is part of a saga. It calls next when it is over.
 type step func(next func())
 
+// maxRounds is how often a saga is played. Seats that leave home more often, or as soon as they are back, are
+// kept away for minutes by design.
+const maxRounds = 2
+
 // stepByStep takes each step once the last is over and a shard is whole. Then the saga begins again.
 func (w *world) stepByStep(shard charter.Shard, steps ...step) {
 	w.once(func() bool { return w.whole(shard) }, func() {
 		if len(steps) > 0 {
 			steps[0](func() { w.stepByStep(shard, steps[1:]...) })
-		} else {
-			w.count("sagas played to the end: " + w.saga.name)
-			w.saga.strike(w)
+			return
+		}
+		w.count("sagas played to the end: " + w.saga.name)
+		if w.rounds++; w.rounds < maxRounds {
+			w.after(3*w.limits.Absence, func() { w.saga.strike(w) })
 		}
 	})
 }

@@ -96,6 +96,7 @@ type world struct {
 	firstToKnow map[moveName]*member
 	heldMoves   map[rosterName]heldMove
 	markedSeats map[rosterName]int // the seat that the last mark from each roster vacates
+	rounds      int                // of the saga, that have ended
 	healedAt    time.Duration      // 0 until then
 }
 
