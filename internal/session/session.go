@@ -123,9 +123,6 @@ func New(cfg Config) (*Session, error) {
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
-	if err := s.recoverHighWater(cfg.HighWater); err != nil {
-		return nil, err
-	}
 	s.drawSpot()
 	if cfg.Store == nil {
 		cfg.Store = dispute.MemoryStore{}
@@ -133,6 +130,10 @@ func New(cfg Config) (*Session, error) {
 	s.disputes = dispute.NewTracker(dispute.Config{
 		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Store: cfg.Store, Logger: cfg.Logger, Amended: s.amended,
 	}, cfg.Kept)
+	// Only now does the charter have the stored amendments and moves, which say where each shard is.
+	if err := s.recoverHighWater(cfg.HighWater); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
