@@ -55,6 +55,21 @@ func TestPeerThatMissedAGracefulRestartHearsTheNewStream(t *testing.T) {
 	u.expectHealth()
 }
 
+// If the lead stays where it is, the follower that was cut off has no cause to hear the new stream. It must confirm all the same.
+func TestFollowerThatMissedAGracefulRestartConfirms(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.cutOff(2)
+	u.run(3 * time.Second)
+	u.start(u.seats[1], u.stop(1), 10)
+	u.expectTruth()
+	u.intercept = nil
+	u.put("after the restart", truth)
+	if !u.confirms() {
+		t.Fatalf("a write is not confirmed, though all three replicas are up\n%s", u)
+	}
+}
+
 // A backup that ends in a farewell is old once the next stream has run. The peer that let that stream
 // join must not let a second one in from the same place.
 func TestAFarewellIsGoodForOneRestart(t *testing.T) {

@@ -51,10 +51,11 @@ func (a *audit) committed(c *commit) {
 }
 
 // agreesThrough reports whether the stream that this replica hears of the audited server has committed its log up to an index.
+// So may a later one, which has joined by a farewell to the third seat and need never ask this replica for a grant.
 // A server that is proven guilty is not waited for.
 func (a *audit) agreesThrough(index uint64) bool {
-	g := a.currentAgreement()
-	return g.through >= index && g.by == a.own().Hears(a.seat) || a.w.Disputes.State(a.server) == dispute.Exposed
+	g, heard := a.currentAgreement(), a.own().Hears(a.seat)
+	return g.through >= index && (g.by == heard || g.by.Number > heard.Number) || a.w.Disputes.State(a.server) == dispute.Exposed
 }
 
 // agreedThrough reports whether both peers have committed this replica's log up to an index.
