@@ -12,6 +12,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -42,15 +43,9 @@ func (u *union) restartWaryClient(seed uint64) {
 	u.must(err)
 }
 
-// keptFiles is a client's store of evidence, amendments and moves.
-type keptFiles map[string][]byte
-
-func (k keptFiles) Keep(id string, file []byte) { k[id] = file }
-func (k keptFiles) Drop(id string)              { delete(k, id) }
-
 // A client's charter file is the founding one, and its store has the rest. Its high-water marks must not tie it to the former.
 func TestRestartedClientFindsAShardWhoseSeatsHaveChanged(t *testing.T) {
-	u, kept := waryUnion(t), keptFiles{}
+	u, kept := waryUnion(t), dispute.MemoryStore{}
 	u.session.Store = kept
 	u.restartWaryClient(10)
 	u.amend(u.charter.Waiver(0, [charter.Seats]charter.ID{u.outside(), u.seats[1], u.seats[0]}))
@@ -59,9 +54,7 @@ func TestRestartedClientFindsAShardWhoseSeatsHaveChanged(t *testing.T) {
 
 	u.checkers[u.client] = chain.NewChecker(u.charter)
 	u.session.Checker = u.checkers[u.client]
-	for _, id := range slices.Sorted(maps.Keys(kept)) {
-		u.session.Files = append(u.session.Files, kept[id])
-	}
+	u.session.Kept = slices.Sorted(maps.Keys(kept))
 	u.restartWaryClient(11)
 	u.expectTruth()
 }
