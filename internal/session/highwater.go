@@ -153,7 +153,7 @@ func (s *Session) noteLost(h *shard, m *milestone) {
 	h.water.lost = m
 	s.unsettle(h)
 	s.Logger.Warn("a shard has gone back behind what this client was told, and is refused until a proof explains that or the firms sign a waiver; see `ledgerwatch status`",
-		"shard", h.id, "revision", m.revision, "leader", s.name(s.server(m.signers[0].Server)), "follower", s.name(s.server(m.signers[1].Server)))
+		"shard", h.id, "revision", m.revision)
 }
 
 // whyGoneBack is the reason that a call to a shard which has gone back is given.
