@@ -231,6 +231,7 @@ func (w *world) rescue(shard charter.Shard) {
 			seats[i], taken[m.Firm] = m.ID, true
 		}
 	}
+	seats = w.withKeeper(shard, seats)
 	w.markIfLost(shard, seats)
 	w.waive(shard, seats)
 }
