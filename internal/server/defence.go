@@ -75,7 +75,8 @@ func (n *Node) challenged(from transport.Peer, item evidence.Item) {
 		return
 	}
 	id, firm := ch.ID(), n.charter().Member(from.Member).Firm
-	deliverer := party{firm, n.charter().Member(ch.Origin).Firm != firm}
+	origin := n.charter().Member(ch.Origin) // nil only for what a rogue of the lab hands its own Node
+	deliverer := party{firm, origin != nil && origin.Firm != firm}
 	if ch.Send != nil {
 		n.queueSend(from, deliverer, id, ch)
 		return
