@@ -89,12 +89,17 @@ func (r *Replica) takeRoot(index uint64, root wire.Hash, table []byte, ahead []*
 	}
 }
 
+// ListTail tells a keeper of the writes that are acknowledged and uncommitted, as if the log were given up. It changes nothing.
+func (r *Replica) ListTail(keeper Keeper) { r.tellOfTail(keeper, 0) }
+
 // giveUp tells the keeper of the acknowledged and uncommitted writes beyond an index, before they are cut from the log.
-func (r *Replica) giveUp(after uint64) {
+func (r *Replica) giveUp(after uint64) { r.tellOfTail(r.keeper, after) }
+
+func (r *Replica) tellOfTail(keeper Keeper, after uint64) {
 	acked := min(max(r.peers[0].acked.index, r.peers[1].acked.index, r.peers[2].acked.index), r.log.lastIndex())
-	for index := max(after, r.commit) + 1; index <= acked && r.keeper != nil; index++ {
+	for index := max(after, r.commit) + 1; index <= acked && keeper != nil; index++ {
 		if q := r.log.at(index).write(); q.Op != 0 {
-			r.keeper.GaveUp(index, q)
+			keeper.GaveUp(index, q)
 		}
 	}
 }

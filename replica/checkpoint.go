@@ -93,7 +93,7 @@ func (k *kept) append(b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(p.acked.append(wire.AppendBool(b, p.condemned)), p.match), p.commit)
 		b = p.anchor.append(wire.AppendBool(wire.AppendUint(b, p.sent), p.short))
 	}
-	b = k.floor.append(b)
+	b = wire.AppendUint(append(k.floor.append(b), k.fallback[:]...), k.fallbackWaiver)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
 	b = wire.AppendList(append(k.log.base.append(b), k.log.baseHash[:]...), k.log.entries, func(e *logged, b []byte) []byte {
 		return (&LogEntry{Term: e.term, Write: e.data}).append(b)
@@ -135,6 +135,7 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 		p.anchor.read(r)
 	}
 	k.floor.read(r)
+	k.fallback, k.fallbackWaiver = r.Hash(), r.UintBelow(maxNumber)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))
 	k.quick = Seat(r.UintBelow(uint64(NoSeat) + 1))
 	k.log.base.read(r)
@@ -187,6 +188,7 @@ func (s *segmentSize) full() bool {
 
 // inputSize is the size of an input's parts that vary, without encoding it again.
 func inputSize(in *Input) (size int) {
+	size = len(in.Fallback)
 	if in.Move != nil || in.Edition != nil {
 		return 256
 	}

@@ -169,7 +169,13 @@ func (d describer) input(in *Input) string {
 		if in.Blank() {
 			return fmt.Sprintf("the blank opening of stream %s", in.Stream)
 		}
-		return fmt.Sprintf("the opening of stream %s, continuing %s", in.Stream, in.Continues)
+		text := fmt.Sprintf("the opening of stream %s, continuing %s", in.Stream, in.Continues)
+		if in.GivesWay {
+			text += ", and giving way to its leader's log"
+		} else if in.Fallback != nil {
+			text += ", and going back to the log that it had given up"
+		}
+		return text
 	case KindRequests:
 		return "the arrival of " + d.requests(in.Requests)
 	case KindReceive:

@@ -47,6 +47,9 @@ type Input struct {
 	// is blank, and has an Edition. Lost says that the server has been shown to have lost data.
 	Continues chain.StreamID
 	Lost      bool
+	// One that is not blank may give the log up for a leader's, or bring back the state in which it did so (fallback.go).
+	GivesWay bool
+	Fallback []byte
 
 	Requests []Request // KindRequests
 
@@ -77,6 +80,8 @@ func (in *Input) Append(b []byte) []byte {
 		b = wire.AppendCount(b, EntryRules)
 		if b = in.Continues.Append(in.Stream.Append(b)); in.Blank() {
 			b = in.Edition.append(wire.AppendBool(b, in.Lost))
+		} else {
+			b = wire.AppendBytes(wire.AppendBool(b, in.GivesWay), in.Fallback)
 		}
 	case KindRequests:
 		b = wire.AppendList(b, in.Requests, (*Request).Append)
@@ -107,6 +112,10 @@ func ParseInput(entry []byte) (*Input, error) {
 		if in.Continues.Read(r); in.Blank() {
 			in.Lost, in.Edition = r.Bool(), new(Edition)
 			in.Edition.read(r)
+		} else if in.GivesWay, in.Fallback = r.Bool(), r.Bytes(MaxEntry); len(in.Fallback) == 0 {
+			in.Fallback = nil
+		} else if in.GivesWay {
+			r.Fail("an opening that both gives way and falls back")
 		}
 	case KindRequests:
 		in.Requests = wire.ReadList(r, MaxRequests, (*Request).Read)

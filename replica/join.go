@@ -58,8 +58,13 @@ func (r *Replica) open(in *Input) {
 		r.err = ErrOutOfTurn
 		return
 	}
-	if in.Blank() {
+	switch {
+	case in.Blank():
 		r.empty(in)
+	case in.GivesWay:
+		r.giveWay()
+	case in.Fallback != nil:
+		r.fallBack(in.Fallback)
 	}
 	if r.err != nil {
 		return
@@ -77,7 +82,7 @@ func (r *Replica) open(in *Input) {
 	r.checkpoint()
 }
 
-// empty gives up the log and the records for a blank opening. There is no other way to give up
+// empty gives up the log and the records for an opening. There is no other way to give up
 // a committed entry, so a replica that does must join again.
 func (r *Replica) empty(opening *Input) {
 	if r.keeper != nil && r.log.lastIndex() > 0 {
@@ -177,6 +182,7 @@ func (r *Replica) counts(seat Seat) bool {
 func (r *Replica) noteRefill() {
 	if r.membership >= joined && !r.belowFloor(r.log.last()) {
 		r.lost = false
+		r.dropFallback()
 	}
 }
 

@@ -8,7 +8,7 @@
 // provably at fault, and one that runs it never is.
 //
 // Consensus is etcd's Raft, unmodified. Around it are the rules for keys (apply.go) and their history (version.go),
-// for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for messages that Raft could
+// for requests and their results (serve.go, results.go), for restarts (join.go), for snapshots (descent.go), for giving way (fallback.go), for messages that Raft could
 // not survive (receive.go), for the server's own decisions (events.go), for checkpoints
 // (checkpoint.go), and for amendments and moves (edition.go, orders.go).
 package replica
@@ -42,6 +42,10 @@ type Keeper interface {
 	Rooted(index uint64, root wire.Hash, newest Link) error
 	// Discarded says that the replica starts again from the empty root at index 0.
 	Discarded() error
+	// GaveWay says the same, but that the records are to be kept, with a state that an opening may bring back.
+	GaveWay(state []byte) error
+	// FellBack says that the replica goes on from those records, and gives up all that it has had since.
+	FellBack() error
 }
 
 // ErrOutOfTurn reports an input that no honest stream holds at this point.
@@ -92,6 +96,9 @@ type kept struct {
 	edition    Edition
 	peers      [charter.Seats]peer
 	floor      logPoint
+	// fallback is the digest of the state in which the replica gave way, or zero; and then the waiver of that time.
+	fallback       wire.Hash
+	fallbackWaiver uint64
 
 	term       uint64
 	vote, lead Seat

@@ -141,6 +141,6 @@ func (r *Replica) HandedOver() uint64 { return r.handedOver }
 // Term returns the replica's term.
 func (r *Replica) Term() uint64 { return r.term }
 
-// Installed returns the position at which the replica last replaced its log by a snapshot, or 0. To install is a local
+// Installed returns the position at which the replica last replaced its log within its line, as by a snapshot, or 0. To install is a local
 // event, so a rogue can install one that does not continue what it had committed.
 func (r *Replica) Installed() uint64 { return r.installed }

@@ -58,7 +58,7 @@ func (s *shard) checkRestoredFrom() error {
 	c := s.n.charter()
 	roster := c.Roster(s.id)
 	isNews := roster.Number == roster.Waiver()<<32 && s.replica.Edition().Roster.Number < roster.Number
-	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.log.Head.Position > 0 && s.empty() {
+	if isNews && c.CountsOn(s.id, s.n.signer.Member) && s.log.Head.Position > 0 && !s.hasCopy() {
 		return fmt.Errorf("amendment %d restores shard %d from this server's copy, and this disk has given that shard up: "+
 			"move the data directory aside, and start from the copy whose %s you sent, or from nothing if the shard serves already", roster.Waiver(), s.id, backup.ManifestFile)
 	}

@@ -11,7 +11,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/keys"
@@ -289,7 +288,6 @@ func TestBugOneLostDiskAfterAForkEmptiesTheShard(t *testing.T) {
 
 // As before, but the firms evict the other replica, and reseat the shard with the one that gave way.
 func TestBugEvictionAfterAForkLosesEveryRecord(t *testing.T) {
-	knownbug.Open(t, "L9", "refused, not the leader")
 	t.Parallel()
 	u, winner := forkGiveWay(t)
 	evicted, seats := u.charter.Member(u.seats[winner]), u.seats

@@ -152,8 +152,8 @@ func TestCommitAfterASnapshotConfirmsNoEarlierReply(t *testing.T) {
 	near.expectExposure()
 	near.expectTruth()
 	near.readOften(10)
-	if near.shard(1).replica.Installed() == 0 || near.shard(1).replica.Line().Start == 1 {
-		t.Fatalf("it must have opened blank, and then installed a snapshot\n%s", near)
+	if near.shard(1).replica.Installed() == 0 || near.stream(1).Number == 1 {
+		t.Fatalf("it must have given way in a new stream, and then installed a snapshot\n%s", near)
 	}
 	near.session.Hold(receipt)
 	near.keep(promised, "the undone write is not confirmed", func() bool { return near.session.Awaits(near.now) || near.session.Missed() > 0 })

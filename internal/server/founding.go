@@ -101,7 +101,7 @@ func (stoppedHost) Go(loop.Payer, func() func()) {}
 
 func (n *Node) checkEmpty(shards []charter.Shard) error {
 	for _, id := range shards {
-		if s := n.byShard[id]; s != nil && !s.empty() {
+		if s := n.byShard[id]; s != nil && s.hasCopy() {
 			return fmt.Errorf("the data directory has a log of shard %d, so that shard is not lost, and nothing is marked: a waiver that names this server goes on from its copy", id)
 		}
 	}

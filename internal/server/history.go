@@ -124,6 +124,9 @@ func (s *shard) awaitsHistory(now time.Duration) bool {
 // fork's losing branch. Such a replica is usually not told so: it only finds that its seat has moved.
 // But a fork lasts only while the honest replicas are apart, so one that leaves in calm keeps few.
 func (s *shard) setAside() {
+	if s.empty() || s.state.HasLeft() {
+		return
+	}
 	revisions, since := uint64(storage.MaxDiscarded), s.n.Host.Now()-s.n.charter().Limits().Absence
 	steady := func(peer *peerReplica) bool { return peer.server.usable() && peer.server.upSince < since }
 	if !s.seated && steady(&s.peers[0]) && steady(&s.peers[1]) {
@@ -131,6 +134,17 @@ func (s *shard) setAside() {
 	}
 	if err := s.state.SetAsideVersions(revisions); err != nil {
 		s.n.fail(err)
+	}
+}
+
+// listWhileKept sets aside the last writes of a copy that its holders are slow to release, as by a blank opening. Their
+// writers would otherwise not learn until then that a fork has undone them.
+func (s *shard) listWhileKept(now time.Duration) {
+	if since := s.inquiry.heldSince; since != 0 && now-since > answerLasts && !s.state.HasLeft() {
+		s.setAside()
+		s.replica.ListTail(&s.state)
+		s.state.Leave()
+		s.n.wrote = true
 	}
 }
 

@@ -72,9 +72,27 @@ func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error
 
 // Discarded gives up the records. Those that the log still needs go when it does.
 func (k *keeper) Discarded() error {
-	k.shard.snapshot, k.shard.deadBy, k.shard.droppedTo = snapshot{}, 0, 0
-	k.shard.descent, k.shard.stridesPassed, k.shard.stridesDroppedTo = descent{}, 0, 0
+	k.shard.forgetIndexes()
 	return k.Reset()
+}
+
+// GaveWay keeps the records as a fallback, and starts from nothing.
+func (k *keeper) GaveWay(state []byte) error {
+	k.shard.forgetIndexes()
+	return k.GiveWay(state)
+}
+
+// FellBack goes back to the fallback.
+func (k *keeper) FellBack() error {
+	k.shard.forgetIndexes()
+	return k.FallBack()
+}
+
+// forgetIndexes drops all that goes by the indexes of a Raft log which is being replaced.
+func (s *shard) forgetIndexes() {
+	s.snapshot, s.deadBy, s.droppedTo = snapshot{}, 0, 0
+	s.descent, s.stridesPassed, s.stridesDroppedTo = descent{}, 0, 0
+	s.n.witness.ForgetCommits(s.id)
 }
 
 func (s *shard) value(index uint64) []byte {

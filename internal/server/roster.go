@@ -64,6 +64,9 @@ func (s *shard) keepUp() {
 	if s.replica.View().Outside && s.stayed() {
 		s.n.witness.AcceptAnyDisk(s.id)
 	}
+	if s.fallBackIfDue(); s.seated && !s.replica.View().Outside {
+		s.state.Return() // a waiver has named it
+	}
 	if s.reopenIfDue(s.n.Host.Now()); s.seated && s.replica.Stream().Number < s.numbersFrom() {
 		s.openIntact()
 	}

@@ -211,6 +211,7 @@ func (s *shard) step(in *replica.Input, from arrival) (logged chain.Point) {
 			s.reply(out, ack)
 		}
 	}
+	s.dropSpentFallback()
 	n.witness.Stepped(s.id)
 	return logged
 }

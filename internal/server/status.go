@@ -31,7 +31,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
-		if s.empty() && len(status.Empty) < frame.MaxWaits {
+		if !s.hasCopy() && len(status.Empty) < frame.MaxWaits {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}
 		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {

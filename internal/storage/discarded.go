@@ -45,6 +45,24 @@ func (s *State) SetAsideVersions(revisions uint64) error {
 	})
 }
 
+// Leave notes that the records are only kept, by a server with no seat. They may be of a branch that was given up,
+// so what is set aside is listed even if they have it too.
+func (s *State) Leave() {
+	s.disk.Set(leftKey(s.shard), nil)
+	s.left = true
+}
+
+// HasLeft reports whether [State.Leave] holds.
+func (s *State) HasLeft() bool { return s.left }
+
+// Return undoes [State.Leave].
+func (s *State) Return() {
+	if s.left {
+		s.disk.Delete(leftKey(s.shard))
+		s.left = false
+	}
+}
+
 func (s *State) setAside(revision uint64, version []byte) {
 	s.disk.Set(numbered(s.newDiscardedPrefix(), revision), version)
 }
@@ -64,7 +82,7 @@ func (s *State) setAsideOthers(chain map[uint64][]byte, after, last uint64) erro
 	return s.scanSlots(rowVersion, after, last, func(revision uint64, version []byte) {
 		if !bytes.Equal(version, chain[revision]) {
 			s.setAside(revision, version)
-			s.disk.Delete(slotRow(rowVersion, s.shard, revision))
+			s.disk.Delete(slotRow(rowVersion, s.half, revision))
 		}
 	})
 }
@@ -72,7 +90,7 @@ func (s *State) setAsideOthers(chain map[uint64][]byte, after, last uint64) erro
 // overwriteVersion stores a version, and sets aside any other at its revision. There can be none above held.
 func (s *State) overwriteVersion(revision uint64, version []byte, held uint64) error {
 	if revision <= held {
-		old, err := Version(s.disk, s.shard, revision)
+		old, err := versionIn(s.disk, s.half, revision)
 		if err != nil {
 			return err
 		} else if old != nil && !bytes.Equal(old, version) {
@@ -106,6 +124,10 @@ func Discarded(r Reader, shard charter.Shard, skip, limit int) (list [][]byte, e
 	}); err != nil {
 		return nil, err
 	}
+	left, err := r.Get(leftKey(shard))
+	if err != nil {
+		return nil, err
+	}
 	var shared *row // a version that both branches have, and so all that was set aside with it from before
 	for _, w := range slices.Backward(rows) {
 		if len(list) == skip+limit || shared != nil && shared.age == w.age {
@@ -115,7 +137,7 @@ func Discarded(r Reader, shard charter.Shard, skip, limit int) (list [][]byte, e
 		if err != nil {
 			return nil, err
 		}
-		if bytes.Equal(kept, w.version) {
+		if left == nil && bytes.Equal(kept, w.version) {
 			shared = &w
 		} else {
 			list = append(list, w.version)

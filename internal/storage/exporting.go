@@ -14,6 +14,7 @@ import (
 // the given shard. The page has the values of those keys only that the asker may read.
 func ExportPage(r Reader, shard charter.Shard, ask *export.Ask, mayRead func(key []byte) bool) *export.Page {
 	p := &pageMaker{Reader: r, shard: shard, ask: ask, mayRead: mayRead}
+	p.half, p.err = halfOf(r, shard)
 	switch ask.Part {
 	case export.Records:
 		p.records()
@@ -41,9 +42,9 @@ func ExportPage(r Reader, shard charter.Shard, ask *export.Ask, mayRead func(key
 
 type pageMaker struct {
 	Reader
-	shard   charter.Shard
-	ask     *export.Ask
-	mayRead func(key []byte) bool
+	shard, half charter.Shard
+	ask         *export.Ask
+	mayRead     func(key []byte) bool
 
 	page export.Page
 	size int
@@ -74,7 +75,7 @@ func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
 		return nil
 	}
 	var e export.Entry
-	if e.Encoded, p.err = Version(p.Reader, p.shard, link.Revision); e.Encoded == nil {
+	if e.Encoded, p.err = versionIn(p.Reader, p.half, link.Revision); e.Encoded == nil {
 		return nil
 	}
 	v, err := link.Open(e.Encoded)
@@ -85,7 +86,7 @@ func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
 	if wanted := withValue && p.ask.Values && bytes.HasPrefix(q.Key, p.ask.Prefix); wanted && q.Op == replica.Put && p.mayRead(q.Key) {
 		// The digest is compared because a slot can hold another write's value, of a key that the asker may not read.
 		var value []byte
-		if value, p.err = p.Get(slotKey(p.shard, link.Revision)); p.err == nil && q.Carries(value) {
+		if value, p.err = p.Get(slotKey(p.half, link.Revision)); p.err == nil && q.Carries(value) {
 			e.HasValue, e.Value = true, value
 		}
 	}

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
@@ -16,25 +18,40 @@ const trieGarbage = 'w'
 // and abandons its Fetch. The roots kept so far can be read until they are
 // dropped, as by DropRoots(Ordinal(0)).
 func (s *State) Reset() error {
-	if s.latest.ordinal >= 1<<63 {
-		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)
-	}
+	s.abandonFetch()
+	s.discard(s.half, s.latest)
+	return s.startFrom(keptRoot{}, replica.Link{}, 0)
+}
+
+func (s *State) abandonFetch() {
 	if s.fetch != nil {
 		s.fetch.Abandon()
 	}
+}
+
+// discard deletes the rows of one half, and lists its trie as garbage.
+func (s *State) discard(half charter.Shard, latest keptRoot) {
 	for _, prefix := range [...][]byte{
-		Row(rowValue, s.shard), Row(rowGarbage, s.shard, valueGarbage), Row(rowVersion, s.shard), Row(rowGarbage, s.shard, versionGarbage),
-		Row(rowStride, s.shard),
+		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowVersion, half), Row(rowGarbage, half, versionGarbage), Row(rowStride, half),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
-	s.high, s.staleValues = 0, backlog{kind: valueGarbage}
-	s.versioned, s.gaps = 0, nil
-	s.saveGaps()
-	s.addSubtree(s.latest.ordinal, s.latest.Ref)
-	s.setLatest(keptRoot{ordinal: s.latest.ordinal + 1}, replica.Link{}, nil)
+	s.disk.Delete(gapsKey(half))
+	s.addSubtree(latest.ordinal, latest.Ref)
+}
+
+// startFrom begins another history, from a root whose rows are those of the present half.
+func (s *State) startFrom(root keptRoot, newest replica.Link, high uint64) error {
+	if s.latest.ordinal >= 1<<63 {
+		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)
+	}
+	s.high, s.versioned = high, 0
+	s.staleValues, s.staleVersions = backlog{kind: valueGarbage}, backlog{kind: versionGarbage}
+	root.ordinal = s.latest.ordinal + 1
+	s.setLatest(root, newest, nil)
 	s.beginLife()
-	return s.pruneSteps()
+	s.Return()
+	return errors.Join(s.loadGaps(), s.pruneSteps())
 }
 
 func (s *State) addSubtree(ordinal uint64, ref trie.Ref) {

@@ -20,7 +20,8 @@ type State struct {
 	store *Store
 	disk  Disk
 	shard charter.Shard
-	life  uint64 // names its records and values in the caches, and changes when its history is replaced
+	half  charter.Shard // see [halfOf]
+	life  uint64        // names its records and values in the caches, and changes when its history is replaced
 
 	latest keptRoot
 	recent []recentRoot // those before latest, newest first
@@ -39,6 +40,9 @@ type State struct {
 	staleNodes, staleValues, staleVersions backlog
 	staleTries                             bool // a Reset may have left subtrees to collect
 	fetch                                  *Fetch
+
+	hasFallback bool
+	left        bool // see [State.Leave]
 }
 
 type recentRoot struct {
@@ -55,7 +59,7 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 	if _, err := decode(s.disk, latestKey(shard), func(r *wire.Reader) { s.latest.read(r); s.newest.Read(r) }); err != nil {
 		return nil, err
 	}
-	if _, err := decode(s.disk, gapsKey(shard), s.readGaps); err != nil {
+	if err := s.loadHalf(); err != nil {
 		return nil, err
 	}
 	if staged, err := s.loadStaging(); err != nil || staged {
@@ -67,6 +71,14 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 	}
 	s.high = slices.Max(append(tail, s.latest.index))
 	return s, nil
+}
+
+func (s *State) loadHalf() (err error) {
+	s.half, err = halfOf(s.disk, s.shard)
+	kept, keptErr := s.disk.Get(fallbackKey(s.shard))
+	left, leftErr := s.disk.Get(leftKey(s.shard))
+	s.hasFallback, s.left = kept != nil, left != nil
+	return errors.Join(err, keptErr, leftErr, s.loadGaps())
 }
 
 // Latest returns the latest kept root and its index.

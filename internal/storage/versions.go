@@ -68,16 +68,28 @@ func (s *State) ExpireVersions(term time.Duration) error {
 // Version returns the encoding of a shard's version at a revision, or nil. The caller checks it
 // against its link.
 func Version(r Reader, shard charter.Shard, revision uint64) ([]byte, error) {
-	return r.Get(slotRow(rowVersion, shard, revision))
+	half, err := halfOf(r, shard)
+	if err != nil {
+		return nil, err
+	}
+	return versionIn(r, half, revision)
+}
+
+func versionIn(r Reader, half charter.Shard, revision uint64) ([]byte, error) {
+	return r.Get(slotRow(rowVersion, half, revision))
 }
 
 // Versions returns up to limit versions above a revision, from a link back along one of its chains,
 // as far as they are stored. With replaced, it adds the versions above that revision which those replaced.
 func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
+	half, err := halfOf(r, shard)
+	if err != nil {
+		return nil, err
+	}
 	var list [][]byte
 	var earlier []replica.Link
 	for len(list) < limit && from.Revision > above {
-		b, err := Version(r, shard, from.Revision)
+		b, err := versionIn(r, half, from.Revision)
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +101,7 @@ func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Al
 	}
 	for i := 0; replaced && i < len(earlier); i++ {
 		if revision := earlier[i].Revision; revision > above && revision <= from.Revision {
-			b, err := Version(r, shard, revision)
+			b, err := versionIn(r, half, revision)
 			if err != nil {
 				return nil, err
 			} else if b != nil {
@@ -213,12 +225,18 @@ func (s *State) settleGaps() {
 
 func (s *State) saveGaps() {
 	if len(s.gaps) == 0 {
-		s.disk.Delete(gapsKey(s.shard))
+		s.disk.Delete(gapsKey(s.half))
 		return
 	}
-	s.disk.Set(gapsKey(s.shard), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
+	s.disk.Set(gapsKey(s.half), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(g.end.Append(g.next.Append(b)), g.held), uint64(g.since))
 	}))
+}
+
+func (s *State) loadGaps() error {
+	s.gaps = nil
+	_, err := decode(s.disk, gapsKey(s.half), s.readGaps)
+	return err
 }
 
 func (s *State) readGaps(r *wire.Reader) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
 )
 
@@ -17,7 +18,6 @@ import (
 
 // An agreement is what an audit has seen of its server's commits, since this server's own log last began.
 type agreement struct {
-	line uint64 // the start of this server's own line
 	// held are committed here, and wait for a peer, the oldest first.
 	held []commit
 	// through is the last index that the stream by has committed, with the same hash as this server's replica.
@@ -28,17 +28,16 @@ type agreement struct {
 	third chain.StreamID
 }
 
-// currentAgreement returns the agreement, which starts afresh if this server has given up its log.
-func (a *audit) currentAgreement() *agreement {
-	if line := a.own().Line().Start; a.commits.agreement.line != line {
-		a.commits.agreement = agreement{line: line}
+// ForgetCommits tells the witness that this server's own replica has given up its log. Nothing is confirmed by what that had.
+func (w *Witness) ForgetCommits(id charter.Shard) {
+	for _, a := range w.shard(id).audits {
+		a.commits, a.verified.changed = commits{waiting: a.commits.waiting}, true
 	}
-	return &a.commits.agreement
 }
 
 // committed notes that this server's replica has committed what the audited stream had.
 func (a *audit) committed(c *commit) {
-	g := a.currentAgreement()
+	g := &a.commits.agreement
 	if stream := c.run.last.stream.ID(); stream == g.by {
 		g.through = max(g.through, c.point.Index)
 	} else if stream.Number >= g.by.Number {
@@ -54,7 +53,7 @@ func (a *audit) committed(c *commit) {
 // So may a later one, which has joined by a farewell to the third seat and need never ask this replica for a grant.
 // A server that is proven guilty is not waited for.
 func (a *audit) agreesThrough(index uint64) bool {
-	g, heard := a.currentAgreement(), a.own().Hears(a.seat)
+	g, heard := &a.commits.agreement, a.own().Hears(a.seat)
 	return g.through >= index && (g.by == heard || g.by.Number > heard.Number) || a.w.Disputes.State(a.server) == dispute.Exposed
 }
 
@@ -68,7 +67,7 @@ func (a *audit) passHeld() {
 	if len(a.commits.agreement.held) == 0 || !a.resident() {
 		return
 	}
-	g := a.currentAgreement()
+	g := &a.commits.agreement
 	for len(g.held) > 0 && a.mayConfirm(&g.held[0]) {
 		c := g.held[0]
 		g.held = slices.Delete(g.held, 0, 1)
