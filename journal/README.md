@@ -16,7 +16,7 @@ Entries keep the words of their day, too:
 | beat; lobby; crowd | the interval between batches; the queue of requests for a server; that for a shard |
 | package `thrift` | `tuning` |
 
-R1 to R20 are [the numbered rules](../docs/architecture.md#the-rules). The *intended load*, or *peak*, is 190,000 operations a second on 240 servers and 2,000 shards.
+R1 to R22 are [the numbered rules](../docs/architecture.md#the-rules). The *intended load*, or *peak*, is 190,000 operations a second on 240 servers and 2,000 shards.
 
 ## Ten to read first
 
@@ -55,7 +55,8 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 **Accountability**
 
 - [verify-then-act.md](verify-then-act.md): how the first design failed, the second, and what that costs.
-- [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and what stops that now.
+- [descent.md](descent.md): checking a snapshot by the log's hash, anchors, and confirming after a restart.
+- [snapshots-after-forks.md](snapshots-after-forks.md): how a snapshot could undo a confirmed write, and the arguments that failed.
 - [receipts-after-moves.md](receipts-after-moves.md): confirming a receipt that no stream leads to any more.
 - [upgrades.md](upgrades.md): switching the rules of a running union, and changing its firms.
 - [third-signature.md](third-signature.md): why a move needs a third server's signature.
@@ -70,6 +71,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 **The store**
 
 - [vouchers.md](vouchers.md): restarts, old disks and floors.
+- [keeping-the-last-copy.md](keeping-the-last-copy.md): why a server gives up a copy only on the present word of the holders.
 - [two-hops.md](two-hops.md): receipts straight from the follower, which were faster and broke two promises.
 - [farewell.md](farewell.md): a planned stop needs one grant.
 - [at-most-once.md](at-most-once.md): sessions for signed writes.
@@ -197,3 +199,19 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-p14-crash-while-another-is-down.md](bug-p14-crash-while-another-is-down.md): open, and why two replicas cannot serve after a crash while the third is down.
 - [bug-p16-two-old-disks.md](bug-p16-two-old-disks.md): open, and why two old disks cannot always be noticed.
 - [bug-p29-witness-that-confirms-nothing.md](bug-p29-witness-that-confirms-nothing.md): open, and why a client cannot do without a silent witness.
+- [bug-l1-returning-server.md](bug-l1-returning-server.md): old stream numbers passed for newer ones, and two replicas each relied on the other.
+- [bug-l2-leaver-erases.md](bug-l2-leaver-erases.md): a leaver erased on the charter's word alone.
+- [bug-l5-older-disk.md](bug-l5-older-disk.md): any peer with a log counted as able to refill.
+- [bug-l6-history-erased.md](bug-l6-history-erased.md): leavers deleted versions that no successor had fetched.
+- [bug-l7-kept-signatures.md](bug-l7-kept-signatures.md): a rogue showed each a signature from before a lost disk.
+- [bug-l9-giving-way.md](bug-l9-giving-way.md): it now keeps its log as a fallback until it is refilled.
+- [bug-l11-late-append.md](bug-l11-late-append.md): two commits that never existed at one time were added up.
+- [bug-l12-waiver-excuses-for-ever.md](bug-l12-waiver-excuses-for-ever.md): the excuse was kept in memory, and came back at every start.
+- [bug-l13-snapshot-loses-values.md](bug-l13-snapshot-loses-values.md): staging deleted the value of another key with the same revision.
+- [bug-l14-refilled-with-a-fork.md](bug-l14-refilled-with-a-fork.md): a floor has no hash, so a grant now names an anchor.
+- [bug-l15-confirmed-by-a-lost-disk.md](bug-l15-confirmed-by-a-lost-disk.md): a witness now waits for a peer's new stream.
+- [bug-h2-old-disk-after-a-move.md](bug-h2-old-disk-after-a-move.md): a peer that had not joined did not count as having records.
+- [bug-h9-refill-thrown-away.md](bug-h9-refill-thrown-away.md): a fetch was abandoned whenever its offer lapsed.
+- [bug-h17-large-values-on-a-fork.md](bug-h17-large-values-on-a-fork.md): storage refused the other branch's snapshot for ever.
+- [bug-h21-successor-keeps-to-a-lost-root.md](bug-h21-successor-keeps-to-a-lost-root.md): it never turned from a root that its supplier had given up.
+- [bug-t1-attacks-that-returned-early.md](bug-t1-attacks-that-returned-early.md): they now demand each step, and read the data back.

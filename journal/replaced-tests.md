@@ -140,3 +140,11 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 | `TestBugPaddedProofStaysInEveryMembersMemory` | No member holds a proof of over 8 MiB | The largest that the bounds allow spreads, and no member keeps any of it in memory. One beyond them is refused in `TestBugPaddedProofIsRefusedByTheVerifier` |
 | `TestBugStoredProofTakesItsMemoryAgainAtEveryStart` | It waited in vain for a proof that is beyond the bounds, and then passed | It also sends the costliest within them, and demands that this spreads and outlasts a restart |
 | `TestBugOneFrameOfEvidenceTakesGigabytesOfAServer` | The same attack as `…OfMemory`, from a client | That test sends from a client too, with half the memory |
+
+## With the rule of descent
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestCommitAfterASnapshotConfirmsNoEarlierReply` | It demands that the replica give way in a new stream, where it demanded an install in the same one | An honest replica no longer installs another branch. `TestRoguesOwnSnapshotConfirmsNoEarlierReply` has a rogue do so |
+| `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` | The rogue installs its snapshot unchecked | Its own anchors would otherwise stop the attack |
+| `TestOverlappingRefillsLeaveNoGapInTheSteps` | The first replica is empty as a successor is, and has lost nothing | A second loss now waits for the first refill, which `TestSecondLossWaitsForTheFirstRefill` demands |

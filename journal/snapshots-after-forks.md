@@ -1,6 +1,6 @@
 # A snapshot that undoes a confirmed write
 
-> **Current.**
+> **Superseded** by [descent.md](descent.md): the argument below was wrong too, and a replica now checks the log's hash.
 
 ## The problem
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"quayside.example/ledgerwatch/wire"
@@ -12,6 +13,8 @@ import (
 // So a replica that gives way starts empty, as if blank, but keeps its old log as a fallback until it has reached its floor.
 // Under a later waiver it may go back to that. A checkpoint holds only the fallback's digest. The opening that goes back brings
 // the rest, so a replay sees to it that a rogue can go back only to what it really had.
+
+var errFalseFallback = fmt.Errorf("%w, and may bring back only the state in which its replica gave way, after a waiver", ErrOutOfTurn)
 
 // HasFallback reports whether the replica has given way, and has not been refilled since.
 func (r *Replica) HasFallback() bool { return r.fallback != wire.Hash{} }
@@ -45,7 +48,7 @@ func (r *Replica) giveWay() {
 // fallBack takes up the log that was given up.
 func (r *Replica) fallBack(state []byte) {
 	if !r.MayFallBack() || wire.Sum(state) != r.fallback {
-		r.err = ErrOutOfTurn
+		r.err = errFalseFallback
 		return
 	}
 	old, err := parseCheckpoint(slices.Clone(state))

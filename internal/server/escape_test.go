@@ -238,13 +238,12 @@ func TestForkIsProvenAlthoughAWitnessStopsJustAfterItsVerdict(t *testing.T) {
 	near.intercept = near.coverUp
 	near.put(theKey, newer)
 	far.run(near.now - far.now)
-	if _, err := far.try(readOfTheKey); err != nil {
-		return // seat 2 has refused the other branch, so there is no stale read
-	}
+	far.expectNoRead() // seat 2 has stored the branch that it gave a verdict on, and so refuses the other
 	near.run(shortRetention + 10*time.Second)
 	near.takeIn(far, second)
 	near.switchOff(0)
 	near.expectExposure()
+	near.expectValue(newer)
 }
 
 // The rogue shows its witnesses nothing for longer than grace, while an outside witness replays and

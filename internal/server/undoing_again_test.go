@@ -151,8 +151,7 @@ func TestSnapshotFromTheBranchThatAReplicaFollowsUndoesNoConfirmedWrite(t *testi
 		u.step()
 	}
 	if u.session.Awaits(written) || u.session.Missed() != missed {
-		u.expectRecovery()
-		return
+		t.Fatalf("the write is not confirmed, so the test shows nothing\n%s", u)
 	}
 
 	u.intercept = concealed

@@ -12,7 +12,7 @@ import (
 	"quayside.example/ledgerwatch/replica"
 )
 
-// A snapshot does not show whether it continues what its receiver has committed. So the rogue commits a long log on
+// A snapshot does not show by itself whether it continues what its receiver has committed. So the rogue commits a long log on
 // one branch of a fork, lets a confirmed write overwrite it on the other, and then offers it. All of it is a correct run.
 
 // concealFork has the rogue show no evidence, take no hint, and be handed no lead. Proofs are late in coming to seat 2.
@@ -123,24 +123,6 @@ func (u *union) happens(limit time.Duration, holds func() bool) bool {
 	return holds()
 }
 
-// confirms reports whether Confirm succeeds in time.
-func (u *union) confirms() bool {
-	began, missed := u.now, u.session.Missed()
-	return u.happens(promised, func() bool { return !u.session.Awaits(began) }) && u.session.Missed() == missed
-}
-
-// expectRecovery ends an attack that got no write confirmed. Once the network is mended the shard must serve, and confirm.
-func (u *union) expectRecovery() {
-	u.t.Helper()
-	u.switchOff(0)
-	u.intercept = nil
-	u.expectProof()
-	u.run(promised)
-	u.put(theKey, truth)
-	u.confirm()
-	u.expectTruth()
-}
-
 // Seat 2 acknowledges the long log. The other branch elects seat 1, who overwrites it. Seat 2 gets the offer.
 func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
@@ -159,10 +141,8 @@ func TestSnapshotOfALogThatWasOverwrittenUndoesNoConfirmedWrite(t *testing.T) {
 	u.await(patience, "seat 1 leads", func() bool { return u.view(1).Lead == 1 })
 
 	u.concealFork()
-	if u.put(theKey, "confirmed"); !u.confirms() {
-		u.expectRecovery()
-		return
-	}
+	u.put(theKey, "confirmed")
+	u.confirm()
 
 	u.part(1, 2)
 	u.nodes[u.seats[0]] = first
@@ -210,10 +190,8 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 
 			u.concealFork()
 			u.part(0, 1)
-			if u.put(theKey, "confirmed"); !u.confirms() {
-				u.expectRecovery()
-				return
-			}
+			u.put(theKey, "confirmed")
+			u.confirm()
 
 			loseAllPreVotes := true // so that no term begins before its time
 			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
@@ -242,17 +220,15 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 
 // Seat 2 leads, and commits a write with the rogue alone. In a later term seat 1 acknowledges the long log. Seat 2 is
 // elected again and brings seat 1 its write, but commits nothing of its own new term. So the long log's last term is
-// later than all that seat 2 has committed, and it can be made to install it. The write must not be confirmed meanwhile.
+// later than all that seat 2 has committed, and only the hash shows that it is another log.
 func TestWriteOfAnEarlierTermIsNotConfirmedWhileASnapshotCanUndoIt(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, elect, confirmed := u.overwriteWithoutCommitting()
-	if w == nil {
-		u.expectRecovery()
-		return
+	if u.run(2 * patience); !confirmed() {
+		t.Fatalf("the write is not confirmed, so the test shows nothing\n%s", u)
 	}
-	u.run(2 * patience)
-	u.offerLongLog(w, elect, confirmed())
+	u.offerLongLog(w, elect)
 }
 
 // As before, but seat 1 then leads, and commits in its own term by an acknowledgement of seat 2's, which is not told so.
@@ -260,10 +236,6 @@ func TestSnapshotUndoesNoWriteThatTheOtherReplicaConfirmedAsLeader(t *testing.T)
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, _, confirmed := u.overwriteWithoutCommitting()
-	if w == nil {
-		u.expectRecovery()
-		return
-	}
 	commit := u.view(2).Commit
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 		p, ok := f.(*frame.Parcel)
@@ -293,7 +265,7 @@ func TestSnapshotUndoesNoWriteThatTheOtherReplicaConfirmedAsLeader(t *testing.T)
 		t.Fatalf("seat 2 must have committed no more\n%s", u)
 	}
 	hand(w.shard(), ballot) // which brings the twin to the term before
-	u.offerLongLog(w, elect, true)
+	u.offerLongLog(w, elect)
 }
 
 func (u *union) reelect(s *shard) {
@@ -304,19 +276,17 @@ func (u *union) reelect(s *shard) {
 }
 
 // offerLongLog puts the twin in the rogue's seat and elects it, and expects a confirmed write to outlast its offer.
-func (u *union) offerLongLog(w *twin, elect func(*shard), confirmed bool) {
+func (u *union) offerLongLog(w *twin, elect func(*shard)) {
 	u.t.Helper()
 	u.part(1, 2)
 	stepDown(u.shard(2))
 	u.offerOnlySkips()
 	u.nodes[u.seats[0]] = w.Node
-	if elect(w.shard()); confirmed {
-		u.expectConfirmedWrite()
-	}
+	elect(w.shard())
+	u.expectConfirmedWrite()
 }
 
 // overwriteWithoutCommitting returns the twin that has the long log, a way to elect it, and whether the write is confirmed.
-// It returns no twin if seat 1 keeps that log.
 func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confirmed func() bool) {
 	w = u.mirror()
 	u.confirm()
@@ -355,12 +325,7 @@ func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confi
 		u.reelect(u.shard(2))
 	}
 	u.intercept = commitsNothing
-	if !u.happens(patience, func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() }) {
-		if !u.session.Awaits(written) && u.session.Missed() == missed {
-			u.t.Fatalf("the write is confirmed, and seat 1 has not committed it\n%s", u)
-		}
-		return nil, nil, nil
-	}
+	u.await(patience, "seat 1 has committed the write", func() bool { return u.shard(1).replica.Committed() == u.shard(2).replica.Committed() })
 	u.run(2 * time.Second)
 	if u.view(2).CaughtUp || u.view(2).Term != w.shard().replica.Term() {
 		u.t.Fatalf("seat 2 must have committed nothing in the term of the saved vote\n%s", u)

@@ -1,0 +1,13 @@
+# L12: after any waiver, each restart let a fork undo confirmed writes
+
+> **Current.**
+
+**How it showed.** Long after a waiver or a restore, an honest replica restarted. Until it had caught up it installed any snapshot, and the rogue chose how long that took.
+
+**The cause.** A waiver counted as an excuse until the replica had caught up, which was kept in memory.
+
+**The fix.** A waiver is spent once the replica has committed the order that enacts it. And no excuse lets a snapshot be installed over a commit any more: [descent.md](descent.md).
+
+**Tests.** `TestBugRestartLongAfterAWaiverLetsAForkUndoAConfirmedWrite`, `TestBugOldWaiverLetsASnapshotUndoAConfirmedWrite`.
+
+**The cost.** None beyond that of [descent.md](descent.md).

@@ -1,0 +1,46 @@
+# Ask before erasing
+
+> **Current.**
+
+## The problem
+
+A server gave up its copy of a shard on its own reading of old evidence: the charter said that it had no seat, or a replay said that a peer had a log. Both can be
+out of date, and two servers could each rely on the other. L1, L2, L5, L6, L7, L9 and H2 all came from that.
+
+## The rule
+
+> A server gives up a copy only on the present word of the shard's holders. One that is asking, or is lost, old or outside, never says that it has the records.
+
+The question and the answer are two unsigned frames with a nonce ([keeping.go](../internal/server/keeping.go)). An answer counts for five seconds, and only within one unbroken spell of asking.
+A server that has been answered was asking before the answer was given, so it says no to any later question. Of two honest servers, at most one can rely on the other.
+
+| Who asks | It gives up its copy when |
+|---|---|
+| A holder whose disk is old | Each peer has the records, has lost nothing and waits to be filled, is shunned, or is seen to serve with the third. And one that has them is seen, by replay, to reach the asker's commit |
+| A holder that gives way after a fork | Its leader says so. It keeps [a fallback](bug-l9-giving-way.md) even then |
+| A server with no seat | All three holders say so, and lack no version that it has. Two will do if two invite it back, or `grace` after two first said so |
+| The same, if a waiver has unseated it | The holders must also have its newest version. Otherwise it logs a warning, and keeps the copy for `grace` |
+
+An answer names the versions that its holder lacks. The asker hands those over once the holder's own peers have none, so no list of former holders is needed.
+
+A replica that has lost data or given way now says `Lost` until its log reaches its floor, and not only until it has joined. A floor alone is not enough, as a proof can waive it.
+
+## What we did not do
+
+| Option | Why not |
+|---|---|
+| Keep every unseated copy for `grace` | A seat that comes home would wait a day. And one rogue's invitation must not end the wait |
+| Demand the successor's word | A rogue successor could pin a copy for ever. As it is, any holder can pin one for `grace` |
+| Let the first of two old disks give way | Shown their signatures in turn, both still erased |
+
+## What it costs
+
+- A leaver keeps its values for a second or two longer, and for `grace` if a holder is silent. Meanwhile it sends three small frames every two seconds.
+- A server whose copy a waiver has passed over cannot take that shard again for `grace`, and nor can one that has history which the holders cannot yet take.
+- A second lost disk waits until the first is refilled. The shard could commit nothing meanwhile in any case.
+- Two new frames. The meaning of `Lost` changes entries, so the rules are now 6 and 7, and the protocol is 2.
+
+## What we got wrong
+
+A leaver used to list the last writes of its log as it gave that up, so that writers could learn what a fork had undone. One that kept its copy listed nothing: seed 1116 of the simulator.
+It now lists them after five seconds, whether or not it may erase.
