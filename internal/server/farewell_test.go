@@ -65,9 +65,7 @@ func TestFollowerThatMissedAGracefulRestartConfirms(t *testing.T) {
 	u.expectTruth()
 	u.intercept = nil
 	u.put("after the restart", truth)
-	if !u.confirms() {
-		t.Fatalf("a write is not confirmed, though all three replicas are up\n%s", u)
-	}
+	u.confirm()
 }
 
 // A backup that ends in a farewell is old once the next stream has run. The peer that let that stream
