@@ -163,6 +163,30 @@ func TestBugTrueReadOfADisplacedStreamIsGivenUp(t *testing.T) {
 	}
 }
 
+// The rogue shows seat 2 a newer process, while the older one goes on answering with seat 1. Those answers
+// wait, and are confirmed once both hear one process again.
+func TestTrueReadsOfAProcessThatOneWitnessNoLongerHearsAreNotGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.ignoreReminders(0)
+	newest := u.clone(u.node(0), 100)
+	u.face(newest, u.seats[2])
+	u.await(patience, "seat 2 hears the newer one", func() bool { return u.shard(2).replica.Hears(0) == newest.shard().replica.Stream() })
+	u.answerFrom(u.shard(0))
+	for range 10 {
+		u.put("other", "v")
+		u.expectTruth()
+		u.run(time.Second)
+	}
+	u.keep(promised, "nothing is given up", func() bool { return u.session.Missed() == 0 })
+	u.switchOff(0)
+	u.intercept = nil
+	u.loseDisk(0, storage.NewMemory(), 3)
+	u.confirm()
+	u.expectTruth()
+}
+
 // Two firms that keep displaced processes running can give stale reads by correct runs. So the follower's
 // acknowledgement must be in the log that the witness follows, which here has been displaced too.
 func TestReadOfTwoDisplacedStreamsIsNotConfirmed(t *testing.T) {
@@ -181,12 +205,16 @@ func TestReadOfTwoDisplacedStreamsIsNotConfirmed(t *testing.T) {
 
 // displaceLeader mends the network, and starts seat 0 on an empty disk. Its old process still answers for the old stream.
 func (u *union) displaceLeader() {
-	old, end := u.rogue(0).byShard[0], u.head(0)
-	u.start(u.seats[0], storage.NewMemory(), 2)
 	u.intercept = nil
+	u.answerFrom(u.rogue(0).byShard[0])
+	u.start(u.seats[0], storage.NewMemory(), 2)
+}
+
+// answerFrom has one of seat 0's processes answer every audit challenge for its stream.
+func (u *union) answerFrom(old *shard) {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		ch := challengeIn(f)
-		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != end.Stream {
+		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream != old.stream() {
 			return false
 		}
 		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(old, ch.Audit.From)}})

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
@@ -22,7 +23,7 @@ func (a *audit) displacedBefore(stream chain.Stream, position uint64) *run {
 	runs := a.verified.runs
 	for i := 0; i+1 < len(runs) && a.present(); i++ {
 		r, next := runs[i], runs[i+1]
-		replaced := next.last.stream != stream && (next.origin == beginning || next.origin == unseen)
+		replaced := next.last.stream != stream && next.origin != skipped
 		if replaced && !r.unshown && r.last.stream == stream && r.last.Position < position {
 			return r
 		}
@@ -74,6 +75,9 @@ func (a *audit) thirdHasSent(p *evidence.Replay, after uint64) bool {
 // followDisplaced adds a segment to the run that it continues. The replies in it can then be confirmed like any others.
 func (a *audit) followDisplaced(r *run, p *evidence.Replay) {
 	s := stretchesOf(p)[0]
+	if next := a.verified.runs[slices.Index(a.verified.runs, r)+1]; next.origin == joined {
+		next.origin = beginning // it branched off before these entries, so its commits say nothing of them
+	}
 	r.refusedAt = 0
 	a.forgetUnverified(r)
 	a.verified.extendEnded(r, s.links[r.last.Position+1-s.first:], signatureOf(new(*s.end)))
