@@ -347,6 +347,18 @@ func TestForkIsProvenThoughAWitnessIsShownNoLog(t *testing.T) {
 	}
 }
 
+// Seat 1 is fed one branch, and a client brings it a signature of the other before the next of its own comes.
+// No segment is shown, and the other witness is out of reach. But the feed leads from the one position to the other.
+func TestForkIsProvenByTheFeedThatASignatureContradicts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.part(1, 2)
+	u.hideLog()
+	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: u.invent(0, u.head(0).Position+2)})
+	u.pad(5)
+	u.awaitProof(0, 1)
+}
+
 // The rogue's admission settles the challenge, but not the comparison with the other witness.
 func TestForkIsProvenThoughItsServerAdmitsLosingOneBranch(t *testing.T) {
 	t.Parallel()

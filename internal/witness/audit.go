@@ -232,7 +232,7 @@ func (a *audit) wake() {
 func (a *audit) advance(budget int) (spent int) {
 	a.ready = false
 	before := a.replay.head.Position
-	for a.verify(); a.replay.mayStep() && a.level(); a.verify() {
+	for a.verify(); (a.replay.mayStep() || a.replay.mayStepOn()) && a.level(); a.verify() {
 		if spent >= budget {
 			a.wake()
 			break

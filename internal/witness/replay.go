@@ -78,6 +78,12 @@ func (p *replay) becomeContradicted() { p.state = contradicted }
 // server has not signed, so all that is unverified is in one segment, and fits in one proof.
 func (p *replay) mayStep() bool { return p.state == following && p.closed == nil }
 
+// mayStepOn is mayStep for a replay that is contradicted. It verifies no more, but may yet reach a signature
+// that agrees with it, which makes a fork of the one that does not.
+func (p *replay) mayStepOn() bool {
+	return p.state == contradicted && p.closed == nil && p.inadmissible == 0
+}
+
 func (p *replay) reached(position uint64) bool {
 	return (p.state == following || p.state == rootless) && position <= p.head.Position
 }

@@ -262,10 +262,31 @@ func (a *audit) settleStrays(now time.Duration) {
 			}
 		}
 	}
+	a.exposeContradiction()
 	grace := a.w.charter().Limits().Grace
 	a.strays.drop(func(s *stray) bool {
 		return agrees[s] || s.answered && (s.matched || now-s.at > grace || a.strays.answered > maxAnswered)
 	})
+}
+
+// exposeContradiction proves a fork if the replay differs from one stray, and agrees with a later one.
+func (a *audit) exposeContradiction() {
+	if a.replay.state != contradicted {
+		return
+	}
+	last := a.verified.tip().last
+	var differs *stray
+	for _, s := range a.strays.within(last.stream, last.Position+1, a.replay.head.Position) {
+		if hash, _ := a.replayedHash(s.Position); hash != s.Hash {
+			differs = s
+		} else if differs != nil {
+			signed := stretch{first: last.Position + 1, links: a.replay.unverifiedThrough(s.Position), end: a.w.authenticatorOf(s)}
+			if signed.end != nil {
+				a.exposeStray(differs, func() (evidence.Trail, bool) { return *signed.from(differs.Position), true })
+			}
+			return
+		}
+	}
 }
 
 // extendByStrays verifies as much of a run's unsigned end as the strays have signatures for.
