@@ -64,7 +64,7 @@ func (h inventedTrie) deepen(keys []wire.Hash, depth int) trie.Ref {
 // deepSegment returns a genuine segment in which a follower installs such a trie, and then writes
 // each of its keys so many times. It is a correct run, unless it is to end in a lie.
 func (s *siege) deepSegment(times int, lies bool) *evidence.Segment {
-	shard, nodes, writer := s.shards(true)[0], inventedTrie{}, hostileSigner(s, "c1")
+	shard, nodes, writer := s.shards(true)[0], inventedTrie{}, s.signer("c1")
 	var keys [][]byte
 	var hashes []wire.Hash
 	for range replica.RootEvery {
@@ -72,7 +72,7 @@ func (s *siege) deepSegment(times int, lies bool) *evidence.Segment {
 		hashes = append(hashes, wire.Sum(keys[len(keys)-1]))
 	}
 	root := nodes.deepen(hashes, 0).Hash
-	r := hostileNewRun(s, shard, 9, &trie.Scratch{Stored: nodes})
+	r := s.newRun(shard, 9, &trie.Scratch{Stored: nodes})
 	leader := r.seat().Others()[0]
 	for _, from := range r.seat().Others() {
 		r.hear(from, replica.Message{Type: replica.JoinGrant, Answers: 2, Term: 2, Third: chain.StreamID{Number: 1}})
@@ -143,7 +143,7 @@ func (s *siege) expectPeaksUnder(limitMiB int, when string, servers ...string) {
 // nothing against their senders. The longer is an eighth of the largest file, and the other is of one segment.
 func TestBugOneFrameOfEvidenceTakesGigabytesOfMemory(t *testing.T) {
 	const limit = 512
-	s := hostileSiege(t, 4, limit)
+	s := newSiegeOf(t, 4, limit)
 	frames := []*frame.Evidence{{Item: s.deepSegment(200, false)}, {Item: s.costliestSegment(false)}}
 	for _, name := range []string{"s1", "c1"} {
 		a := s.as(name, nil)
@@ -162,7 +162,7 @@ func TestBugOneFrameOfEvidenceTakesGigabytesOfMemory(t *testing.T) {
 // and keep it. Neither one beyond the bounds nor the costliest within them may take a member's memory, then or at a start.
 func TestBugStoredProofTakesItsMemoryAgainAtEveryStart(t *testing.T) {
 	const limit = 512
-	s := hostileSiege(t, 4, limit)
+	s := newSiegeOf(t, 4, limit)
 	a, c := s.as("s1", nil), s.Client("c2")
 	a.send(&frame.Evidence{Item: s.deepSegment(100, true)})
 	a.send(&frame.Evidence{Item: s.costliestSegment(true)})

@@ -118,12 +118,9 @@ type attacker struct {
 
 // as connects with a member's key. hear, if not nil, is given the victim's frames.
 func (s *siege) as(name string, hear func(*attacker, frame.Frame)) *attacker {
-	key, err := keyfile.Read(s.KeyFile(name))
-	s.Must(err)
-	c := s.Charter
-	a := &attacker{siege: s, Signer: chain.Signer{Member: c.Named(name).ID, Union: c.Union(), Key: key}}
-	opened := make(chan struct{})
-	a.net, err = transport.Open(transport.Config{Charter: c, Key: key, Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
+	a, opened := &attacker{siege: s, Signer: s.signer(name)}, make(chan struct{})
+	var err error
+	a.net, err = transport.Open(transport.Config{Charter: s.Charter, Key: a.Key, Receive: func(from transport.Peer, _ transport.Lane, b []byte) {
 		if <-opened; from.Member != s.victim.ID {
 			return
 		}
@@ -178,4 +175,19 @@ func (a *attacker) barrier() {
 		}
 		return nil
 	})
+}
+
+// newSiegeOf is newSiege with a limit on each server's memory.
+func newSiegeOf(t *testing.T, servers int, memoryMiB uint32) *siege {
+	u := labtest.Stage(t, lab.Config{Terms: lab.Terms{Firms: 4, Servers: servers, Shards: 16, Clients: 2}, Procs: 4, MemoryMiB: memoryMiB})
+	s := &siege{Scene: u, checker: chain.NewChecker(u.Charter), victim: u.Charter.Named("s2"), bytes: rand.NewChaCha8(wire.Hash{1})}
+	s.Rand = rand.New(s.bytes)
+	s.Must(u.Kill("s1"))
+	return s
+}
+
+func (s *siege) signer(name string) chain.Signer {
+	key, err := keyfile.Read(s.KeyFile(name))
+	s.Must(err)
+	return chain.Signer{Member: s.Charter.Named(name).ID, Union: s.Charter.Union(), Key: key}
 }

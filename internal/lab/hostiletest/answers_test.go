@@ -16,8 +16,8 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// frameRun is a correct run of an attacker's replica, from an invented checkpoint.
-type frameRun struct {
+// A resumedRun is a correct run of an attacker's replica, from an invented checkpoint.
+type resumedRun struct {
 	*attacker
 	evidence.Segment
 	stream       chain.Stream
@@ -28,17 +28,17 @@ type frameRun struct {
 	nodes        map[wire.Hash]*trie.Node
 }
 
-func frameNewRun(a *attacker, shard charter.Shard) *frameRun {
+func newResumedRun(a *attacker, shard charter.Shard) *resumedRun {
 	seat, _ := a.Charter.SeatOf(shard, a.Member)
-	r := &frameRun{attacker: a, seat: replica.Seat(seat), head: chain.Head{Position: 999}, nodes: map[wire.Hash]*trie.Node{}}
+	r := &resumedRun{attacker: a, seat: replica.Seat(seat), head: chain.Head{Position: 999}, nodes: map[wire.Hash]*trie.Node{}}
 	r.stream, r.state = chain.StreamOf(a.Member, shard, chain.StreamID{Number: 9, Incarnation: chain.Incarnation{9}}), &trie.Scratch{Stored: r}
 	return r
 }
 
-func (r *frameRun) Load(ref trie.Ref) (*trie.Node, error) { return r.nodes[ref.Hash], nil }
+func (r *resumedRun) Load(ref trie.Ref) (*trie.Node, error) { return r.nodes[ref.Hash], nil }
 
 // begin logs a checkpoint of a replica that has joined, and has committed nothing.
-func (r *frameRun) begin(leader replica.Seat, log [][]byte, root wire.Hash, table []byte) {
+func (r *resumedRun) begin(leader replica.Seat, log [][]byte, root wire.Hash, table []byte) {
 	id, edition := r.stream.ID(), replica.EditionOf(r.Charter, r.stream.Shard)
 	b := id.Append([]byte{byte(replica.KindCheckpoint), replica.EntryRules})
 	b = append(new(replica.Line).Append(b), 1, 0, 2, byte(replica.NoSeat), 0) // opened, installed, joined, farewell, lost
@@ -57,19 +57,19 @@ func (r *frameRun) begin(leader replica.Seat, log [][]byte, root wire.Hash, tabl
 	r.log(b, due...)
 }
 
-func (r *frameRun) log(entry []byte, outputs ...replica.Output) {
+func (r *resumedRun) log(entry []byte, outputs ...replica.Output) {
 	for _, out := range append([]replica.Output{{Entry: entry}}, outputs...) {
 		r.Entries, r.before, r.head = append(r.Entries, slices.Clone(out.Entry)), r.head, r.head.Next(wire.Sum(out.Entry))
 	}
 }
 
-func (r *frameRun) step(in *replica.Input) {
+func (r *resumedRun) step(in *replica.Input) {
 	due, err := r.replica.Step(r.state, in)
 	r.Must(err)
 	r.log(in.Append(nil), due...)
 }
 
-func (r *frameRun) sign() *evidence.Segment {
+func (r *resumedRun) sign() *evidence.Segment {
 	r.End = r.Authenticate(r.stream, r.head.Position, r.before.Hash, wire.Sum(r.Entries[len(r.Entries)-1]))
 	return &r.Segment
 }
@@ -97,7 +97,7 @@ func TestLongBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {
 		}
 	})
 	shards := s.shards(true)
-	r := frameNewRun(rogue, shards[0])
+	r := newResumedRun(rogue, shards[0])
 	move := (&charter.Move{From: s.Charter.Roster(shards[0]), Seat: int(r.seat.Others()[0])}).Append(nil)
 	r.begin(r.seat, slices.Repeat([][]byte{append([]byte{opVacate}, move...)}, 1000), wire.Hash{}, slices.Concat([]byte{0, 0, 0, 1}, move, make([]byte, 1+len(wire.Hash{}))))
 	for range 16 {
@@ -115,10 +115,13 @@ func TestLongBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {
 	ch.Sign(rogue.Signer)
 	rogue.offer(rogue.encode(&frame.Evidence{Item: ch}))
 	rogue.offer(rogue.encode(&frame.Parcel{Seal: slow.End.Parcel(), Items: []frame.Item{{}}}))
-	for range 2 {
+	for answers := range 2 {
 		select {
 		case <-asked:
 		case <-time.After(15 * time.Second):
+			if answers == 0 {
+				t.Fatal("the victim has not asked for the slow answer")
+			}
 		}
 	}
 	time.Sleep(time.Second)
