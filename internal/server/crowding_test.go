@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -245,17 +246,8 @@ func TestOneFirmsAsksForSnapshotsHoldUpFewJobs(t *testing.T) {
 func TestOneFirmsLargeBatchShutsOutNoOtherFirm(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	u.must(err)
-	u.must(free.Close())
-	routes, server := filepath.Join(t.TempDir(), "routes"), transport.Peer{Member: u.seats[0]}
-	u.must(os.WriteFile(routes, fmt.Appendf(nil, "{%q: %q}", u.charter.Member(server.Member).Name, free.Addr()), 0o600))
-	open := func(id charter.ID) *loop.Loop {
-		l, err := loop.Open(loop.Config{Charter: u.charter, Key: u.keys[id], Listen: free.Addr().String(), Routes: routes, Logger: slog.New(slog.DiscardHandler)})
-		u.must(err)
-		t.Cleanup(func() { _ = l.Close() })
-		return l
-	}
+	server := transport.Peer{Member: u.seats[0]}
+	open := u.loops(server.Member)
 	d := newDriver(open(server.Member), nil)
 	d.core, d.room = u.node(0), minRoom
 	// sealsFor sends a batch, and counts the seals until it is taken in.
@@ -299,5 +291,61 @@ func TestOneFirmsLargeBatchShutsOutNoOtherFirm(t *testing.T) {
 	u.must((<-d.batches).Synced())
 	if seals := sealsFor(honest, read(u.clientOf(1))); seals > 3 {
 		t.Errorf("another firm's read waited for %d seals, as it was charged for the rogue's batch", seals)
+	}
+}
+
+// loops returns a way to open members' real loops, of which only one server's listens.
+func (u *union) loops(server charter.ID) (open func(charter.ID) *loop.Loop) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	u.must(err)
+	u.must(free.Close())
+	routes := filepath.Join(u.t.TempDir(), "routes")
+	u.must(os.WriteFile(routes, fmt.Appendf(nil, "{%q: %q}", u.charter.Member(server).Name, free.Addr()), 0o600))
+	return func(id charter.ID) *loop.Loop {
+		cfg := loop.Config{Charter: u.charter, Key: u.keys[id], Listen: "127.0.0.1:0", Routes: routes, Logger: slog.New(slog.DiscardHandler)}
+		if id == server {
+			cfg.Listen = free.Addr().String()
+		}
+		l, err := loop.Open(cfg)
+		u.must(err)
+		u.t.Cleanup(func() { _ = l.Close() })
+		return l
+	}
+}
+
+// A floodedCore takes long over every frame, and always has an audit to do. It counts the frames that come between two turns of that.
+type floodedCore struct {
+	*Node
+	left, inARow, most int
+	done               func()
+}
+
+func (c *floodedCore) Handle(transport.Peer, frame.Frame) {
+	time.Sleep(25 * time.Millisecond)
+	c.inARow++
+	if c.most, c.left = max(c.most, c.inARow), c.left-1; c.left == 0 {
+		c.done()
+	}
+}
+
+func (c *floodedCore) Audit() bool { c.inARow = 0; return true }
+func (*floodedCore) Tick()         {}
+func (*floodedCore) Idle() bool    { return true }
+func (*floodedCore) Leave() bool   { return true }
+
+// A server seals, pings and audits between the frames that it handles. One firm may have sixteen of those waiting.
+func TestFloodOfAnotherServersFramesAddsFewToABatch(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	open := u.loops(u.seats[0])
+	ctx, cancel := context.WithTimeout(t.Context(), 2*promised)
+	defer cancel()
+	d, rogue, core := newDriver(open(u.seats[0]), nil), open(u.seats[2]), &floodedCore{Node: u.node(0), left: 48, done: cancel}
+	for range core.left {
+		rogue.Send(transport.Peer{Member: u.seats[0]}, &frame.HeadAsk{Server: u.seats[0]})
+	}
+	d.core = core
+	if u.must(d.drive(ctx)); core.left > 0 || core.most > 6 {
+		t.Errorf("%d frames of one firm were handled in a row, and %d never", core.most, core.left)
 	}
 }

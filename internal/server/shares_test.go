@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
@@ -174,4 +175,53 @@ func TestOneFirmsSendChallengesWaitInBoundedMemory(t *testing.T) {
 	u.await(time.Second, "all that it has taken in is answered, and another firm's challenge too", func() bool {
 		return answered == 1 && u.node(0).defence.sendBytes[party{firm: u.charter.Member(rogue.Member).Firm}] == 0
 	})
+}
+
+// The rogue names any root, and so could leave a trie of any size with a server that an honest holder once invited.
+func TestOneFirmsInvitationsKeepNothingStaged(t *testing.T) {
+	u, spare := movingUnion(t)
+	index, root := u.shard(0).state.Latest()
+	invite, learner := &frame.Invite{Seat: 2, Index: index, Root: root}, u.nodes[spare]
+	u.deliver(u.seats[1], spare, invite)
+	u.every(time.Second, func() { u.deliver(u.seats[0], spare, invite) })
+	u.await(patience, "it has begun to fetch", func() bool { return learner.learning.of[0].fetch != nil })
+	u.await(3*patience+2*absence, "it has dropped what it fetched", func() bool { return learner.learning.of[0].fetch == nil })
+}
+
+// A stuckHost never ends the jobs of some payers.
+type stuckHost struct {
+	host
+	stuck func(loop.Payer) bool
+	jobs  int // that are stuck
+}
+
+func (h *stuckHost) Go(payer loop.Payer, job func() func()) {
+	if h.stuck(payer) {
+		h.jobs++
+	} else {
+		h.host.Go(payer, job)
+	}
+}
+
+// The rogue's answers take for ever to replay. All of them must wait in its own firm's share of the workers, and the
+// server's own answers must need no worker but the one that is kept for them.
+func TestBugSlowAnswerMakesAnHonestServerSuspected(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue, settled := loop.ForFirm(u.charter.Member(u.seats[2]).Firm), map[replica.Seat]int{}
+	h := &stuckHost{host: u.node(1).Host.(host), stuck: func(payer loop.Payer) bool { return payer == rogue }}
+	u.node(1).Host, u.node(1).disputes.World = h, world{h, u.node(1)}
+	audit := func(by, of replica.Seat, from uint64) {
+		ch := &evidence.Challenge{Accused: u.seats[of], Audit: &evidence.AuditDemand{Target: u.head(of), From: from}}
+		u.node(by).disputes.Ask(ch, func(*evidence.Answer, evidence.Outcome) { settled[of]++ })
+	}
+	for from := range uint64(4) {
+		audit(1, 2, from)
+	}
+	u.await(patience, "the rogue's answers are with the workers", func() bool { return h.jobs >= 2 })
+	audit(1, 0, 0)
+	u.await(patience/2, "another firm's answer is replayed", func() bool { return settled[0] == 1 })
+	h.stuck = func(payer loop.Payer) bool { return payer != loop.Defence }
+	audit(0, 1, 0)
+	u.await(patience/2, "the server has answered", func() bool { return settled[1] == 1 })
 }

@@ -98,6 +98,16 @@ func (s *State) Expect(key []byte, withValue bool) {
 	}
 }
 
+// MayExpect reports whether keys that may never be needed can be named to Expect. Otherwise that might wait
+// for the device, and so could whoever names a key that is needed.
+func (s *State) MayExpect() bool {
+	a := &s.store.ahead
+	for len(a.back) > 0 {
+		s.store.takeIn()
+	}
+	return a.out < maxExpected/2
+}
+
 // ExpectChange is Expect for a key that is being written. The next root needs its
 // nodes, even if its record is known.
 func (s *State) ExpectChange(key []byte) {

@@ -43,3 +43,20 @@ func TestExpectedKeysAreNotReadByTheOwner(t *testing.T) {
 		t.Fatalf("%d reads were left for the owner", more)
 	}
 }
+
+// A stalledDisk is cold, and runs no errand.
+type stalledDisk struct{ *testDisk }
+
+func (stalledDisk) cold() bool  { return true }
+func (stalledDisk) send(errand) {}
+
+func TestKeysThatMayNeverBeNeededMakeNobodyWaitForTheDevice(t *testing.T) {
+	r := newHolder(t, newHistory(1, 300, 32), true).applyTo(30)
+	s := got(got(NewStore(stalledDisk{r.disk}, 1<<20)).State(testShard))
+	for i := 0; s.MayExpect(); i++ {
+		s.Expect(fmt.Append(nil, "a rogue's ", i), false)
+	}
+	if out := s.store.ahead.out; out > maxExpected/2 {
+		t.Fatalf("they have taken %d of %d errands", out, maxExpected)
+	}
+}

@@ -149,7 +149,8 @@ func (a *audit) hearFeed(run []byte, salt uint32, now time.Duration) {
 	}
 	for _, item := range items {
 		for i := range item.input.Requests {
-			if key := item.input.Requests[i].Key; key != nil { // or else it is a pointer, to something that was expected before
+			// No key is a pointer, to something that was expected before. The feed is unsigned, and may name any number.
+			if key := item.input.Requests[i].Key; key != nil && a.shard.state.MayExpect() {
 				a.shard.state.Expect(key, false)
 			}
 		}
