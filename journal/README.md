@@ -215,3 +215,12 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h17-large-values-on-a-fork.md](bug-h17-large-values-on-a-fork.md): storage refused the other branch's snapshot for ever.
 - [bug-h21-successor-keeps-to-a-lost-root.md](bug-h21-successor-keeps-to-a-lost-root.md): it never turned from a root that its supplier had given up.
 - [bug-t1-attacks-that-returned-early.md](bug-t1-attacks-that-returned-early.md): they now demand each step, and read the data back.
+- [bug-c2-set-aside-overflows-a-batch.md](bug-c2-set-aside-overflows-a-batch.md): a batch has a bound in bytes, and a shard gives up its log only while there is room.
+- [bug-a7-slow-jobs-take-all-workers.md](bug-a7-slow-jobs-take-all-workers.md): a firm has half of the workers, and one more only answers challenges.
+- [bug-a8-relayed-audits.md](bug-a8-relayed-audits.md): a client takes up an audit challenge only on the word of several firms' servers.
+- [bug-a11-revoked-keys-still-served.md](bug-a11-revoked-keys-still-served.md): one check of the sender's standing comes before every handler.
+- [bug-c3-padded-feeds.md](bug-c3-padded-feeds.md): a replay copies what it keeps of a feed.
+- [bug-c4-one-receipt-keeps-its-parcel.md](bug-c4-one-receipt-keeps-its-parcel.md): such a parcel counts in full, until the last of it is settled.
+- [bug-c5-marks-keep-the-spool.md](bug-c5-marks-keep-the-spool.md): a record that lingers is written again, and lets go of its file.
+- [bug-h18-reports-stall-a-server.md](bug-h18-reports-stall-a-server.md): a firm's servers get half of the main goroutine while others want it.
+- [bug-h19-descending-marks.md](bug-h19-descending-marks.md): a parcel's receipts are sorted in together.

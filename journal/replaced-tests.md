@@ -108,7 +108,6 @@ that the shard serve and confirm again. The rest of each attack then does not ru
 |---|---|---|
 | Black-box `zombie` | Leaderships return within 60 s while the rogue keeps its seats | They are judged only after its eviction. In the one run without an eviction, an honest server led one of its two shards after 60 s. The cause is not known |
 | The simulator's observer | Each lie that is seen is proven, each receipt is compared, and only released history is dropped | Runs are judged by their outcome. These are left to roguetest and `TestOneFirmCanNeitherKeepALogNorHaveItDropped`, and their planted bugs are gone |
-| The tests of package `hunger` | A flood of challenges does not lengthen the batch interval | They went with the package. The interval now follows the machine's load, which a flood can raise, and no test bounds that |
 | The simulator's list of undone writes | Each is listed | Not if any honest holder was evicted, though only the one that had them matters |
 | The simulator's time for a move | The arbiter's approval comes, or the firms step in | A former arbiter that is silent also lets them step in, however long ago it was replaced |
 | Two tests of catching up | One segment after a power cut, and two while awaiting a snapshot | Three are fetched in each. The first test is now gentler, and the second bounds only repeats |
@@ -148,3 +147,15 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 | `TestCommitAfterASnapshotConfirmsNoEarlierReply` | It demands that the replica give way in a new stream, where it demanded an install in the same one | An honest replica no longer installs another branch. `TestRoguesOwnSnapshotConfirmsNoEarlierReply` has a rogue do so |
 | `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` | The rogue installs its snapshot unchecked | Its own anchors would otherwise stop the attack |
 | `TestOverlappingRefillsLeaveNoGapInTheSteps` | The first replica is empty as a successor is, and has lost nothing | A second loss now waits for the first refill, which `TestSecondLossWaitsForTheFirstRefill` demands |
+
+## One firm's share
+
+| Test | It was | It is |
+|---|---|---|
+| The tests of package `hunger` | Dropped, and with them any bound on what a flood does to a batch | `TestFloodOfAnotherServersFramesAddsFewToABatch` and `TestServerWithAFullBatchReadsNoMoreUntilItIsSealed`. A flood may still raise the load, and with it the interval to its 12 ms |
+| `TestOneFirmCannotHaveAClientAuditEveryServerAtOnce` | On one firm's word a client asks 1 to 32 servers | On one firm's word it asks none, and on three firms' 1 to 32 |
+| `TestChallengesThatHonestMembersRelayKeepNoServerSuspected`, `TestLateAnswersThatAMemberKeepsTakeBoundedMemory` | Clients took up the challenges on one firm's word | The same demands, with two firms' words on each, without which the attack would not begin |
+| `TestLeaderCannotKeepARevokedClientWritingByAFalseFeed` | The writes came through the rogue's `Handle` | That now turns them away, so they are handed to it past the door |
+| `TestBugServerThatLostItsSeatsCannotStartAgain` | Real writes, and 15 GB of memory | `TestLongLosingManySeatsAtOnceOverflowsNoBatch` puts as many versions straight into the store |
+| `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` | In package `gateway`, with sleeps | In `session`, in virtual time. `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts` has the real files |
+| `TestBugReportsOfOneServerStopAShardOfThreeOthers` | It was skipped if a first flood showed the machine to be slow | A long test with the same flood and limit, which is never skipped |

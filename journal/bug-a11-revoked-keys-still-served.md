@@ -1,0 +1,13 @@
+# A11: a revoked client or an evicted server still wrote to logs, and read them
+
+> **Current.**
+
+**How it showed.** A revoked client added 13,000 entries a second to an honest log, and was sent writes from after its revocation. An evicted server could audit any shard for ever.
+
+**The cause.** Three handlers looked at the sender's standing, and the others did not.
+
+**The fix.** One check, [`frame.Admitted`](../internal/frame/door.go), comes before every handler, at servers and clients. Such a member may learn of amendments and proofs, have signatures compared, answer what it is asked, and pass on a move. An evicted server may do more only in the shards where it still has a seat. Its frames never reach the admission queue, and all such members have one share between them, apart from their firms'. A frame that is turned away is answered with the charter's digest. So an honest client soon knows why, ends its calls with that reason, and drops its challenges.
+
+**Tests.** The tests of [door_test.go](../internal/server/door_test.go); loop `TestRevokedClientTakesNothingOfItsFirmsShares`.
+
+**The cost.** A client that has not heard of its revocation is told so after 0.7 s, and not at once. An evicted server with no seat cannot ask whether its copy is needed, and so keeps it. It still gets proofs, and those hold keys and digests.

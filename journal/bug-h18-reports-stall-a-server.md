@@ -1,0 +1,15 @@
+# H18: one server's reports stalled shards in which it had no seat
+
+> **Current.**
+
+**How it showed.** A rogue showed 256 streams, and then sent reports that took 80 ms each. Sixteen at a time made every ping 1.3 s late, and a shard of three honest servers did no write for 50 s.
+
+**The cause.** Servers had no share of another server's main goroutine, and searching the runs of a verified log was free.
+
+**The fix.** One report may search a bounded number of runs. And a firm's servers that have had more than half of the goroutine's recent time are put off, while there is anything else to do ([turns.go](../internal/loop/turns.go)). So they add 40 ms and one frame to a batch, whatever they send. A fixed share, as clients have, would have held back an honest firm that brings most of a server's work.
+
+**Tests.** `TestBugReportsSilenceAServer`, `TestFloodOfAnotherServersFramesAddsFewToABatch`; loop `TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs`. On real processes: `TestLongBugReportsOfOneServerStopAShardOfThreeOthers`.
+
+`TestLongOneFirmSendsEveryFloodAtOnce` sends reports, marks, feeds, reads, both kinds of challenge and false proofs together, to two servers and every client. With everything on two cores the longest write took 0.7 s, nobody honest was suspected, the servers took up to 421 MiB and the gateways 307 MiB.
+
+**The cost.** On a server that is never idle, an honest firm that needs over half of its time is held back. That was not measured.
