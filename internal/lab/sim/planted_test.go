@@ -102,7 +102,7 @@ var plants = []plant{
 
 	// Histories.
 	{"delete-breaks-the-chain", versioned, []edit{{"replica/execution.go", "f.before = true, Newest(&old)\n", "f.before = true, Newest(&old)\nif old.Deleted() {\nf.before = Link{}\n}\n"}}},
-	{"leaver-forgets-its-branch", versioned, []edit{{"internal/server/opening.go", "\ts.setAside()\n", "if s.seated {\ns.setAside()\n}\n"}}},
+	{"leaver-forgets-its-branch", versioned, []edit{{"internal/server/history.go", "if s.empty() || s.state.HasLeft() {", "if !s.seated {"}}},
 	{"refill-skips-old-versions", versioned, []edit{{"internal/storage/staging.go", "\ts.skipVersions(newest)\n", ""}}},
 
 	// These were real, and the simulator found them.
