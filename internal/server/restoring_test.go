@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -113,5 +115,27 @@ func TestClientThatHasNotHeardOfARestoreWritesAtOnce(t *testing.T) {
 	u := newUnion(t, longRetention)
 	u.restoreUnknownToClient()
 	u.put(theKey, "first")
+	u.expectValue("first")
+}
+
+// The client hears of the restore while its first write, which it has numbered too low, is held up. A later
+// write must not tell the shard that the client is done with that one, or nobody could say that it was never applied.
+func TestWriteNumberedBeforeARestoreIsNotOvertaken(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.restoreUnknownToClient()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		requests, ok := f.(*frame.Requests)
+		return ok && requests.Calls[0].Request.Seq == 0
+	})
+	var outcomes []error
+	for _, key := range []string{theKey, "later"} {
+		u.session.Start(session.Op{Kind: replica.Put, Key: []byte(key), Value: []byte("first")}, promised, func(_ *session.Result, err error) { outcomes = append(outcomes, err) })
+		u.run(100 * time.Millisecond)
+		u.must(u.session.Learn(u.charter))
+	}
+	u.intercept = nil
+	u.await(2*promised, "both writes have ended", func() bool { return len(outcomes) == 2 })
+	u.must(errors.Join(outcomes...))
 	u.expectValue("first")
 }

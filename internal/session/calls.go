@@ -33,6 +33,7 @@ type shard struct {
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
+	firstSeq      uint64  // the lowest number for a write, by a receipt that tells of a waiver
 	waiting       []*call // for a number
 	backlog       []*call // for room in a server's window
 
@@ -181,11 +182,15 @@ func (s *Session) launch(c *call) {
 
 // number gives sequence numbers to as many of a shard's waiting writes as its window allows.
 func (s *Session) number(h *shard) {
-	if first := replica.FirstSeq(s.charter().Roster(h.id)); h.next < first {
-		h.next, h.numbered = first, nil
-	}
 	for len(h.numbered) > 0 && h.numbered[0].done == nil {
 		h.numbered[0], h.numbered = nil, h.numbered[1:]
+	}
+	if first := max(h.firstSeq, replica.FirstSeq(s.charter().Roster(h.id))); h.next < first {
+		// A write from after a waiver says that the client is done with all before it. The shard could then no longer tell that one of those was never applied.
+		if len(h.numbered) > 0 {
+			return
+		}
+		h.next = first
 	}
 	for len(h.waiting) > 0 && len(h.numbered) < replica.Window {
 		c := h.waiting[0]

@@ -214,9 +214,7 @@ type ended struct {
 // renumber has a write sent again under a number from after the shard's last waiver. Two firms have signed that it
 // was not applied under its old number. But after a fork the third may have applied it, so the receipt must be confirmed first.
 func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
-	if h := c.shard; h.next < first {
-		h.next, h.numbered = min(first, 1<<61), nil
-	}
+	c.shard.firstSeq = max(c.shard.firstSeq, min(first, 1<<61))
 	c.shard.down, s.sendable = false, true
 	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
 	again.why = "a waiver has ended it, and that is not confirmed"
