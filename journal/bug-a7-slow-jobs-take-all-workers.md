@@ -8,6 +8,6 @@
 
 **The fix.** Every job names its payer ([workers.go](../internal/loop/workers.go)). A firm's jobs take at most half of the workers, and its answers wait in a queue of their own. One more worker does nothing but show the server's own log. The [bounds on a segment](bug-c1-evidence-takes-gigabytes.md) limit each job besides.
 
-**Tests.** `TestBugSlowAnswerMakesAnHonestServerSuspected`, in which the rogue's jobs never end; loop `TestSlowJobsOfOneFirmHoldUpNoOtherAndThoseOfAllHoldUpNoDefence`. On real processes: `TestLongBugSlowAnswerMakesAnHonestServerSuspected` and `TestLongBugOneFirmsSegmentsKeepAnHonestServerFromAnswering`.
+**Tests.** `TestBugSlowAnswerMakesAnHonestServerSuspected`, in which the rogue's jobs never end; loop `TestSlowJobsOfOneFirmHoldUpNoOtherAndThoseOfAllHoldUpNoDefence`. On real processes: `TestLongBugOneFirmsSegmentsKeepAnHonestServerFromAnswering`.
 
 **The cost.** On up to five processors a server replays one segment of any one firm at a time, where it replayed two. It may use one more processor for its answers.

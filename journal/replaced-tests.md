@@ -158,4 +158,5 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 | `TestLeaderCannotKeepARevokedClientWritingByAFalseFeed` | The writes came through the rogue's `Handle` | That now turns them away, so they are handed to it past the door |
 | `TestBugServerThatLostItsSeatsCannotStartAgain` | Real writes, and 15 GB of memory | `TestLongLosingManySeatsAtOnceOverflowsNoBatch` puts as many versions straight into the store |
 | `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` | In package `gateway`, with sleeps | In `session`, in virtual time. `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts` has the real files |
+| `TestBugSlowAnswerMakesAnHonestServerSuspected` | On real processes, with a checkpoint encoded by hand, and an answer of 16 segments | No such answer is replayed any more. In virtual time, the rogue's true answers never finish replaying, and the server must still replay another firm's and give its own |
 | `TestBugReportsOfOneServerStopAShardOfThreeOthers` | It was skipped if a first flood showed the machine to be slow | A long test with the same flood and limit, which is never skipped |

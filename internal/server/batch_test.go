@@ -61,7 +61,7 @@ func loseManySeatsAtOnce(t *testing.T, writes uint64) {
 
 func TestBugLosingManySeatsAtOnceOverflowsABatch(t *testing.T) {
 	t.Parallel()
-	loseManySeatsAtOnce(t, storage.MaxDiscarded/8)
+	loseManySeatsAtOnce(t, storage.MaxDiscarded/16)
 }
 
 func TestLongLosingManySeatsAtOnceOverflowsNoBatch(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -98,10 +99,18 @@ func TestBugOneUnaskedReceiptKeepsItsWholeParcel(t *testing.T) {
 	runtime.KeepAlive(u)
 }
 
-// A client keeps each stream's receipts in order, and looks for a new one's place from the end. The rogue signs positions
+// skipUnderRaceDetector is for a test that goes by processor time, of which the detector takes up to fifty times as much.
+func skipUnderRaceDetector(t *testing.T) {
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector is on")
+	}
+}
+
+// A client keeps each stream's receipts in order. The rogue signs positions
 // from the top down, in a stream that the witnesses give up at once, which makes room for more. Parcels are not metered.
 // It is not parallel, as it goes by the processor time of the whole process.
 func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
+	skipUnderRaceDetector(t)
 	const lasts = 20 * time.Second
 	u := newUnion(t, longRetention)
 	var spent, longest time.Duration
@@ -123,10 +132,11 @@ func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
 	}
 }
 
-// A firm's servers may have sixteen frames among a server's events, and all are handled before its next ping. To judge a
+// A firm's servers may have sixteen frames among a server's events. To judge a
 // sighting a witness goes through all the runs of its verified log, several times. The rogue has restarted often.
 // It is not parallel, as it goes by the processor time of the whole process.
 func TestBugReportsSilenceAServer(t *testing.T) {
+	skipUnderRaceDetector(t)
 	const places = 16
 	u := newUnion(t, longRetention)
 	rogue, victim := u.rogue(2).signer.Member, u.seats[1]
