@@ -74,6 +74,16 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 	}
 }
 
+// checkDescent demands that a step keeps all that was committed before it, unless it is a blank opening. That has no exception.
+func (p *process) checkDescent(shard charter.Shard, r *replica.Replica, in *replica.Input, before replica.Point) {
+	if blank := in.Kind == replica.KindOpen && in.Blank(); blank || before.Index == 0 || before == r.Committed() {
+		return
+	}
+	if logs := p.w.logs[shard]; !logs[r.Committed()].includes(logs[before]) {
+		p.w.breach(onlyGrows, "%s had committed index %d of shard %d, and goes on from index %d of another log", p, before.Index, shard, r.Committed().Index)
+	}
+}
+
 // otherCopies returns the logs that the other honest servers would still have after a loss of power.
 func (p *process) otherCopies(shard charter.Shard) (logs []*logEntry) {
 	for _, m := range p.w.servers {

@@ -30,6 +30,7 @@ const (
 	leadsReturn    = "every shard is led from its first seat again"
 	auditEnds      = "the audit catches up"
 
+	onlyGrows  = "what a replica has committed only grows"
 	lastCopy   = "no honest server erases the last honest copy of a committed write"
 	spread     = "a proof reaches everyone"
 	level      = "every honest replica catches up"

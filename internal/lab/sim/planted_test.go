@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -75,6 +76,15 @@ var plants = []plant{
 		{"internal/witness/report.go", "if frame.DigestOf(salt, hashes) != s.Digest {", "if false {"},
 	}},
 
+	// What is committed only grows, and the last copy is kept.
+	{"any-snapshot-descends", onlyGrows, []edit{{"internal/server/descent.go", "if own.Index > 0 && !s.walkPasses(own) {", "if false {"}}},
+	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case v.Last == 0 || s.canBeRefilled():", "case true:"}}},
+	{"waiver-releases-a-better-copy", lastCopy, []edit{{"internal/server/keeping.go", "return !a.hasNewest && ", "return false && "}}},
+
+	// Nothing is left undone once the faults are over.
+	{"lead-is-not-handed-back", leadsReturn, []edit{{"internal/server/steer.go", "case s.seat != 0 && now >= s.transferAt && ", "case false && "}}},
+	{"late-receipt-is-gone", givenUp, []edit{{"internal/witness/report.go", "place != coming {", "place != coming || true {"}}},
+
 	// Audits start at certified checkpoints.
 	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
 	{"nothing-is-certified", serves, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
@@ -112,6 +122,16 @@ var plants = []plant{
 	{"one-relay-a-second", serves, []edit{{"internal/session/relay.go", " || h.relayCredit > 0", ""}}},
 }
 
+// plantsForLongRuns take seats that leave and come back.
+var plantsForLongRuns = []plant{
+	{"leaver-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", " && s.released(now) {", " {"}}},
+	{"unfilled-holder-says-that-it-has-records", lastCopy, []edit{{"internal/server/keeping.go", "return a.copy == frame.CopySound }", "return a.given() }"}, {"internal/server/keeping.go", "return a.sound() && a.hasHistory }", "return a.sound() }"}}},
+	{"two-old-disks-rely-on-each-other", lastCopy, []edit{
+		{"internal/server/opening.go", "above = max(above, s.blankFrom())", ""},
+		{"internal/server/keeping.go", "s.shownOld(), s.inquiry.underWay(now):", "false:"},
+	}},
+}
+
 const moduleRoot = "../../.."
 
 // sources returns the files that the plant changes, by name.
@@ -134,7 +154,7 @@ func (p plant) sources(t *testing.T) map[string]string {
 }
 
 func TestPlantsFitTheSource(t *testing.T) {
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, plantsForLongRuns) {
 		p.sources(t)
 	}
 }
@@ -145,10 +165,15 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	if os.Getenv("LEDGERWATCH_PLANTS") != "1" {
 		t.Skip("set LEDGERWATCH_PLANTS=1 to run it")
 	}
+	expectNoticed(t, plants, 1)
+	expectNoticed(t, plantsForLongRuns, LongFrom)
+}
+
+func expectNoticed(t *testing.T, plants []plant, firstSeed uint64) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
-			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seeds", "10000")
+			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seed", fmt.Sprint(firstSeed), "--seeds", "10000")
 			out, err := lab.StdoutPipe()
 			if err == nil {
 				err = lab.Start()

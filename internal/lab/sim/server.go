@@ -74,10 +74,11 @@ func startServer(p *process) {
 // step runs the reference unchanged, and notices when it commits a move.
 func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input) ([]replica.Output, error) {
 	p.replicas[shard] = r
-	moving, marked, end := r.Vacating() != nil, r.Marked(), p.w.logs[shard].learn(r)
+	moving, marked, committed, end := r.Vacating() != nil, r.Marked(), r.Committed(), p.w.logs[shard].learn(r)
 	outputs, err := r.Step(state, in)
 	if err == nil {
 		p.checkErasure(shard, r, end)
+		p.checkDescent(shard, r, in, committed)
 	}
 	if move := r.Vacating(); err == nil && move != nil && !moving {
 		p.w.logf("%s commits the move of seat %d of shard %d to %s", p, move.Seat, shard, p.w.member(move.To))
