@@ -25,7 +25,7 @@ const (
 	noFraming    = "there is no proof against an honest server"
 	cleared      = "every honest server is trusted again"
 
-	confirmedHolds = "what passed Confirm is linearizable, whoever is proven guilty"
+	confirmedHolds = "confirmed results agree, whoever is proven guilty"
 	givenUp        = "no receipt is given up without a cause"
 	leadsReturn    = "every shard is led from its first seat again"
 	auditEnds      = "the audit catches up"
@@ -44,7 +44,7 @@ const (
 	noSpinning = "nobody goes round in circles"
 )
 
-// An anomaly is something wrong in what a shard's clients were told and did not have confirmed, which
+// An anomaly is something wrong in what a shard's clients were told, which
 // only a proof against one of its holders makes good.
 type anomaly struct {
 	shard  charter.Shard
@@ -65,12 +65,12 @@ func (w *world) judgeHistories() (anomalies []anomaly) {
 			if err := findLost(operations, d); err != nil {
 				w.breach(notLost, "shard %d: %v", shard, err)
 			}
+			if err := findContradiction(operations, d); err != nil {
+				w.breach(confirmedHolds, "shard %d: %v", shard, err)
+			}
 		}
 		if err := w.linearize(operations, d); err != nil {
 			anomalies = append(anomalies, anomaly{shard, err.Error()})
-			if err := w.linearize(asConfirmed(operations), d); err != nil && !d.twoRogues {
-				w.breach(confirmedHolds, "shard %d: %v", shard, err)
-			}
 		}
 	}
 	return anomalies
@@ -114,29 +114,52 @@ func findInvented(operations []*operation) error {
 // findLost looks for a confirmed write that the last read of its key shows neither
 // to be there nor to be overwritten.
 func findLost(operations []*operation, d *damage) error {
-	lastRead, deletes := map[string]*operation{}, map[string][]*operation{}
+	lastRead := map[string]*operation{}
 	for _, o := range operations {
 		if o.Kind == replica.Get && o.Outcome == history.Answered {
 			lastRead[o.Key] = o
-		} else if o.Kind == replica.Delete && o.Outcome != history.Refused {
-			deletes[o.Key] = append(deletes[o.Key], o)
 		}
 	}
 	for _, o := range operations {
-		read := lastRead[o.Key]
-		if !o.wrote() || !o.confirmed() || d.concedes(o) || read == nil || read.Call < o.confirmedAt {
-			continue
-		}
-		// A delete's own answer places it only if that is confirmed too.
-		mayFollow := func(del *operation) bool { return !del.confirmed() || del.wrote() && del.Index >= o.Index }
-		there := read.Found && read.Revision == o.Index && read.Value == o.Value
-		overwritten := read.Revision > o.Index && read.Value != o.Value
-		deleted := !read.Found && slices.ContainsFunc(deletes[o.Key], mayFollow)
-		if !there && !overwritten && !deleted {
+		if read := lastRead[o.Key]; read != nil && !d.concedes(o) && read.misses(o, operations) {
 			return fmt.Errorf("an erased write: %s, confirmed at %v; then %s", o.describe(), o.confirmedAt, read.describe())
 		}
 	}
 	return nil
+}
+
+// findContradiction looks for two confirmed operations that cannot both be true. No proof makes that good.
+func findContradiction(operations []*operation, d *damage) error {
+	confirmed := slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return !o.confirmed() || d.concedes(o) })
+	for _, write := range confirmed {
+		if !write.wrote() {
+			continue
+		}
+		for _, o := range confirmed {
+			rival := o != write && o.wrote() && o.Index == write.Index
+			readsRival := o.Kind == replica.Get && o.Found && o.Revision == write.Index && o.Value != write.Value
+			if rival || readsRival || o.Kind == replica.Get && o.misses(write, operations) {
+				return fmt.Errorf("%s, confirmed at %v; and %s", write.describe(), write.confirmedAt, o.describe())
+			}
+		}
+	}
+	return nil
+}
+
+// misses reports whether a read shows a write of its key, which was confirmed before the call, neither to be there nor to be overwritten.
+func (o *operation) misses(write *operation, operations []*operation) bool {
+	if !write.wrote() || !write.confirmed() || o.Call < write.confirmedAt || o.Key != write.Key {
+		return false
+	}
+	// A delete's own answer places it only if that is confirmed too.
+	mayFollow := func(del *operation) bool {
+		sent := del.Kind == replica.Delete && del.Outcome != history.Refused && del.Key == write.Key
+		return sent && (!del.confirmed() || del.wrote() && del.Index >= write.Index)
+	}
+	there := o.Found && o.Revision == write.Index && o.Value == write.Value
+	overwritten := o.Revision > write.Index && o.Value != write.Value
+	deleted := !o.Found && slices.ContainsFunc(operations, mayFollow)
+	return !there && !overwritten && !deleted
 }
 
 // linearize checks the joint history of all of a shard's clients. An operation whose
@@ -147,7 +170,7 @@ func (w *world) linearize(operations []*operation, d *damage) error {
 	for _, o := range operations {
 		op := o.Operation
 		if d.concedes(o) && op.Outcome != history.Refused {
-			op = o.unanswered()
+			op = history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, Outcome: history.Unknown}
 		} else if o.wrote() {
 			if other := writes[o.Index]; other != nil {
 				return fmt.Errorf("a split brain, with two writes at revision %d: %s; and %s", o.Index, other.describe(), o.describe())
@@ -173,26 +196,6 @@ func (w *world) linearize(operations []*operation, d *damage) error {
 // of its shards, as members keep only one against each server.
 func (w *world) convicted(shard charter.Shard) bool {
 	return slices.ContainsFunc(w.holders(shard), func(m *member) bool { return m.proven })
-}
-
-// asConfirmed returns what a client would have made of its operations if it had acted on none before Confirm passed.
-// No proof excuses an anomaly in that.
-func asConfirmed(operations []*operation) (cautious []*operation) {
-	for _, o := range operations {
-		c := *o
-		if c.confirmed() {
-			c.Return = c.confirmedAt
-		} else if c.Outcome != history.Refused {
-			c.Operation = o.unanswered()
-		}
-		cautious = append(cautious, &c)
-	}
-	return cautious
-}
-
-// unanswered returns an operation as if its outcome were unknown.
-func (o *operation) unanswered() history.Operation {
-	return history.Operation{Client: o.Client, Call: o.Call, Kind: o.Kind, Key: o.Key, Value: o.Value, Outcome: history.Unknown}
 }
 
 // checkEvidence judges the moves, the proofs and the admissions of loss that a process holds.

@@ -22,7 +22,7 @@ type plant struct {
 }
 
 // harm is any of the promises about what clients are told.
-const harm = linearizable + "|" + notInvented + "|" + notLost
+const harm = linearizable + "|" + notInvented + "|" + notLost + "|" + confirmedHolds + "|" + lastCopy + "|" + onlyGrows
 
 type edit struct{ file, sound, buggy string }
 

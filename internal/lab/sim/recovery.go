@@ -372,7 +372,9 @@ func (w *world) untroubled(m *member) bool {
 func (r *recovery) checkLeaders() {
 	for shard := range charter.Shard(r.shards) {
 		first := r.seats(shard)[0]
-		if p := first.process; p != nil && r.untroubled(first) && first.standing() == charter.Active {
+		// A stand-in gives up the lead whenever the seat's home server says that it is ready, which a rogue can do for ever.
+		mayYield := first.standing() != charter.Active || r.member(r.charter.Home(shard)[0]).rogue
+		if p := first.process; p != nil && r.untroubled(first) && !mayYield {
 			if held := p.replicas[shard]; held == nil || held.Leader() != 0 {
 				r.lacks(leadsReturn, "%s does not lead shard %d, on %v", p, shard, r.seats(shard))
 			}
