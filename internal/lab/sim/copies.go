@@ -74,9 +74,9 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 	}
 }
 
-// checkDescent demands that a step keeps all that was committed before it, unless it is a blank opening. That has no exception.
+// checkDescent demands that a step keeps all that was committed before it, unless it is an opening that says otherwise.
 func (p *process) checkDescent(shard charter.Shard, r *replica.Replica, in *replica.Input, before replica.Point) {
-	if blank := in.Kind == replica.KindOpen && in.Blank(); blank || before.Index == 0 || before == r.Committed() {
+	if startsOver := in.Blank() || in.GivesWay || in.Fallback != nil; startsOver || before.Index == 0 || before == r.Committed() {
 		return
 	}
 	if logs := p.w.logs[shard]; !logs[r.Committed()].includes(logs[before]) {
