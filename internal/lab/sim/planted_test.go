@@ -78,7 +78,7 @@ var plants = []plant{
 
 	// What is committed only grows, and the last copy is kept.
 	{"any-snapshot-descends", onlyGrows, []edit{{"internal/server/descent.go", "if own.Index > 0 && !s.walkPasses(own) {", "if false {"}}},
-	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case v.Last == 0 || s.canBeRefilled():", "case true:"}}},
+	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !s.hasCopy() || s.canBeRefilled():", "case true:"}}},
 	{"waiver-releases-a-better-copy", lastCopy, []edit{{"internal/server/keeping.go", "return !a.hasNewest && ", "return false && "}}},
 
 	// Nothing is left undone once the faults are over.
