@@ -160,3 +160,12 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 | `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` | In package `gateway`, with sleeps | In `session`, in virtual time. `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts` has the real files |
 | `TestBugSlowAnswerMakesAnHonestServerSuspected` | On real processes, with a checkpoint encoded by hand, and an answer of 16 segments | No such answer is replayed any more. In virtual time, the rogue's true answers never finish replaying, and the server must still replay another firm's and give its own |
 | `TestBugReportsOfOneServerStopAShardOfThreeOthers` | It was skipped if a first flood showed the machine to be slow | A long test with the same flood and limit, which is never skipped |
+
+## Changed when founding became explicit
+
+Two tests needed three empty disks to start a shard again by themselves, which was [a bug](bug-w1-three-empty-disks.md). Their demands are as they were.
+
+| Test | Its set-up now |
+|---|---|
+| chaos `TestSeenToFailWhenWritesAreLost` | The wiped disks are initialised again, and the firms sign a waiver |
+| `TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk` | The wiped disks are initialised again |

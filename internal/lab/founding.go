@@ -32,6 +32,15 @@ func (u *Union) initialise(ctx context.Context, program string) error {
 	return errors.Join(errs...)
 }
 
+// FoundAgain runs `ledgerwatch init` on a disk that was wiped, as no operator should.
+func (u *Union) FoundAgain(ctx context.Context, server string) error {
+	program, err := u.Program(ctx, "ledgerwatch")
+	if err != nil {
+		return err
+	}
+	return u.initialiseServer(ctx, program, server)
+}
+
 func (d *Directory) initialiseServer(ctx context.Context, program, name string) error {
 	cmd := exec.CommandContext(ctx, program, "init", "--charter", d.CharterFile(), "--key", d.KeyFile(name), "--data", d.DataDir(name))
 	if out, err := cmd.CombinedOutput(); err != nil {

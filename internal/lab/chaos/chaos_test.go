@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/chaos"
 	"quayside.example/ledgerwatch/internal/lab/history"
@@ -52,7 +53,7 @@ func TestLongChaos(t *testing.T) {
 	}
 }
 
-// A trial must be able to fail. Losing every disk at once is outside P1, and loses writes.
+// A trial must be able to fail. Wiping every disk and founding the union again is outside P1, and loses writes.
 func TestSeenToFailWhenWritesAreLost(t *testing.T) {
 	u := labtest.Up(t, lab.Config{Terms: lab.Terms{Servers: 4, Shards: 4, Clients: 2}})
 	trial, err := chaos.Begin(u.Directory, chaos.Load{Seed: 1, Rate: 300, Recovery: 5 * time.Second})
@@ -67,10 +68,17 @@ func TestSeenToFailWhenWritesAreLost(t *testing.T) {
 	}
 	serve()
 	for _, s := range u.Manifest().Servers {
-		err = errors.Join(err, u.Wipe(s.Name))
+		err = errors.Join(err, u.Wipe(s.Name), u.FoundAgain(t.Context(), s.Name))
 	}
 	for _, s := range u.Manifest().Servers {
 		err = errors.Join(err, u.Start(s.Name))
+	}
+	var waivers []charter.Change // or else the clients refuse shards that have gone back
+	for shard := range charter.Shard(u.Charter.Shards()) {
+		waivers = append(waivers, u.Charter.Waiver(shard, u.Charter.Seats(shard)))
+	}
+	if err == nil {
+		err = u.Amend(labtest.Context(t), waivers...)
 	}
 	if serve(); err != nil {
 		t.Fatal(err)
