@@ -45,15 +45,17 @@ func loseManySeatsAtOnce(t *testing.T, writes uint64) {
 	}
 	u.await(10*promised, "its seats have moved", func() bool { return len(u.node(1).charter().ShardsOf(id)) == 0 })
 	u.intercept, disk.largest = nil, 0
+	kept := slices.Clone(n.shards) // a seat may come back before the last is given up
 	u.await(promised, "it has given up its logs", func() bool {
-		return !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.replica.View().Last > 0 })
+		kept = slices.DeleteFunc(kept, func(s *shard) bool { return s.replica.View().Last == 0 })
+		return len(kept) == 0
 	})
 	u.run(2 * patience)
 	if ofOneShard := int(writes) * (len(version) + 100); disk.largest > fullBatch+ofOneShard {
 		t.Errorf("a batch has %d MiB", disk.largest>>20)
 	}
 	for _, s := range n.shards {
-		if kept, err := storage.Discarded(disk, s.id, int(writes)-100, 1); err != nil || len(kept) == 0 {
+		if listed, err := storage.Discarded(disk, s.id, int(writes)-100, 1); err != nil || len(listed) == 0 {
 			t.Errorf("shard %d has not set its versions aside (%v)", s.id, err)
 		}
 	}
