@@ -225,3 +225,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h18-reports-stall-a-server.md](bug-h18-reports-stall-a-server.md): a firm's servers get half of the main goroutine while others want it.
 - [bug-h19-descending-marks.md](bug-h19-descending-marks.md): a parcel's receipts are sorted in together.
 - [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
+- [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.

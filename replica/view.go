@@ -138,6 +138,9 @@ func (r *Replica) Contradicts(leader *Replica) bool {
 // HandedOver returns the last term that a leader has told this replica to campaign for, or 0.
 func (r *Replica) HandedOver() uint64 { return r.handedOver }
 
+// Outside is [View.Outside].
+func (r *Replica) Outside() bool { return r.membership == outside }
+
 // Term returns the replica's term.
 func (r *Replica) Term() uint64 { return r.term }
 

@@ -26,6 +26,8 @@ type commit struct {
 	position  uint64
 	point     replica.Point
 	term      uint64         // that the stream was in
+	roster    uint64         // that it went by
+	outside   bool           // it took no part under that roster, so its log is from before
 	installed uint64         // the position of its last snapshot
 	third     chain.StreamID // that it heard of the third seat's
 }
@@ -73,7 +75,7 @@ func (a *audit) noteCommit() {
 
 // noteCommitOf notes what a run had committed by a position, at which its replica was as given.
 func (a *audit) noteCommitOf(r *run, position uint64, theirs *replica.Replica) {
-	c := commit{r, position, theirs.Committed(), theirs.Term(), theirs.Installed(), chain.StreamID{}}
+	c := commit{r, position, theirs.Committed(), theirs.Term(), theirs.Edition().Roster.Number, theirs.Outside(), theirs.Installed(), chain.StreamID{}}
 	if a.resident() {
 		c.third = theirs.Hears(a.third().seat)
 	}
@@ -120,8 +122,7 @@ func (a *audit) noteOwnProgress() {
 	for _, c := range a.commits.waiting {
 		switch {
 		case c.point.Index > committed:
-			// A later term's log has all that was committed before, unless a waiver or a fork has undone that.
-			if undone := own.Term() > c.term && own.View().CaughtUp; !undone {
+			if !a.undone(&c) {
 				kept = append(kept, c)
 			}
 		case own.HasCommitted(c.point):
@@ -129,6 +130,18 @@ func (a *audit) noteOwnProgress() {
 		}
 	}
 	a.commits.waiting = kept
+}
+
+// undone reports whether a commit that is beyond this replica's will never be reached, which takes a waiver or a fork.
+// A later term's log has all that was committed before. And the log of a later roster has all that a leaver had committed.
+func (a *audit) undone(c *commit) bool {
+	own := a.own()
+	roster := own.Edition().Roster.Number
+	unseatedSince := func(m charter.Move) bool {
+		return c.roster <= m.From.Number && m.From.Number < roster && m.From.Seats[m.Seat] == a.server
+	}
+	hasLeft := c.outside && c.roster <= roster || c.roster < roster && slices.ContainsFunc(a.w.charter().Moves(a.shard.id), unseatedSince)
+	return (own.Term() > c.term || hasLeft) && own.View().CaughtUp
 }
 
 // A place says where a position of a stream is, as far as an audit knows.

@@ -37,6 +37,9 @@ func expectEach(t *testing.T, s *Survey, events ...string) {
 
 func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
 
+// In this run a fork's losing leader has committed more than the shard ever does, in the same term.
+func TestReceiptsOfALeaversLostBranchAreSettledOnAnIdleShard(t *testing.T) { survey(t, 1596, 1) }
+
 func TestPromisesHoldInHeavyRuns(t *testing.T) { survey(t, HeavyFrom, 12) }
 
 func TestLongPromisesHoldInHeavyRuns(t *testing.T) {
