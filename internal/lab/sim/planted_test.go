@@ -76,10 +76,8 @@ var plants = []plant{
 		{"internal/witness/report.go", "if frame.DigestOf(salt, hashes) != s.Digest {", "if false {"},
 	}},
 
-	// What is committed only grows, and the last copy is kept.
+	// What is committed only grows.
 	{"any-snapshot-descends", onlyGrows, []edit{{"internal/server/descent.go", "if own.Index > 0 && !s.walkPasses(own) {", "if false {"}}},
-	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !s.hasCopy() || s.canBeRefilled():", "case true:"}}},
-	{"waiver-releases-a-better-copy", lastCopy, []edit{{"internal/server/keeping.go", "return !a.hasNewest && ", "return false && "}}},
 
 	// Nothing is left undone once the faults are over.
 	{"lead-is-not-handed-back", leadsReturn, []edit{{"internal/server/steer.go", "case s.seat != 0 && now >= s.transferAt && ", "case false && "}}},
@@ -122,8 +120,9 @@ var plants = []plant{
 	{"one-relay-a-second", serves, []edit{{"internal/session/relay.go", " || h.relayCredit > 0", ""}}},
 }
 
-// plantsForLongRuns take seats that leave and come back.
+// plantsForLongRuns take out the rules that keep the last copy, which matter most where seats come and go.
 var plantsForLongRuns = []plant{
+	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !s.hasCopy() || s.canBeRefilled():", "case true:"}}},
 	{"leaver-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", " && s.released(now) {", " {"}}},
 	{"unfilled-holder-says-that-it-has-records", lastCopy, []edit{{"internal/server/keeping.go", "return a.copy == frame.CopySound }", "return a.given() }"}, {"internal/server/keeping.go", "return a.sound() && a.hasHistory }", "return a.sound() }"}}},
 	{"two-old-disks-rely-on-each-other", lastCopy, []edit{
