@@ -83,9 +83,17 @@ tests:
     input_series:
       - {series: 'up{job="ledgerwatch"}', values: 1x10}
       - {series: 'ledgerwatch_shards_leaderless{reason="election"}', values: 2x4 0x5}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LedgerwatchShardsLeaderless
+        exp_alerts:
+          - exp_labels: {reason: election, severity: critical}
+            exp_annotations:
+              summary: "2 shards have had no leader for a minute. The reason is: election."
+              action: Run `ledgerwatch status`, which names them, and says what to do for that reason.
     promql_expr_test:
       - {expr: *firing, eval_time: 0m}
-      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="LedgerwatchShardsLeaderless", reason="election"}', value: 1}]}
+      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="LedgerwatchShardsLeaderless"}', value: 1}]}
       - {expr: *firing, eval_time: 6m}
 
   - name: a new admission of loss alerts for an hour, and so do receipts that were given up
