@@ -142,6 +142,26 @@ func (r *Replica) Marked() bool {
 // Mark returns the running hash of the log at the last mark that is committed here.
 func (r *Replica) Mark() wire.Hash { return r.orders.markHash }
 
+// lastRoster returns the number of the last roster that a move has made, as far as this log shows. A mark
+// of a move that never took effect shows only the roster from which that started.
+func (r *Replica) lastRoster() uint64 {
+	if r.orders.mark == 0 {
+		return 0
+	}
+	if made, ok := r.gate.Checker.Charter().Numbered(r.gate.Shard, r.orders.mark); ok && made.Mark == r.orders.markHash {
+		return r.orders.mark
+	}
+	return r.orders.mark - 1
+}
+
+// Usurps reports whether this log could be elected over another which has a later move, with no waiver between the two.
+// What that one has committed since may be confirmed, and this one is then of a branch that the move left behind.
+// It goes by the newest charter, so it is for the server's decisions alone.
+func (r *Replica) Usurps(other *Replica) bool {
+	own, theirs := r.log.last(), other.log.last()
+	return r.lastRoster() < other.lastRoster() && own.term>>32 == theirs.term>>32 && !own.behind(theirs)
+}
+
 // parted reports whether another seat is being vacated, and is no longer needed. A
 // replica below its floor may need it: the two may have committed what the third lacks.
 func (r *Replica) parted(seat Seat) bool {

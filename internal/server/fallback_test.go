@@ -142,3 +142,23 @@ func TestOnlyTheTrueFallbackComesBackAndOnlyAfterAWaiver(t *testing.T) {
 		t.Fatalf("before a waiver: %v; with another state: %v", early.err, invented.err)
 	}
 }
+
+// The rogue has seat 2's seat moved on one branch, where a write is then confirmed, and takes seat 2 to a later term on the other.
+// Seat 1 is then gone for good, and the firms' waiver seats the successor beside the leaver, which has kept its copy.
+func TestLeaversLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	near, far := forkAroundAMove(t)
+	leaver, successor, spare := far.seats[2], near.outside(), near.charter.Outside(0)[1]
+	for far.view(2).Term <= near.view(1).Term {
+		far.reelect(far.shard(0))
+		far.await(patience, "the leaver follows", func() bool { return far.view(2).CaughtUp })
+	}
+	near.switchOff(0)
+	near.switchOff(1)
+	near.takeIn(far, leaver)
+	near.start(spare, storage.NewMemory(), firstBoot)
+	near.run(patience)
+	near.seats = [...]charter.ID{leaver, spare, successor}
+	near.amend(near.newest().Waiver(0, near.seats))
+	near.expectValue("newer")
+}
