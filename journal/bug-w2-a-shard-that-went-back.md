@@ -21,11 +21,18 @@
 A client that refuses would hide a server's stale answer from the tests that look for one. So the client of the servers' other tests is `Credulous`, as are the simulator's steward and half of its other clients.
 The simulator demands of the rest that they refuse no shard in the end. The firms sign a waiver for them only where two seats had failed.
 
-**Cost.** One more file in a client's directory. After both signers of a shard have restarted, the first call waits for a read and for the key's versions, which takes a second at most.
+**Cost.** One more file in a client's directory. After both signers of a shard have restarted, the first call waits for a read and for the key's versions. That takes a second at most, if two holders answer.
 A fork stops the shard for a client that has met both branches, until the proof reaches it. If no proof comes, as when the rogue is evicted first, that takes a waiver.
+
+**Two faults in the first form of this fix.**
+
+- After two servers had restarted under 100 calls a second, the client never served the shard again. The look back was a call like any other. It waited behind those that the outage had piled up, which all waited for it,
+  and it ran out of time before its turn came. It now goes first (`TestCallsThatPiledUpDoNotHoldUpTheLookback`).
+- If no versions came within a second, the client went on. So a lost frame or a busy server hid the loss. It now asks again (`TestSlowVersionsDoNotHideThatAShardWentBack`, `TestALookbackEndsThoughItCannotReachTheChange`).
 
 **What it cannot tell.**
 
 - A client that has seen nothing that was lost is served, as is a new one. Nothing in its reach differs from a true run.
 - A crash forgets up to the last second, and a client with no directory forgets all.
-- If the revision has been lifted, the client relies on one key's history. It goes on if it may not read any key that it wrote, or if that key was written again and the versions since are not to be had within a second.
+- If the revision has been lifted, the client relies on one key's history. It goes on if it may not read any key that it wrote, or if that key was written again and two holders say that the versions since have expired, or over a thousand do not lead back to it within a second.
+  A change that it learnt of only from a conflict, or from finding a key absent, is not one that it looks for.

@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -206,4 +207,77 @@ func TestAProofExcusesOnlyWhatAForkCanUndo(t *testing.T) {
 		}
 		u.expectGoneBack()
 	})
+}
+
+// The calls that an outage has piled up all wait for the client to look back, so that must not wait for them.
+func TestCallsThatPiledUpDoNotHoldUpTheLookback(t *testing.T) {
+	u := waryUnion(t)
+	disks := [...]*storage.Memory{u.backup(0), u.backup(1)}
+	delete(u.nodes, u.seats[0])
+	delete(u.nodes, u.seats[1])
+	var failedAt time.Duration
+	u.every(moment, func() {
+		u.session.Start(readOfTheKey, 2*patience, func(_ *session.Result, err error) {
+			if err != nil {
+				failedAt = u.now
+			}
+		})
+	})
+	u.run(2 * patience)
+	for seat, disk := range disks {
+		u.start(u.seats[seat], disk, 7)
+	}
+	backAt := u.now
+	if u.run(4 * patience); failedAt > backAt+2*time.Second {
+		t.Fatalf("calls still fail %v after the servers are back", failedAt-backAt)
+	}
+}
+
+// Silence says nothing for a shard, and neither does one holder's word that it has no more versions.
+func TestSlowVersionsDoNotHideThatAShardWentBack(t *testing.T) {
+	u := waryUnion(t)
+	u.goBackUnseen(false, func() { u.put(theKey, newer) })
+	u.asAnotherClient(func() { u.writeMuch(); u.put(theKey, "other") })
+	until := u.now + 2*patience
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		versions, ok := f.(*frame.Versions)
+		if ok && from == u.seats[2] {
+			versions.Versions = nil
+		}
+		return ok && to == u.client && from != u.seats[2] && u.now < until
+	})
+	u.expectGoneBack()
+}
+
+func TestALookbackEndsThoughItCannotReachTheChange(t *testing.T) {
+	for name, c := range map[string]struct {
+		overwrites int
+		answer     func(u *union, from charter.ID, f *frame.Versions) (sent bool)
+	}{
+		"the versions have expired, and one holder is silent": {1, func(u *union, from charter.ID, f *frame.Versions) bool {
+			f.Versions = nil
+			return from != u.seats[2]
+		}},
+		"there are too many to wait for": {frame.MaxVersions + 1, func(_ *union, _ charter.ID, f *frame.Versions) bool {
+			return len(f.Versions) == frame.MaxVersions
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			u.put(theKey, newer)
+			u.asAnotherClient(func() { u.writeOften(theKey, c.overwrites) })
+			for seat := range replica.NoSeat {
+				u.losePower(seat, 10)
+			}
+			u.run(patience)
+			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+				versions, ok := f.(*frame.Versions)
+				return ok && !c.answer(u, from, versions)
+			})
+			began := u.now
+			if u.expectValue("v"); u.now-began > 2*time.Second {
+				t.Fatalf("the first read took %v", u.now-began)
+			}
+		})
+	}
 }

@@ -122,7 +122,7 @@ func (s *Session) Start(op Op, timeout time.Duration, done func(*Result, error))
 		done(nil, fmt.Errorf("%w: too many operations wait for shard %d; send fewer", ErrRefused, h.id))
 		return
 	}
-	s.begin(h, op, timeout, done)
+	s.begin(h, op, timeout, nil, done)
 }
 
 func (s *Session) shard(id charter.Shard) *shard {
@@ -133,11 +133,11 @@ func (s *Session) shard(id charter.Shard) *shard {
 }
 
 // begin starts a call. Its done is called later, and never before begin returns.
-func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Result, error)) *call {
+func (s *Session) begin(h *shard, op Op, timeout time.Duration, partOf *lookback, done func(*Result, error)) {
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: h, after: h.water.reached, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		value:   op.Value, shard: h, after: h.water.reached, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)
@@ -161,7 +161,6 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, done func(*Resul
 	default:
 		s.holdForbidden(c)
 	}
-	return c
 }
 
 func (s *Session) queueWrite(c *call) {
