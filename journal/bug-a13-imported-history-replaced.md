@@ -14,6 +14,11 @@ Even then it supplies no version of the exported union from within the export, a
 An import's bookmark was believed too far as well. A restore can take other shards further back than the bookmark's, and the import then said "imported already". A bookmark now names
 the union's last waiver or restore, and counts for nothing after another.
 
-**Tests.** `TestBugAnotherFirmReplacesAKeysImportedHistory`, `TestABookmarkSaysNothingAfterAWaiver`.
+And any client could write a bookmark. A firm with no right to the keys said in it that an interrupted import was complete, or further on, and the import then succeeded with records left out.
+A bookmark now counts only if its writer has had the right to write every key of the export.
+
+"Has had" means under any version of the charter, as a record does not say under which it was written. So against a firm that had the right before a rule took it away, only a rule for `.imported/` helps.
+
+**Tests.** `TestBugAnotherFirmReplacesAKeysImportedHistory`, `TestAnotherFirmsBookmarkLeavesNoRecordOut`, `TestABookmarkSaysNothingAfterAWaiver`.
 
 **Cost.** After any waiver, a series of imports starts again from its full export.

@@ -86,7 +86,11 @@ type importer struct {
 	end       export.Position
 	overtaken map[shardRevision]bool // during the export, so they are few
 
-	markKey      []byte
+	markKey []byte
+	// found is the bookmark that was there. Any client may have written it, so it counts only
+	// if its writer has had the right to write every key of the export, and so could have imported it.
+	found        stored
+	foundCounts  bool
 	markRevision uint64
 	mu           sync.Mutex // guards the tally while a batch is written
 	mark         bookmark
@@ -116,7 +120,7 @@ func (g *Gateway) Import(ctx context.Context, o ImportOptions, meter *Meter) (*I
 	defer file.Close()
 	m := &importer{Gateway: g, ImportOptions: o, meter: meter, file: file, overtaken: map[shardRevision]bool{}, histories: map[string][]export.Past{}}
 	if err = m.check(ctx); err == nil {
-		err = m.findPlace(ctx)
+		err = m.findPlace()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w\nNothing was written", o.Path, err)
@@ -144,6 +148,14 @@ func (m *importer) check(ctx context.Context) error {
 	}
 	signatures := newPool(ctx, runtime.GOMAXPROCS(0))
 	r, err := readExport(signatures.ctx, m.file, m.Charter, m.meter, "bytes checked")
+	if err == nil {
+		m.markKey = fmt.Appendf(nil, "%sfrom/%s/%s", export.ReservedPrefix, r.Charter().Union().Short(), wire.Sum([]byte(r.Header.Scope.String())).Short())
+		err = may(m.markKey)
+	}
+	if err == nil {
+		m.found, err = m.read(ctx, m.markKey)
+		m.markRevision, m.foundCounts = m.found.revision, m.found.revision != 0
+	}
 	if err != nil {
 		return errors.Join(err, signatures.wait())
 	}
@@ -154,6 +166,7 @@ func (m *importer) check(ctx context.Context) error {
 			return nil
 		}
 		m.meter.add(0, 1)
+		m.foundCounts = m.foundCounts && export.HasHadRight(target, m.found.writer, e.Write.Key)
 		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)))
 	}
 	m.report, err = r.ReadAll()
@@ -161,28 +174,23 @@ func (m *importer) check(ctx context.Context) error {
 		return err
 	}
 	m.Charter, m.target, m.end = r.Charter(), target, r.Position
-	m.markKey = fmt.Appendf(nil, "%sfrom/%s/%s", export.ReservedPrefix, m.Charter.Union().Short(), wire.Sum([]byte(m.report.Scope)).Short())
-	return may(m.markKey)
+	return nil
 }
 
-// findPlace reads the bookmark, and refuses an export that does not follow what has been imported.
-func (m *importer) findPlace(ctx context.Context) error {
-	value, revision, err := m.get(ctx, m.markKey)
-	if err != nil {
-		return err
-	}
+// findPlace goes by the bookmark, and refuses an export that does not follow what has been imported.
+func (m *importer) findPlace() error {
 	var last bookmark
-	if m.markRevision = revision; revision != 0 && json.Unmarshal(value, &last) != nil {
+	if m.foundCounts && json.Unmarshal(m.found.value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
 	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target)}
-	if revision != 0 && last.Waiver != m.mark.Waiver {
+	if m.foundCounts && last.Waiver != m.mark.Waiver {
 		return m.afterWaiver()
 	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
 	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite)
-	mayStartAfresh := revision == 0 || same || m.Overwrite
+	mayStartAfresh := !m.foundCounts || same || m.Overwrite
 	switch {
 	case same && (done || resumable):
 		m.mark = last
@@ -192,7 +200,7 @@ func (m *importer) findPlace(ctx context.Context) error {
 	case same && last.Since == m.mark.Since, last.ID == m.mark.Since && last.Complete:
 	case last.ID == m.mark.Since:
 		return fmt.Errorf("it continues export %.16s, whose import was interrupted: finish that first", last.ID)
-	case revision == 0:
+	case !m.foundCounts:
 		return fmt.Errorf("it has only the changes since export %.16s: import that first", m.mark.Since)
 	default:
 		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -111,4 +112,35 @@ func TestAnExportIsNotResumedSinceAnother(t *testing.T) {
 	wantError(t, "--resume")(failing(g, "POST", 0).Export(ctx, transfer.ExportOptions{Path: path, Since: path + "1"}, meter))
 	wantError(t, "another --prefix or --since")(g.Export(ctx, transfer.ExportOptions{Path: path, Since: path + "0", Resume: true}, meter))
 	must(g.Export(ctx, transfer.ExportOptions{Path: path, Since: path + "1", Resume: true}, meter))
+}
+
+// No rule keeps firm f2 from writing under .imported/. It has seen an import begin, and says in its bookmark that it is further on.
+func TestAnotherFirmsBookmarkLeavesNoRecordOut(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(mark map[string]any){
+		"it is complete":   func(mark map[string]any) { mark["complete"] = true },
+		"it is at the end": func(mark map[string]any) { mark["offset"] = 1 << 30 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
+			target, o := to.gateway("c1"), transfer.ImportOptions{Path: filepath.Join(t.TempDir(), "export")}
+			records := map[string]string{"f1/own": "f2 owes f1"}
+			from.put(records)
+			report := must(from.gateway("c1").Export(ctx, transfer.ExportOptions{Path: o.Path}, meter))
+			wantError(t, "run the same command again")(failing(target, "PUT", 0).Import(ctx, o, meter))
+
+			rogue := must(client.Open(client.Config{Charter: to.Charter, Key: chartertest.Key("c2"), Logger: to.logger}))
+			defer rogue.Close()
+			key, mark := fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(report.Scope)).Short()), map[string]any{}
+			must(0, json.Unmarshal(must(rogue.Get(ctx, key)).Value, &mark))
+			forge(mark)
+			must(rogue.Put(ctx, key, must(json.Marshal(mark))))
+
+			if done := must(target.Import(ctx, o, meter)); done.Already || done.Written != 1 {
+				t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
+			}
+			to.holds(target, records)
+		})
+	}
 }
