@@ -8,6 +8,8 @@
 
 **Fix.** It looks at every receipt that is kept. `--since` narrows that, by the gateway's own clock.
 
-**Test.** `TestBugMissingOverlooksLostWritesIfClocksDiffer`.
+That made one busy key fail the search for all, since the versions back to its oldest receipt could not be read within a call's time. The writes that are not reached are now listed as unsure.
+
+**Tests.** `TestBugMissingOverlooksLostWritesIfClocksDiffer` and `TestMissingGoesOnPastAHistoryThatIsTooLongToRead`.
 
 **Cost.** The search takes as long as the archive is large. Writes whose versions have outlived `history` are listed as unsure.

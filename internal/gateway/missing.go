@@ -41,7 +41,7 @@ type MissingWrite struct {
 	Revision uint64    `json:"revision"`
 	Op       string    `json:"op"`
 	Time     time.Time `json:"time"`
-	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or no replica that answers keeps its history that far back
+	Unsure   bool      `json:"unsure"` // the gateway may not read the key, or its history is not to be had that far back, or not in time
 }
 
 // A keptWrite is a kept receipt with the reply in it.
@@ -127,11 +127,18 @@ func (g *Gateway) missingOf(ctx context.Context, key []byte, writes []keptWrite)
 	} else if err != nil {
 		return nil, err
 	}
+	return searchHistory(key, writes, result.Heads.OfKey, func(from replica.Link, above uint64) ([]*replica.Version, error) {
+		return g.client.Versions(ctx, g.charter().ShardOf(wire.Sum(key)), from, replica.AlongKey, above, evidence.MaxPage)
+	})
+}
+
+// searchHistory does that from the history's head. If there are more versions than
+// can be read in time, it stops as where they have expired: one busy key must not fail the search for all.
+func searchHistory(key []byte, writes []keptWrite, link replica.Link, page func(from replica.Link, above uint64) ([]*replica.Version, error)) ([]MissingWrite, error) {
 	oldest := slices.MinFunc(writes, func(a, b keptWrite) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
-	link := result.Heads.OfKey
 	for link.Revision >= oldest {
-		versions, err := g.client.Versions(ctx, g.charter().ShardOf(wire.Sum(key)), link, replica.AlongKey, oldest-1, evidence.MaxPage)
-		if err != nil {
+		versions, err := page(link, oldest-1)
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return nil, err
 		} else if len(versions) == 0 {
 			break

@@ -539,7 +539,7 @@ components:
               revision: {type: integer}
               op: {type: string, enum: [put, delete]}
               time: {type: string, format: date-time, description: By the gateway's clock.}
-              unsure: {type: boolean, description: "The gateway may not read the key, or no replica that answers keeps its history that far back, so it may be there."}
+              unsure: {type: boolean, description: "The gateway may not read the key, or its history is not to be had that far back, or not in time, so it may be there."}
     Traffic:
       type: object
       required: [data, commitment, audit, ping]
