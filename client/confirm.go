@@ -17,7 +17,8 @@ var ErrUnconfirmed = errors.New("some replies could not be confirmed by their wi
 //
 // It cannot know which results its caller relies on. So once any is given up, it returns ErrUnconfirmed
 // for as long as the client is open, and [Client.ConfirmResults] is the way to go on. With a Dir that
-// covers the results of earlier runs too, until a run that Confirm has told so is closed.
+// covers the results of earlier runs too, until a run that Confirm has told so is closed. But a crash
+// can lose the receipts of the last second, and Confirm then knows nothing of those: read their keys again.
 func (c *Client) Confirm(ctx context.Context) error {
 	var began time.Duration
 	var verdict error

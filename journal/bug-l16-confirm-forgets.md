@@ -12,3 +12,6 @@ The file is removed when a client is closed whose `Confirm` has reported everyth
 **Tests.** `TestBugConfirmPassesAnUndoneWriteOnASharedClient`, `TestBugConfirmPassesAnUndoneWriteAfterARestart` and `TestConfirmTellsOfWhatAnEarlierRunGaveUp`, each with a real fork.
 
 **Cost.** A long-lived program must use `ConfirmResults`, or open its client again, after a failure. A receipt that an earlier run had confirmed just before it stopped can fail the next run's `Confirm`, if that starts after `retention`.
+
+**Still open.** Receipts reach the directory within 20 ms, and are synced once a second. After a crash, the next run's `Confirm` knows nothing of those that had not. `TestConfirmTellsOfAWriteFromJustBeforeACrash` shows that, and is expected to fail.
+To mend it, every result would have to wait for the client's disk. Or `Confirm` would have to fail after every crash, and a program that exits when it does, without closing its client, would never run again.

@@ -34,5 +34,5 @@ A fork stops the shard for a client that has met both branches, until the proof 
 
 - A client that has seen nothing that was lost is served, as is a new one. Nothing in its reach differs from a true run.
 - A crash forgets up to the last second, and a client with no directory forgets all.
-- If the revision has been lifted, the client relies on one key's history. It goes on if it may not read any key that it wrote, or if that key was written again and two holders say that the versions since have expired, or over a thousand do not lead back to it within a second.
+- If the revision has been lifted, the client relies on one key's history. It goes on if it may not read any key that it wrote (`TestOthersWritesDoNotHideALossFromAClientThatMayNotRead`, which is expected to fail), or if that key was written again and two holders say that the versions since have expired, or over a thousand do not lead back to it within a second.
   A change that it learnt of only from a conflict, or from finding a key absent, is not one that it looks for.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -239,6 +241,26 @@ func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
 	defer cancel()
 	if err := later.Confirm(ctx); err == nil && value != "v" {
 		t.Fatalf("the write is undone and %d receipts were given up, but Confirm succeeds", later.Status().GivenUpEarlier)
+	}
+}
+
+// A crash loses the receipts that had yet to reach the directory: journal/bug-l16-confirm-forgets.md.
+func TestConfirmTellsOfAWriteFromJustBeforeACrash(t *testing.T) {
+	knownbug.Open(t, "L16", "the write is undone, but Confirm succeeds")
+	u := startForkable(t)
+	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
+	earlier, synced := must(client.Open(cfg)), t.TempDir()
+	must(0, os.CopyFS(synced, os.DirFS(cfg.Dir)))
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	must(earlier.Put(t.Context(), []byte("k"), []byte("v")))
+	must(0, earlier.Close())
+	value := u.end(t, "k")
+
+	cfg.Dir = synced
+	later := must(client.Open(cfg))
+	defer later.Close()
+	if later.Confirm(t.Context()) == nil && value != "v" {
+		t.Fatal("the write is undone, but Confirm succeeds")
 	}
 }
 

@@ -115,3 +115,26 @@ func (u *union) signAt(s *shard, position uint64) chain.Authenticator {
 	}
 	return s.n.signer.Authenticate(s.stream(), position, head.Hash, wire.Sum(entries[len(entries)-1]))
 }
+
+// The rogue feeds a gap one entry at a time, so the replay never gets to a signature that it has made up for a position in there.
+func TestSlowFeedHidesNoLieInItsGap(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	skipped := u.head(0).Position + frame.FarBehind
+	u.cutOff(2)
+	u.pad(2 * frame.FarBehind)
+	u.run(patience)
+	u.intercept = nil
+	trickles := 0
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if b, ok := f.(*frame.Backfill); ok && from == u.seats[0] {
+			b.End = u.signAt(u.shard(0), b.From)
+			trickles++
+		}
+	})
+	u.delay(2*time.Second, func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Backfill](f) })
+	u.await(promised, "the rogue feeds its gap", func() bool { return trickles > 3 })
+	u.part(1, 2)
+	u.deliver(u.client, u.seats[2], &frame.Tip{Authenticator: u.invent(0, skipped)})
+	u.awaitProof(0, 2)
+}

@@ -14,6 +14,7 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -279,5 +280,17 @@ func TestALookbackEndsThoughItCannotReachTheChange(t *testing.T) {
 				t.Fatalf("the first read took %v", u.now-began)
 			}
 		})
+	}
+}
+
+// A client never accepts a shard that lacks its own write: journal/bug-w2-a-shard-that-went-back.md.
+func TestOthersWritesDoNotHideALossFromAClientThatMayNotRead(t *testing.T) {
+	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+	u := waryUnion(t)
+	u.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "inbox/", Write: []string{charter.Everyone}}}})
+	u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
+	u.asAnotherClient(u.writeMuch)
+	if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte("inbox/second"), Value: []byte("v")}); err == nil {
+		t.Fatal("the shard has lost the client's write, and takes its next")
 	}
 }
