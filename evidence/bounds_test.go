@@ -13,6 +13,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/replica/replicatest"
 	"quayside.example/ledgerwatch/trie"
@@ -137,5 +138,14 @@ func TestBugSmallProofTakesGigabytesToJudge(t *testing.T) {
 	peak := peakHeap(func() { _, err = evidence.Judge(one.Charter(), file, nil) })
 	if peak > allowed || !errors.Is(err, trie.ErrShape) {
 		t.Fatalf("a file of %d KiB kept %d MiB alive while it was judged (%v)", len(file)>>10, peak>>20, err)
+	}
+}
+
+// A proof has under 8 MiB: journal/bug-a2-proof-that-no-file-holds.md.
+func TestNoProofHasEightMiB(t *testing.T) {
+	knownbug.Open(t, "A2", "convicts, and every member would keep it")
+	file := encode(one, replicatest.PaddedProof(one.Signer(one.Charter().Seats(0)[0]), 0, replicatest.MaxProof))
+	if _, err := evidence.Judge(one.Charter(), file, nil); err == nil {
+		t.Fatalf("a file of %d bytes convicts, and every member would keep it", len(file))
 	}
 }

@@ -169,3 +169,8 @@ Two tests needed three empty disks to start a shard again by themselves, which w
 |---|---|
 | chaos `TestSeenToFailWhenWritesAreLost` | The wiped disks are initialised again, and the firms sign a waiver |
 | `TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk` | The wiped disks are initialised again |
+
+## An export's meddler
+
+`TestRecordsMoveToAUnionWithOtherShards` failed now and then on a crowded machine, with "the page is empty". It took the values out of the gateway's first two answers, and so made an empty page of one that
+was an error, which the export would have tried again. It now spoils the first four that are pages.

@@ -201,8 +201,12 @@ func TestRecordsMoveToAUnionWithOtherShards(t *testing.T) {
 	must(0, os.Truncate(partial, must(os.Stat(partial)).Size()-10))
 	wantError(t, "cut short")(target.Import(ctx, transfer.ImportOptions{Path: partial}, meter))
 	full.Resume = true
-	report := must(meddling(source, "POST", func(n int64, answer *http.Response) {
-		if n < 2 {
+	var pages atomic.Int64
+	report := must(meddling(source, "POST", func(_ int64, answer *http.Response) {
+		if answer.StatusCode != http.StatusOK { // there is no page to take values from
+			return
+		}
+		if n := pages.Add(1) - 1; n < 2 {
 			page := new(export.Page)
 			page.Read(wire.NewReader(must(io.ReadAll(answer.Body))))
 			for i := range page.Entries {
