@@ -15,4 +15,6 @@ Rolling the replica's own chain back would need no change to the rules, but a jo
 
 **Tests.** `TestBugOneLostDiskAfterAForkEmptiesTheShard`, `TestBugEvictionAfterAForkLosesEveryRecord`, `TestFallbackHasEveryValueOfItsOwnBranch`, `TestOnlyTheTrueFallbackComesBackAndOnlyAfterAWaiver`, `TestFallbackIsFreedOnceTheReplicaIsRefilled`.
 
+One deletion of versions still went by the shard's number, and so hit the wrong half: `TestOnlyTheEndOfALongBranchIsSetAside` now runs in the second.
+
 **The cost.** While it is refilled after a fork, a replica holds the shard twice. An opening has two more fields, and a checkpoint 33 more bytes. Reading versions takes one more look at the index.

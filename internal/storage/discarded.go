@@ -76,7 +76,7 @@ func (s *State) setAsideOthers(chain map[uint64][]byte, after, last uint64) erro
 		return nil
 	}
 	if last-after > MaxDiscarded { // no more could be listed, and one batch must hold them
-		s.disk.DeleteRange(slotRow(rowVersion, s.shard, after+1), slotRow(rowVersion, s.shard, last-MaxDiscarded+1))
+		s.disk.DeleteRange(slotRow(rowVersion, s.half, after+1), slotRow(rowVersion, s.half, last-MaxDiscarded+1))
 		after = last - MaxDiscarded
 	}
 	return s.scanSlots(rowVersion, after, last, func(revision uint64, version []byte) {

@@ -199,7 +199,9 @@ func TestALaterLogThatIsGivenUpHidesNoBranch(t *testing.T) {
 
 func TestOnlyTheEndOfALongBranchIsSetAside(t *testing.T) {
 	const last = 3 * MaxDiscarded
-	sender, r := newWriter(t).write("ab"), newWriter(t).write("ab")
+	sender, r := newWriter(t).write("ab"), newWriter(t)
+	orPanic(r.GiveWay(nil)) // so that its rows are in the second half
+	r.write("ab")
 	for revision := uint64(3); revision <= last; revision++ {
 		r.PutVersion(revision, 0, []byte("of the branch"))
 	}
