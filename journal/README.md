@@ -230,3 +230,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-t4-runs-that-the-simulator-lacked.md](bug-t4-runs-that-the-simulator-lacked.md): no honest server may erase the last copy of a write, in long runs in which seats come and go.
 - [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
+- [bug-h17b-waits-for-what-nobody-has.md](bug-h17b-waits-for-what-nobody-has.md): a replica waited for ever for versions or strides that nobody had.

@@ -11,3 +11,9 @@
 **Tests.** `TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne`, `TestBugRefilledReplicaUnseatsTheOneThatHasAConfirmedWrite`.
 
 **The cost.** A grant is about 40 bytes longer, and a checkpoint about 110.
+
+## A way round the first fix
+
+A replica ignored an anchor that its log had gone past another way, and left that to an election. But its disk may have gone back, unnoticed, to a rogue's uncommitted tail, in whose place it had committed a confirmed write.
+That tail then won, and the healthy replica gave way. A replica that joins now cuts such a tail off, and keeps the anchor. That is safe, as nothing in it can have been confirmed, and the floors cover what it had acknowledged.
+`TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite` shows it. It changes the reference, and no format.

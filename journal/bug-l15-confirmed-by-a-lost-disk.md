@@ -11,3 +11,9 @@
 **Tests.** `TestBugConfirmationFromALostDiskStillCounts`.
 
 **The cost.** After a replica restarts, `Confirm` waits until the other witness has seen it catch up.
+
+## A way round the first fix
+
+A reply that was logged after its server had heard of the peer's stream needs no wait. The witness took that from its replay, which runs ahead on an unsigned feed. So a rogue fed it a run that had heard of the stream,
+and then signed another in which the write came first. The write was confirmed, and lost, and a false feed proves nothing.
+A witness that gives up what a feed has said now forgets whom that had heard too. `TestUnsignedFeedMakesNoReplySeemNewerThanALostDisk` shows it. The cost is one more wait for the peer's commit after such a feed.

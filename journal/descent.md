@@ -12,9 +12,9 @@ So a replica now checks the thing itself.
 1. **A replica installs a snapshot only once it has followed the log's running hash back from the offer to its own commit** ([descent.go](../internal/server/descent.go)). It gives up a committed entry only in a new stream, for a leader that it
    has voted for or while it is below its floor. And that needs an excuse: both hold a proof against the third seat, or the replica has yet to commit the enactment of a waiver.
 2. Once there is an excuse, a leader that cannot supply the hashes counts as differing. So a waiver is always a way out.
-3. **A join grant names an *anchor*: its issuer's commit, by hash.** Until the newcomer has committed that, it takes no append or snapshot that misses it, and signs no move. A proof voids that seat's anchor, and a waiver all.
+3. **A join grant names an *anchor*: its issuer's commit, by hash.** Until the newcomer has committed that, it takes no append or snapshot that misses it, and signs no move. It cuts off an uncommitted tail that has gone past it another way. A proof voids that seat's anchor, and a waiver all.
 4. **A reply that may be older than a peer's present stream is confirmed only once that stream is seen to have committed it** ([agreement.go](../internal/witness/agreement.go)).
-5. A grant also names its issuer's root. An empty replica fetches the hashes back to the lower of the two, since it may come to lead.
+5. A grant also names its issuer's root. An empty replica fetches the hashes back to the lower of the two, since it may come to lead. For an issuer that is empty itself, it goes only as far as the leader has them.
 
 The hashes come in *strides*: the running hash at one root, and the digests of the 128 entries up to the next. Each is checked as it comes, so either peer may supply it. They are stored as they come, so a walk takes no memory and outlasts
 a restart. A replica drops a stride once its replays of both peers have passed it.

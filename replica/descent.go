@@ -92,7 +92,18 @@ func (r *Replica) OwnAnchor() (a Anchor) {
 // AwaitsEnactment reports whether the shard's last waiver is later than all that is committed here.
 func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.Roster.Waiver() }
 
-// keepAnchor takes a grant's anchor, unless this log has gone past it another way. That is a fork, and an election settles it.
+// cutTailFor drops the uncommitted entries of a log that has gone past an anchor another way. Its disk may have gone back
+// from a log that had the anchor, and a confirmed write with it. The tail would then win an election against that write.
+func (r *Replica) cutTailFor(a Anchor) {
+	point := logPoint{a.Term, a.Index}
+	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(point)
+	if wentPast && r.commit < a.Index && r.log.point(r.commit).behind(point) {
+		r.giveUp(r.commit)
+		r.log.cutFrom(r.commit + 1)
+	}
+}
+
+// keepAnchor takes a grant's anchor, unless this log has gone past it another way, by more than a tail that it has cut. That is a fork, and an election settles it.
 func (r *Replica) keepAnchor(seat Seat, a Anchor) {
 	reachable := r.log.holds(a.Point) || r.log.last().behind(logPoint{a.Term, a.Index})
 	if kept := &r.peers[seat].anchor; reachable && a.Index >= kept.Index {

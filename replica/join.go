@@ -252,6 +252,7 @@ func (r *Replica) join(grants ...*Message) {
 	r.vote = r.seat // no vote is left in this term
 	for _, seat := range r.others() {
 		if grant := r.peers[seat].grant; grant != nil {
+			r.cutTailFor(grant.Anchor)
 			r.keepAnchor(seat, grant.Anchor)
 		}
 		r.peers[seat].grant = nil

@@ -101,7 +101,11 @@ func (s *shard) walkGoal() uint64 {
 		if peer.server.exposed() {
 			continue
 		}
-		needs := s.replica.Anchor(peer.seat).Needs
+		anchor := s.replica.Anchor(peer.seat)
+		if anchor.Index == 0 && s.descent.exhausted {
+			continue // a peer that names no commit can say that it needs strides which everybody has dropped
+		}
+		needs := anchor.Needs
 		if theirs := s.presentReplay(peer); needs == 0 && theirs != nil && theirs.Committed().Index > 0 {
 			needs = theirs.OwnAnchor().Needs // it has caught up with a waiver since its grant
 		}

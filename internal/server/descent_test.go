@@ -390,6 +390,83 @@ func TestBugConfirmationFromALostDiskStillCounts(t *testing.T) {
 	u.expectKept(confirmed)
 }
 
+// As before, but the rogue first shows seat 2 an unsigned feed in which it has heard of seat 1's new stream. The reply
+// is in the log that it signs later, and must not pass for one that was logged after that.
+func TestUnsignedFeedMakesNoReplySeemNewerThanALostDisk(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	concealed := u.intercept
+	u.run(2 * pingEvery)
+	u.face(w, u.seats[2])
+	u.showOnlyFeeds(2)
+	unsigned := u.intercept
+	u.diverge(w, 0, 3000)
+	u.part(1, 2)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client && to == u.seats[2] })
+	write := u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("confirmed")})
+	confirmed := func() bool { _, confirmed := u.session.Confirmation(write); return confirmed }
+	u.run(patience)
+
+	u.intercept = unsigned
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if from == u.seats[1] && to == u.seats[0] && carries(f, replica.JoinRequest) && u.stream(1).Number > 1 {
+			hand(u.shard(0), u.received(from, to, f)) // the branch that has the write hears of it too
+		}
+		return from == u.client || from != u.seats[0] && is[*frame.Report](f)
+	})
+	u.face(w, u.seats[1])
+	u.start(u.seats[1], storage.NewMemory(), 9)
+	u.await(promised, "seat 1 has joined", func() bool { return !u.view(1).Waiting })
+	u.await(promised, "seat 1 is refilled", func() bool { return u.view(1).CaughtUp })
+	if u.run(time.Second); u.node(2).witness.Replica(u.seats[0], 0).Hears(1) != u.stream(1) || u.shard(0).replica.Hears(1) != u.stream(1) {
+		t.Fatal("the feed and the log must both have heard the new stream, or the test shows nothing")
+	}
+
+	u.intercept = concealed
+	u.part(1, 2)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client && to != u.seats[2] })
+	u.face(nil, u.seats[2])
+	u.happens(promised, confirmed)
+	for u.view(1).Term <= u.view(2).Term {
+		u.reelect(w.shard())
+	}
+	u.run(time.Second)
+	u.expectKept(confirmed)
+}
+
+// One rogue, and a disk that goes back unnoticed. It goes back to a long tail of the rogue's, in whose place it had
+// committed a write. That tail must not win the next election.
+func TestDiskThatGoesBackToAForkedTailUndoesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	w := u.mirror()
+	u.confirm()
+	u.switchOffOutsider()
+	u.concealFork()
+	u.run(2 * pingEvery)
+	u.leadOneTermTwice(w)
+	u.put(theKey, "confirmed")
+
+	// Seat 2 verifies nothing of seat 1 from the moment to which that will go back.
+	var old *storage.Memory
+	u.switchOff(0)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if old == nil && from == u.seats[2] && carries(f, replica.Append) {
+			old = u.backup(1)
+		}
+		return old != nil && from == u.seats[1] && to == u.seats[2] && !is[*frame.Ping](f) && !is[*frame.Evidence](f) && !is[*frame.FeedAsk](f)
+	}
+	u.confirm()
+
+	stepDown(u.shard(2))
+	u.start(u.seats[1], old, 9)
+	u.expectKept(func() bool { return true })
+}
+
 // One rogue. To install is a local event, so the rogue need make no walk. It commits a write by an acknowledgement of seat 1's,
 // installs another branch's snapshot over it, and then commits that branch with both. No honest replica ever commits the write.
 func TestRoguesOwnSnapshotConfirmsNoEarlierReply(t *testing.T) {

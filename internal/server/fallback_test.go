@@ -162,3 +162,41 @@ func TestLeaversLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
 	near.amend(near.newest().Waiver(0, near.seats))
 	near.expectValue("newer")
 }
+
+// No rogue. Seat 2's copy was taken while it was still fetching versions, and the newest that it lacks are in no copy.
+// Seat 1 has only older ones, which cannot be handed over before those. It must not wait for that for ever.
+func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	restored := func(t *testing.T) (u *union, older *storage.Memory) {
+		u = newUnion(t, longRetention)
+		u.switchOffOutsider()
+		older = u.backup(1)
+		u.writeMuch()
+		u.writeMuch()
+		u.run(promised)
+		loseAll[*frame.Versions](u)
+		u.start(u.seats[2], storage.NewMemory(), 3)
+		u.await(promised, "seat 2 is refilled", func() bool { return u.view(2).CaughtUp })
+		u.writeMuch()
+		u.restoreSeats(older.Clone(), u.backup(2))
+		u.intercept = nil
+		u.await(promised, "seat 1 has given way, and is refilled", func() bool { return u.view(1).CaughtUp })
+		return u, older
+	}
+	t.Run("it gives way", func(t *testing.T) {
+		t.Parallel()
+		u, _ := restored(t)
+		u.expectHealth()
+	})
+	t.Run("with no waiver yet, its status asks for one", func(t *testing.T) {
+		t.Parallel()
+		u, older := restored(t)
+		u.run(patience)
+		u.start(u.seats[1], older, 10)
+		u.await(promised, "it asks", func() bool {
+			return slices.ContainsFunc(u.node(1).Status(0).Waits, func(w frame.Wait) bool { return w.Lost })
+		})
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.expectHealth()
+	})
+}

@@ -33,11 +33,17 @@ type answer struct {
 	lacks     replica.Link
 	// hasHistory says that the holder is missing no versions that this server could give it.
 	hasHistory bool
+	// lacksSince is since when it has lacked just those, and wants says that it expects them from no peer.
+	lacksSince time.Duration
+	wants      bool
 }
 
 func (a answer) given() bool { return a.at != 0 }
 func (a answer) sound() bool { return a.copy == frame.CopySound }
 func (a answer) whole() bool { return a.sound() && a.hasHistory }
+
+// stuck reports whether a holder has the records, but can take no more versions. It takes them from the newest back, and nobody may have the next.
+func (a answer) stuck() bool { return a.sound() && a.wants && a.at-a.lacksSince >= answerLasts }
 
 func (q *inquiry) underWay(now time.Duration) bool {
 	return q.nonce != 0 && now-q.lastDue < answerLasts
@@ -113,7 +119,10 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	}
 	a := &s.inquiry.answers[slices.Index(s.roster.Seats[:], from.Member)]
 	advanced := a.lacks != f.Lacks
-	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: f.Lacks, hasHistory: true}
+	if advanced {
+		a.lacksSince = now
+	}
+	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: f.Lacks, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
 	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
 	case f.Lacks.Revision == 0:
 	case s.hasVersion(f.Lacks):

@@ -197,3 +197,14 @@ func (u *union) switchOff(seat replica.Seat) {
 	delete(u.nodes, u.seats[seat])
 	u.twins = slices.DeleteFunc(u.twins, func(w *twin) bool { return w.signer.Member == u.seats[seat] })
 }
+
+// showOnlyFeeds has the rogue sign nothing that it sends to a seat.
+func (u *union) showOnlyFeeds(seat replica.Seat) {
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if ok && from == u.seats[0] && to == u.seats[seat] && len(p.Feeds) > 0 {
+			u.deliver(from, to, &frame.Parcel{Feeds: p.Feeds, Salt: p.Salt, Seal: &chain.Parcel{Server: from, Incarnation: p.Seal.Incarnation}})
+		}
+		return from == u.seats[0] && to == u.seats[seat] && (ok || is[*frame.Segment](f))
+	})
+}

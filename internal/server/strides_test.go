@@ -32,18 +32,23 @@ func TestRestoreFromCopiesOfTwoAgesServes(t *testing.T) {
 	u.loseDisk(2, storage.NewMemory(), 3)
 	u.writeMuch()
 	u.run(patience)
-	restore := charter.Change{Kind: charter.Restore, Term: time.Unix(1e9, 0).UTC().Format(time.RFC3339)}
-	disks := map[charter.ID]*storage.Memory{u.seats[0]: storage.NewMemory(), u.seats[1]: older, u.seats[2]: u.backup(2), u.outside(): storage.NewMemory()}
-	u.charter = chartertest.Amended(u.newest(), restore)
-	for _, id := range u.charter.Servers() {
-		u.start(id, disks[id], 9)
-	}
-	u.startClient(9)
+	u.restoreSeats(older, u.backup(2))
 	u.run(patience)
 	if !u.servesWithin(promised, readTheKey) {
 		u.amend(u.newest().Waiver(0, u.seats))
 	}
 	u.expectServiceAgain()
+}
+
+// restoreSeats restores the union from copies of seats 1 and 2.
+func (u *union) restoreSeats(first, second *storage.Memory) {
+	restore := charter.Change{Kind: charter.Restore, Term: time.Unix(1e9, 0).UTC().Format(time.RFC3339)}
+	disks := map[charter.ID]*storage.Memory{u.seats[0]: storage.NewMemory(), u.seats[1]: first, u.seats[2]: second, u.outside(): storage.NewMemory()}
+	u.charter = chartertest.Amended(u.newest(), restore)
+	for _, id := range u.charter.Servers() {
+		u.start(id, disks[id], 9)
+	}
+	u.startClient(9)
 }
 
 // No rogue, and no lost disk. A successor has a planned restart before it has installed anything, while seat 1 is cut off.
@@ -134,4 +139,24 @@ func TestFalseStridesLetNoSnapshotIn(t *testing.T) {
 	u.keep(2*patience, "it installs nothing", func() bool { return u.shard(2).replica.Installed() == 0 })
 	u.intercept = nil
 	u.expectHealth()
+}
+
+// The rogue starts empty, and says that it may need every stride, though those were dropped long ago.
+// A replica that is empty too must be refilled all the same.
+func TestEmptyRogueCannotHaveAnEmptyReplicaWaitForStrides(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOffOutsider()
+	u.writeMuch()
+	u.await(promised, "seat 1 has dropped the first stride", func() bool { return u.shard(1).stride(replica.RootEvery) == nil })
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[0] && carries(f, replica.Offer) || from == u.seats[0] && carries(f, replica.JoinGrant) && u.shard(0).replica.OwnAnchor().Needs != 1
+	})
+	u.shard(2).openBlank(false) // as a successor does
+	u.shard(0).openBlank(false)
+	u.await(promised, "the rogue has joined", func() bool { return !u.view(0).Waiting })
+	u.shard(0).logEvent(replica.Condemn, 1) // so it forgets what seat 1 has said of strides
+	u.await(promised, "seat 2 has joined", func() bool { return !u.view(2).Waiting })
+	u.switchOff(0)
+	u.expectServiceAgain()
 }

@@ -23,9 +23,10 @@ type agreement struct {
 	// through is the last index that the stream by has committed, with the same hash as this server's replica.
 	through uint64
 	by      chain.StreamID
-	// The run fresh has been confirmed up to a point at which it heard the third seat's stream third.
-	fresh *run
-	third chain.StreamID
+	// The run fresh has been confirmed up to a point at which it heard the third seat's stream third. That was first so at freshAt.
+	fresh   *run
+	third   chain.StreamID
+	freshAt uint64
 }
 
 // ForgetCommits tells the witness that this server's own replica has given up its log. Nothing is confirmed by what that had.
@@ -72,9 +73,16 @@ func (a *audit) passHeld() {
 		c := g.held[0]
 		g.held = slices.Delete(g.held, 0, 1)
 		if slices.Contains(a.verified.runs, c.run) {
-			g.fresh, g.third = c.run, c.third
+			g.noteHeard(&c)
 			a.confirm(&c)
 		}
+	}
+}
+
+// noteHeard notes whom a commit that is being confirmed had heard in the third seat.
+func (g *agreement) noteHeard(c *commit) {
+	if g.fresh != c.run || g.third != c.third {
+		g.fresh, g.third, g.freshAt = c.run, c.third, c.position
 	}
 }
 

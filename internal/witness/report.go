@@ -54,14 +54,19 @@ func addCommit(list []commit, next commit) []commit {
 	return append(list, next)
 }
 
-// capAt makes the commits of a run say nothing beyond its last verified entry.
+// capAt makes the commits of a run say nothing beyond its last verified entry. That goes for whom it heard there too:
+// a false feed could otherwise date a reply after a stream that began later (agreement.go).
 func (c *commits) capAt(r *run) {
-	for _, list := range [...][]commit{c.waiting, c.agreement.held} {
+	g := &c.agreement
+	for _, list := range [...][]commit{c.waiting, g.held} {
 		for i := range list {
-			if list[i].run == r {
-				list[i].position = min(list[i].position, r.last.Position)
+			if list[i].run == r && list[i].position > r.last.Position {
+				list[i].position, list[i].third = r.last.Position, chain.StreamID{}
 			}
 		}
+	}
+	if g.fresh == r && g.freshAt > r.last.Position {
+		g.fresh = nil
 	}
 }
 
