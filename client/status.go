@@ -53,8 +53,10 @@ type ServerStatus struct {
 	Recovering int
 	// Whole are the shards on which it has caught up, and has a leader. Kept are those that it has left, and still has a copy of.
 	Whole, Kept []charter.Shard
-	Suspects    []string // the servers that it suspects for an unanswered challenge
-	Proofs      int      // counts those against which it holds a proof
+	// Behind are the shards in which its log ends before the last move, so that the leaver's copy may be better.
+	Behind   []charter.Shard
+	Suspects []string // the servers that it suspects for an unanswered challenge
+	Proofs   int      // counts those against which it holds a proof
 	// AuditLag is that of the streams which it witnesses.
 	AuditLag, CPU time.Duration
 	Sent          Traffic
@@ -145,7 +147,7 @@ func (c *Client) status(round uint64) (status Status) {
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
 			server.Stalls = slices.Clone(s.Stalls)
-			server.Whole, server.Kept = slices.Clone(s.Whole), slices.Clone(s.Kept)
+			server.Whole, server.Kept, server.Behind = slices.Clone(s.Whole), slices.Clone(s.Kept), slices.Clone(s.Behind)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {
 					server.Proofs++

@@ -231,3 +231,6 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
 - [bug-h17b-waits-for-what-nobody-has.md](bug-h17b-waits-for-what-nobody-has.md): a replica waited for ever for versions or strides that nobody had.
+- [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): two ways in which a kept signature still erased the last honest copy.
+- [bug-l5b-waivers-and-better-copies.md](bug-l5b-waivers-and-better-copies.md): a waiver went on from a worse copy than there was.
+- [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.

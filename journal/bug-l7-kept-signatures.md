@@ -10,4 +10,4 @@
 
 **Tests.** `TestBugOldSignaturesMakeBothHonestServersEraseTheShard`, `TestBugOldSignaturesInTurnMakeBothHonestServersEraseTheShard`.
 
-**The cost.** One round trip before an old disk is given up. A kept signature can still make one replica at a time be refilled, once.
+**The cost.** One round trip before an old disk is given up. A kept signature can still make one replica at a time be refilled, once. [L7b](bug-l7b-kept-signatures-again.md) has two ways round this fix.

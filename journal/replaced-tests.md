@@ -174,3 +174,12 @@ Two tests needed three empty disks to start a shard again by themselves, which w
 
 `TestRecordsMoveToAUnionWithOtherShards` failed now and then on a crowded machine, with "the page is empty". It took the values out of the gateway's first two answers, and so made an empty page of one that
 was an error, which the export would have tried again. It now spoils the first four that are pages.
+
+## After a loss came to skip stream numbers
+
+See [L7b](bug-l7b-kept-signatures-again.md). The demands are the same.
+
+| Test | What changed | Why |
+|---|---|---|
+| The two of L7, and `TestServerThatIsShownAHigherNumberOpensAboveIt` | The kept signature is numbered as after 1,032 restarts | After fewer it no longer counts, and the attack would not begin |
+| `TestTwoProcessesWithOneKeyBackOff` | It counts openings, where it took the last stream's number for their count | Each blank opening now skips numbers |

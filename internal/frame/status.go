@@ -66,6 +66,7 @@ type Status struct {
 	Whole        []charter.Shard // on which it has caught up, and has a leader
 	Stalls       []Stall         // the first MaxWaits
 	Kept         []charter.Shard // in which it has no seat, but still a log
+	Behind       []charter.Shard // in which it has a seat, and a log that ends before the last move
 	Charter      wire.Hash       // of its newest version
 	Summary      Summary
 }
@@ -132,7 +133,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
 		return append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
 	})
-	for _, shards := range [][]charter.Shard{f.Whole, f.Kept} {
+	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind} {
 		b = wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
 	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
@@ -150,7 +151,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
 		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1))}
 	})
-	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept} {
+	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind} {
 		*shards = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
 	}
 	f.Charter = r.Hash()

@@ -163,12 +163,13 @@ func neededAmendment(troubles []Trouble) string {
 	return ""
 }
 
-// waiverForKeptCopies is like neededAmendment, for empty shards of which former holders have kept copies.
+// waiverForKeptCopies is like neededAmendment, for shards that are empty, or lost and behind, of which former holders have kept copies.
 // One command gives all its shards the same seats, so any others are left for the next.
-func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus) string {
+func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus, lost []charter.Shard) string {
 	var shards []charter.Shard
 	var chosen [charter.Seats]charter.ID
-	for _, shard := range distinct(emptyShards(c, servers)) {
+	behind := slices.DeleteFunc(slices.Clone(lost), func(shard charter.Shard) bool { return !allBehind(c, shard, servers) })
+	for _, shard := range distinct(append(behind, emptyShards(c, servers)...)) {
 		if seats, found := withKeptCopies(c, shard, servers); found && (shards == nil || seats == chosen) {
 			shards, chosen = append(shards, shard), seats
 		}
@@ -179,7 +180,19 @@ func waiverForKeptCopies(c *charter.Charter, servers []client.ServerStatus) stri
 	return fmt.Sprintf("%s --seats=%s", Waiver(shards), strings.Join(c.Waiver(shards[0], chosen).Seats, ","))
 }
 
-// withKeptCopies seats in an empty shard every former holder that says it has a copy, the latest first, so that no false
+// allBehind reports whether each holder of a shard says that it has no log, or one that ends before the last move.
+func allBehind(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) bool {
+	behind := 0
+	for _, s := range servers {
+		isEmpty := slices.ContainsFunc(s.Empty, func(e client.EmptyLog) bool { return e.Shard == shard })
+		if _, holds := c.SeatOf(shard, s.ID); holds && (isEmpty || slices.Contains(s.Behind, shard)) {
+			behind++
+		}
+	}
+	return behind == charter.Seats
+}
+
+// withKeptCopies gives the seats that have no log to the former holders that say they have a copy, the latest first, so that no false
 // claim keeps a true one out. It finds none while a later holder than those is silent, as that may have a better copy.
 func withKeptCopies(c *charter.Charter, shard charter.Shard, servers []client.ServerStatus) (seats [charter.Seats]charter.ID, found bool) {
 	holders := c.Holders(shard)
@@ -194,10 +207,17 @@ func withKeptCopies(c *charter.Charter, shard charter.Shard, servers []client.Se
 			return seats, false
 		}
 	}
-	for seat := range seats {
-		seats = c.Refilled(seats, seat, slices.Concat(keepers, holders[:charter.Seats], c.Active()))
+	for _, s := range servers {
+		if seat, holds := c.SeatOf(shard, s.ID); holds && slices.Contains(s.Behind, shard) && c.Member(s.ID).Standing != charter.Evicted {
+			seats[seat] = s.ID
+		}
 	}
-	return seats, keepers != nil
+	for seat := range seats {
+		if seats[seat] == 0 {
+			seats = c.Refilled(seats, seat, slices.Concat(keepers, holders[:charter.Seats], c.Active()))
+		}
+	}
+	return seats, slices.ContainsFunc(keepers, func(id charter.ID) bool { return slices.Contains(seats[:], id) })
 }
 
 // Waiver returns the arguments of `ledgerwatch charter amend FILE` for a waiver that keeps every seat.

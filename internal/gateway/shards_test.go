@@ -95,7 +95,7 @@ func TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer(t *testing.T) {
 func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
 	founded, _ := chartertest.New(6, 6, 1, 1)
 	c := chartertest.Moved(chartertest.Moved(founded, 0, 0, 4), 0, 1, 5)
-	for states, want := range map[string]string{ // of each server: it has kept a copy, is empty, is silent, or has nothing to say
+	for states, want := range map[string]string{ // of each server: it has kept a copy, is empty, is behind, is silent, or has nothing to say
 		"-keee-": "s2,s4,s5",
 		"kkeee-": "s2,s1,s4",
 		"k-eee-": "s1,s4,s5",
@@ -103,6 +103,10 @@ func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
 		"kseee-": "", // the later copy may only be out of reach
 		"kk-ee-": "", // a holder has a log
 		"--eeek": "", // it has never held the shard
+		"-kbee-": "s2,s4,s3",
+		"kkbeb-": "s2,s5,s3", // no log is unseated
+		"-kbbb-": "",
+		"-kbe--": "", // a holder has all that the leaver had
 	} {
 		var servers []client.ServerStatus
 		for i, id := range c.Servers() {
@@ -110,6 +114,8 @@ func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
 			switch states[i] {
 			case 'k':
 				s.Kept = []charter.Shard{0}
+			case 'b':
+				s.Behind = []charter.Shard{0}
 			case 'e':
 				s.Empty = []client.EmptyLog{{}}
 			}
@@ -118,7 +124,7 @@ func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
 		if want != "" {
 			want = "waive-grant 0 --accept-possible-loss --seats=" + want
 		}
-		if got := waiverForKeptCopies(c, servers); got != want {
+		if got := waiverForKeptCopies(c, servers, []charter.Shard{0}); got != want {
 			t.Errorf("%s: the status names %q, not %q", states, got, want)
 		}
 	}

@@ -88,6 +88,9 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 		n.disputes.Inquire(to)
 		return
 	}
+	if peer := s.peerOf(to.Member); peer != nil {
+		peer.inDoubt = true
+	}
 	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest), LacksAbove: s.state.WholeThrough()}
 	f.Lacks, _ = s.state.Missing()
 	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
@@ -118,6 +121,9 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 		return
 	}
 	a := &s.inquiry.answers[slices.Index(s.roster.Seats[:], from.Member)]
+	if peer := s.peerOf(from.Member); peer != nil {
+		peer.inDoubt = f.Copy == frame.CopyInDoubt
+	}
 	advanced := a.lacks != f.Lacks
 	if advanced {
 		a.lacksSince = now
@@ -208,8 +214,9 @@ func (s *shard) couldRefill(peer *peerReplica) bool {
 		return false
 	}
 	// A log from before the present roster may be longer than any that is left, as the firms have accepted.
+	// But until the shard has gone on under their waiver, it can still do so from this one.
 	own := s.replica.View()
-	anyLength := own.Outside || s.replica.AwaitsEnactment()
+	anyLength := own.Outside || s.replica.AwaitsEnactment() && !theirs.AwaitsEnactment()
 	return theirs.End().Index > 0 && (anyLength || theirs.End().Index >= own.Commit)
 }
 
@@ -224,10 +231,12 @@ func (s *shard) presentReplay(peer *peerReplica) *replica.Replica {
 
 // servesWithThird reports whether the third replica's log shows a peer with a longer log than this one.
 // Otherwise a rogue could stay out of reach for ever, and have this replica add to a log that no witness can follow or release.
+//
+// That log is no present word: a rogue can leave out of it that the peer has since given up its copy. So it never outweighs the peer's own.
 func (s *shard) servesWithThird(peer *peerReplica) bool {
 	third := s.third(peer)
 	r := s.presentReplay(third)
-	if r == nil || !third.server.usable() {
+	if r == nil || !third.server.usable() || peer.inDoubt {
 		return false
 	}
 	v, last := r.View(), s.replica.View().Last

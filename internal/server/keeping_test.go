@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -293,16 +294,7 @@ func TestBugOldSignaturesMakeBothHonestServersEraseTheShard(t *testing.T) {
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, noMoves)
 	u.put(theKey, truth)
-	var kept []chain.Authenticator
-	for _, seat := range replica.Seat(0).Others() {
-		u.cutOff(seat) // the rogue only listens
-		u.losePower(seat, 7)
-		u.run(patience)
-		kept = append(kept, u.head(seat))
-		u.intercept = nil
-		u.loseDisk(seat, storage.NewMemory(), 8)
-		u.run(2 * promised)
-	}
+	kept := [...]chain.Authenticator{u.loseUnseenStream(1, manyRestarts), u.loseUnseenStream(2, manyRestarts)}
 	u.put(theKey, paid)
 	u.confirm()
 	u.run(patience)
@@ -321,16 +313,7 @@ func TestBugOldSignaturesInTurnMakeBothHonestServersEraseTheShard(t *testing.T) 
 	t.Parallel()
 	u := bootUnion(t, longRetention, firstSeeds, noMoves)
 	u.put(theKey, truth)
-	var kept []chain.Authenticator
-	for _, seat := range replica.Seat(0).Others() {
-		u.cutOff(seat)
-		u.losePower(seat, 7)
-		u.run(patience)
-		kept = append(kept, u.head(seat))
-		u.intercept = nil
-		u.loseDisk(seat, storage.NewMemory(), 8)
-		u.run(2 * promised)
-	}
+	kept := [...]chain.Authenticator{u.loseUnseenStream(1, manyRestarts), u.loseUnseenStream(2, manyRestarts)}
 	u.put(theKey, paid)
 	u.confirm()
 	u.rogue(0)
@@ -480,4 +463,157 @@ func TestTwoLossesInTurnAskForAWaiver(t *testing.T) {
 	}
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectValue(paid)
+}
+
+// manyRestarts is more than a replica allows for when it has lost its disk.
+const manyRestarts = unseenStreams + 8
+
+// loseUnseenStream has a seat restart where no honest server hears it, and then lose its disk and be refilled.
+// It returns a signature that a rogue can have kept.
+func (u *union) loseUnseenStream(seat replica.Seat, restarts uint64) chain.Authenticator {
+	u.cutOff(seat) // the rogue only listens
+	u.losePower(seat, 7)
+	if s := u.shard(seat); restarts > 1 { // only the last one's number matters
+		s.opening.shown = u.stream(seat).Number + restarts - 2
+		s.openIntact()
+	}
+	u.run(patience)
+	kept := u.head(seat)
+	u.intercept = nil
+	u.loseDisk(seat, storage.NewMemory(), 8)
+	u.run(2 * promised)
+	return kept
+}
+
+// expectCopyBesideSuccessor has the rogue keep a signature from before a loss of seat 1's. Long afterwards seat 2 dies.
+// The rogue shows it while the successor has no log, so that seat 1 has the only honest copy.
+func expectCopyBesideSuccessor(t *testing.T, restarts uint64) {
+	u := paidUnion(t, 5, soonAbsent)
+	kept := u.loseUnseenStream(1, restarts)
+	rogue := u.rogue(0).signer.Member
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && carries(f, replica.JoinGrant) })
+	u.switchOff(2)
+	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Number == 1 })
+	u.run(patience)
+	u.deliver(rogue, u.seats[1], &frame.Reminder{Roster: 1, Authenticator: kept})
+	if u.run(promised); !u.hasCopy(u.seats[1]) {
+		t.Fatal("the last honest copy is erased")
+	}
+}
+
+func TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor(t *testing.T) {
+	t.Parallel()
+	expectCopyBesideSuccessor(t, 3)
+}
+
+func TestKeptSignatureFromALongCrashLoopErasesNoCopy(t *testing.T) {
+	knownbug.Open(t, "L7b", "the last honest copy is erased")
+	expectCopyBesideSuccessor(t, manyRestarts)
+}
+
+// Seat 1 is being refilled when seat 0, its leader, starts on a backup. Seat 2 has every record, and can be elected.
+func TestLeaderThatStartsOnABackupIsForgotten(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	old := u.markedCopy(0)
+	u.losePower(0, 2) // so the backup opens no stream that is newer than this
+	u.await(promised, "seat 0 leads again", func() bool { return u.view(0).Lead == 0 })
+	u.put(theKey, newer)
+	u.confirm()
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.await(promised, "seat 1 is being refilled", func() bool { return u.view(1).Offer != nil })
+	u.run(patience)
+	u.start(u.seats[0], old, 8)
+	u.intercept = func(_, _ charter.ID, f frame.Frame) bool { return carries(f, replica.Vote) }
+	u.await(promised, "seat 2 has given up on its leader", func() bool { return u.view(2).Lead != 0 })
+	u.run(time.Second)
+	u.intercept = nil
+	u.expectValue(newer)
+}
+
+// Seat 2 starts on a backup while seat 1 is being refilled, so it is kept. Seat 0 restarts, and cannot join without it.
+func TestBackupThatHoldsUpARefillAsksForAWaiver(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	old := u.markedCopy(2)
+	u.put(theKey, newer)
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.await(promised, "seat 1 is being refilled", func() bool { return u.view(1).Offer != nil })
+	u.start(u.seats[2], old, 8)
+	u.losePower(0, 9)
+	u.intercept = nil
+	if u.expectNoRead(); !u.needsWaiver(2) {
+		t.Fatalf("the shard has stopped, and no status asks for a waiver\n%s", u)
+	}
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+}
+
+// The rogue leads, and keeps seat 2 one write behind. It has seat 1 give up its log, on seat 2's word. It overlooks that,
+// so its own log still shows the two of them serving when it shows seat 2 a signature.
+func TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy(t *testing.T) {
+	t.Parallel()
+	for name, parted := range map[string]bool{"the peer says so": false, "the peer is out of reach": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := paidUnion(t, 4, noMoves)
+			first, second := u.loseUnseenStream(1, manyRestarts), u.loseUnseenStream(2, manyRestarts)
+			rogue := u.rogue(0).signer.Member
+			u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && carries(f, replica.Append) })
+			u.put("unseen", "v")
+			u.lose(func(from, to charter.ID, f frame.Frame) bool { return to == rogue && is[*frame.Parcel](f) })
+			u.run(2 * time.Second)
+			u.deliver(rogue, u.seats[1], &frame.Reminder{Authenticator: first})
+			u.await(patience, "seat 1 has given up its log", func() bool { return !u.hasCopy(u.seats[1]) })
+			if parted {
+				u.part(1, 2)
+			}
+			u.deliver(rogue, u.seats[2], &frame.Reminder{Authenticator: second})
+			if u.run(promised); !u.hasCopy(u.seats[1]) && !u.hasCopy(u.seats[2]) {
+				t.Fatal("both honest servers have erased the shard")
+			}
+		})
+	}
+}
+
+// Two volumes are not mounted when the firms sign a waiver, and the third server is down. It has an older log than they have.
+func TestBestCopyThatReturnsJustAfterAWaiverIsKept(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	behind := u.backup(2)
+	u.switchOff(2)
+	u.put(theKey, newer)
+	u.put("after", "v")
+	best := u.backup(1)
+	u.start(u.seats[0], storage.NewMemory(), 7)
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.run(patience)
+	u.start(u.seats[1], best, 8)
+	u.start(u.seats[2], behind, 8)
+	if u.run(promised); u.needsWaiver(1) {
+		u.amend(u.newest().Waiver(0, u.seats))
+	}
+	u.expectValue(newer)
+}
+
+// As a seat moves, one stayer loses its disk and the other goes back to a backup. Its status lets a gateway see that the leaver has more.
+func TestHolderSaysThatItsLogEndsBeforeTheLastMove(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, soonAbsent)
+	old := u.markedCopy(1)
+	u.put(theKey, newer)
+	leaver := u.drainSeat()
+	if behind := u.node(1).Status(0).Behind; behind != nil {
+		t.Fatalf("a sound stayer says that it is behind on %v", behind)
+	}
+	u.start(u.seats[0], storage.NewMemory(), 7)
+	u.start(u.seats[1], old, 8)
+	if u.run(promised); len(u.node(1).Status(0).Behind) != 1 || len(u.nodes[leaver].Status(0).Kept) != 1 {
+		t.Fatalf("the statuses do not show the better copy\n%s", u)
+	}
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
 }

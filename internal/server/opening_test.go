@@ -194,14 +194,8 @@ func TestHolderThatReturnsIsNotMadeBlankByItsOldSignatures(t *testing.T) {
 func TestServerThatIsShownAHigherNumberOpensAboveIt(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
-	u.cutOff(0)
-	for seed := range uint64(9) {
-		u.losePower(0, 7+seed)
-		u.step()
-	}
-	kept := u.head(0)
-	u.intercept = nil
-	if u.loseDisk(0, storage.NewMemory(), 20); u.stream(0).Number >= kept.Stream.Number {
+	kept := u.loseUnseenStream(0, manyRestarts)
+	if u.stream(0).Number >= kept.Stream.Number {
 		t.Fatal("the kept number must be the higher")
 	}
 	u.remind(0, kept)
@@ -221,7 +215,9 @@ func TestTwoProcessesWithOneKeyBackOff(t *testing.T) {
 		u.run(15 * time.Second)
 		u.expectTruth()
 	}
-	if opened := max(u.stream(2).Number, w.shard().replica.Stream().Number); opened < 4 || opened > 40 {
+	const perLoss = unseenStreams + 1
+	highest := max(u.stream(2).Number, w.shard().replica.Stream().Number)
+	if opened := highest/perLoss + highest%perLoss; opened < 4 || opened > 40 {
 		t.Fatalf("they have opened %d streams in five minutes", opened)
 	}
 }

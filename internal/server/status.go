@@ -34,6 +34,9 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if !s.hasCopy() && len(status.Empty) < frame.MaxWaits {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}
+		if s.endsBeforeMove() {
+			status.Behind = append(status.Behind, s.id)
+		}
 		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {
 			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause()})
 		}
@@ -46,6 +49,11 @@ func (n *Node) Status(round uint64) *frame.Status {
 		}
 	}
 	return status
+}
+
+// endsBeforeMove reports whether there is a log that may lack some of what the last leaver had.
+func (s *shard) endsBeforeMove() bool {
+	return !s.empty() && (s.replica.View().Outside || !s.holdsMark())
 }
 
 // waits returns whose join grants a replica that has not joined is waiting for.
