@@ -183,3 +183,7 @@ See [L7b](bug-l7b-kept-signatures-again.md). The demands are the same.
 |---|---|---|
 | The two of L7, and `TestServerThatIsShownAHigherNumberOpensAboveIt` | The kept signature is numbered as after 1,032 restarts | After fewer it no longer counts, and the attack would not begin |
 | `TestTwoProcessesWithOneKeyBackOff` | It counts openings, where it took the last stream's number for their count | Each blank opening now skips numbers |
+
+## After the rules became 6 and 7
+
+The black-box check "R2 unknown rules convict nobody" forged its false log under rules 4, which no program knows any more, so the verifier gave no verdict. It now forges it under 6. The demand is the same.
