@@ -234,3 +234,7 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): two ways in which a kept signature still erased the last honest copy.
 - [bug-l5b-waivers-and-better-copies.md](bug-l5b-waivers-and-better-copies.md): a waiver went on from a worse copy than there was.
 - [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
+- [bug-h4b-leader-without-followers.md](bug-h4b-leader-without-followers.md): an idle leader dropped the log that its absent followers needed.
+- [bug-h16b-checkpoints-before-the-first-commit.md](bug-h16b-checkpoints-before-the-first-commit.md): timed checkpoints stopped a shard, and now do not.
+- [bug-h20b-refill-without-end.md](bug-h20b-refill-without-end.md): an offer that nobody supplied, or a trickle of parts, kept a follower out.
+- [bug-h15b-pauses-run-up-while-idle.md](bug-h15b-pauses-run-up-while-idle.md): a leader that committed nothing was cleared of ending terms.

@@ -17,8 +17,8 @@ const (
 // RootEvery is the distance between the Raft indexes at which roots are taken.
 const RootEvery = 128
 
-// LongTail is the number of uncommitted entries at which a leader takes no more writes, and steps down at its next checkpoint.
-// A replica that has twice as many may not stand for election.
+// LongTail is the number of uncommitted entries at which a leader takes no more writes, and steps down at its next checkpoint,
+// unless it has only just been elected. A replica that has twice as many may not stand for election.
 const LongTail = maxTail / 4
 
 // A checkpoint is due once a segment reaches any of these, which bounds proofs.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // This file is the whole boundary with etcd's Raft. Its only randomness is the
@@ -207,8 +208,7 @@ func (r *Replica) sendAppend(to Seat, m *Message) {
 // here to agree with the live server; it is also how a follower's Match can fall.
 func (r *Replica) rebuild() {
 	if r.leads() && r.tail() >= LongTail {
-		r.lead = NoSeat // each rebuild would add an entry, and none is being committed
-		r.resign()
+		r.keepTailFromGrowing()
 	}
 	term, lead := r.term, r.lead
 	hard := &pb.HardState{Term: new(term), Vote: new(raftID(r.vote)), Commit: new(r.commit)}
@@ -232,6 +232,30 @@ func (r *Replica) rebuild() {
 		r.stepRaft(lead, &Message{Type: Round, Term: term})
 		r.drain(nil)
 	}
+}
+
+// keepTailFromGrowing comes before the rebuild of a leader that has a long tail, to which that would add an entry. One that
+// has added only the empty entry of its election drops that, and gets the very same back. It must not step down: anyone can bring on
+// a checkpoint, and could so end every term before its first commit. Any other leader has had its chance.
+func (r *Replica) keepTailFromGrowing() {
+	if last := r.log.lastIndex(); r.log.termAt(last-1) < r.term {
+		r.log.cutFrom(last)
+		return
+	}
+	r.lead = NoSeat
+	r.resign()
+}
+
+// renewed returns a follower's rejection as one of Raft's latest probe, since Raft heeds no other. Each rebuild probes
+// further on. If those came faster than answers, a follower that is behind would never be sent what it lacks.
+func (r *Replica) renewed(from Seat, rejection *Message) *Message {
+	m := *rejection
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == raftID(from) && p.State == tracker.StateProbe {
+			m.Index = max(m.Index, p.Next-1)
+		}
+	})
+	return &m
 }
 
 // reelect makes a fresh RawNode win, from invented votes, the term that the

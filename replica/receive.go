@@ -236,6 +236,9 @@ func (r *Replica) acknowledged(from Seat, m *Message) {
 	switch {
 	case m.Rejected && m.Index <= p.match:
 		// It is late. Raft would resend at once, and be rejected again.
+	case m.Rejected && p.match == 0:
+		r.stepRaft(from, r.renewed(from, m))
+		r.drain(nil)
 	case m.Rejected, m.Heartbeat:
 		r.stepRaft(from, m)
 		r.drain(nil)

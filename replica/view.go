@@ -49,13 +49,19 @@ func (r *Replica) View() View {
 	if len(r.pending.batches) > 0 {
 		v.Owed = r.pending.batches[0].position
 	}
-	if r.offer != nil && r.offer.Message.Term >= r.term && r.offer.Message.Index > r.commit {
-		v.Offer = r.offer
-	}
+	v.Offer = r.Offered()
 	for seat, p := range r.peers {
 		v.Peers[seat] = PeerView{Granted: p.grant != nil, Lost: p.grant != nil && p.grant.Lost, Condemned: p.condemned, Match: p.match, Commit: p.commit}
 	}
 	return v
+}
+
+// Offered returns the snapshot that waits for Install, or nil.
+func (r *Replica) Offered() *Input {
+	if r.offer != nil && r.offer.Message.Term >= r.term && r.offer.Message.Index > r.commit {
+		return r.offer
+	}
+	return nil
 }
 
 // Stream returns the stream that holds the last entry.

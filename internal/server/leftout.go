@@ -15,11 +15,18 @@ import (
 type leftOut struct {
 	commit, target      uint64        // what it has committed, and what the other had when it fell behind
 	stuckFor, behindFor time.Duration // at that commit index, and short of that target
+	// The time in which it has had a snapshot to fetch is counted apart, since a refill may well be long. But a leader can
+	// offer what nobody will supply. So that is an excuse only for a while, and after each take-over for as long again.
+	refillingFor, excusedFor time.Duration
 }
 
-func (l *leftOut) note(commit, others uint64, elapsed time.Duration) {
+func (l *leftOut) note(commit, others uint64, refilling bool, elapsed time.Duration) {
 	if commit >= min(l.target, others) {
 		*l = leftOut{commit: commit, target: others}
+		return
+	}
+	if refilling {
+		l.refillingFor += elapsed
 		return
 	}
 	if commit != l.commit {
@@ -28,11 +35,13 @@ func (l *leftOut) note(commit, others uint64, elapsed time.Duration) {
 	l.stuckFor, l.behindFor = l.stuckFor+elapsed, l.behindFor+elapsed
 }
 
-// lasted reports whether the follower has got nowhere for so long, or has had only a trickle for three times as long.
-func (l *leftOut) lasted(d time.Duration) bool { return l.stuckFor >= d || l.behindFor >= 3*d }
+// lasted reports whether the follower has got nowhere for so long, or has had only a trickle for three times as long, or offers for six times.
+func (l *leftOut) lasted(d time.Duration) bool {
+	return l.stuckFor >= d || l.behindFor >= 3*d || l.refillingFor >= max(6*d, l.excusedFor)
+}
 
-// awaitsOtherThanLeader reports whether a replica is behind for a reason that another leader would not mend.
-func awaitsOtherThanLeader(v replica.View) bool { return v.Waiting || v.Offer != nil }
+// actedOn gives the next leader its own time.
+func (l *leftOut) actedOn() { l.stuckFor, l.behindFor, l.excusedFor = 0, 0, 2*l.refillingFor }
 
 // watchThird deposes a leader that leaves the third replica out, and reports whether it did.
 func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duration) bool {
@@ -51,11 +60,11 @@ func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duratio
 	if theirs.Term() > v.Term && now-third.stoodAt < readmitEvery {
 		*l = leftOut{}
 	}
-	l.note(theirs.Committed().Index, v.Commit, s.n.ranSinceLastTick(now))
+	l.note(theirs.Committed().Index, v.Commit, theirs.Offered() != nil, s.n.ranSinceLastTick(now))
 	if !l.lasted(leftOutAfter) || now < s.takeOverAt || s.n.witness.Behind(third.server.id, s.id) {
 		return false
 	}
-	if *l = (leftOut{}); awaitsOtherThanLeader(theirs.View()) {
+	if l.actedOn(); theirs.View().Waiting { // which another leader would not mend
 		return false
 	}
 	s.takeOverAt, s.transferAt, s.passLeadAt = now+takeOverEvery, now+takeOverEvery, now+deposeAfter
@@ -68,13 +77,13 @@ func (s *shard) watchThird(v *replica.View, third *peerReplica, now time.Duratio
 // sooner of the two watches, so that the peer does not get this replica's vote after the take-over.
 func (s *shard) watchSelf(v *replica.View, now time.Duration) {
 	leader, follower := s.leaderOfThird()
-	if awaitsOtherThanLeader(*v) || v.Commit >= s.leftOut.target {
+	if v.Waiting || v.Commit >= s.leftOut.target {
 		s.leftOut = leftOut{}
 	}
 	if leader == nil {
 		return
 	}
-	if s.leftOut.note(v.Commit, follower.Committed().Index, s.n.ranSinceLastTick(now)); s.isLeftOut() {
+	if s.leftOut.note(v.Commit, follower.Committed().Index, v.Offer != nil, s.n.ranSinceLastTick(now)); s.isLeftOut() {
 		leader.leftOneOutAt = now
 	}
 }

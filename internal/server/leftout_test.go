@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -89,11 +90,53 @@ func TestFollowerThatIsLeftOutVotesForTheOnlyOtherCandidate(t *testing.T) {
 	u.await(promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
 }
 
+// The leader leaves seat 2 out, but for the offer of a snapshot that nobody will supply: it is silent itself, and the other follower
+// has dropped those values. That looks like a long refill. It also stands again whenever seat 1 has taken over.
+func TestLeaderCannotKeepAFollowerOutByAnOfferThatIsOutOfDate(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.cutOff(2)
+	for range 3 {
+		u.writeMuch()
+	}
+	u.intercept = nil
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.await(promised, "it is offered a snapshot", func() bool { return u.view(2).Offer != nil })
+	u.leaveOut()
+	u.writeMuch()
+	u.run(promised / 2)
+	u.intercept = nil
+	u.leaveOut()
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.SnapshotPart](f) })
+	u.every(moment, func() {
+		if u.view(0).Lead == 1 {
+			u.shard(0).logEvent(replica.Depose, 0)
+		}
+	})
+	u.put(theKey, "paid")
+	written := u.view(1).Last
+	u.await(2*promised, "seat 2 has the write", func() bool { return u.view(2).Commit >= written })
+}
+
+func TestALongRefillCostsFewElections(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	loseAll[*frame.SnapshotPart](u) // the shard is large
+	u.start(u.seats[2], storage.NewMemory(), 2)
+	first := u.view(0).Term
+	if u.run(20 * time.Minute); u.view(0).Term > first+16 {
+		t.Fatalf("in twenty minutes there were %d terms\n%s", u.view(0).Term-first, u)
+	}
+	u.intercept = nil
+	u.expectHealth()
+}
+
 func TestATrickleOfEntriesDoesNotHideThatAFollowerIsLeftOut(t *testing.T) {
 	var trickle, busy leftOut
 	for second := range uint64(promised / time.Second) {
-		trickle.note(second, 1000+10*second, time.Second)
-		busy.note(1000*second, 1000*(second+5), time.Second)
+		trickle.note(second, 1000+10*second, false, time.Second)
+		busy.note(1000*second, 1000*(second+5), false, time.Second)
 	}
 	if !trickle.lasted(leftOutAfter) || busy.lasted(leftOutAfter) {
 		t.Fatalf("with an entry a second: %+v; five seconds behind: %+v", trickle, busy)

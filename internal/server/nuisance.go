@@ -27,7 +27,7 @@ type nuisance struct {
 	lasts        time.Duration
 	readmittedAt time.Duration // when it last ended a term although it was ignored, or 0
 	followedAt   time.Duration // by the third replica, while this one was ignoring it
-	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended.
+	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended, and a long tail in any.
 	unserved, unservedAt time.Duration
 }
 

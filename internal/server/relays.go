@@ -171,9 +171,12 @@ func (s *shard) endRelays(term uint64, now time.Duration) {
 		return
 	}
 	oldest := &s.relays[0]
-	n := &oldest.leader.nuisance
-	n.unserved, n.unservedAt = n.unservedLately(now)+now-oldest.since, now
+	oldest.leader.nuisance.addUnserved(now-oldest.since, now)
 	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool { return r.term != term })
+}
+
+func (n *nuisance) addUnserved(d, now time.Duration) {
+	n.unserved, n.unservedAt = n.unservedLately(now)+d, now
 }
 
 func (n *nuisance) unservedLately(now time.Duration) time.Duration {
@@ -192,13 +195,18 @@ func (s *shard) watchRelays(v *replica.View, leader *peerReplica, now time.Durat
 		q := &r.call.Request
 		return !c.May(q.Client, q.Op != replica.Get, q.Key) || excused && now-r.since > c.Limits().Patience
 	})
+	// A long tail waits for a commit as a call does. On an idle shard a rogue could otherwise lead for long enough to be cleared
+	// of ending terms, and end those of the honest replicas until their elections were paused: tails.go.
+	if longTail := v.Last >= v.Commit+replica.LongTail; longTail && len(s.relays) == 0 && !excused {
+		leader.nuisance.addUnserved(s.n.ranSinceLastTick(now), now)
+	}
 	waited := leader.nuisance.unservedLately(now)
 	if len(s.relays) > 0 {
 		waited += now - s.relays[0].since
 	}
 	if waited > c.Limits().Patience && !excused {
 		s.relays, leader.nuisance.unserved = nil, 0
-		s.ignore(leader, now, "it gives no receipt for a request")
+		s.ignore(leader, now, "it gives no receipt for a request, or commits nothing")
 		s.logEvent(replica.Depose, 0)
 		return
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -261,4 +263,44 @@ func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
 	if !near.happens(dragsAfter+promised, func() bool { return near.shard(1).roster.Seats[0] == spare }) {
 		t.Fatalf("%v after the last fault the guilty server still has its seat, and the shard two copies\n%s", dragsAfter+promised, near)
 	}
+}
+
+// forOneValue cuts a request for a part of a snapshot down to the least that an answer must bring.
+func forOneValue(want []byte) []byte {
+	r := wire.NewReader(want)
+	r.Hash()
+	for range r.Uint() { // the paths of nodes
+		r.Fill(make([]byte, (r.Uint()+1)/2))
+	}
+	nodes := slices.Clone(want[:len(want)-len(r.Rest())])
+	if r.Uint() == 0 {
+		return want
+	}
+	return wire.AppendUint(wire.AppendCount(nodes, 1), r.Uint())
+}
+
+// Seat 2 has lost its disk. The leader is late with one answer, so it turns to the other follower.
+// That is a rogue, who answers each request just in time, with one value.
+func TestSupplierCannotDragARefillOut(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	u.writeMuch()
+	asked := 0
+	u.delay(askAgainAfter*3/4, func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[1] && is[*frame.SnapshotPart](f) })
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ask, ok := f.(*frame.SnapshotAsk)
+		if ok && to == u.seats[1] {
+			asked++
+			part, tag := storage.Supply(u.node(1).Disk, 0, forOneValue(ask.Want)), wire.Sum(ask.Want)
+			copy(part, tag[:])
+			u.send(to, []frame.Outgoing{{To: transport.Peer{Member: from}, Frame: &frame.SnapshotPart{Part: part}}})
+		}
+		return ok && (asked == 0 || to == u.seats[1])
+	})
+	u.start(u.seats[2], storage.NewMemory(), 2)
+	if u.await(promised/2, "it is refilled", func() bool { return u.view(2).CaughtUp }); asked < 3 {
+		t.Fatalf("the rogue was asked only %d times, so the test shows nothing", asked)
+	}
+	u.expectHealth()
 }

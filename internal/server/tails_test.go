@@ -231,3 +231,119 @@ func TestLeaderTakesNoWriteOnALongTail(t *testing.T) {
 		t.Fatalf("it has %d uncommitted entries, and room for a weight of %d", tail(), leader.replica.Room())
 	}
 }
+
+// commitNothingMore has seat 0 help to commit nothing, do something as leader, and step down for good.
+func (u *union) commitNothingMore(meanwhile func()) {
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if ok = ok && to == u.seats[0]; ok {
+			u.deliverWithout(from, 0, p, func(m *replica.Message) bool {
+				return m.Type == replica.Append || m.Type == replica.Round || m.Type == replica.AppendAck && m.Index > u.view(0).Commit
+			})
+		}
+		return ok
+	})
+	meanwhile()
+	stepDown(u.shard(0))
+	u.every(moment, func() { u.shard(0).campaignAt = u.now + time.Hour })
+	u.keepApart(1, 2)
+}
+
+// keepApart gives two seats a round trip of 100 ms.
+func (u *union) keepApart(a, b replica.Seat) {
+	u.delay(5*moment, func(from, to charter.ID, _ frame.Frame) bool {
+		return from == u.seats[a] && to == u.seats[b] || from == u.seats[b] && to == u.seats[a]
+	})
+}
+
+// The rogue leaves both others a long tail. Whenever one of them is elected, the rogue has it write a checkpoint before
+// the other has answered. That takes only a few requests or messages, if it has kept the segment nearly full.
+func TestLeaderThatIsElectedOnALongTailOutlastsACheckpoint(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.commitNothingMore(func() {
+		for u.view(0).Lead == 0 {
+			u.shard(0).logEvent(replica.Checkpoint, 0) // each adds an empty entry, until it steps down
+		}
+		u.await(patience, "both have the tail", func() bool { return min(u.view(1).Last, u.view(2).Last) == u.view(0).Last })
+	})
+	var term uint64
+	u.every(moment, func() {
+		for _, seat := range replica.Seat(0).Others() {
+			if v := u.view(seat); v.Lead == seat && v.Term > term {
+				term = v.Term
+				u.shard(seat).logEvent(replica.Checkpoint, 0)
+			}
+		}
+	})
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas reach each other, and do not serve\n%s", u)
+	}
+	u.expectTruth()
+}
+
+// The rogue leaves seat 2 one entry behind, and then sends the next leader so much that it writes a checkpoint in every round trip.
+func TestFollowerThatIsBehindIsFoundAlthoughCheckpointsOvertakeItsAnswers(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.leaveOut()
+	u.put(theKey, "paid")
+	u.intercept = nil
+	u.commitNothingMore(func() {})
+	u.every(8*moment, func() {
+		if u.view(1).Lead == 1 {
+			u.shard(1).logEvent(replica.Checkpoint, 0)
+		}
+	})
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas reach each other, and do not serve\n%s", u)
+	}
+	u.expectValue("paid")
+}
+
+// While nobody calls, the rogue leads on a long tail and commits nothing. It keeps letting the other two elect one of themselves, and ends
+// that term before its first commit. Its own terms are long enough to clear it of blame. It stops once their elections are long paused.
+func TestRogueCannotHaveHonestElectionsPausedWhileAShardIsIdle(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	rogue := u.shard(0)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		switch {
+		case ok && to == u.seats[0]:
+			u.deliverWithout(from, 0, p, func(m *replica.Message) bool {
+				return m.Type == replica.AppendAck && !m.Rejected || m.Type == replica.PreVote || m.Type == replica.Vote
+			})
+			return true
+		case ok && from == u.seats[0] && to != u.client && to != u.outside():
+			u.deliverWithout(from, replica.Seat(slices.Index(u.seats[:], to)), p, func(m *replica.Message) bool { return m.Type.Acknowledges() })
+			return true
+		}
+		return false
+	})
+	u.keepApart(1, 2)
+	for u.view(0).Lead == 0 {
+		rogue.logEvent(replica.Checkpoint, 0) // each adds an empty entry, until it steps down
+	}
+	u.await(patience, "both have the tail", func() bool { return min(u.view(1).Last, u.view(2).Last) == u.view(0).Last })
+	var ledSince time.Duration
+	u.every(moment, func() {
+		rogue.peers[0].forgive()
+		rogue.peers[1].forgive()
+		rogue.campaignAt, rogue.tickAt, rogue.peers[0].lagging, rogue.peers[1].lagging = u.now+time.Hour, u.now+time.Hour, lagging{}, lagging{}
+		switch lead := u.view(0).Lead; {
+		case lead == 0 && u.now-ledSince > servesAfter:
+			stepDown(rogue)
+		case lead != 0 && lead != replica.NoSeat:
+			rogue.logEvent(replica.Depose, 0)
+			ledSince = u.now
+		}
+	})
+	longPaused := func() bool { return u.shard(1).peerAt(2).elections.pausedUntil > u.now+promised }
+	u.happens(10*time.Minute, func() bool { return longPaused() && u.view(1).Lead == 0 || u.view(1).Commit > replica.LongTail })
+	u.switchOff(0)
+	u.intercept, u.everyMoment = nil, nil
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas have always reached each other, and do not serve\n%s", u)
+	}
+}

@@ -133,6 +133,7 @@ const maxProposalWait = 250 * time.Millisecond
 // Snapshots: snapshot.go.
 const (
 	askAgainAfter = 2 * time.Second
+	maxSupplyLate = 10 * time.Second       // behind slowestSupply
 	refillBurst   = 200 * time.Millisecond // of unused allowance that may be saved up
 	// placeKeptFor is how long a snapshot that is no longer asked for keeps others waiting.
 	placeKeptFor = 3 * time.Second

@@ -64,9 +64,9 @@ func (s *shard) truncate(now time.Duration) {
 
 // peersResumeAt returns the position from which the log is kept even if it is released. A peer that has been away skips only
 // to a checkpoint that the other peer has certified. That one certifies none until it has joined, for which it may need the one
-// that is away. So while there is no leader, the log since the last such checkpoint may be the only way back for both.
+// that is away. So while there is no leader, or one without a follower, the log since the last such checkpoint may be the only way back for both.
 func (s *shard) peersResumeAt() uint64 {
-	if !s.seated || s.replica.Leader() != replica.NoSeat {
+	if s.stalledSince == 0 {
 		return chain.MaxPosition
 	}
 	for _, c := range slices.Backward(s.certificates.list) {

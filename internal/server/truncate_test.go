@@ -115,3 +115,25 @@ func TestBugShardHangsAlthoughTheServerThatItWaitedForIsBack(t *testing.T) {
 		t.Fatalf("all three have been up on their own disks for ten minutes, and the shard does not serve\n%s", u)
 	}
 }
+
+// The same, but the leader stays up while both followers are down. No call comes, so it never learns that it leads nobody.
+func TestLeaderWithoutFollowersKeepsTheLogThatTheyWillNeed(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	u.run(shortRetention)
+	for !u.shard(0).log.Refers() { // so that it will close the segment by itself
+		u.get()
+	}
+	first, second := u.backup(1), u.backup(2)
+	u.switchOff(1)
+	u.switchOff(2)
+	u.keep(5*u.charter.Limits().Grace, "it believes that it leads", func() bool { return u.view(0).Lead == 0 })
+	u.start(u.seats[1], first, 7)
+	u.start(u.seats[2], second, 7)
+	if !u.servesWithin(5*promised, readOfTheKey) {
+		t.Fatalf("all three have been up on their own disks for five minutes, and the shard does not serve\n%s", u)
+	}
+	u.expectHealth()
+}
