@@ -9,7 +9,8 @@
 **Fix.** The voter [goes by the candidate's tail](bug-h15-kept-behind-never-votes.md). A leader takes no write on a tail of 1,024. A follower takes no append that would leave it with over 1,792, unless the third
 seat's holder is exposed or evicted, or a waiver is yet to be enacted: an honest leader may then have been handed nearly as much.
 
-**What is left.** The counts are in memory, so each restart of an honest server gives a rogue 16 elections and short pauses again. After a fork the room that is left, 256 entries, lasts for about four days in which the honest replicas never meet.
+**What is left.** A restart of an honest server gives a rogue one more election. The counts were in memory at first, and 13 planned restarts, four minutes apart, then stopped a shard for good.
+They are now on the disk (`TestRestartsDoNotRenewARoguesElections`). After a fork the room that is left, 256 entries, lasts for about four days in which the honest replicas never meet.
 
 **Tests.** `TestBugShardStopsForGoodAfterElectionsThatNobodyCounts`, `TestBugShardStopsForGoodAfterAForkThatLeavesALongTail`, and `TestLeaderTakesNoWriteOnALongTail`.
 

@@ -10,6 +10,9 @@ their disks in both runs, and get the same messages, so they do the same. If the
 **What was tried.** A build that joins on one grant loses acknowledged writes in that second run. Only something outside the disk can tell the two apart: a counter in hardware that cannot go back, or a fourth server's
 signature before any write is acknowledged by two replicas alone. The first is not assumed of the firms' machines. The second is another protocol, which stops in its turn when that server is down.
 
+The argument is about a machine that has lost its memory. If only the process has crashed, a mark in memory of each synced batch could vouch for the disk, as the token of a planned stop does. That has not been built:
+a farewell also names the one peer whose grant will do, and without that a rogue could join as two processes, each on one grant.
+
 **What is done instead.** After a planned stop one grant is enough. Otherwise `status` names the shard and the server that it waits for, and a waiver replaces that server.
 
 **Tests.** `TestShardServesAfterACrashWhileAnotherReplicaIsDown`, which is expected to fail.

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"time"
 
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A replica's tail is the entries beyond its commit index. One with twice [replica.LongTail] may not stand, since its checkpoints are
@@ -58,7 +62,42 @@ func (s *shard) noteElection(peer *peerReplica, m *replica.Message, ledBefore bo
 		peer.elections.note(m.Index, v.Commit, now)
 	case won && v.Last > v.Commit+replica.LongTail:
 		peer.elections.note(v.Last-1, v.Commit, now) // without the entry that it has just added
+	default:
+		return
 	}
+	s.n.Disk.Set(storage.Row(storage.RowElections, s.id), s.peers[1].appendElections(s.peers[0].appendElections(nil)))
+}
+
+func (peer *peerReplica) appendElections(b []byte) []byte {
+	e := &peer.elections
+	for _, n := range [...]uint64{uint64(peer.server.id), uint64(e.count), e.last, uint64(e.pause)} {
+		b = wire.AppendUint(b, n)
+	}
+	return b
+}
+
+// loadElections goes on with the counts from before a restart, or each would give a rogue dozens of entries. It takes back
+// the election that began a pause, so that an operator can let an honest peer try once more.
+func (s *shard) loadElections() error {
+	row, err := s.n.Disk.Get(storage.Row(storage.RowElections, s.id))
+	if row == nil || err != nil {
+		return err
+	}
+	r := wire.NewReader(row)
+	for range s.peers {
+		peer := s.peerOf(charter.ID(r.Uint()))
+		e := elections{count: int(r.Uint()), last: r.Uint(), pause: time.Duration(r.Uint())}
+		if e.count > 0 && e.count%electionsInARow == 0 {
+			e.count, e.pause = e.count-1, e.pause/2
+		}
+		if peer != nil {
+			peer.elections = e
+		}
+	}
+	if err := r.Done(); err != nil {
+		return fmt.Errorf("the stored elections of shard %d are damaged: %w", s.id, err)
+	}
+	return nil
 }
 
 // handsTooLongATail reports whether a message would leave this replica with a tail that only a fork can have made. An honest

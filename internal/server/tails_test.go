@@ -347,3 +347,43 @@ func TestRogueCannotHaveHonestElectionsPausedWhileAShardIsIdle(t *testing.T) {
 		t.Fatalf("two honest replicas have always reached each other, and do not serve\n%s", u)
 	}
 }
+
+// As in TestFollowerCannotFillALeadersLogByElectingIt, but seat 0 keeps being restarted, which the status advises.
+// If each restart began the count again, a dozen that were minutes apart would leave a tail that seat 1 never takes.
+func TestRestartsDoNotRenewARoguesElections(t *testing.T) {
+	t.Parallel()
+	const restarts = 4
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	u.switchOffOutsider()
+	rogue := u.shard(2)
+	u.part(0, 1)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		if ok = ok && to == u.seats[2]; ok {
+			u.deliverWithout(from, 2, p, func(m *replica.Message) bool { return from != u.seats[0] || m.Type == replica.Append })
+		}
+		return ok
+	})
+	for u.view(0).Lead == 0 {
+		u.shard(0).logEvent(replica.Checkpoint, 0) // each adds an empty entry, until it steps down
+	}
+	u.every(moment, func() {
+		rogue.peers[0].forgive()
+		if rogue.campaignAt = u.now + time.Hour; u.view(2).Lead == 0 {
+			rogue.logEvent(replica.Depose, 0) // it cannot win, but the term ends
+		}
+	})
+	u.await(promised, "the elections are paused", func() bool { return u.shard(0).peerAt(2).elections.pause > 0 })
+	first := u.view(0).Last
+	for i := range uint64(restarts) {
+		u.start(u.seats[0], u.stop(0), 10+i)
+		u.run(minElectionPause * 3 / 4)
+	}
+	if won := u.view(0).Last - first; won != restarts {
+		t.Fatalf("%d restarts have allowed %d elections\n%s", restarts, won, u)
+	}
+	u.intercept, u.everyMoment = nil, nil
+	u.switchOff(2)
+	u.expectTruth()
+}

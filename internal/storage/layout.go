@@ -29,6 +29,7 @@ const (
 	RowOwner        = 'l' // whose disk this is
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowBackup       = 'B' // shard → its log is from a backup
+	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 
