@@ -12,4 +12,7 @@
 
 `TestLongOneFirmSendsEveryFloodAtOnce` sends reports, marks, feeds, reads, both kinds of challenge and false proofs together, to two servers and every client. With everything on two cores the longest write took 0.7 s, nobody honest was suspected, the servers took up to 421 MiB and the gateways 307 MiB.
 
-**The cost.** On a server that is never idle, an honest firm that needs over half of its time is held back. That was not measured.
+With many connections a firm could also tie up 1 GiB in the transport, whatever `--memory-mib` said. Its four accounts now have a quarter of that between them, and a client whose firm's account is half full is told `Busy` (transport `TestOneFirmsAccountsFollowTheLimitOnMemory`).
+Frames of up to 256 KiB are still in no account, so one key's 256 connections can hold 128 MiB more (`TestBugSmallFramesOfManyConnectionsAreInNoAccount`). Counting those would let a firm's stalled machines cut off its others.
+
+**The cost.** Under a limit on memory, a firm that sends more large frames at once than its account holds loses a connection, and dials again. On a server that is never idle, an honest firm that needs over half of its time is held back. That was not measured.

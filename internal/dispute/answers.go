@@ -40,7 +40,7 @@ type receivedAnswer struct {
 // placeIsTaken reports whether a challenge has an unjudged answer in the place that a member's would take.
 func (d *Tracker) placeIsTaken(p *pending, member charter.ID) bool {
 	return slices.ContainsFunc(p.answers.unjudged, func(a receivedAnswer) bool {
-		return d.sameFirm(a.from.Member, member) && (a.from.Member == p.accused.id) == (member == p.accused.id)
+		return d.shareOf(a.from.Member) == d.shareOf(member) && (a.from.Member == p.accused.id) == (member == p.accused.id)
 	})
 }
 
@@ -114,7 +114,7 @@ func (d *Tracker) receiveAnswer(from transport.Peer, answer *evidence.Answer) {
 	if p == nil || d.placeIsTaken(p, from.Member) {
 		return
 	}
-	if answer.Segment != nil && d.waste.overdrawn(d.firm(from.Member), d.World.Now()) {
+	if answer.Segment != nil && d.waste.overdrawn(d.shareOf(from.Member), d.World.Now()) {
 		return
 	}
 	p.answers.add(from, answer)
@@ -134,7 +134,7 @@ func (d *Tracker) checkAnswers(p *pending) {
 
 // check judges an answer on a worker, since that may mean replaying a segment.
 func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer) {
-	needsReplay, replays, payer := answer.Segment != nil, d.replays.Of(d.firm(from.Member)), loop.Own
+	needsReplay, replays, payer := answer.Segment != nil, d.replays.Of(d.shareOf(from.Member)), loop.Own
 	if needsReplay && replays.full() {
 		replays.wait(func() {
 			if !p.isClosed() {
@@ -145,7 +145,7 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 	}
 	if needsReplay {
 		replays.started()
-		payer = loop.ForFirm(d.firm(from.Member))
+		payer = loop.ForFirm(d.shareOf(from.Member))
 	}
 	ch := p.challenge
 	d.World.Go(payer, func() func() {
@@ -155,7 +155,7 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 		return func() {
 			p.answers.judged(from, p.accused.id, err)
 			if err != nil {
-				d.waste.charge(d.firm(from.Member), began, took)
+				d.waste.charge(d.shareOf(p.blameFor(err, from)), began, took)
 				d.reject(p, from, err)
 			} else if !p.isClosed() {
 				d.accept(p, answer, outcome)
@@ -166,6 +166,15 @@ func (d *Tracker) check(p *pending, from transport.Peer, answer *evidence.Answer
 			d.checkAnswers(p)
 		}
 	})
+}
+
+// blameFor returns who has wasted the time of judging an answer. To all but its origin a backdated
+// challenge is like any other, so an honest member passes on whatever answer the accused has chosen.
+func (p *pending) blameFor(verdict error, sender transport.Peer) charter.ID {
+	if errors.Is(verdict, errBackdated) {
+		return p.accused.id
+	}
+	return sender.Member
 }
 
 // judge runs on a worker.

@@ -161,13 +161,13 @@ func gossipTime(bytes int) time.Duration {
 
 // mayOblige reports whether a member's firm has some of its share left.
 func (d *Tracker) mayOblige(to transport.Peer) bool {
-	return *d.gossipPaidAt.Of(d.firm(to.Member)) <= d.World.Now()+gossipTime(gossipBytesSaved)
+	return *d.gossipPaidAt.Of(d.shareOf(to.Member)) <= d.World.Now()+gossipTime(gossipBytesSaved)
 }
 
 // oblige sends a member what it has asked for, unless its firm has had its share.
 func (d *Tracker) oblige(to transport.Peer, f frame.Frame) {
 	if d.mayOblige(to) {
-		paidAt := d.gossipPaidAt.Of(d.firm(to.Member))
+		paidAt := d.gossipPaidAt.Of(d.shareOf(to.Member))
 		*paidAt = max(*paidAt, d.World.Now()) + gossipTime(frame.Size(f))
 		d.World.Send(to, f)
 	}

@@ -59,7 +59,7 @@ func (q *proofQueue) take() (p supposedProof, found bool) {
 }
 
 func (d *Tracker) receiveDeviation(from transport.Peer, segment *evidence.Segment) {
-	firm := d.firm(from.Member)
+	firm := d.shareOf(from.Member)
 	if d.State(segment.Accused()) != Exposed && !d.waste.overdrawn(firm, d.World.Now()) {
 		d.supposed.add(firm, supposedProof{from, segment, frame.Size(&frame.Evidence{Item: segment})})
 		d.judgeNext()
@@ -98,7 +98,7 @@ func (d *Tracker) judgeQueued(from transport.Peer, proof evidence.Proof) {
 			case from == fromStore:
 				d.Logger.Warn("a stored proof does not convict", "error", err)
 			default:
-				d.waste.charge(d.firm(from.Member), began, took)
+				d.waste.charge(d.shareOf(from.Member), began, took)
 				d.Inquire(from) // it may rest on amendments or moves that this member lacks
 			}
 			d.supposed.judging = false

@@ -231,6 +231,8 @@ func (d *Tracker) firm(id charter.ID) charter.Firm { return d.charter().Member(i
 func (d *Tracker) sameFirm(a, b charter.ID) bool   { return d.firm(a) == d.firm(b) }
 func (d *Tracker) isServer(id charter.ID) bool     { return d.charter().Member(id).Server }
 
+func (d *Tracker) shareOf(id charter.ID) charter.Firm { return frame.ShareOf(d.charter(), id) }
+
 func (d *Tracker) evicted(id charter.ID) bool {
 	return d.charter().Member(id).Standing == charter.Evicted
 }

@@ -16,6 +16,14 @@ func PutOut(c *charter.Charter, member charter.ID) bool {
 	return standing == charter.Revoked || standing == charter.Evicted && c.Retired(member)
 }
 
+// ShareOf returns the firm whose shares a member uses up. All that are put out count as one more firm.
+func ShareOf(c *charter.Charter, member charter.ID) charter.Firm {
+	if PutOut(c, member) {
+		return charter.MaxFirms
+	}
+	return c.Member(member).Firm
+}
+
 // MayAudit reports whether a member may see a shard's logs and versions, and challenge its replicas.
 func MayAudit(c *charter.Charter, member charter.ID, shard charter.Shard) bool {
 	if standing := c.Member(member).Standing; standing != charter.Revoked && standing != charter.Evicted {

@@ -97,6 +97,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// Beside, if set, shares its memory of good signatures. It must be of the same union.
 	Beside *chain.Checker
+	// MemoryBytes is the process's limit, or 0 for none.
+	MemoryBytes int
 	// Closed, if set, is called by way of Events when a connection ends.
 	Closed func(transport.Peer)
 }
@@ -114,7 +116,8 @@ func Open(cfg Config) (*Loop, error) {
 	}
 	net := transport.Config{
 		Charter: cfg.Charter, Amended: l.Checker.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger,
-		Receive: l.receive, Sweepers: sweepersFor(l.self, cfg.Charter),
+		Receive: l.receive, Sweepers: sweepersFor(l.self, cfg.Charter), MemoryBytes: cfg.MemoryBytes,
+		PutOut: func(id charter.ID) bool { return frame.PutOut(l.Checker.Charter(), id) },
 	}
 	if cfg.Closed != nil {
 		net.Closed = func(peer transport.Peer) { l.Post(Event{Call: func() { cfg.Closed(peer) }}) }

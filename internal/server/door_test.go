@@ -14,8 +14,12 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/replica/replicatest"
 )
 
 // In these tests the sender is a client that is revoked, or a server that is evicted.
@@ -146,4 +150,68 @@ func TestClientThatHasNotHeardOfItsRevocationIsToldAndSuspectsNobody(t *testing.
 	}
 	u.await(time.Second, "both calls have ended", func() bool { return u.session.UnderWay() == 0 })
 	u.keep(3*patience, "it suspects nobody", func() bool { return u.session.Disputes().State(u.seats[0]) == dispute.Trusted })
+}
+
+// To a laboriousHost every job seems to take a second.
+type laboriousHost struct {
+	host
+	working bool
+	worked  time.Duration // in this job
+}
+
+func (h *laboriousHost) Now() time.Duration {
+	now := h.host.Now() + h.worked
+	if h.working {
+		h.worked += time.Second
+	}
+	return now
+}
+
+func (h *laboriousHost) Go(payer loop.Payer, job func() func()) {
+	h.host.Go(payer, func() func() {
+		defer func() { h.working, h.worked = false, 0 }()
+		h.working = true
+		return job()
+	})
+}
+
+// A firm that sends false proofs has its segments ignored for a while. A thief sends them with a key that the firm has revoked.
+func TestRevokedKeyMakesNoServerOfItsFirmSuspected(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	thief, settled := u.clientOf(2), false
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(thief).Name})
+	u.node(1).disputes.World = world{&laboriousHost{host: u.node(1).Host.(host)}, u.node(1)}
+	forged := replicatest.PaddedProof(u.node(0).signer, 0, 1<<20)
+	forged.End.Signature[0]++
+	forge := func() { u.node(1).Handle(transport.Peer{Member: thief}, &frame.Evidence{Item: forged}) }
+	u.every(moment, forge)
+	u.run(time.Second)
+	ch := &evidence.Challenge{Accused: u.seats[2], Audit: &evidence.AuditDemand{Target: u.head(2)}}
+	u.lose(func(from, to charter.ID, f frame.Frame) bool { // or they would pass on its answer
+		return from == u.seats[1] && to != u.seats[2] && challengeIn(f) != nil
+	})
+	u.node(1).disputes.Ask(ch, func(*evidence.Answer, evidence.Outcome) { settled = true })
+	if u.keep(2*patience, "all are trusted", u.allTrusted); !settled {
+		t.Fatal("the honest server's answer is not taken")
+	}
+}
+
+// A deviation is a segment of a log, with its keys and digests. But a revoked client may be honest, and is then promised every proof.
+func TestBugRevokedClientIsSentALogInAProof(t *testing.T) {
+	knownbug.Open(t, "A11", "is sent a key from after its revocation")
+	const secret = "written after the revocation"
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	revoked := u.clientOf(2)
+	u.amend(charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(revoked).Name})
+	u.put(secret, "v")
+	u.denyRecords(0)
+	u.expectTruth()
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) })
+	heard := u.overhear(revoked)
+	u.deliver(revoked, u.seats[1], &frame.Want{Summary: u.node(1).disputes.Summary()})
+	if u.run(time.Second); u.shows(*heard, secret) {
+		t.Error("a revoked client is sent a key from after its revocation")
+	}
 }

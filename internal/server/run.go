@@ -71,7 +71,7 @@ func (cfg *Config) withDisk(use func(storage.Disk) error) (err error) {
 }
 
 func (cfg *Config) serve(ctx context.Context, disk storage.Disk) (err error) {
-	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger})
+	l, err := loop.Open(loop.Config{Charter: cfg.Charter, Key: cfg.Key, Listen: cfg.Listen, Routes: cfg.Routes, Logger: cfg.Logger, MemoryBytes: cfg.MemoryBytes})
 	if err != nil {
 		return err
 	}

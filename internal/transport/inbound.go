@@ -38,6 +38,10 @@ type inbound struct {
 type caller struct {
 	conns atomic.Int32 // a client's
 
+	// standing ends when the member is put out.
+	standing    context.Context
+	endStanding context.CancelFunc
+
 	// A server's, by lane.
 	latest [lanes]struct {
 		number uint64
@@ -53,7 +57,9 @@ func (in *inbound) caller(id charter.ID) *caller {
 		in.callers = map[charter.ID]*caller{}
 	}
 	if in.callers[id] == nil {
-		in.callers[id] = &caller{reading: [lanes]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+		c := &caller{reading: [lanes]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+		c.standing, c.endStanding = context.WithCancel(context.Background())
+		in.callers[id] = c
 	}
 	return in.callers[id]
 }
@@ -105,6 +111,9 @@ func (t *Transport) serve(s *socket, config *tls.Config, number uint64) error {
 		return err
 	}
 	from := t.inbound.caller(member.ID)
+	if !t.putOut(member.ID) {
+		defer context.AfterFunc(from.standing, func() { c.end(errPutOut) })()
+	}
 	c.peer, c.lane, c.account = Peer{Member: member.ID}, lane, &t.accountsOf(member).receiving
 	if member.Server {
 		return t.serveServer(c, from, number)

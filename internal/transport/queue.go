@@ -9,8 +9,9 @@ import (
 
 const (
 	maxQueued = 64 << 20 // bytes that may wait for one connection
-	// maxHeld bounds the bytes of all the connections that share an account.
-	maxHeld = 4 * maxQueued
+	// maxHeld bounds the bytes of all the connections that share an account. With a limit on memory an account
+	// has one part in accountsPart of that, so that a firm's four have a quarter; but always room for the largest frame.
+	maxHeld, minHeld, accountsPart = 4 * maxQueued, MaxFrame + frameOverhead + 2*ownQueued, 16
 	// ownQueued bytes may wait for a connection even if its account is spent, or a firm's
 	// stalled machines would cut off its others.
 	ownQueued = 256 << 10
@@ -19,9 +20,12 @@ const (
 )
 
 // An account bounds the memory that a firm can tie up, however many members and connections it has.
-type account struct{ held atomic.Int64 }
+type account struct {
+	held  atomic.Int64
+	limit int64
+}
 
-// accounts are those of a firm's servers, or of its clients.
+// accounts are those of a firm's servers, or of its clients, or of all the members that are put out.
 type accounts struct {
 	sending   account // frames that wait for them
 	receiving account // their large frames, from the first byte until Receive returns
@@ -31,13 +35,21 @@ func (t *Transport) accountsOf(m *charter.Member) *accounts {
 	type name struct {
 		firm    charter.Firm
 		servers bool
+		putOut  bool
 	}
-	a, _ := t.accounts.LoadOrStore(name{m.Firm, m.Server}, new(accounts))
+	owner, limit := name{firm: m.Firm, servers: m.Server}, int64(maxHeld)
+	if t.putOut(m.ID) {
+		owner = name{putOut: true}
+	}
+	if t.cfg.MemoryBytes != 0 {
+		limit = min(max(minHeld, int64(t.cfg.MemoryBytes/accountsPart)), maxHeld)
+	}
+	a, _ := t.accounts.LoadOrStore(owner, &accounts{sending: account{limit: limit}, receiving: account{limit: limit}})
 	return a.(*accounts)
 }
 
 func (a *account) reserve(n int) bool {
-	if a.held.Add(int64(n)) > maxHeld {
+	if a.held.Add(int64(n)) > a.limit {
 		a.refund(n)
 		return false
 	}
@@ -53,18 +65,18 @@ type outgoing struct {
 
 // A queue holds the frames that wait for one connection. Any goroutine may push.
 type queue struct {
-	account *account
-	wake    chan struct{} // signalled when the queue stops being empty
+	wake chan struct{} // signalled when the queue stops being empty
 
 	// Whoever takes frames and writes them holds writing.
 	writing sync.Mutex
 	conn    *conn // nil unless one is open
 	spare   []outgoing
 
-	mu     sync.Mutex
-	frames []outgoing
-	bytes  int // of frames, and of the batch that is being written
-	closed bool
+	mu      sync.Mutex
+	account *account
+	frames  []outgoing
+	bytes   int // of frames, and of the batch that is being written
+	closed  bool
 }
 
 func newQueue(a *account) *queue { return &queue{account: a, wake: make(chan struct{}, 1)} }
@@ -106,14 +118,30 @@ func (q *queue) done(batch []outgoing) (spare []outgoing) {
 		size += len(batch[i].frame) + frameOverhead
 	}
 	clear(batch)
-	q.account.refund(size)
 	q.mu.Lock()
+	q.account.refund(size)
 	q.bytes -= size
 	q.mu.Unlock()
 	if cap(batch) > 1024 {
 		return nil
 	}
 	return batch[:0]
+}
+
+// congested reports whether so much waits that more might soon be dropped.
+func (q *queue) congested() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes > maxQueued/2 || q.bytes > ownQueued && q.account.held.Load() > q.account.limit/2
+}
+
+// chargeTo moves the queue, with what waits in it, to another account.
+func (q *queue) chargeTo(a *account) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.account.refund(q.bytes)
+	q.account = a
+	a.held.Add(int64(q.bytes))
 }
 
 func (q *queue) empty() bool {

@@ -56,6 +56,10 @@ type Config struct {
 	Charter *charter.Charter
 	// Amended, if set, returns the charter as amended since, which may have more members.
 	Amended func() *charter.Charter
+	// PutOut, if set, reports whether a member has lost its place in its firm's accounts, which it never regains.
+	PutOut func(charter.ID) bool
+	// MemoryBytes is the process's limit, or 0 for none.
+	MemoryBytes int
 	// Key is that of a member. A server listens and a client does not.
 	Key *keys.Private
 	// Build is [program.This] if zero.
@@ -155,6 +159,9 @@ func open(cfg Config, timing timing) (*Transport, error) {
 	if self.Server {
 		t.running.Go(t.accept)
 	}
+	if cfg.PutOut != nil {
+		t.running.Go(t.watchStandings)
+	}
 	return t, nil
 }
 
@@ -185,12 +192,7 @@ func (t *Transport) Send(to Peer, lane Lane, frame []byte, tally Tally) bool {
 func (t *Transport) Congested(client Peer) bool {
 	found, _ := t.inbound.replies.Load(client)
 	q, ok := found.(*queue)
-	if !ok {
-		return false
-	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.bytes > maxQueued/2
+	return ok && q.congested()
 }
 
 // queueFor returns the queue that a frame belongs in, or nil if it cannot be sent.
