@@ -10,6 +10,8 @@
 
 Three more things that one firm could make a server keep or wait for were found by reading, and are bounded too. Large send challenges wait only up to 16 MiB for a firm's own, and as much for those that it relays; the rest are delivered again. A feed's keys take at most half of the reads ahead, so they never make the server wait for its device. And a successor drops what it has staged once two holders have not invited it for `absence`.
 
-**Tests.** `TestBugReplayKeepsPaddedFeedsInMemory`, `TestOneFirmsSendChallengesWaitInBoundedMemory`, `TestOneFirmsInvitationsKeepNothingStaged`; storage `TestKeysThatMayNeverBeNeededMakeNobodyWaitForTheDevice`.
+While an honest holder invited it too, a rogue could still have it stage invented records without end. So one holder now names the root, and another supplies it ([learning.go](../internal/server/learning.go)).
 
-**The cost.** One small copy for each request in a feed that is not a pointer. A witness with a cold disk reads at most 1,024 of a feed's keys ahead.
+**Tests.** `TestBugReplayKeepsPaddedFeedsInMemory`, `TestOneFirmsSendChallengesWaitInBoundedMemory`, `TestOneFirmsInvitationsKeepNothingStaged`, `TestRogueCannotHaveASuccessorStageInventedRecords`; storage `TestKeysThatMayNeverBeNeededMakeNobodyWaitForTheDevice`.
+
+**The cost.** One small copy for each request in a feed that is not a pointer. A witness with a cold disk reads at most 1,024 of a feed's keys ahead. A successor does not begin to learn until the leader has a root that the other inviter names.

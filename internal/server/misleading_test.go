@@ -15,7 +15,7 @@ import (
 	"quayside.example/ledgerwatch/trie"
 )
 
-// A successor fetches records on a stayer's word. The rogue leader has it fetch those of other runs, which use the same
+// A successor fetches records on the stayers' word. The rogue leader, which at first speaks for both, has it fetch those of other runs, which use the same
 // revisions for other keys and values, and the empty root, by turns. None of that may be left once it has the seat.
 func TestStayerCannotPlantRecordsOnASuccessor(t *testing.T) {
 	u, spare := movingUnion(t)
@@ -31,7 +31,7 @@ func TestStayerCannotPlantRecordsOnASuccessor(t *testing.T) {
 	const enough = 30
 	rogue, random, parts := u.rogue(0).signer.Member, rand.New(rand.NewPCG(1, 0)), 0
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		if invite, ok := f.(*frame.Invite); ok && from == rogue {
+		if invite, ok := f.(*frame.Invite); ok && (from == rogue || parts < enough) {
 			v := others[random.IntN(2)].view(0)
 			if invite.Index, invite.Root = v.RootIndex<<random.IntN(2), v.Root; parts < enough && random.IntN(4) == 0 {
 				invite.Root = trie.Empty

@@ -16,6 +16,7 @@ import (
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
@@ -113,6 +114,7 @@ func TestBugDescendingMarksTakeAClientsGoroutine(t *testing.T) {
 	skipUnderRaceDetector(t)
 	const lasts = 20 * time.Second
 	u := newUnion(t, longRetention)
+	runtime.GC() // or the collector's threads might count, for the garbage of other tests
 	var spent, longest time.Duration
 	next := uint64(1 << 40)
 	for end := u.now + lasts; u.now < end; u.step() {
@@ -150,6 +152,7 @@ func TestBugReportsSilenceAServer(t *testing.T) {
 		sighting.Positions = append(sighting.Positions, head.Position+10+i)
 	}
 	b, _ := frame.Encode(u.checkers[victim], &frame.Report{Streams: slices.Repeat([]frame.Sighting{sighting}, frame.MaxSightings)})
+	runtime.GC() // or the collector's threads might count, for the garbage of the set-up
 	var took time.Duration
 	for range places {
 		if f, err := frame.Decode(u.checkers[victim], rogue, victim, b); err == nil {
@@ -196,6 +199,34 @@ func TestOneFirmsInvitationsKeepNothingStaged(t *testing.T) {
 	u.every(time.Second, func() { u.deliver(u.seats[0], spare, invite) })
 	u.await(patience, "it has begun to fetch", func() bool { return learner.learning.of[0].fetch != nil })
 	u.await(3*patience+2*absence, "it has dropped what it fetched", func() bool { return learner.learning.of[0].fetch == nil })
+}
+
+// An honest holder invites the successor too. The rogue says now and then that it leads, names a root that the shard never had, and supplies it.
+func TestRogueCannotHaveASuccessorStageInventedRecords(t *testing.T) {
+	u, spare := movingUnion(t)
+	invented := bootUnion(t, shortRetention, firstSeeds)
+	invented.put(theKey, falsehood)
+	invented.writeMuch()
+	inviteFrom := func(of *union, leads bool) *frame.Invite {
+		index, root := of.shard(0).state.Latest()
+		return &frame.Invite{Seat: 2, Leads: leads, Index: index, Root: root}
+	}
+	honest, learner := inviteFrom(u, true), u.nodes[spare]
+	u.every(time.Second, func() {
+		u.deliver(u.seats[0], spare, honest)
+		u.deliver(u.seats[1], spare, inviteFrom(invented, u.now/patience%2 == 0))
+	})
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { // it guesses what the honest one is asked for, too
+		if ask, ok := f.(*frame.SnapshotAsk); ok {
+			u.answer(u.seats[1], from, &frame.SnapshotPart{Part: storage.Supply(invented.node(0).Disk, 0, ask.Want)})
+		}
+		return false
+	})
+	u.await(patience, "it has begun to fetch", func() bool { l := learner.learning.of[0]; return l != nil && l.fetch != nil })
+	u.keep(promised, "it has staged no invented root", func() bool {
+		l := learner.learning.of[0]
+		return l.root == honest.Root || l.fetch.Want() != nil
+	})
 }
 
 // A stuckHost never ends the jobs of some payers.
