@@ -10,4 +10,4 @@
 
 **Tests.** `TestBugLieIsForgottenIfItsWitnessRestarts`, and the two that are back: `TestSilentServerIsPursuedAfterItsWitnessRestarts` and `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt`.
 
-**Cost.** A new kind of row, and two more fields at the end of an audit's. A crash within about a second and a half still forgets the signature.
+**Cost.** A new kind of row, and two more fields at the end of an audit's. A crash within about a second and a half still forgets the signature, as `TestBugLieIsForgottenIfItsWitnessCrashesAtOnce` shows.

@@ -8,8 +8,8 @@
 
 **The fix.** A record that is still needed after nine seconds is written again, to the newest file. Nothing is given up, so a lie is still proven after a restart. Giving marks up after a minute, or keeping them only in memory, would have lost that.
 
-One such mark also held up the Go client's `Confirm`, which now waits only for results.
+One such mark also held up the Go client's `Confirm`, which now waits only for results. After a restart, any success that a rogue had signed unasked passed for a result, and held up or failed `Confirm`. So a record in the spool now says which of its receipts were accepted.
 
-**Tests.** Session `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` and `TestMarkHoldsUpNoConfirmation`. On real processes: `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts`.
+**Tests.** Session `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk`, `TestMarkHoldsUpNoConfirmation` and `TestUnaskedSuccessIsNoResultAfterARestart`. On real processes: `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts`.
 
-**The cost.** Up to 32,768 authenticators of each firm, and the parcels of up to 511 results for each witness, are written again every nine seconds.
+**The cost.** Up to 32,768 authenticators of each firm, and the parcels of up to 511 results for each witness, are written again every nine seconds. A record has one more byte for each receipt.

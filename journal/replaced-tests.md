@@ -160,6 +160,13 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 | `TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk` | In package `gateway`, with sleeps | In `session`, in virtual time. `TestLongBugTwoMarksASecondKeepAllOfAClientsReceipts` has the real files |
 | `TestBugSlowAnswerMakesAnHonestServerSuspected` | On real processes, with a checkpoint encoded by hand, and an answer of 16 segments | No such answer is replayed any more. In virtual time, the rogue's true answers never finish replaying, and the server must still replay another firm's and give its own |
 | `TestBugReportsOfOneServerStopAShardOfThreeOthers` | It was skipped if a first flood showed the machine to be slow | A long test with the same flood and limit, which is never skipped |
+| `TestBugLosingManySeatsAtOnceOverflowsABatch` | Full logs, and it demanded only that the server go on | A sixteenth of the versions. It demands a bound on every batch, and that all were set aside |
+| `TestBugTwoMarksASecondKeepAllOfAClientsReceipts`, `TestBugOneFirmsSegmentsKeepAnHonestServerFromAnswering` | Short tests by name, of a minute or more | Long tests, otherwise the same |
+| `TestBugRelayedAuditsMakeAnHonestServerSuspected` | It watched one minute, for 400 clients the fifth | It watches every second from the first, and the lead too. The rogue adds its own word, and floods the witnesses as well |
+| `TestBugReportsSilenceAServer`, `TestBugDescendingMarksTakeAClientsGoroutine` | They also ran under the race detector | The same limits on processor time, without it |
+| `TestStayerCannotPlantRecordsOnASuccessor` | Only the rogue's invitations named false roots | Those are no longer fetched, so the other's do too, until as many false parts have come. The demands are the same |
+| `TestSilentServerIsPursuedAfterItsWitnessRestarts` | At f721e62, it demanded an admission of loss | The same, and first a suspicion for that very signature |
+| `TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt` | At f721e62, the witness lost power after three ticks | After two seconds, which is weaker. `TestBugLieIsForgottenIfItsWitnessCrashesAtOnce` has the three ticks, and is expected to fail |
 
 ## Changed when founding became explicit
 

@@ -45,6 +45,12 @@ func (u *union) countersign(seat replica.Seat, leader chain.StreamID, item *fram
 	item.Ack = &evidence.Ack{Entry: entry, Authenticator: u.rogue(seat).signer.Authenticate(u.head(seat).Stream, 1<<40, wire.Hash{}, wire.Sum(entry))}
 }
 
+// falseResult answers a read with the falsehood.
+func falseResult(q replica.Request) frame.Item {
+	reply := replica.Reply{Request: q, Status: replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(falsehood))}}
+	return frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}
+}
+
 // lieAt has seat 0 answer one read with the falsehood, signed at a position of its choice, and by
 // any accomplice. It returns the value with which the client's read ends.
 func (u *union) lieAt(position uint64, accomplice ...replica.Seat) string {
@@ -62,8 +68,7 @@ func (u *union) lieAs(stream chain.StreamID, position uint64, accomplice ...repl
 		if !ok || told {
 			return before != nil && before(from, to, f)
 		}
-		reply := replica.Reply{Request: requests.Calls[0].Request, Status: replica.OK, Index: 9, Record: trie.Record{Revision: 9, Value: wire.Sum([]byte(falsehood))}}
-		item := frame.Item{Entry: reply.Append(nil), Values: [][]byte{[]byte(falsehood)}}
+		item := falseResult(requests.Calls[0].Request)
 		for _, seat := range accomplice {
 			u.countersign(seat, stream, &item)
 		}

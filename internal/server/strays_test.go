@@ -7,6 +7,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
@@ -276,13 +277,14 @@ func TestLieOutlastsWhatEmptiesTheInbox(t *testing.T) {
 	}
 }
 
-// Nobody else has seen the signature, and its server is never heard again.
+// Nobody else has seen the signature, and its server is not heard again until it is suspected.
 func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.confirm()
 	position := u.head(0).Position + 20
 	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), position))
+	disk := u.backup(0)
 	u.switchOff(0)
 	u.run(2 * time.Second)
 	u.losePower(1, 8)
@@ -293,17 +295,54 @@ func TestSilentServerIsPursuedAfterItsWitnessRestarts(t *testing.T) {
 			return ok && ch.Audit != nil && ch.Audit.Target.Position == position
 		})
 	})
+	u.start(u.seats[0], disk, 9)
+	u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) })
 }
 
 func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
 	t.Parallel()
+	lieAndLosePower(t, 2*time.Second).awaitProof(0, 1)
+}
+
+// To keep every signature from the first, each batch would have to store all that it has read.
+func TestBugLieIsForgottenIfItsWitnessCrashesAtOnce(t *testing.T) {
+	knownbug.Open(t, "A4", "in vain until the rogue is exposed")
+	t.Parallel()
+	lieAndLosePower(t, 3*TickEvery).awaitProof(0, 1)
+}
+
+// lieAndLosePower has seat 1 lose power some time after a lie. The other witness is then off, so it must prove that itself.
+func lieAndLosePower(t *testing.T, after time.Duration) *union {
 	u := newUnion(t, longRetention)
 	u.part(0, 1)
+	u.part(1, 2)
 	u.lieBetweenMarks()
-	u.run(2 * time.Second)
+	u.run(after)
 	u.losePower(1, 8)
+	u.switchOff(2)
 	u.intercept = nil
-	u.expectProof()
+	return u
+}
+
+// One lie is at a released position. The other is in a correct run from an invented checkpoint, which its server shows. Neither has
+// any effect. But a witness cannot tell the first from a true message that is late, nor the second from a start on an old disk.
+func TestBugLieOffTheFollowedLogLeavesNoTrace(t *testing.T) {
+	knownbug.Open(t, "A5", "2 of 2 lies have left nothing")
+	t.Parallel()
+	released := newUnion(t, shortRetention)
+	released.awaitDropped(0)
+	released.deliver(released.seats[0], released.seats[1], released.falseMessage(released.stream(0), 30))
+
+	u := newUnion(t, longRetention)
+	fake := inventedUnion(u, 3)
+	fake.inventedDisk()
+	u.answerFrom(fake.shard(0))
+	u.deliver(u.seats[0], u.seats[1], fake.trueMark())
+
+	escaped := slices.DeleteFunc([]*union{released, u}, func(u *union) bool { return u.happens(promised, u.accountedFor) })
+	if len(escaped) > 0 {
+		t.Fatalf("%d of 2 lies have left nothing on the record", len(escaped))
+	}
 }
 
 // hideLog has seat 0 show no feed and no segment to some seats.
@@ -463,10 +502,107 @@ func TestClientGoesOnSuspectingALiarThatShowsOnlyReleases(t *testing.T) {
 	u.expectTruth()
 }
 
+// The first lie has the client learn what is released.
+func TestNewClientSuspectsALiarAtItsSecondBackdatedResult(t *testing.T) {
+	t.Parallel()
+	u := newClientIsLiedTo(t, 2)
+	u.await(promised, "it is on the liar's record", u.accountedFor)
+}
+
+// For all that the client can tell, its call was long ago, and the result is true.
+func TestBugNewClientsFirstBackdatedResultLeavesNoTrace(t *testing.T) {
+	knownbug.Open(t, "A5", "is neither exposed nor suspected")
+	t.Parallel()
+	if u := newClientIsLiedTo(t, 1); !u.happens(promised, u.accountedFor) {
+		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
+	}
+}
+
+// newClientIsLiedTo has seat 0 answer the first reads of a client at released positions, and give it no true result.
+func newClientIsLiedTo(t *testing.T, times uint64) *union {
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.startClient(2)
+	for i := range times {
+		u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+			requests, ok := f.(*frame.Requests)
+			if ok && to == u.seats[0] {
+				u.answer(to, from, u.forge(0, u.stream(0), 30+i, falseResult(requests.Calls[0].Request)))
+			}
+			return ok
+		}
+		u.session.Start(readOfTheKey, 100*time.Millisecond, func(*session.Result, error) {})
+		u.run(time.Second)
+	}
+	return u
+}
+
+// The liar meets a backdated challenge with a segment that is clean, and slow to replay. The other witnesses find no fault with that, and pass it on.
+func TestAnswerToABackdatedChallengeCostsThoseWhoPassItOnNothing(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	asker, settled := u.node(1).disputes, false
+	asker.World = world{&laboriousHost{host: u.node(1).Host.(host)}, u.node(1)}
+	asker.Ask(&evidence.Challenge{Accused: u.seats[0], Audit: &evidence.AuditDemand{Target: u.head(0), Backdated: true}}, func(*evidence.Answer, evidence.Outcome) {})
+	u.await(promised, "the liar is suspected", func() bool { return asker.State(u.seats[0]) == dispute.Suspected })
+	asker.Ask(&evidence.Challenge{Accused: u.seats[2], Audit: &evidence.AuditDemand{Target: u.head(2)}}, func(*evidence.Answer, evidence.Outcome) { settled = true })
+	u.await(time.Second, "the other witness's own answer is taken", func() bool { return settled })
+}
+
 // A true result loses its second signature, and its client reaches the witnesses only when that position is released.
 func TestOldResultIsNotTakenForABackdatedOne(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, shortRetention)
+	u.readWithOneSignature()
+	u.awaitDropped(0)
+	u.intercept = nil
+	u.expectReleasesAndNoChallenge()
+	u.expectHealth()
+}
+
+// The same, but the firms have shortened retention meanwhile. The releases reach the client before the amendment does.
+func TestOldResultIsNotTakenForABackdatedOneUnderNewTerms(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.readWithOneSignature()
+	amended := chartertest.Amended(u.charter, charter.Change{Kind: charter.SetTerm, Name: "retention", Term: shortRetention.String()})
+	u.cutOffClient()
+	for _, n := range u.nodes {
+		u.must(n.disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	}
+	u.awaitDropped(0)
+	u.intercept = nil
+	loseAll[*frame.News](u)
+	u.expectReleasesAndNoChallenge()
+}
+
+// The same, but the client's machine is suspended meanwhile, which stops its clocks.
+func TestOldResultIsNotTakenForABackdatedOneAfterASuspension(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	h := &suspendedHost{host: u.session.Host.(host)}
+	u.session.Host = h
+	u.readWithOneSignature()
+	u.cutOffClient()
+	u.everyMoment = func() { h.slept += moment }
+	u.awaitDropped(0)
+	u.intercept, u.everyMoment = nil, nil
+	u.expectReleasesAndNoChallenge()
+}
+
+type suspendedHost struct {
+	host
+	slept time.Duration
+}
+
+func (h *suspendedHost) Now() time.Duration { return h.host.Now() - h.slept }
+
+func (u *union) cutOffClient() {
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == u.client || to == u.client })
+}
+
+// readWithOneSignature has the client get a true result without its second signature, and keeps it from the witnesses.
+func (u *union) readWithOneSignature() {
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		if p, ok := f.(*frame.Parcel); ok && to == u.client {
 			p.Items[0].Ack = nil
@@ -475,18 +611,52 @@ func TestOldResultIsNotTakenForABackdatedOne(t *testing.T) {
 	})
 	u.session.Start(readOfTheKey, time.Second, func(*session.Result, error) {})
 	u.run(time.Second)
-	u.awaitDropped(0)
-	u.intercept = nil
+}
+
+func (u *union) expectReleasesAndNoChallenge() {
+	u.t.Helper()
 	releases := 0
 	u.observe(func(_, to charter.ID, f frame.Frame) {
 		if ch := challengeIn(f); ch != nil && ch.Audit != nil && ch.Audit.Backdated {
-			t.Fatal("the client takes the result for backdated")
+			u.t.Fatal("the client takes the result for backdated")
 		} else if to == u.client && is[*frame.Certificates](f) {
 			releases++
 		}
 	})
 	u.await(promised, "the client is shown both releases", func() bool { return releases >= 2 })
-	u.expectHealth()
+	u.run(time.Second)
+}
+
+// The rogue lies in a stream that never was, and that no release covers. First it has the client bring the witnesses as many
+// signatures as they keep for one firm. Those are in streams below the released one, so releases answer for them.
+func TestLieIsNotCrowdedOutByWhatItsClientHasBrought(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	neverWas := madeUp(u.stream(0).Number)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	u.readOften(3)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ch := challengeIn(f)
+		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.Target.Stream.Number != 0 {
+			return false
+		}
+		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Releases: u.shard(0).certificates.releases(u.charter)}})
+		return true
+	})
+	junk := func() {
+		for i := range byte(100) {
+			u.deliver(u.seats[0], u.client, u.forge(0, chain.StreamID{Incarnation: chain.Incarnation{i}}, u.head(0).Position, frame.Item{}))
+		}
+	}
+	junk()
+	u.run(3 * time.Second)
+	junk()
+	u.lieAs(neverWas, 30)
+	if !u.happens(2*promised, u.accountedFor) {
+		t.Fatalf("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing\n%s", u)
+	}
 }
 
 // The rogue signs without end where no log leads. Its witness stops reading it, and keeps what came first.

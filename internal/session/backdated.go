@@ -1,7 +1,7 @@
 package session
 
 import (
-	"time"
+	"slices"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
@@ -10,63 +10,104 @@ import (
 )
 
 // A rogue can sign a false result at a position that its witnesses have released, or in a stream below theirs. They have
-// nothing left to compare it with, and the releases would answer any challenge. Nothing dates a signature, so only
-// the client can tell: it made the request a moment ago, and a position is released only after retention.
+// nothing left to compare it with, and the releases would answer any challenge. Nothing dates a signature, so only the
+// client can tell: before it made the request, it had already seen that the log reached further. That takes no clock.
 //
 // So when witnesses of two firms show it releases that cover such a result, the client makes a challenge that it lets only
 // an admission of loss settle. That rests on its own word, so the suspicion stays its own.
 
-// freshPart is for how much of retention a request counts as fresh. The rest allows for clocks that run at different rates.
-const freshPart = 4
-
-// An unsignedResult answers one of this client's calls, and no second firm has signed it.
-type unsignedResult struct {
-	signed     chain.Authenticator
-	calledAt   time.Duration
-	releasedBy charter.ID // the first witness to show a release of it, or 0
+// A landmark is a position that a server's log is known to have reached: by a result that two firms have signed, or by two firms' releases.
+type landmark struct {
+	stream   chain.Stream
+	position uint64
 }
 
-// isFresh reports whether no witness can have released a true result of the call yet, under any terms that it may go by.
-func (s *Session) isFresh(r *unsignedResult) bool {
-	c := s.charter()
-	for version := range c.Version() + 1 {
-		if s.Host.Now()-r.calledAt >= c.At(version).Limits().Retention/freshPart {
-			return false
+// passed reports whether the log had passed another landmark's position when it reached this one.
+func (l landmark) passed(other landmark) bool {
+	earlier := other.stream.Number < l.stream.Number || other.stream == l.stream && other.position <= l.position
+	return earlier && other.stream.Server == l.stream.Server
+}
+
+// landmarks are the furthest of a shard's holders, by seat.
+type landmarks [charter.Seats]landmark
+
+func (all *landmarks) passed(at landmark) bool {
+	return slices.ContainsFunc(all[:], func(l landmark) bool { return l.passed(at) })
+}
+
+func (h *shard) noteLandmark(l landmark) {
+	if seat := slices.Index(h.seats[:], l.stream.Server); seat >= 0 && !h.landmarks[seat].passed(l) {
+		h.landmarks[seat] = l
+	}
+}
+
+func landmarkIn(p *frame.Parcel, i int) landmark {
+	return landmark{p.Seal.Stream(i), p.Seal.Points[i].Position}
+}
+
+func landmarkOf(release *evidence.Certificate) landmark {
+	return landmark{release.Stream, release.Checkpoint.Position}
+}
+
+// backdating is what a client holds against one server's log of a shard.
+type backdating struct {
+	lie     *chain.Authenticator  // the earliest result at a position that the log had passed before its call; or nil
+	release *evidence.Certificate // the last that a witness has shown, or nil
+}
+
+func (v *server) backdatingOf(id charter.Shard) *backdating {
+	if v.backdating == nil {
+		v.backdating = map[charter.Shard]*backdating{}
+	}
+	if v.backdating[id] == nil {
+		v.backdating[id] = new(backdating)
+	}
+	return v.backdating[id]
+}
+
+// noteUnsigned looks at a result that lacks a second signature. Of those that are backdated, the earliest is the first to be released.
+func (v *server) noteUnsigned(c *call, p *frame.Parcel, i int) {
+	at := landmarkIn(p, i)
+	if !c.landmarks.passed(at) {
+		return
+	}
+	if b := v.backdatingOf(c.shard.id); b.lie == nil || !at.passed(landmark{b.lie.Stream, b.lie.Position}) {
+		b.lie = new(p.Seal.Authenticator(i))
+	}
+}
+
+// shownReleases takes in the releases with which a witness answers receipts that it can no longer compare.
+// They count only from their signer, or a liar could put older ones between them.
+func (s *Session) shownReleases(witness *server, f *frame.Certificates) {
+	for _, release := range f.Certificates {
+		if !release.Release || release.Member != witness.id {
+			continue
 		}
-	}
-	return true
-}
-
-// noteUnsigned keeps the earliest in a server's log of its fresh results that lack a second signature. If any is released, that one is.
-func (s *Session) noteUnsigned(v *server, c *call, p *frame.Parcel, i int) {
-	point, known := &p.Seal.Points[i], v.unsigned[c.shard.id]
-	if known != nil && s.isFresh(known) {
-		kept := &known.signed
-		if kept.Stream.Number < point.Number || kept.Stream.Number == point.Number && kept.Position <= point.Position {
-			return
+		v := s.server(release.Stream.Server)
+		b := v.backdatingOf(release.Stream.Shard)
+		if b.release != nil && !s.sameFirm(b.release.Member, release.Member) {
+			s.releasedByTwo(v, b.lie, b.release, &release)
 		}
+		b.release = &release
 	}
-	if v.unsigned == nil {
-		v.unsigned = map[charter.Shard]*unsignedResult{}
-	}
-	v.unsigned[c.shard.id] = &unsignedResult{signed: p.Seal.Authenticator(i), calledAt: c.startedAt}
 }
 
-// shownRelease takes in a release with which a witness answers a receipt that it can no longer compare.
-func (s *Session) shownRelease(release *evidence.Certificate) {
-	v := s.server(release.Stream.Server)
-	r := v.unsigned[release.Stream.Shard]
-	switch {
-	case r == nil || v.backdated || !release.Releases(r.signed.Stream, r.signed.Position) || !s.isFresh(r):
-	case r.releasedBy == 0:
-		r.releasedBy = release.Member
-	case !s.sameFirm(r.releasedBy, release.Member):
-		s.Logger.Error("a server has signed a new result into history that was already released; it is suspected unless it admits a loss",
-			"server", s.name(v), "stream", r.signed.Stream.Describe(s.charter()), "position", r.signed.Position)
-		v.backdated = true
-		demand := &evidence.AuditDemand{Target: r.signed, From: r.signed.Position - 1, Backdated: true}
-		s.disputes.Ask(&evidence.Challenge{Accused: v.id, Shard: release.Stream.Shard, Audit: demand}, func(*evidence.Answer, evidence.Outcome) {
-			v.backdated = false
-		})
+func (s *Session) releasedByTwo(v *server, lie *chain.Authenticator, first, second *evidence.Certificate) {
+	earlier := first
+	if landmarkOf(first).passed(landmarkOf(second)) {
+		earlier = second
+	} else if !landmarkOf(second).passed(landmarkOf(first)) {
+		return
 	}
+	s.shard(earlier.Stream.Shard).noteLandmark(landmarkOf(earlier))
+	if lie == nil || v.backdated || !earlier.Releases(lie.Stream, lie.Position) {
+		return
+	}
+	s.Logger.Error("a server has signed a new result into history that was already released; it is suspected unless it admits a loss",
+		"server", s.name(v), "stream", lie.Stream.Describe(s.charter()), "position", lie.Position)
+	v.backdated, v.backdatingOf(lie.Stream.Shard).lie = true, nil
+	demand := &evidence.AuditDemand{Target: *lie, From: lie.Position - 1, Backdated: true}
+	s.disputes.Ask(&evidence.Challenge{Accused: v.id, Shard: lie.Stream.Shard, Audit: demand}, func(*evidence.Answer, evidence.Outcome) {
+		v.backdated = false
+	})
 }

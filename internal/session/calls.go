@@ -30,6 +30,7 @@ type shard struct {
 	relayAt     time.Duration // when a call may next be relayed
 	relayCredit int           // calls that may be relayed before then
 	water       highWater
+	landmarks   landmarks
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -60,6 +61,7 @@ type call struct {
 	startedAt time.Duration
 	queued    bool       // in its shard's backlog
 	after     *milestone // that its shard had reached when it began, or nil
+	landmarks landmarks  // of its shard, when it began
 	lookback  *lookback  // that it is a part of, or nil if it is a caller's
 
 	active, dormant bool // listed as such in the Session
@@ -137,7 +139,7 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, partOf *lookback
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: h, after: h.water.reached, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		value:   op.Value, shard: h, after: h.water.reached, landmarks: h.landmarks, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)

@@ -10,6 +10,8 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // In these tests a rogue sends a client marks, which no witness can ever compare.
@@ -61,6 +63,32 @@ func TestMarkHoldsUpNoConfirmation(t *testing.T) {
 	if o.accept(); !o.AwaitsResult(o.now) {
 		t.Error("a result is not waited for")
 	}
+}
+
+// A rogue signs a success that answers no call. It is kept to be compared, but no run relies on it.
+func TestUnaskedSuccessIsNoResultAfterARestart(t *testing.T) {
+	o := newOutage(t)
+	o.hear(o.success(1))
+	if o.restart(); !o.Awaits(o.now) || o.AwaitsResult(o.now) {
+		t.Error("the reply is not kept, or holds up Confirm")
+	}
+	o.mute = 0
+	if o.answerAll(3*reportEvery, frame.Gone); o.MissedEarlier() != 0 {
+		t.Error("the reply counts as a result that was given up, for which Confirm fails")
+	}
+	o.Hold(o.success(2).Receipt(0))
+	if o.restart(); !o.AwaitsResult(o.now) {
+		t.Error("a result that was accepted is no longer waited for")
+	}
+}
+
+// success returns a parcel of seat 1's with a successful reply at a position.
+func (o *outage) success(position uint64) *frame.Parcel {
+	reply := &replica.Reply{Request: replica.Request{Op: replica.Get, Client: o.signer.Member, Key: []byte("k")}, Status: replica.OK}
+	entry := reply.Append(nil)
+	signer := chain.Signer{Member: o.seats[1], Union: o.charter().Union(), Key: chartertest.KeyOf(o.charter(), o.seats[1])}
+	signed := signer.Authenticate(chain.Stream{Server: o.seats[1]}, position, wire.Hash{}, wire.Sum(entry))
+	return &frame.Parcel{Seal: signed.Parcel(), Items: []frame.Item{{Entry: entry, Reply: reply}}}
 }
 
 func TestMarksAreKeptInOrderHoweverTheyCome(t *testing.T) {

@@ -155,21 +155,19 @@ type queue struct {
 	later   postponed
 }
 
-// hold keeps a parcel's receipts, on disk too, but without their values.
-// It fills all, which has room for one each.
-func (s *Session) hold(p *frame.Parcel, all []heldReceipt) {
-	if parcel := s.holdInMemory(p, all, false); s.Spool != nil {
-		s.spool(parcel)
-	}
-}
-
-// spool writes a parcel's record, in place of any that it has.
+// spool writes a parcel's record, in place of any that it has: its server, which receipts were
+// accepted, and the parcel without its values. Any server can sign a success that answers no call.
 func (s *Session) spool(p *heldParcel) {
+	if s.Spool == nil {
+		return
+	}
 	l := &s.ledger
 	for i := range p.receipts {
 		l.bare = append(l.bare, frame.Item{Entry: p.receipts[i].entry})
 	}
-	l.record, _ = frame.Append(wire.AppendUint(l.record[:0], p.seal.Server), s.Checker, &frame.Parcel{Seal: p.seal, Items: l.bare})
+	appendAccepted := func(h *heldReceipt, b []byte) []byte { return wire.AppendBool(b, h.accepted) }
+	l.record = wire.AppendList(wire.AppendUint(l.record[:0], p.seal.Server), p.receipts, appendAccepted)
+	l.record, _ = frame.Append(l.record, s.Checker, &frame.Parcel{Seal: p.seal, Items: l.bare})
 	ticket := s.Spool.Keep(l.record)
 	clear(l.bare)
 	if l.bare = l.bare[:0]; p.spooled {
@@ -208,17 +206,22 @@ func keptEntry(item *frame.Item) []byte {
 func (s *Session) Hold(receipt *evidence.Receipt) { s.holdAccepted(receipt, make([]heldReceipt, 1)) }
 
 func (s *Session) holdAccepted(receipt *evidence.Receipt, one []heldReceipt) {
-	s.hold(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one)
+	parcel := s.holdInMemory(&frame.Parcel{Seal: receipt.Authenticator.Parcel(), Items: []frame.Item{{Entry: receipt.Entry}}}, one, false)
 	one[0].accepted = true
+	s.spool(parcel)
 }
 
 // Recover holds again the receipts in a record that an earlier run spooled.
 func (s *Session) Recover(record []byte, ticket uint64) {
 	r := wire.NewReader(record)
 	from := charter.ID(r.Uint32())
+	accepted := wire.ReadList(r, frame.MaxItems, func(flag *bool, r *wire.Reader) { *flag = r.Bool() })
 	f, err := frame.Decode(s.Checker, from, s.signer.Member, r.Rest())
-	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 {
+	if p, ok := f.(*frame.Parcel); err == nil && ok && len(p.Items) > 0 && len(p.Items) == len(accepted) {
 		parcel := s.holdInMemory(p, make([]heldReceipt, len(p.Items)), true)
+		for i := range parcel.receipts {
+			parcel.receipts[i].accepted = parcel.receipts[i].accepted && accepted[i]
+		}
 		parcel.ticket, parcel.spooled, parcel.spooledAt = ticket, true, s.Host.Now()
 		s.charge(parcel)
 	} else {
@@ -226,6 +229,7 @@ func (s *Session) Recover(record []byte, ticket uint64) {
 	}
 }
 
+// holdInMemory keeps a parcel's receipts. It fills all, which has room for one each.
 func (s *Session) holdInMemory(p *frame.Parcel, all []heldReceipt, earlier bool) *heldParcel {
 	parcel := &heldParcel{earlier: earlier, seal: p.Seal, left: len(p.Items), receipts: all}
 	if !earlier {
@@ -236,7 +240,7 @@ func (s *Session) holdInMemory(p *frame.Parcel, all []heldReceipt, earlier bool)
 		point, h := &p.Seal.Points[i], &all[i]
 		*h = heldReceipt{parcel: parcel, at: now, shelveAt: now + shelveAfter, point: i, position: point.Position, hash: point.Hash(), left: 2}
 		if reply := p.Items[i].Reply; earlier && reply != nil {
-			h.accepted = reply.Status.Succeeded() // for all that this run knows
+			h.accepted = reply.Status.Succeeded() // unless its record says otherwise
 		}
 		h.entry = keptEntry(&p.Items[i])
 		s.ledger.count++

@@ -30,11 +30,12 @@ func (s *Session) hear(p *frame.Parcel) {
 		return
 	}
 	receipts := make([]heldReceipt, len(p.Items))
-	s.hold(p, receipts)
+	parcel := s.holdInMemory(p, receipts, false)
 	for i := range receipts {
 		s.replied(p, &receipts[i])
 	}
-	s.charge(receipts[0].parcel)
+	s.spool(parcel)
+	s.charge(parcel)
 }
 
 // maxUnaccepted bounds what a client holds of one firm's besides the results that it accepted. Nothing
@@ -110,6 +111,7 @@ func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 	if item.Ack != nil {
 		h.countersigner = item.Ack.Authenticator.Stream.Server
 	}
+	c.shard.noteLandmark(landmarkIn(p, i))
 	s.spot(p, i)
 	if c.shard.down {
 		c.shard.down, s.sendable = false, true
@@ -149,7 +151,7 @@ func (s *Session) supplied(f *frame.Value) {
 func (s *Session) unacceptable(c *call, p *frame.Parcel, i int) {
 	v, now := s.server(p.Seal.Server), s.Host.Now()
 	s.inquire(v)
-	s.noteUnsigned(v, c, p, i)
+	v.noteUnsigned(c, p, i)
 	if item := &p.Items[i]; len(item.Entry) <= evidence.MaxReply && now >= v.handOverAt {
 		v.handOverAt = now + probeEvery // the others go with the reports
 		reply := evidence.Receipt{Authenticator: p.Seal.Authenticator(i), Entry: item.Entry}
@@ -216,7 +218,7 @@ type ended struct {
 func (s *Session) renumber(c *call, first uint64, receipt *heldReceipt) {
 	c.shard.firstSeq = max(c.shard.firstSeq, min(first, 1<<61))
 	c.shard.down, s.sendable = false, true
-	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
+	again := &call{request: c.request, value: c.value, shard: c.shard, after: c.after, landmarks: c.landmarks, done: c.done, deadline: c.deadline, shedAt: c.shedAt, startedAt: c.startedAt, sent: true}
 	again.why = "a waiver has ended it, and that is not confirmed"
 	c.done = func(*Result, error) {}
 	s.underWay++

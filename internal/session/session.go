@@ -96,8 +96,8 @@ type server struct {
 	probeAt, inquireAt time.Duration
 	handOverAt         time.Duration // when a reply of its may next be handed to its witnesses at once
 	challenged         bool
-	unsigned           map[charter.Shard]*unsignedResult
-	backdated          bool // it is challenged for one of those
+	backdating         map[charter.Shard]*backdating
+	backdated          bool // it is challenged for a result in one of those
 
 	window
 	polled
@@ -203,9 +203,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Page:
 		s.pages.answer(askKey{v.id, f.ID}, f.Page)
 	case *frame.Certificates:
-		for i := range f.Certificates {
-			s.shownRelease(&f.Certificates[i])
-		}
+		s.shownReleases(v, f)
 	case *frame.Tip:
 		s.shownHead(v, &f.Authenticator)
 	}

@@ -274,6 +274,8 @@ func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verd
 		a.showFormer(to, s.Stream)
 	case verdict != frame.Differs && a.withholds(to, s), verdict == frame.Gone && a.mayYetVerify(to, s):
 		return frame.Ahead
+	case toClient && verdict == frame.Gone && a.lacksSignatureIn(s.Stream, span):
+		return frame.Ahead // so that the client brings one, and again if its firm's share is full
 	case toClient && !a.resident():
 		// The client has not heard that this witness's seat has moved. What never reached this
 		// one is not gone: the client will ask for the charter, and turn to the successor.
@@ -284,6 +286,16 @@ func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verd
 		a.w.journal.note(a) // the other witness may drop its verified log on this word, so no restart may take it back
 	}
 	return verdict
+}
+
+// lacksSignatureIn reports whether a span is off a peer's line, and nothing here would make that peer answer for it.
+// A client forgets what it is told is gone.
+func (a *audit) lacksSignatureIn(stream chain.Stream, span frame.Span) bool {
+	if !a.present() || a.over() || a.admittedLost(stream, span.From) {
+		return false
+	}
+	place, _ := a.seek(stream, span.From)
+	return place == offLine && len(a.strays.within(stream, span.From, span.Through)) == 0
 }
 
 // refilling reports whether this server is fetching a shard's records from nothing. It can confirm no receipt

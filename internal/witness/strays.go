@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -89,7 +90,7 @@ func (k *strays) shareOf(bringer charter.ID) *int {
 	if bringer == 0 {
 		return &k.own
 	}
-	return k.brought.Of(k.audit.w.charter().Member(bringer).Firm)
+	return k.brought.Of(frame.ShareOf(k.audit.w.charter(), bringer))
 }
 
 func (k *strays) count(s *stray, sign int) {
@@ -265,7 +266,8 @@ func (a *audit) settleStrays(now time.Duration) {
 	a.exposeContradiction()
 	grace := a.w.charter().Limits().Grace
 	a.strays.drop(func(s *stray) bool {
-		return agrees[s] || s.answered && (s.matched || now-s.at > grace || a.strays.answered > maxAnswered)
+		spent := s.matched && now-s.at > postponedReturn // by then whoever brought it has reported again
+		return agrees[s] || s.answered && (spent || now-s.at > grace || a.strays.answered > maxAnswered)
 	})
 }
 
