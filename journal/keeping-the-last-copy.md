@@ -44,3 +44,7 @@ A replica that has lost data or given way now says `Lost` until its log reaches 
 
 A leaver used to list the last writes of its log as it gave that up, so that writers could learn what a fork had undone. One that kept its copy listed nothing: seed 1116 of the simulator.
 It now lists them after five seconds, whether or not it may erase.
+
+A leaver that had a copy answered no invitation. The holders then asked it only now and then, each for another shard, so it was never invited by two, and a guilty server kept its seat: seeds 4486 and 5546.
+
+A wiped server that had not been shown its loss said that it had lost nothing. An old disk was then given up on the word of the third alone, a rogue: seed 3398. Only a founder or the newest holder may say that now.

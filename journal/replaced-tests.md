@@ -194,3 +194,7 @@ See [L7b](bug-l7b-kept-signatures-again.md). The demands are the same.
 ## After the rules became 6 and 7
 
 The black-box check "R2 unknown rules convict nobody" forged its false log under rules 4, which no program knows any more, so the verifier gave no verdict. It now forges it under 6. The demand is the same.
+The simulator's check that no last copy is erased took an entry for its write. In seed 4616 both branches of a fork had the same signed write at the same index, and in seed 1000348 the erased entry repeated a write that had applied earlier.
+It now also counts a copy that has the very same signed write, at that index or before.
+
+Its check that undone writes are listed now also reads the disks that were lost. In seed 7658 the one honest replica that had listed a write lost its disk long after the fork, which is a stated limit.

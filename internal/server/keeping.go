@@ -72,10 +72,17 @@ func (s *shard) copyState(now time.Duration) frame.CopyState {
 	switch v := s.replica.View(); {
 	case v.Outside, v.Lost, s.shownOld(), s.inquiry.underWay(now):
 		return frame.CopyInDoubt
+	case v.Last == 0 && !s.isNewcomer():
+		return frame.CopyInDoubt // it has lost its disk, though nobody has shown it that yet
 	case v.Last == 0, v.BelowFloor, !s.holdsMark():
 		return frame.CopyUnfilled
 	}
 	return frame.CopySound
+}
+
+// isNewcomer reports whether this holder may be empty without having lost anything.
+func (s *shard) isNewcomer() bool {
+	return s.mayFound() || s.roster.Number != 0 && !s.stayed()
 }
 
 // showHolding answers a server that holds the shard, or has held it.
@@ -173,12 +180,14 @@ func (s *shard) released(now time.Duration) bool {
 	if since := s.inquiry.heldSince; since != 0 && now-since >= s.n.charter().Limits().Grace {
 		return s.holdersThat(answer.sound) >= 2
 	}
-	needed := charter.Seats
-	if s.n.invitedByTwo(s.id, now) {
-		needed = 2
-	}
-	return s.holdersThat(func(a answer) bool { return a.whole() && !s.passedOver(a) }) >= needed
+	return s.holdersThat(s.supersedes) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
 }
+
+// supersedes reports whether a holder has all that this copy is good for.
+func (s *shard) supersedes(a answer) bool { return a.whole() && !s.passedOver(a) }
+
+// mayMakeWay reports whether the copy would be released if two holders invited this server back.
+func (s *shard) mayMakeWay() bool { return s.holdersThat(s.supersedes) >= 2 }
 
 // passedOver reports whether a waiver has had a holder go on without some of what this copy has committed.
 // The firms then have grace in which to name this server in another.

@@ -617,3 +617,38 @@ func TestHolderSaysThatItsLogEndsBeforeTheLastMove(t *testing.T) {
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectValue(newer)
 }
+
+// Seat 1 goes back to a copy, and seat 2 loses its disk. Nobody has shown seat 2 that, so it does not know.
+func TestOldDiskIsNotGivenUpOnTheWordOfOnePeerAndAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	old := u.backup(1)
+	u.put("after the copy", "v")
+	u.confirm()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Reminder](f) })
+	u.start(u.seats[1], old, 7)
+	u.start(u.seats[2], storage.NewMemory(), 8)
+	u.keep(promised, "seat 1 keeps its copy", func() bool { return u.hasCopy(u.seats[1]) })
+	if !u.shard(1).shownOld() {
+		t.Fatal("its disk is not shown to be old, so the test shows nothing")
+	}
+}
+
+// A holder asks a server that has not answered only now and then, so two invitations for one shard may never meet.
+func TestLeaverThatKeepsItsCopyAnswersOneInvitation(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, soonAbsent)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && is[*frame.Holding](f) })
+	leaver, disk := u.seats[2], u.backup(2)
+	u.switchOff(2)
+	u.awaitSettled(func(r charter.Roster) bool { return r.Number == 1 })
+	answered := false
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		answered = answered || from == leaver && is[*frame.Progress](f)
+		return from != u.seats[1] && is[*frame.Invite](f)
+	})
+	u.start(leaver, disk, 7)
+	if u.await(promised, "the leaver has answered", func() bool { return answered }); !u.hasCopy(leaver) {
+		t.Fatal("one invitation has cost the leaver its copy")
+	}
+}

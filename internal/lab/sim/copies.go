@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -65,6 +66,9 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 		if slices.ContainsFunc(others, func(log *logEntry) bool { return log.includes(e) }) {
 			return // and so is all that leads up to it
 		}
+		if slices.ContainsFunc(others, func(log *logEntry) bool { return log.hasWriteOf(e) }) {
+			continue
+		}
 		if !p.mayGiveUp(shard, e) {
 			w.logReplicas()
 			w.breach(lastCopy, "%s erases the %s of %q at index %d of shard %d, which is on %v", p, e.write.Op, e.write.Key, e.Index, shard, w.seats(shard))
@@ -72,6 +76,18 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 		}
 		w.count("committed writes undone")
 	}
+}
+
+// hasWriteOf reports whether a log has an entry's signed write, at that index or before. A client sends a write again until it is
+// answered. So both branches of a fork may have it, and a log may have it twice, of which only the first applies.
+func (e *logEntry) hasWriteOf(other *logEntry) bool {
+	body := other.write.AppendBody(nil)
+	for at := e.upTo(other.Index); at != nil && at.Index <= other.Index; at = at.parent {
+		if at.write.Op != 0 && bytes.Equal(at.write.AppendBody(nil), body) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDescent demands that a step keeps all that was committed before it, unless it is an opening that says otherwise.

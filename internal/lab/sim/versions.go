@@ -164,8 +164,15 @@ func (r *recovery) findUnlisted(shard charter.Shard, versions []*replica.Version
 	for _, v := range versions {
 		kept[deedOf(&v.Write)] = true
 	}
+	var disks []storage.Reader
 	for _, p := range r.running(r.servers) {
-		stored, _ := storage.Discarded(p.disk, shard, 0, storage.MaxDiscarded)
+		disks = append(disks, p.disk)
+		for _, lost := range p.lost { // a list is lost with its disk, but must have been made
+			disks = append(disks, lost.disk)
+		}
+	}
+	for _, disk := range disks {
+		stored, _ := storage.Discarded(disk, shard, 0, storage.MaxDiscarded)
 		for _, b := range stored {
 			if v, err := replica.ParseVersion(b); err == nil {
 				listed[deedOf(&v.Write)] = true
