@@ -436,3 +436,19 @@ func TestADisplacedServerThatStillRunsIsReported(t *testing.T) {
 	u.start(u.seats[0], u.backup(0), 3)
 	u.expectHealth()
 }
+
+// No rogue. A replica asks to join before it has heard of a waiver, and then loses its disk. What it signed then can
+// show no loss, as that is from before the waiver. So its witnesses must still let it start from any disk.
+func TestJoinRequestFromBeforeAWaiverDoesNotSpendIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.delay(time.Second, func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[1] && is[*frame.Segment](f) })
+	u.losePower(1, 8)
+	u.run(time.Second / 2)
+	u.switchOff(1)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.run(time.Second) // the witnesses verify its requests only now
+	u.intercept = nil
+	u.start(u.seats[1], storage.NewMemory(), 9)
+	u.expectHealth()
+}

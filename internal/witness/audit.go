@@ -298,8 +298,9 @@ func (a *audit) deliver(c *pendingAuth) {
 	}
 	a.replay.delivered = c.Position
 	kind := c.message.Input.Message.Type
-	if kind.Joins() && a.waived() {
-		a.waiver, a.verified.changed = a.w.charter().Roster(a.shard.id).Waiver(), true
+	// One that was decoded under an earlier roster has no effect, and must not spend the waiver.
+	if roster := a.w.charter().Roster(a.shard.id); kind.Joins() && a.waived() && c.message.Input.Message.Roster == roster.Number {
+		a.waiver, a.verified.changed = roster.Waiver(), true
 		a.save()
 	}
 	if kind == replica.JoinGrant {
