@@ -17,4 +17,8 @@ Rolling the replica's own chain back would need no change to the rules, but a jo
 
 One deletion of versions still went by the shard's number, and so hit the wrong half: `TestOnlyTheEndOfALongBranchIsSetAside` now runs in the second.
 
+**Two that give way at once.** After a restore from two old copies and a new one, both old ones gave way. Each counted as lost, so neither took the other's grant. Another waiver only had them fall back and do the same again,
+so the shard never served. A grant now says whether its issuer has given way, and two that have count each other's beside the third's. A replica whose log is empty keeps its fallback, even if it has no floor.
+`TestRestoreFromTwoOldCopiesAndANewOneServes` and `TestTwoThatHaveGivenWayKeepTheirCopiesIfTheThirdHasNone` show it. It takes one more bit in a grant.
+
 **The cost.** While it is refilled after a fork, a replica holds the shard twice. An opening has two more fields, and a checkpoint 33 more bytes. Reading versions takes one more look at the index.

@@ -129,7 +129,8 @@ func (r *Replica) grantJoin(in *Input) {
 	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
 	r.tell(in.Seat, &Message{
 		Type: JoinGrant, Answers: in.Position, Term: r.term, Index: floor.index, LogTerm: floor.term,
-		Third: third.stream, Waives: third.condemned, Lost: r.lost, Joined: r.membership == joined, Anchor: r.OwnAnchor(),
+		Third: third.stream, Waives: third.condemned, Anchor: r.OwnAnchor(),
+		Lost: r.lost, Joined: r.membership == joined, GaveWay: r.HasFallback(),
 	})
 }
 
@@ -171,7 +172,17 @@ func (r *Replica) granted(in *Input) {
 // what they committed together, and the shard must wait for one to be refilled, or for the firms to accept that.
 func (r *Replica) lostWith(grant *Message) bool { return r.lost && grant.Lost }
 
-// counts reports whether a seat's grant may be one of the two.
+// gaveWayWith reports whether both this replica and a seat's have given way, as two old copies do after a restore.
+// Neither has lost anything that it did not mean to, so the third seat's floor is all that they need.
+func (r *Replica) gaveWayWith(seat Seat) bool {
+	grant := r.peers[seat].grant
+	return grant != nil && grant.GaveWay && r.HasFallback()
+}
+
+// pairs reports whether a seat's grant may be one of the two.
+func (r *Replica) pairs(seat Seat) bool { return r.counts(seat) || r.gaveWayWith(seat) }
+
+// counts reports whether a seat has granted, and no loss of data stands in the way.
 func (r *Replica) counts(seat Seat) bool {
 	grant := r.peers[seat].grant
 	return grant != nil && !r.lostWith(grant)
@@ -180,8 +191,10 @@ func (r *Replica) counts(seat Seat) bool {
 // noteRefill ends a loss once the log has reached the floor. To have joined is not enough:
 // a floor only says what the log lacks, and a proof can waive it.
 func (r *Replica) noteRefill() {
-	if r.membership >= joined && !r.belowFloor(r.log.last()) {
-		r.lost = false
+	if r.membership < joined || r.belowFloor(r.log.last()) {
+		return
+	}
+	if r.lost = false; r.log.lastIndex() > 0 { // with no floor at all, the fallback may be the last copy
 		r.dropFallback()
 	}
 }
@@ -226,7 +239,7 @@ func (r *Replica) tryJoin() {
 	a, b := &r.peers[first], &r.peers[second]
 	switch {
 	// Each grant must name the other's issuer, or one could be from a process that the other has stopped hearing.
-	case r.counts(first) && r.counts(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
+	case r.pairs(first) && r.pairs(second) && a.grant.Third == b.stream && b.grant.Third == a.stream:
 		r.join(a.grant, b.grant)
 	case r.farewell != NoSeat && r.counts(r.farewell) && r.peers[r.farewell].grant.Joined:
 		r.join(r.peers[r.farewell].grant)

@@ -124,6 +124,7 @@ type Message struct {
 	Table   []byte         // Offer: the sessions and orders at Index
 	Third   chain.StreamID // JoinGrant: the third seat's stream that the issuer hears
 	Joined  bool           // JoinGrant: the issuer has joined
+	GaveWay bool           // JoinGrant: the issuer has given way, and has not been refilled since
 	Anchor  Anchor         // JoinGrant: what the issuer has committed
 }
 
@@ -137,6 +138,22 @@ const (
 	hasLogHash = 1 << 5
 	hasResults = 1 << 6
 )
+
+// A join grant has a byte for its issuer's standing.
+const (
+	issuerJoined = 1 << iota
+	issuerGaveWay
+)
+
+func (m *Message) standing() (bits byte) {
+	if m.Joined {
+		bits |= issuerJoined
+	}
+	if m.GaveWay {
+		bits |= issuerGaveWay
+	}
+	return bits
+}
 
 // Append appends the message's entry.
 func (m *Message) Append(b []byte) []byte {
@@ -165,7 +182,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Offer:
 		b = wire.AppendBytes(append(b, m.Root[:]...), m.Table)
 	case JoinGrant:
-		b = m.Anchor.append(wire.AppendBool(m.Third.Append(b), m.Joined))
+		b = m.Anchor.append(append(m.Third.Append(b), m.standing()))
 	}
 	return b
 }
@@ -208,7 +225,8 @@ func (m *Message) read(r *wire.Reader) {
 		}
 	case JoinGrant:
 		m.Third.Read(r)
-		m.Joined = r.Bool()
+		standing := r.UintBelow(2 * issuerGaveWay)
+		m.Joined, m.GaveWay = standing&issuerJoined != 0, standing&issuerGaveWay != 0
 		m.Anchor.read(r)
 	}
 }

@@ -32,7 +32,7 @@ type View struct {
 // A PeerView is a replica's knowledge of another seat.
 type PeerView struct {
 	Granted       bool // the replica holds its join grant, but has not joined
-	Lost          bool // that grant says that its issuer has lost data
+	Lost          bool // that grant says that its issuer has lost data, unless the two have only given way
 	Condemned     bool
 	Match, Commit uint64 // while the replica leads
 }
@@ -51,7 +51,8 @@ func (r *Replica) View() View {
 	}
 	v.Offer = r.Offered()
 	for seat, p := range r.peers {
-		v.Peers[seat] = PeerView{Granted: p.grant != nil, Lost: p.grant != nil && p.grant.Lost, Condemned: p.condemned, Match: p.match, Commit: p.commit}
+		lost := p.grant != nil && p.grant.Lost && !r.gaveWayWith(Seat(seat))
+		v.Peers[seat] = PeerView{Granted: p.grant != nil, Lost: lost, Condemned: p.condemned, Match: p.match, Commit: p.commit}
 	}
 	return v
 }

@@ -178,7 +178,7 @@ func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 		u.start(u.seats[2], storage.NewMemory(), 3)
 		u.await(promised, "seat 2 is refilled", func() bool { return u.view(2).CaughtUp })
 		u.writeMuch()
-		u.restoreSeats(older.Clone(), u.backup(2))
+		u.restoreSeats(storage.NewMemory(), older.Clone(), u.backup(2))
 		u.intercept = nil
 		u.await(promised, "seat 1 has given way, and is refilled", func() bool { return u.view(1).CaughtUp })
 		return u, older
@@ -199,4 +199,42 @@ func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 		u.amend(u.newest().Waiver(0, u.seats))
 		u.expectHealth()
 	})
+}
+
+// twoGiveWay restores three copies. The newest has dropped the strides that the others need, so both give way to it at once.
+func twoGiveWay(t *testing.T) *union {
+	u := newUnion(t, longRetention)
+	u.switchOffOutsider()
+	first, second := u.backup(1), u.backup(2)
+	u.writeMuch()
+	u.writeMuch()
+	u.await(promised, "seat 0 has dropped the first stride", func() bool { return u.shard(0).stride(replica.RootEvery) == nil })
+	u.restoreSeats(u.backup(0), first, second)
+	u.await(promised, "both have given way, and neither has joined", func() bool {
+		return u.shard(1).replica.HasFallback() && u.shard(2).replica.HasFallback() && u.view(1).Waiting && u.view(2).Waiting
+	})
+	return u
+}
+
+func TestRestoreFromTwoOldCopiesAndANewOneServes(t *testing.T) {
+	t.Parallel()
+	twoGiveWay(t).expectHealth()
+}
+
+func TestTwoThatHaveGivenWayKeepTheirCopiesIfTheThirdHasNone(t *testing.T) {
+	t.Parallel()
+	for name, empty := range map[string]func(*union){
+		"it loses its disk":      func(u *union) { u.start(u.seats[0], storage.NewMemory(), 10) },
+		"a rogue admits no loss": func(u *union) { u.rogue(0).byShard[0].openBlank(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := twoGiveWay(t)
+			empty(u)
+			u.run(promised)
+			u.expectNoRead()
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.expectHealth()
+		})
+	}
 }

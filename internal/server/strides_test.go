@@ -32,7 +32,7 @@ func TestRestoreFromCopiesOfTwoAgesServes(t *testing.T) {
 	u.loseDisk(2, storage.NewMemory(), 3)
 	u.writeMuch()
 	u.run(patience)
-	u.restoreSeats(older, u.backup(2))
+	u.restoreSeats(storage.NewMemory(), older, u.backup(2))
 	u.run(patience)
 	if !u.servesWithin(promised, readTheKey) {
 		u.amend(u.newest().Waiver(0, u.seats))
@@ -40,10 +40,10 @@ func TestRestoreFromCopiesOfTwoAgesServes(t *testing.T) {
 	u.expectServiceAgain()
 }
 
-// restoreSeats restores the union from copies of seats 1 and 2.
-func (u *union) restoreSeats(first, second *storage.Memory) {
+// restoreSeats restores the union from a disk for each seat.
+func (u *union) restoreSeats(first, second, third *storage.Memory) {
 	restore := charter.Change{Kind: charter.Restore, Term: time.Unix(1e9, 0).UTC().Format(time.RFC3339)}
-	disks := map[charter.ID]*storage.Memory{u.seats[0]: storage.NewMemory(), u.seats[1]: first, u.seats[2]: second, u.outside(): storage.NewMemory()}
+	disks := map[charter.ID]*storage.Memory{u.seats[0]: first, u.seats[1]: second, u.seats[2]: third, u.outside(): storage.NewMemory()}
 	u.charter = chartertest.Amended(u.newest(), restore)
 	for _, id := range u.charter.Servers() {
 		u.start(id, disks[id], 9)
