@@ -1,6 +1,6 @@
 # H23: after refills, receipts waited for over a minute
 
-> **Current.** A report pays for reading each version only once.
+> **Current.** A report pays for reading each version only once, and has the receipts of a key together.
 
 **How it showed.** After a storm of lost disks on a full machine, 23,000 receipts waited for 20 s, and the last thousand left at some 30 a second.
 
@@ -9,6 +9,11 @@ And a receipt whose log is lost is looked up by walking back through its key's v
 
 **Fix.** The versions that a report has read are kept until it is answered, and passing one again costs a sixty-fourth.
 
-**Test.** `TestReceiptsOfABusyKeyAreLookedUpInTime`.
+**That was not enough with several busy keys.** On real processes 1,245 receipts still left at 14 a second, after a leader had lost its disk. They were reported in the order of their stream,
+so each report spent its budget on one receipt of each of a few keys. A client now reports them key by key. In the test they leave at some 120 a second, where it was 6.
+
+**What is left.** Lookups are still paid from the firm's allowance. Over some 6,000 receipts of busy keys, all of a log that was lost, would take more than a minute.
+
+**Tests.** `TestReceiptsOfABusyKeyAreLookedUpInTime`, `TestReceiptsOfSeveralBusyKeysAreLookedUpInTime`.
 
 **Cost.** Up to 4,096 versions in memory during one report.

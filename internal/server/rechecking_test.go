@@ -150,6 +150,29 @@ func TestReceiptsOfABusyKeyAreLookedUpInTime(t *testing.T) {
 	u.confirm()
 }
 
+// The same with several busy keys, which are written on meanwhile. No one report has the budget for all their histories.
+func TestReceiptsOfSeveralBusyKeysAreLookedUpInTime(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	writeEach := func(times int) {
+		for range times {
+			for key := range 16 {
+				op := session.Op{Kind: replica.Put, Key: fmt.Append(nil, "busy ", key), Value: []byte(truth)}
+				u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err) })
+			}
+		}
+		u.await(promised, "the writes are done", func() bool { return u.session.UnderWay() == 0 })
+	}
+	u.confirm()
+	u.cutOff(2)
+	writeEach(150)
+	u.run(patience)
+	u.intercept = nil
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	writeEach(400)
+	u.confirm()
+}
+
 // A leader's answer is in doubt at a witness that next sees it install a snapshot, so the witness looks it up.
 func TestRequestForAHistoryIsLookedUp(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // A witness that has been away replays what it missed at its own pace, and says so with the verdict Later.
@@ -81,12 +82,12 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	later := &q.later
 	later.probe = nil
 	q.noteUnchecked(now)
-	var due, old []*heldReceipt
+	var due, old, rechecked []*heldReceipt
 	for _, h := range q.held {
 		switch {
 		case now-h.at < reportAfter:
 		case h.by[q.which].rechecked:
-			list = append(list, []*heldReceipt{h})
+			rechecked = append(rechecked, h)
 		case !later.draining:
 			due = append(due, h)
 		case later.Holds(h.position):
@@ -98,6 +99,7 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 			old = append(old, h)
 		}
 	}
+	list = slices.Collect(slices.Chunk(byKey(rechecked), 1))
 	if later.probe != nil {
 		list = append(list, []*heldReceipt{later.probe})
 	} else {
@@ -105,6 +107,27 @@ func (q *queue) takeSightings(now time.Duration, entries uint64) (list [][]*held
 	}
 	list = slices.AppendSeq(list, slices.Chunk(later.takeSlice(old, entries), frame.MaxOldPositions))
 	return append(list, q.sightings(due, now)...)
+}
+
+// byKey puts the receipts of each key together. To look one up a witness reads back through its key's versions, and
+// the rest of that key's then cost little. Mixed, a report would spend its budget on one receipt of each of a few busy keys.
+func byKey(receipts []*heldReceipt) []*heldReceipt {
+	var keys []string // in the order of their first receipts
+	groups := map[string][]*heldReceipt{}
+	for _, h := range receipts {
+		var key string
+		if reply, err := replica.ParseReply(h.entry); err == nil {
+			key = string(reply.Request.Key)
+		}
+		if groups[key] = append(groups[key], h); len(groups[key]) == 1 {
+			keys = append(keys, key)
+		}
+	}
+	grouped := receipts[:0]
+	for _, key := range keys {
+		grouped = append(grouped, groups[key]...)
+	}
+	return grouped
 }
 
 // takeSlice returns the old receipts whose turn it is. They take turns so that a server cannot
