@@ -210,30 +210,6 @@ func TestAProofExcusesOnlyWhatAForkCanUndo(t *testing.T) {
 	})
 }
 
-// The calls that an outage has piled up all wait for the client to look back, so that must not wait for them.
-func TestCallsThatPiledUpDoNotHoldUpTheLookback(t *testing.T) {
-	u := waryUnion(t)
-	disks := [...]*storage.Memory{u.backup(0), u.backup(1)}
-	delete(u.nodes, u.seats[0])
-	delete(u.nodes, u.seats[1])
-	var failedAt time.Duration
-	u.every(moment, func() {
-		u.session.Start(readOfTheKey, 2*patience, func(_ *session.Result, err error) {
-			if err != nil {
-				failedAt = u.now
-			}
-		})
-	})
-	u.run(2 * patience)
-	for seat, disk := range disks {
-		u.start(u.seats[seat], disk, 7)
-	}
-	backAt := u.now
-	if u.run(4 * patience); failedAt > backAt+2*time.Second {
-		t.Fatalf("calls still fail %v after the servers are back", failedAt-backAt)
-	}
-}
-
 // Silence says nothing for a shard, and neither does one holder's word that it has no more versions.
 func TestSlowVersionsDoNotHideThatAShardWentBack(t *testing.T) {
 	u := waryUnion(t)

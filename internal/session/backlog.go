@@ -115,6 +115,7 @@ func (s *Session) pick(now time.Duration) []*call {
 		if h.down {
 			h.tryAt, most = now+downGap, 1
 		}
+		h.putHopefulFirst(now)
 		for len(h.backlog) > 0 && len(sending)-before < most {
 			c := h.backlog[0]
 			if c.done != nil && !v.open(now) {
@@ -139,12 +140,28 @@ func (s *Session) pick(now time.Duration) []*call {
 	return sending
 }
 
-// withhold keeps back the calls of a shard that has gone back. A write that is never sent can be refused, and lifts no revision.
-func (s *Session) withhold(h *shard) {
+// putHopefulFirst lets a shard's newest call go first, if its oldest is about to run out of time. That is so at every
+// turn once calls have piled up, and a call that ends before its reply or its time-out does not show which server leads.
+func (h *shard) putHopefulFirst(now time.Duration) {
+	if h.dropEnded(); len(h.backlog) < 2 {
+		return
+	}
+	oldest, newest := &h.backlog[0], &h.backlog[len(h.backlog)-1]
+	if c := *oldest; now >= c.shedAt && c.deadline-now < c.attemptWait(now) && (*newest).deadline > c.deadline {
+		*oldest, *newest = *newest, c
+	}
+}
+
+// dropEnded takes the calls that are over off the front of a shard's backlog.
+func (h *shard) dropEnded() {
 	for len(h.backlog) > 0 && h.backlog[0].done == nil {
 		h.backlog[0], h.backlog = nil, h.backlog[1:]
 	}
-	if len(h.backlog) > 0 {
+}
+
+// withhold keeps back the calls of a shard that has gone back. A write that is never sent can be refused, and lifts no revision.
+func (s *Session) withhold(h *shard) {
+	if h.dropEnded(); len(h.backlog) > 0 {
 		s.backlogged = append(s.backlogged, backlogPlace{shard: h})
 	}
 }
