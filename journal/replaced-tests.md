@@ -170,12 +170,12 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 
 ## Changed when founding became explicit
 
-Two tests needed three empty disks to start a shard again by themselves, which was [a bug](bug-w1-three-empty-disks.md). Their demands are as they were.
+Three tests needed three empty disks to start a shard again by themselves, which was [a bug](bug-w1-three-empty-disks.md). Their demands are as they were.
 
 | Test | Its set-up now |
 |---|---|
 | chaos `TestSeenToFailWhenWritesAreLost` | The wiped disks are initialised again, and the firms sign a waiver |
-| `TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk` | The wiped disks are initialised again |
+| `TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk`, chaos `TestLongAnAdmissionOfLossSettlesAChallenge` | The wiped disks are initialised again |
 
 ## An export's meddler
 

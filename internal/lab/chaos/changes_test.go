@@ -296,6 +296,7 @@ func TestLongAnAdmissionOfLossSettlesAChallenge(t *testing.T) {
 	accused := s.Charter.Member(stream.Server).Name
 	for _, server := range s.Manifest().Servers {
 		s.wipe(server.Name)
+		s.Must(s.FoundAgain(s.Context(), server.Name))
 	}
 	for _, server := range s.Manifest().Servers {
 		s.Must(s.Start(server.Name))
