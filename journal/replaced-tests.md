@@ -146,6 +146,7 @@ With [A2](bug-a2-proof-that-no-file-holds.md) and [C1](bug-c1-evidence-takes-gig
 |---|---|---|
 | `TestCommitAfterASnapshotConfirmsNoEarlierReply` | It demands that the replica give way in a new stream, where it demanded an install in the same one | An honest replica no longer installs another branch. `TestRoguesOwnSnapshotConfirmsNoEarlierReply` has a rogue do so |
 | `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` | The rogue installs its snapshot unchecked | Its own anchors would otherwise stop the attack |
+| `TestBugSuccessorKeepsToTheRootOfADiscardedBranch` | The successor is kept from giving up its fetch, and must meet a part that does not match | It had come to give up a fetch after `absence`, which is short in this test. The test then passed without its fix |
 | `TestOverlappingRefillsLeaveNoGapInTheSteps` | The first replica is empty as a successor is, and has lost nothing | A second loss now waits for the first refill, which `TestSecondLossWaitsForTheFirstRefill` demands |
 
 ## One firm's share

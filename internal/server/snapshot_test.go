@@ -245,7 +245,9 @@ func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
 		l := near.nodes[spare].learning.of[0]
 		return l != nil && l.fetch != nil && l.from == near.seats[1]
 	})
+	learner := near.nodes[spare].learning.of[0]
 	near.takeIn(far, near.seats[2])
+	near.every(moment, func() { learner.secondedAt = near.now }) // absence is so short here that it would give the fetch up meanwhile
 	near.switchOff(0)
 	near.intercept = func(from, to charter.ID, f frame.Frame) bool {
 		return to == spare && (from == near.seats[2] || is[*frame.SnapshotPart](f))
@@ -260,6 +262,7 @@ func TestBugSuccessorKeepsToTheRootOfADiscardedBranch(t *testing.T) {
 	near.await(patience, "seat 1 leads", func() bool { return near.view(2).Lead == 1 })
 	near.run(2 * time.Second)
 	near.intercept = nil
+	near.await(promised, "a part does not match the root that it keeps to", func() bool { return learner.mismatched })
 	if !near.happens(dragsAfter+promised, func() bool { return near.shard(1).roster.Seats[0] == spare }) {
 		t.Fatalf("%v after the last fault the guilty server still has its seat, and the shard two copies\n%s", dragsAfter+promised, near)
 	}
