@@ -240,3 +240,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h15b-pauses-run-up-while-idle.md](bug-h15b-pauses-run-up-while-idle.md): a leader that committed nothing was cleared of ending terms.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
+- [bug-h18b-log-of-a-leaver-never-released.md](bug-h18b-log-of-a-leaver-never-released.md): a server with no seat is reminded of a lost stream too.

@@ -137,3 +137,31 @@ func TestLeaderWithoutFollowersKeepsTheLogThatTheyWillNeed(t *testing.T) {
 	}
 	u.expectHealth()
 }
+
+// The server has no seat when it loses its disk, so it opens a stream below the one that it has lost. Anybody can
+// lengthen that by challenges, and its witnesses follow only the lost one.
+func TestLogOfALeaverThatHasLostItsDiskIsReleased(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, shortRetention, firstSeeds)
+	leaver := u.seats[2]
+	for _, id := range u.charter.Outside(0)[1:] {
+		u.start(id, storage.NewMemory(), firstBoot)
+	}
+	u.start(leaver, u.stop(2), 2)
+	u.run(patience)
+	for _, id := range u.charter.Outside(0) { // so that it takes the residents' releases
+		u.lose(func(from, to charter.ID, f frame.Frame) bool { return from == leaver && to == id && is[*frame.Tip](f) })
+	}
+	u.amend(charter.Change{Kind: charter.DrainServer, Name: u.charter.Member(leaver).Name})
+	u.await(promised, "its seat has moved", func() bool { return u.shard(0).roster.Seats[2] != leaver })
+	u.run(patience)
+	u.start(leaver, storage.NewMemory(), 3)
+	u.run(patience)
+	s := u.nodes[leaver].byShard[0]
+	for range 3 {
+		s.logEvent(replica.Forget, 0)
+		s.logEvent(replica.Checkpoint, 0)
+	}
+	end := s.log.Head.Position
+	u.await(20*shortRetention, "its log is dropped", func() bool { return s.log.Checkpoints[0].Position >= end-1 })
+}

@@ -161,7 +161,13 @@ func (a *audit) retarget(to signature, now time.Duration) {
 // remind shows the server a signature of its own. If it has come back with an old or empty disk,
 // that is how it finds out.
 func (a *audit) remind(signed *signature, now time.Duration) {
-	if now >= a.remindAt && a.present() && !a.waived() {
+	if a.present() && !a.waived() {
+		a.showSigned(signed, now)
+	}
+}
+
+func (a *audit) showSigned(signed *signature, now time.Duration) {
+	if now >= a.remindAt {
 		a.remindAt = now + feedAskEvery
 		a.w.send(a.server, &frame.Reminder{Roster: a.w.charter().Roster(a.shard.id).Number, Authenticator: signed.authenticator()})
 	}

@@ -170,6 +170,9 @@ func (w *Witness) askedToRelease(signed *chain.Authenticator) {
 		return
 	}
 	a.hear(pendingAuth{signature: signatureOf(signed), at: w.World.Now(), payer: &a.quota.allowance})
+	if left := a.resident() && !a.present(); left && a.target.stream != signed.Stream && a.target.stream.Number != 0 {
+		a.showSigned(&a.target, a.w.World.Now()) // it has lost a disk since it left, and must open above that stream
+	}
 	if a.certifier.released.Position != 0 {
 		w.send(a.server, &frame.Certificates{Certificates: []evidence.Certificate{a.newRelease()}})
 	}

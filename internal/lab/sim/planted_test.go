@@ -65,7 +65,7 @@ var plants = []plant{
 	}},
 	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
 	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !r.lostWith(grant)", ""}}},
-	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt && ", "if false && "}}},
+	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt ", "if false "}}},
 	{"stayer-needs-no-mark", harm, []edit{
 		{"replica/edition.go", " && next.Mark == r.orders.markHash", ""},
 		{"internal/server/steer.go", " && s.holdsMark()", ""},
