@@ -8,6 +8,6 @@
 
 **The fix.** It deletes only a version whose hash is that of the replaced record. And a snapshot of another branch is now fetched from nothing, after the replica has given way: [descent.md](descent.md).
 
-**Tests.** `TestBugSnapshotAfterAForkLosesValues`.
+**Tests.** `TestBugSnapshotAfterAForkLosesValues`, and `TestSnapshotOfAnotherBranchKeepsEveryValue` for the staging alone.
 
 **The cost.** The loser of a fork fetches the whole shard, and not only what differs.

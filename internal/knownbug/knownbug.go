@@ -15,7 +15,7 @@ import (
 	"testing"
 )
 
-// Variable, set to "fail" in the environment, makes [Open] do nothing.
+// Variable names a setting of the environment. If that is "fail", [Open] does nothing.
 const Variable = "LEDGERWATCH_KNOWN_BUGS"
 
 // Open must be a test's first statement. It runs that test in a process of its own, and skips it here

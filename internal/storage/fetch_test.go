@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -224,4 +225,26 @@ func FuzzSupply(f *testing.F) {
 			t.Fatalf("a reply of %d bytes", len(reply))
 		}
 	})
+}
+
+// Each revision is another key's on the other branch. So a record that is replaced names a revision at which an earlier part has staged a value.
+func TestSnapshotOfAnotherBranchKeepsEveryValue(t *testing.T) {
+	const keys = 3 * maxWantValues
+	own, other := newHistory(1, keys, keys), newHistory(1, keys, 2*keys)
+	own.write(0, keys)
+	r, sender := newHolder(t, own, false).applyTo(1), newHolder(t, other, false)
+	changes := make([]trie.Record, keys)
+	for i := range changes {
+		revision := uint64(i + 1)
+		value, version := fmt.Append(nil, "other value ", i), fmt.Append(nil, "other version ", i)
+		changes[i] = trie.Record{Key: testKey(keys - 1 - i), Value: wire.Sum(value), Revision: revision, Version: 1, History: wire.Sum(version)}
+		other.values[revision] = value
+		sender.PutValue(revision, value)
+		sender.PutVersion(revision, 0, version)
+	}
+	slices.SortFunc(changes, trie.Compare)
+	p := other.add(changes)
+	orPanic(sender.Keep(p.index, got(sender.Advance(trie.Empty, changes)), replica.Link{}))
+	r.h = other
+	r.install(t, p, sender)
 }
