@@ -231,20 +231,17 @@ func FuzzSupply(f *testing.F) {
 func TestSnapshotOfAnotherBranchKeepsEveryValue(t *testing.T) {
 	const keys = 3 * maxWantValues
 	own, other := newHistory(1, keys, keys), newHistory(1, keys, 2*keys)
-	own.write(0, keys)
-	r, sender := newHolder(t, own, false).applyTo(1), newHolder(t, other, false)
+	p := other.write(0, keys)
+	r, sender := newHolder(t, other, false), newHolder(t, other, false).applyTo(1)
 	changes := make([]trie.Record, keys)
 	for i := range changes {
 		revision := uint64(i + 1)
-		value, version := fmt.Append(nil, "other value ", i), fmt.Append(nil, "other version ", i)
+		value, version := fmt.Append(nil, "own value ", i), fmt.Append(nil, "own version ", i)
 		changes[i] = trie.Record{Key: testKey(keys - 1 - i), Value: wire.Sum(value), Revision: revision, Version: 1, History: wire.Sum(version)}
-		other.values[revision] = value
-		sender.PutValue(revision, value)
-		sender.PutVersion(revision, 0, version)
+		r.PutValue(revision, value)
+		r.PutVersion(revision, 0, version)
 	}
 	slices.SortFunc(changes, trie.Compare)
-	p := other.add(changes)
-	orPanic(sender.Keep(p.index, got(sender.Advance(trie.Empty, changes)), replica.Link{}))
-	r.h = other
+	orPanic(r.Keep(own.add(changes).index, got(r.Advance(trie.Empty, changes)), replica.Link{}))
 	r.install(t, p, sender)
 }
