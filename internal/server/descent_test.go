@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
-	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -70,9 +69,7 @@ func (u *union) leadOneTermTwice(w *twin) {
 	u.await(patience, "the twin has committed a root", func() bool { return twin.replica.View().RootIndex > 0 })
 	stepDown(twin)
 	twin.logEvent(replica.Checkpoint, 0)
-	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
-		return slices.ContainsFunc(twin.certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
-	})
+	u.awaitCertifiedFork(twin)
 	u.twins = nil
 	u.part(0, 1)
 	u.shard(0).logEvent(replica.Transfer, 2)
@@ -219,9 +216,7 @@ func TestBugOldWaiverLetsASnapshotUndoAConfirmedWrite(t *testing.T) {
 		return from == u.seats[1] && (carries(f, replica.PreVoteAck) || carries(f, replica.PreVote))
 	})
 	u.commitUnseen(w.shard(), 1)
-	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
-		return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
-	})
+	u.awaitCertifiedFork(w.shard())
 	u.restartAsPlanned(1, 0)
 	u.twins = nil
 	u.part(0, 1)
@@ -253,11 +248,8 @@ func TestBugOldWaiverLetsASnapshotUndoAConfirmedWrite(t *testing.T) {
 	u.expectValue("confirmed")
 }
 
-// A write is confirmed, so seats 1 and 2 both have it. Seat 1 then loses its disk, and the rogue refills it with a log that
-// lacks the write. Seat 2 has lost nothing, and yet gives up the confirmed write, as the other log ends in a later term.
-func TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne(t *testing.T) {
-	t.Parallel()
-	u := newUnion(t, longRetention)
+// leadRefillWithout has a write confirmed, and seat 1 lose its disk. It then elects a twin that lacks the write, which seat 1 and some others meet.
+func (u *union) leadRefillWithout(others ...charter.ID) {
 	w, first := u.mirror(), u.shard(0)
 	u.switchOffOutsider()
 	u.concealFork()
@@ -284,13 +276,21 @@ func TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne(t *testing.T) {
 
 	u.intercept = concealed
 	u.part(1, 2)
-	u.face(w, u.seats[1])
+	u.face(w, append(others, u.seats[1])...)
 	u.diverge(w, 0, 3000)
 	u.await(patience, "one branch has the write", func() bool { return u.view(0).Last == u.view(2).Last })
 	stepDown(u.shard(2))
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && carries(f, replica.PreVote) })
 	u.run(5 * moment)
 	u.saveVote(first, 2)(w.shard())
+}
+
+// A write is confirmed, so seats 1 and 2 both have it. Seat 1 then loses its disk, and the rogue refills it with a log that
+// lacks the write. Seat 2 has lost nothing, and yet gives up the confirmed write, as the other log ends in a later term.
+func TestBugHealthyReplicaGivesUpAConfirmedWriteForARefilledOne(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.leadRefillWithout()
 	u.part(0, 2)
 	u.happens(patience, func() bool { return u.view(1).CaughtUp })
 	u.expectKept(func() bool { return true })
@@ -303,38 +303,8 @@ func TestBugRefilledReplicaUnseatsTheOneThatHasAConfirmedWrite(t *testing.T) {
 	u := bootUnion(t, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
 	u.put(theKey, truth)
 	u.readOften(40)
-	w, first, spare := u.mirror(), u.shard(0), u.outside()
-	u.switchOffOutsider()
-	u.concealFork()
-	u.vouchForAll()
-	u.run(2 * pingEvery)
-	first.logEvent(replica.Transfer, 2)
-	w.shard().logEvent(replica.Transfer, 2)
-	u.await(patience, "seat 2 leads", func() bool { return u.view(0).Lead == 2 && u.view(0).CaughtUp })
-	concealed := u.intercept
-	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[0] && carries(f, replica.Append) })
-	u.put(theKey, "confirmed")
-	u.confirm()
-
-	grants := false
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		return !grants && from == u.seats[0] && carries(f, replica.JoinGrant)
-	})
-	u.start(u.seats[1], storage.NewMemory(), 9)
-	u.await(promised, "seat 1 has seat 2's grant", func() bool { return u.view(1).Peers[2].Granted })
-	u.part(1, 2)
-	grants = true
-	u.await(promised, "seat 1 has joined", func() bool { return !u.view(1).Waiting })
-
-	u.intercept = concealed
-	u.part(1, 2)
-	u.face(w, u.seats[1], spare)
-	u.diverge(w, 0, 3000)
-	u.await(patience, "one branch has the write", func() bool { return u.view(0).Last == u.view(2).Last })
-	stepDown(u.shard(2))
-	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[2] && carries(f, replica.PreVote) })
-	u.run(5 * moment)
-	u.saveVote(first, 2)(w.shard())
+	spare := u.outside()
+	u.leadRefillWithout(spare)
 	u.cutOff(2)
 	u.start(spare, storage.NewMemory(), 3)
 	if u.happens(absence+promised, func() bool { s := u.nodes[spare].byShard[0]; return s != nil && s.replica.View().CaughtUp }) {
@@ -489,9 +459,7 @@ func TestRoguesOwnSnapshotConfirmsNoEarlierReply(t *testing.T) {
 	u.diverge(w, 3000, 0) // so that the reply lies beyond what seat 2 verifies of the twin
 	rogue.logEvent(replica.Checkpoint, 0)
 	w.shard().logEvent(replica.Checkpoint, 0) // so that both have the same entry
-	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
-		return slices.ContainsFunc(rogue.certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
-	})
+	u.awaitCertifiedFork(rogue)
 	u.run(time.Second)
 	commit, hidden, asked := u.view(0).Commit, true, false
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {

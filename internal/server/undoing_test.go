@@ -93,6 +93,14 @@ func (u *union) saveVote(candidate *shard, voter replica.Seat) (elect func(*shar
 	}
 }
 
+// awaitCertifiedFork waits until a checkpoint is certified that lies beyond the 3,000 events by which a process has diverged.
+func (u *union) awaitCertifiedFork(s *shard) {
+	u.t.Helper()
+	u.await(patience, "a checkpoint is certified", func() bool {
+		return slices.ContainsFunc(s.certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
+	})
+}
+
 // offerOnlySkips has the rogue show nothing of its log but what follows a certified checkpoint.
 func (u *union) offerOnlySkips() {
 	u.lose(func(_, to charter.ID, f frame.Frame) bool {
@@ -180,9 +188,7 @@ func TestSnapshotAfterASkipUndoesNoConfirmedWrite(t *testing.T) {
 			if u.commitUnseen(w.shard(), 1); !c.sameTerm {
 				elect = u.saveVote(w.shard(), 1)
 			}
-			u.await(patience, "seat 1 has certified a checkpoint", func() bool {
-				return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
-			})
+			u.awaitCertifiedFork(w.shard())
 			u.twins = nil
 			u.part(0, 1)
 			u.shard(0).logEvent(replica.Transfer, 2)
@@ -306,9 +312,7 @@ func (u *union) overwriteWithoutCommitting() (w *twin, elect func(*shard), confi
 	}
 	u.commitUnseen(w.shard(), 1)
 	elect = u.saveVote(w.shard(), 1)
-	u.await(patience, "seat 1 has certified a checkpoint", func() bool {
-		return slices.ContainsFunc(w.shard().certificates.list, func(c evidence.Certificate) bool { return c.Checkpoint.Position > 3000 })
-	})
+	u.awaitCertifiedFork(w.shard())
 	u.twins = nil
 
 	u.concealFork()
