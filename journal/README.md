@@ -242,3 +242,4 @@ C crashed a member, and H hung or broke another promise. T is a test that hid th
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
 - [bug-h18b-log-of-a-leaver-never-released.md](bug-h18b-log-of-a-leaver-never-released.md): a server with no seat is reminded of a lost stream too.
 - [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): recovery is too slow when processors are full. Open.
+- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
