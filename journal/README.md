@@ -140,106 +140,128 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 ## Bugs
 
-A review of fc58454 found these. A bug's letter says what it did: L lost data, W gave a wrong answer, A broke accountability or security,
-C crashed a member, and H hung or broke another promise. T is a test that hid things. The README lists [those that are open](../README.md#known-issues).
+A review of fc58454 found most of these, and attacks on the fixes found the rest. The README lists [those that are open](../README.md#known-issues).
 
-- [bug-l4-terms-go-back-at-a-waiver.md](bug-l4-terms-go-back-at-a-waiver.md): an old copy won the election after a restore; terms now rise with each waiver.
-- [bug-w7-receipt-of-another-shard.md](bug-w7-receipt-of-another-shard.md): A reply counts only if it is signed for its key's own shard.
-- [bug-w8-none-missing.md](bug-w8-none-missing.md): The verifier says of an imported history only that each write is signed by its writer.
-- [bug-w9-gap-in-imported-history.md](bug-w9-gap-in-imported-history.md): Where a full history is cut no longer depends on the size of the version that stands there.
-- [bug-w10-resumed-listing.md](bug-w10-resumed-listing.md): A listing finishes each shard as of the heads at which it began it, or fails.
-- [bug-a13-imported-history-replaced.md](bug-a13-imported-history-replaced.md): An import believes a history only from a client that has had the right to write its key.
-- [bug-c6-export-with-a-heavy-charter.md](bug-c6-export-with-a-heavy-charter.md): An export's charter is looked at before it is built.
-- [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
-- [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart too.
-- [bug-w5-txn-called-refused.md](bug-w5-txn-called-refused.md): a Txn that has sent a write is never said to have had no effect.
-- [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
-- [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
-- [bug-h12-headers-outgrow-clients.md](bug-h12-headers-outgrow-clients.md): a receipt in a header leaves out its shard's moves once they would not fit.
-- [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.
-- [bug-w2-a-shard-that-went-back.md](bug-w2-a-shard-that-went-back.md): a client remembers how far each shard has got, and refuses one that has less until a waiver or a proof says why.
-- [bug-l3-restore-after-moves.md](bug-l3-restore-after-moves.md): a restore now goes by the disks that servers will start from, and keeps sound ones.
-- [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
-- [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.
-- [bug-w6-missing-and-clocks.md](bug-w6-missing-and-clocks.md): `missing` no longer compares a server's clock with the gateway's.
-- [bug-h11-missing-and-write-only-keys.md](bug-h11-missing-and-write-only-keys.md): a write that the gateway may not read back is listed as unsure.
-- [bug-a12-check-before-a-switch.md](bug-a12-check-before-a-switch.md): a status no longer shows that a switch of rules is spreading, and `fetch` does not spread one.
-- [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
-- [bug-w1-three-empty-disks.md](bug-w1-three-empty-disks.md): three volumes that were not mounted passed for a new union; `ledgerwatch init`.
-- [bug-w3-backups-taken-for-current.md](bug-w3-backups-taken-for-current.md): a copy is marked as one, and neither joins nor grants.
-- [bug-w4-farewell-in-a-copy.md](bug-w4-farewell-in-a-copy.md): a farewell counts only with a token that is not on the disk.
-- [bug-a1-new-key-on-an-old-disk.md](bug-a1-new-key-on-an-old-disk.md): a directory is labelled with its key, and not only its name.
-- [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
-- [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
-- [bug-a3-lie-forgotten.md](bug-a3-lie-forgotten.md): a message expires, but its signature stays.
-- [bug-a4-lie-forgotten-at-restart.md](bug-a4-lie-forgotten-at-restart.md): signatures that wait are on disk.
-- [bug-a6-fork-in-hand.md](bug-a6-fork-in-hand.md): every signature is compared with the strays.
-- [bug-a9-strays-starve-the-gap.md](bug-a9-strays-starve-the-gap.md): the reasons to challenge a server take turns.
-- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): the client that asked knows that the result is new, and suspects the server.
-- [bug-a10-fork-with-a-witness-cut-off.md](bug-a10-fork-with-a-witness-cut-off.md): witnesses compare the signatures that they could not verify, too.
-- [bug-h22-true-receipts-given-up.md](bug-h22-true-receipts-given-up.md): a displaced stream is followed to its end, and a request for a history is looked up.
-- [bug-h23-receipts-wait-after-refills.md](bug-h23-receipts-wait-after-refills.md): a report pays for reading each version only once.
-- [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
-- [bug-p5-liar-hides-its-log.md](bug-p5-liar-hides-its-log.md): open, as no proof can exist; the liar ends suspected, or with an admission on its record.
-- [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): One set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
-- [bug-c1-evidence-takes-gigabytes.md](bug-c1-evidence-takes-gigabytes.md): A replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
-- [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
-- [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.
-- [bug-h1-planned-restart-during-a-move.md](bug-h1-planned-restart-during-a-move.md): a replica that joined on one grant makes itself heard by the other peer.
-- [bug-h3-only-candidate-barred.md](bug-h3-only-candidate-barred.md): a leader that has stepped down is forgotten, and one that is of no use is no reason to bar another.
-- [bug-h4-server-back-after-grace.md](bug-h4-server-back-after-grace.md): a stopped shard keeps the log that an absent replica will need.
-- [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
-- [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
-- [bug-h10-seat-lost-during-a-refill.md](bug-h10-seat-lost-during-a-refill.md): a refill ends with its seat.
-- [bug-h13-follower-blames-its-absence.md](bug-h13-follower-blames-its-absence.md): a relayed call's clock stops while the follower has no leader, or is held up.
-- [bug-h14-ignored-replica-gets-no-writes.md](bug-h14-ignored-replica-gets-no-writes.md): a peer that is ignored may still follow, and so confirm.
-- [bug-h15-kept-behind-never-votes.md](bug-h15-kept-behind-never-votes.md): elections on a long tail are slowed, never barred, and counted by the candidate's own tail.
-- [bug-h16-long-uncommitted-tail.md](bug-h16-long-uncommitted-tail.md): no leader can hand a follower a tail with which it could not stand.
-- [bug-h20-follower-kept-out.md](bug-h20-follower-kept-out.md): a leader that leaves a follower out is passed over by both.
-- [bug-p14-crash-while-another-is-down.md](bug-p14-crash-while-another-is-down.md): open, and why two replicas cannot serve after a crash while the third is down.
-- [bug-p16-two-old-disks.md](bug-p16-two-old-disks.md): open, and why two old disks cannot always be noticed.
-- [bug-p29-witness-that-confirms-nothing.md](bug-p29-witness-that-confirms-nothing.md): open, and why a client cannot do without a silent witness.
+**Lost data (L)**
+
 - [bug-l1-returning-server.md](bug-l1-returning-server.md): old stream numbers passed for newer ones, and two replicas each relied on the other.
 - [bug-l2-leaver-erases.md](bug-l2-leaver-erases.md): a leaver erased on the charter's word alone.
+- [bug-l3-restore-after-moves.md](bug-l3-restore-after-moves.md): a restore now goes by the disks that servers will start from, and keeps sound ones.
+- [bug-l4-terms-go-back-at-a-waiver.md](bug-l4-terms-go-back-at-a-waiver.md): an old copy won the election after a restore; terms now rise with each waiver.
 - [bug-l5-older-disk.md](bug-l5-older-disk.md): any peer with a log counted as able to refill.
+- [bug-l5b-waivers-and-better-copies.md](bug-l5b-waivers-and-better-copies.md): a waiver went on from a worse copy than there was.
 - [bug-l6-history-erased.md](bug-l6-history-erased.md): leavers deleted versions that no successor had fetched.
 - [bug-l7-kept-signatures.md](bug-l7-kept-signatures.md): a rogue showed each a signature from before a lost disk.
+- [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): two ways in which a kept signature still erased the last honest copy.
+- [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
 - [bug-l9-giving-way.md](bug-l9-giving-way.md): it now keeps its log as a fallback until it is refilled.
+- [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
 - [bug-l11-late-append.md](bug-l11-late-append.md): two commits that never existed at one time were added up.
 - [bug-l12-waiver-excuses-for-ever.md](bug-l12-waiver-excuses-for-ever.md): the excuse was kept in memory, and came back at every start.
 - [bug-l13-snapshot-loses-values.md](bug-l13-snapshot-loses-values.md): staging deleted the value of another key with the same revision.
 - [bug-l14-refilled-with-a-fork.md](bug-l14-refilled-with-a-fork.md): a floor has no hash, so a grant now names an anchor.
 - [bug-l15-confirmed-by-a-lost-disk.md](bug-l15-confirmed-by-a-lost-disk.md): a witness now waits for a peer's new stream.
-- [bug-h2-old-disk-after-a-move.md](bug-h2-old-disk-after-a-move.md): a peer that had not joined did not count as having records.
-- [bug-h9-refill-thrown-away.md](bug-h9-refill-thrown-away.md): a fetch was abandoned whenever its offer lapsed.
-- [bug-h17-large-values-on-a-fork.md](bug-h17-large-values-on-a-fork.md): storage refused the other branch's snapshot for ever.
-- [bug-h21-successor-keeps-to-a-lost-root.md](bug-h21-successor-keeps-to-a-lost-root.md): it never turned from a root that its supplier had given up.
-- [bug-t1-attacks-that-returned-early.md](bug-t1-attacks-that-returned-early.md): they now demand each step, and read the data back.
-- [bug-c2-set-aside-overflows-a-batch.md](bug-c2-set-aside-overflows-a-batch.md): a batch has a bound in bytes, and a shard gives up its log only while there is room.
+- [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart too.
+- [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
+
+**Wrong answers (W)**
+
+- [bug-w1-three-empty-disks.md](bug-w1-three-empty-disks.md): three volumes that were not mounted passed for a new union; `ledgerwatch init`.
+- [bug-w2-a-shard-that-went-back.md](bug-w2-a-shard-that-went-back.md): a client remembers how far each shard has got, and refuses one that has less until a waiver or a proof says why.
+- [bug-w3-backups-taken-for-current.md](bug-w3-backups-taken-for-current.md): a copy is marked as one, and neither joins nor grants.
+- [bug-w4-farewell-in-a-copy.md](bug-w4-farewell-in-a-copy.md): a farewell counts only with a token that is not on the disk.
+- [bug-w5-txn-called-refused.md](bug-w5-txn-called-refused.md): a Txn that has sent a write is never said to have had no effect.
+- [bug-w6-missing-and-clocks.md](bug-w6-missing-and-clocks.md): `missing` no longer compares a server's clock with the gateway's.
+- [bug-w7-receipt-of-another-shard.md](bug-w7-receipt-of-another-shard.md): a reply counts only if it is signed for its key's own shard.
+- [bug-w8-none-missing.md](bug-w8-none-missing.md): the verifier says of an imported history only that each write is signed by its writer.
+- [bug-w9-gap-in-imported-history.md](bug-w9-gap-in-imported-history.md): where a full history is cut no longer depends on the size of the version that stands there.
+- [bug-w10-resumed-listing.md](bug-w10-resumed-listing.md): a listing finishes each shard as of the heads at which it began it, or fails.
+- [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
+
+**Accountability and security (A)**
+
+- [bug-a1-new-key-on-an-old-disk.md](bug-a1-new-key-on-an-old-disk.md): a directory is labelled with its key, and not only its name.
+- [bug-a2-proof-that-no-file-holds.md](bug-a2-proof-that-no-file-holds.md): one set of bounds says what convicts, in memory and in a file alike, and proofs are kept on disk.
+- [bug-a3-lie-forgotten.md](bug-a3-lie-forgotten.md): a message expires, but its signature stays.
+- [bug-a4-lie-forgotten-at-restart.md](bug-a4-lie-forgotten-at-restart.md): signatures that wait are on disk.
+- [bug-a5-backdated-lie.md](bug-a5-backdated-lie.md): the client that asked knows that the result is new, and suspects the server.
+- [bug-a6-fork-in-hand.md](bug-a6-fork-in-hand.md): every signature is compared with the strays.
 - [bug-a7-slow-jobs-take-all-workers.md](bug-a7-slow-jobs-take-all-workers.md): a firm has half of the workers, and one more only answers challenges.
 - [bug-a8-relayed-audits.md](bug-a8-relayed-audits.md): a client takes up an audit challenge only on the word of several firms' servers.
+- [bug-a9-strays-starve-the-gap.md](bug-a9-strays-starve-the-gap.md): the reasons to challenge a server take turns.
+- [bug-a10-fork-with-a-witness-cut-off.md](bug-a10-fork-with-a-witness-cut-off.md): witnesses compare the signatures that they could not verify, too.
 - [bug-a11-revoked-keys-still-served.md](bug-a11-revoked-keys-still-served.md): one check of the sender's standing comes before every handler.
+- [bug-a12-check-before-a-switch.md](bug-a12-check-before-a-switch.md): a status no longer shows that a switch of rules is spreading, and `fetch` does not spread one.
+- [bug-a13-imported-history-replaced.md](bug-a13-imported-history-replaced.md): an import believes a history only from a client that has had the right to write its key.
+- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
+
+**Crashes (C)**
+
+- [bug-c1-evidence-takes-gigabytes.md](bug-c1-evidence-takes-gigabytes.md): a replay is of one segment and makes a bounded number of nodes, and a member judges one supposed proof at a time.
+- [bug-c2-set-aside-overflows-a-batch.md](bug-c2-set-aside-overflows-a-batch.md): a batch has a bound in bytes, and a shard gives up its log only while there is room.
 - [bug-c3-padded-feeds.md](bug-c3-padded-feeds.md): a replay copies what it keeps of a feed.
 - [bug-c4-one-receipt-keeps-its-parcel.md](bug-c4-one-receipt-keeps-its-parcel.md): such a parcel counts in full, until the last of it is settled.
 - [bug-c5-marks-keep-the-spool.md](bug-c5-marks-keep-the-spool.md): a record that lingers is written again, and lets go of its file.
-- [bug-h18-reports-stall-a-server.md](bug-h18-reports-stall-a-server.md): a firm's servers get half of the main goroutine while others want it.
-- [bug-h19-descending-marks.md](bug-h19-descending-marks.md): a parcel's receipts are sorted in together.
-- [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
-- [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
-- [bug-t3-the-simulators-excuses.md](bug-t3-the-simulators-excuses.md): a receipt is given up only for a cause, no proof excuses confirmed results, and leaders and audits must recover.
-- [bug-t4-runs-that-the-simulator-lacked.md](bug-t4-runs-that-the-simulator-lacked.md): no honest server may erase the last copy of a write, in long runs in which seats come and go.
-- [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
-- [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
-- [bug-h17b-waits-for-what-nobody-has.md](bug-h17b-waits-for-what-nobody-has.md): a replica waited for ever for versions or strides that nobody had.
-- [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): two ways in which a kept signature still erased the last honest copy.
-- [bug-l5b-waivers-and-better-copies.md](bug-l5b-waivers-and-better-copies.md): a waiver went on from a worse copy than there was.
-- [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
+- [bug-c6-export-with-a-heavy-charter.md](bug-c6-export-with-a-heavy-charter.md): an export's charter is looked at before it is built.
+- [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
+- [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
+
+**Hangs and other broken promises (H)**
+
+- [bug-h1-planned-restart-during-a-move.md](bug-h1-planned-restart-during-a-move.md): a replica that joined on one grant makes itself heard by the other peer.
+- [bug-h2-old-disk-after-a-move.md](bug-h2-old-disk-after-a-move.md): a peer that had not joined did not count as having records.
+- [bug-h3-only-candidate-barred.md](bug-h3-only-candidate-barred.md): a leader that has stepped down is forgotten, and one that is of no use is no reason to bar another.
+- [bug-h4-server-back-after-grace.md](bug-h4-server-back-after-grace.md): a stopped shard keeps the log that an absent replica will need.
 - [bug-h4b-leader-without-followers.md](bug-h4b-leader-without-followers.md): an idle leader dropped the log that its absent followers needed.
-- [bug-h16b-checkpoints-before-the-first-commit.md](bug-h16b-checkpoints-before-the-first-commit.md): timed checkpoints stopped a shard, and now do not.
-- [bug-h20b-refill-without-end.md](bug-h20b-refill-without-end.md): an offer that nobody supplied, or a trickle of parts, kept a follower out.
+- [bug-h5-waiver-after-a-crash-loop.md](bug-h5-waiver-after-a-crash-loop.md): a full verified log no longer waits for the server that a waiver replaced.
+- [bug-h6-status-of-a-leaderless-shard.md](bug-h6-status-of-a-leaderless-shard.md): the status names every shard that has no leader, whatever the cause.
+- [bug-h6b-backup-during-a-refill.md](bug-h6b-backup-during-a-refill.md): a backup stopped a shard during another replica's refill.
+- [bug-h7-restore-after-an-eviction.md](bug-h7-restore-after-an-eviction.md): an evicted server's seat goes to another, in a restore and in a waiver.
+- [bug-h8-closed-sessions.md](bug-h8-closed-sessions.md): a shard that refuses a write's session names the client's highest, and tells two writes of one number apart.
+- [bug-h9-refill-thrown-away.md](bug-h9-refill-thrown-away.md): a fetch was abandoned whenever its offer lapsed.
+- [bug-h10-seat-lost-during-a-refill.md](bug-h10-seat-lost-during-a-refill.md): a refill ends with its seat.
+- [bug-h11-missing-and-write-only-keys.md](bug-h11-missing-and-write-only-keys.md): a write that the gateway may not read back is listed as unsure.
+- [bug-h12-headers-outgrow-clients.md](bug-h12-headers-outgrow-clients.md): a receipt in a header leaves out its shard's moves once they would not fit.
+- [bug-h13-follower-blames-its-absence.md](bug-h13-follower-blames-its-absence.md): a relayed call's clock stops while the follower has no leader, or is held up.
+- [bug-h14-ignored-replica-gets-no-writes.md](bug-h14-ignored-replica-gets-no-writes.md): a peer that is ignored may still follow, and so confirm.
+- [bug-h15-kept-behind-never-votes.md](bug-h15-kept-behind-never-votes.md): elections on a long tail are slowed, never barred, and counted by the candidate's own tail.
 - [bug-h15b-pauses-run-up-while-idle.md](bug-h15b-pauses-run-up-while-idle.md): a leader that committed nothing was cleared of ending terms.
+- [bug-h16-long-uncommitted-tail.md](bug-h16-long-uncommitted-tail.md): no leader can hand a follower a tail with which it could not stand.
+- [bug-h16b-checkpoints-before-the-first-commit.md](bug-h16b-checkpoints-before-the-first-commit.md): timed checkpoints stopped a shard, and now do not.
+- [bug-h17-large-values-on-a-fork.md](bug-h17-large-values-on-a-fork.md): storage refused the other branch's snapshot for ever.
+- [bug-h17b-waits-for-what-nobody-has.md](bug-h17b-waits-for-what-nobody-has.md): a replica waited for ever for versions or strides that nobody had.
+- [bug-h18-reports-stall-a-server.md](bug-h18-reports-stall-a-server.md): a firm's servers get half of the main goroutine while others want it.
+- [bug-h18b-log-of-a-leaver-never-released.md](bug-h18b-log-of-a-leaver-never-released.md): a server with no seat is reminded of a lost stream too.
+- [bug-h19-descending-marks.md](bug-h19-descending-marks.md): a parcel's receipts are sorted in together.
+- [bug-h20-follower-kept-out.md](bug-h20-follower-kept-out.md): a leader that leaves a follower out is passed over by both.
+- [bug-h20b-refill-without-end.md](bug-h20b-refill-without-end.md): an offer that nobody supplied, or a trickle of parts, kept a follower out.
+- [bug-h21-successor-keeps-to-a-lost-root.md](bug-h21-successor-keeps-to-a-lost-root.md): it never turned from a root that its supplier had given up.
+- [bug-h22-true-receipts-given-up.md](bug-h22-true-receipts-given-up.md): a displaced stream is followed to its end, and a request for a history is looked up.
+- [bug-h23-receipts-wait-after-refills.md](bug-h23-receipts-wait-after-refills.md): a report pays for reading each version only once.
+- [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): recovery is too slow when processors are full. Open.
+- [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
-- [bug-h18b-log-of-a-leaver-never-released.md](bug-h18b-log-of-a-leaver-never-released.md): a server with no seat is reminded of a lost stream too.
-- [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): recovery is too slow when processors are full. Open.
-- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
+
+**Limits of a promise, numbered by the promise (P)**
+
+- [bug-p5-liar-hides-its-log.md](bug-p5-liar-hides-its-log.md): open, as no proof can exist; the liar ends suspected, or with an admission on its record.
+- [bug-p14-crash-while-another-is-down.md](bug-p14-crash-while-another-is-down.md): open, and why two replicas cannot serve after a crash while the third is down.
+- [bug-p16-two-old-disks.md](bug-p16-two-old-disks.md): open, and why two old disks cannot always be noticed.
+- [bug-p29-witness-that-confirms-nothing.md](bug-p29-witness-that-confirms-nothing.md): open, and why a client cannot do without a silent witness.
+
+**Tests that hid things (T)**
+
+- [bug-t1-attacks-that-returned-early.md](bug-t1-attacks-that-returned-early.md): they now demand each step, and read the data back.
+- [bug-t3-the-simulators-excuses.md](bug-t3-the-simulators-excuses.md): a receipt is given up only for a cause, no proof excuses confirmed results, and leaders and audits must recover.
+- [bug-t4-runs-that-the-simulator-lacked.md](bug-t4-runs-that-the-simulator-lacked.md): no honest server may erase the last copy of a write, in long runs in which seats come and go.
+- [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.
+- [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
+
+**Shared rules, and smaller mends**
+
+- [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
+- [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
+- [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.
+- [strays.md](strays.md): the rule behind A3, A4, A6 and A10: what a witness cannot check at once goes on its disk.
+- [writes-across-a-waiver.md](writes-across-a-waiver.md): a client's write from before a waiver ended as unknown if a later one overtook it.
