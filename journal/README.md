@@ -237,6 +237,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h20b-refill-without-end.md](bug-h20b-refill-without-end.md): an offer that nobody supplied, or a trickle of parts, kept a follower out.
 - [bug-h21-successor-keeps-to-a-lost-root.md](bug-h21-successor-keeps-to-a-lost-root.md): it never turned from a root that its supplier had given up.
 - [bug-h22-true-receipts-given-up.md](bug-h22-true-receipts-given-up.md): a displaced stream is followed to its end, and a request for a history is looked up.
+- [bug-h22b-deposed-leader-gives-up-writes.md](bug-h22b-deposed-leader-gives-up-writes.md): a witness took itself for caught up, and gave up writes that it had yet to get.
 - [bug-h23-receipts-wait-after-refills.md](bug-h23-receipts-wait-after-refills.md): a report pays for reading each version only once.
 - [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): recovery is too slow when processors are full. Open.
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -152,7 +153,52 @@ func TestReceiptsOfABusyKeyAreLookedUpInTime(t *testing.T) {
 	u.confirm()
 }
 
-// The same with several busy keys, which are written on meanwhile. No one report has the budget for all their histories.
+// Seat 0 leads, and is cut off. Its successor answers, and loses its disk. Seat 0 meets that one's new stream, and the
+// client, before it meets the third replica, which alone has the writes. So it still takes itself for a leader that is up to date.
+func TestDeposedLeaderGivesUpNoTrueWrite(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.put(theKey, truth)
+	u.confirm()
+	u.cutOff(0)
+	for range 3 {
+		u.put(theKey, newer)
+	}
+	u.run(patience)
+	signer := u.view(1).Lead
+	u.intercept = nil
+	u.cutOff(signer.Third(0))
+	lookups := 0
+	u.observe(func(_, to charter.ID, f frame.Frame) {
+		report, ok := f.(*frame.Report)
+		if ok && to == u.seats[0] && u.view(0).CaughtUp && slices.ContainsFunc(report.Streams, func(s frame.Sighting) bool { return len(s.Reply) > 0 }) {
+			lookups++
+		}
+	})
+	u.start(u.seats[signer], storage.NewMemory(), 2)
+	u.run(4 * patience)
+	if lookups == 0 || u.session.Missed() > 0 {
+		t.Fatalf("seat 0 was asked %d times to look the writes up, and %d were given up\n%s", lookups, u.session.Missed(), u)
+	}
+	u.intercept = nil
+	u.confirm()
+	u.expectValue(newer)
+}
+
+// A reply that lies beyond all that the shard has committed is still given up, once its signer has caught up again.
+func TestReplyBeyondTheCommitOfARefilledSignerIsGivenUp(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.put(theKey, truth)
+	u.confirm()
+	reply := replica.Reply{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}, Status: replica.OK, Index: 1000}
+	report := &frame.Report{Streams: []frame.Sighting{{Stream: u.head(0).Stream, Reply: reply.Append(nil)}}}
+	u.loseDisk(0, storage.NewMemory(), 2)
+	u.await(promised, "it is given up", func() bool { return u.node(2).witness.Report(u.client, report).Verdicts[0] == frame.Gone })
+}
+
+// As TestReceiptsOfABusyKeyAreLookedUpInTime, with several busy keys, which are written on meanwhile.
+// No one report has the budget for all their histories.
 func TestReceiptsOfSeveralBusyKeysAreLookedUpInTime(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)

@@ -3,7 +3,7 @@ package witness
 import (
 	"bytes"
 
-	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -27,9 +27,9 @@ const (
 )
 
 // recheck reports whether this server's replica has committed what a reply says, and takes the work from a budget.
-func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.Verdict {
-	s := w.shards[shard]
-	if !w.seatedIn(shard) || *budget < maxVersionsBack*versionCost {
+func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.Verdict {
+	s := w.shards[stream.Shard]
+	if !w.seatedIn(stream.Shard) || *budget < maxVersionsBack*versionCost {
 		return frame.Ahead
 	}
 	reply, err := replica.ParseReply(entry)
@@ -40,6 +40,9 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 	if v := own.View(); !v.CaughtUp {
 		return frame.Ahead
 	} else if v.Commit < reply.Index {
+		if a := w.find(stream.Server, s.id); a != nil && a.mayHaveCommittedMore(stream) {
+			return frame.Ahead
+		}
 		return frame.Gone
 	} else if !s.agreedThrough(reply.Index) {
 		return frame.Ahead
@@ -87,6 +90,18 @@ func (w *Witness) recheck(shard charter.Shard, entry []byte, budget *int) frame.
 		return w.verdictOnHeads(s, reply, found, budget)
 	}
 	return verdictOn(reply, found, next)
+}
+
+// mayHaveCommittedMore reports whether a stream that has ended may have committed what this replica has yet to get.
+// That this one seems to be caught up shows nothing, since a leader that was deposed out of its hearing seems so too.
+// But a later stream of that server, once it has caught up, has all that was committed before it began.
+func (a *audit) mayHaveCommittedMore(stream chain.Stream) bool {
+	if goesOn := stream == a.target.stream && !a.admittedLost(stream, chain.MaxPosition); goesOn || !a.present() {
+		return false
+	}
+	theirs := a.replay.replica
+	return theirs == nil || theirs.Stream() == stream.ID() || theirs.Stream().Number < stream.Number ||
+		!theirs.View().CaughtUp || theirs.Committed().Index > a.own().Committed().Index
 }
 
 // version returns the version that a link names, or nil if it is not on this disk. The receipts of a busy key

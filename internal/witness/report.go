@@ -224,7 +224,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			f.Verdicts[i] = frame.Exposed
 		case len(s.Reply) > 0:
 			if f.Verdicts[i] = frame.Ahead; mayRead {
-				f.Verdicts[i] = w.recheck(s.Stream.Shard, s.Reply, &budget)
+				f.Verdicts[i] = w.recheck(s.Stream, s.Reply, &budget)
 			}
 		case a != nil && !w.isServer(from) && a.refilling():
 			f.Verdicts[i], spans[i] = frame.Later, frame.Span{Through: chain.MaxPosition}
