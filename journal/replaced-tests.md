@@ -199,3 +199,13 @@ The simulator's check that no last copy is erased took an entry for its write. I
 It now also counts a copy that has the very same signed write, at that index or before.
 
 Its check that undone writes are listed now also reads the disks that were lost. In seed 7658 the one honest replica that had listed a write lost its disk long after the fork, which is a stated limit.
+
+## After clients came to refuse a shard that has gone back
+
+`TestSeenToFailWhenEveryDiskIsOld` rolls every disk back, and demands that the check of the history fails. Since [W2](bug-w2-a-shard-that-went-back.md) its clients refuse those shards, so it waited in vain for service.
+It now first demands that they notice every shard. It then replaces them with new clients, which cannot know, and makes the same demand of the whole history.
+
+## Two scenarios of the outside check
+
+A storm of amendments switched to rules 5, which no program knows any more. It now switches to 7. And the one that wipes all three replicas of a shard now initialises them again before the waiver, as [W1](bug-w1-three-empty-disks.md) requires.
+Without that the shard waits, and gives no wrong answer. What each demands is the same.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,7 +58,8 @@ func TestALoneRogueGivesNoStaleRead(t *testing.T) {
 	}))
 }
 
-// The same trial must be able to fail. Rolling every disk back at once is outside P2, and gives stale reads.
+// The same trial must be able to fail. Rolling every disk back at once is outside P2. The clients that
+// have seen more refuse the shards, but new ones cannot know, and get stale reads.
 func TestSeenToFailWhenEveryDiskIsOld(t *testing.T) {
 	tr := newTrial(t, small, 5*time.Millisecond)
 	whileAllAreDown := func(what string, do func(disk, backup string) error) {
@@ -72,6 +74,23 @@ func TestSeenToFailWhenEveryDiskIsOld(t *testing.T) {
 	}
 	whileAllAreDown("the backup", func(disk, backup string) error { return os.CopyFS(backup, os.DirFS(disk)) })
 	whileAllAreDown("the rollback", func(disk, backup string) error { return errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)) })
+	tr.must("noticing the rollback", tr.Await(labtest.Context(tr), func() error {
+		lost := map[int]bool{}
+		for _, c := range tr.clients {
+			for _, r := range c.Status().Rollbacks {
+				lost[int(r.Shard)] = true
+			}
+		}
+		if len(lost) < small.Shards {
+			return fmt.Errorf("the clients take only these shards for lost: %v", lost)
+		}
+		return nil
+	}))
+	for i, name := range tr.LoadClients() {
+		tr.must("closing a client", tr.clients[i].Close())
+		tr.clients[i] = tr.Client(name)
+		tr.doors[i].Store(tr.clients[i])
+	}
 	tr.awaitService("the rollback")
 	if err := tr.check(); !errors.Is(err, history.ErrNotLinearizable) {
 		t.Fatalf("every disk was rolled back, yet the check said: %v", err)
@@ -112,18 +131,29 @@ func TestLongLinearizableUnderFaults(t *testing.T) {
 type trial struct {
 	*labtest.Scene
 	clients      []*client.Client
+	doors        []*door // one for each client
 	load         *history.Load
 	rng          *rand.Rand
 	onceIsolated func(leader string) error
 }
 
+// A door leads to a client that can be replaced under load.
+type door struct{ atomic.Pointer[client.Client] }
+
+func (d *door) Start(op client.Op, timeout time.Duration, done func(*client.Result, error)) {
+	d.Load().Start(op, timeout, done)
+}
+
 func newTrial(t *testing.T, cfg lab.Config, every time.Duration) *trial {
 	seed := labtest.Seed(t)
 	tr := &trial{Scene: labtest.Stage(t, cfg), rng: rand.New(rand.NewPCG(seed, 0)), onceIsolated: func(string) error { return nil }}
+	workload := history.Workload{Charter: tr.Charter, KeysPerShard: 4, Every: every, Timeout: impatient, Seed: seed}
 	for _, name := range tr.LoadClients() {
-		tr.clients = append(tr.clients, tr.Client(name))
+		c, d := tr.Client(name), new(door)
+		d.Store(c)
+		tr.clients, tr.doors, workload.Doors = append(tr.clients, c), append(tr.doors, d), append(workload.Doors, d)
 	}
-	tr.load = history.Workload{Charter: tr.Charter, Clients: tr.clients, KeysPerShard: 4, Every: every, Timeout: impatient, Seed: seed}.Start()
+	tr.load = workload.Start()
 	t.Cleanup(func() { tr.load.Stop() })
 	return tr
 }
