@@ -36,10 +36,13 @@ type rawCaller struct {
 	metadata [][2]string // for every call
 }
 
+// rawPatience is long enough to pass half a gibibyte under the race detector.
+const rawPatience = 4 * patience
+
 func dialRaw(t *testing.T, g *gateway.Gateway) *rawCaller {
 	conn := must(net.Dial("tcp", g.EtcdAddress()))
 	t.Cleanup(func() { conn.Close() })
-	must(0, conn.SetDeadline(time.Now().Add(patience)))
+	must(0, conn.SetDeadline(time.Now().Add(rawPatience)))
 	must(io.WriteString(conn, http2.ClientPreface))
 	c := &rawCaller{Framer: http2.NewFramer(conn, conn)}
 	c.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
@@ -103,13 +106,19 @@ func TestBugOneConnectionFillsAGatewaysMemory(t *testing.T) {
 // A read that waits for confirmation keeps its value, and while a replica is down it waits until its time is up.
 func TestWaitingReadsHoldOnlySoManyValues(t *testing.T) {
 	const calls = 520
-	u, g := serving(t, 1)
-	must(dial(t, g, nil).Put(t.Context(), "k", strings.Repeat("x", replica.MaxValue)))
+	u := newUnion(t, 1)
+	u.start(t, u.Servers()...)
+	cfg := u.config(t, "c1")
+	cfg.Timeout = rawPatience
+	g := open(t, cfg)
+	other := dial(t, g, nil)
+	must(other.Put(t.Context(), "k", strings.Repeat("x", replica.MaxValue)))
 	u.stop[u.Seats(0)[2]]()
 	c := dialRaw(t, g)
 	c.metadata = [][2]string{{gateway.ConfirmMetadata, "true"}}
 	for range calls {
 		c.start(pb.KV_Range_FullMethodName, compressed(&pb.RangeRequest{Key: []byte("k")}))
+		must(other.Get(t.Context(), "none")) // at the leader's pace, or on a slow machine that would be the first to refuse
 	}
 	for {
 		if f, ok := must(c.ReadFrame()).(*http2.MetaHeadersFrame); ok {
