@@ -247,6 +247,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 **Limits of a promise, numbered by the promise (P)**
 
 - [bug-p5-liar-hides-its-log.md](bug-p5-liar-hides-its-log.md): open, as no proof can exist; the liar ends suspected, or with an admission on its record.
+- [bug-p10-audit-traffic-at-a-light-load.md](bug-p10-audit-traffic-at-a-light-load.md): open; with processors to spare, auditing adds more than is promised.
 - [bug-p14-crash-while-another-is-down.md](bug-p14-crash-while-another-is-down.md): open, and why two replicas cannot serve after a crash while the third is down.
 - [bug-p16-two-old-disks.md](bug-p16-two-old-disks.md): open, and why two old disks cannot always be noticed.
 - [bug-p29-witness-that-confirms-nothing.md](bug-p29-witness-that-confirms-nothing.md): open, and why a client cannot do without a silent witness.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/lab"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 )
@@ -201,5 +202,14 @@ func TestLongOutage(t *testing.T) {
 	long(t)
 	if r := lastLine(t, "outage --servers 16 --shards 32 --down 5 --patience 2s --duration 1s --for 8s"); r["suspicions"] == 0 || r["proof_s"] == 0 {
 		t.Errorf("got %v", r)
+	}
+}
+
+// A server with processors to spare sends small batches, and each has its share of the audit's frames.
+func TestLongAuditTrafficIsUnderATenthAtALightLoad(t *testing.T) {
+	knownbug.Open(t, "P10", "auditing adds")
+	long(t)
+	if ratio := lastLine(t, "bench --json --shards 32 --rate 100 --keys 1000 --duration 5s")["audit_ratio"]; ratio > 0.1 {
+		t.Fatalf("auditing adds %.0f%% to the traffic", 100*ratio)
 	}
 }
