@@ -13,6 +13,12 @@
 `TestLongOneFirmSendsEveryFloodAtOnce` sends reports, marks, feeds, reads, both kinds of challenge and false proofs together, to two servers and every client. With everything on two cores the longest write took 0.7 s, nobody honest was suspected, the servers took up to 421 MiB and the gateways 307 MiB.
 
 With many connections a firm could also tie up 1 GiB in the transport, whatever `--memory-mib` said. Its four accounts now have a quarter of that between them, and a client whose firm's account is half full is told `Busy` (transport `TestOneFirmsAccountsFollowTheLimitOnMemory`).
-Frames of up to 256 KiB are still in no account, so one key's 256 connections can hold 128 MiB more (`TestBugSmallFramesOfManyConnectionsAreInNoAccount`). Counting those would let a firm's stalled machines cut off its others.
 
-**The cost.** Under a limit on memory, a firm that sends more large frames at once than its account holds loses a connection, and dials again. On a server that is never idle, an honest firm that needs over half of its time is held back. That was not measured.
+Smaller frames and a socket's buffers were still in no account, so one key's 256 connections could hold some 270 MiB more (`TestBugSmallFramesOfManyConnectionsAreInNoAccount`). Each connection of a client is now charged
+the most that it can hold, to a fifth [account](../internal/transport/account.go) of its firm (`TestConnectionHoldsNoMoreThanItIsChargedFor`). A server has one connection for each lane, so the charter bounds those.
+An account that is full ends the connection that has been silent longest, if that is 5 s, so a firm's stalled machines do not cut off its others for good
+(`TestStalledMachinesDoNotCutOffTheirFirmForGood`, `TestConnectionThatIsHeardGivesWayToNoNewcomer`).
+
+TLS itself gathered up to 256 KiB of a certificate, on each of 1,024 connections that had yet to show a key. It may now read 8 KiB in a handshake, and 32 KiB between two bytes of frames (`TestHugeCertificateIsNotRead`).
+
+**The cost.** Under a limit on memory, a firm that sends more large frames at once than its account holds loses a connection, and dials again. Its clients get one connection for each 20 MiB of the limit, and 26 at least. The server's log says when it refuses one. On a server that is never idle, an honest firm that needs over half of its time is held back. That was not measured.

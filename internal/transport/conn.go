@@ -33,7 +33,8 @@ type conn struct {
 	tls     *tls.Conn
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	used    atomic.Bool // since the writer last looked
+	used    atomic.Bool  // since the writer last looked
+	heardAt atomic.Int64 // when bytes of a frame last came, as a time.Duration since epoch
 	// sendOnly marks a server's connection to a server. It is read all the same,
 	// to learn of its end before a frame is lost to it.
 	sendOnly bool
@@ -127,9 +128,20 @@ func (c *conn) pack(batch []outgoing) error {
 	return err
 }
 
+// Read returns bytes of frames.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.tls.Read(p)
+	if n > 0 {
+		c.socket.unframed = 0
+		c.hear()
+	}
+	return n, err
+}
+
 func (c *conn) read() error {
+	c.socket.authenticated = true
 	// TLS holds a whole record already. This only spares a call per prefix byte.
-	c.in = bufio.NewReaderSize(c.tls, 512)
+	c.in = bufio.NewReaderSize(c, 512)
 	for c.ctx.Err() == nil {
 		frame, err := c.nextFrame()
 		for ; err == nil && frame != nil; frame, err = c.lend() {
@@ -190,9 +202,10 @@ func (c *conn) peekSize() (size, prefix int, err error) {
 
 // largeFrame lets a frame grow only in proportion to the bytes that have come. Its caller refunds the frame that it returns.
 func (c *conn) largeFrame(size int) ([]byte, error) {
-	if !c.account.reserve(size) {
+	if !c.account.reserveFor(c, size) {
 		return nil, errors.New("the peer's firm has too many large frames in flight")
 	}
+	defer c.account.holders.Delete(c)
 	var frame []byte
 	for step := firstStep; ; step *= 4 {
 		longer := make([]byte, min(size, step))

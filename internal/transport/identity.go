@@ -76,15 +76,18 @@ func (t *Transport) identify(state tls.ConnectionState) (*charter.Member, Lane, 
 func (t *Transport) admit(member *charter.Member, state tls.ConnectionState) error {
 	build := program.Parse(state.PeerCertificates[0].Subject.CommonName)
 	err := t.cfg.Build.Admits(build, t.charter().Rules())
-	if t.builds.Store(member.ID, build); err == nil {
-		return nil
-	}
-	// Once an hour, whatever it names: a rogue could otherwise fill the log.
-	hour := time.Now().Truncate(time.Hour).Unix()
-	if before, _ := t.refusedIn.Swap(member.ID, hour); before != hour {
-		t.log.Warn("refusing a member", "member", member.Name, "why", err)
+	if t.builds.Store(member.ID, build); err != nil {
+		t.logRefusal(member, err)
 	}
 	return err
+}
+
+// logRefusal logs one of a member's in an hour, whatever the reason: a rogue could otherwise fill the log.
+func (t *Transport) logRefusal(member *charter.Member, why error) {
+	hour := time.Now().Truncate(time.Hour).Unix()
+	if before, _ := t.refusedIn.Swap(member.ID, hour); before != hour {
+		t.log.Warn("refusing a member", "member", member.Name, "why", why)
+	}
 }
 
 // BuildOf returns the build that a member named when it last connected, if it ever has.

@@ -23,6 +23,7 @@ const (
 var (
 	errReplaced = errors.New("the server dialled again")
 	errTooMany  = errors.New("too many connections with one client key: share a client, or enrol more keys")
+	errFirmFull = errors.New("its firm's clients have all the connections that --memory-mib allows: have them share a client or a gateway, or raise that limit")
 )
 
 // inbound is the state of the connections that others have dialled.
@@ -119,7 +120,7 @@ func (t *Transport) serve(s *socket, config *tls.Config, number uint64) error {
 		return t.serveServer(c, from, number)
 	}
 	c.peer.Conn = number
-	return t.serveClient(c, from, &t.accountsOf(member).sending)
+	return t.serveClient(c, from, member)
 }
 
 // serveServer replaces the server's last connection on the lane, and waits for
@@ -151,16 +152,23 @@ func (t *Transport) serveServer(c *conn, from *caller, number uint64) error {
 	return context.Cause(c.ctx)
 }
 
-func (t *Transport) serveClient(c *conn, from *caller, sending *account) error {
+func (t *Transport) serveClient(c *conn, from *caller, client *charter.Member) error {
 	defer from.conns.Add(-1)
 	if from.conns.Add(1) > maxClientConns {
 		return errTooMany
 	}
-	q := newQueue(sending)
+	defer t.reportClosed(c.peer, c.lane)
+	firms := t.accountsOf(client)
+	if !firms.connections.reserveFor(c, connBytes) {
+		t.logRefusal(client, errFirmFull)
+		return errFirmFull
+	}
+	q := newQueue(&firms.sending)
 	t.inbound.replies.Store(c.peer, q)
 	err := c.exchange(q, 0)
 	t.inbound.replies.Delete(c.peer)
 	q.close()
-	t.reportClosed(c.peer, c.lane)
+	firms.connections.holders.Delete(c)
+	firms.connections.refund(connBytes)
 	return err
 }

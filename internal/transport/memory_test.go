@@ -1,15 +1,20 @@
 package transport
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/binary"
 	"fmt"
 	"net"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // The rogue's servers ask for much, and read none of it.
@@ -113,9 +118,8 @@ func TestRevokedKeyKeepsNothingOfItsFirmsAccounts(t *testing.T) {
 	}
 }
 
-// A frame that is not large is in no account, and one client may have hundreds of connections, each with such a frame.
+// A frame that is not large is in no account of its own, and one client may make hundreds of connections, each with such a frame.
 func TestBugSmallFramesOfManyConnectionsAreInNoAccount(t *testing.T) {
-	knownbug.Open(t, "H18", "which is more than its firm's account")
 	const memory = 512 << 20
 	u, free, arrived := newUnion(t), make(chan struct{}), make(chan int, maxClientConns)
 	defer close(free)
@@ -132,5 +136,95 @@ func TestBugSmallFramesOfManyConnectionsAreInNoAccount(t *testing.T) {
 	}
 	if held > minHeld {
 		t.Errorf("one client has a server hold %d MiB, which is more than its firm's account", held>>20)
+	}
+}
+
+// Some of a firm's machines hold all that it may, and stall. One more must get through.
+func TestStalledMachinesDoNotCutOffTheirFirmForGood(t *testing.T) {
+	for name, stall := range map[string]func(client, server *node) (*account, int){
+		"with every connection": func(client, server *node) (*account, int) {
+			for range minHeld / connBytes {
+				must(client.dial(t, server).Write([]byte{1}))
+			}
+			return &server.accountsOf(client.self).connections, minHeld / connBytes * connBytes
+		},
+		"in a large frame": func(client, server *node) (*account, int) {
+			beginLargeFrames(t, client, server, 1)
+			return &server.accountsOf(client.self).receiving, MaxFrame
+		},
+	} {
+		u := newUnion(t)
+		u.timing.stall = 200 * time.Millisecond
+		server, client := u.start(s1, func(c *Config) { c.MemoryBytes = 64 << 20 }), u.start(c1)
+		firms, full := stall(client, server)
+		eventually(t, "the account to be full", func() bool { return firms.held.Load() == int64(full) })
+		eventually(t, "a frame past machines that have stalled "+name, func() bool {
+			client.Send(Peer{Member: s1}, Fast, make([]byte, 4*firstStep), Tally{})
+			time.Sleep(20 * time.Millisecond)
+			return len(server.got) > 0
+		})
+	}
+}
+
+func TestConnectionThatIsHeardGivesWayToNoNewcomer(t *testing.T) {
+	u := newUnion(t)
+	u.timing.stall = time.Hour
+	server, client := u.start(s1, func(c *Config) { c.MemoryBytes = 64 << 20 }), u.start(c1)
+	var conns []net.Conn
+	speak := func(c net.Conn) { must(c.Write([]byte{0})); next(t, server.got) }
+	for i := range minHeld / connBytes {
+		conns = append(conns, client.dial(t, server))
+		speak(conns[i])
+	}
+	hangsUp(t, client.dial(t, server), []byte{0})
+	for _, c := range append(conns, u.start(c2).dial(t, server)) { // the last is another firm's
+		speak(c)
+	}
+}
+
+func memoryInUse() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc + m.StackInuse)
+}
+
+// Each connection has a frame held back and another read ahead, and takes no reply. Both ends are counted.
+func TestConnectionHoldsNoMoreThanItIsChargedFor(t *testing.T) {
+	const conns = 16
+	u, free, arrived := newUnion(t), make(chan struct{}), make(chan Peer, 2*conns)
+	defer close(free)
+	u.timing.stall = time.Hour
+	server := u.start(s1, func(c *Config) {
+		c.Receive = func(from Peer, _ Lane, frame []byte) { arrived <- from; <-free; runtime.KeepAlive(frame) }
+	})
+	client, frames := u.start(c1), slices.Repeat(append(binary.AppendUvarint(nil, firstStep), make([]byte, firstStep)...), 2)
+	before := memoryInUse()
+	for range conns {
+		c := client.dial(t, server)
+		go func() { _, _ = c.Write(frames) }()
+		from := next(t, arrived)
+		for range 32 { // more than the kernel takes
+			server.Send(from, Fast, frames, Tally{})
+		}
+	}
+	each := (memoryInUse()-before)/conns + ownQueued // here the replies share their bytes
+	if t.Logf("a connection holds %d KiB", each>>10); each > connBytes {
+		t.Errorf("and is charged for %d", connBytes>>10)
+	}
+}
+
+// TLS keeps what has come of a certificate until it has all, and a thousand strangers may be in mid-handshake.
+func TestHugeCertificateIsNotRead(t *testing.T) {
+	u := newUnion(t)
+	server, client := u.start(s1), u.start(c1)
+	hangsUp(t, client.dial(t, server, func(c *tls.Config) {
+		template := must(x509.ParseCertificate(c.Certificates[0].Certificate[0]))
+		template.ExtraExtensions = []pkix.Extension{{Id: []int{1, 2, 3}, Value: make([]byte, 200<<10)}}
+		c.Certificates[0].Certificate = [][]byte{must(x509.CreateCertificate(nil, template, template, template.PublicKey, c.Certificates[0].PrivateKey))}
+	}), []byte{0, 0xff, 0xff, 0xff, 0x7f})
+	if len(server.got) > 0 {
+		t.Error("the server has read all of the certificate")
 	}
 }

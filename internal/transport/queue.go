@@ -1,62 +1,15 @@
 package transport
 
-import (
-	"sync"
-	"sync/atomic"
-
-	"quayside.example/ledgerwatch/charter"
-)
+import "sync"
 
 const (
 	maxQueued = 64 << 20 // bytes that may wait for one connection
-	// maxHeld bounds the bytes of all the connections that share an account. With a limit on memory an account
-	// has one part in accountsPart of that, so that a firm's four have a quarter; but always room for the largest frame.
-	maxHeld, minHeld, accountsPart = 4 * maxQueued, MaxFrame + frameOverhead + 2*ownQueued, 16
 	// ownQueued bytes may wait for a connection even if its account is spent, or a firm's
 	// stalled machines would cut off its others.
 	ownQueued = 256 << 10
 	// frameOverhead is charged for each frame, so that empty ones are bounded too.
 	frameOverhead = 64
 )
-
-// An account bounds the memory that a firm can tie up, however many members and connections it has.
-type account struct {
-	held  atomic.Int64
-	limit int64
-}
-
-// accounts are those of a firm's servers, or of its clients, or of all the members that are put out.
-type accounts struct {
-	sending   account // frames that wait for them
-	receiving account // their large frames, from the first byte until Receive returns
-}
-
-func (t *Transport) accountsOf(m *charter.Member) *accounts {
-	type name struct {
-		firm    charter.Firm
-		servers bool
-		putOut  bool
-	}
-	owner, limit := name{firm: m.Firm, servers: m.Server}, int64(maxHeld)
-	if t.putOut(m.ID) {
-		owner = name{putOut: true}
-	}
-	if t.cfg.MemoryBytes != 0 {
-		limit = min(max(minHeld, int64(t.cfg.MemoryBytes/accountsPart)), maxHeld)
-	}
-	a, _ := t.accounts.LoadOrStore(owner, &accounts{sending: account{limit: limit}, receiving: account{limit: limit}})
-	return a.(*accounts)
-}
-
-func (a *account) reserve(n int) bool {
-	if a.held.Add(int64(n)) > a.limit {
-		a.refund(n)
-		return false
-	}
-	return true
-}
-
-func (a *account) refund(n int) { a.held.Add(-int64(n)) }
 
 type outgoing struct {
 	frame []byte

@@ -11,7 +11,14 @@ import (
 	"quayside.example/ledgerwatch/internal/tuning"
 )
 
-const bufferSize = 256 << 10
+const (
+	bufferSize = 256 << 10
+	// TLS would gather a message of its own up to 256 KiB, and from strangers too. So it may read only
+	// maxHandshakeBytes before it has authenticated its peer, and then maxUnframed between any two bytes of frames.
+	maxHandshakeBytes, maxUnframed = 8 << 10, 2 * recordSize
+)
+
+var errUnframed = errors.New("the peer has sent more of TLS's own messages than any member does")
 
 // Buffers are borrowed only while bytes are moving, so idle connections hold none.
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
@@ -24,9 +31,11 @@ type socket struct {
 	stall time.Duration
 
 	// Owned by whoever reads.
-	behind bool // the last read filled its buffer, so more is probably waiting
-	in     *[bufferSize]byte
-	unread []byte
+	authenticated bool
+	unframed      int  // bytes that TLS has read since it last gave any of a frame
+	behind        bool // the last read filled its buffer, so more is probably waiting
+	in            *[bufferSize]byte
+	unread        []byte
 	// A sweep hurries the socket, which then never waits. It shuts writers out meanwhile.
 	hurried, drained bool
 	until            time.Time // after which a hurried socket has nothing more to give
@@ -48,7 +57,20 @@ func newSocket(c net.Conn, stall time.Duration) *socket {
 	return s
 }
 
-func (s *socket) Read(p []byte) (int, error) {
+func (s *socket) Read(p []byte) (n int, err error) {
+	switch {
+	case s.unframed >= maxUnframed, !s.authenticated && s.unframed >= maxHandshakeBytes:
+		return 0, errUnframed
+	case s.authenticated:
+		n, err = s.readAhead(p)
+	default:
+		n, err = s.Conn.Read(p[:min(len(p), maxHandshakeBytes-s.unframed)])
+	}
+	s.unframed += n
+	return n, err
+}
+
+func (s *socket) readAhead(p []byte) (int, error) {
 	if s.hurried && time.Until(s.until) <= 0 {
 		return 0, errNothing
 	}

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+)
+
+const (
+	// maxHeld bounds the frames of all the connections that share an account. With a limit on memory an account
+	// has one part in accountsPart of that, but always room for the largest frame.
+	maxHeld, minHeld, accountsPart = 4 * maxQueued, MaxFrame + frameOverhead + 2*ownQueued, 16
+	// connBytes is the most that a connection holds besides: a frame that is not large, its own part of
+	// a queue, the socket's two buffers, and as much as one more for TLS and its goroutines.
+	connBytes = firstStep + ownQueued + 3*bufferSize
+)
+
+var errQuiet = errors.New("the peer has gone quiet, and another of its firm needs the memory")
+
+// An account bounds the memory that a firm can tie up, however many members and connections it has.
+type account struct {
+	held    atomic.Int64
+	limit   int64
+	holders sync.Map // of *conn: those that keep what they hold for as long as their peer likes
+}
+
+// accounts are those of a firm's servers, or of its clients, or of all the members that are put out.
+type accounts struct {
+	sending   account // frames that wait for them
+	receiving account // their large frames, from the first byte until Receive returns
+	// connections has connBytes for each that a client has made. A server has one for each lane, so the charter bounds those.
+	connections account
+}
+
+func (t *Transport) accountsOf(m *charter.Member) *accounts {
+	type name struct {
+		firm    charter.Firm
+		servers bool
+		putOut  bool
+	}
+	owner, share := name{firm: m.Firm, servers: m.Server}, int64(math.MaxInt64)
+	if t.putOut(m.ID) {
+		owner = name{putOut: true}
+	}
+	if t.cfg.MemoryBytes != 0 {
+		share = max(minHeld, int64(t.cfg.MemoryBytes/accountsPart))
+	}
+	frames := min(share, maxHeld)
+	a, _ := t.accounts.LoadOrStore(owner, &accounts{sending: account{limit: frames}, receiving: account{limit: frames}, connections: account{limit: share}})
+	return a.(*accounts)
+}
+
+func (a *account) reserve(n int) bool {
+	if a.held.Add(int64(n)) > a.limit {
+		a.refund(n)
+		return false
+	}
+	return true
+}
+
+func (a *account) refund(n int) { a.held.Add(-int64(n)) }
+
+// reserveFor is reserve for a connection that is among the holders until it is deleted from them. If there is no
+// room, it makes some for the next attempt. Otherwise a firm's stalled machines would cut off its others for good.
+func (a *account) reserveFor(c *conn, n int) bool {
+	if !a.reserve(n) {
+		a.endQuietest()
+		return false
+	}
+	c.hear()
+	a.holders.Store(c, nil)
+	return true
+}
+
+// endQuietest ends the holder that has been silent for longest, if that is as long as a peer may stall.
+func (a *account) endQuietest() {
+	var quietest *conn
+	for holder := range a.holders.Range {
+		c := holder.(*conn)
+		if c.ctx.Err() == nil && (quietest == nil || c.heardAt.Load() < quietest.heardAt.Load()) {
+			quietest = c
+		}
+	}
+	if quietest != nil && quietest.silentFor() > quietest.t.timing.stall {
+		quietest.end(errQuiet)
+	}
+}
+
+// epoch makes a number of the monotonic time.
+var epoch = time.Now()
+
+func (c *conn) hear() { c.heardAt.Store(int64(time.Since(epoch))) }
+
+func (c *conn) silentFor() time.Duration { return time.Since(epoch) - time.Duration(c.heardAt.Load()) }
