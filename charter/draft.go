@@ -42,6 +42,16 @@ type Draft struct {
 	// Pending is the next amendment, while it collects signatures. It has no effect.
 	Pending *Amendment `json:"pending,omitempty"`
 	Moves   []string   `json:"moves,omitempty"` // each a [Move]'s encoding in hexadecimal
+	// Unpublished, unless it is 0, is the number of the first amendment that the servers are not known to have. Nobody signs it.
+	Unpublished int `json:"unpublished,omitzero"`
+}
+
+// Published returns how many of the amendments the servers are taken to have.
+func (d *Draft) Published() int {
+	if d.Unpublished > 0 {
+		return min(d.Unpublished-1, len(d.Amendments))
+	}
+	return len(d.Amendments)
 }
 
 // A DraftFirm is a firm and the key with which it signs charters.
@@ -216,7 +226,7 @@ func (d *Draft) Charter() (*Charter, error) {
 		return nil, err
 	}
 	c, founding := newCharter(t), *d
-	founding.Amendments, founding.Pending, founding.Moves = nil, nil, nil
+	founding.Amendments, founding.Pending, founding.Moves, founding.Unpublished = nil, nil, nil, 0
 	c.founding = founding.Encode()
 	for i := range d.Amendments {
 		if d.Amendments[i].Number != i+1 {

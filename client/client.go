@@ -68,16 +68,22 @@ type Client struct {
 var errClosed = fmt.Errorf("%w: the client is closed", ErrRefused)
 
 // ReadConfig returns a Config with the charter and the client's key from the files
-// that `ledgerwatch charter` and `ledgerwatch keygen` write.
+// that `ledgerwatch charter` and `ledgerwatch keygen` write. The charter is the [StartingCharter].
 func ReadConfig(charterFile, keyFile string) (cfg Config, err error) {
 	file, err := os.ReadFile(charterFile)
 	if err != nil {
 		return cfg, fmt.Errorf("cannot read the charter: %w", err)
 	}
-	if cfg.Charter, err = charter.Parse(file); err != nil {
+	draft, err := charter.ParseDraft(file)
+	if err == nil {
+		cfg.Charter, err = draft.Charter()
+	}
+	if err != nil {
 		return cfg, fmt.Errorf("%s: %w", charterFile, err)
 	}
-	cfg.Key, err = keyfile.Read(keyFile)
+	if cfg.Key, err = keyfile.Read(keyFile); err == nil {
+		cfg.Charter = StartingCharter(draft, cfg.Charter, cfg.Key)
+	}
 	return cfg, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/keys"
 )
 
 // ErrNeededCopy reports an amendment that does without a server whose copy of a shard may be the best that is left.
@@ -24,6 +25,25 @@ func NeedsCheck(a charter.Amendment) bool {
 		switchesRules := ch.Kind == charter.SetTerm && ch.Name == "rules"
 		return switchesRules || ch.Kind == charter.WaiveGrant || ch.Kind == charter.Restore || ch.Kind == charter.EvictServer
 	})
+}
+
+// StartingCharter returns what a member goes by when it is started on a file, of which whole is the charter. A member spreads
+// all that it has, so this ends before the first unpublished amendment that needs a check. It learns that from the servers once they have it.
+//
+// There are two exceptions. Servers are started on a restore, as there is nobody to publish it to. And an amendment that enrols the
+// member is safe with it, since no server that lacks that amendment will speak to it.
+func StartingCharter(file *charter.Draft, whole *charter.Charter, key *keys.Private) *charter.Charter {
+	start := whole
+	for _, a := range file.Amendments[file.Published():] {
+		restores := slices.ContainsFunc(a.Changes, func(ch charter.Change) bool { return ch.Kind == charter.Restore })
+		switch before := whole.At(a.Number - 1); {
+		case restores:
+			start = whole
+		case start == whole && NeedsCheck(a) && before.Owner(key) != nil:
+			start, _ = before.Moved(whole.AllMoves()...) // those that follow a waiver are of no use before it
+		}
+	}
+	return start
 }
 
 // CheckReady asks the servers whether the amendments of a charter that they lack are safe to spread. It refuses

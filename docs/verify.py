@@ -172,9 +172,9 @@ def change(thing):
 
 class Charter:
     def __init__(self, file):
-        name, firms, servers, clients, shards, scatter, limits, access, signatures, amendments, _, _ = fields(
+        name, firms, servers, clients, shards, scatter, limits, access, signatures, amendments, _, _, _ = fields(
             json.loads(file.decode(), object_pairs_hook=unique), name="", firms=[], servers=[], clients=[], shards=0, scatter=4,
-            limits={}, access=[], signatures={}, amendments=[], moves=[], pending=None)
+            limits={}, access=[], signatures={}, amendments=[], moves=[], pending=None, unpublished=0)
         self.taken, self.firms, self.members, self.shards = set(), {}, [], shards
         need(len(firms) >= 4, "there are fewer than four firms")
         terms = b"ledgerwatch charter 1" + text(name) + listed(firms, self.firm)

@@ -10,7 +10,7 @@
 holders that answer say so, so that one rogue of three can neither name a shard nor hide one. If no log reaches a replica's floor the shard counts as having lost data, and the waiver is printed.
 [The guide](../docs/operations.md#a-shard-has-no-leader) has the reasons.
 
-**What is left.** The reason is one server's word, so a rogue holder of a shard that really is stopped can choose it. No remedy that it can choose unseats anybody without an operator naming a server that is gone. A server lists 512 shards at most.
+**What is left.** A rogue holder of a shard that really is stopped can choose the reason, but [not one that asks for a waiver](bug-a18-waiver-on-one-holders-word.md). No remedy that it can choose unseats anybody without an operator naming a server that is gone. A server lists 512 shards at most.
 
 **Tests.** `TestStatusNamesAShardThatHasLostTwoDisksInTurn`, `TestStatusSaysWhyAShardHasNoLeader`, `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer`.
 

@@ -17,7 +17,9 @@ every former holder with a copy (`TestStatusNamesAWaiverThatSeatsThoseWhoHaveKep
 
 A client spreads every amendment that it has. So these commands, and `fetch`, ask with a version of the charter from before those that need a check, and learn the published ones from the servers.
 
-**Limit.** Whoever holds a file with enough signatures can spread it unchecked, and a seat can move in the second between the check and the spreading.
+Other members [leave out](bug-a19-unpublished-amendment-spreads.md) what their file marks as unpublished.
+
+**Limit.** Whoever means to can spread a file with enough signatures unchecked, and a seat can move in the second between the check and the spreading.
 That is why a firm should ask before it signs, and why servers must not give up a log on an amendment's word alone.
 
 **Tests.** `TestLateWaiverIsNeitherSignedNorPublished`, `TestLateWaiverIsKnownButStillAdopted`, `TestEvictionWaitsUntilTheOtherHoldersAreWhole`, `TestNoAmendmentDoesWithoutANeededCopy`.

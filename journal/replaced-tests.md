@@ -209,3 +209,8 @@ It now first demands that they notice every shard. It then replaces them with ne
 
 A storm of amendments switched to rules 5, which no program knows any more. It now switches to 7. And the one that wipes all three replicas of a shard now initialises them again before the waiver, as [W1](bug-w1-three-empty-disks.md) requires.
 Without that the shard waits, and gives no wrong answer. What each demands is the same.
+
+## After a waiver came to need two holders' word
+
+A case of `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer` demanded a waiver when one holder said that entries were lost, and nothing bore it out. That was [A18](bug-a18-waiver-on-one-holders-word.md).
+The other holder in it now says that it is damaged, as one does after two lost disks. The demands are the same.

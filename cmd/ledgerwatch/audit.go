@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -73,7 +74,11 @@ verdict, if the receipt's part of the log is released or lost, or all of the log
 // openAuditor is openClient with the newest charter that the servers know. Seats move
 // with nobody's help, so a file is often behind.
 func (m *member) openAuditor(cmd *cobra.Command) (*charter.Charter, *client.Client, error) {
-	c, cl, err := m.openClient(cmd)
+	c, key, err := m.loadToRun(logger(cmd, slog.LevelWarn))
+	if err != nil {
+		return nil, nil, err
+	}
+	cl, err := m.openClient(cmd, c, key)
 	if err != nil {
 		return nil, nil, err
 	}

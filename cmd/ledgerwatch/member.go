@@ -43,6 +43,23 @@ func (m *member) load() (*charter.Charter, *keys.Private, error) {
 	return c, key, err
 }
 
+// loadToRun is load for a member that will spread its charter.
+func (m *member) loadToRun(log *slog.Logger) (*charter.Charter, *keys.Private, error) {
+	d, whole, err := readInForce(m.charter)
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := m.keyIn(whole)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := client.StartingCharter(d, whole, key)
+	if c != whole {
+		log.Warn("leaving out an amendment until the servers have it; if they do not, run `ledgerwatch charter publish`", "file", m.charter, "amendment", c.Version()+1)
+	}
+	return c, key, nil
+}
+
 // keyIn reads the member's key, which must be one of a charter's.
 func (m *member) keyIn(c *charter.Charter) (*keys.Private, error) {
 	key, err := keyfile.Read(m.key)
@@ -56,13 +73,8 @@ func (m *member) keyIn(c *charter.Charter) (*keys.Private, error) {
 }
 
 // openClient returns a client that keeps nothing on disk.
-func (m *member) openClient(cmd *cobra.Command) (*charter.Charter, *client.Client, error) {
-	c, key, err := m.load()
-	if err != nil {
-		return nil, nil, err
-	}
-	cl, err := client.Open(client.Config{Charter: c, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelWarn)})
-	return c, cl, err
+func (m *member) openClient(cmd *cobra.Command, c *charter.Charter, key *keys.Private) (*client.Client, error) {
+	return client.Open(client.Config{Charter: c, Key: key, Routes: m.routesFile, Logger: logger(cmd, slog.LevelWarn)})
 }
 
 func logger(cmd *cobra.Command, level slog.Level) *slog.Logger {

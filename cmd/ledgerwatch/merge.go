@@ -23,9 +23,11 @@ func mergeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				published := max(d.Published(), other.Published())
 				if d, err = merged(d, other); err != nil {
 					return fmt.Errorf("cannot merge %s into %s: %w", path, args[0], err)
 				}
+				d = publishedUpTo(d, published)
 			}
 			return save(cmd, args[0], d)
 		},

@@ -139,7 +139,11 @@ func publishCommand() *cobra.Command {
 		case err != nil:
 			return err
 		}
-		_, cl, err := m.openClient(cmd)
+		key, err := m.keyIn(c)
+		if err != nil {
+			return err
+		}
+		cl, err := m.openClient(cmd, c, key)
 		if err != nil {
 			return err
 		}
@@ -148,8 +152,22 @@ func publishCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if d.Unpublished != 0 {
+			if err := writeFile(m.charter, publishedUpTo(d, c.Version()).Encode()); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The file still says that an amendment is unpublished, which does no harm: %v\n", err)
+			}
+		}
 		return report(cmd, t, t.String()+".\n")
 	})
+}
+
+// publishedUpTo notes in a file how many amendments the servers have, if one that they lack needs a check. See [client.StartingCharter].
+func publishedUpTo(d *charter.Draft, version int) *charter.Draft {
+	d.Unpublished = 0
+	if version < len(d.Amendments) && slices.ContainsFunc(d.Amendments[version:], client.NeedsCheck) {
+		d.Unpublished = version + 1
+	}
+	return d
 }
 
 // awaitReady returns nil once the servers are ready for a charter's amendments. It waits for shards that are recovering, unless a loss is accepted.
@@ -240,7 +258,11 @@ func fetchCharterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(writeFile(m.charter, settled(c, d.Pending).Encode()), failed); err != nil {
+		published := d.Published()
+		if len(t.Agree) > 0 {
+			published = max(published, t.Version)
+		}
+		if err := cmp.Or(writeFile(m.charter, publishedUpTo(settled(c, d.Pending), published).Encode()), failed); err != nil {
 			return err
 		}
 		r := struct {

@@ -6,6 +6,7 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/client"
 	"quayside.example/ledgerwatch/internal/lab/labtest"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -76,6 +77,40 @@ func TestEvictionWaitsUntilTheOtherHoldersAreWhole(t *testing.T) {
 		sh.background("serve --charter fetched.json --key %s.key --data %[1]s", name)
 	}
 	sh.want(0, "charter publish union.json --key c2.key --timeout 1m", "servers have amendment 1")
+}
+
+// The file in which an amendment is signed is often the one that members are started with.
+func TestMemberDoesNotSpreadWhatPublishHasRefused(t *testing.T) {
+	sh := newShell(t)
+	founded := sh.found()
+	stop := sh.serve()
+	stop["s4"]()
+	sh.ok("charter amend union.json set-term rules %d", replica.NewestRules)
+	sh.agree()
+	sh.want(exitError, "charter publish union.json --key c2.key --timeout 1s", "s4 does not answer")
+	sh.write("copy.json", founded.File())
+	sh.ok("charter merge copy.json union.json")
+	sh.ok("charter fetch copy.json --key c2.key")
+
+	stop["s1"]()
+	sh.background("serve --charter union.json --key s1.key --data s1")
+	address := labtest.Address(sh)
+	sh.Setenv("LEDGERWATCH_GATEWAY", address)
+	sh.background("gateway --charter copy.json --key c2.key --data g2 --etcd 127.0.0.1:0 --http %s", address)
+	sh.until("put k v", func(string) bool { return true })
+	sh.expectPublished(founded, 0)
+	if cfg, err := client.ReadConfig("copy.json", "c2.key"); err != nil || cfg.Charter.Version() != 0 {
+		t.Fatalf("a Go client would spread it, or cannot start: %v", err)
+	}
+
+	sh.background("serve --charter union.json --key s4.key --data s4")
+	sh.until("charter publish union.json --key c2.key", func(string) bool { return true })
+	sh.ok("charter fetch copy.json --key c2.key")
+	for _, file := range []string{"union.json", "copy.json"} {
+		if cfg, err := client.ReadConfig(file, "c2.key"); err != nil || cfg.Charter.Version() != 1 {
+			t.Errorf("a member that is started on %s lacks an amendment that is published: %v", file, err)
+		}
+	}
 }
 
 // The status names a waiver that keeps every seat, but none may seat an evicted server.

@@ -37,7 +37,7 @@ func serveCommand() *cobra.Command {
 		if least := leastMemoryMiB(*cacheMiB); *memoryMiB != 0 && uint64(*memoryMiB) < least {
 			return fmt.Errorf("--memory-mib %d leaves too little beside the caches: give at least %d, or lower --cache-mib", *memoryMiB, least)
 		}
-		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
+		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
 			return err
 		}
 		cfg.Routes, cfg.CacheBytes, cfg.Logger = m.routesFile, int(*cacheMiB)<<20, d.logger(cmd)
@@ -87,7 +87,7 @@ unless it is given all three --tls flags, and then callers need a certificate.`,
 	flags.StringVar(&ca, "tls-client-ca", "", "the `FILE` with the CA that signs callers' certificates")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Charter, cfg.Key, err = m.load(); err != nil {
+		if cfg.Charter, cfg.Key, err = m.loadToRun(d.logger(cmd)); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("tls-cert") {

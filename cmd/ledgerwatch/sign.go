@@ -76,7 +76,7 @@ A waiver is refused if FILE shows that its shard has moved since it was proposed
 		if err := recordSigning(keyPath, s.proposed, *insteadOf); err != nil {
 			return err
 		}
-		return save(cmd, args[0], settled(s.now, d.Pending))
+		return save(cmd, args[0], publishedUpTo(settled(s.now, d.Pending), d.Published()))
 	}
 	return cmd
 }

@@ -92,6 +92,8 @@ type Stall struct {
 	Shard charter.Shard
 	For   time.Duration
 	Cause StallCause
+	// Damaged says that the replica itself has lost data, or has a disk that is shown to be old.
+	Damaged bool
 }
 
 // A StallCause is what one replica can see of the reason. If the replicas see several, the lowest is to be mended first.
@@ -131,7 +133,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 	}
 	b = wire.AppendList(b, f.Empty, func(e *EmptyLog, b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, e.Shard), e.Founder) })
 	b = wire.AppendList(b, f.Stalls, func(s *Stall, b []byte) []byte {
-		return append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause))
+		return wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause)), s.Damaged)
 	})
 	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind} {
 		b = wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
@@ -149,7 +151,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
 	f.Stalls = wire.ReadList(r, MaxWaits, func(s *Stall, r *wire.Reader) {
-		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1))}
+		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool()}
 	})
 	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind} {
 		*shards = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })

@@ -37,7 +37,11 @@ type Trouble struct {
 }
 
 func isMissing(c *charter.Charter, s *client.ServerStatus) bool {
-	return !s.Reachable || s.State == "exposed" || c.Member(s.ID).Standing == charter.Evicted
+	return !s.Reachable || isOut(c, s)
+}
+
+func isOut(c *charter.Charter, s *client.ServerStatus) bool {
+	return s.State == "exposed" || c.Member(s.ID).Standing == charter.Evicted
 }
 
 // diagnose counts the shards in each condition, and lists the troubles, worst first.
@@ -57,7 +61,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 			}
 		}
 	}
-	missing := map[charter.Shard][]charter.ID{}
+	missing, believed := map[charter.Shard][]charter.ID{}, twoAmiss(c, servers)
 	for _, s := range servers {
 		if isMissing(c, &s) {
 			for _, shard := range c.ShardsOf(s.ID) {
@@ -74,7 +78,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 				if _, seated := c.SeatOf(wait.Shard, wait.For); !holds || seated != (condition == Waiting) {
 					continue
 				}
-				if condition == Waiting && wait.Lost {
+				if condition == Waiting && wait.Lost && believed[wait.Shard] {
 					note(Lost, s.ID, wait.Shard) // a server can say this of nobody but itself
 				} else {
 					note(condition, wait.For, wait.Shard)

@@ -70,6 +70,7 @@ func TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer(t *testing.T) {
 	}
 	denies := func(id charter.ID) client.ServerStatus { return client.ServerStatus{ID: id, Reachable: true} }
 	first := says(seats[0], time.Minute, frame.NoMajority)
+	first.Stalls[0].Damaged = true
 	for name, each := range map[string]struct {
 		servers           []client.ServerStatus
 		reason, amendment string
@@ -126,6 +127,43 @@ func TestStatusNamesAWaiverThatSeatsThoseWhoHaveKeptACopy(t *testing.T) {
 		}
 		if got := waiverForKeptCopies(c, servers, []charter.Shard{0}); got != want {
 			t.Errorf("%s: the status names %q, not %q", states, got, want)
+		}
+	}
+}
+
+// A waiver lets a rogue go on from any disk, so it must not be able to have the status ask for one.
+func TestNoWaiverIsNamedOnOneHoldersWord(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 1)
+	seats := c.Seats(0)
+	stalls := func(cause frame.StallCause) client.ServerStatus {
+		return client.ServerStatus{Reachable: true, Stalls: []client.Stall{{For: time.Minute, Cause: cause}}}
+	}
+	serves, waits, damaged := client.ServerStatus{Reachable: true}, stalls(frame.NotJoined), stalls(frame.NotJoined)
+	damaged.Stalls[0].Damaged = true
+	cannotJoin := client.ServerStatus{Reachable: true, Waits: []client.Wait{{For: seats[1], Lost: true}, {For: seats[2], Lost: true}}}
+	for name, each := range map[string]struct {
+		holders [charter.Seats]client.ServerStatus
+		reason  string
+		waiver  bool
+	}{
+		"of a shard that serves":      {holders: [...]client.ServerStatus{cannotJoin, serves, serves}},
+		"withholding its grant":       {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), waits, waits}, reason: "joining"},
+		"that the logs differ":        {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), waits, waits}, reason: "joining"},
+		"while another is down":       {holders: [...]client.ServerStatus{stalls(frame.EntriesLost), stalls(frame.PeerUnreachable), {}}, reason: "unreachable"},
+		"and another has lost data":   {[...]client.ServerStatus{cannotJoin, damaged, waits}, "joining", true},
+		"and another is exposed":      {[...]client.ServerStatus{stalls(frame.EntriesLost), waits, {State: "exposed"}}, "lost", true},
+		"and another differs as well": {holders: [...]client.ServerStatus{stalls(frame.LogsDiffer), stalls(frame.LogsDiffer), waits}, reason: "differ"},
+	} {
+		for seat, id := range seats {
+			each.holders[seat].ID = id
+		}
+		_, troubles := diagnose(c, each.holders[:])
+		var reason string
+		for _, s := range explainStalls(stalledShards(c, each.holders[:]), nil) {
+			reason += s.Reason
+		}
+		if reason != each.reason || (neededAmendment(troubles) != "") != each.waiver {
+			t.Errorf("%s: the reason is %q, and the amendment %q", name, reason, neededAmendment(troubles))
 		}
 	}
 }

@@ -25,6 +25,10 @@ type Stall struct {
 // keepAndWaive stands in a remedy for the command that proposes a waiver which keeps every seat.
 const keepAndWaive = "WAIVER"
 
+// lastResort ends the remedy for a cause that a rogue can bring about alone.
+const lastResort = "If that does not help, find out which server is at fault. A waiver trusts every disk that it keeps, " +
+	"so name that server after the shards, which replaces it: " + keepAndWaive
+
 var stallsByCause = [...]Stall{
 	frame.PeerUnreachable: {
 		Reason:      "unreachable",
@@ -45,7 +49,7 @@ var stallsByCause = [...]Stall{
 	frame.NotJoined: {
 		Reason:      "joining",
 		Explanation: "A replica has restarted, and cannot join, although its peers are in reach.",
-		Remedy:      "Restart the server whose join grant is awaited, with SIGTERM. If that does not help: " + keepAndWaive,
+		Remedy:      "Restart the server whose join grant is awaited, with SIGTERM. " + lastResort,
 	},
 	frame.Refilling: {
 		Reason:      "refilling",
@@ -55,8 +59,7 @@ var stallsByCause = [...]Stall{
 	frame.NoMajority: {
 		Reason:      "election",
 		Explanation: "The replicas reach each other, but no candidate gets a second vote, or keeps the lead.",
-		Remedy: "Restart the servers one at a time, with SIGTERM, which ends all that they hold against each other. " +
-			"If that does not help: " + keepAndWaive,
+		Remedy:      "Restart the servers one at a time, with SIGTERM, which ends all that they hold against each other. " + lastResort,
 	},
 }
 
@@ -68,10 +71,37 @@ type stalledShard struct {
 	cause   frame.StallCause
 }
 
+// asksForWaiver reports whether only a waiver mends a cause.
+func asksForWaiver(cause frame.StallCause) bool {
+	return cause == frame.EntriesLost || cause == frame.LogsDiffer
+}
+
+// twoAmiss returns the shards of which two holders are exposed or evicted, or each say of themselves that they have lost
+// data or need a waiver. Only there is a holder believed that asks for one. Two sound replicas never need it, and it lets a rogue go on from any disk.
+func twoAmiss(c *charter.Charter, servers []client.ServerStatus) map[charter.Shard]bool {
+	one, two := map[charter.Shard]bool{}, map[charter.Shard]bool{}
+	for _, s := range servers {
+		said := map[charter.Shard]bool{}
+		for _, wait := range s.Waits {
+			said[wait.Shard] = said[wait.Shard] || wait.Lost
+		}
+		for _, stall := range s.Stalls {
+			said[stall.Shard] = said[stall.Shard] || stall.Damaged || asksForWaiver(stall.Cause)
+		}
+		for _, shard := range c.ShardsOf(s.ID) {
+			if said[shard] || isOut(c, &s) {
+				one[shard], two[shard] = true, one[shard]
+			}
+		}
+	}
+	return two
+}
+
 // stalledShards returns the shards that have had no leader for leaderlessAfter, by the word of at least half of their holders
 // that answer. So while all three answer, a rogue can neither name a shard nor hide one.
 func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charter.Shard]stalledShard {
 	stalled, answering := map[charter.Shard]stalledShard{}, map[charter.Shard]int{}
+	believed := twoAmiss(c, servers)
 	for _, s := range servers {
 		if isMissing(c, &s) {
 			continue
@@ -83,6 +113,9 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 			t, known := stalled[said.Shard]
 			if _, holds := c.SeatOf(said.Shard, s.ID); !holds || slices.Contains(t.sayers, s.ID) {
 				continue
+			}
+			if asksForWaiver(said.Cause) && !believed[said.Shard] {
+				said.Cause = frame.NoMajority // which any other holder's cause comes before
 			}
 			if !known || said.Cause < t.cause {
 				t.cause = said.Cause

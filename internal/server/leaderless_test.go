@@ -122,6 +122,9 @@ func TestStatusNamesAShardThatHasLostTwoDisksInTurn(t *testing.T) {
 	u.start(u.seats[0], storage.NewMemory(), 3)
 	u.intercept = nil
 	u.expectStall(frame.EntriesLost)
+	if !u.shard(0).damaged() || !u.shard(1).damaged() {
+		t.Fatalf("a replica that has lost its disk does not say so\n%s", u)
+	}
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectTruth()
 	u.expectNoStall()
