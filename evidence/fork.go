@@ -36,7 +36,8 @@ func (t *Trail) Read(r *wire.Reader) {
 	t.To.Read(r)
 }
 
-func (t *Trail) check(c *chain.Checker) error {
+// Check reports whether the digests lead to the authenticator, and that is genuine.
+func (t *Trail) Check(c *chain.Checker) error {
 	if len(t.Digests) > MaxTrail {
 		return errors.New("a trail is longer than a file can hold")
 	}
@@ -69,7 +70,7 @@ func (f *Fork) Accused() charter.ID { return f.A.To.Stream.Server }
 
 // Convict returns the guilt that the fork proves.
 func (f *Fork) Convict(c *chain.Checker) (*Guilt, error) {
-	if err := errors.Join(f.A.check(c), f.B.check(c)); err != nil {
+	if err := errors.Join(f.A.Check(c), f.B.Check(c)); err != nil {
 		return nil, err
 	}
 	stream, a, b := f.A.To.Stream, f.A.From, f.B.From

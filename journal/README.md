@@ -193,7 +193,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a11-revoked-keys-still-served.md](bug-a11-revoked-keys-still-served.md): one check of the sender's standing comes before every handler.
 - [bug-a12-check-before-a-switch.md](bug-a12-check-before-a-switch.md): a status no longer shows that a switch of rules is spreading, and `fetch` does not spread one.
 - [bug-a13-imported-history-replaced.md](bug-a13-imported-history-replaced.md): an import believes a history only from a client that has had the right to write its key.
-- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
+- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): a successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 - [bug-a18-waiver-on-one-holders-word.md](bug-a18-waiver-on-one-holders-word.md): `status` asks for a waiver only if two holders are amiss.
 - [bug-a19-unpublished-amendment-spreads.md](bug-a19-unpublished-amendment-spreads.md): a member does not spread what its file marks as unpublished.
 

@@ -1,11 +1,23 @@
-# A14: a fork goes unproven if the only witness of one branch is evicted
+# A14: a fork went unproven if the only witness of one branch was evicted
 
-> **Current.** Open. The threat model had it as a limit, and seed 18536 of the simulator met it at 9a27693.
+> **Current.** A successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 
-**How it showed.** A rogue forked across a partition, and had one honest replica's seat moved. The firms evicted the other before the partition healed. Unconfirmed writes of the leaver's branch were undone, and there was no proof.
+**How it showed.** In seed 18536 of the simulator a rogue forked across a partition, and had one honest replica's seat moved. The firms evicted the other before the partition healed. Unconfirmed writes of the leaver's branch were undone, and there was no proof.
 
-**The cause.** The successor had started from a checkpoint beyond all that the leaver had verified, so the two had no position in common. Only the evicted server had the hashes in between, and nobody asks it anything.
+**The cause.** What a witness has verified must be kept until every other witness of that time has compared it. That duty lay with one server, and ended with it. The successor had started from a checkpoint beyond all that the leaver
+had verified, so those two had no position in common. Only the evicted server had the hashes in between, and nobody reported to it any more.
 
-**What could be done.** An evicted server that still runs could go on comparing, since a proof needs no trust in who brings it. Its firm may have switched it off, though. So the successor would have to take over its verified log, as far as the leaver has not compared that. Neither has been tried.
+**The fix** has two parts.
 
-**Test.** `TestForkIsProvenAlthoughItsOnlyWitnessIsEvicted` is expected to fail. It passes without the eviction.
+- A witness [inherits](../internal/witness/inherit.go) from the other whatever that one has yet to compare with a former witness. It asks after each move, each start and each break in its own verified log, in a shard whose seats have ever moved.
+  It is sent trails, which the audited server has signed, and the names of those who are waited for. It stores the trails, reports their ends to those servers, compares their reports with them, and hands them on in its turn.
+  Until it has them all it tells no former witness that a position is gone. It has not replayed them, so they confirm and certify nothing.
+- Only an exposed witness is no longer [compared with](../internal/witness/swap.go). An evicted one is treated like any that has left, but cannot keep a verified log full, nor have it kept beyond `grace` by staying in touch.
+
+**Tests.** `TestForkIsProvenAlthoughItsOnlyWitnessIsEvicted`, `TestSuccessorProvesAForkFromBeforeItCame`, `TestEvictedWitnessThatStillRunsIsComparedWith` and, for the seed, `TestForkIsProvenInARunThatEvictsItsWitness`.
+For the bounds, `TestInheritanceIsDroppedOnceItIsComparedOrAfterGrace` and `TestTrailsThatLeadNowhereEndTheAsking`.
+
+**Cost.** Two frames and a kind of row. A successor copies 32 bytes for each entry that its peers have logged since the leaver last compared, and keeps its own verified logs for the leaver too: until that has compared them, or for `grace`.
+An eviction no longer frees a verified log at once. That is kept for up to `grace`, as for a server that is away.
+
+**Limit.** If the only witness of a branch is switched off for good before any other has its hashes, nothing is left to prove the fork, as when it loses its disk.

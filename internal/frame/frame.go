@@ -75,6 +75,8 @@ const (
 	kindHolding
 	kindStridesAsk
 	kindStrides
+	kindTrailAsk
+	kindTrail
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -124,6 +126,8 @@ var kinds = [...]struct {
 	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
 	kindBackfillAsk:  {func() Frame { return new(BackfillAsk) }, audit, transport.Fast},
 	kindBackfill:     {func() Frame { return new(Backfill) }, audit, transport.Bulk},
+	kindTrailAsk:     {func() Frame { return new(TrailAsk) }, audit, transport.Fast},
+	kindTrail:        {func() Frame { return new(Trail) }, audit, transport.Bulk},
 	kindReminder:     {func() Frame { return new(Reminder) }, audit, transport.Fast},
 	kindCertificates: {func() Frame { return new(Certificates) }, audit, transport.Fast},
 	kindRelay:        {func() Frame { return new(Relay) }, data, transport.Fast},

@@ -146,6 +146,8 @@ func (s *scene) frames() []Frame {
 		&Progress{Shard: 3, Ready: true},
 		&Progress{Shard: 3, Unseconded: true},
 		&Consent{Move: charter.Move{Shard: 3, To: 4}},
+		&TrailAsk{Stream: a.Stream, Before: 7},
+		&Trail{Ask: TrailAsk{Stream: a.Stream}, Awaited: []charter.ID{a.Stream.Server}, Part: evidence.TrailOf(a)},
 		&StridesAsk{Shard: 3, From: 512, To: 128},
 		&Strides{Shard: 3, From: 512, Strides: [][]byte{{1, 2}}},
 		&HoldingAsk{Shard: 3, Roster: 2, Nonce: 7, Newest: replica.Link{Revision: 300, Hash: wire.Hash{1}}},

@@ -79,6 +79,8 @@ func (u *union) dearFrames() []frame.Frame {
 		&frame.Segment{Segment: segment},
 		&frame.BackfillAsk{FeedAsk: feed, Start: true},
 		&frame.Backfill{From: 1, Run: junk, End: u.head(2)},
+		&frame.TrailAsk{Stream: u.shard(1).stream()},
+		&frame.Trail{Ask: frame.TrailAsk{Stream: u.shard(1).stream()}, Awaited: u.seats[:], Part: evidence.TrailOf(u.head(1))},
 		&frame.Evidence{Item: audit},
 		&frame.Evidence{Item: u.challengeToRead(u.clientOf(2), 0)},
 		&everything,

@@ -9,7 +9,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -254,7 +253,7 @@ func TestRequestForAHistoryIsLookedUp(t *testing.T) {
 
 // The successor has skipped the part of one branch that the leaver has verified of the other. Only seat 1 could compare the two.
 func TestForkIsProvenAlthoughItsOnlyWitnessIsEvicted(t *testing.T) {
-	knownbug.Open(t, "A14", "in vain until the fork is proven")
+	t.Parallel()
 	near, far := forkAroundAMove(t)
 	rogue, successor := near.seats[0], near.outside()
 	near.amend(charter.Change{Kind: charter.EvictServer, Name: near.charter.Member(near.seats[1]).Name})

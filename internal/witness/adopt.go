@@ -42,17 +42,22 @@ func (s *stretch) from(position uint64) *evidence.Trail {
 // opensBlankLate reports whether a segment has entries before a blank opening. Nothing ties those to what follows.
 func opensBlankLate(p *evidence.Replay) bool { return p.Blank && p.Opened != p.Segment.First() }
 
-// exposeFork exposes the server if a clean segment is at odds with the verified log at either's end, and reports whether it is.
+// exposeFork exposes the server if a clean segment is at odds with what is verified or inherited, and reports whether it is.
 func (a *audit) exposeFork(stretches []stretch) bool {
+	return a.verified.exposeFork(stretches) || a.inherited.exposeFork(stretches)
+}
+
+// exposeFork compares each run with each stretch at the earlier of their ends.
+func (c *verifiedLog) exposeFork(stretches []stretch) bool {
 	for _, s := range stretches {
-		for _, r := range a.verified.runs {
+		for _, r := range c.runs {
 			shared := min(s.end.Position, r.last.Position)
 			if !s.covers(r.last.stream, shared) || shared < r.first {
 				continue
 			}
-			if hash, _, ok := a.verified.hashAt(r, shared); ok && hash != s.links[shared-s.first].Hash {
-				if trail, ok := a.verified.trail(r, shared); ok {
-					a.w.Disputes.Accuse(&evidence.Fork{A: trail, B: *s.from(shared)})
+			if hash, _, ok := c.hashAt(r, shared); ok && hash != s.links[shared-s.first].Hash {
+				if trail, ok := c.trail(r, shared); ok {
+					c.w.Disputes.Accuse(&evidence.Fork{A: trail, B: *s.from(shared)})
 				}
 				return true
 			}
@@ -79,6 +84,7 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok && a.hasRoom(len(stretches)) {
 		a.setTipAside(from)
 		a.verified.insert(len(a.verified.runs), first.from(first.first), from)
+		a.beginInheriting()
 	} else {
 		return false
 	}

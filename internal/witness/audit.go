@@ -39,6 +39,7 @@ type audit struct {
 	inbox     inbox
 	replay    replay
 	verified  verifiedLog
+	inherited inheritance
 	catching  catching
 	commits   commits
 	certifier certifier
@@ -61,6 +62,7 @@ type audit struct {
 func newAudit(w *Witness, gate replica.Gate) *audit {
 	a := &audit{w: w, shard: w.shard(gate.Shard), server: gate.Server, gate: gate, quota: w.quotaOf(gate.Server)}
 	a.inbox.quota, a.replay.feed.quota, a.verified = a.quota, a.quota, verifiedLog{w: w, audit: a}
+	a.inherited.verifiedLog = verifiedLog{w: w, audit: a}
 	a.waiver, a.heardAt = w.charter().Roster(gate.Shard).Waiver(), w.World.Now()
 	a.choresAt = w.World.Now() + time.Duration(w.World.Random()%uint64(choresEvery)) // to spread the writes to disk
 	a.catching.seenAt, a.strays.audit = map[charter.ID]time.Duration{}, a
@@ -82,6 +84,7 @@ func (a *audit) reseat() {
 	if a.seat, a.grant = replica.Seat(seat), nil; !a.resident() {
 		a.stop()
 	}
+	a.beginInheriting()
 }
 
 // resident reports whether this server holds one of the other two seats.
@@ -176,6 +179,7 @@ func (a *audit) showSigned(signed *signature, now time.Duration) {
 // compare sees to it that a pending authenticator meets the log, now or when the audit has come that far.
 func (a *audit) compare(c pendingAuth) {
 	a.exposeConflict(&c, a.strays.at(c.stream, c.Position))
+	a.compareInherited(&c)
 	if a.onItsWayTo(c.stream, c.Position) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
@@ -393,6 +397,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	a.accuse(now)
 	a.catchUp(now)
 	a.certify(certificates)
+	a.askForTrail(now)
 	if now < a.choresAt {
 		return
 	}
@@ -406,6 +411,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 		a.verified.tip().last.detach()
 	}
 	a.release(certificates)
+	a.dropInherited()
 	if a.noteWitnesses(); a.verified.changed || now >= a.saveAt {
 		a.save()
 	}

@@ -19,7 +19,8 @@
 // past.go). If any of this gets nowhere, the server is challenged (challenges.go).
 //
 // The verified log is what others' authenticators are compared with: those that clients report
-// (report.go), and the other witness's (swap.go). A receipt that a moved seat has cut off from
+// (report.go), and the other witness's (swap.go). What a former witness has yet to compare is handed on
+// to its successor (inherit.go). A receipt that a moved seat has cut off from
 // the verified log is compared with the key's history (recheck.go). Verified checkpoints are certified, and in
 // time released (certify.go).
 //

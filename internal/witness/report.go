@@ -235,8 +235,11 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			f.Verdicts[i] = frame.Ahead
 		case a != nil:
 			searched += a.searchCost(s)
-			f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
-			f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
+			var settled bool
+			if f.Verdicts[i], settled = a.judgeInherited(from, report.Salt, s); !settled {
+				f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
+				f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
+			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
 			f.Verdicts[i], spans[i] = frame.Gone, frame.Span{Through: chain.MaxPosition}
 		default:
@@ -259,7 +262,7 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 // report may have only reportBudget looked at. The first few are free, so that no such server keeps others from their turn.
 func (a *audit) searchCost(s *frame.Sighting) int {
 	const freeRuns = 8
-	return max(0, len(a.verified.runs)-freeRuns) * bits.Len(uint(len(s.Positions))|1)
+	return max(0, len(a.verified.runs)+len(a.inherited.runs)-freeRuns) * bits.Len(uint(len(s.Positions))|1)
 }
 
 // giveVerdict fits a verdict to the member that is to get it, and does what giving it calls for.
@@ -272,7 +275,7 @@ func (a *audit) giveVerdict(to charter.ID, s *frame.Sighting, verdict frame.Verd
 		return frame.Gone // so that the client brings the reply itself
 	case verdict == frame.Ahead:
 		a.showFormer(to, s.Stream)
-	case verdict != frame.Differs && a.withholds(to, s), verdict == frame.Gone && a.mayYetVerify(to, s):
+	case verdict != frame.Differs && a.withholds(to, s), verdict == frame.Gone && (a.mayYetVerify(to, s) || a.inheritsFor(to)):
 		return frame.Ahead
 	case toClient && verdict == frame.Gone && a.lacksSignatureIn(s.Stream, span):
 		return frame.Ahead // so that the client brings one, and again if its firm's share is full

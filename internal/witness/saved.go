@@ -15,22 +15,46 @@ import (
 func (a *audit) save() {
 	a.saveAt = a.w.World.Now() + saveEvery
 	a.noteWitnesses()
+	a.saveInherited()
 	if a.verified.flush(); !a.verified.changed {
 		return
 	}
 	a.verified.changed = false
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, a.server), a.shard.id), a.waiver)
+	b := wire.AppendUint(a.appendName(nil), a.waiver)
 	b = append(wire.AppendUint(wire.AppendUint(b, a.commits.ledTerm), a.commits.led.Index), a.commits.led.Hash[:]...)
 	b = a.certifier.released.append(a.verified.append(a.certifier.newest.append(b)))
 	if a.replaced != nil {
 		b = a.replaced.Append(b)
 	}
-	a.w.Disk.Set(binary.BigEndian.AppendUint32(storage.Row(storage.RowAudit, a.shard.id), uint32(a.server)), b)
+	a.w.Disk.Set(a.row(storage.RowAudit), b)
+}
+
+func (a *audit) row(kind byte) []byte {
+	return binary.BigEndian.AppendUint32(storage.Row(kind, a.shard.id), uint32(a.server))
+}
+
+func (a *audit) appendName(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, a.server), a.shard.id)
+}
+
+// readName returns the audit that a row is of, or nil.
+func (w *Witness) readName(in *wire.Reader) *audit {
+	return w.auditOf(charter.ID(in.Uint32()), charter.Shard(in.Uint32()))
+}
+
+func (w *Witness) loadInherited(_, row []byte) error {
+	in := wire.NewReader(row)
+	if a := w.readName(in); a != nil {
+		if a.inherited.read(in); in.Done() != nil {
+			return fmt.Errorf("the inherited log of an audit: %w", in.Err())
+		}
+	}
+	return in.Err()
 }
 
 func (w *Witness) loadAudit(_, row []byte) error {
 	in := wire.NewReader(row)
-	a := w.auditOf(charter.ID(in.Uint32()), charter.Shard(in.Uint32()))
+	a := w.readName(in)
 	if a == nil {
 		return in.Err()
 	}

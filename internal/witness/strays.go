@@ -59,15 +59,16 @@ type strays struct {
 	brought       charter.PerFirm[int]
 }
 
-func (s *stray) compareTo(stream chain.Stream, position uint64) int {
-	if s.stream == stream {
-		return cmp.Compare(s.Position, position)
+// compareInLog orders two positions of one server's log, by stream first.
+func compareInLog(stream chain.Stream, position uint64, other chain.Stream, otherPosition uint64) int {
+	if stream == other {
+		return cmp.Compare(position, otherPosition)
 	}
-	return cmp.Or(cmp.Compare(s.stream.Number, stream.Number), bytes.Compare(s.stream.Incarnation[:], stream.Incarnation[:]))
+	return cmp.Or(cmp.Compare(stream.Number, other.Number), bytes.Compare(stream.Incarnation[:], other.Incarnation[:]))
 }
 
 func (k *strays) search(stream chain.Stream, position uint64) (i int, found bool) {
-	return slices.BinarySearchFunc(k.all, position, func(s *stray, position uint64) int { return s.compareTo(stream, position) })
+	return slices.BinarySearchFunc(k.all, position, func(s *stray, position uint64) int { return compareInLog(s.stream, s.Position, stream, position) })
 }
 
 // at returns the stray at a position of a stream, or nil.
@@ -304,9 +305,9 @@ func (a *audit) extendByStrays(r *run) {
 	}
 }
 
-// compareStrays compares the strays with a clean segment, and returns those that agree.
-func (a *audit) compareStrays(p *evidence.Replay) (agreed []*stray) {
-	for _, shown := range stretchesOf(p) {
+// compareStrays compares the strays with what the server has signed of its log, and returns those that agree.
+func (a *audit) compareStrays(stretches []stretch) (agreed []*stray) {
+	for _, shown := range stretches {
 		for _, s := range a.strays.within(shown.end.Stream, shown.first, shown.end.Position) {
 			if shown.links[s.Position-shown.first].Hash == s.Hash {
 				agreed = append(agreed, s)
@@ -322,7 +323,7 @@ func (a *audit) compareStrays(p *evidence.Replay) (agreed []*stray) {
 func (a *audit) noteAnswer(stream chain.Stream, answer *evidence.Answer, p *evidence.Replay) {
 	k := &a.strays
 	if p != nil {
-		k.markAnswered(a.compareStrays(p))
+		k.markAnswered(a.compareStrays(stretchesOf(p)))
 	}
 	if answer.Loss != nil {
 		k.markAnswered(k.within(stream, answer.Loss.Kept+1, chain.MaxPosition))

@@ -8,6 +8,7 @@ import (
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/wire"
@@ -19,6 +20,8 @@ import (
 //
 // Every run is reported until the other has matched its end, and so also the last entry before a
 // skip or before a stream ended. A witness that has left the shard goes on reporting for as long.
+//
+// An evicted witness may be honest, and a proof needs no trust in who brings it. So it is compared with like any that has left.
 //
 // Strays are reported too. A rogue can keep one witness from verifying anything, but what it has
 // signed for that one may still differ from what the other has verified, or merely holds.
@@ -64,18 +67,20 @@ func (r *run) swapWith(witness charter.ID) *swapProgress {
 	return &r.swaps[i]
 }
 
-// otherWitnesses returns the audited server's present witnesses, but for this one and any that is shunned.
+// otherWitnesses returns the audited server's present witnesses, but for this one and any that is exposed.
 func (a *audit) otherWitnesses() []charter.ID {
 	residents := a.w.charter().Residents(a.shard.id, a.server)
-	return slices.DeleteFunc(residents[:], func(id charter.ID) bool { return id == a.w.Signer.Member || a.w.Disputes.Shunned(id) })
+	return slices.DeleteFunc(residents[:], func(id charter.ID) bool { return id == a.w.Signer.Member || a.w.exposed(id) })
 }
+
+func (w *Witness) exposed(server charter.ID) bool { return w.Disputes.State(server) == dispute.Exposed }
 
 // witnessesOf returns those with whom a run is compared: the present witnesses, and any that has
 // left since the run began. One that was replaced while cut off may have gone on with another branch.
 func (a *audit) witnessesOf(r *run) []charter.ID {
 	ids := a.otherWitnesses()
 	for _, p := range r.swaps {
-		if !slices.Contains(ids, p.witness) && !a.w.Disputes.Shunned(p.witness) {
+		if !slices.Contains(ids, p.witness) && !a.w.exposed(p.witness) {
 			ids = append(ids, p.witness)
 		}
 	}
@@ -86,10 +91,15 @@ func (a *audit) witnessesOf(r *run) []charter.ID {
 func (a *audit) noteWitnesses() {
 	for _, id := range a.otherWitnesses() {
 		for _, r := range a.verified.runs {
-			known := len(r.swaps)
-			r.swapWith(id)
-			a.verified.changed = a.verified.changed || len(r.swaps) > known
+			a.noteWitness(r, id)
 		}
+	}
+}
+
+func (a *audit) noteWitness(r *run, witness charter.ID) {
+	known := len(r.swaps)
+	if r.swapWith(witness); len(r.swaps) > known {
+		a.verified.changed, a.inherited.changed = true, a.inherited.changed || len(a.inherited.runs) > 0
 	}
 }
 
@@ -122,7 +132,7 @@ func (a *audit) unmatchedBy(last *run, position uint64) (ids []charter.ID) {
 // nothing until this verified log was dropped, and then another branch. One that has since lost its seat may not know it.
 func (a *audit) hasMet(witness charter.ID) bool {
 	seenAt, seen := a.catching.seenAt[witness]
-	return seen && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
+	return seen && !a.w.Disputes.Shunned(witness) && a.w.World.Now()-seenAt < a.w.charter().Limits().Grace
 }
 
 // outlasted reports whether a run has been kept for a witness for long enough.
@@ -132,21 +142,22 @@ func (a *audit) outlasted(r *run, witness charter.ID) bool {
 
 // awaits reports whether another witness is still to be shown the end of a run.
 func (a *audit) awaits(r *run, witness charter.ID) bool {
-	if a.outlasted(r, witness) || a.w.Disputes.Shunned(witness) {
+	if a.outlasted(r, witness) || a.w.exposed(witness) {
 		return false
 	}
 	if i := slices.IndexFunc(r.swaps, func(p swapProgress) bool { return p.witness == witness }); i >= 0 {
 		return r.swaps[i].matched < r.last.Position
 	}
-	return slices.Contains(a.otherWitnesses(), witness)
+	return slices.Contains(a.otherWitnesses(), witness) && !slices.Contains(a.inherited.runs, r)
 }
 
 // hasRoom reports whether the verified log can take more runs, and drop none that is still to be compared.
 // Otherwise a rogue could fork while its witnesses are apart, and restart until the fork is crowded out.
+// An evicted witness does not count, since eviction is the remedy for one that never compares.
 func (a *audit) hasRoom(more int) bool {
 	crowdedOut := a.verified.runs[:max(0, len(a.verified.runs)+more-maxRuns)]
 	return !slices.ContainsFunc(crowdedOut, func(r *run) bool {
-		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) })
+		return slices.ContainsFunc(a.witnessesOf(r), func(id charter.ID) bool { return a.awaits(r, id) && !a.w.Disputes.Shunned(id) })
 	})
 }
 
@@ -164,7 +175,8 @@ func (a *audit) withholds(witness charter.ID, s *frame.Sighting) bool {
 		}
 		runs = runs[:i]
 	}
-	return slices.ContainsFunc(runs, func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) })
+	awaited := func(r *run) bool { return r.precedes(s.Stream, s.Positions[0]) && a.awaits(r, witness) }
+	return slices.ContainsFunc(runs, awaited) || slices.ContainsFunc(a.inherited.runs, awaited)
 }
 
 // mayYetVerify reports whether another witness's report is of something beyond this verified log's end. The
@@ -186,7 +198,7 @@ func (w *Witness) swap(now time.Duration) {
 	// A server's streams go together, which names it once.
 	audits := slices.SortedStableFunc(slices.Values(w.audits), func(a, b *audit) int { return cmp.Compare(a.server, b.server) })
 	for _, a := range audits {
-		for _, r := range a.verified.runs {
+		for _, r := range slices.Concat(a.verified.runs, a.inherited.runs) {
 			if !a.over() {
 				a.reportRun(r, round, now)
 			}

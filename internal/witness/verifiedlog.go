@@ -166,7 +166,9 @@ func (c *verifiedLog) storeUnder(r *run, end uint64, t *evidence.Trail) {
 	c.w.row = t.Append(c.w.row[:0])
 	c.w.Disk.Set(r.row(end), c.w.row)
 	c.w.rows, c.changed = rowCache{}, true
-	c.w.journal.note(c.audit)
+	if c != &c.audit.inherited.verifiedLog {
+		c.w.journal.note(c.audit)
+	}
 }
 
 // maxUnstored bounds the digests in a trail, but for those of one step or one segment.

@@ -146,6 +146,9 @@ func New(cfg Config) (*Witness, error) {
 	if err := storage.Each(w.Disk, storage.RowAudit, w.loadAudit); err != nil {
 		return nil, err
 	}
+	if err := storage.Each(w.Disk, storage.RowInherited, w.loadInherited); err != nil {
+		return nil, err
+	}
 	if err := storage.Each(w.Disk, storage.RowStray, w.loadStray); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,9 @@ func TestPromisesHold(t *testing.T) { survey(t, 1, 60) }
 // In this run a fork's losing leader has committed more than the shard ever does, in the same term.
 func TestReceiptsOfALeaversLostBranchAreSettledOnAnIdleShard(t *testing.T) { survey(t, 1596, 1) }
 
+// In this run the only honest witness of one branch is evicted before the partition heals.
+func TestForkIsProvenInARunThatEvictsItsWitness(t *testing.T) { survey(t, 18536, 1) }
+
 func TestPromisesHoldInHeavyRuns(t *testing.T) { survey(t, HeavyFrom, 12) }
 
 func TestLongPromisesHoldInHeavyRuns(t *testing.T) {
