@@ -24,7 +24,8 @@ type Config struct {
 	Charter *charter.Charter
 	Key     *keys.Private // of one of the charter's clients
 	// Dir keeps unconfirmed receipts, evidence, and how far each shard has got, across restarts, for one
-	// process at a time. If it is empty they are kept in memory only.
+	// process at a time. Each result waits for a sync there, and none is given while that disk fails.
+	// If it is empty they are kept in memory only.
 	Dir string
 	// Routes optionally names a JSON file that maps servers' names to the addresses
 	// to dial in place of the charter's.
@@ -62,6 +63,7 @@ type Client struct {
 	ticker    *time.Ticker // stopped while the client batches
 	tickedAt  time.Duration
 	doubts    doubts
+	held      []heldResult // oldest first
 	waiters   []func() (done bool)
 }
 
@@ -106,7 +108,7 @@ func Open(cfg Config) (*Client, error) {
 		if c.dir, sc.Kept, err = openDir(cfg.Dir, limits.Retention+limits.Grace, logger); err != nil {
 			return nil, err
 		}
-		sc.Spool, sc.Shelf = spooler{c.dir}, shelf{c.dir}
+		sc.Spool, sc.Shelf = spooler{c.dir}, notingShelf{shelf{c.dir}, c}
 		if c.water, sc.HighWater, err = openHighWater(c.dir); err != nil {
 			return nil, errors.Join(err, c.dir.close())
 		}
@@ -142,7 +144,11 @@ func (c *Client) recoverReceipts() error {
 	for _, label := range labels {
 		c.session.RecoverBundle(label)
 	}
-	return errors.Join(err, c.dir.recover(c.session.Recover))
+	return errors.Join(err, c.dir.recover(func(record []byte, ticket uint64) {
+		if !c.water.recoverChanges(c.session, record, ticket) {
+			c.session.Recover(record, ticket)
+		}
+	}))
 }
 
 // Charter returns the charter with every amendment and move that the client has
@@ -171,6 +177,7 @@ func (c *Client) Close() error {
 		return nil
 	}
 	close(c.stop)
+	c.dir.stopRetrying()
 	<-c.stopped
-	return errors.Join(c.closeDoubts(), c.loop.Close(), c.water.close(c.session), c.dir.close())
+	return errors.Join(c.closeDoubts(), c.loop.Close(), c.closeDir())
 }

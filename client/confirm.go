@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // ErrUnconfirmed says that some reply will never be confirmed: its server was
@@ -17,8 +19,8 @@ var ErrUnconfirmed = errors.New("some replies could not be confirmed by their wi
 //
 // It cannot know which results its caller relies on. So once any is given up, it returns ErrUnconfirmed
 // for as long as the client is open, and [Client.ConfirmResults] is the way to go on. With a Dir that
-// covers the results of earlier runs too, until a run that Confirm has told so is closed. But a crash
-// can lose the receipts of the last second, and Confirm then knows nothing of those: read their keys again.
+// covers the results of earlier runs too, until a run that Confirm has told so is closed. No crash
+// hides one, as a result is handed out only once its receipt is on the disk.
 func (c *Client) Confirm(ctx context.Context) error {
 	var began time.Duration
 	var verdict error
@@ -89,8 +91,22 @@ func (c *Client) givenUp() int {
 // noteDoubts comes before the directory drops any receipts.
 func (c *Client) noteDoubts() {
 	if c.dir != nil && !c.doubts.noted && c.givenUp() > 0 {
-		c.doubts.noted = true
-		c.dir.check(replaceFile(c.dir.doubtsPath(), c.dir.doubtsPath()+".new", nil))
+		err := replaceFile(c.dir.doubtsPath(), c.dir.doubtsPath()+".new", nil)
+		c.dir.check(err)
+		c.doubts.noted, c.dir.keepAll = err == nil, err != nil
+	}
+}
+
+// A notingShelf deletes a bundle only once the file of doubts stands for any of its receipts that were given up.
+type notingShelf struct {
+	shelf
+	client *Client
+}
+
+func (s notingShelf) Delete(label session.Label) {
+	var noted bool
+	if s.client.call(func() { s.client.noteDoubts(); noted = !s.keepAll }) && noted {
+		s.shelf.Delete(label)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quayside.example/ledgerwatch/wire"
@@ -18,12 +19,13 @@ const (
 	// maxUnwritten bounds the bytes of receipts that wait for a slow disk. Beyond it the
 	// client waits too.
 	maxUnwritten = 64 << 20
+	// retryEvery is how often receipts are written again while the disk fails.
+	retryEvery = 100 * time.Millisecond
 )
 
 // A dir is where a client keeps evidence, a file each, and unconfirmed receipts,
-// in a file for each second. Receipts are written at every tick and synced once a
-// second, both in the background: a power cut loses the last of them, and the disk
-// delays no reply.
+// in a file for each second. Receipts are written and synced in the background: at once
+// if a result waits for that (durable.go), and otherwise at the next tick.
 type dir struct {
 	path    string
 	keepFor time.Duration // after which the session has given a receipt up
@@ -33,6 +35,8 @@ type dir struct {
 
 	// These belong to the client's goroutine.
 	unwritten []byte
+	records   uint64 // kept by this run
+	keepAll   bool   // no file may be dropped, since what was given up is not noted
 	opened    time.Time
 	number    uint64 // of the current or next file; it is the ticket of its records
 	spools    map[uint64]*spool
@@ -41,6 +45,16 @@ type dir struct {
 	writing, syncing chan struct{}
 	written          []byte
 	current          *os.File
+	size             int64 // of what is synced in that
+	abandoned        error // why it gave up, as the client was closed; nothing later counts as synced
+
+	// The writer tells the client's goroutine how many records are synced, or why no more are.
+	synced  atomic.Uint64
+	failing atomic.Pointer[error]
+	wrote   chan struct{}
+
+	closing  chan struct{}
+	stopOnce sync.Once
 }
 
 type spool struct {
@@ -52,12 +66,17 @@ type spool struct {
 func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, []string, error) {
 	d := &dir{path: path, keepFor: keepFor, logger: logger, spools: map[uint64]*spool{}}
 	d.writing, d.syncing = make(chan struct{}, 1), make(chan struct{}, 1)
+	d.wrote, d.closing = make(chan struct{}, 1), make(chan struct{})
+	d.failing.Store(new(error))
 	for _, sub := range []string{"evidence", "receipts", shelfDir} {
 		if err := os.MkdirAll(filepath.Join(path, sub), 0o700); err != nil {
 			return nil, nil, fmt.Errorf("the client's directory: %w", err)
 		}
 	}
-	var err error
+	err := syncDir(path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the client's directory: %w", err)
+	}
 	if d.lock, err = lockFile(filepath.Join(path, "lock")); err != nil {
 		return nil, nil, fmt.Errorf("%s is in use by another client; give each its own directory: %w", path, err)
 	}
@@ -98,7 +117,7 @@ func (d *dir) spoolPath(number uint64) string {
 	return filepath.Join(d.path, "receipts", strconv.FormatUint(number, 10))
 }
 
-// check reports the first failure. The client goes on: what it holds is still in memory.
+// check reports the first failure. What the client holds is still in memory.
 func (d *dir) check(err error) {
 	if err != nil {
 		d.failed.Do(func() {
@@ -140,6 +159,7 @@ func (d spooler) Keep(record []byte) uint64 {
 		d.spools[d.number], d.opened = &spool{written: time.Now()}, time.Now()
 	}
 	d.spools[d.number].records++
+	d.records++
 	if d.unwritten = wire.AppendBytes(d.unwritten, record); len(d.unwritten) > maxUnwritten {
 		d.writing <- struct{}{}
 		d.write(false)
@@ -158,42 +178,74 @@ func (d *dir) tick() {
 		return
 	}
 	// While the disk is slow more receipts gather, and the file grows longer.
-	if due := time.Since(d.opened) >= time.Second; (due || len(d.unwritten) > 0) && signal(d.writing) {
+	if due := d.due(); (due || len(d.unwritten) > 0) && signal(d.writing) {
 		d.write(due && signal(d.syncing))
 	}
 }
 
+// due reports whether it is time for the next file.
+func (d *dir) due() bool { return time.Since(d.opened) >= time.Second }
+
 // write hands what has gathered to a goroutine, which also ends the file if that is
 // the last of it. The caller has filled writing, and in that case syncing.
 func (d *dir) write(last bool) {
-	path, spent := d.spoolPath(d.number), []string(nil)
+	path, records, spent := d.spoolPath(d.number), d.records, []string(nil)
 	if d.unwritten, d.written = d.written[:0], d.unwritten; last {
 		spent = d.rotate()
 	}
 	go func() {
-		d.check(d.appendTo(path))
-		if !last {
-			<-d.writing
-			return
-		}
+		d.appendUntilSynced(path, records)
 		file := d.current
-		d.current = nil
+		if last {
+			d.current, d.size = nil, 0
+		}
 		<-d.writing
-		d.check(finish(file, spent))
-		<-d.syncing
+		if signal(d.wrote); last {
+			d.check(finish(file, spent))
+			<-d.syncing
+		}
 	}()
 }
 
-func (d *dir) appendTo(path string) (err error) {
-	if len(d.written) == 0 {
-		return nil
-	}
-	if d.current == nil {
-		if d.current, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
-			return err
+// appendUntilSynced tries again for as long as the disk fails, or until the client is closed.
+func (d *dir) appendUntilSynced(path string, records uint64) {
+	for {
+		err := d.appendTo(path)
+		if d.failing.Store(&err); err == nil {
+			d.synced.Store(records)
+			return
+		}
+		d.check(err)
+		select {
+		case <-d.closing:
+			d.abandoned = err
+			return
+		case <-time.After(retryEvery):
 		}
 	}
-	_, err = d.current.Write(d.written)
+}
+
+// failure returns why the last attempt to write receipts failed, or nil.
+func (d *dir) failure() error { return *d.failing.Load() }
+
+// appendTo writes and syncs what was handed over. It writes at the end of what is synced, and so over any attempt that failed.
+func (d *dir) appendTo(path string) error {
+	if len(d.written) == 0 || d.abandoned != nil {
+		return d.abandoned
+	}
+	if d.current == nil {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		} else if err := syncDir(filepath.Dir(path)); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		d.current = file
+	}
+	_, err := d.current.WriteAt(d.written, d.size)
+	if err = errors.Join(err, d.current.Sync()); err == nil {
+		d.size += int64(len(d.written))
+	}
 	return err
 }
 
@@ -203,7 +255,7 @@ func (d *dir) rotate() (spent []string) {
 		d.number++
 	}
 	for number, s := range d.spools {
-		if s.records == 0 || time.Since(s.written) > d.keepFor {
+		if over := s.records == 0 || time.Since(s.written) > d.keepFor; over && !d.keepAll {
 			spent = append(spent, d.spoolPath(number))
 			delete(d.spools, number)
 		}
@@ -222,15 +274,23 @@ func finish(file *os.File, spent []string) (err error) {
 	return err
 }
 
-func (d *dir) close() (err error) {
+// stopRetrying lets a writer whose disk fails give up.
+func (d *dir) stopRetrying() {
+	if d != nil {
+		d.stopOnce.Do(func() { close(d.closing) })
+	}
+}
+
+func (d *dir) close() error {
 	if d == nil {
 		return nil
 	}
+	d.stopRetrying()
 	d.writing <- struct{}{}
 	d.syncing <- struct{}{}
 	d.written = d.unwritten
-	err = d.appendTo(d.spoolPath(d.number))
-	return errors.Join(err, finish(d.current, d.rotate()), d.lock.Close())
+	d.appendUntilSynced(d.spoolPath(d.number), d.records)
+	return errors.Join(d.failure(), finish(d.current, d.rotate()), d.lock.Close())
 }
 
 // Keep stores an evidence file, and reports whether it could.
@@ -247,7 +307,7 @@ func (d *dir) Load(id string) []byte {
 	return file
 }
 
-// replaceFile writes a file whole or not at all.
+// replaceFile writes a file whole or not at all, and returns once it would survive a power cut.
 func replaceFile(path, temporary string, content []byte) error {
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
@@ -256,7 +316,10 @@ func replaceFile(path, temporary string, content []byte) error {
 			err = os.Rename(temporary, path)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
 }
 
 // Drop deletes an evidence file.

@@ -31,7 +31,7 @@
 // In the background the client has each reply compared with the server's log by two
 // witnesses of other firms, so that a wrong answer becomes a proof within seconds.
 // [Client.Evidence] lists what it holds. Give it a Dir, so that replies which are not
-// compared yet survive a restart.
+// compared yet survive a restart or a crash. Each result then waits for a sync of that disk.
 //
 // One rogue firm cannot make the client accept an invented result. But by forking its
 // log it can cause a stale read, or undo a write, before it is proven guilty. A program

@@ -4,12 +4,17 @@ import (
 	"context"
 
 	"quayside.example/ledgerwatch/internal/loop"
+	"quayside.example/ledgerwatch/internal/session"
 )
 
 // run is the client's one goroutine, which owns the session.
 func (c *Client) run() {
 	defer close(c.stopped)
 	defer c.ticker.Stop()
+	var written <-chan struct{}
+	if c.dir != nil {
+		written = c.dir.wrote
+	}
 	for handle := c.session.Handle; ; {
 		select {
 		case <-c.wake:
@@ -20,6 +25,8 @@ func (c *Client) run() {
 			} else {
 				e.Run(handle)
 			}
+		case <-written:
+			c.handOut()
 		case <-c.ticker.C:
 			c.tick()
 		case <-c.stop:
@@ -30,6 +37,7 @@ func (c *Client) run() {
 		if c.interval == 0 && !c.session.Idle() {
 			c.flush()
 		}
+		c.commit()
 	}
 }
 
@@ -38,6 +46,8 @@ func (c *Client) tick() {
 	c.session.Tick()
 	c.noteDoubts()
 	c.checkWaiters()
+	c.failHeld(c.tickedAt - session.TickEvery) // one that was answered just in time gets a tick for the disk
+	c.commit()
 	c.dir.tick()
 	c.water.tick(c.session)
 }
@@ -49,7 +59,7 @@ func (c *Client) take() {
 	c.started = c.spare[:0]
 	c.mu.Unlock()
 	for _, s := range batch {
-		c.session.Start(s.op, s.timeout, s.done)
+		c.start(s)
 	}
 	clear(batch)
 	c.spare = batch

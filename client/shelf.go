@@ -41,11 +41,11 @@ func (d shelf) labels() (labels []session.Label, err error) {
 
 func (d shelf) Put(label session.Label, content []byte) error {
 	path := d.pathOf(label)
-	if err := replaceFile(path, path+unfinished, content); err != nil {
+	err := replaceFile(path, path+unfinished, content)
+	if err != nil {
 		_ = os.Remove(path + unfinished) // if it is there at all
-		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return err
 }
 
 func (d shelf) Get(label session.Label) ([]byte, error) {

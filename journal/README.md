@@ -161,7 +161,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l13-snapshot-loses-values.md](bug-l13-snapshot-loses-values.md): staging deleted the value of another key with the same revision.
 - [bug-l14-refilled-with-a-fork.md](bug-l14-refilled-with-a-fork.md): a floor has no hash, so a grant now names an anchor.
 - [bug-l15-confirmed-by-a-lost-disk.md](bug-l15-confirmed-by-a-lost-disk.md): a witness now waits for a peer's new stream.
-- [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart too.
+- [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
 
 **Wrong answers (W)**

@@ -10,7 +10,7 @@
 
 - A result as of a lower revision than one that came before the call began shows that the shard has gone back.
 - Others' writes can lift the revision again first. But a disk can go back only across a restart, which opens a new stream. So when neither signer of a result signed the highest revision, the client
-  first looks for that change in its key's history ([`lookback.go`](../internal/session/lookback.go)). Two firms sign that history's head, and hashes lead back from it, so no single server can make the change seem lost.
+  first [asks for the log's hash](#asking-for-the-logs-hash), or else looks for that change in its key's history ([`lookback.go`](../internal/session/lookback.go)). Two firms sign that history's head, and hashes lead back from it, so no single server can make the change seem lost.
 - From then on the client sends the shard nothing. A write that had left has an unknown outcome, and one that had not is refused. `status` counts the shard as `lost`, and prints the waiver.
 - Only what came later excuses the loss: a newer waiver than the signers knew, or a proof against one of the two. No proof excuses the loss of what was confirmed.
 - The milestones, and the refusal, are saved in the client's directory.
@@ -30,9 +30,27 @@ A fork stops the shard for a client that has met both branches, until the proof 
   and it ran out of time before its turn came. It now goes first (`TestCallsThatPiledUpDoNotHoldUpTheLookback`).
 - If no versions came within a second, the client went on. So a lost frame or a busy server hid the loss. It now asks again (`TestSlowVersionsDoNotHideThatAShardWentBack`, `TestALookbackEndsThoughItCannotReachTheChange`).
 
-**What it cannot tell.**
+## Asking for the log's hash
 
-- A client that has seen nothing that was lost is served, as is a new one. Nothing in its reach differs from a true run.
-- A crash forgets up to the last second, and a client with no directory forgets all.
-- If the revision has been lifted, the client relies on one key's history. It goes on if it may not read any key that it wrote (`TestOthersWritesDoNotHideALossFromAClientThatMayNotRead`, which is expected to fail), or if that key was written again and two holders say that the versions since have expired, or over a thousand do not lead back to it within a second.
-  A change that it learnt of only from a conflict, or from finding a key absent, is not one that it looks for.
+**How it showed.** The look back rested on one key's history. So a client went on if it might not read the key, if the versions had expired or were over a thousand, or if it had learnt of the change only from a conflict or an absence.
+And a crash forgot the last second's milestones.
+
+**Fix.** Every acknowledgement names a committed point of the log, by its running hash. That covers every write before it, and names no key. The client keeps the highest, and asks the holders whether their log passes through it.
+Two firms' word decides, either way. While one says no, the client waits for all three. Only if too few remember does it search the key's history, as before.
+
+- A replica keeps a *print*, 8 bytes of the running hash, of every index for as long as `history` ([prints.go](../internal/storage/prints.go)). It makes them from [strides](descent.md), so one that installs a snapshot has them too.
+- The point is in the follower's signature alone. So one that a follower brings with its own acknowledgement does not count, or it could have a client refuse a sound shard.
+- A proof against either signer excuses the point, even if the result is confirmed. The result's revision and its change still bind.
+- A changed milestone is [synced with the receipt](bug-l16-confirm-forgets.md#after-a-crash), before the result is handed out.
+
+**Tests.** `TestOthersWritesDoNotHideALossFromAClientThatMayNotRead`, `TestALossIsFoundWithNoHelpFromAKeysHistory`, `TestOneHoldersWordOnAPointDecidesNothing`, `TestAFollowerCannotHaveAClientRefuseASoundShard`,
+`TestAReplicaKnowsThePointsThatItHasPassed` and `TestACrashForgetsNoHighWaterMark`.
+
+**Cost.** Two more frames. On each replica one more hash and 8 bytes for each write, beside a version's 400. A client syncs some 300 bytes more for each shard that has moved on, and its `high-water` file has changed.
+
+## What it cannot tell
+
+- A client that has seen nothing that was lost is served, as is a new one, or one with no directory that has restarted. Nothing in its reach differs from a true run.
+- The point settles nothing once two holders lack its print: after `history`, or when two have been refilled since. Nor is there one if the last result came by a follower, or a signer has been exposed.
+  The client then has only the key's history, with the limits above (`TestALossIsFoundByAClientThatWasAwayForLongerThanHistory`, which is expected to fail).
+  To refuse instead would have every client that was away for a month ask the firms for a waiver. To keep prints for ever would add 126 GB a year to a server that takes 500 writes a second, and a refilled replica could not check them.

@@ -214,3 +214,11 @@ Without that the shard waits, and gives no wrong answer. What each demands is th
 
 A case of `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer` demanded a waiver when one holder said that entries were lost, and nothing bore it out. That was [A18](bug-a18-waiver-on-one-holders-word.md).
 The other holder in it now says that it is damaged, as one does after two lost disks. The demands are the same.
+
+## A crash of a client
+
+`TestConfirmTellsOfAWriteFromJustBeforeACrash` took a copy of the client's directory from before the write was even sent, and called that a crash. That is a disk that went back: a client that [syncs before it answers](bug-l16-confirm-forgets.md#after-a-crash) never leaves it.
+The test now copies the directory inside the callback that hands out the result, which is the earliest crash that a caller could have outlived. It fails without the fix.
+
+`TestSlowVersionsDoNotHideThatAShardWentBack` and `TestALookbackEndsThoughItCannotReachTheChange` now have the holders say that they have forgotten the client's point. They would otherwise pass without reaching the search that they test.
+`TestOthersWritesDoNotHideThatAShardWentBack` runs each case both ways.

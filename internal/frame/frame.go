@@ -77,6 +77,8 @@ const (
 	kindStrides
 	kindTrailAsk
 	kindTrail
+	kindPointAsk
+	kindPointAnswer
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -110,6 +112,8 @@ var kinds = [...]struct {
 	kindSnapshotPart: {func() Frame { return new(SnapshotPart) }, data, transport.Bulk},
 	kindStridesAsk:   {func() Frame { return new(StridesAsk) }, data, transport.Bulk},
 	kindStrides:      {func() Frame { return new(Strides) }, data, transport.Bulk},
+	kindPointAsk:     {func() Frame { return new(PointAsk) }, data, transport.Fast},
+	kindPointAnswer:  {func() Frame { return new(PointAnswer) }, data, transport.Fast},
 	kindValueAsk:     {func() Frame { return new(ValueAsk) }, data, transport.Bulk},
 	kindValue:        {func() Frame { return new(Value) }, data, transport.Bulk},
 	kindBusy:         {func() Frame { return new(Busy) }, data, transport.Fast},

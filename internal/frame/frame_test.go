@@ -150,6 +150,8 @@ func (s *scene) frames() []Frame {
 		&Trail{Ask: TrailAsk{Stream: a.Stream}, Awaited: []charter.ID{a.Stream.Server}, Part: evidence.TrailOf(a)},
 		&StridesAsk{Shard: 3, From: 512, To: 128},
 		&Strides{Shard: 3, From: 512, Strides: [][]byte{{1, 2}}},
+		&PointAsk{ID: 7, Shard: 3, Point: replica.Point{Index: 300, Hash: wire.Hash{1}}},
+		&PointAnswer{ID: 7, Finding: Misses},
 		&HoldingAsk{Shard: 3, Roster: 2, Nonce: 7, Newest: replica.Link{Revision: 300, Hash: wire.Hash{1}}},
 		&Holding{Shard: 3, Nonce: 7, Copy: CopySound, HasNewest: true, Lacks: replica.Link{Revision: 9, Hash: wire.Hash{2}}, LacksAbove: 4, Wants: true},
 		&VersionsAsk{ID: 9, Shard: 3, From: replica.Link{Revision: 300, Hash: wire.Hash{1}}, Along: replica.AlongShard, Above: 7, Limit: MaxVersions, Replaced: true},

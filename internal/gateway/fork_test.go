@@ -21,7 +21,6 @@ import (
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -244,22 +243,34 @@ func TestBugConfirmPassesAnUndoneWriteAfterARestart(t *testing.T) {
 	}
 }
 
-// A crash loses the receipts that had yet to reach the directory: journal/bug-l16-confirm-forgets.md.
+// putAndCrash has a client write a key, and returns its directory as it was when the result was handed out.
+func putAndCrash(t *testing.T, c *client.Client, dir, key, value string) (left string) {
+	left, outcome := t.TempDir(), make(chan error)
+	c.Start(client.Op{Kind: client.Put, Key: []byte(key), Value: []byte(value)}, patience, func(_ *client.Result, err error) {
+		for copied := os.ErrNotExist; err == nil && errors.Is(copied, os.ErrNotExist); { // a file may be deleted meanwhile
+			copied = errors.Join(os.RemoveAll(left), os.CopyFS(left, os.DirFS(dir)))
+		}
+		outcome <- err
+	})
+	must(0, errors.Join(<-outcome, c.Close()))
+	return left
+}
+
+// The client crashes at the very moment at which its caller hears of the write.
 func TestConfirmTellsOfAWriteFromJustBeforeACrash(t *testing.T) {
-	knownbug.Open(t, "L16", "the write is undone, but Confirm succeeds")
+	t.Parallel()
 	u := startForkable(t)
 	cfg := client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Dir: t.TempDir(), Logger: logger(t, "c2")}
-	earlier, synced := must(client.Open(cfg)), t.TempDir()
-	must(0, os.CopyFS(synced, os.DirFS(cfg.Dir)))
+	earlier := must(client.Open(cfg))
 	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
-	must(earlier.Put(t.Context(), []byte("k"), []byte("v")))
-	must(0, earlier.Close())
+	cfg.Dir = putAndCrash(t, earlier, cfg.Dir, "k", "v")
 	value := u.end(t, "k")
 
-	cfg.Dir = synced
 	later := must(client.Open(cfg))
 	defer later.Close()
-	if later.Confirm(t.Context()) == nil && value != "v" {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if later.Confirm(ctx) == nil && value != "v" {
 		t.Fatal("the write is undone, but Confirm succeeds")
 	}
 }

@@ -60,6 +60,8 @@ func (u *union) dearFrames() []frame.Frame {
 		&frame.SnapshotPart{Part: junk},
 		&frame.StridesAsk{From: index},
 		&frame.Strides{Strides: [][]byte{junk[:replica.StrideSize]}},
+		&frame.PointAsk{Point: replica.Point{Index: 1}},
+		&frame.PointAnswer{},
 		&frame.HoldingAsk{Newest: heads.OfShard},
 		&frame.Holding{Lacks: heads.OfShard, Wants: true},
 		&frame.VersionsAsk{From: heads.OfShard, Along: replica.AlongShard, Limit: frame.MaxVersions, Replaced: true},

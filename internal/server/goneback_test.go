@@ -18,6 +18,7 @@ import (
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // When two disks go back unseen, no server can know of the loss. But a client has been told of what is gone.
@@ -127,6 +128,17 @@ func TestAShardThatWentBackIsRefusedUntilAWaiver(t *testing.T) {
 	}
 }
 
+// forgetPoints has the holders say that they have no record of any point, so that the client must search a key's history.
+func (u *union) forgetPoints() { u.sayOfPoints(frame.Forgotten, u.seats[:]...) }
+
+func (u *union) sayOfPoints(finding frame.Finding, servers ...charter.ID) {
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if answer, ok := f.(*frame.PointAnswer); ok && slices.Contains(servers, from) {
+			answer.Finding = finding
+		}
+	})
+}
+
 // By the time of the client's next call, the shard's revision is higher than any that it has seen.
 func TestOthersWritesDoNotHideThatAShardWentBack(t *testing.T) {
 	overwrite := func(u *union) {
@@ -141,12 +153,15 @@ func TestOthersWritesDoNotHideThatAShardWentBack(t *testing.T) {
 		"its revision goes to another put":  {func(u *union) { u.writeOften("early", 8); u.put(theKey, newer) }, overwrite},
 		"the key is written later":          {func(u *union) { u.put(theKey, newer) }, func(u *union) { u.writeMuch(); overwrite(u) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			u := waryUnion(t)
-			u.goBackUnseen(false, func() { c.lost(u) })
-			u.asAnotherClient(func() { c.later(u) })
-			u.expectGoneBack()
-		})
+		for way, hinder := range map[string]func(*union){"by the point": loseAll[*frame.Versions], "by the key's history": (*union).forgetPoints} {
+			t.Run(name+", "+way, func(t *testing.T) {
+				u := waryUnion(t)
+				u.goBackUnseen(false, func() { c.lost(u) })
+				u.asAnotherClient(func() { c.later(u) })
+				hinder(u)
+				u.expectGoneBack()
+			})
+		}
 	}
 }
 
@@ -215,6 +230,7 @@ func TestSlowVersionsDoNotHideThatAShardWentBack(t *testing.T) {
 	u := waryUnion(t)
 	u.goBackUnseen(false, func() { u.put(theKey, newer) })
 	u.asAnotherClient(func() { u.writeMuch(); u.put(theKey, "other") })
+	u.forgetPoints()
 	until := u.now + 2*patience
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		versions, ok := f.(*frame.Versions)
@@ -247,6 +263,7 @@ func TestALookbackEndsThoughItCannotReachTheChange(t *testing.T) {
 				u.losePower(seat, 10)
 			}
 			u.run(patience)
+			u.forgetPoints()
 			u.lose(func(from, _ charter.ID, f frame.Frame) bool {
 				versions, ok := f.(*frame.Versions)
 				return ok && !c.answer(u, from, versions)
@@ -259,14 +276,158 @@ func TestALookbackEndsThoughItCannotReachTheChange(t *testing.T) {
 	}
 }
 
-// A client never accepts a shard that lacks its own write: journal/bug-w2-a-shard-that-went-back.md.
-func TestOthersWritesDoNotHideALossFromAClientThatMayNotRead(t *testing.T) {
-	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+// inboxUnion is a wary union whose client may write the keys under inbox/, and not read them.
+func inboxUnion(t *testing.T) *union {
 	u := waryUnion(t)
 	u.amend(charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "inbox/", Write: []string{charter.Everyone}}}})
+	return u
+}
+
+func (u *union) expectInboxRefused() {
+	u.t.Helper()
+	if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte("inbox/second"), Value: []byte("v")}); err == nil {
+		u.t.Fatal("the shard has lost the client's write, and takes its next")
+	}
+	u.expectGoneBack()
+}
+
+func TestOthersWritesDoNotHideALossFromAClientThatMayNotRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		secondIsEmpty bool
+		later         func(*union)
+	}{
+		"the point is still in the logs": {false, func(u *union) { u.writeOften("other", 8) }},
+		"it is behind a root":            {false, (*union).writeMuch},
+		"one disk is empty":              {true, (*union).writeMuch},
+		"its strides have been dropped":  {false, func(u *union) { u.writeMuch(); u.writeMuch(); u.run(promised) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := inboxUnion(t)
+			u.goBackUnseen(c.secondIsEmpty, func() { u.put("inbox/first", "v") })
+			u.asAnotherClient(func() { c.later(u) })
+			u.restartWaryClient(10)
+			u.expectInboxRefused()
+		})
+	}
+}
+
+// The client has not seen the lost change itself, or cannot find it in its key's history.
+func TestALossIsFoundWithNoHelpFromAKeysHistory(t *testing.T) {
+	del := session.Op{Kind: replica.Delete, Key: []byte(theKey)}
+	create := session.Op{Kind: replica.Put, Key: []byte("taken"), If: true}
+	for name, lost := range map[string]func(*union){
+		"it has found a key absent": func(u *union) { u.asAnotherClient(func() { u.do(del) }); u.get() },
+		"it has met a conflict":     func(u *union) { u.asAnotherClient(func() { u.put("taken", "v") }); u.do(create) },
+		"the versions have expired": func(u *union) { u.put(theKey, newer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			u.goBackUnseen(false, func() { lost(u) })
+			u.asAnotherClient(func() { u.writeMuch(); u.put(theKey, "other") })
+			u.observe(func(_, to charter.ID, f frame.Frame) {
+				if versions, ok := f.(*frame.Versions); ok && to == u.client {
+					versions.Versions = nil
+				}
+			})
+			u.expectGoneBack()
+		})
+	}
+}
+
+func TestOneHoldersWordOnAPointDecidesNothing(t *testing.T) {
+	t.Run("it hides no loss, though the others are slow", func(t *testing.T) {
+		u := inboxUnion(t)
+		u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
+		u.asAnotherClient(u.writeMuch)
+		u.sayOfPoints(frame.Passes, u.seats[0])
+		until := map[charter.ID]time.Duration{u.seats[1]: u.now + time.Second, u.seats[2]: u.now + 2*patience}
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return is[*frame.PointAnswer](f) && u.now < until[from] })
+		u.expectInboxRefused()
+	})
+	for name, others := range map[string]frame.Finding{"the others remember": frame.Passes, "the others have forgotten": frame.Forgotten} {
+		t.Run("it stops no sound shard, if "+name, func(t *testing.T) {
+			u := inboxUnion(t)
+			u.put("inbox/first", "v")
+			u.asAnotherClient(u.writeMuch)
+			u.restartAllSeats()
+			u.sayOfPoints(frame.Misses, u.seats[0])
+			if others == frame.Forgotten {
+				u.sayOfPoints(others, u.seats[1:]...)
+			}
+			u.expectTruth()
+		})
+	}
+}
+
+func (u *union) restartAllSeats() {
+	for seat := range replica.NoSeat {
+		u.losePower(seat, uint64(u.now))
+	}
+	u.run(patience)
+}
+
+// Every index has its print, at a replica that has installed a snapshot too, until that expires.
+func TestAReplicaKnowsThePointsThatItHasPassed(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.cutOff(2)
+	var points []replica.Point
+	for u.view(0).Commit < 6*replica.RootEvery {
+		u.put("k", "v")
+		points = append(points, u.shard(0).replica.Committed())
+	}
+	u.intercept = nil
+	u.await(promised, "seat 2 has caught up", func() bool { return u.view(2).Commit >= points[len(points)-1].Index })
+	for seat := range replica.NoSeat {
+		for _, p := range points {
+			other := replica.Point{Index: p.Index, Hash: points[0].Hash}
+			other.Hash[0]++
+			if s := u.shard(seat); s.findPoint(p) != frame.Passes || s.findPoint(other) != frame.Misses {
+				t.Fatalf("at index %d seat %d finds %d of its own hash, and %d of another", p.Index, seat, s.findPoint(p), s.findPoint(other))
+			}
+		}
+	}
+	u.node(0).store.Age(charter.DefaultHistory)
+	u.await(promised, "the print has expired", func() bool { return u.shard(0).findPoint(points[0]) == frame.Forgotten })
+}
+
+// A client never accepts a shard that lacks its own write: journal/bug-w2-a-shard-that-went-back.md.
+func TestALossIsFoundByAClientThatWasAwayForLongerThanHistory(t *testing.T) {
+	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+	u := inboxUnion(t)
 	u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
 	u.asAnotherClient(u.writeMuch)
-	if _, err := u.try(session.Op{Kind: replica.Put, Key: []byte("inbox/second"), Value: []byte("v")}); err == nil {
-		t.Fatal("the shard has lost the client's write, and takes its next")
+	for seat := range replica.NoSeat {
+		u.node(seat).store.Age(charter.DefaultHistory)
 	}
+	u.run(promised)
+	u.expectInboxRefused()
+}
+
+// The leader's replies are lost, so the followers bring them. One signs its acknowledgement anew, of a log that never was.
+func TestAFollowerCannotHaveAClientRefuseASoundShard(t *testing.T) {
+	u, forged := waryUnion(t), 0
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		relayed, ok := f.(*frame.Relayed)
+		if !ok {
+			return to == u.client && is[*frame.Parcel](f)
+		}
+		ack := relayed.Receipt.Ack
+		if ack.Authenticator.Stream.Server != from {
+			return true
+		}
+		m, err := replica.ParseMessage(ack.Entry)
+		u.must(err)
+		m.Index += 1000
+		entry := m.Append(nil)
+		signed := u.nodes[from].signer.Authenticate(ack.Authenticator.Stream, ack.Authenticator.Position, wire.Hash{}, wire.Sum(entry))
+		relayed.Receipt.Ack = &evidence.Ack{Authenticator: signed, Entry: entry}
+		forged++
+		return false
+	})
+	if u.expectTruth(); forged == 0 {
+		t.Fatal("no follower has brought the reply")
+	}
+	u.intercept = nil
+	u.expectTruth()
 }

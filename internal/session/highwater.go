@@ -16,7 +16,7 @@ import (
 //
 // A result as of a lower revision than one that came before the call began shows at once that the shard has gone back.
 // But others' writes can lift the revision again before this client calls. So a result is also accepted only from a stream that
-// signed the highest one, and therefore still has its log, or after the newest change has been found in its key's history (lookback.go).
+// signed the highest one, and therefore still has its log, or after the shard is found to have kept that log (lookback.go).
 //
 // The client then sends that shard nothing, until the firms waive the loss or a proof explains it.
 
@@ -25,6 +25,8 @@ type milestone struct {
 	revision  uint64
 	waiver    uint64 // the last that those two knew of
 	signers   [2]chain.Stream
+	point     replica.Point   // of the log, at or after the revision, which both had; or zero if only one has said so
+	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
 	receipt   *heldReceipt // while it may yet be confirmed
 
@@ -39,8 +41,10 @@ type highWater struct {
 	changed *milestone // the newest change that it has seen, of a key that it may read
 	lost    *milestone // one that the shard was then found to lack
 
+	edition  uint64    // rises with every change to those, across runs too
 	lookback *lookback // that is under way
 	listed   bool      // among the Session's unsettled shards
+	untaken  bool      // among its shards whose changes have yet to be taken
 }
 
 func (w *highWater) milestones() [3]**milestone {
@@ -51,6 +55,7 @@ func (w *highWater) milestones() [3]**milestone {
 type highWaters struct {
 	unsettled []*shard // Tick has work to do on these
 	revised   bool     // since they were last taken for saving
+	untaken   []*shard // revised since the last TakeHighWaterChanges
 }
 
 // binds reports whether a shard must still have a milestone. Only what came after it can excuse its loss: a waiver, or a proof against one
@@ -62,41 +67,62 @@ func (s *Session) binds(m *milestone) bool {
 	return m.confirmed || !s.exposed(m.signers[0].Server) && !s.exposed(m.signers[1].Server)
 }
 
+// bindsPoint reports whether a shard's log must still pass through a milestone's point. A confirmation
+// is of the result alone, which may hold on both branches of a fork, so a proof against a signer excuses the point.
+func (s *Session) bindsPoint(m *milestone) bool {
+	return s.binds(m) && m.point.Index != 0 && !s.exposed(m.signers[0].Server) && !s.exposed(m.signers[1].Server)
+}
+
+// pointAlone returns a milestone that binds for just as long as this one's point.
+func (m *milestone) pointAlone() *milestone {
+	return &milestone{revision: m.revision, waiver: m.waiver, signers: m.signers, point: m.point}
+}
+
 func (s *Session) goneBack(h *shard) bool { return s.binds(h.water.lost) }
 
 func (m *milestone) sharesStreamWith(other *milestone) bool {
-	return slices.Contains(m.signers[:], other.signers[0]) || slices.Contains(m.signers[:], other.signers[1])
+	has := func(stream chain.Stream) bool { return slices.Contains(other.signers[:], stream) }
+	return slices.ContainsFunc(m.signers[:], has) || slices.ContainsFunc(m.heirs[:], has)
 }
 
 // milestoneOf returns what a result with two signatures says of its shard.
-func milestoneOf(p *frame.Parcel, i int) *milestone {
+//
+// The point is in the acknowledgement, which the leader's signature does not cover. A follower that brings
+// a reply could put any point beside it, and so have the client refuse a sound shard. So its own does not count.
+func milestoneOf(bringer charter.ID, p *frame.Parcel, i int) *milestone {
 	item := &p.Items[i]
 	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
-	return &milestone{
+	m := &milestone{
 		revision: item.Reply.Index, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
 		signers: [...]chain.Stream{p.Seal.Stream(i), item.Ack.Authenticator.Stream},
 	}
+	if bringer != m.signers[1].Server && ack.LogHash != (wire.Hash{}) {
+		m.point = replica.Point{Index: ack.Index, Hash: ack.LogHash}
+	}
+	return m
 }
 
 // follows reports whether a result with two signatures goes on from all that the client has been told of its shard, and if so notes
 // how far it has got. Otherwise the call is put off. Trying it again is safe, and a write then gets the result that it had.
-func (s *Session) follows(c *call, p *frame.Parcel, receipt *heldReceipt) bool {
+func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt *heldReceipt) bool {
 	if !chain.Accountable || s.Credulous {
 		return true
 	}
-	h, w, shown := c.shard, &c.shard.water, milestoneOf(p, receipt.point)
+	h, w, shown := c.shard, &c.shard.water, milestoneOf(bringer, p, receipt.point)
 	switch {
 	case s.goneBack(h):
 	case w.reached != nil && shown.waiver < w.reached.waiver:
 		c.why = "it was answered by servers that have yet to hear of a waiver"
-	case s.binds(c.after) && shown.revision < c.leastRevision():
+	case s.binds(c.after) && shown.revision < c.leastAfter(c.after.revision):
 		s.noteLost(h, c.after)
+	case s.bindsPoint(c.after) && shown.revision < c.leastAfter(c.after.point.Index):
+		s.noteLost(h, c.after.pointAlone())
 	case c.lookback != nil:
 		c.lookback.shown = shown
 		return true
 	case s.mustLookBack(w, shown):
 		c.why = "the shard's servers have restarted, and it is not yet known to have kept its records"
-		s.lookBack(h)
+		s.lookBack(h, shown)
 	default:
 		shown.receipt = receipt
 		s.noteChange(h, shown, p.Items[receipt.point].Reply)
@@ -110,18 +136,18 @@ func (s *Session) follows(c *call, p *frame.Parcel, receipt *heldReceipt) bool {
 	return false
 }
 
-// leastRevision returns the lowest revision that a true result of the call can have.
-func (c *call) leastRevision() uint64 {
+// leastAfter returns the lowest revision that a true result of the call can have, if its shard had reached one when it began.
+func (c *call) leastAfter(reached uint64) uint64 {
 	if c.request.Op == replica.Get {
-		return c.after.revision
+		return reached
 	}
-	return c.after.revision + 1
+	return reached + 1
 }
 
 func (s *Session) noteReached(h *shard, shown *milestone) {
 	switch old := h.water.reached; {
 	case !s.binds(old) || shown.revision > old.revision:
-	case shown.revision == old.revision && !shown.sharesStreamWith(old):
+	case shown.revision == old.revision && (!shown.sharesStreamWith(old) || shown.point.Index > old.point.Index):
 		shown.confirmed = old.confirmed
 	default:
 		return
@@ -162,8 +188,16 @@ func (w *highWater) whyGoneBack() string {
 }
 
 func (s *Session) unsettle(h *shard) {
-	if s.revised = true; !h.water.listed {
+	if s.revise(h); !h.water.listed {
 		h.water.listed, s.unsettled = true, append(s.unsettled, h)
+	}
+}
+
+// revise notes that a shard's milestones have changed, and must be saved.
+func (s *Session) revise(h *shard) {
+	s.revised = true
+	if h.water.edition++; !h.water.untaken {
+		h.water.untaken, s.untaken = true, append(s.untaken, h)
 	}
 }
 
@@ -175,7 +209,7 @@ func (s *Session) tickHighWaters() {
 		s.tickLost(h)
 		w.listed = w.lost != nil || w.lookback != nil
 		for _, m := range w.milestones() {
-			if s.settle(*m); *m != nil && (*m).receipt != nil {
+			if s.settle(h, *m); *m != nil && (*m).receipt != nil {
 				w.listed = true
 			}
 		}
@@ -190,19 +224,21 @@ func (s *Session) tickLost(h *shard) {
 		s.inquireAnywhere()
 	case h.water.lost != nil:
 		s.Logger.Info("a waiver or a proof explains why a shard went back, so it is used again", "shard", h.id)
-		h.water.lost, s.revised = nil, true
+		h.water.lost = nil
+		s.revise(h)
 	}
 }
 
 // settle lets go of a milestone's receipt once that has its verdict, or has left memory.
-func (s *Session) settle(m *milestone) {
+func (s *Session) settle(h *shard, m *milestone) {
 	if m == nil || m.receipt == nil {
 		return
 	}
 	if r := m.receipt; r.missed || r.shelved {
 		m.receipt = nil
 	} else if r.left == 0 {
-		m.receipt, m.confirmed, s.revised = nil, true, true
+		m.receipt, m.confirmed = nil, true
+		s.revise(h)
 	}
 }
 

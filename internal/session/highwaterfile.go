@@ -9,11 +9,11 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A client's high-water marks outlast its restart in one file:
+// A client's high-water marks outlast its restart in one file, and its changes since that was saved in records of the same form:
 //
-//	file      = checksum[32] "ledgerwatch high water 1" union[32], and then for each shard: number, reached, changed, lost
-//	milestone = false, or: true revision waiver stream stream confirmed key value[32]
-const highWaterMagic = "ledgerwatch high water 1"
+//	file      = checksum[32] "ledgerwatch high water 2" union[32], and then for each shard: number, edition, reached, changed, lost
+//	milestone = false, or: true revision waiver index hash[32] stream stream confirmed key value[32]
+const highWaterMagic = "ledgerwatch high water 2"
 
 // ErrHighWater reports a Config whose HighWater cannot be used.
 var ErrHighWater = errors.New("the record of how far each shard had got is damaged, or is of another union")
@@ -29,10 +29,28 @@ func (s *Session) TakeHighWater() []byte {
 		return nil
 	}
 	s.revised = false
+	return s.encodeHighWater(s.shards)
+}
+
+// TakeHighWaterChanges is TakeHighWater for only those shards whose marks have changed since its own last call.
+// A later run gives what it returns to [Session.RecoverHighWater].
+func (s *Session) TakeHighWaterChanges() []byte {
+	if len(s.untaken) == 0 {
+		return nil
+	}
+	for _, h := range s.untaken {
+		h.water.untaken = false
+	}
+	file := s.encodeHighWater(s.untaken)
+	s.untaken = s.untaken[:0]
+	return file
+}
+
+func (s *Session) encodeHighWater(shards []*shard) []byte {
 	body := s.highWaterHeader()
-	for _, h := range s.shards {
+	for _, h := range shards {
 		if h != nil {
-			body = wire.AppendUint(body, h.id)
+			body = wire.AppendUint(wire.AppendUint(body, h.id), h.water.edition)
 			for _, m := range h.water.milestones() {
 				body = appendMilestone(body, *m)
 			}
@@ -42,10 +60,9 @@ func (s *Session) TakeHighWater() []byte {
 	return append(checksum[:], body...)
 }
 
-func (s *Session) recoverHighWater(file []byte) error {
-	if file == nil {
-		return nil
-	}
+// RecoverHighWater takes over the marks that an earlier run saved, in any order: of each shard's, the last edition counts.
+// It comes before any call.
+func (s *Session) RecoverHighWater(file []byte) error {
 	r, header := wire.NewReader(file), s.highWaterHeader()
 	checksum := r.Hash()
 	if checksum != wire.Sum(r.Rest()) || !bytes.Equal(r.Fixed(len(header)), header) {
@@ -53,10 +70,11 @@ func (s *Session) recoverHighWater(file []byte) error {
 	}
 	for len(r.Rest()) > 0 && r.Err() == nil {
 		h := s.shard(charter.Shard(r.UintBelow(uint64(len(s.shards)))))
-		for _, m := range h.water.milestones() {
-			*m = readMilestone(r)
+		edition, reached, changed, lost := r.Uint(), readMilestone(r), readMilestone(r), readMilestone(r)
+		if w := &h.water; edition >= w.edition {
+			s.unsettle(h)
+			w.edition, w.reached, w.changed, w.lost = edition, reached, changed, lost
 		}
-		s.unsettle(h)
 	}
 	if r.Done() != nil {
 		return ErrHighWater
@@ -69,6 +87,7 @@ func appendMilestone(b []byte, m *milestone) []byte {
 		return b
 	}
 	b = wire.AppendUint(wire.AppendUint(b, m.revision), m.waiver)
+	b = append(wire.AppendUint(b, m.point.Index), m.point.Hash[:]...)
 	b = m.signers[1].Append(m.signers[0].Append(b))
 	return append(wire.AppendBytes(wire.AppendBool(b, m.confirmed), m.key), m.value[:]...)
 }
@@ -77,7 +96,7 @@ func readMilestone(r *wire.Reader) *milestone {
 	if !r.Bool() {
 		return nil
 	}
-	m := &milestone{revision: r.Uint(), waiver: r.Uint()}
+	m := &milestone{revision: r.Uint(), waiver: r.Uint(), point: replica.Point{Index: r.Uint(), Hash: r.Hash()}}
 	m.signers[0].Read(r)
 	m.signers[1].Read(r)
 	m.confirmed, m.key, m.value = r.Bool(), bytes.Clone(r.Bytes(replica.MaxKey)), r.Hash()

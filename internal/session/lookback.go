@@ -9,41 +9,108 @@ import (
 )
 
 const (
-	// lookbackWait is how long a shard has to give the head of a key's history, and again to answer for the versions behind it.
-	// If it does not, the next result starts the search again.
+	// lookbackWait is how long a shard has for each step of a lookback. If it takes longer, the next result starts the search again.
 	lookbackWait = 3 * time.Second
+	// pointAskEvery is how often a holder is asked that has not answered. It may have yet to commit so far.
+	pointAskEvery = 100 * time.Millisecond
 	// walkFor is how long calls wait for versions that have expired, or are too many. Nothing is then known against the shard.
 	walkFor = time.Second
 )
 
-// A lookback searches a key's history for the newest change that the client has seen in a shard. Two firms sign the head of
-// that history, and each version names the one before by its hash, so no single server can make the change seem lost.
+// A lookback finds out whether a shard has kept what the client was told, once the streams that signed that have ended.
+//
+// First it asks the holders whether their log passes through the highest point that the client was shown. The running hash there
+// covers every write before it, of any key. Two firms' word decides, either way.
+//
+// Holders forget old points, and one that was refilled never knew them. The client then searches a key's history for the
+// newest change that it has seen. Two firms sign the head of that history, and each version names the one
+// before by its hash, so no single server can make the change seem lost.
 type lookback struct {
-	change  *milestone
-	shown   *milestone    // by the result that gave the head
-	beganAt time.Duration // 0 until the walks begin, one for each holder
-	walks   int           // that began
-	spent   int           // walks whose holder has no more versions
-	passed  int           // versions, in the longest walk
-	forgets []func()
+	reached, change *milestone // the shard's, when it began
+	shown           *milestone // by the result that set it off, and then by the one that gave the head
+	forgets         []func()
+	beganAt         time.Duration // of the asking, or of the walks; 0 while the head is awaited
+
+	// While the holders are asked:
+	id       uint64 // of the asks
+	askAt    time.Duration
+	findings map[charter.ID]frame.Finding // nil once the history is searched
+
+	walks  int // that began, one for each holder
+	spent  int // walks whose holder has no more versions
+	passed int // versions, in the longest walk
 }
 
-// mustLookBack reports whether a result comes from streams that are not known to have the shard's newest change.
+// mustLookBack reports whether a result comes from streams that are not known to have all that the client was told.
 func (s *Session) mustLookBack(w *highWater, shown *milestone) bool {
 	if s.binds(w.reached) && w.reached.sharesStreamWith(shown) {
 		return false
 	}
-	return s.binds(w.changed) && s.mayRead(w.changed.key)
+	return s.bindsPoint(w.reached) || s.maySearchFor(w.changed)
+}
+
+func (s *Session) maySearchFor(change *milestone) bool {
+	return s.binds(change) && s.mayRead(change.key)
 }
 
 // lookBack starts a shard's lookback, unless one is under way.
-func (s *Session) lookBack(h *shard) {
+func (s *Session) lookBack(h *shard, shown *milestone) {
 	if h.water.lookback != nil {
 		return
 	}
-	l := &lookback{change: h.water.changed}
+	l := &lookback{reached: h.water.reached, change: h.water.changed, shown: shown}
 	h.water.lookback = l
-	s.unsettle(h)
+	if s.unsettle(h); !s.bindsPoint(l.reached) {
+		s.searchHistory(h, l)
+		return
+	}
+	l.id, l.beganAt, l.findings = s.Host.Random(), s.Host.Now(), map[charter.ID]frame.Finding{}
+	for _, holder := range s.Holders(h.id) {
+		l.forgets = append(l.forgets, s.findings.await(askKey{holder, l.id}, func(f frame.Finding) { s.heardOfPoint(h, l, holder, f) }))
+	}
+	s.askOfPoint(h, l)
+}
+
+// askOfPoint asks the holders that have yet to answer.
+func (s *Session) askOfPoint(h *shard, l *lookback) {
+	l.askAt = s.Host.Now() + pointAskEvery
+	for _, holder := range s.Holders(h.id) {
+		if _, answered := l.findings[holder]; !answered {
+			s.send(holder, &frame.PointAsk{ID: l.id, Shard: h.id, Point: l.reached.point})
+		}
+	}
+}
+
+// heardOfPoint counts a holder's finding. While one says that the point is missed, silence says nothing for the shard.
+func (s *Session) heardOfPoint(h *shard, l *lookback, from charter.ID, finding frame.Finding) {
+	l.findings[from] = finding
+	holders, answers, count := s.Holders(h.id), 0, map[frame.Finding]int{}
+	for _, holder := range holders {
+		if f, answered := l.findings[holder]; answered {
+			answers++
+			count[f]++
+		}
+	}
+	switch {
+	case !s.bindsPoint(l.reached):
+		h.water.dropLookback()
+	case count[frame.Passes] >= 2:
+		s.endLookback(h, l.reached, true)
+	case count[frame.Misses] >= 2:
+		s.endLookback(h, l.reached.pointAlone(), false)
+	case answers == len(holders), answers >= 2 && count[frame.Misses] == 0:
+		s.searchHistory(h, l)
+	}
+}
+
+// searchHistory has the head of the changed key's history read, and then walks back from it.
+func (s *Session) searchHistory(h *shard, l *lookback) {
+	if !s.maySearchFor(l.change) {
+		s.endLookback(h, l.reached, true)
+		return
+	}
+	l.forgetAsks()
+	l.beganAt, l.findings = 0, nil
 	s.begin(h, Op{Kind: replica.Get, Key: l.change.key, Heads: true}, lookbackWait, l, func(r *Result, err error) {
 		if err != nil {
 			h.water.lookback = nil
@@ -62,7 +129,7 @@ func (s *Session) walk(h *shard, l *lookback, holder charter.ID, from replica.Li
 	if h.water.lookback != l {
 		return
 	} else if from.Revision < l.change.revision {
-		s.endLookback(h, false)
+		s.endLookback(h, l.change, false)
 		return
 	}
 	l.passed = max(l.passed, passed)
@@ -72,7 +139,7 @@ func (s *Session) walk(h *shard, l *lookback, holder charter.ID, from replica.Li
 		if len(versions) == 0 {
 			l.spent++
 		} else if oldest := versions[len(versions)-1]; oldest.Revision == l.change.revision {
-			s.endLookback(h, oldest.Write.Value == l.change.value) // another write may have been given that revision
+			s.endLookback(h, l.change, oldest.Write.Value == l.change.value) // another write may have been given that revision
 		} else {
 			s.walk(h, l, holder, next, passed+len(versions))
 		}
@@ -80,7 +147,7 @@ func (s *Session) walk(h *shard, l *lookback, holder charter.ID, from replica.Li
 	l.forgets = append(l.forgets, forget)
 }
 
-// tickLookback ends a lookback whose walks have found nothing either way. Silence
+// tickLookback asks again, and ends a lookback whose walks have found nothing either way. Silence
 // says nothing for the shard, and neither does one firm's word that the versions have expired.
 func (s *Session) tickLookback(h *shard) {
 	l := h.water.lookback
@@ -89,28 +156,38 @@ func (s *Session) tickLookback(h *shard) {
 	}
 	waited, outOfReach := s.Host.Now()-l.beganAt, l.spent >= 2 || l.passed >= frame.MaxVersions
 	if outOfReach && (l.spent == l.walks || waited >= walkFor) {
-		s.endLookback(h, true)
+		s.endLookback(h, l.change, true)
 	} else if waited >= lookbackWait {
 		h.water.dropLookback()
+	} else if l.findings != nil && s.Host.Now() >= l.askAt {
+		s.askOfPoint(h, l)
 	}
+}
+
+func (l *lookback) forgetAsks() {
+	for _, forget := range l.forgets {
+		forget()
+	}
+	l.forgets = nil
 }
 
 func (w *highWater) dropLookback() {
-	for _, forget := range w.lookback.forgets {
-		forget()
-	}
+	w.lookback.forgetAsks()
 	w.lookback = nil
 }
 
-// endLookback has the client go on with the streams that gave the head, or else refuse the shard.
-func (s *Session) endLookback(h *shard, kept bool) {
-	l := h.water.lookback
-	h.water.dropLookback()
+// endLookback has the client go on with the streams that it was shown, or else refuse the shard for lack of what it sought.
+func (s *Session) endLookback(h *shard, sought *milestone, kept bool) {
+	w, l := &h.water, h.water.lookback
+	w.dropLookback()
 	switch {
-	case !s.binds(l.change) || s.goneBack(h):
+	case !s.binds(sought) || s.goneBack(h):
 	case !kept:
-		s.noteLost(h, l.change)
-	case l.change == h.water.changed:
+		s.noteLost(h, sought)
+	case l.reached != w.reached || l.change != w.changed: // it has been told more meanwhile
+	case s.binds(w.reached):
+		w.reached.heirs = l.shown.signers
+	default:
 		s.noteReached(h, l.shown)
 	}
 }

@@ -36,9 +36,9 @@ func (s *Session) relay(c *call, now time.Duration) {
 
 // relayed takes in a receipt that a follower has brought back. Any server can bring
 // any firm's old receipts, so one that ends no call is not kept.
-func (s *Session) relayed(p *frame.Parcel) {
+func (s *Session) relayed(from *server, p *frame.Parcel) {
 	before := s.underWay
-	s.hearAcceptedOnly(p)
+	s.hearAcceptedOnly(from.id, p)
 	if h := s.shards[p.Seal.Points[0].Shard]; h != nil && s.underWay < before {
 		h.relayCredit = relaysPerReceipt
 	}

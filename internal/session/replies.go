@@ -18,7 +18,7 @@ import (
 func (s *Session) hear(p *frame.Parcel) {
 	if !chain.Accountable {
 		for i := range p.Items {
-			s.replied(p, &heldReceipt{point: i})
+			s.replied(p.Seal.Server, p, &heldReceipt{point: i})
 		}
 		return
 	}
@@ -26,13 +26,13 @@ func (s *Session) hear(p *frame.Parcel) {
 		return
 	}
 	if *s.unacceptedOf(p.Seal.Server)+len(p.Items) > maxUnaccepted {
-		s.hearAcceptedOnly(p)
+		s.hearAcceptedOnly(p.Seal.Server, p)
 		return
 	}
 	receipts := make([]heldReceipt, len(p.Items))
 	parcel := s.holdInMemory(p, receipts, false)
 	for i := range receipts {
-		s.replied(p, &receipts[i])
+		s.replied(p.Seal.Server, p, &receipts[i])
 	}
 	s.spool(parcel)
 	s.charge(parcel)
@@ -47,13 +47,13 @@ func (s *Session) unacceptedOf(server charter.ID) *int {
 }
 
 // hearAcceptedOnly acts on a parcel's replies, and keeps only the results that it accepts.
-func (s *Session) hearAcceptedOnly(p *frame.Parcel) {
+func (s *Session) hearAcceptedOnly(bringer charter.ID, p *frame.Parcel) {
 	for i := range p.Items {
 		if p.Items[i].Reply == nil {
 			continue
 		}
 		one := []heldReceipt{{point: i}}
-		if s.replied(p, &one[0]); one[0].accepted {
+		if s.replied(bringer, p, &one[0]); one[0].accepted {
 			countersigner := one[0].countersigner
 			s.holdAccepted(p.Receipt(i), one)
 			one[0].countersigner = countersigner
@@ -69,7 +69,7 @@ func (s *Session) signedByTwo(p *frame.Parcel, item *frame.Item, h *shard) bool 
 }
 
 // replied acts on one item of a parcel.
-func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
+func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	i := h.point
 	item, v := &p.Items[i], s.server(p.Seal.Server)
 	reply := item.Reply
@@ -87,7 +87,7 @@ func (s *Session) replied(p *frame.Parcel, h *heldReceipt) {
 	}
 	switch signed := s.signedByTwo(p, item, c.shard); {
 	case signed && reply.Status.Succeeded():
-		if !s.follows(c, p, h) {
+		if !s.follows(c, bringer, p, h) {
 			return
 		}
 	case signed && reply.Status == replica.Expired && reply.Record.Revision > q.Seq:

@@ -80,6 +80,7 @@ type Session struct {
 	watching
 	heads     map[headAsk]*chain.Authenticator // nil while asked for
 	versions  asks[*frame.Versions]
+	findings  asks[frame.Finding]
 	pages     asks[[]byte]
 	inquireAt time.Duration
 	inquired  int
@@ -119,7 +120,7 @@ func New(cfg Config) (*Session, error) {
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
 		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
 		byID:  map[charter.ID]*server{},
-		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, pages: asks[[]byte]{},
+		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, findings: asks[frame.Finding]{}, pages: asks[[]byte]{},
 		// Later runs get higher numbers, and runs that start together different ones.
 		first: uint64(min(max(cfg.Clock().UnixMilli(), 1), 1<<41))<<20 | cfg.Host.Random()>>44,
 	}
@@ -131,8 +132,10 @@ func New(cfg Config) (*Session, error) {
 		World: world{cfg.Host, s}, Checker: cfg.Checker, Signer: s.signer, Store: cfg.Store, Logger: cfg.Logger, Amended: s.amended,
 	}, cfg.Kept)
 	// Only now does the charter have the stored amendments and moves, which say where each shard is.
-	if err := s.recoverHighWater(cfg.HighWater); err != nil {
-		return nil, err
+	if cfg.HighWater != nil {
+		if err := s.RecoverHighWater(cfg.HighWater); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }
@@ -182,7 +185,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 	case *frame.Parcel:
 		s.hear(f)
 	case *frame.Relayed:
-		s.relayed(f.Parcel())
+		s.relayed(v, f.Parcel())
 	case *frame.Busy:
 		v.heardBusy(f.Batch, v.heardAt)
 	case *frame.Value:
@@ -200,6 +203,8 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		}
 	case *frame.Versions:
 		s.versions.answer(askKey{v.id, f.ID}, f)
+	case *frame.PointAnswer:
+		s.findings.answer(askKey{v.id, f.ID}, f.Finding)
 	case *frame.Page:
 		s.pages.answer(askKey{v.id, f.ID}, f.Page)
 	case *frame.Certificates:

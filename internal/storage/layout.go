@@ -41,6 +41,7 @@ const (
 //	'w' shard revision          a version; a second slot
 //	'y' shard age revision      a version of a branch that was given up at that age
 //	't' shard index             the stride of the Raft log that ends there
+//	'p' shard index             the prints of that stride, which outlast it (prints.go)
 //	'r' shard ordinal           the root kept with that ordinal
 //	'g' shard kind index part   garbage: places or revisions, to delete after that ordinal or index
 //	'g' shard 'h' age part      garbage: versions that were replaced at that age, in seconds
@@ -57,7 +58,7 @@ const (
 //	's' shard 'a' row revision  a staged value or version that waits for its slot
 //	's' shard kind part         garbage that installing the snapshot will make
 //
-// In the keys of values, versions, their garbage and gaps, and strides, the shard is its present half.
+// In the keys of values, versions, their garbage and gaps, strides and prints, the shard is its present half.
 //
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
@@ -67,6 +68,7 @@ const (
 	rowVersion   = 'w'
 	rowDiscarded = 'y'
 	rowStride    = 't'
+	rowPrints    = 'p'
 	rowRoot      = 'r'
 	rowGarbage   = 'g'
 	rowNewest    = 'x'

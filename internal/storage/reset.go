@@ -32,7 +32,8 @@ func (s *State) abandonFetch() {
 // discard deletes the rows of one half, and lists its trie as garbage.
 func (s *State) discard(half charter.Shard, latest keptRoot) {
 	for _, prefix := range [...][]byte{
-		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowVersion, half), Row(rowGarbage, half, versionGarbage), Row(rowStride, half),
+		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowVersion, half), Row(rowGarbage, half, versionGarbage),
+		Row(rowStride, half), Row(rowPrints, half),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
@@ -45,7 +46,7 @@ func (s *State) startFrom(root keptRoot, newest replica.Link, high uint64) error
 	if s.latest.ordinal >= 1<<63 {
 		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)
 	}
-	s.high, s.versioned = high, 0
+	s.high, s.versioned, s.printsFrom = high, 0, 0
 	s.staleValues, s.staleVersions = backlog{kind: valueGarbage}, backlog{kind: versionGarbage}
 	root.ordinal = s.latest.ordinal + 1
 	s.setLatest(root, newest, nil)

@@ -32,10 +32,11 @@ type State struct {
 	memos []memo                // the latest calls of Advance, oldest first
 	clock uint64                // counts uses of steps
 
-	newest    replica.Link // the shard's newest version at latest
-	versioned uint64       // the last revision that PutVersion has stored
-	replaced  []uint64     // the revisions that versions have replaced since latest
-	gaps      []gap        // oldest first
+	newest     replica.Link // the shard's newest version at latest
+	printsFrom uint64       // no row of prints is below that index
+	versioned  uint64       // the last revision that PutVersion has stored
+	replaced   []uint64     // the revisions that versions have replaced since latest
+	gaps       []gap        // oldest first
 
 	staleNodes, staleValues, staleVersions backlog
 	staleTries                             bool // a Reset may have left subtrees to collect

@@ -8,9 +8,10 @@ import (
 // A shard's strides are kept by the index at which they end. Those beyond the latest root are of a snapshot that
 // is being checked, and may be of any branch. So whoever reads one checks it against the point that it should lead to.
 
-// PutStride stores the stride that ends at an index.
+// PutStride stores the stride that ends at an index, and its prints.
 func (s *State) PutStride(end uint64, stride replica.Stride) {
 	s.disk.Set(slotRow(rowStride, s.half, end), stride)
+	s.putPrints(end, stride)
 }
 
 // Stride returns the stride that ends at an index, or nil.
