@@ -12,8 +12,11 @@ And a receipt whose log is lost is looked up by walking back through its key's v
 **That was not enough with several busy keys.** On real processes 1,245 receipts still left at 14 a second, after a leader had lost its disk. They were reported in the order of their stream,
 so each report spent its budget on one receipt of each of a few keys. A client now reports them key by key. In the test they leave at some 120 a second, where it was 6.
 
-**What is left.** Lookups are still paid from the firm's allowance. Over some 6,000 receipts of busy keys, all of a log that was lost, would take more than a minute.
+**Nor was that, with thousands.** 12,000 receipts of 16 keys took 65 s, and three minutes if the keys were written on. Each report still read every version down to its receipts, and each receipt passed them all.
+A walk now leaves *shortcuts* of 32 versions for the next ([shortcuts.go](../internal/witness/shortcuts.go)). They go from hash to hash, so none can become false. None is taken past a version of the write that is being looked up.
 
-**Tests.** `TestReceiptsOfABusyKeyAreLookedUpInTime`, `TestReceiptsOfSeveralBusyKeysAreLookedUpInTime`.
+**What is left.** Lookups are still paid from the firm's allowance, which is good for about a thousand a second. So over 60,000 receipts of one firm, all of a log that was lost, would take more than a minute.
 
-**Cost.** Up to 4,096 versions in memory during one report.
+**Tests.** `TestReceiptsOfABusyKeyAreLookedUpInTime`, `TestReceiptsOfSeveralBusyKeysAreLookedUpInTime`, `TestThousandsOfReceiptsOfBusyKeysAreLookedUpInTime`, `TestNoShortcutPassesTheVersionThatRefutesAConflict`.
+
+**Cost.** Up to 4,096 versions in memory during one report, and up to 4 MB of shortcuts.

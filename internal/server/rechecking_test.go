@@ -262,3 +262,51 @@ func TestForkIsProvenAlthoughItsOnlyWitnessIsEvicted(t *testing.T) {
 	near.takeIn(far, far.seats[2])
 	near.await(promised, "the fork is proven", func() bool { return near.nodes[successor].disputes.State(rogue) == dispute.Exposed })
 }
+
+// As that, with eight thousand receipts, each some thousand versions back.
+func TestThousandsOfReceiptsOfBusyKeysAreLookedUpInTime(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	writeEach := func(thousands int) {
+		for range thousands {
+			for i := range 1000 {
+				op := session.Op{Kind: replica.Put, Key: fmt.Append(nil, "busy ", i%8), Value: []byte(truth)}
+				u.session.Start(op, promised, func(_ *session.Result, err error) { u.must(err) })
+			}
+			u.await(promised, "the writes are done", func() bool { return u.session.UnderWay() == 0 })
+		}
+	}
+	u.confirm()
+	u.cutOff(2)
+	writeEach(8)
+	u.run(patience)
+	u.intercept = nil
+	u.start(u.seats[0], storage.NewMemory(), 2)
+	began := u.now
+	writeEach(4)
+	if u.confirm(); u.now-began > promised || u.session.Missed() > 0 {
+		t.Fatalf("it took %v, and %d were given up", u.now-began, u.session.Missed())
+	}
+}
+
+// A conflict that the rogue has had applied much later is refuted by every walk, though the first leaves shortcuts past that version.
+func TestNoShortcutPassesTheVersionThatRefutesAConflict(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	first := u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte(truth)})
+	u.writeOften(theKey, 70)
+	applied, err := replica.ParseReply(u.do(session.Op{Kind: replica.Put, Key: []byte(theKey), If: true, Expect: u.get().Revision}).Signed().Entry)
+	u.must(err)
+	u.writeOften(theKey, 70)
+	u.confirm()
+	conflict := *applied
+	conflict.Status, conflict.Index, conflict.Record.Revision = replica.Conflict, first.Index+1, first.Index
+	verdictOn := func(entry []byte) frame.Verdict {
+		return u.node(2).witness.Report(u.client, &frame.Report{Streams: []frame.Sighting{{Stream: u.head(0).Stream, Reply: entry}}}).Verdicts[0]
+	}
+	for range 2 {
+		if ofPut, ofConflict := verdictOn(first.Signed().Entry), verdictOn(conflict.Append(nil)); ofPut != frame.Confirmed || ofConflict != frame.Gone {
+			t.Fatalf("the verdict on the true put is %d, and on the false conflict %d", ofPut, ofConflict)
+		}
+	}
+}

@@ -69,9 +69,11 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		floor++
 	}
 	var found, next *replica.Version
+	var making shortcut
 	link := replica.Newest(&record)
 	mayHaveApplied := func() bool { return reply.Status == replica.Conflict && link.Revision > reply.Request.Expect }
 	for walked := 0; link.Revision != 0 && (found == nil || mayHaveApplied()); walked++ {
+		link = w.shortcuts.follow(link, floor, &reply.Request, budget)
 		version := w.version(s, link, budget)
 		if missing, _ := s.state.Missing(); version == nil && missing.Revision != 0 {
 			return frame.Ahead
@@ -84,6 +86,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		case found == nil:
 			found = version
 		}
+		w.shortcuts.extend(&making, link, version)
 		link = version.OfKey
 	}
 	if reply.Heads != nil {

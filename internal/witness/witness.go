@@ -76,6 +76,7 @@ type Witness struct {
 	spot       spotChecks
 
 	versionsRead map[replica.Link]*replica.Version // for the report that is being answered
+	shortcuts    shortcuts
 
 	steps replica.Scratch
 	entry []byte // the input being replayed
@@ -139,7 +140,7 @@ func (w *Witness) quotaOf(member charter.ID) *quota {
 // New returns a server's witness, as far along as its disk says. Call Reseat for each shard next.
 func New(cfg Config) (*Witness, error) {
 	w := &Witness{
-		Config: cfg, shards: map[charter.Shard]*shard{}, versionsRead: map[replica.Link]*replica.Version{},
+		Config: cfg, shards: map[charter.Shard]*shard{}, versionsRead: map[replica.Link]*replica.Version{}, shortcuts: shortcuts{},
 		swaps: swaps{sent: map[charter.ID][2]*sentSwap{}},
 		spot:  spotChecks{busy: map[charter.ID]bool{}, next: map[charter.ID]time.Duration{}},
 	}
