@@ -142,6 +142,8 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 
 A review of fc58454 found most of these, and attacks on the fixes found the rest. The README lists [those that are open](../README.md#known-issues).
 
+- [what-the-repairs-cost.md](what-the-repairs-cost.md): the fixes' cost in speed, disk and availability, and the formats that changed.
+
 **Lost data (L)**
 
 - [bug-l1-returning-server.md](bug-l1-returning-server.md): old stream numbers passed for newer ones, and two replicas each relied on the other.

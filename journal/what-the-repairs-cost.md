@@ -1,0 +1,40 @@
+# What the repairs cost
+
+> **Current.** Each bug's own file has the details. This sums them up against fc58454.
+
+## Speed
+
+One 32-core machine with nothing else on it, the two commits in turn, four timed runs of each after one to warm up:
+
+    ledgerwatch-lab bench --json --shards 32 --rate 10000 --keys 10000 --duration 15s
+
+| Median, and range | fc58454 | f9012a0 |
+|---|---|---|
+| Servers' processor time for an operation, µs | 926 (912 to 944) | 932 (928 to 944) |
+| Clients', µs | 215 (210 to 222) | 220 (218 to 223) |
+| p99 of a write, ms | 9.2 (8.8 to 9.3) | 9.5 (8.4 to 9.7) |
+| Bytes written to disk for an operation | 8,724 (8,551 to 8,872) | 8,805 (8,682 to 8,976) |
+| Audit traffic against data | 6.1% | 6.1% |
+
+Each difference in the servers' time and the disk is within the range of the runs. That is a light load. The peak has not been measured again, so [the figures of speed](../docs/performance.md) all predate the repairs.
+
+## Disk
+
+- A log has one more hash for each entry, and a replica keeps up to 32 bytes a write to show [descent](descent.md).
+- A server that has left a shard [keeps its copy](keeping-the-last-copy.md) until the holders say that they have it.
+- A replica that [gives way](bug-l9-giving-way.md) holds the shard twice until it is refilled.
+- Proofs, and signatures that wait to be compared, are on disk.
+
+## Availability
+
+- A new union needs `ledgerwatch init`. A shard whose three logs are empty waits for the firms.
+- A second lost disk waits until the first is refilled. A backup is refilled, or waits.
+- A planned stop spares a join grant only until the machine reboots.
+- A client refuses a shard that has gone back, until a waiver or a proof says why.
+- Once a result is given up, `Confirm` fails for as long as the client is open.
+- One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
+
+## Formats
+
+The rules are now 6 and 7, and the protocol is 2. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
+the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, and the bounds of evidence. There are new frames and new kinds of row on disk.
