@@ -130,11 +130,11 @@ func (h Imported) WrittenByRight(c *charter.Charter, writer string, name []byte)
 			key = v.Write.Key
 		}
 	}
-	return bytes.Equal(HistoryKey(key), name) && HasHadRight(c, writer, key)
+	return bytes.Equal(HistoryKey(key), name) && hasHadRight(c, writer, key)
 }
 
-// HasHadRight reports whether any version of a charter lets a client write a key. An importer gives its rights up afterwards.
-func HasHadRight(c *charter.Charter, writer string, key []byte) bool {
+// hasHadRight reports whether any version of a charter lets a client write a key. An importer gives its rights up afterwards.
+func hasHadRight(c *charter.Charter, writer string, key []byte) bool {
 	for version := c.Version(); version >= 0; version-- {
 		if then := c.At(version); then.Named(writer) != nil && then.May(then.Named(writer).ID, true, key) {
 			return true

@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -57,5 +58,25 @@ func TestImportedHistoryShowsWhereVersionsHadExpired(t *testing.T) {
 	history, _ := export.Imported{export.PastOf(c, versions[6:]...)}.Merge(c.Union(), export.PastOf(c, versions[:3]...))
 	if past, err := history.Check(c); err != nil || !strings.Contains(past.String(), "MISSING here, the last at revision 6") {
 		t.Fatalf("%v\n%v", err, past)
+	}
+}
+
+// Imports are interrupted and resumed, so batches of any size come again, and a later export brings newer versions to a full record.
+func TestNoOrderOfBatchesLeavesAGap(t *testing.T) {
+	c, versions := busyKey(4000)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10 {
+		var history export.Imported
+		later := random.IntN(len(versions))
+		for _, file := range [][]*replica.Version{versions[later:], versions[:later]} {
+			for from := 0; from < len(file); {
+				to := min(len(file), from+1+random.IntN(1500))
+				history, _ = history.Merge(c.Union(), export.PastOf(c, file[random.IntN(from+1):to]...))
+				from = to
+			}
+		}
+		if kept := history[0].Versions; len(history.File()) > replica.MaxValue || kept[0].Version != versions[0] || kept[len(kept)-1].Version != versions[len(kept)-1] {
+			t.Fatalf("%d versions are kept in %d bytes, from revision %d back to %d", len(kept), len(history.File()), kept[0].Revision, kept[len(kept)-1].Revision)
+		}
 	}
 }

@@ -15,7 +15,7 @@ An import's bookmark was believed too far as well. A restore can take other shar
 the union's last waiver or restore, and counts for nothing after another.
 
 And any client could write a bookmark. A firm with no right to the keys said in it that an interrupted import was complete, or further on, and the import then succeeded with records left out.
-A bookmark now counts only if its writer has had the right to write every key of the export.
+A bookmark now counts only from [a writer that could have done the import](bug-w17-bookmark-skips-an-export.md).
 
 "Has had" means under any version of the charter, as a record does not say under which it was written. So against a firm that had the right before a rule took it away, only a rule for `.imported/` helps.
 

@@ -43,7 +43,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 		if err != nil {
 			return err
 		}
-		v, err := r.judgeHistory(cmd.Context(), files)
+		v, c, err := r.judgeHistory(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ FILE.2, FILE.3 and so on. Give them all to the verifier, in that order.`,
 			Imported []importedPast `json:"imported,omitempty"`
 		}{Timeline: v.Timeline}
 		var before string
-		shown.Imported, before = r.importedHistory(cmd.Context(), args[0])
+		shown.Imported, before = r.importedHistory(cmd.Context(), c, args[0])
 		for i := 0; i < len(files) && *out != ""; i++ {
 			path := *out
 			if i > 0 {
@@ -103,15 +103,15 @@ func (r *remote) fetchHistory(ctx context.Context, key string, limit, pages int)
 	return files, false, nil
 }
 
-// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter.
-func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, error) {
+// judgeHistory checks pages as the verifier will, but by the gateway's copy of the charter, which it returns too.
+func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Verdict, *charter.Charter, error) {
 	file, err := r.fetch(ctx, "/v1/charter")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c, err := charter.Parse(file)
 	if err != nil {
-		return nil, fmt.Errorf("the gateway's charter: %w", err)
+		return nil, nil, fmt.Errorf("the gateway's charter: %w", err)
 	}
 	var second []byte
 	if len(files) > 1 {
@@ -119,9 +119,9 @@ func (r *remote) judgeHistory(ctx context.Context, files [][]byte) (*evidence.Ve
 	}
 	v, err := evidence.Judge(c, files[0], second, files[min(2, len(files)):]...)
 	if err != nil || v.Timeline == nil {
-		return nil, fmt.Errorf("the gateway's answer is no valid history (%w): nothing was saved; report this", err)
+		return nil, nil, fmt.Errorf("the gateway's answer is no valid history (%w): nothing was saved; report this", err)
 	}
-	return v, nil
+	return v, c, nil
 }
 
 // An importedPast is a key's versions in a union that it was imported from.
@@ -132,7 +132,7 @@ type importedPast struct {
 }
 
 // importedHistory returns what imports have kept of a key's versions in other unions, and a text that lists them.
-func (r *remote) importedHistory(ctx context.Context, key string) (pasts []importedPast, text string) {
+func (r *remote) importedHistory(ctx context.Context, c *charter.Charter, key string) (pasts []importedPast, text string) {
 	name := string(export.HistoryKey([]byte(key)))
 	a, err := r.call(ctx, http.MethodGet, gateway.KeyPath+name, nil, nil)
 	if err != nil || a.problem != nil && (a.problem.Outcome == gateway.Absent || a.problem.Outcome == gateway.Denied) {
@@ -144,10 +144,14 @@ func (r *remote) importedHistory(ctx context.Context, key string) (pasts []impor
 	if err != nil {
 		return nil, fmt.Sprintf("\nThe key %s should hold its versions from other unions, but %v.\n", name, err)
 	}
+	writer := a.header.Get(gateway.WriterHeader)
+	if !history.WrittenByRight(c, writer, []byte(name)) {
+		return nil, fmt.Sprintf("\n%s has written %s, but not versions of this key that it had a right to write. They are not shown.\n", writer, name)
+	}
 	for _, p := range history {
 		pasts = append(pasts, importedPast{p.Name, p.Union.String(), p.Writes()})
 		text += fmt.Sprintf("\nBefore it was imported, it had these versions in union %q (%s):\n%s", p.Name, p.Union.Short(), &p)
 	}
 	return pasts, text + fmt.Sprintf("That is the word of %s, and not in this history's file. To check the writers' signatures, save\n"+
-		"`ledgerwatch get %s` and give it to ledgerwatch-verify, with that union's charter.\n", a.header.Get(gateway.WriterHeader), name)
+		"`ledgerwatch get %s` and give it to ledgerwatch-verify, with that union's charter.\n", writer, name)
 }

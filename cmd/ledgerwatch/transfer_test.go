@@ -4,6 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/export"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // Package transfer has the hard cases.
@@ -39,4 +43,25 @@ func TestListExportAndImport(t *testing.T) {
 	if keys := strings.Fields(sh.ok("list")); len(keys) != 3 {
 		t.Errorf("it lists %q", keys)
 	}
+}
+
+// No rule keeps the gateway's firm from writing under .imported/, though it may not write the key.
+func TestHistoryListsNoVersionsThatAnotherFirmHasPlanted(t *testing.T) {
+	sh := newShell(t)
+	sh.draft()
+	d := decode[charter.Draft](sh, string(sh.read("union.json")))
+	d.Access = []charter.Rule{{Prefix: "f2/", Read: []string{charter.Everyone}, Write: []string{"f2"}}}
+	sh.write("union.json", d.Encode())
+	for i := 1; i <= 3; i++ {
+		sh.ok("charter sign union.json --key f%d.key", i)
+	}
+	sh.serve()
+	key := []byte("f2/debt")
+	invented := export.PastVersion{Version: &replica.Version{Revision: 7, Write: replica.Request{Op: replica.Delete, Client: 1, Key: key, Signature: make([]byte, 65)}}, Writer: "c2", Firm: "f2"}
+	sh.stdin = string(export.Imported{{Name: "old", Versions: []export.PastVersion{invented}}}.File())
+	sh.ok("put %s", export.HistoryKey(key))
+	if said := sh.ok("history %s --json", key); strings.Contains(said, `"imported"`) {
+		t.Errorf("it lists versions that only firm f1 knows of:\n%s", said)
+	}
+	sh.want(0, "history f2/debt --out history", "c1 has written")
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/wire"
@@ -106,6 +107,21 @@ func (g *Gateway) charter(ctx context.Context) (*charter.Charter, error) {
 		return nil, err
 	}
 	return charter.Parse(file)
+}
+
+// countGuilty returns how many servers the gateway holds a proof against.
+func (g *Gateway) countGuilty(ctx context.Context) (n int, err error) {
+	var files []gateway.Evidence
+	_, body, err := g.call(ctx, http.MethodGet, "/v1/evidence", nil, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &files)
+	}
+	for _, f := range files {
+		if f.Kind == evidence.KindFork.String() || f.Kind == evidence.KindDeviation.String() {
+			n++
+		}
+	}
+	return n, err
 }
 
 // identify returns the gateway's charter and its client. It tries only once, so that a wrong address is told at once.

@@ -63,6 +63,8 @@ type bookmark struct {
 	// Waiver is the importing union's last waiver or restore when the import began. A later one
 	// may have taken other shards further back than the bookmark's own, which then says nothing.
 	Waiver uint64 `json:"waiver,omitzero"`
+	// Guilty counts its servers that were proven guilty by then. An import's writes are not confirmed, so a later fork may have undone some.
+	Guilty int `json:"guilty,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -81,14 +83,14 @@ type importer struct {
 	meter  *Meter
 	file   *os.File
 	target *charter.Charter // of the importing union
+	guilty int              // as in a bookmark
 
 	report    *export.Report
 	end       export.Position
 	overtaken map[shardRevision]bool // during the export, so they are few
 
 	markKey []byte
-	// found is the bookmark that was there. Any client may have written it, so it counts only
-	// if its writer has had the right to write every key of the export, and so could have imported it.
+	// found is the bookmark that was there. Any client may have written it: see mayMark.
 	found        stored
 	foundCounts  bool
 	markRevision uint64
@@ -154,7 +156,10 @@ func (m *importer) check(ctx context.Context) error {
 	}
 	if err == nil {
 		m.found, err = m.read(ctx, m.markKey)
-		m.markRevision, m.foundCounts = m.found.revision, m.found.revision != 0
+		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, target.Named(m.found.writer), r.Header.Scope.Prefix)
+	}
+	if err == nil {
+		m.guilty, err = m.countGuilty(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, signatures.wait())
@@ -166,7 +171,6 @@ func (m *importer) check(ctx context.Context) error {
 			return nil
 		}
 		m.meter.add(0, 1)
-		m.foundCounts = m.foundCounts && export.HasHadRight(target, m.found.writer, e.Write.Key)
 		return errors.Join(may(e.Write.Key), may(export.HistoryKey(e.Write.Key)))
 	}
 	m.report, err = r.ReadAll()
@@ -177,15 +181,26 @@ func (m *importer) check(ctx context.Context) error {
 	return nil
 }
 
+// mayMark reports whether to believe a bookmark's writer, which may be nil. A bookmark speaks for earlier exports too, whose keys are not known
+// here. So its writer must be of the importer's own firm, or be free to write, and so to undo, every key that any of them could have.
+func mayMark(c *charter.Charter, self, writer *charter.Member, prefix []byte) bool {
+	barred := func(r charter.Rule) bool {
+		return bytes.HasPrefix([]byte(r.Prefix), prefix) && !c.May(writer.ID, true, []byte(r.Prefix))
+	}
+	return writer != nil && (writer.Firm == self.Firm || c.May(writer.ID, true, prefix) && !slices.ContainsFunc(c.Access(), barred))
+}
+
 // findPlace goes by the bookmark, and refuses an export that does not follow what has been imported.
 func (m *importer) findPlace() error {
 	var last bookmark
 	if m.foundCounts && json.Unmarshal(m.found.value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
-	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target)}
+	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target), Guilty: m.guilty}
 	if m.foundCounts && last.Waiver != m.mark.Waiver {
-		return m.afterWaiver()
+		return m.afterLoss(fmt.Sprintf("amendment %d, a waiver or a restore,", m.mark.Waiver))
+	} else if m.foundCounts && last.Guilty != m.mark.Guilty {
+		return m.afterLoss("a server that is proven guilty")
 	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
@@ -208,12 +223,12 @@ func (m *importer) findPlace() error {
 	return nil
 }
 
-// afterWaiver lets only a full export be imported, from its beginning.
-func (m *importer) afterWaiver() error {
+// afterLoss lets only a full export be imported, from its beginning.
+func (m *importer) afterLoss(cause string) error {
 	if m.mark.Since == "" {
 		return nil
 	}
-	return fmt.Errorf("amendment %d, a waiver or a restore, may have lost part of the imports before it: import the full export again, and then each that continues it", m.mark.Waiver)
+	return fmt.Errorf("%s may have lost part of the earlier imports: import the full export again, and then each that continues it", cause)
 }
 
 // lastWaiver returns the number of the last amendment that waived or restored any shard, or 0.
@@ -258,8 +273,12 @@ func (m *importer) load(ctx context.Context) error {
 		return err
 	}
 	now, err := m.charter(ctx)
-	if err == nil && lastWaiver(now) != m.mark.Waiver {
-		return errors.New("a waiver or a restore came during the import, and may have lost part of it")
+	if err != nil {
+		return err
+	}
+	guilty, err := m.countGuilty(ctx)
+	if err == nil && (lastWaiver(now) != m.mark.Waiver || guilty != m.mark.Guilty) {
+		return errors.New("a waiver, a restore or a proof of guilt came during the import, and part of it may be lost")
 	}
 	return err
 }

@@ -129,13 +129,7 @@ func TestAnotherFirmsBookmarkLeavesNoRecordOut(t *testing.T) {
 			from.put(records)
 			report := must(from.gateway("c1").Export(ctx, transfer.ExportOptions{Path: o.Path}, meter))
 			wantError(t, "run the same command again")(failing(target, "PUT", 0).Import(ctx, o, meter))
-
-			rogue := must(client.Open(client.Config{Charter: to.Charter, Key: chartertest.Key("c2"), Logger: to.logger}))
-			defer rogue.Close()
-			key, mark := fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(report.Scope)).Short()), map[string]any{}
-			must(0, json.Unmarshal(must(rogue.Get(ctx, key)).Value, &mark))
-			forge(mark)
-			must(rogue.Put(ctx, key, must(json.Marshal(mark))))
+			to.forgeBookmark(from, report, forge)
 
 			if done := must(target.Import(ctx, o, meter)); done.Already || done.Written != 1 {
 				t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
@@ -143,4 +137,67 @@ func TestAnotherFirmsBookmarkLeavesNoRecordOut(t *testing.T) {
 			to.holds(target, records)
 		})
 	}
+}
+
+// The import of a full export is interrupted. Firm f2 says in the bookmark that it is complete. The export that continues
+// it has no key that f2 may not write, so only the bookmark's scope shows that f2 could not have done that import.
+func TestAnotherFirmsBookmarkLetsNoExportBeSkipped(t *testing.T) {
+	t.Parallel()
+	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
+	source, target, path := from.gateway("c1"), to.gateway("c1"), filepath.Join(t.TempDir(), "export")
+	from.put(map[string]string{"f1/own": "f2 owes f1"})
+	full := must(source.Export(ctx, transfer.ExportOptions{Path: path}, meter))
+	from.put(map[string]string{"open": "v"})
+	must(source.Export(ctx, transfer.ExportOptions{Path: path + ".2", Since: path}, meter))
+	wantError(t, "run the same command again")(failing(target, "PUT", 0).Import(ctx, transfer.ImportOptions{Path: path}, meter))
+	to.forgeBookmark(from, full, func(mark map[string]any) { mark["complete"] = true })
+
+	wantError(t, "import that first")(target.Import(ctx, transfer.ImportOptions{Path: path + ".2"}, meter))
+	must(target.Import(ctx, transfer.ImportOptions{Path: path}, meter))
+	must(target.Import(ctx, transfer.ImportOptions{Path: path + ".2"}, meter))
+	to.holds(target, map[string]string{"f1/own": "f2 owes f1", "open": "v"})
+}
+
+// forgeBookmark has firm f2 alter the bookmark of an export's import.
+func (u *union) forgeBookmark(from *union, of *export.Report, forge func(mark map[string]any)) {
+	rogue := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Logger: u.logger}))
+	defer rogue.Close()
+	key, mark := fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(of.Scope)).Short()), map[string]any{}
+	must(0, json.Unmarshal(must(rogue.Get(u.Context(), key)).Value, &mark))
+	forge(mark)
+	must(rogue.Put(u.Context(), key, must(json.Marshal(mark))))
+}
+
+// An import does not wait for its writes to be confirmed, so a fork can undo some, and leave the bookmark.
+func TestABookmarkSaysNothingAfterAProof(t *testing.T) {
+	t.Parallel()
+	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
+	target, o := to.gateway("c1"), transfer.ImportOptions{Path: filepath.Join(t.TempDir(), "export")}
+	from.put(map[string]string{"undone": "v"})
+	must(from.gateway("c1").Export(ctx, transfer.ExportOptions{Path: o.Path}, meter))
+	proven := false
+	watched := meddling(target, "GET", func(_ int64, answer *http.Response) {
+		if answer.Request.URL.Path == "/v1/evidence" && proven {
+			replace(answer, 200, []byte(`[{"kind": "fork", "server": "s1"}, {"kind": "challenge", "server": "s2"}]`))
+		}
+	})
+	must(watched.Import(ctx, o, meter))
+
+	must(to.client.Delete(ctx, []byte("undone")))
+	proven = true
+	if done := must(watched.Import(ctx, o, meter)); done.Already || done.Written != 1 {
+		t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
+	}
+	if !must(watched.Import(ctx, o, meter)).Already {
+		t.Error("a proof from before an import voids its bookmark")
+	}
+	to.holds(target, map[string]string{"undone": "v"})
+
+	proven, o.Overwrite = false, true
+	during := meddling(watched, "PUT", func(n int64, _ *http.Response) {
+		if n == 0 {
+			proven = true
+		}
+	})
+	wantError(t, "came during the import")(during.Import(ctx, o, meter))
 }

@@ -1,0 +1,13 @@
+# W19: `history` listed versions that another firm had made up
+
+> **Current.** The command believes an imported history only as far as an import would.
+
+**How it showed.** A firm with no right to a key wrote `.imported/history/HASH`. `ledgerwatch history` listed those versions as the key's earlier ones, under the names that the firm had chosen. With `--json` nothing said who had written them.
+
+**Cause.** [A13](bug-a13-imported-history-replaced.md) mended the import, and not this other reader of those records.
+
+**Fix.** It applies the same check, and names the writer of a record that fails it.
+
+**Test.** `TestHistoryListsNoVersionsThatAnotherFirmHasPlanted`.
+
+**Cost.** None.
