@@ -20,8 +20,12 @@ import (
 // MaxFile is above the size of a charter's file with every list full.
 const MaxFile = 64 << 20
 
-// maxObjects bounds the members, changes and the like in a file. An empty one takes fifty times its three bytes once decoded.
-const maxObjects = 1 << 18
+// Bounds on the elements of all of a file's lists. Once decoded, a member, a change or the like takes up to eighty times the
+// bytes of whatever stands in its place. Names and moves take less, and [Draft.Encode] gives each a line of over twelve bytes.
+const maxObjects, maxTexts = 1 << 18, MaxFile / 12
+
+// textLists are the fields that hold lists of names or moves.
+var textLists = []string{"read", "write", "seats", "moves"}
 
 // A Draft is the content of a charter's file, which may still lack signatures
 // or be invalid. Keys and signatures are in lower-case hexadecimal.
@@ -129,8 +133,15 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // ParseDraft decodes a charter's file, without judging its terms or signatures.
 func ParseDraft(file []byte) (*Draft, error) {
-	if bytes.Count(file, []byte("{")) > maxObjects {
-		return nil, errors.New("not a charter: it has more parts than any can")
+	scan := fieldScan{Decoder: json.NewDecoder(bytes.NewReader(file))}
+	var oddity error
+	if json.Valid(file) { // which bounds its depth
+		oddity = scan.check("")
+	} else if json.NewDecoder(bytes.NewReader(file)).Decode(new(json.RawMessage)) == nil {
+		oddity = errors.New("the charter is followed by other text: remove it")
+	}
+	if oddity != nil {
+		return nil, oddity
 	}
 	d := new(Draft)
 	dec := json.NewDecoder(bytes.NewReader(file))
@@ -138,41 +149,48 @@ func ParseDraft(file []byte) (*Draft, error) {
 	if err := dec.Decode(d); err != nil {
 		return nil, fmt.Errorf("not a charter: %w; correct the file, or make one with `ledgerwatch charter`", err)
 	}
-	if !json.Valid(file) {
-		return nil, errors.New("the charter is followed by other text: remove it")
-	}
-	if err := checkFields(json.NewDecoder(bytes.NewReader(file))); err != nil {
-		return nil, err
-	}
 	return d, nil
 }
 
-// checkFields refuses a JSON value that spells a field twice or oddly. The
-// decoder would take the last one, in any case, so a firm could be led to sign
-// terms other than those it read.
-func checkFields(dec *json.Decoder) error {
-	open, err := dec.Token()
+// A fieldScan goes through a file before it is decoded, and counts the elements of its lists.
+type fieldScan struct {
+	*json.Decoder
+	objects, texts int
+}
+
+// check refuses the value of a field if its lists are too long, or if it spells a field twice or oddly. The
+// decoder would take the last one, in any case, so a firm could be led to sign terms other than those it read.
+func (s *fieldScan) check(of string) error {
+	open, err := s.Token()
 	if err != nil || (open != json.Delim('{') && open != json.Delim('[')) {
 		return err
 	}
 	seen := map[string]bool{}
-	for dec.More() {
-		if open == json.Delim('{') {
-			token, err := dec.Token()
+	for s.More() {
+		var field string
+		switch {
+		case open == json.Delim('{'):
+			token, err := s.Token()
 			if err != nil {
 				return err
 			}
-			field, _ := token.(string)
-			if seen[field] || !plainName.MatchString(field) {
+			if field, _ = token.(string); seen[field] || !plainName.MatchString(field) {
 				return fmt.Errorf("field %q is repeated or oddly spelt: write each field once, in lower case", field)
 			}
 			seen[field] = true
+		case slices.Contains(textLists, of):
+			s.texts++
+		default:
+			s.objects++
 		}
-		if err := checkFields(dec); err != nil {
+		if s.objects > maxObjects || s.texts > maxTexts || len(seen) > maxObjects {
+			return errors.New("not a charter: it has more parts than any can")
+		}
+		if err := s.check(field); err != nil {
 			return err
 		}
 	}
-	_, err = dec.Token()
+	_, err = s.Token()
 	return err
 }
 

@@ -7,7 +7,7 @@
 **Cause.** The charter was built before its union was compared with the trusted one.
 
 **Fix.** The union is compared first, for later charters in the file too. `export --since` and `--resume` compare it with the gateway's. An import without `--charter` has nothing to compare with, so it
-refuses a charter whose `Weight` is over two million, and asks for `--charter`. A charter's file with over 262,144 objects is refused before it is decoded, since an empty object grows fiftyfold.
+refuses a charter whose `Weight` is over two million, and asks for `--charter`. A charter's file with over 262,144 [objects](bug-c12-lists-in-a-charter.md) is refused before it is decoded, since an empty object grows fiftyfold.
 
 **Test.** `TestBugSmallExportTakesGigabytesToRefuse`.
 
