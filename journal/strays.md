@@ -10,7 +10,7 @@ one in a lower stream, an ended one, or released history. A stray goes when the 
 
 **Shares.** Nothing is crowded out. For each shard a server may have 4,096 of its own. Beyond that it is read only while fewer than 256 wait in the inbox, so that an honest one's shard goes on during a long backfill. At 32,768 it is not read.
 Each firm that passes signatures on has 64 places of its own, so it cannot use up an honest server's share. It keeps what it brought, and brings it again.
-Strays that wait only for the other witness count in no share, and at most 4,096 are kept, for `grace`.
+Strays that wait only for the other witness are kept for `grace`, and 4,096 of them count in no share.
 
 **What it costs.** A row of some hundreds of bytes for each signature that reaches a witness which is behind, and a sighting in a report if it waits for ten seconds. A witness that keeps up writes nothing more.
 A signature in a lower stream or in released history now costs its server a challenge.

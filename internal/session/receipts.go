@@ -273,7 +273,7 @@ func (s *Session) sighted(stream chain.Stream) *sighted {
 
 // await adds a receipt to a queue. It may be out of order until sortInStrays, which the caller must call.
 func (s *Session) await(q *queue, h *heldReceipt) {
-	if q.strays > 0 || h.position < q.highest {
+	if q.strays > 0 || h.position <= q.highest {
 		if q.strays++; q.strays == 1 {
 			s.ledger.strayed = append(s.ledger.strayed, q)
 		}
@@ -281,25 +281,45 @@ func (s *Session) await(q *queue, h *heldReceipt) {
 	s.join(q, h)
 }
 
+// sortInStrays also proves a fork between two receipts. The witnesses may never be shown both.
 func (s *Session) sortInStrays() {
+	accused := false
 	for _, q := range s.ledger.strayed {
-		q.sortIn()
+		if a, b := q.sortIn(); a != nil && !accused && !s.shunned(q.sighted.stream.Server) {
+			accused = true
+			s.disputes.Accuse(&evidence.Fork{A: a.trail(), B: b.trail()})
+		}
 	}
 	clear(s.ledger.strayed)
 	s.ledger.strayed = s.ledger.strayed[:0]
 }
 
 // sortIn moves the strays to their places. It moves no other receipt twice, in whatever order a server has signed them.
-func (q *queue) sortIn() {
+// It returns two receipts that differ at one position, if a stray is one of such a pair.
+func (q *queue) sortIn() (a, b *heldReceipt) {
 	end := len(q.held) - q.strays
 	strays := slices.Clone(q.held[end:])
 	slices.SortStableFunc(strays, byPosition)
 	for n, h := range slices.Backward(strays) {
 		i := sort.Search(end, func(i int) bool { return q.held[i].position > h.position })
+		if i > 0 && h.contradicts(q.held[i-1]) {
+			a, b = h, q.held[i-1]
+		} else if n > 0 && h.contradicts(strays[n-1]) {
+			a, b = h, strays[n-1]
+		}
 		copy(q.held[i+n+1:], q.held[i:end])
 		q.held[i+n], end = h, i
 	}
 	q.strays = 0
+	return a, b
+}
+
+func (h *heldReceipt) contradicts(other *heldReceipt) bool {
+	return h.position == other.position && h.hash != other.hash
+}
+
+func (h *heldReceipt) trail() evidence.Trail {
+	return evidence.TrailOf(h.parcel.seal.Authenticator(h.point))
 }
 
 func byPosition(a, b *heldReceipt) int { return cmp.Compare(a.position, b.position) }

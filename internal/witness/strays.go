@@ -36,6 +36,7 @@ type stray struct {
 	reportedAt time.Duration // to the other witness, last
 	answered   bool          // its server has shown that entry, or releases, or has admitted the loss
 	matched    bool          // the other witness has verified it, or never will
+	spared     bool          // it counts in no share
 }
 
 // The shares of an audit's strays.
@@ -45,9 +46,9 @@ const (
 	manyStrays, trickle, maxStrays = 1 << 12, 1 << 8, 1 << 15
 	// maxBrought is the share of each firm that passes on the server's signatures. It keeps them, and brings them again.
 	maxBrought = 64
-	// maxAnswered bounds those that wait only for the other witness. They count in no share, or
-	// that witness could have an honest server go unread by never comparing them.
-	maxAnswered = 1 << 12
+	// maxSpared of those that wait only for the other witness count in no share, or that witness could have an
+	// honest server go unread by never comparing them. Any more stay in their shares, as one of them may be half of a fork.
+	maxSpared = 1 << 12
 )
 
 // strays are those of one audit.
@@ -55,8 +56,8 @@ type strays struct {
 	audit *audit
 	all   []*stray // by stream and position
 
-	own, answered int
-	brought       charter.PerFirm[int]
+	own, spared int
+	brought     charter.PerFirm[int]
 }
 
 // compareInLog orders two positions of one server's log, by stream first.
@@ -86,7 +87,7 @@ func (k *strays) within(stream chain.Stream, from, through uint64) []*stray {
 	return k.all[first:max(first, end)]
 }
 
-// shareOf returns the count of the unanswered strays that came from a member's firm.
+// shareOf returns the count of the strays that came from a member's firm.
 func (k *strays) shareOf(bringer charter.ID) *int {
 	if bringer == 0 {
 		return &k.own
@@ -95,8 +96,8 @@ func (k *strays) shareOf(bringer charter.ID) *int {
 }
 
 func (k *strays) count(s *stray, sign int) {
-	if s.answered {
-		k.answered += sign
+	if s.spared {
+		k.spared += sign
 	} else {
 		*k.shareOf(s.bringer) += sign
 	}
@@ -119,7 +120,7 @@ func (k *strays) add(c *pendingAuth) {
 func (k *strays) markAnswered(list []*stray) {
 	for _, s := range list {
 		k.count(s, -1)
-		s.answered = true
+		s.answered, s.spared = true, k.spared < maxSpared
 		k.count(s, +1)
 	}
 }
@@ -268,7 +269,7 @@ func (a *audit) settleStrays(now time.Duration) {
 	grace := a.w.charter().Limits().Grace
 	a.strays.drop(func(s *stray) bool {
 		spent := s.matched && now-s.at > postponedReturn // by then whoever brought it has reported again
-		return agrees[s] || s.answered && (spent || now-s.at > grace || a.strays.answered > maxAnswered)
+		return agrees[s] || s.answered && (spent || now-s.at > grace)
 	})
 }
 
