@@ -149,3 +149,44 @@ func TestNoProofHasEightMiB(t *testing.T) {
 		t.Fatalf("a file of %d bytes convicts, and every member would keep it", len(file))
 	}
 }
+
+// The costliest replay comes with as many further proof nodes as the bounds allow, each of which takes twenty times its bytes.
+// This test measures the whole process, so it must run alone.
+func TestUnusedProofNodesAddLittleToTheCostliestProof(t *testing.T) {
+	const allowed = 256 << 20
+	deep := deepSegment(t, 1<<14-1)
+	for i := uint64(0); len(deep.ProofNodes) < 1<<16; i++ {
+		branch := trie.Node{Children: &[trie.Fanout]trie.Ref{{Hash: wire.Sum(wire.AppendUint(nil, i)), Count: 2 * trie.LeafSize}}}
+		deep.ProofNodes = append(deep.ProofNodes, branch.Append(nil))
+	}
+	file := encode(one, deep)
+	var err error
+	peak := peakHeap(func() { _, err = evidence.Judge(one.Charter(), file, nil) })
+	if peak > allowed || err == nil || !strings.Contains(err.Error(), "its changes make more than") {
+		t.Fatalf("a file of %d KiB kept %d MiB alive while it was judged (%v)", len(file)>>10, peak>>20, err)
+	}
+}
+
+// Wherever a checkpoint has the length of a list, a rogue can put a huge one, and as many tiny elements as an entry has room for.
+// This test counts what the whole process allocates, so it must run alone.
+func TestNoListInACheckpointTakesGigabytes(t *testing.T) {
+	const allowed = 256 << 20
+	follower := one.Elected(t, 0).Servers[1]
+	follower.LogEvent(replica.Checkpoint, 0)
+	first := follower.Head().Position
+	checkpoint, stuffed := follower.Entries[first-1].Bytes, make([]byte, replica.MaxEntry)
+	for _, filler := range []byte{0, 1} {
+		copy(stuffed, bytes.Repeat([]byte{filler}, len(stuffed)))
+		for at := range checkpoint {
+			for _, count := range []int{1 << 13, 1 << 16, 1 << 20} {
+				copy(stuffed, wire.AppendCount(slices.Clone(checkpoint[:at]), count))
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				_, _, _ = replica.Restore(must(trie.Open(nil)), follower.Gate(), first, stuffed)
+				if runtime.ReadMemStats(&after); after.TotalAlloc > before.TotalAlloc+allowed {
+					t.Fatalf("a count of %d at byte %d takes %d MiB", count, at, (after.TotalAlloc-before.TotalAlloc)>>20)
+				}
+			}
+		}
+	}
+}

@@ -143,6 +143,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 A review of fc58454 found most of these, and attacks on the fixes found the rest. The README lists [those that are open](../README.md#known-issues).
 
 - [what-the-repairs-cost.md](what-the-repairs-cost.md): the fixes' cost in speed, disk and availability, and the formats that changed.
+- [suspicions-decided.md](suspicions-decided.md): verdicts on what was only suspected, and attacks on fixes.
 
 **Lost data (L)**
 
@@ -165,6 +166,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l15-confirmed-by-a-lost-disk.md](bug-l15-confirmed-by-a-lost-disk.md): a witness now waits for a peer's new stream.
 - [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
+- [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
 
 **Wrong answers (W)**
 
@@ -179,6 +181,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w9-gap-in-imported-history.md](bug-w9-gap-in-imported-history.md): where a full history is cut no longer depends on the size of the version that stands there.
 - [bug-w10-resumed-listing.md](bug-w10-resumed-listing.md): a listing finishes each shard as of the heads at which it began it, or fails.
 - [bug-w11-node-repeats-a-write.md](bug-w11-node-repeats-a-write.md): one function picks the gRPC code for every call that may have had its effect.
+- [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
+- [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
+- [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
 
 **Accountability and security (A)**
 
@@ -198,6 +203,9 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): a successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 - [bug-a18-waiver-on-one-holders-word.md](bug-a18-waiver-on-one-holders-word.md): `status` asks for a waiver only if two holders are amiss.
 - [bug-a19-unpublished-amendment-spreads.md](bug-a19-unpublished-amendment-spreads.md): a member does not spread what its file marks as unpublished.
+- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
+- [bug-a20-fork-in-a-clients-hand.md](bug-a20-fork-in-a-clients-hand.md): a client compares its receipts with each other.
+- [bug-a21-fork-buried-under-answered-strays.md](bug-a21-fork-buried-under-answered-strays.md): strays that were answered for could be crowded out.
 
 **Crashes (C)**
 
@@ -209,6 +217,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c6-export-with-a-heavy-charter.md](bug-c6-export-with-a-heavy-charter.md): an export's charter is looked at before it is built.
 - [bug-c7-one-connection-fills-memory.md](bug-c7-one-connection-fills-memory.md): a gRPC call counts towards its connection's bound for as long as it keeps a request or a value.
 - [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
+- [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
+- [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 
 **Hangs and other broken promises (H)**
 
@@ -247,6 +257,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
+- [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 
 **Limits of a promise, numbered by the promise (P)**
 

@@ -116,3 +116,24 @@ func TestBugOneServerDefeatsTheCheckBeforeASwitchOfRules(t *testing.T) {
 		t.Fatalf("the rules are switched, though s1 has never answered: %s", got.body)
 	}
 }
+
+// The switch is hidden behind harmless amendments and changes, or the silent server is only drained, and so goes on holding its seats.
+func TestNoAmendmentSmugglesASwitchOfRulesPastTheCheck(t *testing.T) {
+	t.Parallel()
+	u := newUnionOf(t, 5, 2, 1)
+	u.start(t, u.Servers()[1:]...)
+	d := door{t, open(t, u.config(t, "c1"))}
+	toNewest := charter.Change{Kind: charter.SetTerm, Name: "rules", Term: strconv.Itoa(replica.NewestRules)}
+	harmless, drain := chartertest.AddClient("c9", "f1"), charter.Change{Kind: charter.DrainServer, Name: "s1"}
+	for name, next := range map[string]*charter.Charter{
+		"between two others": chartertest.Amended(chartertest.Amended(chartertest.Amended(u.Charter, harmless), toNewest), chartertest.AddClient("c10", "f1")),
+		"with a drain":       chartertest.Amended(u.Charter, drain, toNewest),
+	} {
+		if got := d.send("POST", "/v1/charter", bytes.NewReader(next.File())); got.code != 409 || !strings.Contains(got.body, "s1 does not answer") {
+			t.Fatalf("%s, the rules are switched though s1 has never answered: %s", name, got.body)
+		}
+	}
+	if served := must(charter.Parse([]byte(d.want(200, "GET", "/v1/charter", "").body))); served.Version() != 0 {
+		t.Errorf("a refused file has left version %d behind", served.Version())
+	}
+}

@@ -307,3 +307,34 @@ func TestSupplierCannotDragARefillOut(t *testing.T) {
 	}
 	u.expectHealth()
 }
+
+// No rogue. Two disks go back, and after the waiver the same revisions go to other keys while the third runs without its volume.
+// That comes back with a history of its own, and must end with every value of the new one.
+func TestTwoHistoriesThatAWaiverMadeLoseNoValue(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.confirm()
+	u.switchOffOutsider()
+	first, second := u.backup(0), u.backup(1)
+	u.writeTrades("undone", 300, 0)
+	written, away := u.now, u.backup(2)
+	if !u.session.Awaits(written) {
+		t.Fatal("no receipt of the lost writes waits")
+	}
+	u.switchOff(2)
+	u.start(u.seats[0], first, 2)
+	u.start(u.seats[1], second, 2)
+	u.start(u.seats[2], storage.NewMemory(), 2)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.writeTrades("kept", 0, trades)
+	u.start(u.seats[2], away, 3)
+	u.await(promised, "it has caught up, and the receipts of the lost writes are settled", func() bool {
+		return u.shard(2).replica.Committed() == u.shard(0).replica.Committed() && u.node(2).Status(0).Recovering == 0 && !u.session.Awaits(written)
+	})
+	u.switchOff(0)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { // so that seat 2 leads, and every value is from its own disk
+		return from == u.seats[1] && (carries(f, replica.PreVote) || is[*frame.Value](f))
+	})
+	u.await(promised, "seat 2 leads", func() bool { return u.view(2).Lead == 2 })
+	u.expectTrades()
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,5 +99,43 @@ func TestReceiptsAgeAcrossRestarts(t *testing.T) {
 		if err := errors.Join(err, searchErr, a.Close()); err != nil || len(found) != want {
 			t.Fatalf("run %d has %d receipts, and should have %d (%v)", run, len(found), want, err)
 		}
+	}
+}
+
+// The clock jumps about, and the gateway stops and crashes. No receipt may go before it has been kept for the term, nor stay for ever.
+func TestNoClockAndNoCrashShortensTheTerm(t *testing.T) {
+	const term = 5 * day
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	clocks := []time.Time{{}, time.Unix(-1, 0), time.Unix(0, 0), time.Unix(18e8, 0), time.Unix(1<<40, 0), time.Unix(1<<50, 0)}
+	var addedAt []time.Duration // by revision, less one
+	var served time.Duration
+	var found []gateway.KeptReceipt
+	for range 12 {
+		a, err := Open(dir, term, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		opened := served
+		a.expiry.uptime = func() time.Duration { return served - opened }
+		for range 10 {
+			served += []time.Duration{0, time.Second, time.Hour, day}[random.IntN(4)]
+			addedAt = append(addedAt, served)
+			at := clocks[random.IntN(len(clocks))].AddDate(0, 0, random.IntN(20))
+			err = errors.Join(err, a.Add([]gateway.KeptReceipt{{Key: []byte("k"), Revision: uint64(len(addedAt)), Time: at}}))
+		}
+		stop := []func() error{a.Close, a.db.Close}[random.IntN(2)]
+		found, _ = a.Find([]byte("k"), math.MaxUint64, len(addedAt))
+		if err := errors.Join(err, stop()); err != nil {
+			t.Fatal(err)
+		}
+		for i, at := range addedAt {
+			kept := slices.ContainsFunc(found, func(r gateway.KeptReceipt) bool { return r.Revision == uint64(i+1) })
+			if !kept && served-at <= term {
+				t.Fatalf("receipt %d is gone after %v", i+1, served-at)
+			}
+		}
+	}
+	if len(found) == len(addedAt) {
+		t.Errorf("after %v none has expired", served)
 	}
 }
