@@ -31,4 +31,3 @@ Two more faults were found in that, and mended:
 
 **What is left.** None of these lies has any effect, and none leaves a trace: the first backdated result to a client that has seen nothing later (`TestBugNewClientsFirstBackdatedResultLeavesNoTrace`);
 a backdated message or refusal, as an honest one may simply be late; and a signature in a stream that nobody follows, if its server shows a correct run from an invented checkpoint (both in `TestBugLieOffTheFollowedLogLeavesNoTrace`).
-A server that runs two processes could be taken for such a liar, if the older gives a result when the newer has led for longer than `retention`. That takes a rogue's acknowledgement too.

@@ -72,6 +72,7 @@ type heldReceipt struct {
 	confirmedBy   charter.ID    // the first of them
 	countersigner charter.ID    // the witness whose acknowledgement came with it, or 0 if that is not known
 	accepted      bool          // the client acted on it
+	unsigned      bool          // it says that a call succeeded, and no second signature is known to have come with it
 	missed        bool          // it has been counted as given up
 	refuted       bool          // a witness that was shown the reply has not found it
 	by            [2]comparison // of each witness
@@ -239,8 +240,8 @@ func (s *Session) holdInMemory(p *frame.Parcel, all []heldReceipt, earlier bool)
 	for i := range all {
 		point, h := &p.Seal.Points[i], &all[i]
 		*h = heldReceipt{parcel: parcel, at: now, shelveAt: now + shelveAfter, point: i, position: point.Position, hash: point.Hash(), left: 2}
-		if reply := p.Items[i].Reply; earlier && reply != nil {
-			h.accepted = reply.Status.Succeeded() // unless its record says otherwise
+		if reply := p.Items[i].Reply; reply != nil && reply.Status.Succeeded() {
+			h.accepted, h.unsigned = earlier, p.Items[i].Ack == nil // accepted unless its record says otherwise
 		}
 		h.entry = keptEntry(&p.Items[i])
 		s.ledger.count++

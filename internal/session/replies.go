@@ -151,7 +151,10 @@ func (s *Session) supplied(f *frame.Value) {
 func (s *Session) unacceptable(c *call, p *frame.Parcel, i int) {
 	v, now := s.server(p.Seal.Server), s.Host.Now()
 	s.inquire(v)
-	v.noteUnsigned(c, p, i)
+	// With an acknowledgement by a former holder it may be true, from an honest server's displaced process. No one firm can make both signatures.
+	if p.Items[i].Ack == nil {
+		v.noteUnsigned(c, p, i)
+	}
 	if item := &p.Items[i]; len(item.Entry) <= evidence.MaxReply && now >= v.handOverAt {
 		v.handOverAt = now + probeEvery // the others go with the reports
 		reply := evidence.Receipt{Authenticator: p.Seal.Authenticator(i), Entry: item.Entry}

@@ -138,8 +138,8 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	}
 	sightings, spans := v.sent[i].sightings, f.Spans
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
-	var show, unaccepted []*heldReceipt
-	settled, refuted := map[*queue]bool{}, map[*queue]bool{}
+	var unsigned, show, unaccepted []*heldReceipt
+	settled, refuted, searched := map[*queue]bool{}, map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
 		var span frame.Span
 		if f.Verdicts[i].HasSpan() {
@@ -150,6 +150,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		}
 		if sent.held[0] == sent.queue.later.probe && f.Verdicts[i] != frame.Later {
 			sent.queue.later.Span = frame.Span{}
+		}
+		if verdict := f.Verdicts[i]; (verdict == frame.Ahead || verdict == frame.Gone) && !searched[sent.queue] {
+			unsigned, searched[sent.queue] = appendUnsigned(unsigned, sent.queue.held), true
 		}
 		switch f.Verdicts[i] {
 		case frame.Later:
@@ -196,8 +199,19 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 			s.mourn(q, missed, "a witness does not find receipts in its history of their keys; read those keys again", "witness", s.name(q.witness))
 		}
 	}
-	s.handOver(v, append(show, unaccepted...))
+	s.handOver(v, slices.Concat(unsigned, show, unaccepted))
 	s.readBack(v, v.judgedAt)
+}
+
+// appendUnsigned appends the results that lack a second signature, which no honest server gives. They are handed over first, and
+// before a span is given up. The last reply of a span may be true, and its server could then show a correct run that only such a lie contradicts.
+func appendUnsigned(show, held []*heldReceipt) []*heldReceipt {
+	for _, h := range held {
+		if h.unsigned && !h.accepted && len(show) < maxShownUnaccepted {
+			show = append(show, h)
+		}
+	}
+	return show
 }
 
 // appendOverdue appends the results that have long gone without a verdict. A server can spoil

@@ -1,0 +1,15 @@
+# A39: a lie hid behind a true reply
+
+> **Current.** A client hands over every result that lacks a second signature before it gives it up.
+
+**How it showed.** A rogue signed a false result into a stream that no witness follows, and then a true refusal. The witnesses challenged it for the refusal, it showed a correct run, and it stayed trusted.
+
+**Cause.** Of a span that a witness cannot compare, the client handed over only the last reply, and forgot the rest.
+
+**Fix.** Results without a second signature go first, with every verdict that is `Ahead` or `Gone`. The run that the rogue shows then contradicts one of them, which is a fork.
+
+**Test.** `TestLieBeforeATrueReplyOfAGoneSpanIsProven`.
+
+**Cost.** Up to 256 more receipts for each verdict, and none from an honest server but after a client's restart.
+
+**Limit.** A false refusal is still handed over only if it is the last, or has waited for four rounds. And a witness keeps 64 signatures that one firm brings. No client acts on any of these lies.
