@@ -94,8 +94,12 @@ func (n *Node) certified(list []evidence.Certificate) {
 		}
 		start, _, retained := s.log.SegmentAt(t.Checkpoint.Position)
 		if retained && t.Checkpoint == (chain.Head{Position: start.Position, Hash: start.Hash()}) && s.certificates.add(t) {
-			n.Disk.Set(storage.Row(storage.RowCertificates, s.id), wire.AppendList(nil, s.certificates.list, (*evidence.Certificate).Append))
+			s.saveCertificates()
 			s.resumeAsks()
 		}
 	}
+}
+
+func (s *shard) saveCertificates() {
+	s.n.Disk.Set(storage.Row(storage.RowCertificates, s.id), wire.AppendList(nil, s.certificates.list, (*evidence.Certificate).Append))
 }

@@ -128,7 +128,9 @@ func (s *shard) markInForce() bool { return s.founder.present && s.roster.Waiver
 func (s *shard) mayFound() bool { return s.markInForce() && s.roster.Mark == wire.Hash{} }
 
 // mayStand reports whether this replica's log may be elected.
-func (s *shard) mayStand() bool { return !s.empty() || s.mayFound() }
+func (s *shard) mayStand() bool {
+	return (!s.empty() || s.mayFound()) && !s.fallsShort(s.replica.End().Index)
+}
 
 // electsEmptyLog reports whether a message would have this replica stand with an empty log or vote for one, with no mark.
 func (s *shard) electsEmptyLog(m *replica.Message) bool {

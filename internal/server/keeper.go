@@ -70,9 +70,12 @@ func (k *keeper) Rooted(index uint64, root wire.Hash, newest replica.Link) error
 	return k.Keep(index, root, newest)
 }
 
-// Discarded gives up the records. Those that the log still needs go when it does.
+// Discarded gives up the records. Those that the log still needs go when it does. But a holder's are kept for now (oldlog.go).
 func (k *keeper) Discarded() error {
 	k.shard.forgetIndexes()
+	if old := k.shard.old; old != nil && !k.HasFallback() {
+		return k.GiveWay(old.append(nil))
+	}
 	return k.Reset()
 }
 

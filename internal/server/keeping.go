@@ -222,11 +222,14 @@ func (s *shard) couldRefill(peer *peerReplica) bool {
 	if theirs == nil || !s.saidBy(peer.seat).whole() {
 		return false
 	}
-	// A log from before the present roster may be longer than any that is left, as the firms have accepted.
-	// But until the shard has gone on under their waiver, it can still do so from this one.
-	own := s.replica.View()
-	anyLength := own.Outside || s.replica.AwaitsEnactment() && !theirs.AwaitsEnactment()
-	return theirs.End().Index > 0 && (anyLength || theirs.End().Index >= own.Commit)
+	return theirs.End().Index > 0 && (s.anyLengthWillDo(peer) || theirs.End().Index >= s.replica.Committed().Index)
+}
+
+// anyLengthWillDo reports whether a peer's log may take the place of a longer one. A log from before the present roster may be longer
+// than any that is left, as the firms have accepted. But until the shard has gone on under their waiver, it can still do so from this one.
+func (s *shard) anyLengthWillDo(peer *peerReplica) bool {
+	theirs := s.presentReplay(peer)
+	return s.replica.Outside() || s.replica.AwaitsEnactment() && theirs != nil && !theirs.AwaitsEnactment()
 }
 
 // presentReplay returns a peer's replica as last replayed, or nil. That of an earlier process may have had another disk.

@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
@@ -487,7 +486,7 @@ func (u *union) loseUnseenStream(seat replica.Seat, restarts uint64) chain.Authe
 
 // expectCopyBesideSuccessor has the rogue keep a signature from before a loss of seat 1's. Long afterwards seat 2 dies.
 // The rogue shows it while the successor has no log, so that seat 1 has the only honest copy.
-func expectCopyBesideSuccessor(t *testing.T, restarts uint64) {
+func expectCopyBesideSuccessor(t *testing.T, restarts uint64) *union {
 	u := paidUnion(t, 5, soonAbsent)
 	kept := u.loseUnseenStream(1, restarts)
 	rogue := u.rogue(0).signer.Member
@@ -499,16 +498,23 @@ func expectCopyBesideSuccessor(t *testing.T, restarts uint64) {
 	if u.run(promised); !u.hasCopy(u.seats[1]) {
 		t.Fatal("the last honest copy is erased")
 	}
+	return u
 }
 
 func TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor(t *testing.T) {
 	t.Parallel()
-	expectCopyBesideSuccessor(t, 3)
+	if u := expectCopyBesideSuccessor(t, 3); u.shard(1).empty() {
+		t.Fatal("the signature has made it open blank")
+	}
 }
 
 func TestKeptSignatureFromALongCrashLoopErasesNoCopy(t *testing.T) {
-	knownbug.Open(t, "L7b", "the last honest copy is erased")
-	expectCopyBesideSuccessor(t, manyRestarts)
+	t.Parallel()
+	u := expectCopyBesideSuccessor(t, manyRestarts)
+	u.switchOff(0)
+	u.expectNoRead()
+	u.reseatWithoutRogue()
+	u.expectValue(paid)
 }
 
 // Seat 1 is being refilled when seat 0, its leader, starts on a backup. Seat 2 has every record, and can be elected.
@@ -566,12 +572,12 @@ func TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy(t *testing.T) {
 			u.lose(func(from, to charter.ID, f frame.Frame) bool { return to == rogue && is[*frame.Parcel](f) })
 			u.run(2 * time.Second)
 			u.deliver(rogue, u.seats[1], &frame.Reminder{Authenticator: first})
-			u.await(patience, "seat 1 has given up its log", func() bool { return !u.hasCopy(u.seats[1]) })
+			u.await(patience, "seat 1 has given up its log", func() bool { return u.shard(1).empty() })
 			if parted {
 				u.part(1, 2)
 			}
 			u.deliver(rogue, u.seats[2], &frame.Reminder{Authenticator: second})
-			if u.run(promised); !u.hasCopy(u.seats[1]) && !u.hasCopy(u.seats[2]) {
+			if u.run(promised); u.shard(1).empty() && u.shard(2).empty() {
 				t.Fatal("both honest servers have erased the shard")
 			}
 		})
@@ -628,7 +634,7 @@ func TestOldDiskIsNotGivenUpOnTheWordOfOnePeerAndAnEmptyOne(t *testing.T) {
 	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && is[*frame.Reminder](f) })
 	u.start(u.seats[1], old, 7)
 	u.start(u.seats[2], storage.NewMemory(), 8)
-	u.keep(promised, "seat 1 keeps its copy", func() bool { return u.hasCopy(u.seats[1]) })
+	u.keep(promised, "seat 1 keeps its copy", func() bool { return !u.shard(1).empty() })
 	if !u.shard(1).shownOld() {
 		t.Fatal("its disk is not shown to be old, so the test shows nothing")
 	}

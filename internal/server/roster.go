@@ -58,7 +58,7 @@ func (s *shard) keepUp() {
 		s.reseat(edition.Roster)
 		s.n.Logger.Info("a seat has moved", "shard", s.id, "roster", edition.Roster.Number, "seated", s.seated)
 	}
-	if edition != s.replica.Edition() {
+	if s.resumeOldLog(); edition != s.replica.Edition() {
 		s.step(&replica.Input{Kind: replica.KindEdition, Edition: &edition}, arrival{})
 	}
 	if s.replica.View().Outside && s.stayed() {

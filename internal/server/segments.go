@@ -115,6 +115,7 @@ type builtSegments struct {
 // A segmentKey is what a segment is built from.
 type segmentKey struct {
 	shard             charter.Shard
+	resumptions       int
 	start, end, after uint64
 }
 
@@ -130,7 +131,7 @@ type builtSegment struct {
 // then calls done, with nil if it could not. With after, it leaves out what a witness that has verified
 // that far can do without, and so need not replay it.
 func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after uint64, done func(*evidence.Segment)) {
-	n, cache, key := s.n, &s.n.defence.built, segmentKey{s.id, start.Position, end.Position, after}
+	n, cache, key := s.n, &s.n.defence.built, segmentKey{s.id, s.resumptions, start.Position, end.Position, after}
 	if i := slices.IndexFunc(cache.list, func(b *builtSegment) bool { return b.key == key }); i >= 0 {
 		if b := cache.list[i]; b.segment == nil {
 			b.waiting = append(b.waiting, done)
@@ -143,8 +144,8 @@ func (s *shard) buildSegment(start storage.Checkpoint, end chain.Point, after ui
 	cache.list = append(cache.list, b)
 	s.log.Flush()
 	n.afterCommit = append(n.afterCommit, func() {
-		if s.log.Checkpoints[0].Position > start.Position {
-			cache.finish(b, nil, n.Host.Now()) // dropped meanwhile
+		if s.log.Checkpoints[0].Position > start.Position || s.resumptions != key.resumptions {
+			cache.finish(b, nil, n.Host.Now()) // dropped or cut off meanwhile
 			return
 		}
 		segment := s.signSegment(start, end, after)

@@ -41,6 +41,9 @@ type shard struct {
 	founder founderMark
 	inquiry inquiry
 	backup  backupMark
+	old     *oldLog // or nil
+	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
+	resumptions int
 	moving
 	churn        churn
 	commitRate   commitRate

@@ -65,9 +65,13 @@ func (p *peerServer) awaited() bool { return !p.usable() && !p.shunned() }
 func (s *shard) nobodyReachesFloor() bool {
 	for i := range s.peers {
 		p := s.peers[i].server
-		if theirs := s.n.witness.Replica(p.id, s.id); !p.shunned() && (theirs == nil || theirs.Satisfies(s.replica)) {
+		if theirs := s.n.witness.Replica(p.id, s.id); !p.shunned() && (theirs == nil || s.mayVoteFor(theirs)) {
 			return false
 		}
 	}
-	return !s.replica.Satisfies(s.replica)
+	return !s.mayVoteFor(s.replica)
+}
+
+func (s *shard) mayVoteFor(r *replica.Replica) bool {
+	return r.Satisfies(s.replica) && !s.fallsShort(r.End().Index)
 }

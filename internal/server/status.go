@@ -18,7 +18,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 	status.AuditLag = n.witness.Lag(n.reaches)
 	for _, s := range n.shards {
 		if !s.seated {
-			if !s.empty() {
+			if s.hasCopy() {
 				status.Kept = append(status.Kept, s.id)
 			}
 			continue

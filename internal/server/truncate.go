@@ -40,7 +40,7 @@ func (s *shard) truncate(now time.Duration) {
 	s.dropValues(now)
 
 	drop, releases := 0, s.certificates.releases(s.n.charter())
-	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= min(releases[1].Checkpoint.Position, s.peersResumeAt()) {
+	for releases != nil && s.old == nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= min(releases[1].Checkpoint.Position, s.peersResumeAt()) {
 		drop++
 	}
 	if drop > 0 {

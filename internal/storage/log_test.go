@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"quayside.example/ledgerwatch/chain"
@@ -299,5 +300,38 @@ func TestLogNoticesMissingRows(t *testing.T) {
 	}
 	if _, err := ReadSenders(disk, [][]byte{{besidePointer, 1, 0, 0}}); !errors.Is(err, errHole) {
 		t.Errorf("a pointer into missing seals: %v", err)
+	}
+}
+
+// The second blank opening is cut off before its piece is written, and its positions are then used again.
+func TestChainGoesOnFromBeforeABlankOpeningThatIsCutOff(t *testing.T) {
+	for _, files := range []bool{false, true} {
+		disk := newTestDisk(files)
+		log, shards, err := OpenLog(disk, logShards)
+		orPanic(err)
+		s := shards[0]
+		s.AppendOpening([]byte("first"), chain.StreamID{Number: 1}, true, 0)
+		s.Append([]byte("kept"), nil)
+		end := s.Last
+		for number := range uint64(2) {
+			log.EndBatch()
+			flush(disk)
+			s.AppendOpening([]byte("blank"), chain.StreamID{Number: 2 + number}, true, 0)
+			s.Append([]byte("cut off"), nil)
+		}
+		if orPanic(s.CutFrom(end.Position + 1)); s.Last != end {
+			t.Fatalf("the chain ends at %v, and not at %v", s.Last, end)
+		}
+		s.AppendOpening([]byte("resumed"), chain.StreamID{Number: 4}, false, 0)
+		log.EndBatch()
+		flush(disk)
+		disk.crash(vfs.CrashCloneCfg{})
+		_, shards, err = OpenLog(disk, logShards)
+		orPanic(err)
+		entries, _, err := ReadSegment(disk, logShards[0], shards[0].Checkpoints[0], shards[0].Head.Position)
+		if orPanic(err); shards[0].Last != s.Last || string(bytes.Join(entries, []byte(" "))) != "first kept resumed" {
+			t.Fatalf("after a restart the chain is %q", entries)
+		}
+		orPanic(disk.Close())
 	}
 }

@@ -213,6 +213,16 @@ func (s *ShardLog) DropSegments(n int) {
 	s.Checkpoints = s.Checkpoints[n:]
 }
 
+// CutFrom deletes a blank opening and all that follows it, so that the chain ends as it did before. That end must be retained.
+// No stream that is cut off may be continued.
+func (s *ShardLog) CutFrom(opening uint64) error {
+	for _, kind := range [...]byte{rowPiece, rowCheckpoint, rowOpening} {
+		s.log.disk.DeleteRange(positionRow(kind, s.shard, opening), positionRow(kind, s.shard, chain.MaxPosition))
+	}
+	*s = ShardLog{log: s.log, shard: s.shard, touched: s.touched}
+	return s.load()
+}
+
 // ReadSegment returns a shard's flushed entries from a checkpoint up to end, and
 // what is beside each.
 func ReadSegment(r Reader, shard charter.Shard, start Checkpoint, end uint64) (entries, beside [][]byte, err error) {

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"fmt"
+
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// A holder cannot tell a disk that is really old from one that a rogue only calls so, by a signature that it has kept. And
+// the only peer that has the records may be that rogue. So a holder that opens blank erases nothing: it keeps its old log
+// and records until it has been refilled with as much.
+//
+// They are no part of the new stream, and serve nobody. But if a waiver comes first, the server cuts its chain back to just
+// before the blank opening, and goes on from there. To its peers that is an old disk, which a waiver lets it start from.
+// So they verify it like any other, and a rogue gains no way to bring back an invented state.
+
+// An oldLog says what a holder had when it opened blank. It is stored with the records, as their fallback.
+type oldLog struct {
+	opening uint64 // the position of the blank opening
+	waiver  uint64 // of that time
+	// A refill must reach commit, which is 0 if the shard may have gone on without some of it. last is where the log ended.
+	commit, last uint64
+	certificates []evidence.Certificate // of the chain before the opening
+}
+
+func (o *oldLog) append(b []byte) []byte {
+	for _, n := range [...]uint64{o.opening, o.waiver, o.commit, o.last} {
+		b = wire.AppendUint(b, n)
+	}
+	return wire.AppendList(b, o.certificates, (*evidence.Certificate).Append)
+}
+
+// loadOldLog is called when the log is recovered. A fallback that the replica does not know of is an old log.
+func (s *shard) loadOldLog() error {
+	if !s.state.HasFallback() || s.replica.HasFallback() {
+		return nil
+	}
+	row, err := s.state.Fallback()
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(row)
+	s.old = &oldLog{opening: r.Uint(), waiver: r.Uint(), commit: r.Uint(), last: r.Uint()}
+	s.old.certificates = wire.ReadList(r, len(row), (*evidence.Certificate).Read)
+	if err := r.Done(); err != nil {
+		return fmt.Errorf("the note of the log from before a blank opening is damaged: %w", err)
+	}
+	return nil
+}
+
+// keepOldLog is called just before a holder opens blank. Of two old logs it keeps the first, as the second is shorter.
+func (s *shard) keepOldLog() {
+	if s.old != nil || s.empty() || s.state.HasFallback() {
+		return
+	}
+	v := s.replica.View()
+	s.old = &oldLog{opening: s.log.Head.Position + 1, waiver: s.roster.Waiver(), commit: v.Commit, last: v.Last}
+	s.old.certificates = append(s.old.certificates, s.certificates.list...)
+	if s.anyLengthWillDo(&s.peers[0]) || s.anyLengthWillDo(&s.peers[1]) {
+		s.old.commit = 0
+	}
+}
+
+// replacedBy reports whether a replica has been refilled with all that the old log is good for. To have reached its floor is not
+// enough. A rogue can refill it in part, and then have that floor waived by a proof against itself.
+func (o *oldLog) replacedBy(r *replica.Replica) bool {
+	v := r.View()
+	return v.Last >= o.last || v.CaughtUp && v.Commit >= o.commit
+}
+
+// fallsShort reports whether a log that ends at an index lacks some of what the old log had committed. It gets no vote here.
+func (s *shard) fallsShort(end uint64) bool { return s.old != nil && end < s.old.commit }
+
+// resumeOldLog goes back to the old log if the firms have signed a waiver since. It comes before the replica logs that
+// waiver, since peers let a server start from any disk only until it has asked to join.
+func (s *shard) resumeOldLog() {
+	if s.old == nil || s.roster.Waiver() <= s.old.waiver {
+		return
+	}
+	s.n.Logger.Warn("a waiver has come before a replica was refilled, so it goes back to the log that it had before it opened blank", "shard", s.id)
+	s.endStream()
+	old := s.old
+	s.old, s.opening.shown = nil, s.replica.Stream().Number
+	s.resumptions++
+	s.peers[0].returning, s.peers[1].returning = returning{}, returning{}
+	s.certificates.list = old.certificates
+	s.saveCertificates()
+	err := s.state.FellBack()
+	if err == nil {
+		err = s.log.CutFrom(old.opening)
+	}
+	if err == nil {
+		err = s.recover()
+	}
+	if err != nil {
+		s.n.fail(fmt.Errorf("shard %d: %w", s.id, err))
+		return
+	}
+	s.openIntact()
+}

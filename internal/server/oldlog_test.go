@@ -1,0 +1,156 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A holder that opens blank keeps its old log until it is refilled with as much. Seat 0 is the rogue, if there is one.
+
+// reseatWithoutRogue signs a waiver that gives seat 0 to a spare server.
+func (u *union) reseatWithoutRogue() {
+	u.t.Helper()
+	c := u.node(1).charter()
+	u.must(u.session.Learn(c))
+	spare := slices.IndexFunc(c.Outside(0), func(id charter.ID) bool { return u.nodes[id] != nil })
+	u.seats = c.Seats(0)
+	u.seats[0] = c.Outside(0)[spare]
+	u.amend(u.newest().Waiver(0, u.seats))
+}
+
+// The rogue leads, and overlooks that seat 1 has opened blank. Seat 2 forgets that by a restart, and cannot ask again.
+func TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	first, second := u.loseUnseenStream(1, manyRestarts), u.loseUnseenStream(2, manyRestarts)
+	rogue := u.rogue(0).signer.Member
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[2] && carries(f, replica.Append) })
+	u.put("unseen", "v")
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == rogue && is[*frame.Parcel](f) })
+	u.run(2 * time.Second)
+	u.deliver(rogue, u.seats[1], &frame.Reminder{Authenticator: first})
+	u.await(patience, "seat 1 has opened blank", u.shard(1).empty)
+	u.part(1, 2)
+	u.losePower(2, 9)
+	u.run(patience)
+	u.deliver(rogue, u.seats[2], &frame.Reminder{Authenticator: second})
+	u.await(promised, "seat 2 has opened blank", u.shard(2).empty)
+	u.switchOff(0)
+	u.intercept = nil
+	u.expectNoRead()
+	u.reseatWithoutRogue()
+	u.expectValue(paid)
+	u.confirm()
+}
+
+// A seat has moved, and the rogue and seat 1 have written more. The rogue refills seat 1 and the successor up to a root, and
+// then has itself proven guilty, which waives the floor that it gave them.
+func TestRefillWithLessCostsNoOldLog(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, soonAbsent)
+	kept := u.loseUnseenStream(1, manyRestarts)
+	rogue := u.rogue(0).signer.Member
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && carries(f, replica.JoinGrant) })
+	u.switchOff(2)
+	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Number == 1 })
+	u.seats = u.shard(1).roster.Seats
+	u.writeMuch()
+	u.put(theKey, newer)
+	u.run(patience)
+	u.deliver(rogue, u.seats[1], &frame.Reminder{Roster: 1, Authenticator: kept})
+	u.await(promised, "seat 1 has opened blank", u.shard(1).empty)
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		return from == rogue && carries(f, replica.Append) && to != u.client && !u.nodes[to].byShard[0].empty()
+	}
+	u.await(promised, "both have a part", func() bool { return u.view(1).Last > 0 && u.view(2).Last > 0 })
+	u.node(1).witness.Compare(new(u.invent(0, u.node(1).witness.Latest(rogue, 0).Position)))
+	u.awaitProof(0, 1)
+	u.run(promised)
+	u.expectNoOtherAnswer(newer)
+	if cause := u.shard(1).stallCause(); cause != frame.EntriesLost {
+		t.Fatalf("the status gives cause %v, and so asks for no waiver\n%s", cause, u)
+	}
+	u.reseatWithoutRogue()
+	u.expectValue(newer)
+}
+
+// No rogue. An old disk is being refilled, for longer than retention, when both other disks are lost.
+func TestOldDiskThatIsBeingRefilledIsThereForAWaiver(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"it runs on": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := refillingOldDisk(t)
+			u.run(3 * shortRetention)
+			u.start(u.seats[0], storage.NewMemory(), 8)
+			if u.start(u.seats[2], storage.NewMemory(), 8); restarts {
+				u.losePower(1, 9)
+			}
+			u.intercept = nil
+			u.expectNoRead()
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.expectValue(paid)
+			u.confirm()
+			u.losePower(1, 10)
+			u.expectValue(paid)
+			u.awaitDropped(1)
+		})
+	}
+}
+
+// refillingOldDisk returns when seat 1 has gone back to a disk with paid, has opened blank, and gets no part of a snapshot.
+func refillingOldDisk(t *testing.T) *union {
+	u := paidUnion(t, 4, noMoves, func(d *charter.Draft) {
+		d.Limits.Retention, d.Limits.Grace = charter.Duration(shortRetention), charter.Duration(3*shortRetention)
+	})
+	u.awaitDropped(1)
+	old := u.backup(1)
+	u.put(theKey, newer)
+	u.writeMuch()
+	loseAll[*frame.SnapshotPart](u)
+	u.start(u.seats[1], old, 7)
+	u.await(promised, "seat 1 is being refilled", func() bool { return u.view(1).Offer != nil })
+	return u
+}
+
+func TestOldLogIsFreedOnceTheReplicaIsRefilled(t *testing.T) {
+	t.Parallel()
+	u := refillingOldDisk(t)
+	u.intercept = nil
+	u.await(promised, "seat 1 is refilled", func() bool { return u.view(1).CaughtUp })
+	if u.shard(1).state.HasFallback() {
+		t.Fatal("it still has its old records")
+	}
+	u.awaitDropped(1)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+}
+
+// The positions of a stream that is cut off are used again. What was asked of that stream must not be signed as another's.
+func TestSegmentThatIsCutOffIsNotSigned(t *testing.T) {
+	t.Parallel()
+	u := refillingOldDisk(t)
+	s, answered := u.shard(1), false
+	start, end, _ := s.log.SegmentAt(s.log.Head.Position)
+	s.buildSegment(start, end, 0, func(segment *evidence.Segment) {
+		if answered = true; segment != nil {
+			t.Errorf("it has signed position %d of stream %d", segment.End.Position, segment.End.Stream.Number)
+		}
+	})
+	s.n.Checker.Learn(chartertest.Amended(u.newest(), u.newest().Waiver(0, u.seats)))
+	if s.n.keepUp(); s.empty() {
+		t.Fatal("it has not gone back, so the test shows nothing")
+	}
+	for s.log.Head.Position < end.Position {
+		s.logEvent(replica.Forget, 0)
+	}
+	u.await(patience, "the request has ended", func() bool { return answered })
+}
