@@ -155,7 +155,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l5b-waivers-and-better-copies.md](bug-l5b-waivers-and-better-copies.md): a waiver went on from a worse copy than there was.
 - [bug-l6-history-erased.md](bug-l6-history-erased.md): leavers deleted versions that no successor had fetched.
 - [bug-l7-kept-signatures.md](bug-l7-kept-signatures.md): a rogue showed each a signature from before a lost disk.
-- [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): two ways in which a kept signature still erased the last honest copy.
+- [bug-l7b-kept-signatures-again.md](bug-l7b-kept-signatures-again.md): a rogue could still have the last honest copy erased, so a blank opening now keeps the old log.
 - [bug-l8-one-firms-manifest.md](bug-l8-one-firms-manifest.md): manifests are signed, checked against the charter, and count only in pairs.
 - [bug-l9-giving-way.md](bug-l9-giving-way.md): it now keeps its log as a fallback until it is refilled.
 - [bug-l10-receipts-and-the-clock.md](bug-l10-receipts-and-the-clock.md): kept receipts expire by the time for which their archive has been open, and never by the wall clock.
@@ -260,6 +260,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
+- [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
 
 **Limits of a promise, numbered by the promise (P)**
 

@@ -222,3 +222,10 @@ The test now copies the directory inside the callback that hands out the result,
 
 `TestSlowVersionsDoNotHideThatAShardWentBack` and `TestALookbackEndsThoughItCannotReachTheChange` now have the holders say that they have forgotten the client's point. They would otherwise pass without reaching the search that they test.
 `TestOthersWritesDoNotHideThatAShardWentBack` runs each case both ways.
+
+## After a blank opening came to keep the old log
+
+Since [L7b](bug-l7b-kept-signatures-again.md) a server that has opened blank still has a copy, so "it has a copy" no longer shows that it has not opened blank. Three tests that meant that now look at the log itself:
+`TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy`, `TestOldDiskIsNotGivenUpOnTheWordOfOnePeerAndAnEmptyOne` and `TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor`.
+
+The simulator judges such a log when it is dropped, and no longer at the opening. Two of its planted bugs also take out the keeping, or they would erase nothing.

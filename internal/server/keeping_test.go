@@ -489,11 +489,7 @@ func (u *union) loseUnseenStream(seat replica.Seat, restarts uint64) chain.Authe
 func expectCopyBesideSuccessor(t *testing.T, restarts uint64) *union {
 	u := paidUnion(t, 5, soonAbsent)
 	kept := u.loseUnseenStream(1, restarts)
-	rogue := u.rogue(0).signer.Member
-	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && carries(f, replica.JoinGrant) })
-	u.switchOff(2)
-	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Number == 1 })
-	u.run(patience)
+	rogue := u.keepSuccessorEmpty()
 	u.deliver(rogue, u.seats[1], &frame.Reminder{Roster: 1, Authenticator: kept})
 	if u.run(promised); !u.hasCopy(u.seats[1]) {
 		t.Fatal("the last honest copy is erased")

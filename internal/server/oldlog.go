@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -18,15 +19,15 @@ import (
 
 // An oldLog says what a holder had when it opened blank. It is stored with the records, as their fallback.
 type oldLog struct {
-	opening uint64 // the position of the blank opening
-	waiver  uint64 // of that time
+	pin    storage.Pin
+	waiver uint64 // of that time
 	// A refill must reach commit, which is 0 if the shard may have gone on without some of it. last is where the log ended.
 	commit, last uint64
 	certificates []evidence.Certificate // of the chain before the opening
 }
 
 func (o *oldLog) append(b []byte) []byte {
-	for _, n := range [...]uint64{o.opening, o.waiver, o.commit, o.last} {
+	for _, n := range [...]uint64{o.pin.Opening, o.pin.Batch, o.waiver, o.commit, o.last} {
 		b = wire.AppendUint(b, n)
 	}
 	return wire.AppendList(b, o.certificates, (*evidence.Certificate).Append)
@@ -42,11 +43,12 @@ func (s *shard) loadOldLog() error {
 		return err
 	}
 	r := wire.NewReader(row)
-	s.old = &oldLog{opening: r.Uint(), waiver: r.Uint(), commit: r.Uint(), last: r.Uint()}
+	s.old = &oldLog{pin: storage.Pin{Opening: r.Uint(), Batch: r.Uint()}, waiver: r.Uint(), commit: r.Uint(), last: r.Uint()}
 	s.old.certificates = wire.ReadList(r, len(row), (*evidence.Certificate).Read)
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the note of the log from before a blank opening is damaged: %w", err)
 	}
+	s.log.SetPin(s.old.pin)
 	return nil
 }
 
@@ -56,11 +58,18 @@ func (s *shard) keepOldLog() {
 		return
 	}
 	v := s.replica.View()
-	s.old = &oldLog{opening: s.log.Head.Position + 1, waiver: s.roster.Waiver(), commit: v.Commit, last: v.Last}
+	s.old = &oldLog{pin: s.log.NextPin(), waiver: s.roster.Waiver(), commit: v.Commit, last: v.Last}
+	s.log.SetPin(s.old.pin)
 	s.old.certificates = append(s.old.certificates, s.certificates.list...)
 	if s.anyLengthWillDo(&s.peers[0]) || s.anyLengthWillDo(&s.peers[1]) {
 		s.old.commit = 0
 	}
+}
+
+// giveUpOldLog lets its records be dropped as a spent fallback.
+func (s *shard) giveUpOldLog() {
+	s.old = nil
+	s.log.Unpin()
 }
 
 // replacedBy reports whether a replica has been refilled with all that the old log is good for. To have reached its floor is not
@@ -89,7 +98,7 @@ func (s *shard) resumeOldLog() {
 	s.saveCertificates()
 	err := s.state.FellBack()
 	if err == nil {
-		err = s.log.CutFrom(old.opening)
+		err = s.log.CutToPin()
 	}
 	if err == nil {
 		err = s.recover()

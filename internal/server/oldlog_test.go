@@ -51,16 +51,39 @@ func TestTwoThatOpenBlankInTurnGoBackToTheirLogsAfterAWaiver(t *testing.T) {
 	u.confirm()
 }
 
+// Seat 1 really goes back to an old disk, which only the rogue shows, while the successor has no log.
+func TestOldDiskBesideARogueAndAnEmptySuccessorIsNotErased(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, soonAbsent)
+	u.keepSuccessorEmpty()
+	old := u.backup(1)
+	u.put("after the copy", "v")
+	u.run(patience)
+	u.start(u.seats[1], old, 7)
+	u.await(promised, "seat 1 has opened blank", u.shard(1).empty)
+	u.switchOff(0)
+	u.expectNoRead()
+	u.reseatWithoutRogue()
+	u.expectValue(paid)
+}
+
+// keepSuccessorEmpty has seat 2 die and move, and the rogue withhold its join grants.
+func (u *union) keepSuccessorEmpty() (rogue charter.ID) {
+	rogue = u.rogue(0).signer.Member
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && carries(f, replica.JoinGrant) })
+	u.switchOff(2)
+	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Number == 1 })
+	u.run(patience)
+	return rogue
+}
+
 // A seat has moved, and the rogue and seat 1 have written more. The rogue refills seat 1 and the successor up to a root, and
 // then has itself proven guilty, which waives the floor that it gave them.
 func TestRefillWithLessCostsNoOldLog(t *testing.T) {
 	t.Parallel()
 	u := paidUnion(t, 5, soonAbsent)
 	kept := u.loseUnseenStream(1, manyRestarts)
-	rogue := u.rogue(0).signer.Member
-	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && carries(f, replica.JoinGrant) })
-	u.switchOff(2)
-	u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Number == 1 })
+	rogue := u.keepSuccessorEmpty()
 	u.seats = u.shard(1).roster.Seats
 	u.writeMuch()
 	u.put(theKey, newer)
@@ -89,7 +112,8 @@ func TestOldDiskThatIsBeingRefilledIsThereForAWaiver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := refillingOldDisk(t)
-			u.run(3 * shortRetention)
+			u.awaitDropped(1)
+			u.run(shortRetention)
 			u.start(u.seats[0], storage.NewMemory(), 8)
 			if u.start(u.seats[2], storage.NewMemory(), 8); restarts {
 				u.losePower(1, 9)
@@ -112,6 +136,7 @@ func refillingOldDisk(t *testing.T) *union {
 		d.Limits.Retention, d.Limits.Grace = charter.Duration(shortRetention), charter.Duration(3*shortRetention)
 	})
 	u.awaitDropped(1)
+	u.readOften(3) // so that the old log needs its senders' seals
 	old := u.backup(1)
 	u.put(theKey, newer)
 	u.writeMuch()

@@ -40,16 +40,16 @@ func (s *shard) truncate(now time.Duration) {
 	s.dropValues(now)
 
 	drop, releases := 0, s.certificates.releases(s.n.charter())
-	for releases != nil && s.old == nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= min(releases[1].Checkpoint.Position, s.peersResumeAt()) {
+	for releases != nil && drop+1 < len(s.log.Checkpoints) && s.log.Checkpoints[drop+1].Position <= min(releases[1].Checkpoint.Position, s.peersResumeAt()) {
 		drop++
 	}
-	if drop > 0 {
-		s.log.DropSegments(drop)
+	dropped := s.log.DropSegments(drop)
+	if dropped {
 		s.closed = s.closed[max(0, len(s.closed)-len(s.log.Checkpoints)):]
 		s.reminded = 0
 	}
-	if drop > 0 || !s.seated { // the records of a seat that has moved take many calls to free
-		if err := s.state.DropRoots(s.log.Checkpoints[0].RootOrdinal); err != nil {
+	if dropped || !s.seated { // the records of a seat that has moved take many calls to free
+		if err := s.state.DropRoots(s.log.Oldest().RootOrdinal); err != nil {
 			s.n.fail(err)
 		}
 	}

@@ -96,7 +96,7 @@ func (l *Log) DropSeals() {
 		}
 	}
 	if needed > l.sealsFrom {
-		l.disk.DeleteRange(sealsRow(l.sealsFrom), sealsRow(needed))
+		l.deleteSeals(l.sealsFrom, needed, l.shards)
 		l.sealsFrom = needed
 	}
 }

@@ -312,14 +312,18 @@ func TestChainGoesOnFromBeforeABlankOpeningThatIsCutOff(t *testing.T) {
 		s := shards[0]
 		s.AppendOpening([]byte("first"), chain.StreamID{Number: 1}, true, 0)
 		s.Append([]byte("kept"), nil)
-		end := s.Last
+		end, pin := s.Last, s.NextPin()
+		s.SetPin(pin)
 		for number := range uint64(2) {
 			log.EndBatch()
 			flush(disk)
 			s.AppendOpening([]byte("blank"), chain.StreamID{Number: 2 + number}, true, 0)
 			s.Append([]byte("cut off"), nil)
 		}
-		if orPanic(s.CutFrom(end.Position + 1)); s.Last != end {
+		if s.DropSegments(2); s.Checkpoints[0].Position <= pin.Opening {
+			t.Fatal("the pin keeps later segments from being dropped")
+		}
+		if orPanic(s.CutToPin()); s.Last != end {
 			t.Fatalf("the chain ends at %v, and not at %v", s.Last, end)
 		}
 		s.AppendOpening([]byte("resumed"), chain.StreamID{Number: 4}, false, 0)

@@ -21,6 +21,8 @@ type ShardLog struct {
 
 	log   *Log
 	shard charter.Shard
+	pin   Pin
+	aside []Checkpoint // dropped, but pinned
 
 	unflushed uint64 // the position of the first entry that is in no piece
 	grown     uint64 // bytes of the last segment that its Checkpoint does not count yet
@@ -204,23 +206,16 @@ func (s *ShardLog) SegmentAt(position uint64) (start Checkpoint, end chain.Point
 	return s.Checkpoints[next-1], end, true
 }
 
-// DropSegments deletes the n oldest segments, which must leave one.
-func (s *ShardLog) DropSegments(n int) {
-	from, to := s.Checkpoints[0].Position, s.Checkpoints[n].Position
-	for _, kind := range [...]byte{rowPiece, rowCheckpoint} {
-		s.log.disk.DeleteRange(positionRow(kind, s.shard, from), positionRow(kind, s.shard, to))
+// DropSegments deletes the n oldest segments, which must leave one. Any that are pinned are dropped only together with
+// the one after them, so that a restart can tell, and are only set aside.
+func (s *ShardLog) DropSegments(n int) (dropped bool) {
+	pinned := s.pinned()
+	if n <= pinned {
+		return false
 	}
-	s.Checkpoints = s.Checkpoints[n:]
-}
-
-// CutFrom deletes a blank opening and all that follows it, so that the chain ends as it did before. That end must be retained.
-// No stream that is cut off may be continued.
-func (s *ShardLog) CutFrom(opening uint64) error {
-	for _, kind := range [...]byte{rowPiece, rowCheckpoint, rowOpening} {
-		s.log.disk.DeleteRange(positionRow(kind, s.shard, opening), positionRow(kind, s.shard, chain.MaxPosition))
-	}
-	*s = ShardLog{log: s.log, shard: s.shard, touched: s.touched}
-	return s.load()
+	s.deleteRows(s.Checkpoints[pinned].Position, s.Checkpoints[n].Position, rowPiece, rowCheckpoint)
+	s.aside, s.Checkpoints = append(s.aside, s.Checkpoints[:pinned]...), s.Checkpoints[n:]
+	return true
 }
 
 // ReadSegment returns a shard's flushed entries from a checkpoint up to end, and

@@ -238,6 +238,9 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 			var settled bool
 			if f.Verdicts[i], settled = a.judgeInherited(from, report.Salt, s); !settled {
 				f.Verdicts[i], spans[i] = a.judge(report.Salt, s, &budget, mayRead)
+				if waits := f.Verdicts[i] == frame.Ahead || f.Verdicts[i] == frame.Later; waits && !w.isServer(from) && a.leftAndSilent() {
+					f.Verdicts[i], spans[i] = a.giveUpUnverified(s)
+				}
 				f.Verdicts[i] = a.giveVerdict(from, s, f.Verdicts[i], spans[i])
 			}
 		case w.residentAudit(s.Stream) != nil: // its server left the shard before this one came
@@ -256,6 +259,25 @@ func (w *Witness) Report(from charter.ID, report *frame.Report) *frame.Verdicts 
 		}
 	}
 	return f
+}
+
+// leftAndSilent reports whether the server has left the shard, and shows no more of its log.
+func (a *audit) leftAndSilent() bool {
+	return a.resident() && !a.present() && a.w.World.Now()-a.heardAt > replayFor && (a.over() || !a.w.Reachable(a.server))
+}
+
+// giveUpUnverified tells a client not to wait for the positions from the first that is not verified, so that it brings the replies
+// themselves. Their server's disk may be lost. Its signatures stay here, in case it returns.
+func (a *audit) giveUpUnverified(s *frame.Sighting) (frame.Verdict, frame.Span) {
+	var r *run
+	for _, position := range s.Positions {
+		if r == nil || !r.covers(s.Stream, position) {
+			if r = a.verified.covering(s.Stream, position); r == nil {
+				return frame.Gone, frame.Span{From: position, Through: chain.MaxPosition}
+			}
+		}
+	}
+	return frame.Ahead, frame.Span{}
 }
 
 // searchCost is about how many runs are looked at to judge a sighting. The audited server chooses their number, so one

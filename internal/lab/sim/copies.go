@@ -2,12 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // An honest server may drop a committed write, by a blank opening, a snapshot or a cut in its log, only while another
@@ -33,6 +36,7 @@ type lostDisk struct {
 type hearsay struct {
 	heardAt map[*process]time.Duration
 	rosters map[charter.Shard]knownRoster
+	oldLogs map[charter.Shard]*logEntry // that its own disk kept aside, as of its last step
 }
 
 type knownRoster struct {
@@ -41,10 +45,40 @@ type knownRoster struct {
 }
 
 func newHearsay() hearsay {
-	return hearsay{heardAt: map[*process]time.Duration{}, rosters: map[charter.Shard]knownRoster{}}
+	return hearsay{heardAt: map[*process]time.Duration{}, rosters: map[charter.Shard]knownRoster{}, oldLogs: map[charter.Shard]*logEntry{}}
 }
 
-// checkErasure judges a step of an honest replica, given the end of its log before that.
+// fallbackName identifies the records that a server keeps aside, on whichever copy of its disk. It is empty if there are none.
+func (p *process) fallbackName(shard charter.Shard, state trie.State) string {
+	stored, ok := state.(interface{ Fallback() ([]byte, error) })
+	if !ok {
+		return ""
+	}
+	note, err := stored.Fallback()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(p.ID, shard, wire.Sum(note))
+}
+
+// checkCopies judges a step of an honest replica. A log that a blank opening keeps aside is not erased, so it is judged when it is dropped.
+func (p *process) checkCopies(shard charter.Shard, r *replica.Replica, state trie.State, in *replica.Input, before *logEntry) {
+	name, was := p.fallbackName(shard, state), p.oldLogs[shard]
+	if _, known := p.w.oldLogs[name]; name != "" && !known {
+		if p.w.oldLogs[name] = nil; in.Blank() {
+			p.w.oldLogs[name] = before
+			p.w.count("old logs kept aside")
+		}
+	}
+	if p.oldLogs[shard] = p.w.oldLogs[name]; in.Blank() && !p.seated(shard) {
+		p.oldLogs[shard] = nil
+	}
+	if p.checkErasure(shard, r, before); was != nil && p.oldLogs[shard] == nil {
+		p.checkErasure(shard, r, was)
+	}
+}
+
+// checkErasure judges the loss of a log that an honest server had before a step.
 func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *logEntry) {
 	w, d := p.w, &p.w.damage[shard]
 	if roster := p.checker.Charter().Roster(shard); roster != p.rosters[shard].Roster {
@@ -61,7 +95,7 @@ func (p *process) checkErasure(shard charter.Shard, r *replica.Replica, before *
 		}
 		if others == nil {
 			w.count("copies given up")
-			others = append(p.otherCopies(shard), after)
+			others = append(p.otherCopies(shard), after, p.oldLogs[shard])
 		}
 		if slices.ContainsFunc(others, func(log *logEntry) bool { return log.includes(e) }) {
 			return // and so is all that leads up to it

@@ -122,14 +122,17 @@ var plants = []plant{
 
 // plantsForLongRuns take out the rules that keep the last copy, which matter most where seats come and go.
 var plantsForLongRuns = []plant{
-	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !s.hasCopy() || s.canBeRefilled():", "case true:"}}},
+	{"old-disk-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", "case !atStake || s.canBeRefilled():", "case true:"}, keepsNoOldLog}},
 	{"leaver-does-not-ask", lastCopy, []edit{{"internal/server/opening.go", " && s.released(now) {", " {"}}},
 	{"unfilled-holder-says-that-it-has-records", lastCopy, []edit{{"internal/server/keeping.go", "return a.copy == frame.CopySound }", "return a.given() }"}, {"internal/server/keeping.go", "return a.sound() && a.hasHistory }", "return a.sound() }"}}},
 	{"two-old-disks-rely-on-each-other", lastCopy, []edit{
 		{"internal/server/opening.go", "above = max(above, s.blankFrom())", ""},
 		{"internal/server/keeping.go", "s.shownOld(), s.inquiry.underWay(now):", "false:"},
+		keepsNoOldLog,
 	}},
 }
+
+var keepsNoOldLog = edit{"internal/server/opening.go", "s.keepOldLog()", ""}
 
 const moduleRoot = "../../.."
 

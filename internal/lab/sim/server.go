@@ -77,7 +77,7 @@ func (p *process) step(shard charter.Shard, r *replica.Replica, state trie.State
 	moving, marked, committed, end := r.Vacating() != nil, r.Marked(), r.Committed(), p.w.logs[shard].learn(r)
 	outputs, err := r.Step(state, in)
 	if err == nil {
-		p.checkErasure(shard, r, end)
+		p.checkCopies(shard, r, state, in, end)
 		p.checkDescent(shard, r, in, committed)
 	}
 	if move := r.Vacating(); err == nil && move != nil && !moving {

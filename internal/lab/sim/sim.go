@@ -92,6 +92,8 @@ type world struct {
 	loot   loot
 	damage []damage  // by shard
 	logs   []logTree // by shard
+	// oldLogs are those that blank openings have kept aside, by fallbackName. Any other fallback has nil.
+	oldLogs map[string]*logEntry
 	// firstToKnow holds the first honest server to store each move.
 	firstToKnow map[moveName]*member
 	heldMoves   map[rosterName]heldMove
@@ -110,7 +112,7 @@ func (w *world) maxEvents() int {
 
 // Run simulates one seed.
 func Run(seed uint64, opts Options) (result Result) {
-	w := &world{Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), trace: crc64.New(crc64.MakeTable(crc64.ECMA))}
+	w := &world{Options: opts, rand: rand.New(rand.NewPCG(seed, 0x6c6564676572)), trace: crc64.New(crc64.MakeTable(crc64.ECMA)), oldLogs: map[string]*logEntry{}}
 	w.result = Result{Seed: seed, Counts: map[string]int{}}
 	defer func() {
 		if p := recover(); p != nil {
