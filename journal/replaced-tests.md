@@ -229,3 +229,9 @@ Since [L7b](bug-l7b-kept-signatures-again.md) a server that has opened blank sti
 `TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy`, `TestOldDiskIsNotGivenUpOnTheWordOfOnePeerAndAnEmptyOne` and `TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor`.
 
 The simulator judges such a log when it is dropped, and no longer at the opening. Two of its planted bugs also take out the keeping, or they would erase nothing.
+
+## The pace of waiting reads
+
+Since a6223a6 `TestWaitingReadsHoldOnlySoManyValues` sends each of its 520 reads only when the leader has answered another call, and its gateway and connection wait for four minutes.
+Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](bug-c7-one-connection-fills-memory.md)'s bound on
+reads taken out, it failed on that demand after 242 s, when the first read's time was up. Two other tests share the longer deadline of the connection, which is no part of what they demand.
