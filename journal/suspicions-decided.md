@@ -67,3 +67,4 @@ The check of acknowledgements that could refuse an honest leader's snapshots has
 | C8 | An end by a signal | **Broke:** [C13](bug-c13-no-restart-after-a-signal.md) | `TestSystemdRestartsAMemberThatASignalEnds` |
 | H19 | Marks that are scattered | Held. So it did, in one run, with each mark in a stream of its own: 1.5 s of 20, where 2.5 are allowed | `TestNoOrderOfMarksTakesAClientsGoroutine` |
 | H22 | Many segments, writes among the reads, a loss of power, a second displacement, witnesses apart | Held | `TestTrueResultsOfADisplacedStreamOutlastMoreFaults` |
+| H23 | A rogue asks for lookups without end, and has the honest client report marks from all over its old log | Held | `TestRogueCannotStarveTheLookingUpOfReceipts` |

@@ -11,13 +11,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/internal/tuning"
 	"quayside.example/ledgerwatch/replica"
 )
 
-// Further ways to have something small keep much memory alive, or take much time. None of these tests is
-// parallel, as they count the memory or the processor time of the whole process.
+// Further ways to have something small keep much memory alive, or take much time. A test that counts
+// the memory or the processor time of the whole process is not parallel.
 
 // The leader runs correctly, and pads each parcel: with a feed of a stream that nobody follows, or with values that no entry names.
 func TestPaddedParcelsAreNotKeptInMemory(t *testing.T) {
@@ -126,4 +127,39 @@ func TestSuccessorIsNotReadyOnOneHoldersWordThatThereAreNoRecords(t *testing.T) 
 	})
 	u.await(patience, "it has begun to fetch, or is ready", func() bool { l := u.nodes[spare].learning.of[0]; return ready || l != nil && l.fetch != nil })
 	u.keep(patience, "it is not ready, as nobody supplies the records", func() bool { return !ready })
+}
+
+// As TestReceiptsOfABusyKeyAreLookedUpInTime, but seat 1 is a rogue, and tries to use up what seat 2 allows for such work. Its own
+// client asks for lookups without end. And it sends the honest client true marks from all over its old log, which that client must report.
+func TestRogueCannotStarveTheLookingUpOfReceipts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	log := u.shard(1).log
+	var old []chain.Point
+	for len(old) < 128 {
+		for range 1000 {
+			u.shard(1).logEvent(replica.Forget, 0)
+		}
+		u.run(TickEvery)
+		old = append(old, log.Last)
+	}
+	lookup := frame.Sighting{Stream: u.head(0).Stream, Reply: u.receipt().Entry}
+	u.run(forgotten)
+	u.confirm()
+	u.cutOff(2)
+	for range 1000 {
+		u.put(theKey, truth)
+	}
+	u.run(patience)
+	u.intercept = nil
+	u.every(TickEvery, func() {
+		u.deliver(u.clientOf(1), u.seats[2], &frame.Report{Streams: slices.Repeat([]frame.Sighting{lookup}, 16)})
+		u.deliver(u.seats[1], u.client, u.marks(1, len(old), func(i int) chain.Point { return old[i] }))
+	})
+	u.loseDisk(0, storage.NewMemory(), 2)
+	began := u.now
+	u.await(promised, "every result is confirmed", func() bool { return !u.session.AwaitsResult(began) })
+	if u.session.Missed() > 0 {
+		t.Fatalf("true writes were given up\n%s", u)
+	}
 }
