@@ -22,7 +22,7 @@ import (
 // keeps them there in a record of their own, whose value is a file that the old union's charter checks:
 //
 //	file    = "ledgerwatch imported history 1\n" list of past
-//	past    = union[32] name, list of (version writer firm), newest first
+//	past    = union[32] name, list of (version writer firm), newest first, voucher
 
 // ReservedPrefix begins the keys that imports write for themselves.
 const ReservedPrefix = ".imported/"
@@ -34,8 +34,9 @@ const HistoryPrefix = ReservedPrefix + "history/"
 const ImportedMagic = "ledgerwatch imported history 1\n"
 
 const (
-	maxPasts = 64
-	maxName  = 256
+	maxPasts   = 64
+	maxName    = 256
+	maxVoucher = 8 << 10
 )
 
 // IsReserved reports whether a key begins with ReservedPrefix.
@@ -52,6 +53,9 @@ type Past struct {
 	Union    wire.Hash
 	Name     string
 	Versions []PastVersion // newest first
+	// Voucher is empty but in the last. There it is the receipt of a write that its importer made to the key itself, in
+	// the union that it imported to. That write conflicted, and its value was the history's [Imported.Claim].
+	Voucher []byte
 }
 
 // A PastVersion is a version with its writer's name.
@@ -76,7 +80,7 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 	for _, p := range slices.Concat(more, h) {
 		i := slices.IndexFunc(merged, func(q Past) bool { return q.Union == p.Union })
 		if i < 0 && len(p.Versions) > 0 {
-			merged = append(merged, Past{p.Union, p.Name, slices.Clone(p.Versions)})
+			merged = append(merged, Past{Union: p.Union, Name: p.Name, Versions: slices.Clone(p.Versions)})
 		} else if i >= 0 {
 			merged[i].Versions = append(merged[i].Versions, p.Versions...)
 		}
@@ -101,7 +105,7 @@ func (h Imported) Merge(source wire.Hash, more ...Past) (merged Imported, whole 
 // there, a later merge could put a shorter and older one in its place, and leave a gap.
 func (h Imported) newestThatFit() (kept Imported, whole bool) {
 	const longest = replica.MaxVersion + 2*(2+maxName)
-	kept, room := h[max(0, len(h)-maxPasts):], replica.MaxValue-maxPasts*2*maxName
+	kept, room := h[max(0, len(h)-maxPasts):], replica.MaxValue-maxPasts*2*maxName // a voucher fits in what the names leave of that
 	var scratch []byte
 	for i := len(kept) - 1; i >= 0; i-- {
 		for k := range kept[i].Versions {
@@ -118,29 +122,52 @@ func (h Imported) newestThatFit() (kept Imported, whole bool) {
 	return kept, len(kept) == len(h)
 }
 
-// WrittenByRight reports whether the history is of the key that a record's name stands for, and that record's writer has had the
-// right to write that key. Access rules go by prefixes and the name is a hash, so they cannot see to this themselves.
-func (h Imported) WrittenByRight(c *charter.Charter, writer string, name []byte) bool {
-	var key []byte
+// Key returns the key that the history is of. It reports false if there is none, or more than one.
+func (h Imported) Key() (key []byte, one bool) {
 	for _, p := range h {
 		for _, v := range p.Versions {
 			if key != nil && !bytes.Equal(v.Write.Key, key) {
-				return false
+				return nil, false
 			}
 			key = v.Write.Key
 		}
 	}
-	return bytes.Equal(HistoryKey(key), name) && hasHadRight(c, writer, key)
+	return key, key != nil
 }
 
-// hasHadRight reports whether any version of a charter lets a client write a key. An importer gives its rights up afterwards.
-func hasHadRight(c *charter.Charter, writer string, key []byte) bool {
-	for version := c.Version(); version >= 0; version-- {
-		if then := c.At(version); then.Named(writer) != nil && then.May(then.Named(writer).ID, true, key) {
-			return true
-		}
+// Claim returns a short text that stands for the history, less its voucher.
+func (h Imported) Claim() []byte {
+	bare := slices.Clone(h)
+	for i := range bare {
+		bare[i].Voucher = nil
 	}
-	return false
+	return []byte(ImportedMagic + wire.Sum(bare.File()).String())
+}
+
+// WrittenByRight reports whether the history is of the key that a record's name stands for, and that record's writer has the right to write
+// that key, or had it when it made this history. Access rules go by prefixes and the name is a hash, so they cannot see to this themselves.
+func (h Imported) WrittenByRight(c *charter.Charter, writer string, name []byte) bool {
+	key, one := h.Key()
+	if !one || !bytes.Equal(HistoryKey(key), name) || c.Named(writer) == nil {
+		return false
+	}
+	return c.May(c.Named(writer).ID, true, key) || h.vouchedFor(c, writer, key)
+}
+
+// vouchedFor reports whether two firms have signed that a writer's conditional put of the history's claim to its key
+// conflicted. It would have been denied if the writer had no right to the key. An importer gives its rights up afterwards.
+func (h Imported) vouchedFor(c *charter.Charter, writer string, key []byte) bool {
+	item, _ := evidence.Decode(c.Union(), h[len(h)-1].Voucher)
+	receipt, ok := item.(*evidence.Receipt)
+	if !ok || receipt.Ack == nil {
+		return false
+	}
+	reply, err := receipt.Check(chain.NewChecker(c))
+	if err != nil || reply.Status != replica.Conflict {
+		return false
+	}
+	q, client := &reply.Request, c.Member(reply.Request.Client)
+	return client != nil && client.Name == writer && bytes.Equal(q.Key, key) && q.Value == wire.Sum(h.Claim())
 }
 
 func (v *PastVersion) append(b []byte) []byte {
@@ -150,7 +177,8 @@ func (v *PastVersion) append(b []byte) []byte {
 // File returns the history's encoding.
 func (h Imported) File() []byte {
 	return wire.AppendList([]byte(ImportedMagic), h, func(p *Past, b []byte) []byte {
-		return wire.AppendList(wire.AppendBytes(append(b, p.Union[:]...), []byte(p.Name)), p.Versions, (*PastVersion).append)
+		b = wire.AppendList(wire.AppendBytes(append(b, p.Union[:]...), []byte(p.Name)), p.Versions, (*PastVersion).append)
+		return wire.AppendBytes(b, p.Voucher)
 	})
 }
 
@@ -168,6 +196,7 @@ func ParseImported(file []byte) (Imported, error) {
 			v.Read(r)
 			v.Writer, v.Firm = readName(r), readName(r)
 		})
+		p.Voucher = r.Bytes(maxVoucher)
 	})
 	if r.Done() != nil {
 		return nil, fmt.Errorf("the imported history is damaged: %w", r.Err())

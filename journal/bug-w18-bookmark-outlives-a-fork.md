@@ -1,13 +1,16 @@
-# W18: "imported already", after a fork had undone part of the import
+# W18: an import succeeded, and a fork undid part of it
 
-> **Current.** A bookmark counts for nothing once another server is proven guilty.
+> **Current.** An import's bookmark moves only once the writes before it are confirmed.
 
-**How it showed.** With a record gone and a proof against a server, the import said that it had been done already, and wrote nothing. The test stands in for the fork by a delete and the gateway's list of evidence.
+**How it showed.** A leader forked, and an import's writes went to the branch that was given up. The import reported success. If its bookmark was in another shard, a second run said "imported already", and wrote nothing.
 
-**Cause.** A fork can undo any write that is not confirmed, in another shard than the bookmark's. Only a waiver or a restore voided the bookmark.
+**Cause.** A fork can undo any write that is not confirmed, and an import asked for no confirmation. To ask for each write's would allow only some thirty a second.
 
-**Fix.** The bookmark counts the proofs that the gateway held when the import began. Any kind counts, as only one is kept against each server. An import during which one comes fails, and says so.
+**Fix.** `GET /v1/settled` waits until every result that the gateway has given is confirmed or given up. It names the gateway's run, and counts those given up. An import asks before it begins and after each batch,
+and goes on only if the answers are equal. Otherwise it fails, and the next run starts from the last batch that was confirmed.
 
-**Test.** `TestABookmarkSaysNothingAfterAProof`.
+The first fix voided the bookmark after any proof of guilt. That left the success of an import that ended before the proof came, and a fork that is never proven.
 
-**Cost.** After any proof, a series of imports starts again from its full export.
+**Test.** `TestImportDoesNotSucceedWithWritesThatAForkUndoes`, with a real fork.
+
+**Cost.** One more path at the gateway. An import waits two or three seconds for each batch of 16,384 records and histories, and waits while any replica is down. It must be run again if its gateway restarts, or gives up any caller's receipt.

@@ -235,3 +235,8 @@ The simulator judges such a log when it is dropped, and no longer at the opening
 Since a6223a6 `TestWaitingReadsHoldOnlySoManyValues` sends each of its 520 reads only when the leader has answered another call, and its gateway and connection wait for four minutes.
 Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](bug-c7-one-connection-fills-memory.md)'s bound on
 reads taken out, it failed on that demand after 242 s, when the first read's time was up. Two other tests share the longer deadline of the connection, which is no part of what they demand.
+
+## An import and a fork
+
+`TestABookmarkSaysNothingAfterAProof` stood in for a fork by a delete and a false list of evidence, and demanded that a second import notice. An import now [waits for confirmation](bug-w18-bookmark-outlives-a-fork.md), so no fork undoes what a bookmark covers.
+`TestImportDoesNotSucceedWithWritesThatAForkUndoes` takes its place. It has a real fork, and demands that the first import fail, and that the second write the record.

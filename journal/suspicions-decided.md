@@ -20,7 +20,7 @@
 | A leader's invitation makes a successor ready with no records | **Real:** [H43](bug-h43-successor-ready-with-nothing.md) | `TestSuccessorIsNotReadyOnOneHoldersWordThatThereAreNoRecords` |
 | **Wrong answers** | | |
 | A bookmark says "imported already" after a restore | Mended | `TestABookmarkSaysNothingAfterAWaiver` |
-| It does so after a fork, as an import's writes were not confirmed | **Real:** [W18](bug-w18-bookmark-outlives-a-fork.md) | `TestABookmarkSaysNothingAfterAProof` |
+| It does so after a fork, as an import's writes were not confirmed | **Real:** [W18](bug-w18-bookmark-outlives-a-fork.md) | `TestImportDoesNotSucceedWithWritesThatAForkUndoes` |
 | A wish for confirmation is ignored on a history | Mended | `TestAWishForConfirmationIsNeverIgnored` |
 | A delete of an absent key is confirmed on a lost branch | Not so, where it could do harm | `TestConfirmedDeleteOfNothingCannotEraseALaterWrite` |
 | An export is resumed from another base than was asked for | Mended | `TestAnExportIsNotResumedSinceAnother` |

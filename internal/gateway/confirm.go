@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"quayside.example/ledgerwatch/client"
@@ -59,4 +60,29 @@ func (c *call) confirm(on basis) *Problem {
 		return &Problem{Refused, fmt.Sprintf("refused, with no effect: the read was answered, but %v; it is safe to send again", err)}
 	}
 	return &Problem{Unknown, fmt.Sprintf("outcome unknown: two firms signed a result at revision %d, but %v; do not send it again, but read the key, and ask to have that confirmed", on.decisive().Index, err)}
+}
+
+// SettledPath is where a caller waits for the confirmation of all its calls at once.
+const SettledPath = "/v1/settled"
+
+// Settled says that every result which the gateway had given is confirmed or given up. If two
+// of these are equal, then all the results that it gave between them are confirmed.
+type Settled struct {
+	Run     string `json:"run"` // differs with every start of every gateway
+	GivenUp int    `json:"receipts_given_up"`
+}
+
+func (g *Gateway) serveSettled(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Timeout+transferTimeout/2)
+	defer cancel()
+	if err := g.client.Confirm(ctx); err != nil && !errors.Is(err, client.ErrUnconfirmed) {
+		sendProblem(w, &Problem{Refused, fmt.Sprintf("the gateway's results are not all confirmed (%v): that takes all three replicas of each shard", err)})
+		return
+	}
+	status := g.client.Status()
+	if status.Servers == nil {
+		sendProblem(w, &Problem{Refused, "the gateway is stopping"})
+		return
+	}
+	sendJSON(w, http.StatusOK, Settled{g.run, status.GivenUp})
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,12 +20,14 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/client"
+	"quayside.example/ledgerwatch/export"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/gateway"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/server"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/transfer"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -328,5 +332,44 @@ func forkATxn(ctx context.Context, t *testing.T) {
 	}
 	if value := u.end(t, "k"); value == "the Txn's" && strings.Contains(err.Error(), "no effect") {
 		t.Fatalf("the key holds %q, but the caller was told: %v", value, err)
+	}
+}
+
+// The leader forks before an import, whose writes all go to the branch that is given up.
+func TestImportDoesNotSucceedWithWritesThatAForkUndoes(t *testing.T) {
+	t.Parallel()
+	web := &http.Transport{}
+	defer web.CloseIdleConnections()
+	through := func(g *gateway.Gateway) *transfer.Gateway {
+		return &transfer.Gateway{URL: "http://" + g.HTTPAddress(), Transport: web, Patience: patience}
+	}
+	_, source := serving(t, 1)
+	door{t, source}.want(200, "PUT", "/v1/kv/k", "v")
+	o, meter := transfer.ImportOptions{Path: filepath.Join(t.TempDir(), "export")}, new(transfer.Meter)
+	must(through(source).Export(t.Context(), transfer.ExportOptions{Path: o.Path}, meter))
+
+	u := startForkable(t)
+	target, onLostBranch, outcome := through(open(t, u.config(t, "c2"))), u.client(t, "c3"), make(chan error, 1)
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	go func() {
+		_, err := target.Import(t.Context(), o, meter)
+		outcome <- err
+	}()
+	for _, key := range [][]byte{[]byte("k"), export.HistoryKey([]byte("k"))} {
+		eventually(t, "the import has written", func() bool { r, err := onLostBranch.Get(t.Context(), key); return err == nil && r.Found })
+	}
+	select {
+	case err := <-outcome:
+		t.Fatalf("while the fork lasts, the import ends with: %v", err)
+	case <-time.After(time.Second):
+	}
+	if value := u.end(t, "k"); value != "" {
+		t.Fatal("the fork has undone nothing")
+	}
+	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "run the same command again") {
+		t.Fatalf("its record is undone, and the import ends with: %v", err)
+	}
+	if done := must(target.Import(t.Context(), o, meter)); done.Already || done.Written != 1 || u.end(t, "k") != "v" {
+		t.Fatalf("the next run does not write the record: %+v", done)
 	}
 }

@@ -12,6 +12,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -57,6 +58,7 @@ type Config struct {
 type Gateway struct {
 	cfg        Config
 	self       *charter.Member
+	run        string // random
 	client     *client.Client
 	metrics    *metrics
 	etcd, http net.Listener
@@ -76,7 +78,7 @@ func (g *Gateway) charter() *charter.Charter { return g.client.Charter() }
 func Open(cfg Config) (*Gateway, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key), paging: make(chan struct{}, maxPages)}
+	g := &Gateway{cfg: cfg, self: cfg.Charter.Owner(cfg.Key), run: rand.Text(), paging: make(chan struct{}, maxPages)}
 	listen := ListenOnLoopback
 	switch {
 	case g.self == nil || g.self.Server:

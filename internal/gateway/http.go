@@ -37,6 +37,7 @@ func (g *Gateway) routes() map[string]http.HandlerFunc {
 		"POST /v1/shards/{shard}/page": g.servePage,
 		"GET /v1/receipts/{key}":       g.serveReceipts,
 		"GET " + MissingPath:           g.serveMissing,
+		"GET " + SettledPath:           g.serveSettled,
 		"GET /v1/history":              g.history.serve,
 		"GET /v1/evidence": func(w http.ResponseWriter, _ *http.Request) {
 			sendJSON(w, http.StatusOK, g.listed(g.client.Evidence()))

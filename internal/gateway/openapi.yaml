@@ -172,6 +172,25 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Refused"}
 
+  /v1/settled:
+    get:
+      operationId: settled
+      tags: [records]
+      summary: Waits until every result that this gateway has given is confirmed, or given up.
+      description: If two answers are equal, all the results that it gave between them are confirmed. An import relies on that.
+      responses:
+        "200":
+          description: They are.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, receipts_given_up]
+                properties:
+                  run: {type: string, description: Differs with every start of every gateway.}
+                  receipts_given_up: {type: integer}
+        "503": {$ref: "#/components/responses/Refused"}
+
   /v1/status:
     get:
       operationId: status

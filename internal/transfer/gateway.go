@@ -7,7 +7,9 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -109,19 +111,13 @@ func (g *Gateway) charter(ctx context.Context) (*charter.Charter, error) {
 	return charter.Parse(file)
 }
 
-// countGuilty returns how many servers the gateway holds a proof against.
-func (g *Gateway) countGuilty(ctx context.Context) (n int, err error) {
-	var files []gateway.Evidence
-	_, body, err := g.call(ctx, http.MethodGet, "/v1/evidence", nil, nil)
+// settle waits until all the results that the gateway has given are confirmed or given up.
+func (g *Gateway) settle(ctx context.Context) (settled gateway.Settled, err error) {
+	_, body, err := g.call(ctx, http.MethodGet, gateway.SettledPath, nil, nil)
 	if err == nil {
-		err = json.Unmarshal(body, &files)
+		err = json.Unmarshal(body, &settled)
 	}
-	for _, f := range files {
-		if f.Kind == evidence.KindFork.String() || f.Kind == evidence.KindDeviation.String() {
-			n++
-		}
-	}
-	return n, err
+	return settled, err
 }
 
 // identify returns the gateway's charter and its client. It tries only once, so that a wrong address is told at once.
@@ -204,6 +200,27 @@ func (g *Gateway) swap(ctx context.Context, method string, key, value []byte, re
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// voucher has two firms sign that the gateway, which may write a key at this moment, stands by a history of it. The write that it makes for that always conflicts.
+func (g *Gateway) voucher(ctx context.Context, c *charter.Charter, history export.Imported) ([]byte, error) {
+	const noRevision = 1 << 62
+	key, _ := history.Key()
+	header, _, err := g.call(ctx, http.MethodPut, gateway.KeyPath+url.PathEscape(string(key)), http.Header{"If-Match": {gateway.ETag(noRevision)}}, history.Claim())
+	if is(err, gateway.Denied) { // the history was carried over for a key that is not in the export
+		return nil, nil
+	} else if !is(err, gateway.Conflict) {
+		return nil, cmp.Or(err, errors.New("the gateway has ignored a write's condition"))
+	}
+	file, err := base64.StdEncoding.DecodeString(header.Get(gateway.ReceiptHeader))
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := evidence.Decode(c.Union(), file)
+	if err != nil {
+		return nil, err
+	}
+	return evidence.Encode(c.Union(), receipt), nil // without the shard's moves, which the charter has
 }
 
 // A pool runs a bounded number of jobs at once, until one fails.

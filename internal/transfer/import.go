@@ -63,8 +63,6 @@ type bookmark struct {
 	// Waiver is the importing union's last waiver or restore when the import began. A later one
 	// may have taken other shards further back than the bookmark's own, which then says nothing.
 	Waiver uint64 `json:"waiver,omitzero"`
-	// Guilty counts its servers that were proven guilty by then. An import's writes are not confirmed, so a later fork may have undone some.
-	Guilty int `json:"guilty,omitzero"`
 	// All before Offset is imported, of a file that ends at End.
 	Offset int64           `json:"offset"`
 	End    export.Position `json:"end"`
@@ -80,10 +78,10 @@ const (
 type importer struct {
 	*Gateway
 	ImportOptions
-	meter  *Meter
-	file   *os.File
-	target *charter.Charter // of the importing union
-	guilty int              // as in a bookmark
+	meter   *Meter
+	file    *os.File
+	target  *charter.Charter // of the importing union
+	settled gateway.Settled  // before its first call about a key
 
 	report    *export.Report
 	end       export.Position
@@ -155,11 +153,11 @@ func (m *importer) check(ctx context.Context) error {
 		err = may(m.markKey)
 	}
 	if err == nil {
-		m.found, err = m.read(ctx, m.markKey)
-		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, target.Named(m.found.writer), r.Header.Scope.Prefix)
+		m.settled, err = m.settle(ctx)
 	}
 	if err == nil {
-		m.guilty, err = m.countGuilty(ctx)
+		m.found, err = m.read(ctx, m.markKey)
+		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, target.Named(m.found.writer), r.Header.Scope.Prefix)
 	}
 	if err != nil {
 		return errors.Join(err, signatures.wait())
@@ -196,11 +194,9 @@ func (m *importer) findPlace() error {
 	if m.foundCounts && json.Unmarshal(m.found.value, &last) != nil {
 		return fmt.Errorf("the key %q does not hold what an import left there: delete it", m.markKey)
 	}
-	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target), Guilty: m.guilty}
+	m.mark = bookmark{ID: m.report.ID, Since: m.report.Since, End: m.end, Waiver: lastWaiver(m.target)}
 	if m.foundCounts && last.Waiver != m.mark.Waiver {
-		return m.afterLoss(fmt.Sprintf("amendment %d, a waiver or a restore,", m.mark.Waiver))
-	} else if m.foundCounts && last.Guilty != m.mark.Guilty {
-		return m.afterLoss("a server that is proven guilty")
+		return m.afterWaiver()
 	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
@@ -223,12 +219,12 @@ func (m *importer) findPlace() error {
 	return nil
 }
 
-// afterLoss lets only a full export be imported, from its beginning.
-func (m *importer) afterLoss(cause string) error {
+// afterWaiver lets only a full export be imported, from its beginning.
+func (m *importer) afterWaiver() error {
 	if m.mark.Since == "" {
 		return nil
 	}
-	return fmt.Errorf("%s may have lost part of the earlier imports: import the full export again, and then each that continues it", cause)
+	return fmt.Errorf("amendment %d, a waiver or a restore, may have lost part of the imports before it: import the full export again, and then each that continues it", m.mark.Waiver)
 }
 
 // lastWaiver returns the number of the last amendment that waived or restored any shard, or 0.
@@ -273,12 +269,8 @@ func (m *importer) load(ctx context.Context) error {
 		return err
 	}
 	now, err := m.charter(ctx)
-	if err != nil {
-		return err
-	}
-	guilty, err := m.countGuilty(ctx)
-	if err == nil && (lastWaiver(now) != m.mark.Waiver || guilty != m.mark.Guilty) {
-		return errors.New("a waiver, a restore or a proof of guilt came during the import, and part of it may be lost")
+	if err == nil && lastWaiver(now) != m.mark.Waiver {
+		return errors.New("a waiver or a restore came during the import, and may have lost part of it")
 	}
 	return err
 }
@@ -313,7 +305,7 @@ func (m *importer) carryOver(write *replica.Request, value []byte) {
 		m.mark.Tally.Ignored++
 		return
 	}
-	earlier = slices.DeleteFunc(earlier, func(p export.Past) bool { return p.Union == m.Charter.Union() })
+	earlier = slices.DeleteFunc(earlier, func(p export.Past) bool { return p.Union == m.Charter.Union() || len(p.Versions) == 0 })
 	if name := string(write.Key); len(earlier) > 0 {
 		m.histories[name] = append(m.histories[name], earlier...)
 	}
@@ -330,6 +322,12 @@ func (m *importer) flush(ctx context.Context, offset int64, complete bool) error
 	}
 	if err := writes.wait(); err != nil {
 		return err
+	}
+	// A fork can undo what is not confirmed, so the bookmark moves only after that.
+	if settled, err := m.settle(ctx); err != nil {
+		return err
+	} else if settled != m.settled {
+		return errors.New("not all of the last writes are known to be confirmed: the gateway has given up a receipt, or has been restarted or replaced")
 	}
 	clear(m.records)
 	clear(m.histories)
@@ -400,10 +398,12 @@ func (m *importer) merge(ctx context.Context, key []byte, pasts []export.Past) e
 			before = nil
 		}
 		after, whole := before.Merge(m.Charter.Union(), pasts...)
-		value := after.File()
-		done := believed && bytes.Equal(value, held.value)
+		done := believed && bytes.Equal(after.Claim(), before.Claim())
 		if !done {
-			if done, err = m.swap(ctx, http.MethodPut, key, value, held.revision); err != nil {
+			if after[len(after)-1].Voucher, err = m.voucher(ctx, m.target, after); err != nil {
+				return err
+			}
+			if done, err = m.swap(ctx, http.MethodPut, key, after.File(), held.revision); err != nil {
 				return err
 			}
 		}

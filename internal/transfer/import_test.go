@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"quayside.example/ledgerwatch/charter"
@@ -168,36 +169,33 @@ func (u *union) forgeBookmark(from *union, of *export.Report, forge func(mark ma
 	must(rogue.Put(u.Context(), key, must(json.Marshal(mark))))
 }
 
-// An import does not wait for its writes to be confirmed, so a fork can undo some, and leave the bookmark.
-func TestABookmarkSaysNothingAfterAProof(t *testing.T) {
+// Both firms could write the keys under later/ until a rule shut them out. Firm f1 had imported two by then. Firm f2 now invents
+// the history of one. For a voucher it has only the true history's, and a put of its own from when it had the right.
+func TestAFirmThatHasLostItsRightCannotInventAHistory(t *testing.T) {
 	t.Parallel()
-	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
-	target, o := to.gateway("c1"), transfer.ImportOptions{Path: filepath.Join(t.TempDir(), "export")}
-	from.put(map[string]string{"undone": "v"})
-	must(from.gateway("c1").Export(ctx, transfer.ExportOptions{Path: o.Path}, meter))
-	proven := false
-	watched := meddling(target, "GET", func(_ int64, answer *http.Response) {
-		if answer.Request.URL.Path == "/v1/evidence" && proven {
-			replace(answer, 200, []byte(`[{"kind": "fork", "server": "s1"}, {"kind": "challenge", "server": "s2"}]`))
-		}
-	})
-	must(watched.Import(ctx, o, meter))
+	first, second, third := start(t, 1), start(t, 2), start(t, 3)
+	first.put(map[string]string{"later/true": "v", "later/invented": "v"})
+	first.move(second)
+	rogue := must(client.Open(client.Config{Charter: second.Charter, Key: chartertest.Key("c2"), Logger: second.logger}))
+	defer rogue.Close()
+	old := must(rogue.CompareAndSwap(t.Context(), []byte("later/invented"), 1<<40, nil))
 
-	must(to.client.Delete(ctx, []byte("undone")))
-	proven = true
-	if done := must(watched.Import(ctx, o, meter)); done.Already || done.Written != 1 {
-		t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
-	}
-	if !must(watched.Import(ctx, o, meter)).Already {
-		t.Error("a proof from before an import voids its bookmark")
-	}
-	to.holds(target, map[string]string{"undone": "v"})
-
-	proven, o.Overwrite = false, true
-	during := meddling(watched, "PUT", func(n int64, _ *http.Response) {
-		if n == 0 {
-			proven = true
+	rules := append(slices.Clone(second.Access()), charter.Rule{Prefix: "later/", Read: []string{"f1"}})
+	second.Charter = chartertest.Amended(second.Charter, charter.Change{Kind: charter.SetAccess, Rules: rules})
+	must(0, second.client.Learn(second.Charter))
+	invented, name := second.importedHistory("later/invented"), export.HistoryKey([]byte("later/invented"))
+	invented[0].Name = "invented"
+	for _, voucher := range [][]byte{nil, invented[0].Voucher, old.Receipt()} {
+		if invented[0].Voucher = voucher; invented.WrittenByRight(second.Charter, "c2", name) || invented.WrittenByRight(second.Charter, "c1", name) {
+			t.Errorf("it is believed with a voucher of %d bytes", len(voucher))
 		}
-	})
-	wantError(t, "came during the import")(during.Import(ctx, o, meter))
+	}
+	must(rogue.Put(t.Context(), name, invented.File()))
+
+	if done := second.move(third); done.Ignored != 1 || len(third.importedHistory("later/invented")) != 1 {
+		t.Errorf("the import ignores %d histories, and stores %v", done.Ignored, third.importedHistory("later/invented"))
+	}
+	if _, err := third.importedHistory("later/true").Check(first.Charter); err != nil {
+		t.Errorf("the true history, whose importer has lost its right too, does not go on: %v", err)
+	}
 }
