@@ -262,6 +262,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stays empty for `grace`, for the sake of an arbiter that had left before its roster was made.
+- [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 
 **Limits of a promise, numbered by the promise (P)**
 

@@ -9,7 +9,7 @@ who had reached each other throughout, had [paused their elections](bug-h15-kept
 
 **Fix.** The time for which a follower holds a long tail counts against its leader, across terms, with that of relayed calls. After `patience` the leader is ignored.
 
-**What is left.** A rogue can still run the pause up while the honest replicas cannot commit together.
+**What is left.** A rogue can still run the pause up while the honest replicas cannot commit together. [H34](bug-h34-elections-spoilt-in-turn.md) was another way to it.
 
 **Tests.** `TestRogueCannotHaveHonestElectionsPausedWhileAShardIsIdle`.
 

@@ -27,6 +27,8 @@ type nuisance struct {
 	lasts        time.Duration
 	readmittedAt time.Duration // when it last ended a term although it was ignored, or 0
 	followedAt   time.Duration // by the third replica, while this one was ignoring it
+	// unpairedUntil is how long it is ignored, with no blame, because it is the third replica's turn: pairing.go.
+	unpairedUntil time.Duration
 	// unserved is how long relayed calls waited for it in vain, in terms that have lately ended, and a long tail in any.
 	unserved, unservedAt time.Duration
 }
@@ -92,7 +94,7 @@ func (s *shard) ignore(peer *peerReplica, now time.Duration, why string) {
 
 // ignores reports whether a peer is being ignored, and the shard can do without it.
 func (s *shard) ignores(peer *peerReplica, now time.Duration) bool {
-	return now < peer.nuisance.until && s.third(peer).server.usable()
+	return now < max(peer.nuisance.until, peer.nuisance.unpairedUntil) && s.third(peer).server.usable()
 }
 
 // letsFollow reports whether to heed a message although its sender is ignored. That is so for an acknowledgement. But a peer that

@@ -27,7 +27,7 @@ type elections struct {
 	pausedUntil time.Duration
 }
 
-// electionsInARow is enough for a peer that ends each of those terms to be ignored by both others.
+// electionsInARow is enough for a peer that ends each of those terms to be ignored by both others, or for them to pair off.
 const electionsInARow = 16
 
 // maxHandedTail is the longest tail that a follower takes. It is more than elections add, and leaves room for more of them.

@@ -33,6 +33,16 @@ const (
 // minElectionPause is the first pause in the elections on a long tail: tails.go.
 const minElectionPause = 10 * time.Second
 
+// Pairing off: pairing.go.
+const (
+	// shortestTurn is seat 0's. Two seats' turns overlap by at least half of it, which is longer than the wait between two campaigns.
+	shortestTurn = 5 * time.Second
+	// allTurns is a round of seat 2's. If a term lasts so long with no leader, nobody is spoiling elections.
+	allTurns = 8 * shortestTurn
+	// A leader serves unless a relayed call has waited for overdueAfter. Its term has not ended early once it has served for lastingTerm.
+	overdueAfter, lastingTerm = time.Second, 10 * time.Second
+)
+
 // maxReopenWait bounds the time between two blank openings: opening.go.
 const maxReopenWait = time.Minute
 
