@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 
 	"quayside.example/ledgerwatch/chain"
@@ -160,4 +161,29 @@ func TestLongAskingForMuchAndReadingNothing(t *testing.T) {
 	}
 	a.barrier()
 	s.withstood("asking for 6 GiB")
+}
+
+// One client makes all the connections that its key may. On each it asks for much, begins a frame, and reads nothing. A thousand
+// strangers stop in mid-handshake meanwhile. The figure that this test logs is that of the threat model.
+func TestLongManyConnectionsThatReadNothing(t *testing.T) {
+	labtest.Long(t)
+	const limit, conns, strangers, begun = 512, 256, 1000, 256 << 10
+	s := newSiegeOf(t, 4, limit)
+	key, value, revision, genuine := s.receipt()
+	ask, _ := frame.Encode(s.checker, &frame.ValueAsk{Shard: genuine.Authenticator.Stream.Shard, Key: key, Revision: revision, Digest: wire.Sum(value)})
+	flood := bytes.Repeat(append(binary.AppendUvarint(nil, uint64(len(ask))), ask...), 16)
+	flood = append(binary.AppendUvarint(flood, begun), make([]byte, begun-1)...)
+	var writers sync.WaitGroup
+	for range conns {
+		c := s.dialAs("c1")
+		writers.Go(func() { _, _ = c.Write(flood) }) // the victim may hang up
+	}
+	hello := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, 16<<10-4)...) // the first quarter of one
+	for range strangers {
+		_, _ = s.dial().Write(hello)
+	}
+	writers.Wait()
+	_, err := s.Client("c2").Put(labtest.Context(s), key, []byte("another firm's"))
+	s.Must(err)
+	s.expectPeaksUnder(limit, "amid those connections", "s2")
 }
