@@ -282,6 +282,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 
 **Shared rules, and smaller mends**
 
+- [limits-reviewed.md](limits-reviewed.md): which limits of the threat model were bugs, why the others stay, and where each figure was measured.
 - [checks-before-publishing.md](checks-before-publishing.md): late waivers, and evictions of a needed copy, are refused before they spread.
 - [crawling-witness.md](crawling-witness.md): it asks for the feed from before a checkpoint whose signature it lacks.
 - [ignored-headers.md](ignored-headers.md): a wish for confirmation is met or refused, and so is a part of a value.

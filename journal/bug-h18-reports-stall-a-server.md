@@ -10,7 +10,7 @@
 
 **Tests.** `TestBugReportsSilenceAServer`, `TestFloodOfAnotherServersFramesAddsFewToABatch`; loop `TestOneFirmsServersDelayNoBatchAndTakeOnlyTimeThatIsSpareOrTheirs`. On real processes: `TestLongBugReportsOfOneServerStopAShardOfThreeOthers`.
 
-`TestLongOneFirmSendsEveryFloodAtOnce` sends reports, marks, feeds, reads, both kinds of challenge and false proofs together, to two servers and every client. With everything on two cores the longest write took 0.7 s, nobody honest was suspected, the servers took up to 421 MiB and the gateways 307 MiB.
+`TestLongOneFirmSendsEveryFloodAtOnce` sends reports, marks, feeds, reads, both kinds of challenge and false proofs together, to two servers and every client. With everything on two cores the longest write took 0.7 s, nobody honest was suspected, the servers took up to 421 MiB and the gateways 307 MiB. [limits-reviewed.md](limits-reviewed.md#what-one-firm-can-make-a-member-spend) has later figures.
 
 With many connections a firm could also tie up 1 GiB in the transport, whatever `--memory-mib` said. Its four accounts now have a quarter of that between them, and a client whose firm's account is half full is told `Busy` (transport `TestOneFirmsAccountsFollowTheLimitOnMemory`).
 
