@@ -33,7 +33,8 @@ func (s *shard) pairOff(v *replica.View, now time.Duration) {
 	if lasted := now - p.termSince; serves && lasted > lastingTerm || lasted > allTurns {
 		p.endedTerms = 0
 	}
-	if p.endedTerms < maxEndedTerms || serves || v.Offer != nil { // a refill needs its leader for longer than a turn
+	refilling := v.Offer != nil && v.Lead != replica.NoSeat // which needs its leader for longer than a turn
+	if p.endedTerms < maxEndedTerms || serves || refilling {
 		p.partner = nil
 		return
 	}
