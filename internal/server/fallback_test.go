@@ -233,6 +233,9 @@ func TestTwoThatHaveGivenWayKeepTheirCopiesIfTheThirdHasNone(t *testing.T) {
 			empty(u)
 			u.run(promised)
 			u.expectNoRead()
+			if !u.shard(1).damaged() || !u.shard(2).damaged() {
+				t.Fatalf("a replica that has only a fallback does not say that it is damaged\n%s", u)
+			}
 			u.amend(u.newest().Waiver(0, u.seats))
 			u.expectHealth()
 		})

@@ -55,7 +55,7 @@ func (s *shard) stallCause() frame.StallCause {
 // damaged reports whether the replica itself lacks what it should have. No waiver is asked for unless two holders are amiss.
 func (s *shard) damaged() bool {
 	v := s.replica.View()
-	return v.Lost || v.BelowFloor || v.Outside || s.shownOld() || !s.hasCopy() || !s.holdsMark()
+	return v.Lost || v.BelowFloor || v.Outside || s.shownOld() || s.empty() || !s.holdsMark()
 }
 
 // awaited reports whether a peer is out of reach, and would be of use if it were not.
