@@ -46,12 +46,18 @@ type commits struct {
 
 const maxCommits = 16
 
+// addCommit adds to a list of at most maxCommits. It makes room by dropping the newest commit that a later one of the same run
+// stands for. A run's last must stay: if its server then loses its disk, no later commit says anything of that run.
 func addCommit(list []commit, next commit) []commit {
-	n := len(list)
-	if repeats := n > 0 && list[n-1].run == next.run && list[n-1].point == next.point; repeats || n == maxCommits {
-		list = list[:n-1]
+	drop := len(list) - 1
+	repeats := drop >= 0 && list[drop].run == next.run && list[drop].point == next.point
+	if list = append(list, next); !repeats && len(list) <= maxCommits {
+		return list
 	}
-	return append(list, next)
+	for drop > 0 && list[drop].run != list[drop+1].run {
+		drop--
+	}
+	return slices.Delete(list, drop, drop+1)
 }
 
 // capAt makes the commits of a run say nothing beyond its last verified entry. That goes for whom it heard there too:
