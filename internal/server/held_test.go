@@ -3,7 +3,9 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/storage"
 )
 
@@ -24,4 +26,27 @@ func TestReadsThatAWitnessHasCommittedOutlastTheirLeadersDisk(t *testing.T) {
 	u.intercept = nil
 	u.loseDisk(0, storage.NewMemory(), 3)
 	u.confirm()
+}
+
+// Seat 1 holds a confirmation back for longer than retention, until it meets seat 2 again. It must not drop that part of
+// its verified log meanwhile, nor before the client has had time to ask again.
+func TestHeldConfirmationOutlastsRetention(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, shortRetention, firstSeeds, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(time.Hour) })
+	u.put(theKey, truth)
+	u.confirm()
+	u.losePower(2, 2)
+	u.part(1, 2)
+	u.run(time.Second)
+	u.get()
+	for range 8 {
+		u.put("other", truth)
+		u.run(u.charter.Limits().Retention / 2)
+	}
+	u.intercept = nil
+	u.isolate(u.client)
+	u.run(patience)
+	u.intercept = nil
+	u.confirm()
+	u.awaitDropped(0)
 }

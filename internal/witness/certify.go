@@ -40,6 +40,9 @@ type certifier struct {
 	keptSince time.Duration
 	// postponedUntil is until when clients may come back with receipts that this witness has put off.
 	postponedUntil time.Duration
+	// unconfirmedSince is since when receipts in what is released have had to wait for their confirmation, or 0.
+	// Their clients have until collectedBy to come back for it.
+	unconfirmedSince, collectedBy time.Duration
 }
 
 // An agingCheckpoint waits to be released. Its time is on this witness's own clock of presence.
@@ -146,6 +149,7 @@ func (a *audit) dropReleased() {
 	if r == nil || r == a.verified.runs[0] && r.first == c.released.Position {
 		return
 	}
+	a.noteUnconfirmed(r)
 	if unmatched := a.unmatchedBy(r, c.released.Position); len(unmatched) > 0 {
 		c.keptSince = cmp.Or(c.keptSince, now)
 		if now-c.keptSince <= a.w.charter().Limits().Grace || slices.ContainsFunc(unmatched, a.hasMet) {
@@ -153,8 +157,24 @@ func (a *audit) dropReleased() {
 		}
 		a.forgetFormerWitnesses()
 	}
-	c.keptSince = 0
-	a.verified.dropBefore(r, c.released.Position)
+	if now >= c.collectedBy {
+		c.keptSince = 0
+		a.verified.dropBefore(r, c.released.Position)
+	}
+}
+
+// noteUnconfirmed keeps the released part of a run for as long as this witness cannot yet confirm it, as when it waits for
+// a peer (agreement.go). Clients keep their receipts for grace, and without the verified log those could only be given up.
+func (a *audit) noteUnconfirmed(r *run) {
+	c, now := &a.certifier, a.w.presence.now
+	if !a.present() || r.committed >= c.released.Position {
+		c.unconfirmedSince = 0
+		return
+	}
+	c.unconfirmedSince = cmp.Or(c.unconfirmedSince, now)
+	if now-c.unconfirmedSince <= a.w.charter().Limits().Grace {
+		c.collectedBy = now + postponedReturn
+	}
 }
 
 // askedToRelease answers a server whose releases are overdue. A resident has perhaps missed the end
