@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // When a client stops waiting for a witness to compare a receipt.
@@ -20,21 +21,30 @@ const (
 
 // A toll counts receipts that were given up without both witnesses' word. Those of an earlier
 // run are apart: the spool keeps whole files and no verdicts, so that run may have had them confirmed.
-type toll struct{ fresh, earlier int }
+type toll struct {
+	fresh, earlier int
+	writes         int // those of the fresh that are for writes which changed their keys
+}
 
 // add counts a receipt once, however many witnesses fail it.
 func (t *toll) add(h *heldReceipt) {
-	switch {
-	case h.missed || !h.accepted: // nothing was done on the strength of a refusal
-	case h.parcel.earlier:
-		t.earlier++
-	default:
-		t.fresh++
+	counts := h.accepted && !h.missed // nothing was done on the strength of a refusal
+	if h.missed = true; !counts {
+		return
 	}
-	h.missed = true
+	if h.parcel.earlier {
+		t.earlier++
+		return
+	}
+	t.fresh++
+	if reply, err := replica.ParseReply(h.entry); err == nil && reply.Changed() {
+		t.writes++
+	}
 }
 
-func (t toll) plus(u toll) toll { return toll{t.fresh + u.fresh, t.earlier + u.earlier} }
+func (t toll) plus(u toll) toll {
+	return toll{t.fresh + u.fresh, t.earlier + u.earlier, t.writes + u.writes}
+}
 
 // miss is strike for receipts that will never be compared.
 func (s *Session) miss(q *queue, gone func(*heldReceipt) bool) (missed toll) {
@@ -56,7 +66,7 @@ func (s *Session) mourn(q *queue, missed toll, why string, attrs ...any) {
 	}
 	attrs = append(attrs, "stream", q.sighted.stream.Describe(s.charter()))
 	if missed.fresh > 0 {
-		s.Logger.Warn(why, append(attrs, "receipts", missed.fresh)...)
+		s.Logger.Warn(why, append(attrs, "receipts", missed.fresh, "writes", missed.writes)...)
 	}
 	if missed.earlier > 0 {
 		s.Logger.Info("giving up receipts of an earlier run, which may have had them confirmed", append(attrs, "receipts", missed.earlier, "cause", why)...)

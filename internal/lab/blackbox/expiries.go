@@ -17,49 +17,67 @@ import (
 // for all its runs, and its status how many, for this one. docs/operate/monitoring.md has the lines.
 
 var (
-	givingUp     = regexp.MustCompile(`msg="giving up [^"]*receipts|level=WARN.*(receipts.*witness=|witness=.*receipts)`)
-	streamServer = regexp.MustCompile(`stream="(\S+)'s stream.*incarnation (\w+)`)
-	admission    = regexp.MustCompile(`msg="a server admits losing part of its log" server=(\S+) incarnation=(\w+)`)
-	receiptCount = regexp.MustCompile(` receipts=(\d+)`)
+	givingUp  = regexp.MustCompile(`msg="giving up [^"]*receipts|level=WARN.*(receipts.*witness=|witness=.*receipts)`)
+	givenUp   = regexp.MustCompile(`stream="(\S+)'s stream for shard (\d+).*incarnation (\w+).* receipts=(\d+)`)
+	admission = regexp.MustCompile(`msg="a server admits losing part of its log" server=(\S+) incarnation=(\w+)`)
 )
 
-// An allowance is the five causes for which giving a receipt up breaks no promise.
+// An allowance is the causes for which giving a receipt up breaks no promise.
 type allowance struct {
 	// ended are the servers that were to be exposed or evicted. Nobody audits them any more.
 	ended []string
 	// lost holds a server's name and an incarnation of its, if its disk was taken and it has admitted
 	// losing that log. The last replies in it may have been on their way to a witness.
 	lost map[[2]string]bool
-	// displaced is a rogue that showed one witness a newer process, while an older one went on
-	// answering. That witness can never confirm those answers.
-	displaced string
-	// unreplayed is a server whose disk was taken, and a witness that was down until then. That one can never replay what it missed.
+	// unreplayed is a server whose disk was taken, and a witness that was down until then, and so has replayed nothing since.
 	unreplayed [2]string
+	// reads bounds what those two causes may cost, by shard. They never cost a write that changed its key, since a witness
+	// can look that up. Only a replay shows that any other result was recent. It is nil where there is no record of calls.
+	reads map[int]int
+	// outlasted says that a firm was cut off for longer than grace, which is how long the charter has a receipt wait.
+	outlasted bool
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
 	released bool
 }
 
 // expiries counts receipts of the run that gave them up, and of earlier ones.
-type expiries struct{ fresh, earlier int }
+type expiries struct {
+	fresh, earlier int
+	timedOut       bool // others outlasted grace, and the log does not count those
+}
 
 // weigh returns the lines of a log that give up receipts with no such cause, and counts the
 // receipts in the others.
 func (a allowance) weigh(log string) (bad []string, allowed expiries) {
+	spent := map[int]int{}
 	for line := range strings.Lines(log) {
 		if !givingUp.MatchString(line) {
 			continue
 		}
-		server, count := streamServer.FindStringSubmatch(line), receiptCount.FindStringSubmatch(line)
-		ended := strings.Contains(line, "exposed or evicted") && server != nil && slices.Contains(a.ended, server[1])
+		if a.outlasted && strings.Contains(line, "that a witness has not confirmed") {
+			allowed.timedOut = true
+			continue
+		}
+		found := givenUp.FindStringSubmatch(line)
+		if found == nil {
+			bad = append(bad, strings.TrimSpace(line))
+			continue
+		}
+		server, shard, incarnation, count := found[1], must(strconv.Atoi(found[2])), found[3], must(strconv.Atoi(found[4]))
+		ended := strings.Contains(line, "exposed or evicted") && slices.Contains(a.ended, server)
 		gone := strings.Contains(line, "released or lost")
-		lost := gone && server != nil && (a.lost[[2]string{server[1], server[2]}] || server[1] == a.displaced)
-		lost = lost || gone && server != nil && server[1] == a.unreplayed[0] && strings.Contains(line, " witness="+a.unreplayed[1]+" ")
+		unreplayed := server == a.unreplayed[0] && strings.Contains(line, " witness="+a.unreplayed[1]+" ")
+		lost := gone && (a.lost[[2]string{server, incarnation}] || unreplayed)
+		onlyReads := strings.HasSuffix(strings.TrimSpace(line), " writes=0") && (a.reads == nil || spent[shard]+count <= a.reads[shard])
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
-		case count != nil && earlier && (ended || lost || a.released && gone):
-			allowed.earlier += must(strconv.Atoi(count[1]))
-		case count != nil && (ended || lost):
-			allowed.fresh += must(strconv.Atoi(count[1]))
+		case earlier && (ended || lost || a.released && gone):
+			allowed.earlier += count
+		case ended:
+			allowed.fresh += count
+		case lost && onlyReads:
+			allowed.fresh += count
+			spent[shard] += count
 		default:
 			bad = append(bad, strings.TrimSpace(line))
 		}
@@ -67,11 +85,36 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 	return bad, allowed
 }
 
+// A spell is a time in which a server gave replies that it then lost, and that a witness may not have replayed.
+type spell struct{ from, to time.Duration }
+
+// loseReplies notes that a server has just lost some of its log. Its witnesses were level with it until the
+// first fault since the union last recovered, but for the lag that a calm audit may have.
+func (u *union) loseReplies(server string) {
+	u.diskLost[server] = true
+	u.spells = append(u.spells, spell{time.Duration(u.troubledAt.Load()) - seconds(calmLag), u.now()})
+}
+
+// readsAtRisk counts, by shard, the results without a change that a door may have accepted in those spells.
+func (u *union) readsAtRisk(door int) map[int]int {
+	reads := map[int]int{}
+	for _, c := range u.load.calls() {
+		during := func(s spell) bool { return c.Began <= s.to && c.Ended >= s.from }
+		if c.Door != door || c.wrote() || !slices.ContainsFunc(u.spells, during) {
+			continue
+		}
+		if reads[c.Shard]++; c.Etcd && c.If { // a Txn that fails goes on to read its key
+			reads[c.Shard]++
+		}
+	}
+	return reads
+}
+
 func (u *union) allowance() allowance {
 	var terms struct{ Limits struct{ Retention string } }
 	check(json.Unmarshal(must(os.ReadFile(u.charter)), &terms))
 	retention := cmp.Or(must(time.ParseDuration(cmp.Or(terms.Limits.Retention, "0"))), time.Hour)
-	a := allowance{ended: slices.Clone(u.rogues), displaced: u.displaced, unreplayed: u.unreplayed, released: u.now() > retention, lost: map[[2]string]bool{}}
+	a := allowance{ended: slices.Clone(u.rogues), unreplayed: u.unreplayed, outlasted: u.outlasted, released: u.now() > retention, lost: map[[2]string]bool{}}
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
 	}
@@ -88,21 +131,24 @@ func (u *union) allowance() allowance {
 // counted as given up. A host has no doors, and goes by its logs alone.
 func (u *union) judgeExpiries() {
 	counted := map[string]expiries{} // before the logs are read, which are never behind
+	reads := map[string]map[int]int{}
 	for i, d := range u.doors {
 		v := u.view(i)
-		counted[d.client] = expiries{v.GivenUp, v.GivenUpEarlier}
+		counted[d.client] = expiries{fresh: v.GivenUp, earlier: v.GivenUpEarlier}
+		reads[d.client] = u.readsAtRisk(i)
 	}
 	var expired []string
 	var sum expiries
 	allowance := u.allowance()
 	for _, path := range must(filepath.Glob(u.dir + "/logs/*.log")) {
-		bad, allowed := allowance.weigh(string(must(os.ReadFile(path))))
 		name := strings.TrimSuffix(filepath.Base(path), ".log")
-		if c := counted[name]; bad == nil && (c.fresh > allowed.fresh || c.earlier > allowed.earlier) {
+		allowance.reads = reads[name]
+		bad, allowed := allowance.weigh(string(must(os.ReadFile(path))))
+		if c := counted[name]; bad == nil && (c.fresh > allowed.fresh && !allowed.timedOut || c.earlier > allowed.earlier) {
 			bad = []string{fmt.Sprintf("%s counts %+v, and its log explains %+v", name, c, allowed)}
 		}
-		expired, sum = append(expired, bad...), expiries{sum.fresh + allowed.fresh, sum.earlier + allowed.earlier}
+		expired, sum = append(expired, bad...), expiries{fresh: sum.fresh + allowed.fresh, earlier: sum.earlier + allowed.earlier}
 	}
-	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or logs that were lost or displaced, and %d of earlier runs",
+	u.verdict(len(expired) == 0, "R9 no receipt is given up unconfirmed", "%d times %v; allowed were %d of servers that have ended or reads whose logs were lost, and %d of earlier runs",
 		len(expired), few(expired), sum.fresh, sum.earlier)
 }

@@ -101,10 +101,11 @@ func (u *union) relay(r *rand.Rand) {
 		[]func(string){u.wipe, u.rollBack}[r.IntN(2)](server)
 		u.fault("start", server)
 		sleep(3) // a status may be so old
-		if _, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() && u.view(1).Lag <= 5 }); !ok {
+		if _, ok := await(time.Minute, func() bool { return u.whole() && u.allTrusted() && u.view(1).Lag <= calmLag }); !ok {
 			u.verdict(false, "the union recovers", "not within a minute of losing %s's disk: %+v", server, u.view(1))
 			return
 		}
+		u.troubledAt.Store(0)
 	}
 }
 
@@ -136,12 +137,13 @@ func (u *union) clone(*rand.Rand) {
 	u.whileDown("s2", u.backUp, "copying a disk")
 	check(os.Rename(u.backups()+"/s2", u.disk("clone")))
 	check(os.Link(u.key("s2"), u.key("clone")))
-	u.diskLost["s2"] = true // each process lacks what the other signs
+	u.troubledAt.Store(int64(u.now()))
 	u.spawn("clone", "serve", "--listen", freeAddress())
 	sleep(10)
 	u.hold("pause", "resume", "s2", 3)
 	sleep(5)
 	u.slay("clone")
+	u.loseReplies("s2") // each process lacks what the other has signed
 	u.whileDown("s2", func(string) {}, "a clone")
 }
 

@@ -21,9 +21,6 @@ func belowFloor(forget func(*union, string), keepsOldDisk bool) scene {
 		u.fault("start", "s2")
 		sleep(3) // a status may be so old
 		u.expect("R14 one join grant is not enough", func() bool { return slices.Equal(u.view(1).awaited(), []string{"s3"}) })
-		if !keepsOldDisk {
-			u.askAboutFirstReceipt("s1")
-		}
 		u.fault("pause", "s1")
 		u.fault("heal")
 		if keepsOldDisk {
@@ -41,15 +38,4 @@ func belowFloor(forget func(*union, string), keepsOldDisk bool) scene {
 		u.fault("resume", "s1")
 		u.recover("the return of the replica that has the writes")
 	}
-}
-
-// askAboutFirstReceipt has a server's witnesses replay its log from far back. s3's grant will name the
-// last entry of s1's that s3 verified before the cut, and counts only if s2 has replayed that entry too.
-// With an empty disk s2 starts from a later checkpoint, unless someone asks about what came before.
-func (u *union) askAboutFirstReceipt(server string) {
-	kept := receipted(u.load.calls())
-	first := kept[slices.IndexFunc(kept, func(c *call) bool { return c.signer() == server })]
-	said, exit := run("ledgerwatch", "audit", "--charter", u.charter, "--key", u.key("c1"), "--routes", u.dir+"/routes/c1.json",
-		"--timeout", "10s", "-o", u.dir+"/audit.evidence", u.write("receipt", []byte(first.Receipt)))
-	u.note("audit of %v: exit %d: %s", first, exit, said)
 }

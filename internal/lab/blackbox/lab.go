@@ -64,6 +64,7 @@ func (u *union) stopLab() {
 }
 
 func (u *union) fault(args ...string) {
+	u.troubledAt.CompareAndSwap(0, int64(u.now()))
 	u.command("ledgerwatch-lab", append([]string{"fault", "--dir", u.dir}, args...)...)
 }
 
@@ -119,7 +120,7 @@ func (u *union) backUp(server string) {
 
 func (u *union) wipe(server string) {
 	check(os.RemoveAll(u.disk(server)))
-	u.diskLost[server] = true
+	u.loseReplies(server)
 	u.note("wiped %s's disk", server)
 }
 
@@ -132,7 +133,7 @@ func (u *union) rollBack(server string) {
 		check(restored.Sync())
 		restored.Close()
 	}
-	u.diskLost[server] = true
+	u.loseReplies(server)
 	u.note("rolled %s's disk back", server)
 }
 

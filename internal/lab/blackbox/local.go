@@ -110,9 +110,8 @@ func playHonest(name, flags string, scenes []scene) {
 	for _, play := range scenes {
 		play(u, r)
 	}
-	if u.settle(); name != "storm" { // whose outages outlast its retention
-		u.judgeExpiries()
-	}
+	u.settle()
+	u.judgeExpiries()
 	u.judgeEvidence()
 	if name != "flood" { // whose log would take as long again to replay
 		u.auditReceipts(strings.Contains(flags, "--retention"))
@@ -131,4 +130,5 @@ func (u *union) recover(from string) {
 		u.verdict(false, "the union recovers", "not within 30 s of %s: %+v", from, u.view(1))
 	}
 	sleep(3)
+	u.troubledAt.Store(0)
 }

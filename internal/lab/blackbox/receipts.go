@@ -24,6 +24,9 @@ func (u *union) judgeReceipts(record []*call) {
 	u.verdict(len(bad) == 0 && sampled > 0, "receipts verify offline, and name their key and value", "%d sampled %v", sampled, few(bad))
 }
 
+// calmLag is the audit's lag, in seconds, at which it has caught up.
+const calmLag = 5
+
 func (u *union) judgeConfirmations() {
 	var behind string
 	var gone expiries
@@ -31,8 +34,8 @@ func (u *union) judgeConfirmations() {
 		behind, gone = "", expiries{}
 		for i, d := range u.doors {
 			v := u.view(i)
-			gone = expiries{gone.fresh + v.GivenUp, gone.earlier + v.GivenUpEarlier}
-			if v.Shards == 0 || v.Unconfirmed > 0 || v.Lag > 5 {
+			gone = expiries{fresh: gone.fresh + v.GivenUp, earlier: gone.earlier + v.GivenUpEarlier}
+			if v.Shards == 0 || v.Unconfirmed > 0 || v.Lag > calmLag {
 				behind += fmt.Sprintf("; %s has %d unconfirmed, and a lag of %.0f s", d.client, v.Unconfirmed, v.Lag)
 			}
 		}

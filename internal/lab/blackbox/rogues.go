@@ -27,7 +27,7 @@ func rogueRuns() []rogueRun {
 	for _, run := range [][2]string{{"wrong-value", "+cut"}, {"wrong-value", "+moved"}, {"fork", "+moved"}, {"wrong-value", "+leaves"}, {"wrong-value", "+crash"}} {
 		runs = append(runs, rogueRun{behaviour: run[0], twist: run[1], end: "proven"})
 	}
-	return runs
+	return append(runs, rogueRun{behaviour: "zombie", twist: "+evicted", end: "harmless"}, rogueRun{behaviour: "end-terms", twist: "+evicted", end: "harmless"})
 }
 
 // play calls leave once its load has ended, and another run has room.
@@ -48,7 +48,7 @@ func (r rogueRun) play(leave func()) {
 		return
 	}
 	defer u.stopLab()
-	u.rogues, u.diskLost["s1"] = []string{"s1"}, r.end == "admitted"
+	u.rogues, u.outlasted = []string{"s1"}, r.hasty()
 	if r.twist == "+confirming" {
 		u.confirmAll()
 	}
@@ -76,6 +76,7 @@ func (r rogueRun) play(leave func()) {
 		ok = ok && doubted()
 	case "admitted":
 		took, ok = await(time.Minute, func() bool { return u.admitsLoss("s1") })
+		u.loseReplies("s1")
 	default: // give it an honest suspect to harm
 		sleep(8)
 		u.hold("partition", "heal", "f3", 7)
@@ -102,40 +103,36 @@ func (r rogueRun) play(leave func()) {
 // judge holds a rogue's union to all that an honest one is held to. A lie needs a second
 // firm's signature before any caller gets it, so no answer is excused.
 func (r rogueRun) judge(u *union) {
-	if r.end == "suspected" { // or it may keep its shards from serving
-		u.fault("rogue", "s1", "honest")
-	}
 	u.completeRecord()
-	u.judgeRecord(0)
-	if r.behaviour == "end-terms" { // the eviction is to excuse nothing but the wait for confirmations
-		u.judgeSeats()
+	u.plantStaleRead(u.judgeRecord(0))
+	u.judgeReceipts(u.load.calls())
+	if r.confirmsNothing() || r.twist == "+evicted" {
 		u.judgeHistories()
 		u.judgeExport()
-		u.unexcused = "s1"
+		r.stop(u)
 	}
-	if r.holdsUpReceipts() { // the remedy that docs/threat-model.md gives
-		u.amend(u.addServer("n1", "f1"), "evict-server s1")
-		u.spawn("n1", "serve")
-		u.gone["s1"] = true
-	}
-	if r.behaviour == "zombie" {
-		u.displaced = "s1"
-	}
-	if u.judgeConfirmations(); !r.hasty() {
-		u.judgeExpiries()
-	}
-	if r.holdsUpReceipts() {
-		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
-	}
+	u.judgeConfirmations()
+	u.judgeExpiries()
 	u.judgeSeats()
 	u.judgeHistories()
 	u.judgeExport()
 }
 
-// holdsUpReceipts reports whether the rogue keeps its seats while a peer does not hear it. It then
-// commits nothing, and a receipt waits for every holder that is not proven guilty, or for its successor.
-func (r rogueRun) holdsUpReceipts() bool {
-	return r.behaviour == "end-terms" || r.behaviour == "zombie"
+// confirmsNothing reports whether the rogue keeps its seats, and yet does not do a witness's part for some member.
+// A receipt waits for every holder that is not proven guilty, which is the known issue P29.
+func (r rogueRun) confirmsNothing() bool { return r.end == "suspected" || r.behaviour == "zombie" }
+
+// stop ends that wait. The rogue gives up, unless the run is of the remedy that docs/threat-model.md gives.
+func (r rogueRun) stop(u *union) {
+	if r.twist != "+evicted" {
+		u.fault("rogue", "s1", "honest")
+		return
+	}
+	u.amend("evict-server s1")
+	if u.gone["s1"] = true; r.behaviour == "end-terms" { // which hides nothing, so its own receipts must be confirmed too
+		u.unexcused = "s1"
+	}
+	u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
 }
 
 // hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.

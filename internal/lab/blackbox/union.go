@@ -31,8 +31,10 @@ type union struct {
 	gone       map[string]bool // servers that are not expected back
 	diskLost   map[string]bool // servers whose disks were wiped or rolled back
 	rogues     []string        // servers that were told to misbehave
-	displaced  string          // a rogue that went on answering from a process which it had displaced
+	spells     []spell         // in which replies were lost with their logs
+	troubledAt atomic.Int64    // the time of the first fault since the union last recovered, or 0
 	unreplayed [2]string       // a server that lost its disk while a witness was down, and that witness
+	outlasted  bool            // a cut outlasts grace
 	unexcused  string          // an evicted server whose receipts must all be confirmed nonetheless
 	lastViews  map[int]view    // by door
 
