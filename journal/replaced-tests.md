@@ -240,3 +240,7 @@ reads taken out, it failed on that demand after 242 s, when the first read's tim
 
 `TestABookmarkSaysNothingAfterAProof` stood in for a fork by a delete and a false list of evidence, and demanded that a second import notice. An import now [waits for confirmation](bug-w18-bookmark-outlives-a-fork.md), so no fork undoes what a bookmark covers.
 `TestImportDoesNotSucceedWithWritesThatAForkUndoes` takes its place. It has a real fork, and demands that the first import fail, and that the second write the record.
+## The black-box check's allowances
+
+[T5](bug-t5-the-black-box-checks-allowances.md) lists what it now demands. No time limit, load or seed changed. `zombie` and `end-terms` are no longer evicted, and the new runs `zombie+evicted` and `end-terms+evicted`,
+which have six servers for four, hold the demands on an eviction. `TestOnlyKnownCausesAllowGivingUpAReceipt` lost its case of a displaced process, which is no longer allowed.

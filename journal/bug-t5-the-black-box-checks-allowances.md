@@ -1,0 +1,34 @@
+# T5: the black-box check's allowances
+
+> **Current.** Without them it found [H36](bug-h36-last-commit-of-a-run-dropped.md) and [H37](bug-h37-dropped-before-it-was-confirmed.md).
+
+**How it showed.** `blackbox` passed runs in which thousands of true receipts were given up, and helped some scenarios to pass.
+
+**The cause.** Each allowance was added for one failure, and excused far more than that.
+
+**The fix.**
+
+| It accepted | It now demands |
+|---|---|
+| Any number of receipts of `zombie`, which was evicted first | None is given up. The rogue is not evicted, but told to stop |
+| `end-terms` was evicted before its receipts were judged | All are confirmed while it is at work |
+| Any number of receipts, for an admitted loss and in `farewell` | None is of a write that changed its key. For each gateway and shard, there are no more than the record has other results from 5 s before the faults began until the disk was lost |
+| `storm` was not asked about receipts | None is given up |
+| Nor were the three runs whose cut outlasts `grace` | None is given up for any other cause than that |
+| A withholder was made honest before any key was read back | Keys, histories and the export are read while it is at work |
+| `floor+wipe` ran an audit, so that a join grant would count | It counts by itself |
+| Rogues' unions had no check of receipts offline, and no planted stale read | They have both |
+
+`zombie+evicted` and `end-terms+evicted` are new, and keep the old demands on an eviction. A gateway's log now says how many of the receipts that it gives up are of writes.
+
+**What is still allowed.**
+
+- *Receipts of a server that is exposed or evicted.* Nobody audits it any more.
+- *Reads that a witness had not replayed when their server lost its disk.* A witness's own history shows that a read was true, but not that it was recent. `farewell` costs about a thousand.
+  Most of those are in streams that the restored disk still has, so they might be saved. But a witness follows a replaced stream only as far as its next restart, and we have not tried to go further.
+- *Receipts wait while `zombie` or a withholder is at work,* which is [P29](bug-p29-witness-that-confirms-nothing.md). Once it stops, all must be confirmed.
+- On several machines a host has no record of the calls. So it refuses any write that is given up, but does not bound the reads.
+
+**Tests.** `TestOnlyKnownCausesAllowGivingUpAReceipt`, and the check itself.
+
+**The cost.** Two more unions in a whole run.
