@@ -166,6 +166,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l15-confirmed-by-a-lost-disk.md](bug-l15-confirmed-by-a-lost-disk.md): a witness now waits for a peer's new stream.
 - [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
+- [bug-l22-confirmed-beside-a-fallback.md](bug-l22-confirmed-beside-a-fallback.md): a replica confirmed a write, and a waiver took it back to a log without it.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
 
 **Wrong answers (W)**
@@ -259,6 +260,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
+- [bug-h40-no-waiver-named.md](bug-h40-no-waiver-named.md): H40 and H41; a status waited for a shunned peer's word, or for a leaver's refill.
+- [bug-h42-stream-number-goes-back.md](bug-h42-stream-number-goes-back.md): a witness waited for a stream that a waiver had left behind.
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stays empty for `grace`, for the sake of an arbiter that had left before its roster was made.

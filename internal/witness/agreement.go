@@ -41,7 +41,7 @@ func (a *audit) committed(c *commit) {
 	g := &a.commits.agreement
 	if stream := c.run.last.stream.ID(); stream == g.by {
 		g.through = max(g.through, c.point.Index)
-	} else if stream.Number >= g.by.Number {
+	} else if stream.Number >= g.by.Number || a.follows(c.run.last.stream) { // a waiver lets a server go back to a lower number
 		g.through, g.by = c.point.Index, stream
 	}
 	g.held = addCommit(g.held, *c)
@@ -86,7 +86,12 @@ func (g *agreement) noteHeard(c *commit) {
 	}
 }
 
+// mayConfirm reports whether a commit waits for nothing more. All wait while this server's replica has a fallback,
+// since a waiver would take it back to that log, and erase what it has committed since.
 func (a *audit) mayConfirm(c *commit) bool {
+	if a.shard.state.HasFallback() {
+		return false
+	}
 	g, third := &a.commits.agreement, a.third()
 	newerThanThird := g.fresh == c.run && g.third == c.third && c.third == a.own().Hears(third.seat)
 	// A server that has left committed nothing beyond the mark of its move, which every later log has.

@@ -1,0 +1,14 @@
+# H42: after a waiver, a healthy shard confirmed nothing
+
+> **Current.** A random search over lost disks and waivers found it.
+
+**How it showed.** With no rogue. Under a waiver a server restarted, and a witness replayed that stream without getting its request to join. The server then started on a copy, as the waiver allows, and so under a lower stream number.
+The shard served, and every `Confirm` waited until that server had restarted often enough.
+
+**The cause.** A witness notes how far a peer's newest stream has committed ([descent.md](descent.md), rule 4), and took the highest number for the newest.
+
+**The fix.** The stream that the witness follows counts too, whatever its number ([agreement.go](../internal/witness/agreement.go)).
+
+**Test.** `TestWritesAreConfirmedAfterAWaiverHasLetAStreamNumberGoBack`.
+
+**The cost.** None.
