@@ -167,6 +167,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l16-confirm-forgets.md](bug-l16-confirm-forgets.md): once any result is given up, `Confirm` fails for every caller, and after a restart or a crash too.
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
 - [bug-l22-confirmed-beside-a-fallback.md](bug-l22-confirmed-beside-a-fallback.md): a replica confirmed a write, and a waiver took it back to a log without it.
+- [bug-l23-a-tail-wins-under-a-waiver.md](bug-l23-a-tail-wins-under-a-waiver.md): a rogue's uncommitted side branch was elected over a confirmed write.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
 
 **Wrong answers (W)**

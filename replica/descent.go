@@ -88,9 +88,14 @@ func (a *Anchor) read(r *wire.Reader) {
 }
 
 // OwnAnchor returns the anchor that this replica's grants name. A log that a waiver may yet undo binds nobody.
+// But a commit from before that waiver is still named, so that no uncommitted tail is elected over it.
 func (r *Replica) OwnAnchor() (a Anchor) {
-	if r.commit > 0 && !r.AwaitsEnactment() {
-		return Anchor{r.Committed(), r.log.termAt(r.commit), r.rootIndex + 1}
+	switch own := (Anchor{r.Committed(), r.log.termAt(r.commit), r.rootIndex + 1}); {
+	case r.commit == 0:
+	case !r.AwaitsEnactment():
+		return own
+	case r.predatesWaiver(own):
+		a.Point, a.Term = own.Point, own.Term
 	}
 	for _, seat := range r.others() {
 		if p := &r.peers[seat]; p.anchor.Needs != 0 && !p.condemned {
@@ -106,12 +111,17 @@ func (r *Replica) OwnAnchor() (a Anchor) {
 // AwaitsEnactment reports whether the shard's last waiver is later than all that is committed here.
 func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.Roster.Waiver() }
 
+func (r *Replica) predatesWaiver(a Anchor) bool { return a.Term < firstTerm(r.edition.Roster) }
+
 // cutTailFor drops the uncommitted entries of a log that has gone past an anchor another way. Its disk may have gone back
 // from a log that had the anchor, and a confirmed write with it. The tail would then win an election against that write.
+// So would one that a rogue has logged on a side branch, and shows once a waiver lets it start from any disk.
+// A tail from under a later waiver than the anchor stays, as the shard has gone on without that.
 func (r *Replica) cutTailFor(a Anchor) {
 	point := logPoint{a.Term, a.Index}
 	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(point)
-	if wentPast && r.commit < a.Index && r.log.point(r.commit).behind(point) {
+	underLaterWaiver := r.log.last().term>>32 > a.Term>>32
+	if wentPast && !underLaterWaiver && r.commit < a.Index && r.log.point(r.commit).behind(point) {
 		r.giveUp(r.commit)
 		r.log.cutFrom(r.commit + 1)
 	}
@@ -119,6 +129,9 @@ func (r *Replica) cutTailFor(a Anchor) {
 
 // keepAnchor takes a grant's anchor, unless this log has gone past it another way, by more than a tail that it has cut. That is a fork, and an election settles it.
 func (r *Replica) keepAnchor(seat Seat, a Anchor) {
+	if r.predatesWaiver(a) {
+		a = Anchor{Needs: a.Needs}
+	}
 	reachable := r.log.holds(a.Point) || r.log.last().behind(logPoint{a.Term, a.Index})
 	if kept := &r.peers[seat].anchor; reachable && a.Index >= kept.Index {
 		*kept = a

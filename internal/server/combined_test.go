@@ -126,3 +126,49 @@ func TestWritesAreConfirmedAfterAWaiverHasLetAStreamNumberGoBack(t *testing.T) {
 	}
 	u.confirm()
 }
+
+// longSideBranch has the rogue lead while a write of newer is confirmed. It returns a disk on which the rogue has
+// logged a longer tail in that term instead. Only the outside witness has seen that, and has released it.
+func (u *union) longSideBranch() storage.Disk {
+	w, outside := u.mirror(), u.outside()
+	u.face(w, outside)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == outside && to != u.seats[0] || to == outside && from != u.seats[0]
+	})
+	u.put(theKey, newer)
+	u.confirm()
+	s := w.shard()
+	for range 20 { // each adds an entry
+		s.logEvent(replica.Checkpoint, 0)
+	}
+	s.openIntact() // so that it need show no signature that the residents could compare
+	s.logEvent(replica.Checkpoint, 0)
+	u.await(5*promised, "the side branch is released", func() bool { return s.isCertified(s.newestCheckpoint()) })
+	s.log.DropSegments(len(s.log.Checkpoints) - 1)
+	u.step()
+	u.switchOff(0)
+	u.intercept = nil
+	return w.Disk
+}
+
+// No honest disk is lost. The rogue stays away until the firms sign a waiver, which lets it start from any disk.
+func TestRoguesUncommittedTailWinsNoElectionUnderAWaiver(t *testing.T) {
+	t.Parallel()
+	for name, oneLeft := range map[string]bool{"both honest replicas have the write": false, "one has lost its disk after all": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, shortRetention)
+			disk := u.longSideBranch()
+			if u.switchOffOutsider(); oneLeft {
+				u.start(u.seats[2], storage.NewMemory(), 8)
+			}
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.start(u.seats[0], disk, 9)
+			if u.view(0).Last <= u.view(1).Last {
+				t.Fatalf("the rogue's log is no longer, so the test shows nothing\n%s", u)
+			}
+			u.run(promised)
+			u.expectValue(newer)
+		})
+	}
+}
