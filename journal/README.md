@@ -168,6 +168,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l17-leavers-lost-branch.md](bug-l17-leavers-lost-branch.md): a log from before a move outranked one from after it.
 - [bug-l22-confirmed-beside-a-fallback.md](bug-l22-confirmed-beside-a-fallback.md): a replica confirmed a write, and a waiver took it back to a log without it.
 - [bug-l23-a-tail-wins-under-a-waiver.md](bug-l23-a-tail-wins-under-a-waiver.md): a rogue's uncommitted side branch was elected over a confirmed write.
+- [bug-l24-lost-branch-again.md](bug-l24-lost-branch-again.md): L24 and L25; two ways round the fix of L17.
+- [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): open; under a waiver a rogue brings back a branch whose only witness has lost its disk.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
 
 **Wrong answers (W)**

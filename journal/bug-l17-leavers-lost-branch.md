@@ -8,7 +8,7 @@ The leaver's log ended in a later term, and was elected.
 **The cause.** Terms rise with each waiver, but not with each move. So a log from before a move could outrank one from after it.
 
 **The fix.** Under a waiver that it has yet to enact, a replica hears nothing from a peer whose log has a later move, if its own log could win. It gives way first, and so keeps [a fallback](bug-l9-giving-way.md).
-That peer's log has all that was confirmed before the move. To raise the term at each move would do too, but every move would then cost an election.
+That peer's log has all that was confirmed before the move. [L24 and L25](bug-l24-lost-branch-again.md) were two ways round this. To raise the term at each move would do too, but every move would then cost an election.
 
 **Test.** `TestLeaversLostBranchWinsNoElectionAfterAWaiver`.
 

@@ -10,8 +10,8 @@ It then stayed away until the firms signed a waiver, and started from the side b
 **The fix.** Under a waiver a join grant still names its issuer's commit. It binds nobody, but the newcomer cuts off an uncommitted tail that has gone past it another way ([descent.go](../replica/descent.go)).
 That is part of the reference, so a rogue must do it too, and alone it can commit nothing on a side branch. A tail from under a later waiver than that commit stays.
 
-**What is left.** A rogue may have committed a side branch with an honest replica's help. Its fork is then proven as soon as the two honest replicas compare, and it is heard no more.
-If the helper loses its disk first, and a waiver seats the rogue, that branch can still be elected. The remaining replica sees just what it would if the lost one had forked.
+**What is left.** A rogue may have committed a side branch with an honest replica. Its fork is then proven as soon as the two honest replicas compare, and it is heard no more.
+If that replica loses its disk first, a waiver still lets that branch be elected: [L26](bug-l26-branch-of-a-lost-disk.md).
 
 **Test.** `TestRoguesUncommittedTailWinsNoElectionUnderAWaiver`.
 

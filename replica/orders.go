@@ -158,8 +158,9 @@ func (r *Replica) lastRoster() uint64 {
 // What that one has committed since may be confirmed, and this one is then of a branch that the move left behind.
 // It goes by the newest charter, so it is for the server's decisions alone.
 func (r *Replica) Usurps(other *Replica) bool {
-	own, theirs := r.log.last(), other.log.last()
-	return r.lastRoster() < other.lastRoster() && own.term>>32 == theirs.term>>32 && !own.behind(theirs)
+	own, theirs := r.log.last(), other.log.point(other.commit) // its tail is in no floor, and so stops no election
+	couldWin := own.term>>32 == theirs.term>>32 && !own.behind(theirs)
+	return couldWin && r.lastRoster() < other.lastRoster() && !r.log.holds(other.Committed())
 }
 
 // parted reports whether another seat is being vacated, and is no longer needed. A

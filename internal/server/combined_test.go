@@ -2,13 +2,17 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/internal/witness"
 	"quayside.example/ledgerwatch/replica"
 )
 
@@ -129,7 +133,7 @@ func TestWritesAreConfirmedAfterAWaiverHasLetAStreamNumberGoBack(t *testing.T) {
 
 // longSideBranch has the rogue lead while a write of newer is confirmed. It returns a disk on which the rogue has
 // logged a longer tail in that term instead. Only the outside witness has seen that, and has released it.
-func (u *union) longSideBranch() storage.Disk {
+func (u *union) longSideBranch() (disk storage.Disk, shown uint64) {
 	w, outside := u.mirror(), u.outside()
 	u.face(w, outside)
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
@@ -141,14 +145,10 @@ func (u *union) longSideBranch() storage.Disk {
 	for range 20 { // each adds an entry
 		s.logEvent(replica.Checkpoint, 0)
 	}
-	s.openIntact() // so that it need show no signature that the residents could compare
-	s.logEvent(replica.Checkpoint, 0)
-	u.await(5*promised, "the side branch is released", func() bool { return s.isCertified(s.newestCheckpoint()) })
-	s.log.DropSegments(len(s.log.Checkpoints) - 1)
-	u.step()
+	shown = u.certifyInNewStream(s)
 	u.switchOff(0)
 	u.intercept = nil
-	return w.Disk
+	return w.Disk, shown
 }
 
 // No honest disk is lost. The rogue stays away until the firms sign a waiver, which lets it start from any disk.
@@ -158,12 +158,12 @@ func TestRoguesUncommittedTailWinsNoElectionUnderAWaiver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUnion(t, shortRetention)
-			disk := u.longSideBranch()
+			disk, shown := u.longSideBranch()
 			if u.switchOffOutsider(); oneLeft {
 				u.start(u.seats[2], storage.NewMemory(), 8)
 			}
 			u.amend(u.newest().Waiver(0, u.seats))
-			u.start(u.seats[0], disk, 9)
+			u.startFrom(disk, shown)
 			if u.view(0).Last <= u.view(1).Last {
 				t.Fatalf("the rogue's log is no longer, so the test shows nothing\n%s", u)
 			}
@@ -171,4 +171,127 @@ func TestRoguesUncommittedTailWinsNoElectionUnderAWaiver(t *testing.T) {
 			u.expectValue(newer)
 		})
 	}
+}
+
+// laterTermOnTheLostBranch has the rogue take the leaver of forkAroundAMove to a later term than the true branch has.
+func laterTermOnTheLostBranch(t *testing.T) (near, far *union) {
+	near, far = forkAroundAMove(t)
+	for was := near.view(1).Term; far.view(2).Term <= was; far.run(time.Second) {
+		far.reelect(far.shard(0))
+		far.await(patience, "the leaver follows", func() bool { return far.view(2).CaughtUp })
+	}
+	return near, far
+}
+
+// The successor has led a still later term, but committed nothing in it, so that is in no floor.
+// The leaver could be elected by the vote of the empty third.
+func TestLeaversLostBranchIsComparedWithWhatIsCommitted(t *testing.T) {
+	t.Parallel()
+	near, far := laterTermOnTheLostBranch(t)
+	leaver, spare := far.seats[2], near.charter.Outside(0)[1]
+	near.seats[2] = near.outside()
+	near.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == near.seats[2] && carries(f, replica.Append)
+	})
+	near.shard(0).logEvent(replica.Transfer, 2)
+	near.await(patience, "the successor leads", func() bool { return near.view(2).Lead == 2 })
+	for near.view(2).Term <= far.view(2).Term {
+		near.reelect(near.shard(2))
+	}
+	near.switchOff(0)
+	near.switchOff(1)
+	near.intercept = nil
+	near.takeIn(far, leaver)
+	near.start(spare, storage.NewMemory(), firstBoot)
+	near.seats[0], near.seats[1] = leaver, spare
+	near.amend(near.newest().Waiver(0, near.seats))
+	near.expectValue("newer")
+}
+
+// As in TestLeaversLostBranchWinsNoElectionAfterAWaiver, but the leaver stays away, and it is the rogue that brings
+// their branch. A rogue does not give way of its own accord.
+func TestRoguesLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	near, far := laterTermOnTheLostBranch(t)
+	shown := far.certifyInNewStream(far.shard(0))
+	near.switchOff(0)
+	near.seats[2] = near.outside()
+	near.amend(near.newest().Waiver(0, near.seats))
+	near.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == near.seats[0] && is[*frame.HoldingAsk](f)
+	})
+	near.startFrom(far.backup(0), shown)
+	near.heedAll(0)
+	near.campaignEagerly()
+	near.expectNoRead()
+	if near.node(1).witness.Replica(near.seats[0], 0).Term() != far.view(0).Term {
+		t.Fatalf("the rogue's branch is not replayed, so the test shows nothing\n%s", near)
+	}
+	near.switchOff(0)
+	near.everyMoment, near.seats[0] = nil, near.charter.Outside(0)[1]
+	near.start(near.seats[0], storage.NewMemory(), firstBoot)
+	near.amend(near.newest().Waiver(0, near.seats))
+	near.expectValue("newer")
+}
+
+// certifyInNewStream returns a certified checkpoint from which a rogue can show its log, with no signature that another branch has too.
+func (u *union) certifyInNewStream(s *shard) (checkpoint uint64) {
+	s.openIntact()
+	s.logEvent(replica.Checkpoint, 0)
+	checkpoint = s.newestCheckpoint()
+	u.await(5*promised, "the side branch is certified", func() bool { return s.isCertified(checkpoint) })
+	u.run(time.Second)
+	return checkpoint
+}
+
+// startFrom starts the rogue in seat 0 on a disk, and has it drop all before a checkpoint.
+func (u *union) startFrom(disk storage.Disk, checkpoint uint64) {
+	u.start(u.seats[0], disk, 9)
+	log := u.shard(0).log
+	log.DropSegments(slices.IndexFunc(log.Checkpoints, func(c storage.Checkpoint) bool { return c.Position == checkpoint }))
+}
+
+// The rogue commits a side branch with seat 2, in a later term, and the only evidence of that is lost with seat 2's disk.
+// Seat 2 is refilled, and a write is confirmed. Any later waiver lets the rogue bring its branch back.
+func TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver(t *testing.T) {
+	knownbug.Open(t, "L26", `the client reads "true", not "newer"`)
+	u := newUnion(t, longRetention)
+	w, helper := u.mirror(), u.seats[2]
+	u.confirm()
+	u.face(w, helper)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == helper && to != u.seats[0] || to == helper && from != u.seats[0]
+	})
+	for range 5 {
+		u.reelect(w.shard())
+		u.run(time.Second)
+	}
+	shown := u.certifyInNewStream(w.shard())
+	u.twins, u.intercept = nil, nil
+	u.loseDisk(2, storage.NewMemory(), 8)
+	u.put(theKey, newer)
+	u.confirm()
+
+	u.switchOff(0)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.startFrom(w.Disk, shown)
+	u.run(promised)
+	u.expectValue(newer)
+}
+
+// heedAll has a rogue act on every verified message, and ask until it has joined.
+func (u *union) heedAll(seat replica.Seat) {
+	n := u.rogue(seat)
+	n.witness.Deliver = func(id charter.Shard, m *witness.Message) {
+		s := n.byShard[id]
+		m.Input.Verified = true
+		s.stepWith(m.Input, arrival{beside: s.log.Beside(m.Seal, m.Index), seal: m.Seal, index: m.Index}, m.Values)
+	}
+	u.every(time.Second, func() {
+		for _, other := range seat.Others() {
+			if u.view(seat).Waiting {
+				u.shard(seat).logEvent(replica.Rejoin, other)
+			}
+		}
+	})
 }
