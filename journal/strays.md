@@ -5,15 +5,15 @@
 A witness's inbox is in memory, holds one stream, and gives a message five seconds. It used to take the signatures along whenever it gave something up: at expiry, at a new stream,
 at a skip and at a restart. Sixteen *strays* were kept beside it, and the rest were crowded out. Each of those was a way to tell a lie and have it forgotten.
 
-**The rule** ([strays.go](../internal/witness/strays.go)). Whatever has waited half a second at an audit's next chores, or leaves the inbox unchecked, becomes a stray, with a row on disk. So does a signature for which there is no place:
+**The rule** ([strays.go](../internal/witness/strays.go)). Whatever still waits when its batch ends, or leaves the inbox unchecked, becomes a stray, with a row on disk. So does a signature for which there is no place:
 one in a lower stream, an ended one, or released history. A stray goes when the verified log covers it. Otherwise its server must have answered a challenge for it, *and* the other witness must have compared it.
 
 **Shares.** Nothing is crowded out. For each shard a server may have 4,096 of its own. Beyond that it is read only while fewer than 256 wait in the inbox, so that an honest one's shard goes on during a long backfill. At 32,768 it is not read.
 Each firm that passes signatures on has 64 places of its own, so it cannot use up an honest server's share. It keeps what it brought, and brings it again.
 Strays that wait only for the other witness are kept for `grace`, and 4,096 of them count in no share.
 
-**What it costs.** A row of some hundreds of bytes for each signature that reaches a witness which is behind, and a sighting in a report if it waits for ten seconds. A witness that keeps up writes nothing more.
+**What it costs.** A row of some hundreds of bytes for each signature that reaches a witness which is behind, and a sighting in a report if it waits for ten seconds. One that keeps up writes a row only for a signature that comes ahead of what it takes to verify it.
 A signature in a lower stream or in released history now costs its server a challenge.
 
-**What is left.** A crash within about a second and a half of reading a signature still forgets it; to close that, every batch would have to store every signature. A clean segment answers for a stray even if it starts from
+**What is left.** A clean segment answers for a stray even if it starts from
 a checkpoint that nobody has certified. And the signature on a message that a feed inlines is compared only if the verified log has its position.

@@ -40,7 +40,6 @@ func (n *Node) Leave() (left bool) {
 		if n.NoteStop != nil {
 			n.NoteStop(n.incarnation)
 		}
-		n.witness.KeepAll()
 	}
 	return false
 }

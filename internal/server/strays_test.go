@@ -304,11 +304,36 @@ func TestForkIsProvenThoughItsWitnessRestartsBeforeComparingIt(t *testing.T) {
 	lieAndLosePower(t, 2*time.Second).awaitProof(0, 1)
 }
 
-// To keep every signature from the first, each batch would have to store all that it has read.
 func TestBugLieIsForgottenIfItsWitnessCrashesAtOnce(t *testing.T) {
-	knownbug.Open(t, "A4", "in vain until the rogue is exposed")
 	t.Parallel()
 	lieAndLosePower(t, 3*TickEvery).awaitProof(0, 1)
+}
+
+// The witness crashes at the next tick, or as soon as it has sent anything at all.
+func TestLieIsOnDiskBeforeAnythingLeavesItsWitness(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*union){
+		"a tick":  func(u *union) { u.run(TickEvery) },
+		"a batch": func(u *union) { u.deliver(u.client, u.seats[1], &frame.StatusAsk{}); u.drive(u.node(1)) },
+	} {
+		for where, stream := range map[string]func(*union) chain.StreamID{
+			"in the followed stream": func(u *union) chain.StreamID { return u.stream(0) },
+			"in another":             func(*union) chain.StreamID { return madeUp(0) },
+		} {
+			t.Run(name+", "+where, func(t *testing.T) {
+				t.Parallel()
+				u := newUnion(t, longRetention)
+				u.step() // past a tick
+				u.cutOff(1)
+				u.deliver(u.seats[0], u.seats[1], u.falseMessage(stream(u), u.head(0).Position+20))
+				then(u)
+				u.losePower(1, 8)
+				u.intercept = nil
+				u.readOften(20)
+				u.await(promised, "it is on the liar's record", u.accountedFor)
+			})
+		}
+	}
 }
 
 // lieAndLosePower has seat 1 lose power some time after a lie. The other witness is then off, so it must prove that itself.

@@ -184,6 +184,7 @@ func (a *audit) compare(c pendingAuth) {
 		if conflict := a.inbox.add(c); conflict != nil && !a.provingFork() {
 			a.proveFork(&evidence.Fork{A: c.trail(), B: conflict.trail()})
 		}
+		a.w.intake.arrivals = append(a.w.intake.arrivals, arrival{a, c.Position})
 		a.wake()
 	} else if !a.settle(&c) {
 		a.offerStray(&c)
@@ -403,7 +404,7 @@ func (a *audit) tick(now time.Duration, certificates *certificateBatch) {
 	}
 	a.choresAt = now + choresEvery
 	if a.resident() {
-		a.keepInbox(now - keepAfter)
+		a.keepInbox() // those for which their bringer's share had no room
 	}
 	a.inbox.expire(now - messageLife)
 	a.settleStrays(now)

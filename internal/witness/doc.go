@@ -6,7 +6,7 @@
 //
 //	inbox    the server's authenticators that wait, with their messages  (inbox.go)
 //	replay   a copy of the server's replica, run on its feed             (replay.go, feed.go)
-//	strays   those that the replay has not reached soon, on disk         (strays.go)
+//	strays   those that the replay has not reached yet, on disk          (strays.go)
 //	verified what is verified: digests and authenticators, on disk       (verifiedlog.go)
 //
 // An entry is verified when the replay reaches one of the server's authenticators with the same

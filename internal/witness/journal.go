@@ -50,9 +50,11 @@ func (j *journal) note(a *audit) {
 	}
 }
 
-// EndBatch writes what the batch's messages were verified by. Call it just before the disk commits.
+// EndBatch writes what the batch's messages were verified by, and the signatures that wait. Call it just before the disk commits.
 func (w *Witness) EndBatch() {
 	w.renewHearBudgets()
+	w.keepArrivals()
+	w.intake.stored = false
 	j := &w.journal
 	for _, a := range j.due {
 		if a.verified.changed { // the journal goes on from the audit's row, so that must be up to date

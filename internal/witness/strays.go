@@ -17,7 +17,7 @@ import (
 )
 
 // A signature that has been read is kept until it is compared. The inbox holds it only for a few seconds, in memory, and
-// only for one stream. So any that the replay does not reach soon becomes a stray, which is on disk, and outlasts
+// only for one stream. So any that the replay has not reached when the batch ends becomes a stray, which is on disk, and outlasts
 // its message, its stream, a skip and a restart. A stray leaves in one of two ways:
 //
 //   - The verified log comes to cover it, and it agrees or is half of a fork.
@@ -115,6 +115,7 @@ func (k *strays) insert(signed *signature, bringer charter.ID, at time.Duration)
 func (k *strays) add(c *pendingAuth) {
 	s, signed := k.insert(&c.signature, c.bringer, c.at), c.authenticator()
 	k.audit.w.Disk.Set(s.row(), signed.Append(wire.AppendUint(nil, s.bringer)))
+	k.audit.w.intake.stored = true
 }
 
 func (k *strays) markAnswered(list []*stray) {
@@ -199,30 +200,45 @@ func (a *audit) keep(c *pendingAuth) {
 	}
 }
 
-// keepInbox makes strays of all in the inbox that came by a time, the furthest first.
-func (a *audit) keepInbox(by time.Duration) {
+// keepInbox makes strays of all in the inbox, the furthest first.
+func (a *audit) keepInbox() {
 	for i := range slices.Backward(a.inbox.pending) {
-		if c := &a.inbox.pending[i]; c.at <= by {
-			a.keep(c)
-		}
+		a.keep(&a.inbox.pending[i])
 	}
 }
 
 // leaveInbox gives up the messages and the feed that wait, but not the signatures.
 func (a *audit) leaveInbox() {
-	a.keepInbox(a.w.World.Now())
+	a.keepInbox()
 	a.inbox.clear()
 	a.replay.feed.clear()
 }
 
-// KeepAll stores every signature that waits, as before a planned stop.
-func (w *Witness) KeepAll() {
-	for _, a := range w.audits {
-		if a.resident() {
-			a.keepInbox(w.World.Now())
+// intake is what a witness has read since the last batch. Nothing leaves the server before that is on its disk,
+// so a crash loses only signatures that might as well have been lost on their way.
+type intake struct {
+	arrivals []arrival // in an inbox
+	stored   bool      // a stray
+}
+
+type arrival struct {
+	audit    *audit
+	position uint64
+}
+
+// keepArrivals makes strays of the signatures that have just come and still wait, the latest first.
+func (w *Witness) keepArrivals() {
+	for _, each := range slices.Backward(w.intake.arrivals) {
+		a := each.audit
+		if i, waits := a.inbox.search(each.position); waits && a.resident() {
+			a.keep(&a.inbox.pending[i])
 		}
 	}
+	w.intake.arrivals = w.intake.arrivals[:0]
 }
+
+// NeedsBatch reports whether a signature that waits has yet to reach the disk.
+func (w *Witness) NeedsBatch() bool { return w.intake.stored }
 
 // exposeConflict reports whether a signature differs from the stray at its position, which may be nil. The two are then
 // a fork, wherever they are, and no log is needed to prove it.

@@ -36,8 +36,6 @@ const (
 	messageLife = 5 * time.Second
 	// outputLife is how long a message is kept for feeds to point to.
 	outputLife = 4 * time.Second
-	// keepAfter is how long a signature waits in memory alone. Few wait longer, unless the replay is stuck.
-	keepAfter = feedAskLater
 	// straysEvery is the least time between two searches for a stray to challenge for.
 	straysEvery = 250 * time.Millisecond
 	// reportStrayAfter is how long a stray waits before the other witness is asked to compare it.

@@ -61,6 +61,7 @@ type Witness struct {
 	firms     charter.PerFirm[quota]
 	lastFirm  int // whose ready audits were replayed last
 	journal   journal
+	intake    intake
 	rows      rowCache
 	oldHashes oldHashes
 	nextRun   uint32
@@ -480,6 +481,7 @@ func (w *Witness) Tick() {
 	w.backfill(now)
 	w.challengeAll(now)
 	w.swap(now)
+	w.keepArrivals()
 	w.trimJournal(now)
 	w.oldHashes.forget(now)
 }
