@@ -349,24 +349,81 @@ func lieAndLosePower(t *testing.T, after time.Duration) *union {
 	return u
 }
 
-// One lie is at a released position. The other is in a correct run from an invented checkpoint, which its server shows. Neither has
-// any effect. But a witness cannot tell the first from a true message that is late, nor the second from a start on an old disk.
+// The lie has no effect. But nobody has anything left to tell it from a true message that is late, as in the next test.
 func TestBugLieOffTheFollowedLogLeavesNoTrace(t *testing.T) {
-	knownbug.Open(t, "A5", "2 of 2 lies have left nothing")
+	knownbug.Open(t, "A5", "has left nothing on the record")
 	t.Parallel()
-	released := newUnion(t, shortRetention)
-	released.awaitDropped(0)
-	released.deliver(released.seats[0], released.seats[1], released.falseMessage(released.stream(0), 30))
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.deliver(u.seats[0], u.seats[1], u.falseMessage(u.stream(0), 30))
+	if !u.happens(promised, u.accountedFor) {
+		t.Fatal("a lie at a released position has left nothing on the record")
+	}
+}
 
+func TestTrueMessageThatComesAfterItsReleaseLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	var late frame.Frame
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if late == nil && from == u.seats[0] && to == u.seats[1] && carries(f, replica.Append) {
+			late = f
+		}
+		return f == late
+	})
+	u.put("other", "v")
+	u.awaitDropped(0)
+	u.deliver(u.seats[0], u.seats[1], late)
+	u.keep(promised, "nothing is on its sender's record", func() bool { return !u.accountedFor() })
+}
+
+// The lie is in a stream that nobody follows, in a correct run from an invented checkpoint. Its server shows that run, but can show nothing before it.
+func TestLieInARunFromAnInventedCheckpointGoesOnTheRecord(t *testing.T) {
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	fake := inventedUnion(u, 3)
 	fake.inventedDisk()
-	u.answerFrom(fake.shard(0))
+	shown := 0
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		ch := challengeIn(f)
+		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.From < fake.shard(0).log.Checkpoints[0].Position {
+			return false // the first process answers, and has no such stream
+		}
+		shown++
+		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(fake.shard(0), ch.Audit.From)}})
+		return true
+	})
 	u.deliver(u.seats[0], u.seats[1], fake.trueMark())
+	if u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) }); shown == 0 {
+		t.Fatal("the run was never shown")
+	}
+}
 
-	escaped := slices.DeleteFunc([]*union{released, u}, func(u *union) bool { return u.happens(promised, u.accountedFor) })
-	if len(escaped) > 0 {
-		t.Fatalf("%d of 2 lies have left nothing on the record", len(escaped))
+// Another process has gone on from a copy of the disk for some segments, unheard. It shows them all, and they lead back to what is verified.
+func TestTrueRunThatNobodyFollowedIsTracedBackAndLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	unheard := u.clone(u.node(0), 100)
+	u.start(u.seats[0], u.stop(0), 2)
+	u.await(promised, "it leads again", func() bool { return u.view(0).Lead == 0 })
+	const segments = 4
+	for range segments {
+		u.diverge(unheard, 0, 3)
+		unheard.shard().logEvent(replica.Checkpoint, 0)
+	}
+	u.diverge(unheard, 0, 3)
+	u.answerFrom(unheard.shard())
+	fetched, answer := 0, u.intercept
+	u.intercept = func(from, to charter.ID, f frame.Frame) bool {
+		if ch := challengeIn(f); ch != nil && from == u.seats[1] && to == u.seats[0] && ch.Audit != nil {
+			fetched++
+		}
+		return answer(from, to, f)
+	}
+	u.deliver(u.client, u.seats[1], &frame.Tip{Authenticator: unheard.shard().authenticate(unheard.shard().log.Last)})
+	u.keep(promised, "nothing is on its record", func() bool { return !u.accountedFor() })
+	if fetched <= segments || fetched > 2*segments {
+		t.Fatalf("the witness has fetched %d segments to go back over %d", fetched, segments)
 	}
 }
 

@@ -46,6 +46,7 @@ type audit struct {
 	grant     *Message             // that waits for the third replica's stream
 	replaced  *chain.Authenticator // the end of a line that another has replaced, until a challenge for it is answered
 	strays    strays
+	trace     trace
 
 	ready, listed bool // it may be able to replay further; its firm's list has it
 	heardAt       time.Duration

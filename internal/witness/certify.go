@@ -30,6 +30,11 @@ func (c *checkpointOf) read(r *wire.Reader) {
 	c.Position, c.Hash = r.Uint(), r.Hash()
 }
 
+// releases reports whether a release of the checkpoint covers a position.
+func (c *checkpointOf) releases(stream chain.Stream, position uint64) bool {
+	return (&evidence.Certificate{Stream: c.stream, Checkpoint: c.Head, Release: true}).Releases(stream, position)
+}
+
 // A certifier follows an audit's checkpoints from verified to certified to released.
 type certifier struct {
 	newest    checkpointOf // that is verified
@@ -125,8 +130,7 @@ func (a *audit) newRelease() evidence.Certificate {
 // appendRelease appends the audit's release if it covers a signature, and the list has room and lacks it.
 func (a *audit) appendRelease(list []evidence.Certificate, signed *chain.Authenticator) []evidence.Certificate {
 	released := &a.certifier.released
-	covers := (&evidence.Certificate{Stream: released.stream, Checkpoint: released.Head, Release: true}).Releases(signed.Stream, signed.Position)
-	if !covers || len(list) == frame.MaxCertificates || slices.ContainsFunc(list, func(c evidence.Certificate) bool { return c.Stream == released.stream }) {
+	if !released.releases(signed.Stream, signed.Position) || len(list) == frame.MaxCertificates || slices.ContainsFunc(list, func(c evidence.Certificate) bool { return c.Stream == released.stream }) {
 		return list
 	}
 	return append(list, a.newRelease())

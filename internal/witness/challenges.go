@@ -8,9 +8,9 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 )
 
-// A witness challenges a server for three reasons. Asking gets it no nearer to an authenticator that the
-// server has signed. It holds a stray, which the verified log has no place for. Or it has skipped some
-// history, and has yet to replay that.
+// A witness challenges a server for four reasons. Asking gets it no nearer to an authenticator that the
+// server has signed. It holds a stray, which the verified log has no place for. It traces back
+// what it was shown for a stray (trace.go). Or it has skipped some history, and has yet to replay that.
 //
 // An answer is a whole segment, so only one challenge to each server is open at a time. If that
 // goes unanswered the server is suspected, which a second would add nothing to. The reasons take
@@ -20,7 +20,7 @@ import (
 type challenges []*challengeTurns
 
 // reasons is how many reasons there are to challenge.
-const reasons = 3
+const reasons = 4
 
 // challengeTurns says whose turn it is to challenge one server.
 type challengeTurns struct {
@@ -48,7 +48,7 @@ func (w *Witness) challengeAll(now time.Duration) {
 
 // challengeNext makes the challenge whose turn it is, unless one is open.
 func (t *challengeTurns) challengeNext(now time.Duration) {
-	tries := [reasons]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped}
+	tries := [reasons]func(*audit, time.Duration) bool{(*audit).challengeStall, (*audit).challengeStray, (*audit).challengeSkipped, (*audit).challengeUntraced}
 	for k := 0; k < reasons && !t.open; k++ {
 		reason := (t.nextReason + k) % reasons
 		for i := range t.audits {
@@ -139,7 +139,7 @@ func (a *audit) dueStray(now time.Duration) (due *stray, awaited bool) {
 	}
 	advances := a.level() && (a.w.Reachable(a.server) || a.needsSegment())
 	for _, s := range slices.Backward(a.strays.all) {
-		if due != nil && due.triedAt <= s.triedAt || s.answered && a.displacedBefore(s.stream, s.Position) == nil {
+		if due != nil && due.triedAt <= s.triedAt || s.answered && a.displacedBefore(s.stream, s.Position) == nil || a.needsTrace(s) {
 			continue
 		}
 		gap := slices.IndexFunc(incomplete, func(i int) bool { return a.verified.gapHolds(i, s.stream, s.Position) })

@@ -35,6 +35,7 @@ type stray struct {
 	triedAt    time.Duration // when it was last challenged for, or else at
 	reportedAt time.Duration // to the other witness, last
 	answered   bool          // its server has shown that entry, or releases, or has admitted the loss
+	untraced   bool          // it has shown that entry only from a checkpoint that nobody vouches for (trace.go)
 	matched    bool          // the other witness has verified it, or never will
 	spared     bool          // it counts in no share
 }
@@ -118,11 +119,17 @@ func (k *strays) add(c *pendingAuth) {
 	k.audit.w.intake.stored = true
 }
 
-func (k *strays) markAnswered(list []*stray) {
+func (k *strays) markAnswered(s *stray) {
+	k.count(s, -1)
+	s.answered, s.spared = true, k.spared < maxSpared
+	k.count(s, +1)
+}
+
+// markSettled is for strays of which their server has nothing more to show.
+func (k *strays) markSettled(list ...*stray) {
 	for _, s := range list {
-		k.count(s, -1)
-		s.answered, s.spared = true, k.spared < maxSpared
-		k.count(s, +1)
+		s.untraced = false
+		k.markAnswered(s)
 	}
 }
 
@@ -284,7 +291,7 @@ func (a *audit) settleStrays(now time.Duration) {
 	a.exposeContradiction()
 	grace := a.w.charter().Limits().Grace
 	a.strays.drop(func(s *stray) bool {
-		spent := s.matched && now-s.at > postponedReturn // by then whoever brought it has reported again
+		spent := s.matched && !s.untraced && now-s.at > postponedReturn // by then whoever brought it has reported again
 		return agrees[s] || s.answered && (spent || now-s.at > grace)
 	})
 }
@@ -340,13 +347,13 @@ func (a *audit) compareStrays(stretches []stretch) (agreed []*stray) {
 func (a *audit) noteAnswer(stream chain.Stream, answer *evidence.Answer, p *evidence.Replay) {
 	k := &a.strays
 	if p != nil {
-		k.markAnswered(a.compareStrays(stretchesOf(p)))
+		a.noteShown(p)
 	}
 	if answer.Loss != nil {
-		k.markAnswered(k.within(stream, answer.Loss.Kept+1, chain.MaxPosition))
+		k.markSettled(k.within(stream, answer.Loss.Kept+1, chain.MaxPosition)...)
 	}
 	if len(answer.Releases) > 0 {
-		k.markAnswered(k.within(stream, 0, min(releasedThrough(&answer.Releases[0], stream), releasedThrough(&answer.Releases[1], stream))))
+		k.markSettled(k.within(stream, 0, min(releasedThrough(&answer.Releases[0], stream), releasedThrough(&answer.Releases[1], stream)))...)
 	}
 }
 

@@ -1,0 +1,124 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/evidence"
+)
+
+// Attack: a rogue signs a lie in a stream that nobody follows. Challenged for it, it shows a correct run from a checkpoint that it has invented.
+//
+// Defence: such a segment answers for no stray until the log before it has been traced back, a segment at a time, to
+// what is verified or to a blank opening. An honest server can show all of that, unless it is released or lost.
+
+// A trace is the walk back from one stray.
+type trace struct {
+	from   *stray
+	shown  *stretch // the earliest so far, or nil
+	agreed []*stray // with the segments so far
+	nextAt time.Duration
+}
+
+// outOfSight reports whether a position may be on the line though the verified log does not show it.
+func (a *audit) outOfSight(stream chain.Stream, position uint64) bool {
+	for i, r := range a.verified.runs {
+		if (r.origin == skipped || r.origin == unseen) && a.verified.gapHolds(i, stream, position) {
+			return true
+		}
+	}
+	return a.verified.tip() == nil || a.certifier.released.releases(stream, position)
+}
+
+// needsTrace reports whether a stray has been shown only from a checkpoint that nobody vouches for, and no replay is on its way there.
+func (a *audit) needsTrace(s *stray) bool {
+	return s.untraced && !a.outOfSight(s.stream, s.Position) && !a.onItsWayTo(s.stream, s.Position) && a.displacedBefore(s.stream, s.Position) == nil
+}
+
+// needsNoTrace reports whether a stretch of a clean segment goes on from a blank opening or from the verified log, or nothing could show that.
+func (a *audit) needsNoTrace(p *evidence.Replay, s *stretch) bool {
+	overlaps := func(r *run) bool { return s.covers(r.last.stream, max(r.first, s.first)) && s.first <= r.last.Position }
+	fromBlank := p.Blank && s.covers(p.Segment.End.Stream, p.Opened)
+	return fromBlank || slices.ContainsFunc(a.verified.runs, overlaps) || a.outOfSight(s.end.Stream, s.first)
+}
+
+// noteShown marks the strays that a clean segment has.
+func (a *audit) noteShown(p *evidence.Replay) {
+	tied := false
+	for _, shown := range stretchesOf(p) {
+		tied = tied || a.needsNoTrace(p, &shown)
+		for _, s := range a.compareStrays([]stretch{shown}) {
+			if s.untraced = !tied && (s.untraced || !s.answered); !a.needsTrace(s) {
+				a.strays.markAnswered(s)
+			}
+		}
+	}
+}
+
+// challengeUntraced asks for the next segment of a trace, and begins one if there is need.
+func (a *audit) challengeUntraced(now time.Duration) bool {
+	t := &a.trace
+	if now < t.nextAt {
+		return false
+	}
+	t.nextAt = now + straysEvery
+	if t.from == nil || a.strays.at(t.from.stream, t.from.Position) != t.from || !a.needsTrace(t.from) {
+		*t = trace{from: a.lastUntraced(), nextAt: t.nextAt}
+	}
+	if t.shown != nil {
+		a.challenge(*t.shown.end, t.shown.first-1, a.stepBack)
+		return true
+	}
+	if t.from == nil {
+		return false
+	}
+	target := a.w.authenticatorOf(t.from)
+	if target != nil {
+		a.challenge(*target, target.Position-1, a.stepBack)
+	}
+	return target != nil
+}
+
+// lastUntraced returns the furthest stray that needs a trace, which then passes through the earlier ones of its run; or nil.
+func (a *audit) lastUntraced() *stray {
+	for _, s := range slices.Backward(a.strays.all) {
+		if a.needsTrace(s) {
+			return s
+		}
+	}
+	return nil
+}
+
+// stepBack takes in the answer to a trace's challenge. Releases end the trace, and so does an admission of loss.
+func (a *audit) stepBack(answer *evidence.Answer, p *evidence.Replay) {
+	t := &a.trace
+	if p != nil {
+		stretches := stretchesOf(p)
+		first, last := &stretches[0], &stretches[len(stretches)-1]
+		if a.exposeFork(stretches) || t.shown != nil && a.exposeMismatch(last, t.shown) {
+			return
+		}
+		if tied := a.needsNoTrace(p, first) || a.needsNoTrace(p, last); !tied && answer.Loss == nil {
+			t.agreed = append(t.agreed, a.compareStrays(stretches)...)
+			t.shown = &stretch{first: first.first, links: first.links, end: new(*first.end)} // it keeps no entry alive
+			return
+		}
+	}
+	for _, s := range append(t.agreed, t.from) {
+		if a.strays.at(s.stream, s.Position) == s {
+			a.strays.markSettled(s)
+		}
+	}
+	*t = trace{nextAt: t.nextAt}
+}
+
+// exposeMismatch exposes the server if two stretches of one stream differ at the earlier of their ends, and reports whether they do.
+func (a *audit) exposeMismatch(s, t *stretch) bool {
+	shared := min(s.end.Position, t.end.Position)
+	if shared < max(s.first, t.first) || s.links[shared-s.first].Hash == t.links[shared-t.first].Hash {
+		return false
+	}
+	a.proveFork(&evidence.Fork{A: *s.from(shared), B: *t.from(shared)})
+	return true
+}
