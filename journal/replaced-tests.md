@@ -244,3 +244,12 @@ reads taken out, it failed on that demand after 242 s, when the first read's tim
 
 [T5](bug-t5-the-black-box-checks-allowances.md) lists what it now demands. No time limit, load or seed changed. `zombie` and `end-terms` are no longer evicted, and the new runs `zombie+evicted` and `end-terms+evicted`,
 which have six servers for four, hold the demands on an eviction. `TestOnlyKnownCausesAllowGivingUpAReceipt` lost its case of a displaced process, which is no longer allowed.
+
+
+## After revoked clients lost their right to a log in a proof
+
+The simulator demanded that every proof reach a revoked client too, which is the leak of [A11](bug-a11-revoked-keys-still-served.md). It now demands that of a fork, and of every proof for every other member, as before.
+In its place it demands that no honest member send a deviation to a client that it knows to be revoked.
+
+`TestBugLieOffTheFollowedLogLeavesNoTrace` had two lies, and was expected to fail on both. The second is now `TestLieInARunFromAnInventedCheckpointGoesOnTheRecord`, which demands the admission.
+Its rogue shows only the segment that it has, where the old one could not answer a challenge for the one before.

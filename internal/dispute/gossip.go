@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
 )
@@ -13,7 +14,7 @@ import (
 // and then for ever, and the hearers ask for what they lack. So evidence also reaches whoever
 // was away, and travels to each member about once.
 //
-// Proofs and admissions of loss are for everyone. An overdue challenge is only for the servers
+// Proofs and admissions of loss are for every member in good standing. An overdue challenge is only for the servers
 // near the accused, since each that takes it has to deliver it for itself.
 
 // wantAnywayOneIn is the chance of asking for evidence that another member has just been asked
@@ -173,13 +174,20 @@ func (d *Tracker) oblige(to transport.Peer, f frame.Frame) {
 	}
 }
 
+// maySee reports whether there is a proof against a server that a member may have. A deviation is a part of a log, with its
+// keys and digests. So one that is revoked or evicted gets only forks, unless it must still do without that server as a peer.
+func (d *Tracker) maySee(member charter.ID, s *serverRecord) bool {
+	out := d.evicted(member) || d.charter().Member(member).Standing == charter.Revoked
+	return s.proof != nil && (!out || s.proof.Kind == evidence.KindFork || slices.Contains(peerReplicas(d.charter(), member), s.id))
+}
+
 func (d *Tracker) sendWanted(to transport.Peer, want *frame.Want) {
 	for _, standing := range want.Servers {
 		s := d.servers.find(standing.Server)
 		if s == nil {
 			continue
 		}
-		if standing.Exposed && d.mayOblige(to) {
+		if standing.Exposed && d.maySee(to.Member, s) && d.mayOblige(to) {
 			if proof := d.Proof(s.id); proof != nil {
 				d.oblige(to, &frame.Evidence{Item: proof})
 			}

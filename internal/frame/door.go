@@ -7,7 +7,7 @@ import (
 
 // Revoking a client and evicting a server are the remedies for a stolen key and for a flood. So such a member is
 // shown nothing that is written afterwards, and can make no replica log anything. But it may be honest. It must still
-// learn that it is out, and of proofs, and hand over what only it has: a proof, a receipt, a move that it has approved.
+// learn that it is out, and of forks, and hand over what only it has: a proof, a receipt, a move that it has approved.
 // And a shard needs an evicted server's grants until its seat there has moved.
 
 // PutOut reports whether the firms have revoked a client, or evicted a server that has left its last seat.

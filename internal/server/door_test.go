@@ -14,7 +14,6 @@ import (
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -197,9 +196,8 @@ func TestRevokedKeyMakesNoServerOfItsFirmSuspected(t *testing.T) {
 	}
 }
 
-// A deviation is a segment of a log, with its keys and digests. But a revoked client may be honest, and is then promised every proof.
+// A deviation is a segment of a log, with its keys and digests.
 func TestBugRevokedClientIsSentALogInAProof(t *testing.T) {
-	knownbug.Open(t, "A11", "is sent a key from after its revocation")
 	const secret = "written after the revocation"
 	t.Parallel()
 	u := newUnion(t, longRetention)
@@ -213,5 +211,42 @@ func TestBugRevokedClientIsSentALogInAProof(t *testing.T) {
 	u.deliver(revoked, u.seats[1], &frame.Want{Summary: u.node(1).disputes.Summary()})
 	if u.run(time.Second); u.shows(*heard, secret) {
 		t.Error("a revoked client is sent a key from after its revocation")
+	}
+}
+
+// One that has no seat needs no proof either.
+func TestEvictedServerIsSentNoLogInAProof(t *testing.T) {
+	const secret = "written after the eviction"
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds)
+	evicted := u.charter.Outside(0)[1]
+	u.amend(charter.Change{Kind: charter.EvictServer, Name: u.charter.Member(evicted).Name})
+	u.put(secret, "v")
+	u.denyRecords(0)
+	u.do(session.Op{Kind: replica.Get, Key: []byte(secret)})
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) })
+	heard := u.overhear(evicted)
+	u.deliver(evicted, u.seats[1], &frame.Want{Summary: u.node(1).disputes.Summary()})
+	if u.run(time.Second); u.shows(*heard, secret) {
+		t.Error("an evicted server is sent a key from after its eviction")
+	}
+}
+
+// The client has a result that is not confirmed, and reaches the witnesses only once it is revoked and its leader exposed.
+func TestRevokedClientNeedsNoProofToEndItsReceipts(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.expectTruth()
+	u.cutOffClient()
+	u.denyRecords(0)
+	u.node(0).request(transport.Peer{Member: u.client, Conn: 1}, &frame.Requests{Calls: []frame.Call{{Request: replica.Request{Op: replica.Get, Client: u.client, Key: []byte(theKey)}}}})
+	u.expectProof()
+	amended := chartertest.Amended(u.charter, charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(u.client).Name})
+	for _, n := range u.nodes {
+		u.must(n.disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	}
+	u.intercept = nil
+	if u.awaitVerdicts(); u.session.Missed() == 0 || u.session.Disputes().State(u.seats[0]) == dispute.Exposed {
+		t.Fatalf("the client has the proof, or has confirmed its result\n%s", u)
 	}
 }

@@ -184,6 +184,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 				show = sent.appendOverdue(append(show, s.giveUpSpan(sent.queue, span)...))
 			}
 		case frame.Exposed:
+			if s.revoked() { // it may never be shown the proof, and one witness's word is enough to give receipts up
+				s.mourn(sent.queue, s.miss(sent.queue, func(*heldReceipt) bool { return true }), "giving up the unconfirmed receipts of a server that a witness says is exposed")
+			}
 			exposed := frame.Standing{Server: sent.queue.sighted.stream.Server, Exposed: true}
 			s.disputes.Consider(transport.Peer{Member: v.id}, &frame.Summary{Servers: []frame.Standing{exposed}})
 		}

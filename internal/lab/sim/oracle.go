@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
+	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/lab/history"
 	"quayside.example/ledgerwatch/replica"
 	"quayside.example/ledgerwatch/wire"
@@ -33,6 +34,7 @@ const (
 	onlyGrows  = "what a replica has committed only grows"
 	lastCopy   = "no honest server erases the last honest copy of a committed write"
 	spread     = "a proof reaches everyone"
+	shutOut    = "a revoked client is sent no log"
 	level      = "every honest replica catches up"
 	versioned  = "every confirmed write is in its key's history, in order"
 	confirms   = "Confirm returns if no holder cheats"
@@ -237,6 +239,17 @@ func (w *world) checkOffered(from, to *process, proof evidence.Proof) {
 		if guilt, err := proof.Convict(to.checker); err == nil {
 			w.breach(noFraming, "%s showed %s a proof against %s: %+v", from, to, w.member(accused.ID), *guilt)
 		}
+	}
+}
+
+// checkSent demands that no honest member gives the log in a deviation to a client that it knows to be revoked.
+func (w *world) checkSent(from *process, out frame.Outgoing) {
+	e, isEvidence := out.Frame.(*frame.Evidence)
+	if !isEvidence || from.rogue || e.Item.Kind() != evidence.KindDeviation {
+		return
+	}
+	if to := from.checker.Charter().Member(out.To.Member); to != nil && to.Standing == charter.Revoked {
+		w.breach(shutOut, "%s sends %s a deviation", from, to.Name)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/dispute"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -403,7 +404,7 @@ func (r *recovery) checkAnomalies() {
 }
 
 // checkProofs demands a proof for each anomaly, and that a proof which one honest
-// server holds reaches all who ask for evidence.
+// server holds reaches all who ask for evidence. A revoked client is owed forks alone, and may be sent no log ([world.checkSent]).
 func (r *recovery) checkProofs() {
 	r.checkAnomalies()
 	for _, accused := range r.servers {
@@ -411,8 +412,13 @@ func (r *recovery) checkProofs() {
 		if !slices.ContainsFunc(r.running(r.servers), holds) {
 			continue
 		}
+		holdsDeviation := func(p *process) bool {
+			return slices.ContainsFunc(p.disputes().Files(), func(f dispute.File) bool { return f.Server == accused.ID && f.Kind == evidence.KindDeviation })
+		}
+		holdsFork := func(p *process) bool { return holds(p) && !holdsDeviation(p) }
 		for _, p := range r.running(r.members) {
-			if !holds(p) && (p.Server || p.watches()) {
+			owed := p.standing() != charter.Revoked || slices.ContainsFunc(r.running(r.servers), holdsFork)
+			if owed && !holds(p) && (p.Server || p.watches()) {
 				r.lacks(spread, "%s lacks the proof against %s", p, accused)
 			}
 		}
