@@ -29,5 +29,25 @@ Two more faults were found in that, and mended:
 
 **Cost.** An audit challenge has one more flag, and a call some 120 bytes more. A receipt that is off the line is given up one round later, unless its loss is admitted.
 
-**What is left.** None of these lies has any effect, and none leaves a trace: the first backdated result to a client that has seen nothing later (`TestBugNewClientsFirstBackdatedResultLeavesNoTrace`);
-a backdated message or refusal, as an honest one may simply be late; and a signature in a stream that nobody follows, if its server shows a correct run from an invented checkpoint (both in `TestBugLieOffTheFollowedLogLeavesNoTrace`).
+## A run from an invented checkpoint
+
+A rogue signed in a stream that nobody follows, and met the challenge with a correct run from a checkpoint that it had invented. That counted as an answer.
+Now the witness [traces it back](../internal/witness/trace.go), a segment at a time, to its verified log or to a blank opening. Two segments that do not join are a fork. Otherwise the rogue must admit a loss, or stay suspected.
+An honest server that once started on an old disk shows the segments, or their releases. It admits only what it has really lost.
+
+The tests are `TestLieInARunFromAnInventedCheckpointGoesOnTheRecord` and `TestTrueRunThatNobodyFollowedIsTracedBackAndLeavesNoTrace`. It costs such a server the segments of that one stream, at most four a second.
+
+## What cannot be fixed
+
+A *message* or a refusal at a released position leaves no trace (`TestBugLieOffTheFollowedLogLeavesNoTrace`). Nor does a run that claims to branch off there. Neither has any effect. Take two histories:
+
+1. An honest server logs and signs a message at position 30. The network holds the frame until that position is released, and everybody has dropped it. Then it arrives (`TestTrueMessageThatComesAfterItsReleaseLeavesNoTrace`).
+2. A rogue logs something else at position 30, and waits for the same release. It then signs and sends that very message.
+
+The receiver gets the same bytes. To tell the two apart, somebody must know which entry was at position 30, for every position that there ever was, and logs must be truncated. The signer cannot be asked: the honest one has dropped it too.
+No format helps. Whatever a message must name to date it, such as a nonce or a hash of the receiver's, the rogue had that at position 30 as well. Nor do keys that expire, since a rogue keeps the old ones.
+The order on a connection would help only within one process. The rogue would sign in the stream of an earlier one, whose connection may outlast it. So whatever marks the rogue's record marks the honest server's, by the network's act, which P4 forbids.
+
+## A new client's first result
+
+The first backdated result to a client that has seen nothing later leaves no trace either (`TestBugNewClientsFirstBackdatedResultLeavesNoTrace`). Its request may have been answered truly an hour ago, while its machine was suspended.

@@ -253,3 +253,5 @@ In its place it demands that no honest member send a deviation to a client that 
 
 `TestBugLieOffTheFollowedLogLeavesNoTrace` had two lies, and was expected to fail on both. The second is now `TestLieInARunFromAnInventedCheckpointGoesOnTheRecord`, which demands the admission.
 Its rogue shows only the segment that it has, where the old one could not answer a challenge for the one before.
+
+In `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` the rogue passed on seat 2's log, which since [A15](bug-a15-signatures-in-another-log.md) proves its fork and ends the attack half way. It now passes on no other server's log. The demands are the same.

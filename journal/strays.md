@@ -15,5 +15,4 @@ Strays that wait only for the other witness are kept for `grace`, and 4,096 of t
 **What it costs.** A row of some hundreds of bytes for each signature that reaches a witness which is behind, and a sighting in a report if it waits for ten seconds. One that keeps up writes a row only for a signature that comes ahead of what it takes to verify it.
 A signature in a lower stream or in released history now costs its server a challenge.
 
-**What is left.** A clean segment answers for a stray even if it starts from
-a checkpoint that nobody has certified. And the signature on a message that a feed inlines is compared only if the verified log has its position.
+**What is left.** Releases answer for a stray in released history, whatever it says ([A5](bug-a5-backdated-lie.md)). Of the signatures that come in another server's log, only [some](bug-a15-signatures-in-another-log.md) can wait.

@@ -213,11 +213,11 @@ func (n *Node) fetchedStrides(from charter.ID, f *frame.Strides) {
 func (s *shard) stridesNeededAbove() uint64 {
 	root := s.replica.Committed().Root()
 	for i := range s.peers {
-		theirs := s.presentReplay(&s.peers[i])
-		if theirs == nil {
+		peer := &s.peers[i]
+		if s.presentReplay(peer) == nil {
 			return 0
 		}
-		root = min(root, theirs.Committed().Root())
+		root = min(root, s.n.witness.SignedCommit(peer.server.id, s.id).Root()) // its feed alone binds it to nothing
 	}
 	return root
 }

@@ -21,6 +21,13 @@ func (u *union) onlyThrough(members ...charter.ID) {
 	})
 }
 
+// relayNoLog has a rogue pass on no other server's segment, which would show the signatures of its other branch.
+func (u *union) relayNoLog(rogue charter.ID) {
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == rogue && segmentIn(f) != nil && segmentIn(f).Accused() != rogue
+	})
+}
+
 func (u *union) isolate(id charter.ID) {
 	u.lose(func(from, to charter.ID, _ frame.Frame) bool { return from == id || to == id })
 }
@@ -40,6 +47,7 @@ func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
 	far.switchOff(0)
 	near.takeIn(far, near.seats[2])
 	near.onlyThrough(rogue)
+	near.relayNoLog(rogue)
 	near.isolate(arbiter)
 	near.start(rogue, storage.NewMemory(), 5)
 	near.installUnchecked(0)
@@ -55,6 +63,7 @@ func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
 		return ok
 	}
 	near.onlyThrough(rogue, spare)
+	near.relayNoLog(rogue)
 	near.isolate(arbiter)
 	near.cutOff(1)
 	near.start(spare, storage.NewMemory(), firstBoot)

@@ -294,6 +294,7 @@ func (a *audit) markVerified(to signature) {
 	now := a.w.World.Now()
 	a.verified.extend(a.replay.unverifiedThrough(to.Position), to, now)
 	a.noteCurrent(now)
+	a.replay.noteSigned(to.Position)
 	if to.Position >= a.replay.editionAt {
 		a.version = a.replay.replica.Edition().Version
 	}

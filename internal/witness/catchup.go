@@ -326,6 +326,9 @@ func replaySegment(checker *chain.Checker, f *frame.Segment, view storage.Reader
 // checked acts on the replay of a segment.
 func (a *audit) checked(f *frame.Segment, replay *evidence.Replay, err error) {
 	c, clean := &a.catching, err == nil && replay.Guilt == nil
+	if clean {
+		a.compareSenders(replay)
+	}
 	partial, asked := f.After != 0, !c.lacksRoot
 	resumes := partial && clean && a.passesTip(replay, f.After)
 	switch c.lacksRoot = false; {

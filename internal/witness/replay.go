@@ -52,6 +52,21 @@ type replay struct {
 	inadmissible uint64     // the position of an input that the gate refuses, or 0
 	editionAt    uint64     // the position of the last edition that the feed has brought, or 0
 	delivered    uint64     // the position of the last message that was
+
+	// signed is a commit that the verified log has shown, and nextSigned is the replica's at position nextAt.
+	signed, nextSigned replica.Point
+	nextAt             uint64
+}
+
+// noteSigned is told how far the server has signed what the replay has.
+func (p *replay) noteSigned(position uint64) {
+	if position < p.nextAt {
+		return
+	}
+	p.signed, p.nextSigned, p.nextAt = p.nextSigned, p.replica.Committed(), p.head.Position
+	if position == p.head.Position {
+		p.signed = p.nextSigned
+	}
 }
 
 // inputs holds a segment's first entry and its inputs, each after its position. Outputs can be made again.
@@ -267,9 +282,7 @@ func (a *audit) checkSender(item *fed) bool {
 	if item.sender = nil; err != nil {
 		return false
 	}
-	if sender := a.w.find(signed.Stream.Server, a.shard.id); sender != nil && sender != a {
-		sender.settle(&pendingAuth{signature: signatureOf(&signed), payer: &a.quota.allowance})
-	}
+	a.compareSender(&signed)
 	return true
 }
 
@@ -328,6 +341,7 @@ func (a *audit) restart(from *evidence.Replay) {
 	}
 	p.state, p.replica, a.version = rootless, from.Replica, from.Replica.Edition().Version
 	p.replica.ShareExecutions(&a.shard.executions)
+	p.signed, p.nextSigned = p.replica.Committed(), p.replica.Committed()
 	if a.resident() {
 		p.advances = from.Advances
 		a.findRoot()

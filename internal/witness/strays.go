@@ -195,6 +195,28 @@ func (a *audit) offerStray(c *pendingAuth) {
 	}
 }
 
+// compareSenders compares the signatures on the messages that a clean segment has received, the latest first.
+func (a *audit) compareSenders(p *evidence.Replay) {
+	for i := range slices.Backward(p.Senders) {
+		a.compareSender(&p.Senders[i])
+	}
+}
+
+// compareSender compares another server's signature that has come in this one's log. There can be thousands, which this one has
+// compared itself if it is honest. So those that must wait take only a part of its firm's share, and no place in an inbox.
+func (a *audit) compareSender(signed *chain.Authenticator) {
+	sender := a.w.find(signed.Stream.Server, a.shard.id)
+	if sender == nil || sender == a || sender.over() {
+		return
+	}
+	c := &pendingAuth{signature: signatureOf(signed), at: a.w.World.Now(), payer: &a.quota.allowance, bringer: a.server}
+	sender.exposeConflict(c, sender.strays.at(c.stream, c.Position))
+	sender.compareInherited(c)
+	if !sender.settle(c) && *sender.strays.shareOf(a.server) < maxBrought/4 && !sender.outOfSight(c.stream, c.Position) {
+		sender.offerStray(c)
+	}
+}
+
 // keep makes a stray of a pending authenticator, once. The server's own are always kept, as they have been read.
 func (a *audit) keep(c *pendingAuth) {
 	switch known := a.strays.at(c.stream, c.Position); {
@@ -348,6 +370,7 @@ func (a *audit) noteAnswer(stream chain.Stream, answer *evidence.Answer, p *evid
 	k := &a.strays
 	if p != nil {
 		a.noteShown(p)
+		a.compareSenders(p)
 	}
 	if answer.Loss != nil {
 		k.markSettled(k.within(stream, answer.Loss.Kept+1, chain.MaxPosition)...)

@@ -438,6 +438,11 @@ func (w *Witness) Replica(server charter.ID, id charter.Shard) *replica.Replica 
 	return nil
 }
 
+// SignedCommit returns a point that the replica which [Witness.Replica] returns has committed by its server's own signature.
+func (w *Witness) SignedCommit(server charter.ID, id charter.Shard) replica.Point {
+	return w.find(server, id).replay.signed
+}
+
 // Outdated reports whether a server's stream of a shard, as far as it is verified, goes by a charter that is too old.
 func (w *Witness) Outdated(server charter.ID, id charter.Shard) bool {
 	a := w.find(server, id)
