@@ -25,4 +25,5 @@ The other way was to have `Confirm` fail after every crash. That is nearly alway
 
 **Tests.** `TestConfirmTellsOfAWriteFromJustBeforeACrash` and `TestNoResultIsGivenWhileItsReceiptCannotBeKept`. They copy files, and so cannot show a missing sync.
 
-**Cost.** Every call of a gateway, or of a client with a directory, waits for one more sync, or for up to two when it is busy. A gateway whose disk is full serves nothing, where it used to go on from memory.
+**Cost.** Every call of a gateway, or of a client with a directory, waits for one more sync, or for up to two when it is busy. On a crowded machine a lone put took 6.6 ms where it had taken 4.9 to 6.4, and the rate of 128 callers did not change beyond the noise.
+A gateway whose disk is full serves nothing, where it used to go on from memory.
