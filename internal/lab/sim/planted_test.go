@@ -97,7 +97,7 @@ var plants = []plant{
 	{"verifier-accepts-unsigned-tail", noFraming, []edit{{"evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"}}},
 	{"challenge-may-reverse-range", noFraming, []edit{{"evidence/challenge.go", "if a.From >= a.Target.Position {", "if false {"}}},
 	{"challenge-may-be-badly-signed", noFraming, []edit{{"evidence/challenge.go", "s.Sender.Signature); err != nil {", "s.Sender.Signature); err != nil && false {"}}},
-	{"proofs-do-not-spread", spread, []edit{{"internal/dispute/gossip.go", "if standing.Exposed && d.mayOblige(to) {", "if false {"}}},
+	{"proofs-do-not-spread", spread, []edit{{"internal/dispute/gossip.go", "if standing.Exposed && d.maySee(to.Member, s) && d.mayOblige(to) {", "if false {"}}},
 	{"move-needs-no-third-signature", oneMove, []edit{
 		{"charter/move.go", "if m.Approver != m.Leaver() && ", "if false && "},
 		{"internal/server/moving.go", "\t\ts.n.send(transport.Peer{Member: id}, &frame.ApprovalAsk{Move: *move})", "s.n.approve(transport.Peer{Member: id}, *move)"},
