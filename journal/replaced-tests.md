@@ -236,6 +236,11 @@ Since a6223a6 `TestWaitingReadsHoldOnlySoManyValues` sends each of its 520 reads
 Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](bug-c7-one-connection-fills-memory.md)'s bound on
 reads taken out, it failed on that demand after 242 s, when the first read's time was up. Two other tests share the longer deadline of the connection, which is no part of what they demand.
 
+## A waiting shard keeps its log
+
+At f9012a0, seed 1003312 of the simulator had a rogue withhold its join grant from a restarted replica, help the shard to serve, and then ignore it. The oracle saw it serve, so the firms signed nothing, and it then demanded that the log be dropped.
+But a shard that waits [keeps that log on purpose](bug-h4-server-back-after-grace.md). The firms now sign the waiver in that case too, as they do for a seat that cannot move. The log must then be dropped within the same limit.
+
 ## An import and a fork
 
 `TestABookmarkSaysNothingAfterAProof` stood in for a fork by a delete and a false list of evidence, and demanded that a second import notice. An import now [waits for confirmation](bug-w18-bookmark-outlives-a-fork.md), so no fork undoes what a bookmark covers.

@@ -91,7 +91,7 @@ func (s *shard) urgency(seat int, now time.Duration) urgency {
 		return missing
 	case c.Member(holder).Standing != charter.Active:
 		return draining
-	case c.Home(s.id)[seat] != holder && now >= s.churn.homeAt:
+	case c.Home(s.id)[seat] != holder && now >= s.churn[seat].homeAt:
 		return homeward
 	}
 	return settled

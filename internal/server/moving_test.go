@@ -428,6 +428,33 @@ func TestSeatDoesNotWaitForAnotherSeatsSuccessor(t *testing.T) {
 	}
 }
 
+// The home server of seat 0 comes and goes until its return is put off for minutes. That of seat 1 has left only once.
+func TestSeatThatComesAndGoesKeepsNoOtherFromHome(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, func(d *charter.Draft) { d.Limits.Absence = charter.Duration(absence) })
+	u.start(u.charter.Outside(0)[1], storage.NewMemory(), firstBoot)
+	u.put(theKey, truth)
+	home := u.seats
+	leave := func(seat replica.Seat) *storage.Memory {
+		disk := u.backup(seat)
+		delete(u.nodes, home[seat])
+		u.await(absence+promised, "the seat has moved", func() bool { return u.shard(2).roster.Seats[seat] != home[seat] })
+		u.expectSeat(seat, u.shard(2).roster.Seats[seat])
+		return disk
+	}
+	disk := leave(1)
+	for boot := range uint64(3) {
+		u.start(home[0], leave(0), 2+boot)
+		u.await(10*promised, "seat 0 is home", func() bool { return u.shard(2).roster.Seats[0] == home[0] })
+		u.expectSeat(0, home[0])
+	}
+	u.start(home[0], leave(0), 6)
+	u.start(home[1], disk, 2)
+	u.expectSeat(1, home[1])
+	u.keep(promised, "seat 0 is kept away", func() bool { return u.shard(2).roster.Seats[0] != home[0] })
+	u.expectTruth()
+}
+
 // A shard loses all three disks, and its operators found it again by mistake, so its stream numbers start again. A backup from before then holds higher ones.
 func TestBackupFromBeforeAShardStartedAgainDisplacesNoGoodDisk(t *testing.T) {
 	u, spare := movingUnion(t)

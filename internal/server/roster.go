@@ -50,9 +50,9 @@ func (s *shard) keepUp() {
 		for seat, home := range s.n.charter().Home(s.id) {
 			switch was, is := s.roster.Seats[seat] == home, edition.Roster.Seats[seat] == home; {
 			case was && !is:
-				s.churn.noteLeaving(s.n.Host.Now(), s.n.charter().Limits().Absence)
+				s.churn[seat].noteLeaving(s.n.Host.Now(), s.n.charter().Limits().Absence)
 			case is && !was:
-				s.churn.returnedAt = s.n.Host.Now()
+				s.churn[seat].returnedAt = s.n.Host.Now()
 			}
 		}
 		s.reseat(edition.Roster)

@@ -45,7 +45,7 @@ type shard struct {
 	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
 	resumptions int
 	moving
-	churn        churn
+	churn        [charter.Seats]churn
 	commitRate   commitRate
 	snapshot     snapshot
 	descent      descent
