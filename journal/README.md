@@ -169,7 +169,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l22-confirmed-beside-a-fallback.md](bug-l22-confirmed-beside-a-fallback.md): a replica confirmed a write, and a waiver took it back to a log without it.
 - [bug-l23-a-tail-wins-under-a-waiver.md](bug-l23-a-tail-wins-under-a-waiver.md): a rogue's uncommitted side branch was elected over a confirmed write.
 - [bug-l24-lost-branch-again.md](bug-l24-lost-branch-again.md): L24 and L25; two ways round the fix of L17.
-- [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): open; under a waiver a rogue brings back a branch whose only witness has lost its disk.
+- [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): under a waiver a rogue brought back a branch whose only witness has lost its disk.
+- [bug-l18-waiver-elects-a-fork.md](bug-l18-waiver-elects-a-fork.md): under a waiver a rogue's fork was elected, and the honest replica gave its confirmed writes up.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
 
 **Wrong answers (W)**
@@ -269,6 +270,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h42-stream-number-goes-back.md](bug-h42-stream-number-goes-back.md): a witness waited for a stream that a waiver had left behind.
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
+- [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses, and drops nothing. Open.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stays empty for `grace`, for the sake of an arbiter that had left before its roster was made.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.

@@ -11,7 +11,7 @@ It then stayed away until the firms signed a waiver, and started from the side b
 That is part of the reference, so a rogue must do it too, and alone it can commit nothing on a side branch. A tail from under a later waiver than that commit stays.
 
 **What is left.** A rogue may have committed a side branch with an honest replica. Its fork is then proven as soon as the two honest replicas compare, and it is heard no more.
-If that replica loses its disk first, a waiver still lets that branch be elected: [L26](bug-l26-branch-of-a-lost-disk.md).
+If that replica loses its disk first, a waiver still let that branch be elected: [L26](bug-l26-branch-of-a-lost-disk.md).
 
 **Test.** `TestRoguesUncommittedTailWinsNoElectionUnderAWaiver`.
 

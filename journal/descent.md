@@ -10,9 +10,9 @@ So a replica now checks the thing itself.
 ## The rules
 
 1. **A replica installs a snapshot only once it has followed the log's running hash back from the offer to its own commit** ([descent.go](../internal/server/descent.go)). It gives up a committed entry only in a new stream, for a leader that it
-   has voted for or while it is below its floor. And that needs an excuse: both hold a proof against the third seat, or the replica has yet to commit the enactment of a waiver.
-2. Once there is an excuse, a leader that cannot supply the hashes counts as differing. So a waiver is always a way out.
-3. **A join grant names an *anchor*: its issuer's commit, by hash.** Until the newcomer has committed that, it takes no append or snapshot that misses it, and signs no move. It cuts off an uncommitted tail that has gone past it another way. A proof voids that seat's anchor. Under a waiver anchors [only cut tails](bug-l23-a-tail-wins-under-a-waiver.md).
+   has voted for or while it is below its floor. And that needs an excuse: both hold a proof against the third seat, or the replica has yet to commit the enactment of a waiver, and [something more explains the difference](bug-l18-waiver-elects-a-fork.md).
+2. Once there is an excuse, a leader that cannot supply the hashes counts as differing. So a waiver is always a way out, though it may have to replace one of the two.
+3. **A join grant names an *anchor*: its issuer's commit, by hash.** Until the newcomer has committed that, it takes no append or snapshot that misses it, and signs no move. It cuts off an uncommitted tail that has gone past it another way. A proof voids that seat's anchor. A waiver voids all, and those that are granted under it bind until their issuer gives its log up.
 4. **A reply that may be older than a peer's present stream is confirmed only once that stream is seen to have committed it** ([agreement.go](../internal/witness/agreement.go)).
 5. A grant also names its issuer's root. An empty replica fetches the hashes back to the lower of the two, since it may come to lead. For an issuer that is empty itself, it goes only as far as the leader has them.
 
@@ -26,7 +26,7 @@ Both honest replicas have committed it. Until one gives way, each one's committe
 Say instead that X loses its disk. If Y had confirmed the write before it granted X's new stream, its anchor covers the write. If it confirms later, rule 4 has it wait until the new stream has committed the write.
 Either way X reaches its floor only through that write, and below its floor it cannot lead, and unseats nobody.
 
-**Not covered.** A second lost disk before X has reached its floor: the shard then waits for a waiver. And a waiver is an excuse until it is enacted, so a rogue that it seats can have a fork elected then, if that is unproven and an honest replica has helped to commit it.
+**Not covered.** A second lost disk before X has reached its floor: the shard then waits for a waiver.
 
 ## What we did not do
 

@@ -87,15 +87,10 @@ func (a *Anchor) read(r *wire.Reader) {
 	a.Needs, a.Term, a.Index, a.Hash = r.UintBelow(maxNumber), r.UintBelow(maxNumber), r.UintBelow(maxNumber), r.Hash()
 }
 
-// OwnAnchor returns the anchor that this replica's grants name. A log that a waiver may yet undo binds nobody.
-// But a commit from before that waiver is still named, so that no uncommitted tail is elected over it.
+// OwnAnchor returns the anchor that this replica's grants name.
 func (r *Replica) OwnAnchor() (a Anchor) {
-	switch own := (Anchor{r.Committed(), r.log.termAt(r.commit), r.rootIndex + 1}); {
-	case r.commit == 0:
-	case !r.AwaitsEnactment():
-		return own
-	case r.predatesWaiver(own):
-		a.Point, a.Term = own.Point, own.Term
+	if r.commit > 0 {
+		return Anchor{r.Committed(), r.log.termAt(r.commit), r.rootIndex + 1}
 	}
 	for _, seat := range r.others() {
 		if p := &r.peers[seat]; p.anchor.Needs != 0 && !p.condemned {
@@ -110,8 +105,6 @@ func (r *Replica) OwnAnchor() (a Anchor) {
 
 // AwaitsEnactment reports whether the shard's last waiver is later than all that is committed here.
 func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.Roster.Waiver() }
-
-func (r *Replica) predatesWaiver(a Anchor) bool { return a.Term < firstTerm(r.edition.Roster) }
 
 // cutTailFor drops the uncommitted entries of a log that has gone past an anchor another way. Its disk may have gone back
 // from a log that had the anchor, and a confirmed write with it. The tail would then win an election against that write.
@@ -129,14 +122,14 @@ func (r *Replica) cutTailFor(a Anchor) {
 
 // keepAnchor takes a grant's anchor, unless this log has gone past it another way, by more than a tail that it has cut. That is a fork, and an election settles it.
 func (r *Replica) keepAnchor(seat Seat, a Anchor) {
-	if r.predatesWaiver(a) {
-		a = Anchor{Needs: a.Needs}
-	}
 	reachable := r.log.holds(a.Point) || r.log.last().behind(logPoint{a.Term, a.Index})
-	if kept := &r.peers[seat].anchor; reachable && a.Index >= kept.Index {
+	if kept := &r.peers[seat].anchor; reachable && (a.Index >= kept.Index || r.predatesWaiver(*kept) && !r.predatesWaiver(a)) {
 		*kept = a
 	}
 }
+
+// predatesWaiver reports whether an anchor is from before the last waiver. It then binds only until its issuer gives that log up.
+func (r *Replica) predatesWaiver(a Anchor) bool { return a.Term < firstTerm(r.edition.Roster) }
 
 // Anchor returns what a seat's grants have named.
 func (r *Replica) Anchor(seat Seat) Anchor { return r.peers[seat].anchor }

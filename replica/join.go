@@ -99,7 +99,7 @@ func (r *Replica) empty(opening *Input) {
 
 func (r *Replica) belowFloor(candidate logPoint) bool { return candidate.behind(r.floor) }
 
-func (r *Replica) requestJoin(seat Seat) { r.tell(seat, &Message{Type: JoinRequest}) }
+func (r *Replica) requestJoin(seat Seat) { r.tell(seat, &Message{Type: JoinRequest, Lost: r.lost}) }
 
 // hear turns to a stream of another seat's, unless it knows one with as high a number. It
 // reports whether that is the stream which it hears from now on.
@@ -125,6 +125,9 @@ func (r *Replica) grantJoin(in *Input) {
 	if !r.hear(in.Seat, in.Stream) {
 		r.refuse(NotCurrent)
 		return
+	}
+	if p := &r.peers[in.Seat]; in.Message.Lost && r.predatesWaiver(p.anchor) {
+		p.anchor = Anchor{}
 	}
 	floor, third := r.floorFor(in.Seat), &r.peers[r.seat.Third(in.Seat)]
 	r.tell(in.Seat, &Message{

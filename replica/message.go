@@ -116,7 +116,7 @@ type Message struct {
 	Heartbeat bool // Round, RoundAck: Raft's heartbeat, whose answer has the leader resend what is missing
 	Rejected  bool // AppendAck, PreVoteAck, VoteAck
 	Forced    bool // Vote: the leader is being replaced on purpose
-	Lost      bool // JoinGrant: the issuer has lost data, and has not reached its floor since
+	Lost      bool // JoinRequest, JoinGrant: the sender has lost data, and has not reached its floor since
 	Waives    bool // JoinGrant: the issuer holds a proof against the third seat
 
 	Entries []LogEntry     // Append

@@ -154,6 +154,22 @@ func (r *Replica) lastRoster() uint64 {
 	return r.orders.mark - 1
 }
 
+// CommittedUnder returns the number of the last roster that the committed log shows, by a move or by the enactment of a waiver.
+// It goes by the newest charter, so it is for the server's decisions alone.
+func (r *Replica) CommittedUnder() uint64 {
+	enacted := r.gate.Checker.Charter().At(int(r.orders.version))
+	if enacted == nil {
+		return r.lastRoster()
+	}
+	return max(r.lastRoster(), enacted.Roster(r.gate.Shard).Waiver()<<32)
+}
+
+// NewestVersion returns the shard's last version as of an offer.
+func (m *Message) NewestVersion() Link {
+	t, _ := parseTable(m.Table) // it has been parsed before
+	return t.newest
+}
+
 // Usurps reports whether this log could be elected over another which has a later move, with no waiver between the two.
 // What that one has committed since may be confirmed, and this one is then of a branch that the move left behind.
 // It goes by the newest charter, so it is for the server's decisions alone.

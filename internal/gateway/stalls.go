@@ -44,7 +44,8 @@ var stallsByCause = [...]Stall{
 	frame.LogsDiffer: {
 		Reason:      "differ",
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
-		Remedy:      "Keep every disk as it is. To go on from the log that wins the election: " + keepAndWaive,
+		Remedy: "Keep every disk as it is. If a waiver has just failed to end this, name the leader after the shards, which replaces it. " +
+			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
 	frame.NotJoined: {
 		Reason:      "joining",

@@ -9,7 +9,6 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/witness"
@@ -254,7 +253,7 @@ func (u *union) startFrom(disk storage.Disk, checkpoint uint64) {
 // The rogue commits a side branch with seat 2, in a later term, and the only evidence of that is lost with seat 2's disk.
 // Seat 2 is refilled, and a write is confirmed. Any later waiver lets the rogue bring its branch back.
 func TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver(t *testing.T) {
-	knownbug.Open(t, "L26", `the client reads "true", not "newer"`)
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	w, helper := u.mirror(), u.seats[2]
 	u.confirm()

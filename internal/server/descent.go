@@ -27,6 +27,8 @@ type descent struct {
 	askAt     time.Duration
 	asks      int  // in a row that have brought nothing
 	exhausted bool // the leader has answered, and has no more
+	strayed   bool // as last traced
+	versions  versionWalk
 }
 
 // walked says that the stored strides lead from one point back to another.

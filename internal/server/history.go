@@ -87,6 +87,7 @@ func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 	if s == nil || !s.seated || !s.everHeldBy(from) {
 		return
 	}
+	s.walkVersions(f)
 	taken, err := s.state.FillGap(f.ByHash)
 	if err != nil {
 		n.fail(err)

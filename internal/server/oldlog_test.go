@@ -164,8 +164,15 @@ func TestSegmentThatIsCutOffIsNotSigned(t *testing.T) {
 	t.Parallel()
 	u := refillingOldDisk(t)
 	s, answered := u.shard(1), false
+	closeAt := func(position uint64) {
+		for s.log.Head.Position+2 < position {
+			s.logEvent(replica.Forget, 0)
+		}
+		s.logEvent(replica.Checkpoint, 0)
+	}
+	closeAt(s.log.Head.Position + 100)
 	start, end, _ := s.log.SegmentAt(s.log.Head.Position)
-	s.buildSegment(start, end, 0, func(segment *evidence.Segment) {
+	s.buildSegment(start, end, start.Position, func(segment *evidence.Segment) {
 		if answered = true; segment != nil {
 			t.Errorf("it has signed position %d of stream %d", segment.End.Position, segment.End.Stream.Number)
 		}
@@ -174,8 +181,6 @@ func TestSegmentThatIsCutOffIsNotSigned(t *testing.T) {
 	if s.n.keepUp(); s.empty() {
 		t.Fatal("it has not gone back, so the test shows nothing")
 	}
-	for s.log.Head.Position < end.Position {
-		s.logEvent(replica.Forget, 0)
-	}
+	closeAt(start.Position)
 	u.await(patience, "the request has ended", func() bool { return answered })
 }

@@ -42,7 +42,7 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.PeerUnreachable
 	case s.needsWaiver(&v), s.nobodyReachesFloor():
 		return frame.EntriesLost
-	case s.diverged && v.Lead != replica.NoSeat:
+	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
 	case v.Waiting:
 		return frame.NotJoined
