@@ -260,3 +260,8 @@ In its place it demands that no honest member send a deviation to a client that 
 Its rogue shows only the segment that it has, where the old one could not answer a challenge for the one before.
 
 In `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` the rogue passed on seat 2's log, which since [A15](bug-a15-signatures-in-another-log.md) proves its fork and ends the attack half way. It now passes on no other server's log. The demands are the same.
+
+## After a waiver came to excuse no giving way
+
+`TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver` was marked as expected to fail, and demanded the confirmed value straight after the first waiver. Since [L18](bug-l18-waiver-elects-a-fork.md) the rogue is still
+elected, but commits nothing. So it now demands that no read is answered, and the confirmed value after a waiver that replaces the rogue. It is as strict about the data, and no longer demands service while that rogue is seated.

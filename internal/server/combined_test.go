@@ -275,6 +275,9 @@ func TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver(t *testing.
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.startFrom(w.Disk, shown)
 	u.run(promised)
+	u.expectNoRead()
+	u.switchOff(0)
+	u.reseatWithoutRogue()
 	u.expectValue(newer)
 }
 
