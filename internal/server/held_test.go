@@ -50,3 +50,20 @@ func TestHeldConfirmationOutlastsRetention(t *testing.T) {
 	u.confirm()
 	u.awaitDropped(0)
 }
+
+// A client asks for a witness's status whenever that one is behind, and so always hears of its lag at the worst moment.
+func TestClientLearnsThatAWitnessLagsNoMore(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	u.confirm()
+	behind := u.node(2).Status(0)
+	behind.AuditLag = time.Minute
+	u.deliver(u.seats[2], u.client, behind)
+	u.get()
+	u.confirm()
+	u.run(time.Second)
+	if status, _, _ := u.session.StatusOf(u.seats[2]); status.AuditLag > patience {
+		t.Errorf("the client still takes the lag for %v", status.AuditLag)
+	}
+}

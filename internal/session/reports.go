@@ -138,6 +138,9 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 	}
 	sightings, spans := v.sent[i].sightings, f.Spans
 	v.sent, v.judgedAt = slices.Delete(v.sent, i, i+1), s.Host.Now()
+	if v.status != nil && v.status.AuditLag > freshFor {
+		s.inquire(v) // or that figure would outlast the lag
+	}
 	var unsigned, show, unaccepted []*heldReceipt
 	settled, refuted, searched := map[*queue]bool{}, map[*queue]bool{}, map[*queue]bool{}
 	for i, sent := range sightings {
