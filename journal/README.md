@@ -262,7 +262,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h22-true-receipts-given-up.md](bug-h22-true-receipts-given-up.md): a displaced stream is followed to its end, and a request for a history is looked up.
 - [bug-h22b-deposed-leader-gives-up-writes.md](bug-h22b-deposed-leader-gives-up-writes.md): a witness took itself for caught up, and gave up writes that it had yet to get.
 - [bug-h23-receipts-wait-after-refills.md](bug-h23-receipts-wait-after-refills.md): a report pays for reading each version only once.
-- [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): recovery is too slow when processors are full. Open.
+- [bug-h24-recovery-on-full-machines.md](bug-h24-recovery-on-full-machines.md): run again on one machine, recovery keeps its limits; the audit takes minutes if processors are full.
 - [bug-h25-receipts-of-a-lost-branch.md](bug-h25-receipts-of-a-lost-branch.md): a witness waited for a commit that a leaver had made on a lost branch.
 - [bug-h26-waiver-spent-by-an-old-request.md](bug-h26-waiver-spent-by-an-old-request.md): a join request from before a waiver spent it, and a lost disk then never joined.
 - [bug-h30-distant-client-after-an-outage.md](bug-h30-distant-client-after-an-outage.md): only calls that were about to expire were sent, so no reply ever named the leader in time.
@@ -276,6 +276,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.
 - [bug-h37-dropped-before-it-was-confirmed.md](bug-h37-dropped-before-it-was-confirmed.md): a witness dropped its verified log at `retention`, though its confirmation still waited for a peer.
+- [bug-h38-lag-outlasts-itself.md](bug-h38-lag-outlasts-itself.md): a client kept a witness's worst figure for its lag for 10 s after that had ended.
 
 **Limits of a promise, numbered by the promise (P)**
 
@@ -293,6 +294,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-t5-the-black-box-checks-allowances.md](bug-t5-the-black-box-checks-allowances.md): a lost disk may cost only reads, and rogues are judged while they are at work.
 - [bug-t6-no-fork-undid-a-write.md](bug-t6-no-fork-undid-a-write.md): a rogue in the lab whose fork really undoes an acknowledged write.
 - [bug-t7-snapshots-in-the-model.md](bug-t7-snapshots-in-the-model.md): the model loses a confirmed write without any part of the rule of descent, and none with it.
+- [bug-t8-what-ci-left-out.md](bug-t8-what-ci-left-out.md): CI plays a part of the black-box check, seeks planted bugs, and takes nothing from the cache.
 
 **Shared rules, and smaller mends**
 

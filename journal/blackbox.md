@@ -1,6 +1,6 @@
 # Checking from outside
 
-> **Partly superseded** by [verify-then-act.md](verify-then-act.md): no lie is excused any more, and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
+> **Partly superseded** by [verify-then-act.md](verify-then-act.md): no lie is excused any more, [most allowances are gone](bug-t5-the-black-box-checks-allowances.md), and the findings before "the second design" are of mechanisms that have gone. The checker's other choices stand.
 
 ## The problem
 

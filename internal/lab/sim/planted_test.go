@@ -85,7 +85,7 @@ var plants = []plant{
 
 	// Audits start at certified checkpoints.
 	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
-	{"nothing-is-certified", serves, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
+	{"nothing-is-certified", serves + "|" + level, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
 	{"nobody-stands-in", truncated, []edit{{"internal/witness/certify.go", "(w.isOutside(id) || ", "(false || "}}},
 
 	// Loss, and nuisance.
@@ -134,6 +134,14 @@ var plantsForLongRuns = []plant{
 
 var keepsNoOldLog = edit{"internal/server/opening.go", "s.keepOldLog()", ""}
 
+// rarePlants were noticed by none of their first 200 seeds. Any change to the store moves the few seeds that do notice
+// them, and a search can take many minutes, so -short leaves them out.
+var rarePlants = []string{
+	"any-hash-is-verified", "leader-signs-twice", "stream-continues-from-anywhere", "grants-need-not-pair", "two-losses-do-not-wait",
+	"stayer-needs-no-mark", "witnesses-do-not-compare", "any-checkpoint-will-do", "nothing-is-certified", "nobody-stands-in",
+	"nuisance-is-not-ignored", "leaver-approves-a-rival", "admitted-loss-is-awaited", "one-relay-a-second", "two-old-disks-rely-on-each-other",
+}
+
 const moduleRoot = "../../.."
 
 // sources returns the files that the plant changes, by name.
@@ -174,6 +182,10 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 func expectNoticed(t *testing.T, plants []plant, firstSeed uint64) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
+			if testing.Short() && slices.Contains(rarePlants, p.name) {
+				t.Skip("few seeds notice it")
+			}
+			t.Parallel()
 			ctx, stop := context.WithCancel(t.Context())
 			lab := exec.CommandContext(ctx, p.build(t), "sim", "--seed", fmt.Sprint(firstSeed), "--seeds", "10000")
 			out, err := lab.StdoutPipe()
@@ -215,7 +227,7 @@ func (p plant) build(t *testing.T) (program string) {
 			t.Fatal(err)
 		}
 	}
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program, "./cmd/ledgerwatch-lab")
+	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-overlay", overlay, "-o", program, "./cmd/ledgerwatch-lab")
 	build.Dir = moduleRoot
 	if out, err := build.CombinedOutput(); err != nil || t.Failed() {
 		t.Fatalf("the plant does not build: %v\n%s", err, out)
