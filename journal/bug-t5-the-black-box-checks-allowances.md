@@ -16,7 +16,7 @@
 | `storm` was not asked about receipts | None is given up |
 | Nor were the three runs whose cut outlasts `grace` | None is given up for any other cause than that |
 | A withholder was made honest before any key was read back | Keys, histories and the export are read while it is at work |
-| `floor+wipe` ran an audit, so that a join grant would count | It counts by itself |
+| `floor+wipe` ran an audit, so that a join grant would count | It is played without that first, and then as before |
 | Rogues' unions had no check of receipts offline, and no planted stale read | They have both |
 
 `zombie+evicted` and `end-terms+evicted` are new, and keep the old demands on an eviction. A gateway's log now says how many of the receipts that it gives up are of writes.
@@ -27,6 +27,8 @@
 - *Reads that a witness had not replayed when their server lost its disk.* A witness's own history shows that a read was true, but not that it was recent. `farewell` costs about a thousand.
   Most of those are in streams that the restored disk still has, so they might be saved. But a witness follows a replaced stream only as far as its next restart, and we have not tried to go further.
 - *Receipts wait while `zombie` or a withholder is at work,* which is [P29](bug-p29-witness-that-confirms-nothing.md). Once it stops, all must be confirmed.
+- *Without the audit, the wiped replica in `floor+wipe` may wait for the paused one,* and must then say so. One run of four did. Its replay starts at a checkpoint of that server's, and the other grant can name an earlier entry.
+  Only the paused server has the log between the two, and without that a rogue could start a newcomer on a side branch. So the audit stays, in the second half, to make sure that the floor is tested.
 - On several machines a host has no record of the calls. So it refuses any write that is given up, but does not bound the reads.
 
 **Tests.** `TestOnlyKnownCausesAllowGivingUpAReceipt`, and the check itself.

@@ -9,7 +9,7 @@
 **The fix.**
 
 - Every `go test` has `-count 1`.
-- The stage `blackbox` plays four lightly loaded scenarios: a lost disk, two lost disks, a lie and a fork.
+- The stage `blackbox` plays four lightly loaded scenarios: an old disk, two lost disks, a lie and a fork.
 - The stage `plants` seeks each planted bug that was noticed within its first 200 seeds, at idle priority.
 - `TestLongComebackShortOfProcessors` runs first, with nothing else. It fills two processors and goes by what they get done. Work at idle priority on other processors had slowed it enough to fail.
 

@@ -249,6 +249,7 @@ But a shard that waits [keeps that log on purpose](bug-h4-server-back-after-grac
 
 [T5](bug-t5-the-black-box-checks-allowances.md) lists what it now demands. No time limit, load or seed changed. `zombie` and `end-terms` are no longer evicted, and the new runs `zombie+evicted` and `end-terms+evicted`,
 which have six servers for four, hold the demands on an eviction. `TestOnlyKnownCausesAllowGivingUpAReceipt` lost its case of a displaced process, which is no longer allowed.
+`floor+wipe` is played twice: first with no audit to help it, and then as it was.
 
 
 ## After revoked clients lost their right to a log in a proof

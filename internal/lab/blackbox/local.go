@@ -45,8 +45,8 @@ func local(wanted func(string) bool) {
 	rogues(rogueRuns())
 	all.Wait()
 
-	honest("floor+wipe", "--servers 4 --shards 1", belowFloor((*union).wipe, false))
-	honest("floor+rollback", "--servers 4 --shards 1", belowFloor((*union).rollBack, true))
+	honest("floor+wipe", "--servers 4 --shards 1", belowFloor(wiped), belowFloor(wipedAndAudited))
+	honest("floor+rollback", "--servers 4 --shards 1", belowFloor(rolledBack))
 	honest("keeping", "--servers 4 --shards 1 --retention 4s", (*union).versions, (*union).linkage, (*union).browsing, keeping("pause", "resume", "s3"))
 	honest("keeping+cut", "--servers 4 --shards 1 --retention 4s", keeping("partition", "heal"))
 	if wanted("two-liars") {
