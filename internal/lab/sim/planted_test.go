@@ -91,7 +91,7 @@ var plants = []plant{
 	// Loss, and nuisance.
 	{"loss-settles-nothing", cleared, []edit{{"evidence/answer.go", "a.Segment == nil && a.Loss != nil:", "a.Segment == nil && false:"}}},
 	{"calls-are-not-relayed", serves, []edit{{"internal/session/relay.go", "if !due ||", "if true || !due ||"}}},
-	{"nuisance-is-not-ignored", serves, []edit{{"internal/server/nuisance.go", "return now < peer.nuisance.until && ", "return false && "}}},
+	{"nuisance-is-not-ignored", serves, []edit{{"internal/server/nuisance.go", "return now < max(peer.nuisance.until, peer.nuisance.unpairedUntil) && ", "return false && "}}},
 
 	// Evidence, and moves.
 	{"verifier-accepts-unsigned-tail", noFraming, []edit{{"evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"}}},
