@@ -208,6 +208,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): a successor inherits what the leaver has yet to compare, and an evicted witness is still compared with.
 - [bug-a15-signatures-in-another-log.md](bug-a15-signatures-in-another-log.md): the senders' signatures in a segment or a feed are compared too.
 - [bug-a16-strides-dropped-on-a-feed.md](bug-a16-strides-dropped-on-a-feed.md): strides are dropped only up to a commit that each peer has signed.
+- [bug-a17-verified-mark-forgotten.md](bug-a17-verified-mark-forgotten.md): each batch stores all that it has verified, and not only what it acts on.
 - [bug-a18-waiver-on-one-holders-word.md](bug-a18-waiver-on-one-holders-word.md): `status` asks for a waiver only if two holders are amiss.
 - [bug-a19-unpublished-amendment-spreads.md](bug-a19-unpublished-amendment-spreads.md): a member does not spread what its file marks as unpublished.
 - [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.

@@ -19,6 +19,7 @@ whose clients do their worst, none had over 10 MB, 12,000 proof nodes or 30,000 
 **Still open.** A proof is promised to have under 8 MiB. A rogue can pad one against itself to 16 MiB, and in that shard of four billion records a witness's own can pass 8. Both verify. `TestNoProofHasEightMiB` is expected to fail.
 With 4,096 moves beside it, a segment would have to be held to 7.2 MB. We tried closing segments after half as many keys. An honest one in that shard still took 7.2 MB, since its last step can commit a whole tail of writes.
 A bound with no room would let a rogue's clients keep an honest server from answering a challenge, which is worse. Room would take a shorter tail too, and so fewer writes under way.
+Nor can proofs alone be held to 8 MiB, while answers may be longer. In such a shard a rogue would then lie in its longest segments, and no proof of that would count.
 
 With it, an overdue challenge stays in the store across a start. It was dropped until it was overdue again, so two quick restarts forgot a suspicion.
 

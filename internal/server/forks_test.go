@@ -102,6 +102,7 @@ func TestForkIsProvenWithNoHelpFromTheRogue(t *testing.T) {
 		"of a short and a long one":               {1, 3000, func(*union) {}},
 		"once it has left memory":                 {3000, 1, func(u *union) { u.run(3 * patience) }},
 		"after both witnesses restart":            {5, 9, func(u *union) { u.run(2 * time.Second); u.losePower(1, 8); u.losePower(2, 9) }},
+		"after both crash within a tick":          {5, 9, func(u *union) { u.run(TickEvery); u.losePower(1, 8); u.losePower(2, 9) }},
 		"after they were parted beyond retention": {5, 9, func(u *union) { u.run(2 * shortRetention) }},
 	} {
 		t.Run(name, func(t *testing.T) {

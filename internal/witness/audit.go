@@ -295,6 +295,7 @@ func (a *audit) markVerified(to signature) {
 	a.verified.extend(a.replay.unverifiedThrough(to.Position), to, now)
 	a.noteCurrent(now)
 	a.replay.noteSigned(to.Position)
+	a.w.journal.note(a) // it has yet to be compared with the other witness
 	if to.Position >= a.replay.editionAt {
 		a.version = a.replay.replica.Edition().Version
 	}

@@ -266,8 +266,8 @@ func (w *Witness) keepArrivals() {
 	w.intake.arrivals = w.intake.arrivals[:0]
 }
 
-// NeedsBatch reports whether a signature that waits has yet to reach the disk.
-func (w *Witness) NeedsBatch() bool { return w.intake.stored }
+// NeedsBatch reports whether a signature that has been read has yet to reach the disk.
+func (w *Witness) NeedsBatch() bool { return w.intake.stored || len(w.journal.due) > 0 }
 
 // exposeConflict reports whether a signature differs from the stray at its position, which may be nil. The two are then
 // a fork, wherever they are, and no log is needed to prove it.
