@@ -50,4 +50,10 @@ The order on a connection would help only within one process. The rogue would si
 
 ## A new client's first result
 
-The first backdated result to a client that has seen nothing later leaves no trace either (`TestBugNewClientsFirstBackdatedResultLeavesNoTrace`). Its request may have been answered truly an hour ago, while its machine was suspended.
+A client that had seen nothing of a shard could not tell a backdated result: its request may have been answered truly an hour ago, while its machine was suspended. Only what it has heard before the request left can show otherwise.
+So it now [asks each holder first](../internal/session/survey.go) how far it has verified the other two, and the earlier of two witnesses' answers is a landmark. It asks again after half of `retention`, without waiting.
+The test is `TestBugNewClientsFirstBackdatedResultLeavesNoTrace`.
+
+**Cost.** One more round trip before a client's first call to a shard, and before its first after `retention`, with six small frames each way. If a holder does not answer, the call waits 100 ms.
+
+**Limit.** The client then goes ahead, or one server could stop its calls. So if an honest witness is down or slower than that, the first lie still leaves no trace (`TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow`).

@@ -591,11 +591,23 @@ func TestNewClientSuspectsALiarAtItsSecondBackdatedResult(t *testing.T) {
 	u.await(promised, "it is on the liar's record", u.accountedFor)
 }
 
-// For all that the client can tell, its call was long ago, and the result is true.
+// The client has asked the witnesses first, so it knows that the result is new.
 func TestBugNewClientsFirstBackdatedResultLeavesNoTrace(t *testing.T) {
-	knownbug.Open(t, "A5", "is neither exposed nor suspected")
 	t.Parallel()
 	if u := newClientIsLiedTo(t, 1); !u.happens(promised, u.accountedFor) {
+		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
+	}
+}
+
+// The client cannot wait for ever for a witness. For all that it can then tell, its call was long ago, and the result is true.
+func TestFirstBackdatedResultLeavesATraceThoughAWitnessIsSlow(t *testing.T) {
+	knownbug.Open(t, "A5", "is neither exposed nor suspected")
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	u.awaitDropped(0)
+	u.startClient(2)
+	u.delay(time.Second, func(_, to charter.ID, f frame.Frame) bool { return to == u.seats[1] && is[*frame.HeadAsk](f) })
+	if u.lieAt(30); !u.happens(promised, u.accountedFor) {
 		t.Fatal("it signed a false value for a fresh read, and is neither exposed nor suspected, and has admitted nothing")
 	}
 }

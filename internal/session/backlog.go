@@ -102,7 +102,7 @@ func (s *Session) pick(now time.Duration) []*call {
 	s.backlogged, s.sendable = s.backlogged[:0], false // it never overtakes places
 	for ; len(places) > 0; places = places[1:] {
 		h := places[0].shard
-		if s.goneBack(h) {
+		if s.survey(h, now); s.goneBack(h) || h.awaitsSurvey(now) {
 			s.withhold(h)
 			continue
 		}
@@ -122,6 +122,9 @@ func (s *Session) pick(now time.Duration) []*call {
 				break
 			}
 			if h.backlog[0], h.backlog, c.queued = nil, h.backlog[1:], false; c.done != nil && c.at == nil {
+				if !c.sent {
+					c.landmarks = h.landmarks
+				}
 				c.at, c.sent, c.sentAt, c.actAt = v, true, now, now+c.attemptWait(now)
 				if s.activate(c); c.detour {
 					c.at, c.detour = s.route(h, h.leader+1, now), false

@@ -31,6 +31,7 @@ type shard struct {
 	relayCredit int           // calls that may be relayed before then
 	water       highWater
 	landmarks   landmarks
+	survey      *survey // the last, or nil
 
 	session, next uint64  // the next write's name (R3)
 	numbered      []*call // this session's writes, from the first that is undecided
@@ -61,7 +62,7 @@ type call struct {
 	startedAt time.Duration
 	queued    bool       // in its shard's backlog
 	after     *milestone // that its shard had reached when it began, or nil
-	landmarks landmarks  // of its shard, when it began
+	landmarks landmarks  // of its shard, when it was first sent
 	lookback  *lookback  // that it is a part of, or nil if it is a caller's
 
 	active, dormant bool // listed as such in the Session
@@ -139,7 +140,7 @@ func (s *Session) begin(h *shard, op Op, timeout time.Duration, partOf *lookback
 	now := s.Host.Now()
 	c := &call{
 		request: replica.Request{Op: op.Kind, Client: s.signer.Member, Key: op.Key, If: op.If, Heads: op.Heads},
-		value:   op.Value, shard: h, after: h.water.reached, landmarks: h.landmarks, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
+		value:   op.Value, shard: h, after: h.water.reached, lookback: partOf, done: done, deadline: now + timeout, shedAt: now + timeout/2, startedAt: now, why: "no server answered",
 	}
 	s.underWay++
 	s.activate(c)

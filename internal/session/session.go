@@ -211,6 +211,7 @@ func (s *Session) Handle(from transport.Peer, f frame.Frame) {
 		s.shownReleases(v, f)
 	case *frame.Tip:
 		s.shownHead(v, &f.Authenticator)
+		s.surveyed(v, &f.Authenticator)
 	}
 }
 
