@@ -18,16 +18,19 @@ notice it. CI only checks that they fit the source (`TestPlantsFitTheSource`). T
 
     LEDGERWATCH_PLANTS=1 go test -parallel 1 -timeout 2h -run PlantedBugs ./internal/lab/sim
 
-**Are they all still noticed?** No. All 48 fit the source and build. The 33 that CI seeks were noticed, the slowest at seed 676. Of the 15 rare ones, ten were noticed at f9012a0, the slowest at seed 3,025.
+**Are they all still noticed?** No. All 47 fit the source and build. The 32 that CI seeks were noticed, the slowest at seed 676. Of the 15 rare ones, ten were noticed at f9012a0, the slowest at seed 3,025.
 Five were not, in the time that we had. What follows is of those.
 
 | Plant | Searched |
 |---|---|
 | `nuisance-is-not-ignored` | The first 2,300 seeds that end in 4, which are meant for it |
-| `any-hash-is-verified` | Most seeds with a rogue up to 3,400. A few broke other promises than those that it must |
+| `any-hash-is-verified` | Most seeds with a rogue up to 4,100. A few broke other promises than those that it must |
 | `stream-continues-from-anywhere`, `any-checkpoint-will-do` | The same seeds |
-| `stayer-needs-no-mark` | Those that end in 6 or 8, up to 4,800 |
+| `stayer-needs-no-mark` | Those that end in 6 or 8, up to 6,386 |
 
 So the search above may fail for those. Either a later defence covers for the rule, or the simulator's rogues lack the attack. We have not found out which.
+Ordinary tests do fail with `nuisance-is-not-ignored` and `any-checkpoint-will-do`.
+
+Seeds 2938 and 6386 broke a promise at f9012a0 with no plant: one erased a last copy, and in the other two confirmed results disagreed. Neither was traced.
 
 **The cost.** About 70 s for `blackbox`. The plants take some 40 minutes of processor time, which is three minutes of 16 idle cores. The idle work starts a minute later.

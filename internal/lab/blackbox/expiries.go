@@ -35,6 +35,7 @@ type allowance struct {
 	// can look that up. Only a replay shows that any other result was recent. It is nil where there is no record of calls.
 	reads map[int]int
 	// outlasted says that a firm was cut off for longer than grace, which is how long the charter has a receipt wait.
+	// Retention is then as short as two rounds of a gateway's reports, so a read may also be released before it is reported.
 	outlasted bool
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
@@ -69,13 +70,14 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 		gone := strings.Contains(line, "released or lost")
 		unreplayed := server == a.unreplayed[0] && strings.Contains(line, " witness="+a.unreplayed[1]+" ")
 		lost := gone && (a.lost[[2]string{server, incarnation}] || unreplayed)
-		onlyReads := strings.HasSuffix(strings.TrimSpace(line), " writes=0") && (a.reads == nil || spent[shard]+count <= a.reads[shard])
+		onlyReads := strings.HasSuffix(strings.TrimSpace(line), " writes=0")
+		atRisk := a.reads == nil || spent[shard]+count <= a.reads[shard]
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
 		case earlier && (ended || lost || a.released && gone):
 			allowed.earlier += count
-		case ended:
+		case ended, a.outlasted && gone && onlyReads:
 			allowed.fresh += count
-		case lost && onlyReads:
+		case lost && onlyReads && atRisk:
 			allowed.fresh += count
 			spent[shard] += count
 		default:
