@@ -29,7 +29,7 @@ Five were not, in the time that we had. What follows is of those.
 | `stayer-needs-no-mark` | Those that end in 6 or 8, up to 6,386 |
 
 So the search above may fail for those. Either a later defence covers for the rule, or the simulator's rogues lack the attack. We have not found out which.
-Ordinary tests do fail with `nuisance-is-not-ignored` and `any-checkpoint-will-do`.
+With each of the five, ordinary tests of `internal/server` do fail.
 
 Seeds 2938 and 6386 broke a promise at f9012a0 with no plant: one erased a last copy, and in the other two confirmed results disagreed. Neither was traced.
 
