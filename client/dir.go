@@ -69,11 +69,11 @@ func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, []s
 	d.wrote, d.closing = make(chan struct{}, 1), make(chan struct{})
 	d.failing.Store(new(error))
 	for _, sub := range []string{"evidence", "receipts", shelfDir} {
-		if err := os.MkdirAll(filepath.Join(path, sub), 0o700); err != nil {
+		if err := makeDir(filepath.Join(path, sub)); err != nil {
 			return nil, nil, fmt.Errorf("the client's directory: %w", err)
 		}
 	}
-	err := syncDir(path)
+	err := syncDir(path) // an earlier run may have crashed before it could
 	if err != nil {
 		return nil, nil, fmt.Errorf("the client's directory: %w", err)
 	}
@@ -91,6 +91,21 @@ func openDir(path string, keepFor time.Duration, logger *slog.Logger) (*dir, []s
 		return nil, nil, errors.Join(err, d.lock.Close())
 	}
 	return d, ids, nil
+}
+
+// makeDir makes a directory and any that is missing above it, and syncs the name of each. A power cut could otherwise take all that is synced in them.
+func makeDir(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, 0o700) // which says why it cannot be used
+	}
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDir(parent)
 }
 
 func (d *dir) evidencePath(id string) string { return filepath.Join(d.path, "evidence", id) }
@@ -194,7 +209,9 @@ func (d *dir) write(last bool) {
 		spent = d.rotate()
 	}
 	go func() {
-		d.appendUntilSynced(path, records)
+		if !d.appendUntilSynced(path, records) {
+			spent = nil
+		}
 		file := d.current
 		if last {
 			d.current, d.size = nil, 0
@@ -207,19 +224,20 @@ func (d *dir) write(last bool) {
 	}()
 }
 
-// appendUntilSynced tries again for as long as the disk fails, or until the client is closed.
-func (d *dir) appendUntilSynced(path string, records uint64) {
+// appendUntilSynced tries again for as long as the disk fails, or until the client is closed, and reports whether it succeeded.
+// If not, no file may be dropped: a record is also done with when it has been written again, and the new one may be among these.
+func (d *dir) appendUntilSynced(path string, records uint64) bool {
 	for {
 		err := d.appendTo(path)
 		if d.failing.Store(&err); err == nil {
 			d.synced.Store(records)
-			return
+			return true
 		}
 		d.check(err)
 		select {
 		case <-d.closing:
 			d.abandoned = err
-			return
+			return false
 		case <-time.After(retryEvery):
 		}
 	}
@@ -289,8 +307,11 @@ func (d *dir) close() error {
 	d.writing <- struct{}{}
 	d.syncing <- struct{}{}
 	d.written = d.unwritten
-	d.appendUntilSynced(d.spoolPath(d.number), d.records)
-	return errors.Join(d.failure(), finish(d.current, d.rotate()), d.lock.Close())
+	var spent []string
+	if d.appendUntilSynced(d.spoolPath(d.number), d.records) {
+		spent = d.rotate()
+	}
+	return errors.Join(d.failure(), finish(d.current, spent), d.lock.Close())
 }
 
 // Keep stores an evidence file, and reports whether it could.

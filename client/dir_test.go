@@ -135,3 +135,39 @@ func TestTheShelfKeepsWholeBundlesInOrder(t *testing.T) {
 		t.Error("an unfinished bundle is still there")
 	}
 }
+
+// A receipt that waits long is written again, and its first record is then done with. The disk fails just then, and the client is closed.
+func TestAFailingDiskLosesNoReceiptThatWasSynced(t *testing.T) {
+	for name, beforeClose := range map[string]func(*dir){"at the close": func(*dir) {}, "in the background": (*dir).nextFile} {
+		t.Run(name, func(t *testing.T) {
+			path := t.TempDir()
+			d, _ := reopen(t, path)
+			first := spooler{d}.Keep([]byte("unconfirmed"))
+			d.nextFile()
+			d.settle()
+
+			obstacle := d.spoolPath(d.number)
+			if err := os.Mkdir(obstacle, 0o700); err != nil {
+				t.Fatal(err)
+			}
+			spooler{d}.Keep([]byte("unconfirmed"))
+			spooler{d}.Done(first)
+			if beforeClose(d); d.close() == nil {
+				t.Error("the close does not tell of the disk")
+			}
+
+			_ = os.Remove(obstacle) // if it is still there
+			d, records := reopen(t, path)
+			defer d.close()
+			if !slices.Equal(records, []string{"unconfirmed"}) {
+				t.Errorf("the next run has %q", records)
+			}
+		})
+	}
+}
+
+// nextFile ends the current file, as a tick does once a second.
+func (d *dir) nextFile() {
+	d.opened = time.Time{}
+	d.tick()
+}
