@@ -115,9 +115,9 @@ func amendCommand() *cobra.Command {
 			if c, err = withChartersOf(c, args[2:]); err != nil {
 				return err
 			}
-			pending := d.Pending
+			was := d
 			d = c.Draft()
-			d.Pending = pending
+			d.Pending, d.Unpublished = was.Pending, was.Unpublished
 		}
 		if d.Pending == nil {
 			d.Pending = &charter.Amendment{Number: c.Version() + 1}

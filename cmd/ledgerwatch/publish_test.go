@@ -113,6 +113,23 @@ func TestMemberDoesNotSpreadWhatPublishHasRefused(t *testing.T) {
 	}
 }
 
+// A restore is proposed, and withdrawn.
+func TestNoCommandTakesTheMarkOffAnUnpublishedAmendment(t *testing.T) {
+	sh := newShell(t)
+	sh.found()
+	for server := range sh.serve() {
+		sh.until("backup --keep-disk --data "+server+" copy-"+server, func(string) bool { return true })
+	}
+	sh.ok("charter amend union.json set-term rules %d", replica.NewestRules)
+	sh.agree()
+	for _, change := range []string{"restore copy-s1 copy-s2 copy-s3 copy-s4 --accept-possible-loss", "withdraw"} {
+		sh.ok("charter amend union.json %s", change)
+		if cfg, err := client.ReadConfig("union.json", "c2.key"); err != nil || cfg.Charter.Version() != 0 {
+			t.Fatalf("after %q a member would spread the switch of rules, or cannot start: %v", change, err)
+		}
+	}
+}
+
 // The status names a waiver that keeps every seat, but none may seat an evicted server.
 func TestWaiverGivesAnEvictedServersSeatToTheNextInLine(t *testing.T) {
 	sh := newShell(t)
