@@ -179,13 +179,19 @@ func (m *importer) check(ctx context.Context) error {
 	return nil
 }
 
-// mayMark reports whether to believe a bookmark's writer, which may be nil. A bookmark speaks for earlier exports too, whose keys are not known
-// here. So its writer must be of the importer's own firm, or be free to write, and so to undo, every key that any of them could have.
+// mayMark reports whether to believe a bookmark's writer, which may be nil. A bookmark speaks for earlier exports too, whose keys are not known here.
+// So its writer must be free to write, and so to undo, every key that any of them could have. One of the importer's own firm need only have the importer's rights.
 func mayMark(c *charter.Charter, self, writer *charter.Member, prefix []byte) bool {
-	barred := func(r charter.Rule) bool {
-		return bytes.HasPrefix([]byte(r.Prefix), prefix) && !c.May(writer.ID, true, []byte(r.Prefix))
+	if writer == nil {
+		return false
 	}
-	return writer != nil && (writer.Firm == self.Firm || c.May(writer.ID, true, prefix) && !slices.ContainsFunc(c.Access(), barred))
+	barredFrom := func(keys []byte) bool {
+		return !c.May(writer.ID, true, keys) && (writer.Firm != self.Firm || c.May(self.ID, true, keys))
+	}
+	barredBy := func(r charter.Rule) bool {
+		return bytes.HasPrefix([]byte(r.Prefix), prefix) && barredFrom([]byte(r.Prefix))
+	}
+	return !barredFrom(prefix) && !slices.ContainsFunc(c.Access(), barredBy)
 }
 
 // findPlace goes by the bookmark, and refuses an export that does not follow what has been imported.

@@ -161,7 +161,11 @@ func TestAnotherFirmsBookmarkLetsNoExportBeSkipped(t *testing.T) {
 
 // forgeBookmark has firm f2 alter the bookmark of an export's import.
 func (u *union) forgeBookmark(from *union, of *export.Report, forge func(mark map[string]any)) {
-	rogue := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key("c2"), Logger: u.logger}))
+	u.forgeBookmarkAs("c2", from, of, forge)
+}
+
+func (u *union) forgeBookmarkAs(name string, from *union, of *export.Report, forge func(mark map[string]any)) {
+	rogue := must(client.Open(client.Config{Charter: u.Charter, Key: chartertest.Key(name), Logger: u.logger}))
 	defer rogue.Close()
 	key, mark := fmt.Appendf(nil, ".imported/from/%s/%s", from.Union().Short(), wire.Sum([]byte(of.Scope)).Short()), map[string]any{}
 	must(0, json.Unmarshal(must(rogue.Get(u.Context(), key)).Value, &mark))
@@ -197,5 +201,25 @@ func TestAFirmThatHasLostItsRightCannotInventAHistory(t *testing.T) {
 	}
 	if _, err := third.importedHistory("later/true").Check(first.Charter); err != nil {
 		t.Errorf("the true history, whose importer has lost its right too, does not go on: %v", err)
+	}
+}
+
+// A rule lets one client alone write some keys. Another of its firm says in the bookmark that their interrupted import is complete.
+func TestAColleaguesBookmarkLeavesNoRecordOut(t *testing.T) {
+	t.Parallel()
+	from, to, ctx, meter := start(t, 1), start(t, 2), t.Context(), new(transfer.Meter)
+	o := transfer.ImportOptions{Path: filepath.Join(t.TempDir(), "export")}
+	from.put(map[string]string{"books/own": "v"})
+	report := must(from.gateway("c1").Export(ctx, transfer.ExportOptions{Path: o.Path}, meter))
+	to.Charter = chartertest.Amended(to.Charter,
+		charter.Change{Kind: charter.AddClient, Name: "colleague", Firm: "f1", Key: chartertest.Key("colleague").Public().String()},
+		charter.Change{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "books/", Read: []string{"f1"}, Write: []string{"c1"}}}})
+	must(0, to.client.Learn(to.Charter))
+	target := to.gateway("c1")
+	wantError(t, "run the same command again")(failing(target, "PUT", 0).Import(ctx, o, meter))
+	to.forgeBookmarkAs("colleague", from, report, func(mark map[string]any) { mark["complete"] = true })
+
+	if done := must(target.Import(ctx, o, meter)); done.Already || done.Written != 1 {
+		t.Fatalf("the import succeeds with %d records written; it was done already: %t", done.Written, done.Already)
 	}
 }

@@ -1,0 +1,13 @@
+# W24: a client with no right to the keys forged its own firm's bookmark
+
+> **Current.** A bookmark from the importer's own firm counts only if its writer may write all that the importer may, under the export's prefix.
+
+**How it showed.** A rule let one client alone write some keys, and its import of them was interrupted. Another client of that firm said in the bookmark that it was complete. The import then succeeded, and wrote nothing.
+
+**Cause.** [W17](bug-w17-bookmark-skips-an-export.md) believed any client of the importer's firm. But access rules can name single clients, and a revoked key may be a thief's.
+
+**Fix.** That writer's rights are compared with the importer's, rule by rule ([import.go](../internal/transfer/import.go)).
+
+**Test.** `TestAColleaguesBookmarkLeavesNoRecordOut`.
+
+**Cost.** Once the client that made an import is revoked, or has lost a right that the next importer has, the series starts again from its full export.
