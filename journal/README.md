@@ -172,6 +172,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): under a waiver a rogue brought back a branch whose only witness has lost its disk.
 - [bug-l18-waiver-elects-a-fork.md](bug-l18-waiver-elects-a-fork.md): under a waiver a rogue's fork was elected, and the honest replica gave its confirmed writes up.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
+- [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 
 **Wrong answers (W)**
 
@@ -189,6 +190,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
+- [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 
 **Accountability and security (A)**
 
@@ -214,6 +216,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
 - [bug-a20-fork-in-a-clients-hand.md](bug-a20-fork-in-a-clients-hand.md): a client compares its receipts with each other.
 - [bug-a21-fork-buried-under-answered-strays.md](bug-a21-fork-buried-under-answered-strays.md): strays that were answered for could be crowded out.
+- [bug-a23-a-restore-took-the-mark-off.md](bug-a23-a-restore-took-the-mark-off.md): an unpublished amendment lost its mark.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
 
@@ -274,6 +277,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses, and drops nothing. Open.
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stays empty for `grace`, for the sake of an arbiter that had left before its roster was made.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
+- [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.
 - [bug-h37-dropped-before-it-was-confirmed.md](bug-h37-dropped-before-it-was-confirmed.md): a witness dropped its verified log at `retention`, though its confirmation still waited for a peer.

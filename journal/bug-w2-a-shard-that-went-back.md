@@ -39,18 +39,25 @@ And a crash forgot the last second's milestones.
 Two firms' word decides, either way. While one says no, the client waits for all three. Only if too few remember does it search the key's history, as before.
 
 - A replica keeps a *print*, 8 bytes of the running hash, of every index for as long as `history` ([prints.go](../internal/storage/prints.go)). It makes them from [strides](descent.md), so one that installs a snapshot has them too.
-- The point is in the follower's signature alone. So one that a follower brings with its own acknowledgement does not count, or it could have a client refuse a sound shard.
+- The point is in the follower's signature alone. So unless another holder has brought the result, the client [asks one to bear it out](bug-h52-forged-point-by-another-server.md), or a follower could have it refuse a sound shard.
 - A proof against either signer excuses the point, even if the result is confirmed. The result's revision and its change still bind.
 - A changed milestone is [synced with the receipt](bug-l16-confirm-forgets.md#after-a-crash), before the result is handed out.
 
 **Tests.** `TestOthersWritesDoNotHideALossFromAClientThatMayNotRead`, `TestALossIsFoundWithNoHelpFromAKeysHistory`, `TestOneHoldersWordOnAPointDecidesNothing`, `TestAFollowerCannotHaveAClientRefuseASoundShard`,
-`TestAReplicaKnowsThePointsThatItHasPassed` and `TestACrashForgetsNoHighWaterMark`.
+`TestALossIsFoundThoughAFollowerBroughtTheLastResult`, `TestAReplicaKnowsThePointsThatItHasPassed` and `TestACrashForgetsNoHighWaterMark`.
 
 **Cost.** Two more frames. On each replica one more hash and 8 bytes for each write, beside a version's 400. A client syncs some 300 bytes more for each shard that has moved on, and its `high-water` file has changed.
 
 ## What it cannot tell
 
 - A client that has seen nothing that was lost is served, as is a new one, or one with no directory that has restarted. Nothing in its reach differs from a true run.
-- The point settles nothing once two holders lack its print: after `history`, or when two have been refilled since. Nor is there one if the last result came by a follower, or a signer has been exposed.
-  The client then has only the key's history, with the limits above (`TestALossIsFoundByAClientThatWasAwayForLongerThanHistory`, which is expected to fail).
-  To refuse instead would have every client that was away for a month ask the firms for a waiver. To keep prints for ever would add 126 GB a year to a server that takes 500 writes a second, and a refilled replica could not check them.
+- In four cases the point settles nothing. The client then has only the key's history, with the limits above. Each test is expected to fail.
+
+| Case | Why it is left | Test |
+|---|---|---|
+| The prints have expired, after `history` | To refuse would have every client that was away for a month ask for a waiver. To keep prints for ever would add 126 GB a year to a server that takes 500 writes a second | `TestALossIsFoundByAClientThatWasAwayForLongerThanHistory` |
+| Two holders have been refilled since, or are new to their seats | Only one remembers, and on its word a rogue could stop a sound shard. A refill would have to fetch and check 32 bytes for every write of a month | `TestALossIsFoundAfterTwoRefills` |
+| A signer has been exposed | A fork may have undone the point, although the result is confirmed. To tell that from a loss, every witness would have to confirm the point too | `TestALossIsFoundAfterASignerIsExposed` |
+| Its follower brought the last result, and no other holder was heard before the loss or the client's restart | The point is one firm's word. The leader would have to sign it in every reply | `TestALossIsFoundByAClientThatReachedOnlyOneFollower` |
+
+- A rogue that signed the last result can go back too, and sign on in the same stream. The client then asks nobody (`TestALossIsFoundThoughARogueKeepsItsStream`, which is expected to fail).

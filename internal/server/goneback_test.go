@@ -207,22 +207,27 @@ func TestAProofExcusesOnlyWhatAForkCanUndo(t *testing.T) {
 	})
 	t.Run("a confirmed write, and disks that go back long after", func(t *testing.T) {
 		u := waryUnion(t)
-		old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
-		u.put(theKey, newer)
-		u.confirm()
-		w := u.mirror()
-		u.face(w, u.seats[2])
-		u.diverge(w, 1, 2)
-		u.expectProof()
-		u.switchOff(0)
-		proof := u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof)
-		u.session.Disputes().Accuse(proof)
-		for _, seat := range []replica.Seat{1, 2} {
-			u.start(u.seats[seat], old[seat], 9)
-			u.node(seat).disputes.Accuse(proof)
-		}
+		u.goBackAfterAProof(func() { u.put(theKey, newer) })
 		u.expectGoneBack()
 	})
+}
+
+// goBackAfterAProof has a write confirmed, and its leader exposed. Both other seats then go back to before the write.
+func (u *union) goBackAfterAProof(write func()) {
+	old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+	write()
+	u.confirm()
+	w := u.mirror()
+	u.face(w, u.seats[2])
+	u.diverge(w, 1, 2)
+	u.expectProof()
+	u.switchOff(0)
+	proof := u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof)
+	u.session.Disputes().Accuse(proof)
+	for _, seat := range []replica.Seat{1, 2} {
+		u.start(u.seats[seat], old[seat], 9)
+		u.node(seat).disputes.Accuse(proof)
+	}
 }
 
 // Silence says nothing for a shard, and neither does one holder's word that it has no more versions.
@@ -391,7 +396,8 @@ func TestAReplicaKnowsThePointsThatItHasPassed(t *testing.T) {
 	u.await(promised, "the print has expired", func() bool { return u.shard(0).findPoint(points[0]) == frame.Forgotten })
 }
 
-// A client never accepts a shard that lacks its own write: journal/bug-w2-a-shard-that-went-back.md.
+// The tests of what is left of journal/bug-w2-a-shard-that-went-back.md. A client never accepts a shard that lacks its own write.
+
 func TestALossIsFoundByAClientThatWasAwayForLongerThanHistory(t *testing.T) {
 	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
 	u := inboxUnion(t)
@@ -404,30 +410,119 @@ func TestALossIsFoundByAClientThatWasAwayForLongerThanHistory(t *testing.T) {
 	u.expectInboxRefused()
 }
 
-// The leader's replies are lost, so the followers bring them. One signs its acknowledgement anew, of a log that never was.
-func TestAFollowerCannotHaveAClientRefuseASoundShard(t *testing.T) {
-	u, forged := waryUnion(t), 0
-	u.lose(func(from, to charter.ID, f frame.Frame) bool {
-		relayed, ok := f.(*frame.Relayed)
-		if !ok {
-			return to == u.client && is[*frame.Parcel](f)
+func TestALossIsFoundAfterTwoRefills(t *testing.T) {
+	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+	u := inboxUnion(t)
+	u.goBackUnseen(false, func() { u.put("inbox/first", "v") })
+	u.asAnotherClient(func() {
+		u.writeMuch()
+		u.writeMuch()
+		for _, seat := range []replica.Seat{1, 2} {
+			u.run(patience)
+			u.loseDisk(seat, storage.NewMemory(), 9)
 		}
-		ack := relayed.Receipt.Ack
-		if ack.Authenticator.Stream.Server != from {
-			return true
-		}
-		m, err := replica.ParseMessage(ack.Entry)
-		u.must(err)
-		m.Index += 1000
-		entry := m.Append(nil)
-		signed := u.nodes[from].signer.Authenticate(ack.Authenticator.Stream, ack.Authenticator.Position, wire.Hash{}, wire.Sum(entry))
-		relayed.Receipt.Ack = &evidence.Ack{Authenticator: signed, Entry: entry}
-		forged++
-		return false
 	})
-	if u.expectTruth(); forged == 0 {
-		t.Fatal("no follower has brought the reply")
+	u.expectInboxRefused()
+}
+
+// The write is confirmed, so the fork that comes after it excuses nothing.
+func TestALossIsFoundAfterASignerIsExposed(t *testing.T) {
+	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+	u := inboxUnion(t)
+	u.goBackAfterAProof(func() { u.put("inbox/first", "v") })
+	u.asAnotherClient(func() { u.writeOften("other", 20) })
+	u.expectInboxRefused()
+}
+
+// The rogue has signed the client's last result, and goes back too, in the same stream.
+func TestALossIsFoundThoughARogueKeepsItsStream(t *testing.T) {
+	knownbug.Open(t, "W2", "after it was told of more")
+	u := waryUnion(t)
+	w := u.mirror()
+	u.confirm()
+	u.twins = nil
+	old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+	u.put(theKey, newer)
+	u.confirm()
+	u.nodes[u.seats[0]] = w.Node
+	u.start(u.seats[1], old[1], 9)
+	u.start(u.seats[2], old[2], 9)
+	u.asAnotherClient(u.writeMuch)
+	u.expectGoneBack()
+}
+
+func TestALossIsFoundByAClientThatReachedOnlyOneFollower(t *testing.T) {
+	knownbug.Open(t, "W2", "the shard has lost the client's write, and takes its next")
+	u := inboxUnion(t)
+	u.goBackUnseen(false, func() {
+		u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+			return from == u.seats[u.view(0).Lead] && to == u.client
+		})
+		u.put("inbox/first", "v")
+	})
+	u.asAnotherClient(u.writeMuch)
+	u.expectInboxRefused()
+}
+
+// The leader's replies are lost, so the follower that has acknowledged the write brings it.
+func TestALossIsFoundThoughAFollowerBroughtTheLastResult(t *testing.T) {
+	for name, lostAnswers := range map[string]time.Duration{"the leader bears it out at once": 0, "it does so later": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			u := inboxUnion(t)
+			u.goBackUnseen(false, func() {
+				u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.client && is[*frame.Parcel](f) })
+				u.put("inbox/first", "v")
+				until := u.now + lostAnswers
+				u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.PointAnswer](f) && u.now < until })
+				u.run(2*lostAnswers + 10*moment)
+			})
+			u.asAnotherClient(u.writeMuch)
+			u.restartWaryClient(10)
+			u.expectInboxRefused()
+		})
 	}
-	u.intercept = nil
-	u.expectTruth()
+}
+
+// The leader's replies are lost, so the followers bring them. One signs its acknowledgement anew, of a log that never was.
+// Its firm has other servers, which can bring that too.
+func TestAFollowerCannotHaveAClientRefuseASoundShard(t *testing.T) {
+	for forgery, forge := range map[string]func(*replica.Message){
+		"a later index": func(m *replica.Message) { m.Index += 1000 },
+		"another hash":  func(m *replica.Message) { m.LogHash[0]++ },
+	} {
+		for bringer, itself := range map[string]bool{"itself": true, "another server": false} {
+			t.Run(forgery+", by "+bringer, func(t *testing.T) {
+				u, forged := waryUnion(t), 0
+				u.lose(func(from, to charter.ID, f frame.Frame) bool {
+					relayed, ok := f.(*frame.Relayed)
+					if !ok {
+						return to == u.client && is[*frame.Parcel](f)
+					} else if relayed.Receipt.Ack.Authenticator.Stream.Server != from {
+						return true
+					}
+					relayed.Receipt.Ack = u.signAnew(relayed.Receipt.Ack, forge)
+					if forged++; !itself {
+						u.deliver(u.outside(), to, f)
+					}
+					return !itself
+				})
+				if u.expectTruth(); forged == 0 {
+					t.Fatal("no follower has brought the reply")
+				}
+				u.intercept = nil
+				u.run(time.Second)
+				u.restartAllSeats()
+				u.expectTruth()
+			})
+		}
+	}
+}
+
+// signAnew has a follower alter its acknowledgement.
+func (u *union) signAnew(ack *evidence.Ack, alter func(*replica.Message)) *evidence.Ack {
+	m, err := replica.ParseMessage(ack.Entry)
+	u.must(err)
+	alter(m)
+	entry, a := m.Append(nil), ack.Authenticator
+	return &evidence.Ack{Authenticator: u.nodes[a.Stream.Server].signer.Authenticate(a.Stream, a.Position, wire.Hash{}, wire.Sum(entry)), Entry: entry}
 }

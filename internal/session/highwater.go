@@ -26,6 +26,7 @@ type milestone struct {
 	waiver    uint64 // the last that those two knew of
 	signers   [2]chain.Stream
 	point     replica.Point   // of the log, at or after the revision, which both had; or zero if only one has said so
+	claimed   replica.Point   // what that one has said (claims.go)
 	heirs     [2]chain.Stream // later streams that were found to have it
 	confirmed bool
 	receipt   *heldReceipt // while it may yet be confirmed
@@ -43,6 +44,7 @@ type highWater struct {
 
 	edition  uint64    // rises with every change to those, across runs too
 	lookback *lookback // that is under way
+	claim    *claim    // that is being checked
 	listed   bool      // among the Session's unsettled shards
 	untaken  bool      // among its shards whose changes have yet to be taken
 }
@@ -87,17 +89,21 @@ func (m *milestone) sharesStreamWith(other *milestone) bool {
 
 // milestoneOf returns what a result with two signatures says of its shard.
 //
-// The point is in the acknowledgement, which the leader's signature does not cover. A follower that brings
-// a reply could put any point beside it, and so have the client refuse a sound shard. So its own does not count.
-func milestoneOf(bringer charter.ID, p *frame.Parcel, i int) *milestone {
+// The point is in the acknowledgement, which the leader's signature does not cover. A follower could put any point beside a
+// reply, and so have the client refuse a sound shard. So it is only a claim, unless another holder has brought it, which is of another firm.
+func (h *shard) milestoneOf(bringer charter.ID, p *frame.Parcel, i int) *milestone {
 	item := &p.Items[i]
 	ack, _ := replica.ParseMessage(item.Ack.Entry) // decoding has checked it
 	m := &milestone{
 		revision: item.Reply.Index, waiver: charter.Roster{Number: ack.Roster}.Waiver(),
 		signers: [...]chain.Stream{p.Seal.Stream(i), item.Ack.Authenticator.Stream},
 	}
-	if bringer != m.signers[1].Server && ack.LogHash != (wire.Hash{}) {
-		m.point = replica.Point{Index: ack.Index, Hash: ack.LogHash}
+	switch point := (replica.Point{Index: ack.Index, Hash: ack.LogHash}); {
+	case point.Hash == (wire.Hash{}):
+	case bringer != m.signers[1].Server && slices.Contains(h.seats[:], bringer):
+		m.point = point
+	default:
+		m.claimed = point
 	}
 	return m
 }
@@ -108,7 +114,7 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 	if !chain.Accountable || s.Credulous {
 		return true
 	}
-	h, w, shown := c.shard, &c.shard.water, milestoneOf(bringer, p, receipt.point)
+	h, w, shown := c.shard, &c.shard.water, c.shard.milestoneOf(bringer, p, receipt.point)
 	switch {
 	case s.goneBack(h):
 	case w.reached != nil && shown.waiver < w.reached.waiver:
@@ -153,6 +159,7 @@ func (s *Session) noteReached(h *shard, shown *milestone) {
 		return
 	}
 	h.water.reached = shown
+	s.checkClaim(h)
 	s.unsettle(h)
 }
 
@@ -206,8 +213,9 @@ func (s *Session) tickHighWaters() {
 	s.unsettled = slices.DeleteFunc(s.unsettled, func(h *shard) bool {
 		w := &h.water
 		s.tickLookback(h)
+		s.tickClaim(h)
 		s.tickLost(h)
-		w.listed = w.lost != nil || w.lookback != nil
+		w.listed = w.lost != nil || w.lookback != nil || w.claim != nil
 		for _, m := range w.milestones() {
 			if s.settle(h, *m); *m != nil && (*m).receipt != nil {
 				w.listed = true
