@@ -48,6 +48,16 @@ Two firms' word decides, either way. While one says no, the client waits for all
 
 **Cost.** Two more frames. On each replica one more hash and 8 bytes for each write, beside a version's 400. A client syncs some 300 bytes more for each shard that has moved on, and its `high-water` file has changed.
 
+## A rogue that keeps its stream
+
+**How it showed.** Two disks went back behind a confirmed write. The third replica was a rogue, which went back too and signed on in the same stream. The client took that stream's word, and read the old value.
+
+**Fix.** If its last result is confirmed, the client asks the holders whenever even one signer is new to it. If that result is not confirmed, the client still has the receipt, which proves the fork.
+
+**Tests.** `TestALossIsFoundThoughARogueKeepsItsStream` and `TestOneNewSignerHoldsUpNoCallForLong`.
+
+**Cost.** A client that has left a shard alone for some seconds pays two more round trips when it first meets a follower's stream. It waits for a second if fewer than two holders answer.
+
 ## What it cannot tell
 
 - A client that has seen nothing that was lost is served, as is a new one, or one with no directory that has restarted. Nothing in its reach differs from a true run.
@@ -60,4 +70,5 @@ Two firms' word decides, either way. While one says no, the client waits for all
 | A signer has been exposed | A fork may have undone the point, although the result is confirmed. To tell that from a loss, every witness would have to confirm the point too | `TestALossIsFoundAfterASignerIsExposed` |
 | Its follower brought the last result, and no other holder was heard before the loss or the client's restart | The point is one firm's word. The leader would have to sign it in every reply | `TestALossIsFoundByAClientThatReachedOnlyOneFollower` |
 
-- A rogue that signed the last result can go back too, and sign on in the same stream. The client then asks nobody (`TestALossIsFoundThoughARogueKeepsItsStream`, which is expected to fail).
+- If a rogue has gone back too, and the other two holders do not answer within a second, the client goes on (`TestALossIsFoundByAClientThatReachesOnlyTheRogue`, which is expected to fail).
+  To wait would stop every client that reaches only the leader, after any follower's restart.

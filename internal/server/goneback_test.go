@@ -434,20 +434,10 @@ func TestALossIsFoundAfterASignerIsExposed(t *testing.T) {
 	u.expectInboxRefused()
 }
 
-// The rogue has signed the client's last result, and goes back too, in the same stream.
-func TestALossIsFoundThoughARogueKeepsItsStream(t *testing.T) {
+func TestALossIsFoundByAClientThatReachesOnlyTheRogue(t *testing.T) {
 	knownbug.Open(t, "W2", "after it was told of more")
-	u := waryUnion(t)
-	w := u.mirror()
-	u.confirm()
-	u.twins = nil
-	old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
-	u.put(theKey, newer)
-	u.confirm()
-	u.nodes[u.seats[0]] = w.Node
-	u.start(u.seats[1], old[1], 9)
-	u.start(u.seats[2], old[2], 9)
-	u.asAnotherClient(u.writeMuch)
+	u := goBackWithARogue(t)
+	loseAll[*frame.PointAnswer](u)
 	u.expectGoneBack()
 }
 
@@ -462,6 +452,53 @@ func TestALossIsFoundByAClientThatReachedOnlyOneFollower(t *testing.T) {
 	})
 	u.asAnotherClient(u.writeMuch)
 	u.expectInboxRefused()
+}
+
+// goBackWithARogue has two disks go back behind a confirmed write. A rogue has signed that write, and goes back too, in the same stream.
+func goBackWithARogue(t *testing.T) *union {
+	u := waryUnion(t)
+	w := u.mirror()
+	u.confirm()
+	u.twins = nil
+	old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+	u.put(theKey, newer)
+	u.confirm()
+	u.run(time.Second)
+	u.nodes[u.seats[0]] = w.Node
+	u.start(u.seats[1], old[1], 9)
+	u.start(u.seats[2], old[2], 9)
+	u.asAnotherClient(u.writeMuch)
+	return u
+}
+
+func TestALossIsFoundThoughARogueKeepsItsStream(t *testing.T) {
+	u := goBackWithARogue(t)
+	u.sayOfPoints(frame.Passes, u.seats[0])
+	u.expectGoneBack()
+}
+
+// One follower has restarted, and the other is cut off.
+func TestOneNewSignerHoldsUpNoCallForLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		hinder func(*union)
+		limit  time.Duration
+	}{
+		"two holders answer": {func(*union) {}, 200 * time.Millisecond},
+		"none answers":       {loseAll[*frame.PointAnswer], 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := waryUnion(t)
+			u.losePower(1, 9)
+			u.run(patience)
+			u.cutOff(2)
+			u.run(time.Second)
+			c.hinder(u)
+			began := u.now
+			if u.expectTruth(); u.now-began > c.limit {
+				t.Fatalf("the read took %v", u.now-began)
+			}
+		})
+	}
 }
 
 // The leader's replies are lost, so the follower that has acknowledged the write brings it.

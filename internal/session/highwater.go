@@ -42,6 +42,8 @@ type highWater struct {
 	changed *milestone // the newest change that it has seen, of a key that it may read
 	lost    *milestone // one that the shard was then found to lack
 
+	third chain.Stream // that signed an earlier result, and not that of reached; leaders take turns with their followers
+
 	edition  uint64    // rises with every change to those, across runs too
 	lookback *lookback // that is under way
 	claim    *claim    // that is being checked
@@ -86,6 +88,9 @@ func (m *milestone) sharesStreamWith(other *milestone) bool {
 	has := func(stream chain.Stream) bool { return slices.Contains(other.signers[:], stream) }
 	return slices.ContainsFunc(m.signers[:], has) || slices.ContainsFunc(m.heirs[:], has)
 }
+
+// lookedFor reports whether a lookback has ended, and found nothing against the shard.
+func (m *milestone) lookedFor() bool { return m.heirs != [2]chain.Stream{} }
 
 // milestoneOf returns what a result with two signatures says of its shard.
 //
@@ -153,10 +158,17 @@ func (c *call) leastAfter(reached uint64) uint64 {
 func (s *Session) noteReached(h *shard, shown *milestone) {
 	switch old := h.water.reached; {
 	case !s.binds(old) || shown.revision > old.revision:
-	case shown.revision == old.revision && (!shown.sharesStreamWith(old) || shown.point.Index > old.point.Index):
+	case shown.revision == old.revision && (old.lookedFor() || !shown.sharesStreamWith(old) || shown.point.Index > old.point.Index):
 		shown.confirmed = old.confirmed
 	default:
 		return
+	}
+	if old := h.water.reached; old != nil {
+		for _, stream := range old.signers {
+			if !slices.Contains(shown.signers[:], stream) {
+				h.water.third = stream
+			}
+		}
 	}
 	h.water.reached = shown
 	s.checkClaim(h)

@@ -1,8 +1,11 @@
 package session
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/replica"
@@ -13,7 +16,7 @@ const (
 	lookbackWait = 3 * time.Second
 	// pointAskEvery is how often a holder is asked that has not answered. It may have yet to commit so far.
 	pointAskEvery = 100 * time.Millisecond
-	// walkFor is how long calls wait for versions that have expired, or are too many. Nothing is then known against the shard.
+	// walkFor is how long calls wait for versions that have expired, or are too many, or for silent holders of a shard that is vouched for. Nothing is then known against the shard.
 	walkFor = time.Second
 )
 
@@ -25,9 +28,13 @@ const (
 // Holders forget old points, and one that was refilled never knew them. The client then searches a key's history for the
 // newest change that it has seen. Two firms sign the head of that history, and each version names the one
 // before by its hash, so no single server can make the change seem lost.
+//
+// A rogue can go back and keep its stream. So after a confirmed result, which leaves no receipt to prove that with, the holders are
+// also asked if only one signer is new. The old one has then vouched for the shard, and the client goes on unless they say otherwise.
 type lookback struct {
 	reached, change *milestone // the shard's, when it began
 	shown           *milestone // by the result that set it off, and then by the one that gave the head
+	vouched         bool       // that result has one signer that is known to have had the log
 	forgets         []func()
 	beganAt         time.Duration // of the asking, or of the walks; 0 while the head is awaited
 
@@ -43,10 +50,21 @@ type lookback struct {
 
 // mustLookBack reports whether a result comes from streams that are not known to have all that the client was told.
 func (s *Session) mustLookBack(w *highWater, shown *milestone) bool {
-	if s.binds(w.reached) && w.reached.sharesStreamWith(shown) {
-		return false
+	if s.vouchedFor(w, shown) {
+		newSigner := !w.knows(shown.signers[0]) || !w.knows(shown.signers[1])
+		// Only once, or a rogue leader could have every retry signed by yet another stream.
+		return newSigner && w.reached.confirmed && s.bindsPoint(w.reached) && !w.reached.lookedFor()
 	}
 	return s.bindsPoint(w.reached) || s.maySearchFor(w.changed)
+}
+
+func (s *Session) vouchedFor(w *highWater, shown *milestone) bool {
+	return s.binds(w.reached) && w.reached.sharesStreamWith(shown)
+}
+
+// knows reports whether a stream has been seen to have the shard's log.
+func (w *highWater) knows(stream chain.Stream) bool {
+	return stream == w.third || slices.Contains(w.reached.signers[:], stream)
 }
 
 func (s *Session) maySearchFor(change *milestone) bool {
@@ -58,7 +76,7 @@ func (s *Session) lookBack(h *shard, shown *milestone) {
 	if h.water.lookback != nil {
 		return
 	}
-	l := &lookback{reached: h.water.reached, change: h.water.changed, shown: shown}
+	l := &lookback{reached: h.water.reached, change: h.water.changed, shown: shown, vouched: s.vouchedFor(&h.water, shown)}
 	h.water.lookback = l
 	if s.unsettle(h); !s.bindsPoint(l.reached) {
 		s.searchHistory(h, l)
@@ -105,7 +123,7 @@ func (s *Session) heardOfPoint(h *shard, l *lookback, from charter.ID, finding f
 
 // searchHistory has the head of the changed key's history read, and then walks back from it.
 func (s *Session) searchHistory(h *shard, l *lookback) {
-	if !s.maySearchFor(l.change) {
+	if l.vouched || !s.maySearchFor(l.change) {
 		s.endLookback(h, l.reached, true)
 		return
 	}
@@ -155,13 +173,21 @@ func (s *Session) tickLookback(h *shard) {
 		return
 	}
 	waited, outOfReach := s.Host.Now()-l.beganAt, l.spent >= 2 || l.passed >= frame.MaxVersions
-	if outOfReach && (l.spent == l.walks || waited >= walkFor) {
+	switch {
+	case outOfReach && (l.spent == l.walks || waited >= walkFor):
 		s.endLookback(h, l.change, true)
-	} else if waited >= lookbackWait {
+	case l.vouched && waited >= walkFor && !l.denied():
+		s.endLookback(h, l.reached, true)
+	case waited >= lookbackWait:
 		h.water.dropLookback()
-	} else if l.findings != nil && s.Host.Now() >= l.askAt {
+	case l.findings != nil && s.Host.Now() >= l.askAt:
 		s.askOfPoint(h, l)
 	}
+}
+
+// denied reports whether a holder has said that its log misses the point.
+func (l *lookback) denied() bool {
+	return slices.Contains(slices.Collect(maps.Values(l.findings)), frame.Misses)
 }
 
 func (l *lookback) forgetAsks() {
