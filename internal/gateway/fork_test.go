@@ -274,8 +274,8 @@ func TestConfirmTellsOfAWriteFromJustBeforeACrash(t *testing.T) {
 	defer later.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	if later.Confirm(ctx) == nil && value != "v" {
-		t.Fatal("the write is undone, but Confirm succeeds")
+	if err := later.Confirm(ctx); value == "v" || !errors.Is(err, client.ErrUnconfirmed) {
+		t.Fatalf("the key holds %q after the fork, and Confirm ends with: %v", value, err)
 	}
 }
 
