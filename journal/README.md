@@ -190,6 +190,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
+- [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): open; a leader that has been replaced unawares can give a stale read that is then confirmed.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 
 **Accountability and security (A)**
