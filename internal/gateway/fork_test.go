@@ -335,7 +335,25 @@ func forkATxn(ctx context.Context, t *testing.T) {
 	}
 }
 
-// The leader forks before an import, whose writes all go to the branch that is given up.
+// A gate holds back the puts of one key until it is opened.
+type gate struct {
+	http.RoundTripper
+	key            string
+	reached, opens chan struct{}
+}
+
+func (g gate) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPut && r.URL.Path == gateway.KeyPath+g.key {
+		select {
+		case g.reached <- struct{}{}:
+			<-g.opens
+		case <-g.opens:
+		}
+	}
+	return g.RoundTripper.RoundTrip(r)
+}
+
+// The leader forks once an import has written its bookmark, which so outlives the fork. The records go to the branch that is given up.
 func TestImportDoesNotSucceedWithWritesThatAForkUndoes(t *testing.T) {
 	t.Parallel()
 	web := &http.Transport{}
@@ -350,11 +368,19 @@ func TestImportDoesNotSucceedWithWritesThatAForkUndoes(t *testing.T) {
 
 	u := startForkable(t)
 	target, onLostBranch, outcome := through(open(t, u.config(t, "c2"))), u.client(t, "c3"), make(chan error, 1)
-	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	record := gate{web, "k", make(chan struct{}), make(chan struct{})}
+	target.Transport = record
 	go func() {
 		_, err := target.Import(t.Context(), o, meter)
 		outcome <- err
 	}()
+	select {
+	case err := <-outcome:
+		t.Fatalf("before its first record, the import ends with: %v", err)
+	case <-record.reached:
+	}
+	u.fork(t, func(*frame.Requests) [2]bool { return [2]bool{} })
+	close(record.opens)
 	for _, key := range [][]byte{[]byte("k"), export.HistoryKey([]byte("k"))} {
 		eventually(t, "the import has written", func() bool { r, err := onLostBranch.Get(t.Context(), key); return err == nil && r.Found })
 	}
@@ -366,10 +392,13 @@ func TestImportDoesNotSucceedWithWritesThatAForkUndoes(t *testing.T) {
 	if value := u.end(t, "k"); value != "" {
 		t.Fatal("the fork has undone nothing")
 	}
-	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "run the same command again") {
+	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "known to be confirmed") {
 		t.Fatalf("its record is undone, and the import ends with: %v", err)
 	}
 	if done := must(target.Import(t.Context(), o, meter)); done.Already || done.Written != 1 || u.end(t, "k") != "v" {
 		t.Fatalf("the next run does not write the record: %+v", done)
+	}
+	if !must(target.Import(t.Context(), o, meter)).Already {
+		t.Error("a fork from before an import voids its bookmark")
 	}
 }
