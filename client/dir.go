@@ -188,6 +188,8 @@ func (d spooler) Done(ticket uint64) {
 	}
 }
 
+func (d spooler) Failing() bool { return d.failure() != nil }
+
 func (d *dir) tick() {
 	if d == nil {
 		return

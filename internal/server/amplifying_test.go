@@ -158,6 +158,7 @@ func (s *spoolSize) Keep(record []byte) uint64 {
 	return uint64(len(record))
 }
 func (s *spoolSize) Done(ticket uint64) { *s -= spoolSize(ticket) }
+func (s *spoolSize) Failing() bool      { return false }
 
 func TestClientSpoolsNoEntryThatIsTooLongForAReply(t *testing.T) {
 	t.Parallel()

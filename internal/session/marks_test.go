@@ -55,6 +55,29 @@ func TestBugOneRogueKeepsAllOfAClientsReceiptsOnItsDisk(t *testing.T) {
 	}
 }
 
+// Whatever is spooled while the disk fails waits in memory, and at a bound the client stops altogether.
+func TestOnlyNewResultsPileUpForAFailingDisk(t *testing.T) {
+	o := newOutage(t)
+	o.accept()
+	o.disk.failing = true
+	before := o.disk.tickets
+	for i := range uint64(60) {
+		o.hear(o.mark(1 + i))
+		o.tick(time.Second)
+	}
+	if o.accept(); o.disk.tickets != before+1 {
+		t.Errorf("%d records wait for the disk, and one is of a new result", o.disk.tickets-before)
+	}
+	o.disk.failing = false
+	o.tick(respoolAfter)
+	if o.disk.records[before] != nil {
+		t.Error("the disk works again, but an old record still keeps its file")
+	}
+	if o.restart(); o.ledger.count != 2 {
+		t.Errorf("the next start holds %d receipts of two results", o.ledger.count)
+	}
+}
+
 func TestMarkHoldsUpNoConfirmation(t *testing.T) {
 	o := newOutage(t)
 	if o.hear(o.mark(1)); !o.Awaits(o.now) || o.AwaitsResult(o.now) {

@@ -27,6 +27,8 @@ type Spool interface {
 	Keep(record []byte) uint64
 	// Done says that a ticket's record is needed no more.
 	Done(ticket uint64)
+	// Failing reports whether records now pile up in memory, as the disk takes none.
+	Failing() bool
 }
 
 // The ledger is the receipts that are not confirmed twice.
@@ -158,8 +160,10 @@ type queue struct {
 
 // spool writes a parcel's record, in place of any that it has: its server, which receipts were
 // accepted, and the parcel without its values. Any server can sign a success that answers no call.
+//
+// While the disk fails, only new results are left to wait for it. They are few, as no call begins meanwhile.
 func (s *Session) spool(p *heldParcel) {
-	if s.Spool == nil {
+	if s.Spool == nil || s.Spool.Failing() && (p.spooled || !p.hasResult()) {
 		return
 	}
 	l := &s.ledger
@@ -175,6 +179,10 @@ func (s *Session) spool(p *heldParcel) {
 		s.Spool.Done(p.ticket)
 	}
 	p.ticket, p.spooled, p.spooledAt = ticket, true, s.Host.Now()
+}
+
+func (p *heldParcel) hasResult() bool {
+	return slices.ContainsFunc(p.receipts, func(h heldReceipt) bool { return h.accepted })
 }
 
 // charge counts a parcel against its server's firm, if it has anything but accepted results. It counts in full, and

@@ -22,7 +22,8 @@ type memoryDisk struct {
 	records map[uint64][]byte
 	bundles map[Label][]byte
 	tickets uint64
-	err     error
+	err     error // of the shelf
+	failing bool  // the spool
 }
 
 func (d *memoryDisk) Keep(record []byte) uint64 {
@@ -32,6 +33,7 @@ func (d *memoryDisk) Keep(record []byte) uint64 {
 }
 
 func (d *memoryDisk) Done(ticket uint64)              { delete(d.records, ticket) }
+func (d *memoryDisk) Failing() bool                   { return d.failing }
 func (d *memoryDisk) Get(label Label) ([]byte, error) { return d.bundles[label], d.err }
 func (d *memoryDisk) Delete(label Label)              { delete(d.bundles, label) }
 

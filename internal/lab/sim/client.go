@@ -39,6 +39,9 @@ func (d *desk) Keep(record []byte) uint64 {
 // Done implements [session.Spool].
 func (d *desk) Done(ticket uint64) { delete(d.spool, ticket) }
 
+// Failing implements [session.Spool].
+func (d *desk) Failing() bool { return false }
+
 // A shelf implements [session.Shelf].
 type shelf map[session.Label][]byte
 
