@@ -266,3 +266,19 @@ In `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` the rogue passed
 
 `TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver` was marked as expected to fail, and demanded the confirmed value straight after the first waiver. Since [L18](bug-l18-waiver-elects-a-fork.md) the rogue is still
 elected, but commits nothing. So it now demands that no read is answered, and the confirmed value after a waiver that replaces the rogue. It is as strict about the data, and no longer demands service while that rogue is seated.
+
+## Checked by someone else: the client, the import and the status
+
+Each test was compared with its old form, and run with its fix taken out. Two had become weaker, and are mended.
+
+| Test | Verdict | With what taken out it fails |
+|---|---|---|
+| `TestConfirmTellsOfAWriteFromJustBeforeACrash` | The new moment of the crash is right. But **it was weaker**: a `Confirm` that hung passed, as its time ran out. It now demands that the write is undone, and `ErrUnconfirmed` | The wait for the sync |
+| `TestSlowVersionsDoNotHideThatAShardWentBack` | As strict. It takes the same path as before | The rule that silence decides nothing |
+| `TestALookbackEndsThoughItCannotReachTheChange` | As strict, with the same limit | The end of a search that is out of reach |
+| `TestOthersWritesDoNotHideThatAShardWentBack` | Stricter. It has the five old cases, and five more | The point and the search, in all ten cases |
+| `TestOthersWritesDoNotHideALossFromAClientThatMayNotRead` | Stricter. It has four cases, and also demands the reason. Its client now restarts; one that does not is in `TestOneHoldersWordOnAPointDecidesNothing` | The point, in all four |
+| `TestImportDoesNotSucceedWithWritesThatAForkUndoes`, for `TestABookmarkSaysNothingAfterAProof` | **It was weaker.** Its fork undid the bookmark too, so it passed even if the import ignored a receipt that was given up. The bookmark now outlives the fork, as in the old test, and a third run must find the import done | The comparison of the two answers of `/v1/settled` |
+| `TestAnotherFirmsBookmarkLeavesNoRecordOut` | As strict. Some lines have moved to a helper | The check of the bookmark's writer |
+| `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer` | As strict. Its old case demanded A18 itself, and `TestNoWaiverIsNamedOnOneHoldersWord` now demands the opposite | The belief in a holder that says that it is damaged |
+| The simulator's [waiting shard](#a-waiting-shard-keeps-its-log) | **It demands less**, in one state: while a silent server withholds a join grant or a move's certificate, a log may stay until the waiver. That is the open bug [H32](bug-h32-log-of-a-stopped-shard.md), which has its own test. In seed 1003312 the server that kept its log still led. The allowance was used in none of 760 other seeds | The planted bug `nobody-stands-in` is still noticed |
