@@ -50,12 +50,16 @@ func (c *Charter) Arbiter(s Shard, from Roster) ID {
 // Arbiters returns a roster's arbiter, after any that it has replaced.
 func (c *Charter) Arbiters(s Shard, from Roster) []ID { return c.ArbitersAt(c.Version(), s, from) }
 
-// ArbitersAt is Arbiters by the amendments up to a version.
+// ArbitersAt is Arbiters by the amendments up to a version. It leaves out any that were out of service by the roster's
+// waiver: whoever knows the roster knows that too, so they have approved no move from it.
 func (c *Charter) ArbitersAt(version int, s Shard, from Roster) (ids []ID) {
 	for v := range version + 1 {
 		then := c.At(v)
 		if len(ids) > 0 && then.Member(ids[len(ids)-1]).Standing == Active {
 			continue
+		}
+		if uint64(v) <= from.Waiver() {
+			ids = nil
 		}
 		// A server of the shard's home that has no seat has probably lost it by being away, so it is the last resort.
 		panel := then.panel(s)

@@ -69,6 +69,8 @@ type ServerStatus struct {
 	// Waits says whose join grants it lacks, and Moves whom it has invited to take a
 	// seat. Long lists are cut short.
 	Waits, Moves []Wait
+	// Arbiters says which arbiters it waits for: to approve a move, or to say that none was lost with a disk.
+	Arbiters []Wait
 	// Empty lists the seats in which it has no log, and is cut short likewise.
 	Empty []EmptyLog
 	// Stalls lists the seats in which it has no leader, and is cut short likewise.
@@ -146,7 +148,7 @@ func (c *Client) status(round uint64) (status Status) {
 				status.AuditLag = max(status.AuditLag, s.AuditLag)
 			}
 			server.Moves, server.Empty = slices.Clone(s.Moves), slices.Clone(s.Empty)
-			server.Stalls = slices.Clone(s.Stalls)
+			server.Stalls, server.Arbiters = slices.Clone(s.Stalls), slices.Clone(s.Arbiters)
 			server.Whole, server.Kept, server.Behind = slices.Clone(s.Whole), slices.Clone(s.Kept), slices.Clone(s.Behind)
 			for _, line := range s.Summary.Known(c.Charter()) {
 				if line.Exposed {

@@ -171,7 +171,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l24-lost-branch-again.md](bug-l24-lost-branch-again.md): L24 and L25; two ways round the fix of L17.
 - [bug-l26-branch-of-a-lost-disk.md](bug-l26-branch-of-a-lost-disk.md): under a waiver a rogue brought back a branch whose only witness has lost its disk.
 - [bug-l18-waiver-elects-a-fork.md](bug-l18-waiver-elects-a-fork.md): under a waiver a rogue's fork was elected, and the honest replica gave its confirmed writes up.
-- [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): open; a signer of a move loses its disk, and comes back on the other side of a fork.
+- [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): a signer of a move loses its disk, and comes back on the other side of a fork. Open for a disk that goes back unseen.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 
 **Wrong answers (W)**
@@ -276,7 +276,8 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h43-successor-ready-with-nothing.md](bug-h43-successor-ready-with-nothing.md): that there were no records was taken on one holder's word.
 - [bug-h31-receipts-of-a-dead-signer.md](bug-h31-receipts-of-a-dead-signer.md): a witness waited for ever for the log of a server that had left and died.
 - [bug-h32-log-of-a-stopped-shard.md](bug-h32-log-of-a-stopped-shard.md): a shard with no leader logs what it refuses, and drops nothing. Open.
-- [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stays empty for `grace`, for the sake of an arbiter that had left before its roster was made.
+- [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stayed empty for `grace`, for the sake of an arbiter that had left before its roster was made.
+- [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): open; an old disk is kept for the sake of a version that no peer can take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h53-records-pile-up-for-a-full-disk.md](bug-h53-records-pile-up-for-a-full-disk.md): copies of receipts waited in memory for a failing disk, until the client stopped.

@@ -282,3 +282,12 @@ Each test was compared with its old form, and run with its fix taken out. Two ha
 | `TestAnotherFirmsBookmarkLeavesNoRecordOut` | As strict. Some lines have moved to a helper | The check of the bookmark's writer |
 | `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer` | As strict. Its old case demanded A18 itself, and `TestNoWaiverIsNamedOnOneHoldersWord` now demands the opposite | The belief in a holder that says that it is damaged |
 | The simulator's [waiting shard](#a-waiting-shard-keeps-its-log) | **It demands less**, in one state: while a silent server withholds a join grant or a move's certificate, a log may stay until the waiver. That is the open bug [H32](bug-h32-log-of-a-stopped-shard.md), which has its own test. In seed 1003312 the server that kept its log still led. The allowance was used in none of 760 other seeds | The planted bug `nobody-stands-in` is still noticed |
+
+## After a lost disk came to need the arbiter's word
+
+For [L27](bug-l27-a-forgotten-move.md). The demands of the first three are the same.
+
+- `TestTwoHistoriesThatAWaiverMadeLoseNoValue` had the arbiter off throughout. It now comes back with the last disk, since no receipt is settled without it.
+- The rogue of `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` starts on an empty disk, and would have waited for the arbiter as an honest server does. It now does not.
+- The disk of `TestCopyIsWholeOrAbsent` has the row that every copy now gets.
+- `TestServerThatForgetsAMoveHidesNoConfirmedWrite` had three cases, and was expected to fail. The one that still does is `TestDiskThatGoesBackUnseenHidesNoConfirmedWrite`. The others now also demand that the far side serves.

@@ -40,7 +40,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
 	}
 	return cmd
 }
@@ -56,6 +56,7 @@ func troubles(list []gateway.Trouble) string {
 		gateway.Down:       "down, without",
 		gateway.Leaderless: "no leader, says",
 		gateway.Waiting:    "waiting for a join grant from",
+		gateway.Arbiter:    "waiting for the present or former arbiter",
 		gateway.Short:      "short of the replica on",
 		gateway.Moving:     "moving to",
 	}
@@ -72,6 +73,18 @@ func stalls(list []gateway.Stall) (text string) {
 		text += fmt.Sprintf("\nNo leader in shards %s (%s).\n  %s\n  %s\n", gateway.ListShards(s.Shards), s.Reason, s.Explanation, s.Remedy)
 	}
 	return text
+}
+
+// arbiterRemedy tells what to do about shards that wait for an arbiter, if there are any.
+func arbiterRemedy(list []gateway.Trouble) string {
+	if gateway.ShardsIn(list, gateway.Arbiter) == nil {
+		return ""
+	}
+	return `
+A shard that waits for an arbiter serves, but confirms nothing and moves no seat.
+Start that server, or the one whose seat is to move. If both are gone for good, wait for
+grace, or reseat the shard with waive-grant. See "Seats move" in docs/operations.md.
+`
 }
 
 // emptyRemedy tells what to do about shards whose three logs are empty, if there are any.

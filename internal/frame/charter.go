@@ -66,6 +66,38 @@ func (*ApprovalAsk) kind() kind                         { return kindApprovalAsk
 func (f *ApprovalAsk) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
 func (f *ApprovalAsk) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
 
+// A RosterAsk comes from a server that may have forgotten a move. It asks whether the receiver knows of one from each of some rosters.
+type RosterAsk struct {
+	Asker   chain.Incarnation
+	Rosters []RosterNumber
+}
+
+// A RosterNumber names one of a shard's rosters.
+type RosterNumber struct {
+	Shard  charter.Shard
+	Number uint64
+}
+
+func (*RosterAsk) kind() kind { return kindRosterAsk }
+
+func (f *RosterAsk) append(b []byte, _ *coder) []byte {
+	return wire.AppendList(append(b, f.Asker[:]...), f.Rosters, func(n *RosterNumber, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(b, n.Shard), n.Number)
+	})
+}
+
+func (f *RosterAsk) read(r *wire.Reader, c *coder) {
+	r.Fill(f.Asker[:])
+	f.Rosters = wire.ReadList(r, c.checker.Charter().Shards(), func(n *RosterNumber, r *wire.Reader) { *n = RosterNumber{readShard(r, c), r.Uint()} })
+}
+
+// A RosterAnswer repeats those rosters of a RosterAsk from which its sender knows of no move.
+type RosterAnswer RosterAsk
+
+func (*RosterAnswer) kind() kind                         { return kindRosterAnswer }
+func (f *RosterAnswer) append(b []byte, c *coder) []byte { return (*RosterAsk)(f).append(b, c) }
+func (f *RosterAnswer) read(r *wire.Reader, c *coder)    { (*RosterAsk)(f).read(r, c) }
+
 // An Invite asks a server to fetch a shard's records, so that it can take over a seat.
 type Invite struct {
 	Shard  charter.Shard

@@ -79,6 +79,8 @@ const (
 	kindTrail
 	kindPointAsk
 	kindPointAnswer
+	kindRosterAsk
+	kindRosterAnswer
 )
 
 // class is where the bytes of a frame are counted, unless it says otherwise.
@@ -128,6 +130,8 @@ var kinds = [...]struct {
 	kindSegmentAsk:   {func() Frame { return new(SegmentAsk) }, audit, transport.Fast},
 	kindSegment:      {func() Frame { return new(Segment) }, audit, transport.Bulk},
 	kindApprovalAsk:  {func() Frame { return new(ApprovalAsk) }, audit, transport.Fast},
+	kindRosterAsk:    {func() Frame { return new(RosterAsk) }, audit, transport.Fast},
+	kindRosterAnswer: {func() Frame { return new(RosterAnswer) }, audit, transport.Fast},
 	kindBackfillAsk:  {func() Frame { return new(BackfillAsk) }, audit, transport.Fast},
 	kindBackfill:     {func() Frame { return new(Backfill) }, audit, transport.Bulk},
 	kindTrailAsk:     {func() Frame { return new(TrailAsk) }, audit, transport.Fast},

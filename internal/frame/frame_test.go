@@ -152,6 +152,8 @@ func (s *scene) frames() []Frame {
 		&Strides{Shard: 3, From: 512, Strides: [][]byte{{1, 2}}},
 		&PointAsk{ID: 7, Shard: 3, Point: replica.Point{Index: 300, Hash: wire.Hash{1}}},
 		&PointAnswer{ID: 7, Finding: Misses},
+		&RosterAsk{Asker: chain.Incarnation{1}, Rosters: []RosterNumber{{Shard: 3, Number: 2}}},
+		&RosterAnswer{Asker: chain.Incarnation{1}, Rosters: []RosterNumber{{Shard: 3, Number: 2}}},
 		&HoldingAsk{Shard: 3, Roster: 2, Nonce: 7, Newest: replica.Link{Revision: 300, Hash: wire.Hash{1}}},
 		&Holding{Shard: 3, Nonce: 7, Copy: CopySound, HasNewest: true, Lacks: replica.Link{Revision: 9, Hash: wire.Hash{2}}, LacksAbove: 4, Wants: true},
 		&VersionsAsk{ID: 9, Shard: 3, From: replica.Link{Revision: 300, Hash: wire.Hash{1}}, Along: replica.AlongShard, Above: 7, Limit: MaxVersions, Replaced: true},

@@ -22,6 +22,8 @@ type Ping struct {
 	Recovering  bool   // it is catching up with some shard, and had better be given no more to lead
 	Full        bool   // its machine has no processors to spare
 	Charter     uint64 // the digest of the amendments and moves that it knows
+	// Doubts are the shards in which it may have forgotten a move. Its replies there are not to be confirmed yet.
+	Doubts []charter.Shard
 }
 
 // Refused reports whether the ping only stands for a connection that the peer's machine has refused.
@@ -32,13 +34,21 @@ func (*Ping) kind() kind { return kindPing }
 func (f *Ping) append(b []byte, _ *coder) []byte {
 	b = wire.AppendBool(wire.AppendBool(append(b, f.Incarnation[:]...), f.Hears), f.Behind)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.Leaving), f.Active), f.Recovering)
-	return wire.AppendUint(wire.AppendBool(b, f.Full), f.Charter)
+	return appendShards(wire.AppendUint(wire.AppendBool(b, f.Full), f.Charter), f.Doubts)
 }
 
-func (f *Ping) read(r *wire.Reader, _ *coder) {
+func (f *Ping) read(r *wire.Reader, c *coder) {
 	r.Fill(f.Incarnation[:])
 	f.Hears, f.Behind, f.Leaving, f.Active, f.Recovering = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
-	f.Full, f.Charter = r.Bool(), r.Uint()
+	f.Full, f.Charter, f.Doubts = r.Bool(), r.Uint(), readShards(r, c)
+}
+
+func appendShards(b []byte, shards []charter.Shard) []byte {
+	return wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
+}
+
+func readShards(r *wire.Reader, c *coder) []charter.Shard {
+	return wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
 }
 
 // A StatusAsk asks a server for its Status.
@@ -62,6 +72,7 @@ type Status struct {
 	// Waits are for join grants, and Moves for servers that are to take a seat. Each
 	// has the first MaxWaits.
 	Waits, Moves []Wait
+	Arbiters     []Wait          // the first MaxWaits, for an approval or for word that no move was forgotten
 	Empty        []EmptyLog      // the first MaxWaits
 	Whole        []charter.Shard // on which it has caught up, and has a leader
 	Stalls       []Stall         // the first MaxWaits
@@ -126,7 +137,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		b = wire.AppendUint(b, *v)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(f.AuditLag)), uint64(f.CPU))
-	for _, waits := range [][]Wait{f.Waits, f.Moves} {
+	for _, waits := range [][]Wait{f.Waits, f.Moves, f.Arbiters} {
 		b = wire.AppendList(b, waits, func(w *Wait, b []byte) []byte {
 			return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, w.Shard), w.For), w.Lost)
 		})
@@ -136,7 +147,7 @@ func (f *Status) append(b []byte, c *coder) []byte {
 		return wire.AppendBool(append(wire.AppendUint(wire.AppendUint(b, s.Shard), uint64(s.For)), byte(s.Cause)), s.Damaged)
 	})
 	for _, shards := range [][]charter.Shard{f.Whole, f.Kept, f.Behind} {
-		b = wire.AppendList(b, shards, func(s *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *s) })
+		b = appendShards(b, shards)
 	}
 	return f.Summary.append(append(b, f.Charter[:]...), c)
 }
@@ -146,7 +157,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*v = r.Uint()
 	}
 	f.AuditLag, f.CPU = time.Duration(r.UintBelow(math.MaxInt64)), time.Duration(r.UintBelow(math.MaxInt64))
-	for _, waits := range []*[]Wait{&f.Waits, &f.Moves} {
+	for _, waits := range []*[]Wait{&f.Waits, &f.Moves, &f.Arbiters} {
 		*waits = wire.ReadList(r, MaxWaits, func(w *Wait, r *wire.Reader) { *w = Wait{readShard(r, c), charter.ID(r.Uint32()), r.Bool()} })
 	}
 	f.Empty = wire.ReadList(r, MaxWaits, func(e *EmptyLog, r *wire.Reader) { *e = EmptyLog{readShard(r, c), r.Bool()} })
@@ -154,7 +165,7 @@ func (f *Status) read(r *wire.Reader, c *coder) {
 		*s = Stall{readShard(r, c), time.Duration(r.UintBelow(math.MaxInt64)), StallCause(r.UintBelow(uint64(NoMajority) + 1)), r.Bool()}
 	})
 	for _, shards := range []*[]charter.Shard{&f.Whole, &f.Kept, &f.Behind} {
-		*shards = wire.ReadList(r, c.checker.Charter().Shards(), func(s *charter.Shard, r *wire.Reader) { *s = readShard(r, c) })
+		*shards = readShards(r, c)
 	}
 	f.Charter = r.Hash()
 	f.Summary.read(r, c)

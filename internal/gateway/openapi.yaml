@@ -464,13 +464,14 @@ components:
         ailing:
           type: object
           description: How many shards are in each condition. A seat is missing if its server is exposed, evicted or unreachable.
-          required: [empty, lost, down, leaderless, waiting, short, moving]
+          required: [empty, lost, down, leaderless, waiting, arbiter, short, moving]
           properties:
             empty: {type: integer, description: "None of its three replicas has a log, and it is not being founded."}
             lost: {type: integer, description: "So many replicas have lost data that the shard waits for an amendment, or it has gone back behind what this gateway was told."}
             down: {type: integer, description: Two or three seats are missing.}
             leaderless: {type: integer, description: "It has had no leader for half a minute, whatever the cause."}
             waiting: {type: integer, description: "A replica has restarted, and lacks a join grant."}
+            arbiter: {type: integer, description: "It confirms nothing until its arbiter, or one that was lately replaced, has answered."}
             short: {type: integer, description: One seat is missing.}
             moving: {type: integer, description: A server has been invited to take a seat.}
         troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
@@ -504,8 +505,8 @@ components:
       description: The shards that are in one condition because of one server.
       required: [condition, server, shards]
       properties:
-        condition: {type: string, enum: [empty, lost, down, leaderless, waiting, short, moving]}
-        server: {type: string, description: "The one that says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat."}
+        condition: {type: string, enum: [empty, lost, down, leaderless, waiting, arbiter, short, moving]}
+        server: {type: string, description: "The one that says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, or that is to take a seat."}
         shards: {type: array, items: {type: integer}}
     Server:
       type: object

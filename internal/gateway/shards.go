@@ -22,14 +22,15 @@ const (
 	Down       Condition = "down"       // two or three seats are missing
 	Leaderless Condition = "leaderless" // it has had no leader for half a minute, whatever the cause
 	Waiting    Condition = "waiting"    // a replica has restarted, and lacks a join grant
+	Arbiter    Condition = "arbiter"    // it confirms nothing until its arbiter, or one that was lately replaced, has answered
 	Short      Condition = "short"      // one seat is missing
 	Moving     Condition = "moving"     // a server has been invited to take a seat
 )
 
-var conditions = []Condition{Empty, Lost, Down, Leaderless, Waiting, Short, Moving} // worst first
+var conditions = []Condition{Empty, Lost, Down, Leaderless, Waiting, Arbiter, Short, Moving} // worst first
 
 // A Trouble lists the shards that are in one condition because of one server: the one that
-// says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant is awaited, or that is to take a seat.
+// says it has lost data, has none or has no leader, that had signed for what is gone, that is missing, whose join grant or word as arbiter is awaited, or that is to take a seat.
 type Trouble struct {
 	Condition Condition       `json:"condition"`
 	Server    string          `json:"server"`
@@ -68,7 +69,7 @@ func diagnose(c *charter.Charter, servers []client.ServerStatus, rollbacks ...cl
 				missing[shard] = append(missing[shard], s.ID)
 			}
 		}
-		for condition, waits := range map[Condition][]client.Wait{Waiting: s.Waits, Moving: s.Moves} {
+		for condition, waits := range map[Condition][]client.Wait{Waiting: s.Waits, Arbiter: s.Arbiters, Moving: s.Moves} {
 			for _, wait := range waits {
 				if m := c.Member(wait.For); m == nil || !m.Server {
 					continue

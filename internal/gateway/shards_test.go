@@ -22,6 +22,15 @@ func TestAnExposedServersShardsAreShortThoughItAnswers(t *testing.T) {
 	}
 }
 
+func TestAShardThatWaitsForAnArbiterNamesIt(t *testing.T) {
+	c, _ := chartertest.New(4, 4, 1, 8)
+	arbiter := c.Arbiter(3, c.Roster(3))
+	counts, troubles := diagnose(c, []client.ServerStatus{{ID: c.Seats(3)[0], Reachable: true, Arbiters: []client.Wait{{Shard: 3, For: arbiter}}}})
+	if len(troubles) != 1 || troubles[0].Server != c.Member(arbiter).Name || counts[Arbiter] != 1 {
+		t.Errorf("counts %v, troubles %v", counts, troubles)
+	}
+}
+
 func TestAServerCanSayOnlyOfItselfThatItHasLostData(t *testing.T) {
 	c, _ := chartertest.New(4, 4, 1, 8)
 	seats := c.Seats(3)

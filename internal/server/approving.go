@@ -35,18 +35,42 @@ func (n *Node) mayApprove(from charter.ID, move *charter.Move) (may bool, passTo
 	c, self := n.charter(), n.signer.Member
 	if !slices.Contains(n.approvers(move), self) {
 		return false, 0
-	} else if self == move.Leaver() || n.anyExposed(move) {
+	} else if n.anyExposed(move) {
 		return true, 0
+	} else if self == move.Leaver() {
+		return n.knowsNoMove(c.Arbiter(move.Shard, move.From), move.Shard), 0
 	}
 	arbiters := c.Arbiters(move.Shard, move.From)
 	i := slices.Index(arbiters, self)
-	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && from != arbiters[i-1] {
+	handedOver := i > 0 && from == arbiters[i-1]
+	if settled := i < len(c.ArbitersAt(n.settled.version, move.Shard, move.From)); !settled && !handedOver {
 		return false, 0
 	}
 	if i+1 < len(arbiters) {
 		return false, arbiters[i+1]
 	}
-	return true, 0
+	return handedOver || n.knowsNoMove(move.Leaver(), move.Shard), 0
+}
+
+// awaitedArbiters returns the arbiters that a replica has waited for, for longer than `patience`. A move
+// also waits for those that the present one has lately replaced.
+func (s *shard) awaitedArbiters(now time.Duration) []charter.ID {
+	c := s.n.charter()
+	switch overdue := now - c.Limits().Patience; {
+	case s.doubt.present && s.doubt.since < overdue:
+		return []charter.ID{c.Arbiter(s.id, s.roster)}
+	case s.markedAt != 0 && s.markedAt < overdue && s.replica.Marked():
+		return c.Arbiters(s.id, s.roster)[len(c.ArbitersAt(s.n.settled.version, s.id, s.roster))-1:]
+	}
+	return nil
+}
+
+// passOn hands a move to the next arbiter, but no rival after it. That one is usually new, and cannot tell its empty disk from a lost one.
+func (n *Node) passOn(next charter.ID, move charter.Move) {
+	if last, passed := n.passedOn[move.Shard]; !passed || last.From != move.From || last.Digest() == move.Digest() {
+		n.passedOn[move.Shard] = move
+		n.send(transport.Peer{Member: next}, &frame.ApprovalAsk{Move: move})
+	}
 }
 
 // approve gives a move its third signature. The move is on this server's disk before the signature leaves,
@@ -61,7 +85,7 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 	}
 	may, passTo := n.mayApprove(from.Member, &move)
 	if passTo != 0 {
-		n.send(transport.Peer{Member: passTo}, &frame.ApprovalAsk{Move: move})
+		n.passOn(passTo, move)
 	}
 	if !may {
 		return

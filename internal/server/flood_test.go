@@ -62,6 +62,8 @@ func (u *union) dearFrames() []frame.Frame {
 		&frame.Strides{Strides: [][]byte{junk[:replica.StrideSize]}},
 		&frame.PointAsk{Point: replica.Point{Index: 1}},
 		&frame.PointAnswer{},
+		&frame.RosterAsk{Rosters: []frame.RosterNumber{{Number: 1}}},
+		&frame.RosterAnswer{Rosters: []frame.RosterNumber{{}}},
 		&frame.HoldingAsk{Newest: heads.OfShard},
 		&frame.Holding{Lacks: heads.OfShard, Wants: true},
 		&frame.VersionsAsk{From: heads.OfShard, Along: replica.AlongShard, Limit: frame.MaxVersions, Replaced: true},

@@ -32,6 +32,7 @@ type moving struct {
 	successors []successor   // those invited, the first choice first
 	theirs     *charter.Move // as the other replica that stays last signed it
 	certifyAt  time.Duration
+	markedAt   time.Duration // when it first had a move to certify, or 0
 	// unseconded holds since when each successor has said that no other replica invites it.
 	unseconded map[charter.ID]time.Duration
 }
@@ -268,7 +269,7 @@ func (s *shard) consent(id charter.ID) {
 	if ledByStayer := v.Lead != replica.NoSeat && int(v.Lead) != x.seat; !ledByStayer || v.Waiting || x.seat == int(s.seat) {
 		return
 	}
-	if len(s.anchors()) > 0 { // the leaver may have what this log lacks
+	if len(s.anchors()) > 0 || s.doubt.present { // the leaver may have what this log lacks, or the roster may be past
 		return
 	}
 	// Or three moves in quick succession would leave nobody with the older versions.
@@ -321,7 +322,10 @@ func (s *shard) marked() *charter.Move {
 // certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
 	move := s.marked()
-	if move == nil || len(s.anchors()) > 0 || v.Lead != s.seat && now < s.certifyAt {
+	if move != nil && s.markedAt == 0 {
+		s.markedAt = now
+	}
+	if move == nil || len(s.anchors()) > 0 || s.doubt.present || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}
 	s.certifyAt = now + resendAfter

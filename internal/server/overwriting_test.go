@@ -53,6 +53,7 @@ func TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified(t *testing.T) {
 	near.installUnchecked(0)
 	near.await(promised, "seat 1 is offered the other branch", func() bool { return near.view(1).Offer != nil })
 	near.run(patience)
+	near.node(0).forgetting = forgetting{} // a rogue does not wait for the arbiter
 
 	var removesFirst *charter.Move
 	near.intercept = func(_, _ charter.ID, f frame.Frame) bool {

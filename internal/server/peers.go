@@ -25,7 +25,8 @@ type peerServer struct {
 	leaving         bool          // it is about to stop
 	since, neededAt time.Duration // when it first shared a shard in this incarnation, and last did
 
-	recovering, full bool // by its own word
+	recovering, full bool            // by its own word
+	doubts           []charter.Shard // likewise
 
 	complaints
 	pulse pulse
@@ -161,7 +162,7 @@ func (n *Node) ping(now time.Duration) {
 			p.pingAt = now + every - TickEvery/2
 			n.send(p.address(), &frame.Ping{
 				Incarnation: n.incarnation, Hears: p.heard(now), Behind: n.behind(now) && !recovering, Leaving: n.leaving(),
-				Active: active, Recovering: recovering, Full: n.witness.Full(), Charter: n.charter().Digest(),
+				Active: active, Recovering: recovering, Full: n.witness.Full(), Charter: n.charter().Digest(), Doubts: n.doubts(p.id),
 			})
 		}
 	}
@@ -194,6 +195,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if ping.Leaving && !p.leaving {
 		n.expectRestart(p)
 	}
+	p.noteDoubts(ping.Doubts)
 	p.pulse.note(now-p.heardAt, ping.Active)
 	p.heardAt, p.incarnation, p.behind, p.leaving, p.recovering = now, ping.Incarnation, ping.Behind, ping.Leaving, ping.Recovering
 	if p.full = ping.Full; !ping.Hears {

@@ -41,6 +41,7 @@ type shard struct {
 	founder founderMark
 	inquiry inquiry
 	backup  backupMark
+	doubt   doubt
 	old     *oldLog // or nil
 	// resumptions counts the times that the chain has been cut back to an old log. A position names another entry after each.
 	resumptions int

@@ -314,6 +314,7 @@ func TestTwoHistoriesThatAWaiverMadeLoseNoValue(t *testing.T) {
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.confirm()
+	arbiter := u.nodes[u.outside()]
 	u.switchOffOutsider()
 	first, second := u.backup(0), u.backup(1)
 	u.writeTrades("undone", 300, 0)
@@ -328,6 +329,7 @@ func TestTwoHistoriesThatAWaiverMadeLoseNoValue(t *testing.T) {
 	u.amend(u.newest().Waiver(0, u.seats))
 	u.writeTrades("kept", 0, trades)
 	u.start(u.seats[2], away, 3)
+	u.nodes[u.outside()] = arbiter // a replica that has lost data confirms nothing without it
 	u.await(promised, "it has caught up, and the receipts of the lost writes are settled", func() bool {
 		return u.shard(2).replica.Committed() == u.shard(0).replica.Committed() && u.node(2).Status(0).Recovering == 0 && !u.session.Awaits(written)
 	})

@@ -31,6 +31,11 @@ func (n *Node) Status(round uint64) *frame.Status {
 		if len(s.successors) > 0 && len(status.Moves) < frame.MaxWaits {
 			status.Moves = append(status.Moves, frame.Wait{Shard: s.id, For: s.successors[0].id})
 		}
+		for _, id := range s.awaitedArbiters(n.Host.Now()) {
+			if len(status.Arbiters) < frame.MaxWaits {
+				status.Arbiters = append(status.Arbiters, frame.Wait{Shard: s.id, For: id})
+			}
+		}
 		if !s.hasCopy() && len(status.Empty) < frame.MaxWaits {
 			status.Empty = append(status.Empty, frame.EmptyLog{Shard: s.id, Founder: s.mayFound()})
 		}

@@ -31,6 +31,7 @@ const (
 	RowFounder      = 'F' // shard → `init` lets it start with an empty log, from this waiver on
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
+	RowForgot       = 'M' // the server may have forgotten a move; with a shard → the waiver under which that replica lost data
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 

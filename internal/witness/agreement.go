@@ -86,10 +86,14 @@ func (g *agreement) noteHeard(c *commit) {
 	}
 }
 
+func (w *Witness) inDoubt(server charter.ID, id charter.Shard) bool {
+	return w.InDoubt != nil && w.InDoubt(server, id)
+}
+
 // mayConfirm reports whether a commit waits for nothing more. All wait while this server's replica has a fallback,
 // since a waiver would take it back to that log, and erase what it has committed since.
 func (a *audit) mayConfirm(c *commit) bool {
-	if a.shard.state.HasFallback() {
+	if a.shard.state.HasFallback() || a.w.inDoubt(a.server, a.shard.id) {
 		return false
 	}
 	g, third := &a.commits.agreement, a.third()

@@ -44,7 +44,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 			return frame.Ahead
 		}
 		return frame.Gone
-	} else if !s.agreedThrough(reply.Index) {
+	} else if !s.agreedThrough(reply.Index) || w.inDoubt(stream.Server, s.id) {
 		return frame.Ahead
 	}
 	// A write that changed nothing leaves no version, so a history that lacks it agrees with it too. If it was decided

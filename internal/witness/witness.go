@@ -36,6 +36,8 @@ type Config struct {
 	Load func() float64
 	// PeerFull, if set, reports whether a server that shares a shard says that its machine is full.
 	PeerFull func(charter.ID) bool
+	// InDoubt, if set, reports whether a shard may have moved on from the roster by which a server's replies would be confirmed.
+	InDoubt func(charter.ID, charter.Shard) bool
 	// QueueBytes bounds the feeds and messages that wait, of all firms together. With 0 each firm has the most that it can use.
 	QueueBytes int
 }

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"testing"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// No rogue. All three replicas are refilled in turn before any has fetched the older versions, so those are lost.
+// Later one disk goes back. It has nothing that its peers could take, and so no reason to wait for them.
+func TestOldDiskIsRefilledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
+	knownbug.Open(t, "H49", "the old disk is refilled")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	u.writeMuch()
+	u.confirm()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Versions](f) })
+	for seat := range replica.NoSeat {
+		u.start(u.seats[seat], storage.NewMemory(), 2)
+		u.await(promised, "it is refilled", func() bool { return u.view(seat).CaughtUp })
+	}
+	u.intercept = nil
+	old := u.backup(2)
+	u.put(theKey, newer)
+	u.confirm()
+	u.start(u.seats[2], old, 3)
+	u.await(promised, "the old disk is refilled", func() bool { return u.view(2).CaughtUp })
+	u.expectValue(newer)
+}
