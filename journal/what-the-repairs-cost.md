@@ -18,11 +18,24 @@ One 32-core machine with nothing else on it, the two commits in turn, four timed
 
 Each difference in the servers' time and the disk is within the range of the runs. That is a light load. The peak has not been measured again, so [the figures of speed](../docs/performance.md) all predate the repairs.
 
+After that a client began to [sync each receipt before it hands out the result](bug-l16-confirm-forgets.md#after-a-crash), which is the dearest fix. With a whole union on two cores, and one firm cut off for 12 s:
+
+    taskset -c 0,1 ledgerwatch-lab comeback --json --shards 32 --rate 2500 --keys 10000 --memory-mib 512 --fault-at 3s --restart-after 12s --duration 32s
+
+| Median, and range of four | fc58454 | bc7f9bd |
+|---|---|---|
+| Servers' processor time for an operation, µs | 358 (344 to 372) | 366 (320 to 385) |
+| Gateways' and clients', µs | 131 (124 to 137) | **249** (243 to 255) |
+| Median write, ms | 22 (21 to 23) | **27** (24 to 29) |
+| p99 of a write, ms | 50 (43 to 60) | **87** (61 to 146) |
+| Until the audit lagged under 10 s | 13.3 (12.3 to 13.4) | 9.4 (8.3 to 10.5) |
+
 ## Disk
 
 - A log has one more hash for each entry, and a replica keeps up to 32 bytes a write to show [descent](descent.md).
 - A server that has left a shard [keeps its copy](keeping-the-last-copy.md) until the holders say that they have it.
-- A replica that [gives way](bug-l9-giving-way.md) holds the shard twice until it is refilled.
+- A replica that [gives way](bug-l9-giving-way.md), or whose [disk is old](bug-l7b-kept-signatures-again.md), holds the shard twice until it is refilled, and confirms nothing meanwhile.
+- A replica keeps 8 bytes a write for `history`, so that clients can [ask whether it has gone back](bug-w2-a-shard-that-went-back.md).
 - Proofs, and signatures that wait to be compared, are on disk.
 
 ## Availability
@@ -31,10 +44,13 @@ Each difference in the servers' time and the disk is within the range of the run
 - A second lost disk waits until the first is refilled. A backup is refilled, or waits.
 - A planned stop spares a join grant only until the machine reboots.
 - A client refuses a shard that has gone back, until a waiver or a proof says why.
+- A gateway whose disk is full refuses calls. An import needs all three replicas of each shard.
+- A client's first call to each shard waits up to 100 ms for the witnesses.
+- Under a waiver, two logs that conflict without explanation wait for a second waiver.
 - Once a result is given up, `Confirm` fails for as long as the client is open.
 - One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
 
 ## Formats
 
 The rules are now 6 and 7, and the protocol is 2. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
-the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, and the bounds of evidence. There are new frames and new kinds of row on disk.
+the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
