@@ -236,11 +236,6 @@ Since a6223a6 `TestWaitingReadsHoldOnlySoManyValues` sends each of its 520 reads
 Someone who did not write that has checked it, at f9012a0. **It is as strict.** The number of reads, their size and the answer that it demands are the same. It passed in 9 s. With [C7](bug-c7-one-connection-fills-memory.md)'s bound on
 reads taken out, it failed on that demand after 242 s, when the first read's time was up. Two other tests share the longer deadline of the connection, which is no part of what they demand.
 
-## A waiting shard keeps its log
-
-At f9012a0, seed 1003312 of the simulator had a rogue withhold its join grant from a restarted replica, help the shard to serve, and then ignore it. The oracle saw it serve, so the firms signed nothing, and it then demanded that the log be dropped.
-But a shard that waits [keeps that log on purpose](bug-h4-server-back-after-grace.md). The firms now sign the waiver in that case too, as they do for a seat that cannot move. The log must then be dropped within the same limit.
-
 ## An import and a fork
 
 `TestABookmarkSaysNothingAfterAProof` stood in for a fork by a delete and a false list of evidence, and demanded that a second import notice. An import now [waits for confirmation](bug-w18-bookmark-outlives-a-fork.md), so no fork undoes what a bookmark covers.
@@ -281,7 +276,7 @@ Each test was compared with its old form, and run with its fix taken out. Two ha
 | `TestImportDoesNotSucceedWithWritesThatAForkUndoes`, for `TestABookmarkSaysNothingAfterAProof` | **It was weaker.** Its fork undid the bookmark too, so it passed even if the import ignored a receipt that was given up. The bookmark now outlives the fork, as in the old test, and a third run must find the import done | The comparison of the two answers of `/v1/settled` |
 | `TestAnotherFirmsBookmarkLeavesNoRecordOut` | As strict. Some lines have moved to a helper | The check of the bookmark's writer |
 | `TestAShardIsNamedAsLeaderlessByHalfOfItsHoldersThatAnswer` | As strict. Its old case demanded A18 itself, and `TestNoWaiverIsNamedOnOneHoldersWord` now demands the opposite | The belief in a holder that says that it is damaged |
-| The simulator's [waiting shard](#a-waiting-shard-keeps-its-log) | **It demands less**, in one state: while a silent server withholds a join grant or a move's certificate, a log may stay until the waiver. That is the open bug [H32](bug-h32-log-of-a-stopped-shard.md), which has its own test. In seed 1003312 the server that kept its log still led. The allowance was used in none of 760 other seeds | The planted bug `nobody-stands-in` is still noticed |
+| A change to the simulator, by which the firms signed a waiver for a waiting shard that kept its log | **It demanded less,** as it excused [H32](bug-h32-log-of-a-stopped-shard.md), which seed 1003312 had met at f9012a0. It was taken out again | |
 
 ## After a lost disk came to need the arbiter's word
 

@@ -518,10 +518,6 @@ func (r *recovery) checkTruncation() {
 			onlyOpened := p.lostDisk && !p.seated(at.shard) && r.closed[at] <= 2
 			if checkpoints[0].Position < r.closed[at] && !onlyOpened {
 				r.lacks(truncated, "%s still keeps shard %d from position %d, not %d", p, at.shard, checkpoints[0].Position, r.closed[at])
-				// A shard that waits keeps the log that its absent replica will need (H4), even if a rogue had helped it to serve for a time.
-				if r.now > r.settleBy-rescueAfter && r.stepIn(at.shard, r.whyHeldUp(at.shard)) {
-					return
-				}
 			}
 		}
 	}
