@@ -173,6 +173,11 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l18-waiver-elects-a-fork.md](bug-l18-waiver-elects-a-fork.md): under a waiver a rogue's fork was elected, and the honest replica gave its confirmed writes up.
 - [bug-l27-a-forgotten-move.md](bug-l27-a-forgotten-move.md): a signer of a move loses its disk, and comes back on the other side of a fork. Open for a disk that goes back unseen.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
+- [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
+- [bug-l35-copy-of-a-lost-branch.md](bug-l35-copy-of-a-lost-branch.md): under a waiver an honest server's backup of a lost branch was elected.
+- [bug-l36-fallback-lost-at-a-blank-opening.md](bug-l36-fallback-lost-at-a-blank-opening.md): a disk that was shown to be old lost its fallback.
+- [bug-l37-history-freed-with-the-old-copy.md](bug-l37-history-freed-with-the-old-copy.md): an old copy was freed before its history had been fetched again.
+- [bug-l38-recheck-beside-an-old-log.md](bug-l38-recheck-beside-an-old-log.md): a replica confirmed a reply that its old log lacked.
 
 **Wrong answers (W)**
 

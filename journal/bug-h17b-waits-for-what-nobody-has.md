@@ -1,6 +1,6 @@
 # H17b: a replica waited for ever for versions or strides that nobody had
 
-> **Current.**
+> **Current.** But since [L34](bug-l34-restore-elects-a-fork.md) the older copy of such a restore must be emptied or replaced, as its status says.
 
 **How it showed.** Twice, under the rules of [descent.md](descent.md) and [keeping-the-last-copy.md](keeping-the-last-copy.md).
 

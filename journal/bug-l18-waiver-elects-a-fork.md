@@ -12,11 +12,11 @@ A former holder could do the same with a branch from before its move, by saying 
 
 - Grants under a waiver name their anchors. So an uncommitted fork is cut off as its holder joins, and an empty replica takes no log that misses an honest holder's commit. Such an anchor ends when its issuer
   asks to join as one that has lost data, which a join request now says.
-- A replica gives way under a waiver only if one of four things explains it. The leader's log has gone on by a move or a waiver that its own lacks. There has been a restore. A third holder of its log's roster is proven guilty.
+- A replica gives way under a waiver only if one of three things explains it. The leader's log has gone on by a move or a waiver that its own lacks. A third holder of its log's roster is proven guilty.
   Or the leader has every write that it has committed.
 - That last is for an old disk, which is further behind than the leader's strides reach. A rogue can say the same, so the replica follows the shard's versions back from the offer, and must find its own newest.
 
-Otherwise the leader commits nothing, both other replicas say `differ`, and the firms choose by another waiver.
+A restore was a fourth, until [L34](bug-l34-restore-elects-a-fork.md), and the second needs [L35](bug-l35-copy-of-a-lost-branch.md). Otherwise the leader commits nothing, both other replicas say `differ`, and the firms choose by another waiver.
 
 A former holder's claim is still only its word, but all that it gains is a wait: [L24](bug-l24-lost-branch-again.md) keeps it from joining.
 

@@ -27,4 +27,4 @@ The cut has its own danger, as positions are used again. The one job that signs 
 
 **The cost.** While an old disk is refilled it holds the shard twice, and the segments that its old log still had ([logaside.go](../internal/storage/logaside.go)). A rogue that says it is in doubt keeps an old disk from being refilled until a waiver. It could already do so by withholding its join grant.
 
-**What is not kept.** Older versions go with the old records, when the refill has the records but perhaps not yet their history. And a disk that is shown to be old while it has given way loses that fallback, as there is room for only one.
+**What was not kept** at first: [older versions](bug-l37-history-freed-with-the-old-copy.md), and [the fallback](bug-l36-fallback-lost-at-a-blank-opening.md) of a disk that had given way.

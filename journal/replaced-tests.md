@@ -286,3 +286,22 @@ For [L27](bug-l27-a-forgotten-move.md). The demands of the first three are the s
 - The rogue of `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` starts on an empty disk, and would have waited for the arbiter as an honest server does. It now does not.
 - The disk of `TestCopyIsWholeOrAbsent` has the row that every copy now gets.
 - `TestServerThatForgetsAMoveHidesNoConfirmedWrite` had three cases, and was expected to fail. The one that still does is `TestDiskThatGoesBackUnseenHidesNoConfirmedWrite`. The others now also demand that the far side serves.
+
+## The tests of old logs, checked
+
+Someone who wrote none of these has read each change, and run each test with its rule taken out.
+
+| Test | Verdict | Without the rule |
+|---|---|---|
+| `TestLeadersLogDoesNotVouchForAPeerThatHasGivenUpItsCopy` | As strict. Left as it was, it could no longer have failed | Both cases fail, without the asking and also without the peer's own word |
+| `TestOldDiskIsNotGivenUpOnTheWordOfOnePeerAndAnEmptyOne` | As strict, likewise | It fails without the asking |
+| `TestKeptSignatureErasesNoCopyBesideAnEmptySuccessor` | Stricter: it has one more demand | It fails if no stream numbers are skipped |
+| `TestKeptSignatureFromALongCrashLoopErasesNoCopy` | Stricter: it now reads the data back | It fails if no old log is kept |
+| `TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver` | As strict on data, and weaker on service. That is right. After a waiver every replica needs the rogue's grant, so the rogue can stop the shard by silence, and no store could promise what was demanded. The test was marked, and had never passed | It reads the old value if a waiver excuses all |
+| The simulator's judging of an old log | Right to judge it when it is dropped, and no other server's old log counts as a copy. It has two blind spots: a crash between the drop and the next step, and the partial refill that goes when a replica returns to its old log. Only the reads at the end would show a loss there | Not run |
+| The plants `old-disk-does-not-ask` and `two-old-disks-rely-on-each-other` | Weaker, of necessity: each now takes out two defences, so the simulator no longer guards the asking by itself. The first two tests above do that for the first plant | Not run |
+
+## After a restore came to excuse no giving way
+
+`TestOldCopyWaitsForNoVersionsThatNobodyHas` demanded that an old copy give way to a leader which cannot show that it has that copy's writes. A rogue can look just the same, which was [L34](bug-l34-restore-elects-a-fork.md).
+It now demands that no read is answered, that two statuses say `differ`, and then all that it did before, once the old copy has been emptied. So it is weaker on service.

@@ -111,13 +111,27 @@ func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.R
 // So would one that a rogue has logged on a side branch, and shows once a waiver lets it start from any disk.
 // A tail from under a later waiver than the anchor stays, as the shard has gone on without that.
 func (r *Replica) cutTailFor(a Anchor) {
-	point := logPoint{a.Term, a.Index}
-	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(point)
-	underLaterWaiver := r.log.last().term>>32 > a.Term>>32
-	if wentPast && !underLaterWaiver && r.commit < a.Index && r.log.point(r.commit).behind(point) {
+	if r.wentPast(a) && r.committedLessThan(a) {
 		r.giveUp(r.commit)
 		r.log.cutFrom(r.commit + 1)
 	}
+}
+
+// wentPast reports whether the log is beyond an anchor, under no later waiver, and is not seen to pass through it.
+func (r *Replica) wentPast(a Anchor) bool {
+	last := r.log.last()
+	return !r.log.holds(a.Point) && !last.behind(logPoint{a.Term, a.Index}) && last.term>>32 <= a.Term>>32
+}
+
+func (r *Replica) committedLessThan(a Anchor) bool {
+	return r.commit < a.Index && r.log.point(r.commit).behind(logPoint{a.Term, a.Index})
+}
+
+// Displaces reports whether this log, even once it has joined, could be elected over another whose commit it is not seen to have.
+// A later move or waiver is a reason for that. It goes by the newest charter, so it is for the server's decisions alone.
+func (r *Replica) Displaces(other *Replica) bool {
+	a := other.OwnAnchor()
+	return a.Index > 0 && r.wentPast(a) && !r.committedLessThan(a) && r.lastRoster() <= other.lastRoster()
 }
 
 // keepAnchor takes a grant's anchor, unless this log has gone past it another way, by more than a tail that it has cut. That is a fork, and an election settles it.

@@ -164,7 +164,8 @@ func TestLeaversLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
 }
 
 // No rogue. Seat 2's copy was taken while it was still fetching versions, and the newest that it lacks are in no copy.
-// Seat 1 has only older ones, which cannot be handed over before those. It must not wait for that for ever.
+// Seat 1 has only older ones, which cannot be handed over before those. A rogue could say the same of a fork,
+// so seat 1 keeps its copy, and the statuses say why, until it is emptied.
 func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 	t.Parallel()
 	restored := func(t *testing.T) (u *union, older *storage.Memory) {
@@ -180,10 +181,14 @@ func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 		u.writeMuch()
 		u.restoreSeats(storage.NewMemory(), older.Clone(), u.backup(2))
 		u.intercept = nil
-		u.await(promised, "seat 1 has given way, and is refilled", func() bool { return u.view(1).CaughtUp })
+		if u.expectNoRead(); u.shard(1).stallCause() != frame.LogsDiffer || u.shard(0).stallCause() != frame.LogsDiffer {
+			t.Fatalf("the statuses do not say that the logs differ\n%s", u)
+		}
+		u.start(u.seats[1], storage.NewMemory(), 11)
+		u.await(promised, "seat 1 is refilled", func() bool { return u.view(1).CaughtUp })
 		return u, older
 	}
-	t.Run("it gives way", func(t *testing.T) {
+	t.Run("it is emptied", func(t *testing.T) {
 		t.Parallel()
 		u, _ := restored(t)
 		u.expectHealth()

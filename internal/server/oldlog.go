@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"math"
 
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/storage"
@@ -24,13 +26,15 @@ type oldLog struct {
 	// A refill must reach commit, which is 0 if the shard may have gone on without some of it. last is where the log ended.
 	commit, last uint64
 	certificates []evidence.Certificate // of the chain before the opening
+	// gaveWay is the state of a replica that had given way. The records are then those of its fallback, and its log is empty.
+	gaveWay []byte
 }
 
 func (o *oldLog) append(b []byte) []byte {
 	for _, n := range [...]uint64{o.pin.Opening, o.pin.Batch, o.waiver, o.commit, o.last} {
 		b = wire.AppendUint(b, n)
 	}
-	return wire.AppendList(b, o.certificates, (*evidence.Certificate).Append)
+	return wire.AppendBytes(wire.AppendList(b, o.certificates, (*evidence.Certificate).Append), o.gaveWay)
 }
 
 // loadOldLog is called when the log is recovered. A fallback that the replica does not know of is an old log.
@@ -45,6 +49,7 @@ func (s *shard) loadOldLog() error {
 	r := wire.NewReader(row)
 	s.old = &oldLog{pin: storage.Pin{Opening: r.Uint(), Batch: r.Uint()}, waiver: r.Uint(), commit: r.Uint(), last: r.Uint()}
 	s.old.certificates = wire.ReadList(r, len(row), (*evidence.Certificate).Read)
+	s.old.gaveWay = r.Bytes(len(row))
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("the note of the log from before a blank opening is damaged: %w", err)
 	}
@@ -54,8 +59,12 @@ func (s *shard) loadOldLog() error {
 
 // keepOldLog is called just before a holder opens blank. Of two old logs it keeps the first, as the second is shorter.
 func (s *shard) keepOldLog() {
-	if s.old != nil || s.empty() || s.state.HasFallback() {
+	if s.old != nil || !s.hasCopy() {
 		return
+	}
+	gaveWay := s.replica.HasFallback()
+	if gaveWay && !s.empty() { // there is room for one copy, and only the fallback has confirmed anything
+		s.open(&replica.Input{Continues: s.replica.Stream(), GivesWay: true})
 	}
 	v := s.replica.View()
 	s.old = &oldLog{pin: s.log.NextPin(), waiver: s.roster.Waiver(), commit: v.Commit, last: v.Last}
@@ -64,6 +73,26 @@ func (s *shard) keepOldLog() {
 	if s.anyLengthWillDo(&s.peers[0]) || s.anyLengthWillDo(&s.peers[1]) {
 		s.old.commit = 0
 	}
+	if gaveWay {
+		s.n.fail(s.takeOverFallback())
+	}
+}
+
+// takeOverFallback makes the replica's fallback the old log's records. They are kept until the replica has caught up.
+func (s *shard) takeOverFallback() (err error) {
+	if s.old.gaveWay, err = s.state.Fallback(); err != nil {
+		return err
+	}
+	s.old.last = math.MaxUint64
+	return s.state.Describe(s.old.append(nil))
+}
+
+// restoreRecords leaves the records as they were before the blank opening.
+func (s *shard) restoreRecords(old *oldLog) error {
+	if len(old.gaveWay) == 0 {
+		return s.state.FellBack()
+	}
+	return errors.Join(s.state.Discarded(), s.state.Describe(old.gaveWay))
 }
 
 // giveUpOldLog lets its records be dropped as a spent fallback.
@@ -96,7 +125,7 @@ func (s *shard) resumeOldLog() {
 	s.peers[0].returning, s.peers[1].returning = returning{}, returning{}
 	s.certificates.list = old.certificates
 	s.saveCertificates()
-	err := s.state.FellBack()
+	err := s.restoreRecords(old)
 	if err == nil {
 		err = s.log.CutToPin()
 	}

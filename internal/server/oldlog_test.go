@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -183,4 +184,113 @@ func TestSegmentThatIsCutOffIsNotSigned(t *testing.T) {
 	}
 	closeAt(start.Position)
 	u.await(patience, "the request has ended", func() bool { return answered })
+}
+
+// No rogue. Seat 2 has given way, and is then started on a backup of that state. The other two lose their disks before it is refilled.
+func TestFallbackOutlastsABlankOpening(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"it runs on": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := blankBesideFallback(t)
+			u.start(u.seats[0], storage.NewMemory(), 7)
+			if u.start(u.seats[1], storage.NewMemory(), 8); restarts {
+				u.losePower(2, 12)
+			}
+			u.intercept = nil
+			u.run(patience)
+			u.amend(u.newest().Waiver(0, u.seats))
+			u.expectTruth()
+			u.losePower(2, 13)
+			u.startClient(13)
+			u.expectTruth()
+			u.confirm()
+		})
+	}
+}
+
+func blankBesideFallback(t *testing.T) *union {
+	u, _ := halfRefilled(t)
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.seats[2] && (carries(f, replica.Append) || carries(f, replica.Offer))
+	})
+	u.start(u.seats[2], u.markedCopy(2), 11)
+	u.await(promised, "seat 2 has opened blank", func() bool { return !u.shard(2).replica.HasFallback() })
+	return u
+}
+
+func TestFallbackThatHasOutlastedABlankOpeningIsFreed(t *testing.T) {
+	t.Parallel()
+	u := blankBesideFallback(t)
+	u.intercept = nil
+	u.await(promised, "it is freed", func() bool { return !u.shard(2).state.HasFallback() })
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(newer)
+	u.confirm()
+}
+
+// The rogue refills an old disk and a successor with the records, and keeps their history to itself.
+func TestRefillWithoutHistoryCostsNoVersions(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 5, soonAbsent)
+	for _, value := range []string{"first", "second", "third"} {
+		u.put("disputed", value)
+	}
+	u.writeMuch()
+	rogue := u.keepSuccessorEmpty()
+	u.seats = u.shard(1).roster.Seats
+	old := u.backup(1)
+	u.put("after the copy", "v")
+	u.run(patience)
+	u.start(u.seats[1], old, 7)
+	u.await(promised, "seat 1 has opened blank", u.shard(1).empty)
+	u.intercept = nil
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && is[*frame.Versions](f) })
+	u.await(promised, "seat 1 is refilled", func() bool { return !u.shard(1).state.HasFallback() })
+	u.losePower(1, 8)
+	u.run(promised)
+	u.expectVersions(3, 1)
+}
+
+func TestOldVersionsAreFreedOnceTheHistoryIsFetched(t *testing.T) {
+	t.Parallel()
+	u := refillingOldDisk(t)
+	copies := func() (n int) {
+		oldest, err := storage.Versions(u.node(0).Disk, 0, u.shard(0).replica.NewestVersion(), replica.AlongShard, 0, 1<<20, false)
+		u.must(err)
+		u.must(u.node(1).Disk.Scan([]byte{0}, []byte{0xff}, func(key, row []byte) bool {
+			if key[0] == 'w' && bytes.Equal(row, oldest[len(oldest)-1]) {
+				n++
+			}
+			return true
+		}))
+		return n
+	}
+	u.intercept = nil
+	if u.run(promised); copies() != 1 {
+		t.Fatalf("it has %d copies of the oldest version", copies())
+	}
+}
+
+// A waiver would take seat 1 back to its old log, so its copy of a newer write does not count yet. That log is said to be
+// longer than the shard's, as one from a fork's lost branch can be.
+func TestNothingIsRecheckedBesideAnOldLog(t *testing.T) {
+	t.Parallel()
+	u := refillingOldDisk(t)
+	old := u.shard(1).old
+	old.commit, old.last, u.intercept = 1<<20, 1<<20, nil
+	u.await(promised, "seat 1 has caught up", func() bool { return u.view(1).CaughtUp })
+	receipt := u.receipt()
+	verdict := func() frame.Verdict {
+		u.run(patience)
+		report := &frame.Report{Streams: []frame.Sighting{{Stream: receipt.Authenticator.Stream, Reply: receipt.Entry}}}
+		return u.node(1).witness.Report(u.client, report).Verdicts[0]
+	}
+	if got := verdict(); got != frame.Ahead {
+		t.Fatalf("beside its old log it gives the verdict %v", got)
+	}
+	old.commit = 0
+	if u.put("another", "v"); verdict() != frame.Confirmed {
+		t.Fatal("it does not confirm once that is freed")
+	}
 }

@@ -68,6 +68,7 @@ type peerReplica struct {
 	offers       offers
 	nuisance     nuisance
 	supplier     supplier
+	versions     versionWalk   // from its newest, if it has gone back to an old disk
 	awaits       []awaited     // the requests that it has relayed to this leader
 	leftOneOutAt time.Duration // when it was last seen to lead, and leave a follower out; or 0
 	stoodIn      uint64        // the last term in which it was seen ahead of the leader

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -43,10 +44,10 @@ func TestRestoreFromCopiesOfTwoAgesServes(t *testing.T) {
 // restoreSeats restores the union from a disk for each seat.
 func (u *union) restoreSeats(first, second, third *storage.Memory) {
 	restore := charter.Change{Kind: charter.Restore, Term: time.Unix(1e9, 0).UTC().Format(time.RFC3339)}
-	disks := map[charter.ID]*storage.Memory{u.seats[0]: first, u.seats[1]: second, u.seats[2]: third, u.outside(): storage.NewMemory()}
+	disks := map[charter.ID]*storage.Memory{u.seats[0]: first, u.seats[1]: second, u.seats[2]: third}
 	u.charter = chartertest.Amended(u.newest(), restore)
 	for _, id := range u.charter.Servers() {
-		u.start(id, disks[id], 9)
+		u.start(id, cmp.Or(disks[id], storage.NewMemory()), 9)
 	}
 	u.startClient(9)
 }

@@ -14,13 +14,27 @@ import (
 
 // waiverExplains reports whether, under a new waiver, a leader's log may take the place of this replica's.
 func (s *shard) waiverExplains(leader *peerReplica, theirs *replica.Replica) bool {
-	c, last := s.n.charter(), s.replica.CommittedUnder()
+	last := s.replica.CommittedUnder()
 	// The leader's log has gone on by a move or a waiver, in which an honest replica took part.
 	wentOn := theirs != nil && theirs.CommittedUnder() > last
-	restored := !c.At(int(s.replica.View().Enacted)).RestoredTo().Equal(c.RestoredTo())
-	return wentOn || restored || s.keepsWrites() || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
-		return p != leader.server && p.exposed() // so both logs are honest, and both have all that was confirmed
+	return wentOn || s.keepsWrites() || slices.ContainsFunc(s.holdersUnder(last), func(p *peerServer) bool {
+		return p != leader.server && p.exposed() // so both logs are honest, and have all that was confirmed unless a disk has gone back
 	})
+}
+
+// oldRival returns the replica of a peer that has gone back to a disk whose log could win over this one's, or nil.
+// Even an honest server's copy may be of a fork's lost branch, which lacks what that server has since helped to confirm.
+func (s *shard) oldRival(peer *peerReplica) *replica.Replica {
+	if theirs := s.rivalUnderWaiver(peer); theirs != nil && s.n.witness.WentBack(peer.server.id, s.id) && theirs.Displaces(s.replica) {
+		return theirs
+	}
+	return nil
+}
+
+// bringsOldBranch reports whether a peer is such a rival, and is not seen to have every write that is committed here.
+func (s *shard) bringsOldBranch(peer *peerReplica) bool {
+	theirs := s.oldRival(peer)
+	return theirs != nil && !peer.versions.leads(theirs.NewestVersion(), s.replica.NewestVersion())
 }
 
 // holdersUnder returns the other servers of a roster.
@@ -34,38 +48,46 @@ func (s *shard) holdersUnder(number uint64) (others []*peerServer) {
 	return others
 }
 
-// A versionWalk follows the shard's versions back from an offer, when the leader has no strides. An old disk may be
+// A versionWalk follows the shard's versions back from a peer's newest, where strides will not do. An old disk may be
 // further behind than any that are kept, but a rogue can say the same of a fork.
 type versionWalk struct {
-	top   replica.Point // the offer's
-	at    replica.Link
-	askAt time.Duration
+	top, at replica.Link
+	askAt   time.Duration
+}
+
+// leads reports whether the walk has gone from one version back to another.
+func (w *versionWalk) leads(top, own replica.Link) bool {
+	walked := w.top == top && w.at == own
+	return own.Revision == 0 || top == own || walked
 }
 
 // keepsWrites reports whether the offer is seen to have every write that is committed here.
 func (s *shard) keepsWrites() bool {
-	w, own := &s.descent.versions, s.replica.NewestVersion()
-	return own.Revision == 0 || s.replica.Offered() != nil && w.top == s.descent.top && w.at == own
+	var top replica.Link
+	if offer := s.replica.Offered(); offer != nil {
+		top = offer.Message.NewestVersion()
+	}
+	return s.descent.versions.leads(top, s.replica.NewestVersion())
 }
 
-// askForVersions takes the walk from an offer further.
-func (s *shard) askForVersions(offer *replica.Input, now time.Duration) {
-	w, own := &s.descent.versions, s.replica.NewestVersion()
-	if w.top != s.descent.top {
-		*w = versionWalk{top: s.descent.top, at: offer.Message.NewestVersion()}
+// askForVersions takes the walk from a peer's version further.
+func (s *shard) askForVersions(w *versionWalk, peer *peerReplica, top replica.Link, now time.Duration) {
+	if w.top != top {
+		*w = versionWalk{top: top, at: top}
 	}
-	if w.at.Revision > own.Revision && now >= w.askAt {
+	if own := s.replica.NewestVersion(); w.at.Revision > own.Revision && now >= w.askAt {
 		w.askAt = now + askAgainAfter
 		ask := &frame.VersionsAsk{Shard: s.id, From: w.at, Along: replica.AlongShard, Above: own.Revision, Limit: frame.MaxVersions, Replaced: true}
-		s.n.send(s.peerAt(offer.Seat).server.address(), ask)
+		s.n.send(peer.server.address(), ask)
 	}
 }
 
 // walkVersions takes in versions, from whomever, as their hashes vouch for them.
 func (s *shard) walkVersions(f *frame.Versions) {
-	w := &s.descent.versions
-	if list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions); len(list) > 0 {
-		w.at, w.askAt = next, 0
+	for _, w := range [...]*versionWalk{&s.descent.versions, &s.peers[0].versions, &s.peers[1].versions} {
+		if list, next := f.Follow(w.at, replica.AlongShard, s.replica.NewestVersion().Revision, frame.MaxVersions); len(list) > 0 {
+			w.at, w.askAt = next, 0
+		}
 	}
 }
 
@@ -73,6 +95,9 @@ func (s *shard) walkVersions(f *frame.Versions) {
 func (s *shard) awaitsChoice() bool {
 	if !s.underNewWaiver() {
 		return false
+	}
+	if s.bringsOldBranch(&s.peers[0]) || s.bringsOldBranch(&s.peers[1]) {
+		return true
 	}
 	if s.replica.Offered() != nil {
 		return s.descent.exhausted || s.descent.strayed

@@ -75,12 +75,9 @@ func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
 		return nil
 	}
 	var e export.Entry
-	if e.Encoded, p.err = versionIn(p.Reader, p.half, link.Revision); e.Encoded == nil {
+	var v *replica.Version
+	if v, e.Encoded, p.err = linkedIn(p.Reader, p.half, link); v == nil {
 		return nil
-	}
-	v, err := link.Open(e.Encoded)
-	if err != nil {
-		return nil // it is of another branch
 	}
 	q := &v.Write
 	if wanted := withValue && p.ask.Values && bytes.HasPrefix(q.Key, p.ask.Prefix); wanted && q.Op == replica.Put && p.mayRead(q.Key) {

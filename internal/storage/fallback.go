@@ -38,7 +38,7 @@ func (f *fallback) append(b []byte) []byte {
 func (f *fallback) read(r *wire.Reader) {
 	f.latest.read(r)
 	f.newest.Read(r)
-	f.high, f.replica = r.Uint(), r.Bytes(replica.MaxEntry)
+	f.high, f.replica = r.Uint(), r.Bytes(len(r.Rest()))
 }
 
 func (s *State) loadFallback() (f fallback, err error) {
@@ -58,6 +58,7 @@ func (s *State) GiveWay(replicaState []byte) error {
 		return err
 	}
 	s.abandonFetch()
+	s.dropSpareVersions()
 	s.disk.Set(fallbackKey(s.shard), (&fallback{s.latest, s.newest, s.high, replicaState}).append(nil))
 	s.hasFallback = true
 	s.turn()
@@ -70,6 +71,15 @@ func (s *State) Fallback() ([]byte, error) {
 	return f.replica, err
 }
 
+// Describe replaces what [State.Fallback] returns.
+func (s *State) Describe(replicaState []byte) error {
+	f, err := s.loadFallback()
+	if f.replica = replicaState; err == nil {
+		s.disk.Set(fallbackKey(s.shard), f.append(nil))
+	}
+	return err
+}
+
 // FallBack gives up all that has come since [State.GiveWay], and goes on from the records that were kept.
 func (s *State) FallBack() error {
 	f, err := s.loadFallback()
@@ -78,12 +88,14 @@ func (s *State) FallBack() error {
 	}
 	s.abandonFetch()
 	s.discard(s.half, s.latest)
+	s.discardVersions(s.half)
 	s.forgetFallback()
 	s.turn()
 	return s.startFrom(f.latest, f.newest, f.high)
 }
 
-// DropFallback frees the records that were kept, if there are any.
+// DropFallback frees the records that were kept, if there are any. Their versions stay for as long as the present
+// half is missing any, since a snapshot brings no history, and the only peer that has it may be a rogue.
 func (s *State) DropFallback() error {
 	if !s.hasFallback {
 		return nil
@@ -93,7 +105,17 @@ func (s *State) DropFallback() error {
 		s.discard(s.half^otherHalf, f.latest)
 		s.forgetFallback()
 	}
+	if len(s.gaps) == 0 {
+		s.dropSpareVersions()
+	}
 	return err
+}
+
+// dropSpareVersions deletes the versions that a fallback has left behind.
+func (s *State) dropSpareVersions() {
+	if !s.hasFallback {
+		s.discardVersions(s.half ^ otherHalf)
+	}
 }
 
 func (s *State) forgetFallback() {

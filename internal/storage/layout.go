@@ -20,6 +20,7 @@ const (
 	rowBatch      = 'f' // no batch from this number on is used
 
 	RowAudit        = 'i' // shard, server → what a witness has verified of that server's log
+	RowWentBack     = 'G' // shard, server → a waiver has let that server go back behind what was verified
 	RowInherited    = 'I' // shard, server → what it has taken over from the other witness, to compare with a former one
 	RowDigests      = 'h' // run, position → the digests of verified entries, up to an authenticator there
 	RowNewDigests   = 'H' // run, position → the digests that one batch added, which RowDigests then leaves out

@@ -20,7 +20,14 @@ const trieGarbage = 'w'
 func (s *State) Reset() error {
 	s.abandonFetch()
 	s.discard(s.half, s.latest)
+	s.discardVersions(s.half)
+	s.dropSpareVersions()
 	return s.startFrom(keptRoot{}, replica.Link{}, 0)
+}
+
+func (s *State) discardVersions(half charter.Shard) {
+	prefix := Row(rowVersion, half)
+	s.disk.DeleteRange(prefix, beyond(prefix))
 }
 
 func (s *State) abandonFetch() {
@@ -29,10 +36,10 @@ func (s *State) abandonFetch() {
 	}
 }
 
-// discard deletes the rows of one half, and lists its trie as garbage.
+// discard deletes the rows of one half but for its versions, and lists its trie as garbage.
 func (s *State) discard(half charter.Shard, latest keptRoot) {
 	for _, prefix := range [...][]byte{
-		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowVersion, half), Row(rowGarbage, half, versionGarbage),
+		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowGarbage, half, versionGarbage),
 		Row(rowStride, half), Row(rowPrints, half),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))

@@ -79,6 +79,20 @@ func versionIn(r Reader, half charter.Shard, revision uint64) ([]byte, error) {
 	return r.Get(slotRow(rowVersion, half, revision))
 }
 
+// linkedIn returns the version that a link names, and its encoding, or nil. What one half lacks may be in the other.
+func linkedIn(r Reader, half charter.Shard, link replica.Link) (*replica.Version, []byte, error) {
+	for _, half := range [...]charter.Shard{half, half ^ otherHalf} {
+		b, err := versionIn(r, half, link.Revision)
+		if err != nil {
+			return nil, nil, err
+		}
+		if v, err := link.Open(b); err == nil {
+			return v, b, nil
+		}
+	}
+	return nil, nil, nil // expired, not fetched yet, or of another branch
+}
+
 // Versions returns up to limit versions above a revision, from a link back along one of its chains,
 // as far as they are stored. With replaced, it adds the versions above that revision which those replaced.
 func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
@@ -89,19 +103,17 @@ func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Al
 	var list [][]byte
 	var earlier []replica.Link
 	for len(list) < limit && from.Revision > above {
-		b, err := versionIn(r, half, from.Revision)
+		v, b, err := linkedIn(r, half, from)
 		if err != nil {
 			return nil, err
-		}
-		v, err := from.Open(b)
-		if err != nil {
-			break // expired, not fetched yet, or of another branch
+		} else if v == nil {
+			break
 		}
 		list, earlier, from = append(list, b), append(earlier, v.OfKey), v.Before(along)
 	}
 	for i := 0; replaced && i < len(earlier); i++ {
 		if revision := earlier[i].Revision; revision > above && revision <= from.Revision {
-			b, err := versionIn(r, half, revision)
+			_, b, err := linkedIn(r, half, earlier[i])
 			if err != nil {
 				return nil, err
 			} else if b != nil {
@@ -226,6 +238,7 @@ func (s *State) settleGaps() {
 func (s *State) saveGaps() {
 	if len(s.gaps) == 0 {
 		s.disk.Delete(gapsKey(s.half))
+		s.dropSpareVersions()
 		return
 	}
 	s.disk.Set(gapsKey(s.half), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {

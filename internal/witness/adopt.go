@@ -82,6 +82,9 @@ func (a *audit) adopt(p *evidence.Replay, certificate *evidence.Certificate, ope
 			a.verified.extend(links, signatureOf(new(*first.end)), a.w.World.Now())
 		}
 	} else if from, ok := a.mayStartAt(p, first, certificate, openings); ok && a.hasRoom(len(stretches)) {
+		if tip != nil && from != skipped && p.Replica.Line().Start <= tip.last.stream.Number {
+			a.noteWentBack(true)
+		}
 		a.setTipAside(from)
 		a.verified.insert(len(a.verified.runs), first.from(first.first), from)
 		a.beginInheriting()

@@ -44,6 +44,9 @@ func (a *audit) committed(c *commit) {
 	} else if stream.Number >= g.by.Number || a.follows(c.run.last.stream) { // a waiver lets a server go back to a lower number
 		g.through, g.by = c.point.Index, stream
 	}
+	if a.wentBack && c.run == a.verified.tip() && !a.own().AwaitsEnactment() {
+		a.noteWentBack(false)
+	}
 	g.held = addCommit(g.held, *c)
 	for _, each := range a.shard.audits {
 		each.passHeld()

@@ -33,6 +33,8 @@ type audit struct {
 	// waiver is that of the roster under which the server last joined. A newer one lets it
 	// start again from any disk.
 	waiver uint64
+	// wentBack says that a waiver has let it take back some of what was verified, and that the two have yet to go on together.
+	wentBack bool
 	// version is that of the charter which the verified part of its stream goes by.
 	version uint64
 

@@ -37,7 +37,7 @@ func (w *Witness) recheck(stream chain.Stream, entry []byte, budget *int) frame.
 		return frame.Gone
 	}
 	own := w.Own(s.id)
-	if v := own.View(); !v.CaughtUp {
+	if v := own.View(); !v.CaughtUp || s.state.HasFallback() { // see mayConfirm
 		return frame.Ahead
 	} else if v.Commit < reply.Index {
 		if a := w.find(stream.Server, s.id); a != nil && a.mayHaveCommittedMore(stream) {

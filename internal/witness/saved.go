@@ -29,6 +29,15 @@ func (a *audit) save() {
 	a.w.Disk.Set(a.row(storage.RowAudit), b)
 }
 
+// noteWentBack stores that at once, in the batch that stores the verified log.
+func (a *audit) noteWentBack(wentBack bool) {
+	if a.wentBack = wentBack; wentBack {
+		a.w.Disk.Set(a.row(storage.RowWentBack), []byte{1})
+	} else {
+		a.w.Disk.Delete(a.row(storage.RowWentBack))
+	}
+}
+
 func (a *audit) row(kind byte) []byte {
 	return binary.BigEndian.AppendUint32(storage.Row(kind, a.shard.id), uint32(a.server))
 }
@@ -74,5 +83,7 @@ func (w *Witness) loadAudit(_, row []byte) error {
 	if tip := a.verified.tip(); tip != nil {
 		a.target = tip.last
 	}
-	return nil
+	mark, err := w.Disk.Get(a.row(storage.RowWentBack))
+	a.wentBack = mark != nil
+	return err
 }

@@ -445,6 +445,12 @@ func (w *Witness) SignedCommit(server charter.ID, id charter.Shard) replica.Poin
 	return w.find(server, id).replay.signed
 }
 
+// WentBack reports whether a waiver has let a server go back to an older disk than this witness had seen, and the shard has yet to go on with it.
+func (w *Witness) WentBack(server charter.ID, id charter.Shard) bool {
+	a := w.find(server, id)
+	return a != nil && a.wentBack
+}
+
 // Outdated reports whether a server's stream of a shard, as far as it is verified, goes by a charter that is too old.
 func (w *Witness) Outdated(server charter.ID, id charter.Shard) bool {
 	a := w.find(server, id)
