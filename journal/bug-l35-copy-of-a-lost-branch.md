@@ -5,11 +5,11 @@
 **How it showed.** A rogue committed a side branch with one honest replica, in a later term, and a backup of that replica was taken. It lost its disk, was refilled from the true branch, and helped to confirm a write.
 Later it was started on the backup. That proved the fork, and `status` asked for a waiver. The backup then won the election, and the replica that had never lost anything gave way.
 
-**The cause.** With the rogue proven guilty, both other logs were taken to have every confirmed write. That is not so of a disk that has gone back. With no proof, the rogue and that disk could have gone on together.
+**The cause.** With the rogue proven guilty, both other logs were taken to have every confirmed write. That is not so of a disk that has gone back. With no proof, the rogue and that disk went on together, even if the disk could not itself be elected.
 
-**The fix.** A witness stores that a waiver has let a server go back behind what it had verified, until the two have gone on together. If that server's log could win the election, a replica does not let it join
+**The fix.** A witness stores that a waiver has let a server go back behind what it had verified, until the two have gone on together. If that server has committed too much for an [anchor](descent.md) to bind it, a replica does not let it join
 until it has found its own commit in that log, or has followed its versions back to its own newest ([yielding.go](../internal/server/yielding.go)). Nothing can be elected meanwhile, and the status says `differ`.
 
-**Test.** `TestHonestCopyOfALostBranchUndoesNoConfirmedWrite`, with a restart and a second waiver. `TestBugOldDiskIsGivenUpForAnOlderOne` has a disk that went back and is rightly ahead.
+**Tests.** `TestHonestCopyOfALostBranchUndoesNoConfirmedWrite`, with a restart and a second waiver, and `TestHonestCopyOfALostBranchHelpsNoRogueToGoOnWithIt`. `TestBugOldDiskIsGivenUpForAnOlderOne` has a disk that went back and is rightly ahead.
 
 **The cost.** One more kind of row. A replica that lags behind such a disk reads the versions in between twice. If that disk lacks some of them, the shard waits until one of the two is emptied or replaced.

@@ -111,27 +111,25 @@ func (r *Replica) AwaitsEnactment() bool { return r.orders.version < r.edition.R
 // So would one that a rogue has logged on a side branch, and shows once a waiver lets it start from any disk.
 // A tail from under a later waiver than the anchor stays, as the shard has gone on without that.
 func (r *Replica) cutTailFor(a Anchor) {
-	if r.wentPast(a) && r.committedLessThan(a) {
+	wentPast := !r.log.holds(a.Point) && !r.log.last().behind(logPoint{a.Term, a.Index})
+	underLaterWaiver := r.log.last().term>>32 > a.Term>>32
+	if wentPast && !underLaterWaiver && r.committedLessThan(a) {
 		r.giveUp(r.commit)
 		r.log.cutFrom(r.commit + 1)
 	}
-}
-
-// wentPast reports whether the log is beyond an anchor, under no later waiver, and is not seen to pass through it.
-func (r *Replica) wentPast(a Anchor) bool {
-	last := r.log.last()
-	return !r.log.holds(a.Point) && !last.behind(logPoint{a.Term, a.Index}) && last.term>>32 <= a.Term>>32
 }
 
 func (r *Replica) committedLessThan(a Anchor) bool {
 	return r.commit < a.Index && r.log.point(r.commit).behind(logPoint{a.Term, a.Index})
 }
 
-// Displaces reports whether this log, even once it has joined, could be elected over another whose commit it is not seen to have.
-// A later move or waiver is a reason for that. It goes by the newest charter, so it is for the server's decisions alone.
-func (r *Replica) Displaces(other *Replica) bool {
+// Rivals reports whether this log is not seen to have another's commit, and has committed too much to be bound by that anchor. It could then
+// be elected over the other, or follow a leader that is. A move or a waiver between the two settles it otherwise.
+// It goes by the newest charter, so it is for the server's decisions alone.
+func (r *Replica) Rivals(other *Replica) bool {
 	a := other.OwnAnchor()
-	return a.Index > 0 && r.wentPast(a) && !r.committedLessThan(a) && r.lastRoster() <= other.lastRoster()
+	unsettled := r.log.last().term>>32 == a.Term>>32 && r.lastRoster() <= other.lastRoster()
+	return a.Index > 0 && unsettled && !r.log.holds(a.Point) && !r.committedLessThan(a)
 }
 
 // keepAnchor takes a grant's anchor, unless this log has gone past it another way, by more than a tail that it has cut. That is a fork, and an election settles it.

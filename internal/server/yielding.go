@@ -22,10 +22,10 @@ func (s *shard) waiverExplains(leader *peerReplica, theirs *replica.Replica) boo
 	})
 }
 
-// oldRival returns the replica of a peer that has gone back to a disk whose log could win over this one's, or nil.
+// oldRival returns the replica of a peer that has gone back to a disk whose log rivals this one's, or nil.
 // Even an honest server's copy may be of a fork's lost branch, which lacks what that server has since helped to confirm.
 func (s *shard) oldRival(peer *peerReplica) *replica.Replica {
-	if theirs := s.rivalUnderWaiver(peer); theirs != nil && s.n.witness.WentBack(peer.server.id, s.id) && theirs.Displaces(s.replica) {
+	if theirs := s.rivalUnderWaiver(peer); theirs != nil && s.n.witness.WentBack(peer.server.id, s.id) && theirs.Rivals(s.replica) {
 		return theirs
 	}
 	return nil

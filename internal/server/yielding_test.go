@@ -7,6 +7,7 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // Logs that could take the place of a confirmed write under a waiver. Seat 0 is the rogue.
@@ -54,23 +55,15 @@ func TestRestoreLetsNoForkUndoAWriteThatACopyHas(t *testing.T) {
 // and helps to confirm a write. The rogue then goes away, and seat 2 is started on the backup.
 func copyOfALostBranch(t *testing.T) (u *union, rogues storage.Disk) {
 	u = newUnion(t, longRetention)
-	w, helper := u.mirror(), u.seats[2]
-	u.confirm()
-	u.face(w, helper)
-	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
-		return min(from, to) != u.seats[0] && (from == helper || to == helper)
-	})
-	for range 5 {
-		u.reelect(w.shard())
-		u.run(time.Second)
-	}
+	w := u.branchOffWithSeat2()
+	u.raiseTerm(w, 5)
 	old := u.markedCopy(2)
 	u.twins, u.intercept = nil, nil
 	u.loseDisk(2, storage.NewMemory(), 8)
 	u.put(theKey, newer)
 	u.confirm()
 	u.switchOff(0)
-	u.start(helper, old, 9)
+	u.start(u.seats[2], old, 9)
 	if u.run(promised); !u.needsWaiver(2) || u.view(2).Term <= u.view(1).Term {
 		t.Fatalf("no status asks for a waiver, or the backup could not win, so the test shows nothing\n%s", u)
 	}
@@ -99,5 +92,70 @@ func TestHonestCopyOfALostBranchUndoesNoConfirmedWrite(t *testing.T) {
 			u.start(u.seats[2], storage.NewMemory(), 13)
 			u.expectValue(newer)
 		})
+	}
+}
+
+// Here the copy could not win, as its term is behind. But it would follow the rogue, whose disk has more of that branch.
+// All that could prove the fork has been dropped.
+func TestHonestCopyOfALostBranchHelpsNoRogueToGoOnWithIt(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, shortRetention)
+	w := u.branchOffWithSeat2()
+	for range 200 { // each adds an entry
+		w.shard().logEvent(replica.Checkpoint, 0)
+		u.step()
+	}
+	old, term, copied := u.markedCopy(2), u.view(2).Term, w.shard().log.Head.Position
+	u.raiseTerm(w, 20)
+	for range 4 * copied { // so that its chain seems to go on from the true one
+		w.shard().logEvent(replica.Install, 0)
+	}
+	shown := u.certifyInNewStream(w.shard())
+	u.twins, u.intercept = nil, nil
+	u.loseDisk(2, storage.NewMemory(), 8)
+	u.reelect(u.shard(0))
+	u.put(theKey, newer)
+	u.confirm()
+	u.lengthen(func() bool { return u.head(0).Position > 2*copied })
+	for range 2 {
+		u.awaitDropped(0)
+		u.run(4 * shortRetention)
+	}
+	if v := u.view(1); v.Term <= term || v.Term >= w.shard().replica.Term() || v.Commit > 200 {
+		t.Fatalf("the test shows nothing\n%s", u)
+	}
+	u.switchOff(0)
+	u.switchOff(2)
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.start(u.seats[2], old, 9)
+	u.startFrom(w.Disk, shown)
+	u.offerOnlySkips()
+	u.ignoreReminders(0)
+	u.run(promised)
+	u.startClient(10)
+	if u.expectNoRead(); u.exposed(0, 1) {
+		t.Fatal("the fork is proven, so the test shows nothing")
+	}
+	u.switchOff(0)
+	u.start(u.seats[2], storage.NewMemory(), 13)
+	u.reseatWithoutRogue()
+	u.expectValue(newer)
+}
+
+// branchOffWithSeat2 returns a twin of the rogue's, which only seat 2 sees. That sees nobody else.
+func (u *union) branchOffWithSeat2() *twin {
+	w, helper := u.mirror(), u.seats[2]
+	u.confirm()
+	u.face(w, helper)
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from != u.seats[0] && to != u.seats[0] && (from == helper || to == helper)
+	})
+	return w
+}
+
+func (u *union) raiseTerm(w *twin, elections int) {
+	for range elections {
+		u.reelect(w.shard())
+		u.run(time.Second)
 	}
 }
