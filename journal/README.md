@@ -219,10 +219,11 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a17-verified-mark-forgotten.md](bug-a17-verified-mark-forgotten.md): each batch stores all that it has verified, and not only what it acts on.
 - [bug-a18-waiver-on-one-holders-word.md](bug-a18-waiver-on-one-holders-word.md): `status` asks for a waiver only if two holders are amiss.
 - [bug-a19-unpublished-amendment-spreads.md](bug-a19-unpublished-amendment-spreads.md): a member does not spread what its file marks as unpublished.
-- [bug-a14-fork-whose-witness-is-evicted.md](bug-a14-fork-whose-witness-is-evicted.md): nobody else could compare the two branches. Open.
 - [bug-a20-fork-in-a-clients-hand.md](bug-a20-fork-in-a-clients-hand.md): a client compares its receipts with each other.
 - [bug-a21-fork-buried-under-answered-strays.md](bug-a21-fork-buried-under-answered-strays.md): strays that were answered for could be crowded out.
 - [bug-a23-a-restore-took-the-mark-off.md](bug-a23-a-restore-took-the-mark-off.md): an unpublished amendment lost its mark.
+- [bug-a26-survey-called-off.md](bug-a26-survey-called-off.md): a client asks the witnesses however silent a holder has been.
+- [bug-a27-long-invented-run.md](bug-a27-long-invented-run.md): the rogue chooses how long a trace takes. Open.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
 
@@ -238,6 +239,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c8-no-restart-after-a-panic.md](bug-c8-no-restart-after-a-panic.md): a panic exits with the status of wrong usage.
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
 - [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
+- [bug-c16-overlapping-trails.md](bug-c16-overlapping-trails.md): inherited trails may overlap only so much.
 
 **Hangs and other broken promises (H)**
 
@@ -284,6 +286,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h46-move-waits-for-a-former-arbiter.md](bug-h46-move-waits-for-a-former-arbiter.md): a seat stayed empty for `grace`, for the sake of an arbiter that had left before its roster was made.
 - [bug-h49-old-disk-waits-to-hand-over.md](bug-h49-old-disk-waits-to-hand-over.md): open; an old disk is kept for the sake of a version that no peer can take.
 - [bug-h51-one-seat-keeps-another-from-home.md](bug-h51-one-seat-keeps-another-from-home.md): the wait before a seat goes home again is now that seat's, and not the shard's.
+- [bug-h62-allowance-spent-by-a-stranger.md](bug-h62-allowance-spent-by-a-stranger.md): others' signatures in a firm's logs have an allowance of their own.
 - [bug-h52-forged-point-by-another-server.md](bug-h52-forged-point-by-another-server.md): a follower's false point counted if another server brought it.
 - [bug-h53-records-pile-up-for-a-full-disk.md](bug-h53-records-pile-up-for-a-full-disk.md): copies of receipts waited in memory for a failing disk, until the client stopped.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.

@@ -257,6 +257,14 @@ Its rogue shows only the segment that it has, where the old one could not answer
 
 In `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` the rogue passed on seat 2's log, which since [A15](bug-a15-signatures-in-another-log.md) proves its fork and ends the attack half way. It now passes on no other server's log. The demands are the same.
 
+Someone who wrote none of these three changes has checked them.
+
+- **The simulator is as strict**, but for the one demand that A11 reverses. A revoked client is still owed a proof whenever a running server holds a fork. With the check in `maySee` taken out, seeds 1000047 and 1000077 fail in `checkSent`, and they pass with it.
+  `checkSent` does not look at evicted servers, which only `TestEvictedServerIsSentNoLogInAProof` does.
+- **The split is stricter.** The first lie keeps its demand and its minute. The second was expected to fail, and must now end in an admission, where suspicion would have done. It fails with the trace taken out.
+  Its rogue is one that gives up at once, and one that shows hundreds of segments first is [A27](bug-a27-long-invented-run.md). The two now share the rogue's code, which is unchanged.
+- **The test of the snapshot is as strict.** With every snapshot taken to continue the log, it still plays its whole attack, and fails because both honest replicas have given up their logs.
+
 ## After a waiver came to excuse no giving way
 
 `TestBranchThatALostDiskHelpedToCommitWinsNoElectionUnderAWaiver` was marked as expected to fail, and demanded the confirmed value straight after the first waiver. Since [L18](bug-l18-waiver-elects-a-fork.md) the rogue is still

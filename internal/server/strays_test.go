@@ -383,20 +383,26 @@ func TestLieInARunFromAnInventedCheckpointGoesOnTheRecord(t *testing.T) {
 	u := newUnion(t, longRetention)
 	fake := inventedUnion(u, 3)
 	fake.inventedDisk()
-	shown := 0
+	shown := u.showInventedRun(fake)
+	u.deliver(u.seats[0], u.seats[1], fake.trueMark())
+	if u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) }); *shown == 0 {
+		t.Fatal("the run was never shown")
+	}
+}
+
+// showInventedRun has seat 0 answer challenges from another union's log, as far back as that goes. It counts the answers.
+func (u *union) showInventedRun(fake *union) (shown *int) {
+	shown = new(int)
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		ch := challengeIn(f)
 		if ch == nil || to != u.seats[0] || ch.Audit == nil || ch.Audit.From < fake.shard(0).log.Checkpoints[0].Position {
 			return false // the first process answers, and has no such stream
 		}
-		shown++
+		*shown++
 		u.answer(to, from, &frame.Evidence{Item: &evidence.Answer{Challenge: ch.ID(), Segment: u.segmentAt(fake.shard(0), ch.Audit.From)}})
 		return true
 	})
-	u.deliver(u.seats[0], u.seats[1], fake.trueMark())
-	if u.await(promised, "it admits a loss", func() bool { return u.admitsLoss(0, 1) }); shown == 0 {
-		t.Fatal("the run was never shown")
-	}
+	return shown
 }
 
 // Another process has gone on from a copy of the disk for some segments, unheard. It shows them all, and they lead back to what is verified.

@@ -30,11 +30,12 @@ func (s *Session) survey(h *shard, now time.Duration) {
 		return
 	}
 	h.survey = &survey{beganAt: now}
-	if slices.ContainsFunc(h.seats[:], func(id charter.ID) bool { return s.shunned(id) || s.server(id).silent }) {
-		return
-	}
 	for _, server := range h.seats {
-		for _, witness := range s.charter().Residents(h.id, server) {
+		witnesses := s.charter().Residents(h.id, server)
+		if slices.ContainsFunc(witnesses[:], s.shunned) {
+			continue // but one that is silent is asked, or a rogue could call off the survey by letting a call time out
+		}
+		for _, witness := range witnesses {
 			h.survey.awaited++
 			s.send(witness, &frame.HeadAsk{Server: server, Shard: h.id})
 		}

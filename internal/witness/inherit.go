@@ -124,12 +124,26 @@ func (w *Witness) Inherit(from charter.ID, f *frame.Trail) {
 		return
 	}
 	h, t := &a.inherited, &f.Part
-	if h.next, h.askAt = nil, 0; len(f.Awaited) > 0 && len(h.runs) < maxRuns && answers(t, &f.Ask) {
+	if h.next, h.askAt = nil, 0; len(f.Awaited) > 0 && h.hasRoomFor(t) && answers(t, &f.Ask) {
 		w.allowanceOf(from).spend(rowCost+len(t.Digests), w.World.Now())
 		h.next = &frame.TrailAsk{Stream: t.To.Stream, Before: a.inherit(t, f.Awaited)}
 	} else if h.again {
 		a.beginInheriting()
 	}
+}
+
+// maxCopies is how often a position may be in inherited rows, on average. An honest witness's rows overlap only at their ends.
+const maxCopies = 4
+
+// hasRoomFor reports whether a trail may be stored. A rogue could send the same long one again and again, each time one entry longer.
+func (h *inheritance) hasRoomFor(t *evidence.Trail) bool {
+	first, last, copied := t.From.Position, t.To.Position, len(t.Digests)
+	for _, r := range h.runs {
+		if r.last.stream == t.To.Stream {
+			first, last, copied = min(first, r.first), max(last, r.last.Position), copied+r.copied
+		}
+	}
+	return len(h.runs) < maxRuns && uint64(copied) <= maxCopies*(last-first)
 }
 
 // answers reports whether a trail is of the log that was asked for, and takes the asker further back.
@@ -177,11 +191,11 @@ func stretchOf(t *evidence.Trail) stretch {
 func (h *inheritance) add(t *evidence.Trail) *run {
 	r := h.covering(t.To.Stream, t.To.Position)
 	if r == nil {
-		return h.insert(0, t, unseen)
-	}
-	if t.From.Position < r.first {
+		r = h.insert(0, t, unseen)
+		r.copied = len(t.Digests)
+	} else if t.From.Position < r.first {
 		h.storeUnder(r, r.first, t)
-		r.first = t.From.Position
+		r.first, r.copied = t.From.Position, r.copied+len(t.Digests)
 	}
 	return r
 }

@@ -209,10 +209,13 @@ func (a *audit) compareSender(signed *chain.Authenticator) {
 	if sender == nil || sender == a || sender.over() {
 		return
 	}
-	c := &pendingAuth{signature: signatureOf(signed), at: a.w.World.Now(), payer: &a.quota.allowance, bringer: a.server}
+	c := &pendingAuth{signature: signatureOf(signed), at: a.w.World.Now(), payer: &a.quota.senders, bringer: a.server}
 	sender.exposeConflict(c, sender.strays.at(c.stream, c.Position))
 	sender.compareInherited(c)
-	if !sender.settle(c) && *sender.strays.shareOf(a.server) < maxBrought/4 && !sender.outOfSight(c.stream, c.Position) {
+	if sender.settle(c) || sender.verified.covering(c.stream, c.Position) != nil {
+		return // as a stray, one that could not be paid for would be compared at the cost of this server's firm
+	}
+	if *sender.strays.shareOf(a.server) < maxBrought/4 && !sender.outOfSight(c.stream, c.Position) {
 		sender.offerStray(c)
 	}
 }

@@ -61,6 +61,7 @@ type run struct {
 	currentAt time.Duration
 	gap       gap         // before it, while its origin is skipped
 	spans     []*hashSpan // see oldHashes
+	copied    int         // the digests in its rows, if it is inherited
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
 	// unshown says that its server was challenged for what follows last, and did not show it.

@@ -119,6 +119,8 @@ type quota struct {
 	spare    spareItems
 	// allowance is its clients' too.
 	allowance allowance
+	// senders pays for others' signatures in its servers' logs. Anyone can have those logged, so they must not use up the firm's own.
+	senders allowance
 }
 
 // Bounds on a firm's quota. The least has room for a few of the largest parcels.
