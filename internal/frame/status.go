@@ -103,7 +103,7 @@ type Stall struct {
 	Shard charter.Shard
 	For   time.Duration
 	Cause StallCause
-	// Damaged says that the replica itself has lost data, or has a disk that is shown to be old.
+	// Damaged says that the replica itself has lost data, or has a disk that is shown to be old; or that its replays show both peers short of data.
 	Damaged bool
 }
 
@@ -115,6 +115,7 @@ const (
 	PeerUnreachable StallCause = iota
 	EntriesLost                // no replica's log reaches this one's floor
 	LogsDiffer                 // it has committed what its leader lacks
+	MoveStranded               // a move is committed, and the other replica that stays is exposed or evicted
 	NotJoined
 	Refilling // there is a leader, but no follower has its log yet
 	NoMajority

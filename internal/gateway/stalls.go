@@ -47,6 +47,11 @@ var stallsByCause = [...]Stall{
 		Remedy: "Keep every disk as it is. If a waiver has just failed to end this, name the leader after the shards, which replaces it. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
+	frame.MoveStranded: {
+		Reason:      "stranded",
+		Explanation: "A seat was being moved, and one of the two replicas that stay is exposed or evicted. The other can neither finish that move nor take it back.",
+		Remedy:      "Keep every disk as it is, the leaver's too. To call the move off, after which the seats move by themselves: " + keepAndWaive,
+	},
 	frame.NotJoined: {
 		Reason:      "joining",
 		Explanation: "A replica has restarted, and cannot join, although its peers are in reach.",
@@ -74,11 +79,11 @@ type stalledShard struct {
 
 // asksForWaiver reports whether only a waiver mends a cause.
 func asksForWaiver(cause frame.StallCause) bool {
-	return cause == frame.EntriesLost || cause == frame.LogsDiffer
+	return cause == frame.EntriesLost || cause == frame.LogsDiffer || cause == frame.MoveStranded
 }
 
-// twoAmiss returns the shards of which two holders are exposed or evicted, or each say of themselves that they have lost
-// data or need a waiver. Only there is a holder believed that asks for one. Two sound replicas never need it, and it lets a rogue go on from any disk.
+// twoAmiss returns the shards of which two holders are exposed or evicted, or each say that they, or both their peers, have lost
+// data, or that they need a waiver. Only there is a holder believed that asks for one. Two sound replicas never need it, and it lets a rogue go on from any disk.
 func twoAmiss(c *charter.Charter, servers []client.ServerStatus) map[charter.Shard]bool {
 	one, two := map[charter.Shard]bool{}, map[charter.Shard]bool{}
 	for _, s := range servers {
@@ -135,6 +140,16 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 		delete(stalled, shard)
 	}
 	return stalled
+}
+
+// waiverForStrandedMoves is like neededAmendment, for shards whose move cannot end.
+func waiverForStrandedMoves(stalls []Stall) string {
+	for _, s := range stalls {
+		if s.Reason == stallsByCause[frame.MoveStranded].Reason {
+			return Waiver(s.Shards)
+		}
+	}
+	return ""
 }
 
 // explainStalls groups the shards that have no leader by the reason. One that is down needs no server's word for that.

@@ -44,6 +44,8 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.EntriesLost
 	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
+	case s.moveIsStranded():
+		return frame.MoveStranded
 	case v.Waiting:
 		return frame.NotJoined
 	case v.Offer != nil:
@@ -52,10 +54,28 @@ func (s *shard) stallCause() frame.StallCause {
 	return frame.NoMajority
 }
 
+// moveIsStranded reports whether this replica has parted from a leaver, and is left with a peer that nobody hears.
+func (s *shard) moveIsStranded() bool {
+	move := s.replica.Vacating()
+	return move != nil && !s.vacates(s.seat) && s.third(s.peerAt(replica.Seat(move.Seat))).server.shunned()
+}
+
+// showsLoss reports whether a peer's present replay lacks what it should have. A rogue can leave that out of its status, but not out of its log.
+func (s *shard) showsLoss(peer *peerReplica) bool {
+	theirs := s.presentReplay(peer)
+	return theirs != nil && peer.server.usable() && lacksData(new(theirs.View()))
+}
+
+func lacksData(v *replica.View) bool { return v.Lost || v.BelowFloor || v.Outside }
+
+// seesDamage reports whether this replica lacks data, or both of its peers do.
+func (s *shard) seesDamage() bool {
+	return s.damaged() || s.showsLoss(&s.peers[0]) && s.showsLoss(&s.peers[1])
+}
+
 // damaged reports whether the replica itself lacks what it should have. No waiver is asked for unless two holders are amiss.
 func (s *shard) damaged() bool {
-	v := s.replica.View()
-	return v.Lost || v.BelowFloor || v.Outside || s.shownOld() || s.empty() || !s.holdsMark()
+	return lacksData(new(s.replica.View())) || s.shownOld() || s.empty() || !s.holdsMark()
 }
 
 // awaited reports whether a peer is out of reach, and would be of use if it were not.

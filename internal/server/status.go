@@ -43,7 +43,7 @@ func (n *Node) Status(round uint64) *frame.Status {
 			status.Behind = append(status.Behind, s.id)
 		}
 		if s.stalledSince != 0 && len(status.Stalls) < frame.MaxWaits {
-			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause(), Damaged: s.damaged()})
+			status.Stalls = append(status.Stalls, frame.Stall{Shard: s.id, For: s.stalledFor(n.Host.Now()), Cause: s.stallCause(), Damaged: s.seesDamage()})
 		}
 		if v := s.replica.View(); v.Waiting {
 			status.Waiting++

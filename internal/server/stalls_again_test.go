@@ -1,0 +1,170 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/trie"
+	"quayside.example/ledgerwatch/wire"
+)
+
+// Attacks on the fixes of hangs.
+
+// strandMove drains seat 2. The rogue, which has one of the other seats, lets that move be committed and certifies nothing. It then forks.
+func strandMove(t *testing.T, rogue replica.Seat) *union {
+	u := paidUnion(t, 5, soonAbsent)
+	honest, id := rogue.Third(2), u.seats[rogue]
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == id && (is[*frame.ApprovalAsk](f) || is[*frame.Consent](f) && u.shard(rogue).replica.Marked())
+	})
+	u.amend(u.naming(charter.DrainServer, u.seats[2])...)
+	u.await(promised, "the move is committed", u.shard(honest).replica.Marked)
+	u.put(theKey, newer)
+	u.run(patience)
+	u.deliver(id, u.seats[honest], &frame.Tip{Authenticator: u.invent(rogue, u.head(rogue).Position)})
+	u.awaitProof(rogue, honest)
+	return u
+}
+
+// Nobody calls, so an honest leader has no cause to step down, and the leaver goes on believing in it.
+func TestStatusNamesAMoveThatAnExposedStayerHasStranded(t *testing.T) {
+	t.Parallel()
+	for rogue := range replica.Seat(2) {
+		u := strandMove(t, rogue)
+		u.run(promised + patience)
+		if stalls := u.node(rogue.Third(2)).Status(0).Stalls; len(stalls) != 1 || stalls[0].For < promised || stalls[0].Cause != frame.MoveStranded {
+			t.Fatalf("the shard has stopped, and the honest stayer says %+v\n%s", stalls, u)
+		}
+		exposed, drained := u.seats[rogue], u.seats[2]
+		u.amend(u.newest().Waiver(0, u.seats))
+		u.expectValue(newer)
+		u.switchOff(rogue)
+		u.awaitSettled(func(r charter.Roster) bool { return r.Seats[rogue] != exposed && r.Seats[2] != drained })
+		u.awaitVerdicts()
+		u.expectValue(newer)
+		u.confirm()
+	}
+}
+
+func TestShardServesAlthoughARogueStrandsAMove(t *testing.T) {
+	knownbug.Open(t, "H57", "the rogue has stopped the shard")
+	u := strandMove(t, 1)
+	if !u.servesWithin(promised, readOfTheKey) {
+		t.Fatalf("the rogue has stopped the shard, although both honest replicas run and hold a proof\n%s", u)
+	}
+	u.expectValue(newer)
+}
+
+// Seats 0 and 1 lose their disks. If one of them is a rogue and says nothing of that, a gateway needs seat 2's word.
+func TestSoundReplicaSaysThatBothItsPeersHaveLostData(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	saysSo := func() bool { stalls := u.node(2).Status(0).Stalls; return len(stalls) == 1 && stalls[0].Damaged }
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == u.seats[0] && carries(f, replica.JoinGrant)
+	})
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.losePower(0, 7)
+	u.keep(promised/2, "one lost disk and a grant that is withheld are no such loss", func() bool { return !saysSo() })
+	u.intercept = nil
+	u.start(u.seats[0], storage.NewMemory(), 8)
+	if u.expectNoRead(); !u.needsWaiver(1) || !saysSo() {
+		t.Fatalf("two disks are lost, and seat 1 asks for a waiver: %t; seat 2 bears that out: %t\n%s", u.needsWaiver(1), saysSo(), u)
+	}
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(paid)
+}
+
+// An empty root is whole as soon as it is named. Seat 2 is to leave, and the rogue stays.
+func TestSuccessorIsNotReadyOnOneStayersWordForAnEmptyRoot(t *testing.T) {
+	for name, invitations := range map[string]func(index uint64, root wire.Hash) [charter.Seats]*frame.Invite{
+		"the rogue names it for the honest leader to supply": func(index uint64, root wire.Hash) [charter.Seats]*frame.Invite {
+			return [...]*frame.Invite{{Seat: 2, Leads: true, Index: index, Root: root}, {Seat: 2, Index: index, Root: trie.Empty}, nil}
+		},
+		"a leaver that has lost its disk seconds the rogue": func(uint64, wire.Hash) [charter.Seats]*frame.Invite {
+			return [...]*frame.Invite{nil, {Seat: 2}, {Seat: 2}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, spare := movingUnion(t)
+			u.every(time.Second, func() {
+				for seat, f := range invitations(u.shard(0).state.Latest()) {
+					if f != nil {
+						u.deliver(u.seats[seat], spare, f)
+					}
+				}
+			})
+			u.await(patience, "two invite it", func() bool { return u.nodes[spare].invitedByTwo(0, u.now) })
+			u.keep(patience, "it is not ready, as it has no records", func() bool { return !u.nodes[spare].learning.of[0].fetched })
+		})
+	}
+}
+
+// As TestReadsThatAWitnessHasCommittedOutlastTheirLeadersDisk, but the leader then opens more streams than a witness holds commits for.
+func TestReadsThatAWitnessHasCommittedOutlastACrashLoopOnANewDisk(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, longRetention, firstSeeds, noMoves)
+	u.put(theKey, truth)
+	u.confirm()
+	u.losePower(2, 2)
+	u.part(1, 2)
+	for i := range 40 {
+		u.put(theKey, fmt.Sprint(i))
+		u.get()
+	}
+	u.start(u.seats[0], storage.NewMemory(), 3)
+	for i := range uint64(40) {
+		u.run(time.Second)
+		u.losePower(0, 4+i)
+	}
+	u.intercept = nil
+	u.confirm()
+}
+
+// As TestReceiptsOfADeadSignerAreSettledAfterAWaiver, with results that leave no version. After the waiver the same value is written at the same revisions.
+func TestReceiptsOfADeadSignerAreNotTakenForLaterWrites(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		u := paidUnion(t, 4, noMoves)
+		u.put("doomed", "v")
+		revision := u.get().Revision
+		u.confirm()
+		disk := u.backup(1)
+		u.cutOff(2)
+		ops := []session.Op{
+			{Kind: replica.Put, Key: []byte(theKey), Value: []byte(newer)},
+			readOfTheKey,
+			{Kind: replica.Put, Key: []byte(theKey), Value: []byte(falsehood), If: true, Expect: revision},
+			{Kind: replica.Delete, Key: []byte("doomed")},
+			{Kind: replica.Get, Key: []byte("doomed")},
+			{Kind: replica.Delete, Key: []byte("doomed")},
+		}
+		var results []*session.Result
+		for _, op := range ops {
+			results = append(results, u.do(op))
+		}
+		u.switchOff(0)
+		if !lost {
+			disk = u.backup(1)
+		}
+		u.start(u.seats[1], disk, 7)
+		u.intercept, u.seats[0] = nil, u.outside()
+		u.amend(u.newest().Waiver(0, u.seats))
+		for range 10 {
+			u.put(theKey, newer)
+		}
+		u.awaitVerdicts()
+		for i, result := range results {
+			if _, confirmed := u.session.Confirmation(result); confirmed == lost {
+				t.Errorf("the writes are lost: %t; result %d is confirmed: %t", lost, i, confirmed)
+			}
+		}
+	}
+}
