@@ -164,15 +164,25 @@ func (s *shard) stopRelayClocks(now time.Duration) {
 	}
 }
 
-// endRelays drops the calls that were relayed in an earlier term. How long they waited still counts
-// against that term's leader, which could otherwise have itself elected anew whenever its time was nearly up.
-func (s *shard) endRelays(term uint64, now time.Duration) {
-	if len(s.relays) == 0 || s.relays[0].term == term {
-		return
+// passRelaysOn keeps the relayed calls for the next leader when a term ends, unless that is this replica. How long they waited still counts against the last.
+// If they were dropped, a leader could have itself elected anew as each one came, and would never be seen to keep one waiting.
+func (s *shard) passRelaysOn(v *replica.View, now time.Duration) {
+	if len(s.relays) > 0 && s.relays[0].term != v.Term {
+		oldest := &s.relays[0]
+		oldest.leader.nuisance.addUnserved(now-oldest.since, now)
 	}
-	oldest := &s.relays[0]
-	oldest.leader.nuisance.addUnserved(now-oldest.since, now)
-	s.relays = slices.DeleteFunc(s.relays, func(r relay) bool { return r.term != term })
+	if v.Lead == s.seat {
+		s.relays = nil
+	}
+	for i := range s.relays {
+		r := &s.relays[i]
+		if r.term != v.Term {
+			r.term, r.since, r.sendAt = v.Term, now, 0
+		}
+		if v.Lead != replica.NoSeat {
+			r.leader = s.peerAt(v.Lead)
+		}
+	}
 }
 
 func (n *nuisance) addUnserved(d, now time.Duration) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,6 +166,61 @@ func TestReceiptsOfADeadSignerAreNotTakenForLaterWrites(t *testing.T) {
 			if _, confirmed := u.session.Confirmation(result); confirmed == lost {
 				t.Errorf("the writes are lost: %t; result %d is confirmed: %t", lost, i, confirmed)
 			}
+		}
+	}
+}
+
+// endTermsWhenCalled has a rogue take the lead, and commit, but serve no call. It ends its term as soon as a follower relays one, so
+// that none waits for long. It stands again at once, or lets an honest replica be elected first and deposes that.
+func (u *union) endTermsWhenCalled(at replica.Seat, letsOthersWin bool) {
+	rogue := u.shard(at)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		p, ok := f.(*frame.Parcel)
+		seat, leads := slices.Index(u.seats[:], to), u.view(at).Lead == at
+		switch {
+		case to == u.seats[at] && isCall(f):
+			if leads && is[*frame.Relay](f) {
+				if stepDown(rogue); !letsOthersWin {
+					rogue.logEvent(replica.Campaign, 0)
+				}
+			}
+		case ok && to == u.seats[at]:
+			u.deliverWithout(from, at, p, func(m *replica.Message) bool { return m.Type == replica.PreVote || m.Type == replica.Vote })
+			if !leads && !letsOthersWin && carries(f, replica.PreVote) {
+				rogue.logEvent(replica.Campaign, 0)
+			}
+		case ok && seat >= 0 && from == u.seats[at]:
+			u.deliverWithout(from, replica.Seat(seat), p, func(m *replica.Message) bool { return m.Type.Acknowledges() })
+		default:
+			return false
+		}
+		return true
+	})
+	u.outrun(at)
+	u.every(moment, func() {
+		if rogue.transferAt = u.now + time.Hour; u.view(at).Lead != at && u.view(at).Lead != replica.NoSeat {
+			rogue.logEvent(replica.Depose, 0)
+		}
+	})
+	u.await(patience, "the rogue leads", func() bool { return u.view(at).Lead == at && u.view(at).CaughtUp })
+}
+
+// A client that has waited in vain turns to the followers only every few seconds, so nine such terms and the pairing off took over a minute.
+func TestLeaderCannotShakeOffRelayedCallsByEndingItsTerm(t *testing.T) {
+	t.Parallel()
+	for at := range replica.NoSeat {
+		for _, letsOthersWin := range []bool{false, true} {
+			u := newUnion(t, longRetention)
+			u.run(15 * time.Second)
+			u.endTermsWhenCalled(at, letsOthersWin)
+			first := u.view(at).Term
+			if !u.servesWithin(promised, readTheKey) {
+				t.Fatalf("the rogue is at seat %d. Two honest replicas reach each other, and do not serve\n%s", at, u)
+			}
+			if u.view(at).Term < first+3 {
+				t.Fatalf("the rogue at seat %d has ended too few terms, so the test shows nothing\n%s", at, u)
+			}
+			u.expectTruth()
 		}
 	}
 }
