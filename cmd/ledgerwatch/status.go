@@ -40,7 +40,7 @@ func statusCommand() *cobra.Command {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.Name, s.Firm, state, rules, figures))
 		}
 		return report(cmd, status, fmt.Sprintf("%s (union %.16s, rules %d), as firm %s sees it\n%d of %d shards serving, audit lag %.1f s, %d receipts awaiting witnesses\n\n%s",
-			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment)))
+			status.Name, status.Union, status.Rules, status.Firm, status.Serving, status.Shards, status.AuditLag, status.Receipts, table(rows)+troubles(status.Troubles)+stalls(status.Leaderless)+arbiterRemedy(status.Troubles)+emptyRemedy(status.Troubles)+remedy(status.Amendment, status.Troubles)))
 	}
 	return cmd
 }
@@ -107,9 +107,9 @@ A shard with no log on any of its three servers refuses every call.
     ledgerwatch charter amend union.json ` + gateway.Waiver(empty) + "\n"
 }
 
-// remedy tells how to propose the amendment that shards need, if they need one.
-func remedy(amendment string) string {
-	if amendment == "" {
+// remedy tells how to propose a waiver for lost data. Any other is shown with the shard's reason for having no leader.
+func remedy(amendment string, troubles []gateway.Trouble) string {
+	if amendment == "" || gateway.ShardsIn(troubles, gateway.Lost) == nil && gateway.ShardsIn(troubles, gateway.Empty) == nil {
 		return ""
 	}
 	return `

@@ -479,8 +479,8 @@ components:
         needed_amendment:
           type: string
           description: >-
-            Empty, unless shards are in the condition `lost`, or are `empty` while a former holder has a copy. Then it is what to give
-            `ledgerwatch charter amend FILE` so that they go on from the data that is left.
+            Empty, unless shards are in the condition `lost`, or are `empty` while a former holder has a copy, or are `stranded`.
+            Then it is what to give `ledgerwatch charter amend FILE` so that they go on from the data that is left.
           example: waive-grant 1,4,6 --accept-possible-loss
         servers:
           type: array

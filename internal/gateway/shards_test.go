@@ -183,13 +183,13 @@ func TestWaiverIsNamedForAStrandedMove(t *testing.T) {
 	says := func(seat int, cause frame.StallCause) client.ServerStatus {
 		return client.ServerStatus{ID: seats[seat], Reachable: true, Stalls: []client.Stall{{For: time.Minute, Cause: cause}}}
 	}
-	stayer, leaver := says(0, frame.MoveStranded), client.ServerStatus{ID: seats[2], Reachable: true}
+	stayer, leaver := says(0, frame.Stranded), client.ServerStatus{ID: seats[2], Reachable: true}
 	stalls := explainStalls(stalledShards(c, []client.ServerStatus{stayer, {ID: seats[1], Reachable: true, State: "exposed"}, leaver}), nil)
-	if want := Waiver([]charter.Shard{0}); len(stalls) != 1 || stalls[0].Reason != "stranded" || waiverForStrandedMoves(stalls) != want {
+	if want := Waiver([]charter.Shard{0}); len(stalls) != 1 || stalls[0].Reason != "stranded" || waiverForStranded(stalls) != want {
 		t.Errorf("beside an exposed stayer the status has %+v", stalls)
 	}
 	stalls = explainStalls(stalledShards(c, []client.ServerStatus{stayer, says(1, frame.NotJoined), says(2, frame.NotJoined)}), nil)
-	if waiverForStrandedMoves(stalls) != "" {
+	if waiverForStranded(stalls) != "" {
 		t.Errorf("on one holder's word the status has %+v", stalls)
 	}
 }

@@ -47,7 +47,7 @@ var stallsByCause = [...]Stall{
 		Remedy: "Keep every disk as it is. If a waiver has just failed to end this, name the leader after the shards, which replaces it. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
-	frame.MoveStranded: {
+	frame.Stranded: {
 		Reason:      "stranded",
 		Explanation: "A seat was being moved, and one of the two replicas that stay is exposed or evicted. The other can neither finish that move nor take it back.",
 		Remedy:      "Keep every disk as it is, the leaver's too. To call the move off, after which the seats move by themselves: " + keepAndWaive,
@@ -79,7 +79,7 @@ type stalledShard struct {
 
 // asksForWaiver reports whether only a waiver mends a cause.
 func asksForWaiver(cause frame.StallCause) bool {
-	return cause == frame.EntriesLost || cause == frame.LogsDiffer || cause == frame.MoveStranded
+	return cause == frame.EntriesLost || cause == frame.LogsDiffer || cause == frame.Stranded
 }
 
 // twoAmiss returns the shards of which two holders are exposed or evicted, or each say that they, or both their peers, have lost
@@ -142,10 +142,10 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 	return stalled
 }
 
-// waiverForStrandedMoves is like neededAmendment, for shards whose move cannot end.
-func waiverForStrandedMoves(stalls []Stall) string {
+// waiverForStranded is like neededAmendment, for shards whose move cannot end.
+func waiverForStranded(stalls []Stall) string {
 	for _, s := range stalls {
-		if s.Reason == stallsByCause[frame.MoveStranded].Reason {
+		if s.Reason == stallsByCause[frame.Stranded].Reason {
 			return Waiver(s.Shards)
 		}
 	}

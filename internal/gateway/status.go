@@ -99,7 +99,7 @@ func (g *Gateway) status(ctx context.Context) Status {
 	status.Serving = serving(c, polled)
 	status.Ailing, status.Troubles = diagnose(c, polled.Servers, polled.Rollbacks...)
 	status.Leaderless = explainStalls(stalledShards(c, polled.Servers), ShardsIn(status.Troubles, Down))
-	status.Amendment = cmp.Or(waiverForKeptCopies(c, polled.Servers, ShardsIn(status.Troubles, Lost)), neededAmendment(status.Troubles), waiverForStrandedMoves(status.Leaderless))
+	status.Amendment = cmp.Or(waiverForKeptCopies(c, polled.Servers, ShardsIn(status.Troubles, Lost)), neededAmendment(status.Troubles), waiverForStranded(status.Leaderless))
 	return status
 }
 

@@ -45,7 +45,7 @@ func (s *shard) stallCause() frame.StallCause {
 	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
 	case s.moveIsStranded():
-		return frame.MoveStranded
+		return frame.Stranded
 	case v.Waiting:
 		return frame.NotJoined
 	case v.Offer != nil:

@@ -40,7 +40,7 @@ func TestStatusNamesAMoveThatAnExposedStayerHasStranded(t *testing.T) {
 	for rogue := range replica.Seat(2) {
 		u := strandMove(t, rogue)
 		u.run(promised + patience)
-		if stalls := u.node(rogue.Third(2)).Status(0).Stalls; len(stalls) != 1 || stalls[0].For < promised || stalls[0].Cause != frame.MoveStranded {
+		if stalls := u.node(rogue.Third(2)).Status(0).Stalls; len(stalls) != 1 || stalls[0].For < promised || stalls[0].Cause != frame.Stranded {
 			t.Fatalf("the shard has stopped, and the honest stayer says %+v\n%s", stalls, u)
 		}
 		exposed, drained := u.seats[rogue], u.seats[2]
@@ -222,5 +222,72 @@ func TestLeaderCannotShakeOffRelayedCallsByEndingItsTerm(t *testing.T) {
 			}
 			u.expectTruth()
 		}
+	}
+}
+
+// The rogue votes for nobody. As soon as it is asked to, its firm's client fills the candidate's segment with reads.
+func TestCandidateOutlastsAFloodOfCalls(t *testing.T) {
+	knownbug.Open(t, "H61", "no candidate has outlasted the flood")
+	u := newUnion(t, longRetention)
+	flooder := u.clientOf(0)
+	flood := &frame.Requests{Calls: slices.Repeat([]frame.Call{{Request: replica.Request{Op: replica.Get, Client: flooder, Key: make([]byte, 1<<10)}}}, 1<<10)}
+	u.keepApart(1, 2)
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		if to == u.seats[0] && carries(f, replica.PreVote) {
+			u.answer(flooder, from, flood)
+		}
+		return to == u.seats[0] && (carries(f, replica.PreVote) || carries(f, replica.Vote))
+	})
+	u.every(moment, func() { u.shard(0).campaignAt = u.now + time.Hour })
+	stepDown(u.shard(0))
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("two honest replicas reach each other, and no candidate has outlasted the flood\n%s", u)
+	}
+	u.expectTruth()
+}
+
+// Seat 0 is evicted, and seat 1 restarts before that seat has moved. Only a proof or a waiver stands in for a join grant.
+func TestStatusNamesAShardThatWaitsForAnEvictedServersGrant(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, noMoves)
+	loseAll[*frame.Invite](u)
+	u.amend(u.naming(charter.EvictServer, u.seats[0])...)
+	u.switchOff(0)
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.intercept = nil
+	u.expectStall(frame.Stranded)
+	u.seats[0] = u.outside()
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(paid)
+}
+
+// As TestHeldConfirmationOutlastsRetention, but the witness restarts, and so forgets that clients have yet to come back.
+func TestHeldConfirmationOutlastsARestartOfItsWitness(t *testing.T) {
+	t.Parallel()
+	for _, stillHeld := range []bool{true, false} {
+		u := bootUnion(t, shortRetention, firstSeeds, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(time.Hour) })
+		u.put(theKey, truth)
+		u.confirm()
+		u.losePower(2, 2)
+		u.part(1, 2)
+		u.run(time.Second)
+		for range 8 {
+			u.get()
+			u.put("other", truth)
+			u.run(shortRetention / 2)
+		}
+		if stillHeld {
+			u.losePower(1, 3)
+			u.run(shortRetention)
+		}
+		u.intercept = nil
+		u.isolate(u.client)
+		if u.run(patience); !stillHeld {
+			u.losePower(1, 3)
+			u.run(patience)
+		}
+		u.intercept = nil
+		u.confirm()
+		u.awaitDropped(0)
 	}
 }

@@ -1,0 +1,23 @@
+# H57: a rogue that stays in a move can stop the shard
+
+> **Current.** The stop is open. `status` now names it, with a waiver that ends it.
+
+**How it shows.** An honest replica's seat is being moved. The rogue stays, lets the move be committed, and certifies nothing. It then falls silent, or is exposed. Both honest replicas run and reach each other, and the shard serves nothing.
+`status` took that for a failed election, and advised restarts. If the honest stayer led and nobody called, it said nothing at all.
+
+**Cause.** A stayer that has committed a move no longer hears the leaver. So the rogue is its only peer. And a leader counted that leaver as a follower.
+
+**What is fixed.** A leaver is no follower. A stayer whose other peer is exposed or evicted gives the reason `stranded`, and `needed_amendment` has a waiver that keeps every seat. That calls the move off, and both seats then move by themselves.
+No write is lost, as the honest stayer has them all. A rogue that is only silent shows as `unreachable` or `election`, whose remedies end in a waiver too.
+
+**Why the shard does not go on by itself.** The honest stayer has signed the move, and its signature says that it holds all that the leaver ever helped to commit. The rogue can add its own, and have the move approved, at any later time.
+
+| Option | Why not |
+|---|---|
+| A stayer hears the leaver again after a while | Any time-out is a correct run. A rogue stayer could commit with the leaver while the honest one certifies the move, and those writes would be lost with no proof. |
+| It does so once it and the leaver both hold a proof | That looks safe while no disk is lost, but a rogue need never give cause for a proof. And the rogue's seat could not move, as a server signs one move from a roster (R20). So it would still take a waiver. |
+| The honest stayer, the leaver and the arbiter sign that the move is off | This is what is left to try. It is a new kind of record in the charter, which the verifier and the model must know. It was not built. |
+
+**Tests.** `TestStatusNamesAMoveThatAnExposedStayerHasStranded`, `TestWaiverIsNamedForAStrandedMove`. `TestShardServesAlthoughARogueStrandsAMove` is marked as expected to fail.
+
+**Cost.** One more reason in a `Status` frame.
