@@ -12,6 +12,8 @@ On a long tail the same allowance let it end 16 honest terms in a row, so that t
 **Fix.** A replica whose peers have ended nine terms in a row [pairs off](../internal/server/pairing.go): it ignores each in turn, by its own clock, until the shard serves. Turns last 5, 10 and 20 s for the three seats,
 so any two overlap within about half a minute. A peer that is already ignored for cause misses its turn.
 
+A rogue that led briefly could still make those nine terms take a minute: [H58](bug-h58-relays-shaken-off.md).
+
 **What was not tried.** Smaller allowances, or a longer wait before a peer is heeded again. An honest candidate needs both, since a rogue can spoil its elections and have it blamed.
 
 **Tests.** `TestRogueCannotSpoilElectionsAtEachReplicaInTurn`, with the rogue in each seat, and `TestRogueCannotHaveHonestElectionsPausedByTermsThatItWasInvitedTo`.

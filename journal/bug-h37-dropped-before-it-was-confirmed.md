@@ -9,6 +9,8 @@ The peer's return allowed both at once, and the log went before any client had a
 
 **The fix.** The released part of a verified log is kept while it cannot be confirmed, for up to `grace`, which is as long as a client waits. Clients then have 15 s to ask ([certify.go](../internal/witness/certify.go)). The release itself is not delayed.
 
-**Test.** `TestHeldConfirmationOutlastsRetention`.
+That was first kept in memory alone, so a restart of the witness dropped the log at once. Clients now have those 15 s after every start, and after every wait to join.
+
+**Tests.** `TestHeldConfirmationOutlastsRetention`, `TestHeldConfirmationOutlastsARestartOfItsWitness`.
 
 **The cost.** 32 bytes of disk for each entry, for that much longer.

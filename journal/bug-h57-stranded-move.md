@@ -9,6 +9,7 @@
 
 **What is fixed.** A leaver is no follower. A stayer whose other peer is exposed or evicted gives the reason `stranded`, and `needed_amendment` has a waiver that keeps every seat. That calls the move off, and both seats then move by themselves.
 No write is lost, as the honest stayer has them all. A rogue that is only silent shows as `unreachable` or `election`, whose remedies end in a waiver too.
+A replica that waits for an evicted server's join grant is `stranded` too. The advice there had been to restart that server.
 
 **Why the shard does not go on by itself.** The honest stayer has signed the move, and its signature says that it holds all that the leaver ever helped to commit. The rogue can add its own, and have the move approved, at any later time.
 
@@ -18,6 +19,6 @@ No write is lost, as the honest stayer has them all. A rogue that is only silent
 | It does so once it and the leaver both hold a proof | That looks safe while no disk is lost, but a rogue need never give cause for a proof. And the rogue's seat could not move, as a server signs one move from a roster (R20). So it would still take a waiver. |
 | The honest stayer, the leaver and the arbiter sign that the move is off | This is what is left to try. It is a new kind of record in the charter, which the verifier and the model must know. It was not built. |
 
-**Tests.** `TestStatusNamesAMoveThatAnExposedStayerHasStranded`, `TestWaiverIsNamedForAStrandedMove`. `TestShardServesAlthoughARogueStrandsAMove` is marked as expected to fail.
+**Tests.** `TestStatusNamesAMoveThatAnExposedStayerHasStranded`, `TestStatusNamesAShardThatWaitsForAnEvictedServersGrant`, `TestWaiverIsNamedForAStrandedMove`. `TestShardServesAlthoughARogueStrandsAMove` is marked as expected to fail.
 
 **Cost.** One more reason in a `Status` frame.

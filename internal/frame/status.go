@@ -115,7 +115,7 @@ const (
 	PeerUnreachable StallCause = iota
 	EntriesLost                // no replica's log reaches this one's floor
 	LogsDiffer                 // it has committed what its leader lacks
-	Stranded               // a move is committed, and the other replica that stays is exposed or evicted
+	Stranded                   // it needs a peer that is exposed or evicted, to finish a move or to join
 	NotJoined
 	Refilling // there is a leader, but no follower has its log yet
 	NoMajority

@@ -49,8 +49,8 @@ var stallsByCause = [...]Stall{
 	},
 	frame.Stranded: {
 		Reason:      "stranded",
-		Explanation: "A seat was being moved, and one of the two replicas that stay is exposed or evicted. The other can neither finish that move nor take it back.",
-		Remedy:      "Keep every disk as it is, the leaver's too. To call the move off, after which the seats move by themselves: " + keepAndWaive,
+		Explanation: "A replica needs a server that is exposed or evicted, to finish a move that is committed or to join after a restart.",
+		Remedy:      "Keep every disk as it is. To go on without that server: " + keepAndWaive,
 	},
 	frame.NotJoined: {
 		Reason:      "joining",
@@ -142,7 +142,7 @@ func stalledShards(c *charter.Charter, servers []client.ServerStatus) map[charte
 	return stalled
 }
 
-// waiverForStranded is like neededAmendment, for shards whose move cannot end.
+// waiverForStranded is like neededAmendment, for shards that wait for a server which is out.
 func waiverForStranded(stalls []Stall) string {
 	for _, s := range stalls {
 		if s.Reason == stallsByCause[frame.Stranded].Reason {

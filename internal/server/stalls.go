@@ -44,7 +44,7 @@ func (s *shard) stallCause() frame.StallCause {
 		return frame.EntriesLost
 	case s.diverged && v.Lead != replica.NoSeat, s.awaitsChoice():
 		return frame.LogsDiffer
-	case s.moveIsStranded():
+	case s.moveIsStranded(), v.Waiting && (s.peers[0].server.evictedOnly() || s.peers[1].server.evictedOnly()):
 		return frame.Stranded
 	case v.Waiting:
 		return frame.NotJoined
@@ -80,6 +80,9 @@ func (s *shard) damaged() bool {
 
 // awaited reports whether a peer is out of reach, and would be of use if it were not.
 func (p *peerServer) awaited() bool { return !p.usable() && !p.shunned() }
+
+// evictedOnly reports whether a peer is heard no more, although no proof waives its join grant.
+func (p *peerServer) evictedOnly() bool { return p.shunned() && !p.exposed() }
 
 // nobodyReachesFloor reports whether all the logs that could be elected are seen, and this replica may vote for none.
 func (s *shard) nobodyReachesFloor() bool {

@@ -249,7 +249,7 @@ func TestCandidateOutlastsAFloodOfCalls(t *testing.T) {
 // Seat 0 is evicted, and seat 1 restarts before that seat has moved. Only a proof or a waiver stands in for a join grant.
 func TestStatusNamesAShardThatWaitsForAnEvictedServersGrant(t *testing.T) {
 	t.Parallel()
-	u := paidUnion(t, 4, noMoves)
+	u := paidUnion(t, 5, noMoves)
 	loseAll[*frame.Invite](u)
 	u.amend(u.naming(charter.EvictServer, u.seats[0])...)
 	u.switchOff(0)

@@ -95,6 +95,7 @@ func (a *audit) certify(batch *certificateBatch) {
 func (a *audit) release(batch *certificateBatch) {
 	c, now, limits := &a.certifier, a.w.presence.now, a.w.charter().Limits()
 	if !a.maySign() {
+		c.collectedBy = now + postponedReturn // it may confirm much as soon as it has joined
 		return
 	}
 	last := agingCheckpoint{c.released, now - limits.Retention}
@@ -161,7 +162,7 @@ func (a *audit) dropReleased() {
 		}
 		a.forgetFormerWitnesses()
 	}
-	if now >= c.collectedBy {
+	if now >= max(c.collectedBy, postponedReturn) { // a restart forgets who has yet to come back
 		c.keptSince = 0
 		a.verified.dropBefore(r, c.released.Position)
 	}
