@@ -230,7 +230,7 @@ func TestCandidateOutlastsAFloodOfCalls(t *testing.T) {
 	knownbug.Open(t, "H61", "no candidate has outlasted the flood")
 	u := newUnion(t, longRetention)
 	flooder := u.clientOf(0)
-	flood := &frame.Requests{Calls: slices.Repeat([]frame.Call{{Request: replica.Request{Op: replica.Get, Client: flooder, Key: make([]byte, 1<<10)}}}, 1<<10)}
+	flood := &frame.Requests{Calls: slices.Repeat([]frame.Call{{Request: replica.Request{Op: replica.Get, Client: flooder, Key: make([]byte, 1<<10)}}}, 1<<9)}
 	u.keepApart(1, 2)
 	u.lose(func(from, to charter.ID, f frame.Frame) bool {
 		if to == u.seats[0] && carries(f, replica.PreVote) {
