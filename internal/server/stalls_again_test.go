@@ -291,3 +291,16 @@ func TestHeldConfirmationOutlastsARestartOfItsWitness(t *testing.T) {
 		u.awaitDropped(0)
 	}
 }
+
+// No rogue. Every message takes 0.7 s, as among machines that are overloaded, and the leader steps down.
+func TestSlowReplicasElectALeader(t *testing.T) {
+	knownbug.Open(t, "H34b", "have elected no leader that serves")
+	u := newUnion(t, longRetention)
+	u.delay(70*moment, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) || isCall(f) })
+	u.get()
+	stepDown(u.shard(0))
+	if !u.servesWithin(promised, readTheKey) {
+		t.Fatalf("three honest replicas have elected no leader that serves\n%s", u)
+	}
+	u.expectTruth()
+}
