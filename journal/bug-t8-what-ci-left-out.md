@@ -31,6 +31,6 @@ Five were not, in the time that we had. What follows is of those.
 So the search above may fail for those. Either a later defence covers for the rule, or the simulator's rogues lack the attack. We have not found out which.
 With each of the five, ordinary tests of `internal/server` do fail.
 
-Seeds 2938 and 6386 broke a promise at f9012a0 with no plant: one erased a last copy, and in the other two confirmed results disagreed. Neither was traced.
+Seeds 2938 and 6386 broke a promise at f9012a0 with no plant: the first was [L7b](bug-l7b-kept-signatures-again.md), and the second is [W29](bug-w29-stale-read-is-confirmed.md).
 
 **The cost.** About 70 s for `blackbox`. The plants take some 40 minutes of processor time, which is three minutes of 16 idle cores. The idle work starts a minute later.

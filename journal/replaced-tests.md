@@ -325,9 +325,9 @@ Each was compared with its form at fc58454, at 70af64c.
 | Released reads, where `retention` is 3 s | Stricter than at fc58454, which did not judge those runs' receipts at all. But **it is weaker than at cd64d64, and was eased after a failure whose cause has not been shown.** It allows any number, of honest servers too. [H37](bug-h37-dropped-before-it-was-confirmed.md) showed by the same line of the log, so these three runs would miss its like. Nor do they count what is given up after `grace`, writes included |
 | `storm`, `zombie`, `end-terms`, the withholders, and the rogues' receipts and stale reads | Stricter |
 | `floor+wipe` | As strict. Its second half has every old demand, though on a union that has been through the first |
-| `zombie+evicted`, `end-terms+evicted` | **Weaker in one limit.** Receipts had 40 s from the eviction. Those now begin when the seats are refilled, which may take a minute. With the old order both runs pass, in 4 s. The seats also go to servers that were there already, where the old runs added one |
+| `zombie+evicted`, `end-terms+evicted` | **Weaker in one limit.** Receipts had 40 s from the eviction. Those now begin when the seats are refilled, which may take a minute. With the old order both runs pass, in 4 s, **and that order is back.** The seats also go to servers that were there already, where the old runs added one |
 | Plants that follow their source | As strict. Each takes out the same rule |
 | `old-disk-does-not-ask`, `two-old-disks-rely-on-each-other` | Both are new. They also take out the keeping of the old log, so that alone might be what is noticed. For the first it is not: seeds 2000068 and 2000078 notice it, and pass if only the keeping is out. The second was not tried so |
-| `nothing-is-certified` | **Weaker.** A replica that does not catch up now counts, where a shard had to stop serving. It met the old demand at f9012a0, at seed 3,025 |
+| `nothing-is-certified` | **Weaker.** A replica that does not catch up now counts, where a shard had to stop serving. It met the old demand at f9012a0, at seed 3,025, **and that demand is back** |
 | `harm` | **Wider.** Three new oracles count too, and two of them look at disks, not at what clients are told. So a plant that is noticed no longer shows that one of the three old oracles would notice it |
 | `rarePlants` | Only `-short` skips them, and CI sought no plant before. But [five are no longer noticed](bug-t8-what-ci-left-out.md), so the whole search may fail, and is not marked as expected to |

@@ -10,6 +10,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -230,8 +231,8 @@ func TestFallbackThatHasOutlastedABlankOpeningIsFreed(t *testing.T) {
 }
 
 // The rogue refills an old disk and a successor with the records, and keeps their history to itself.
-func TestRefillWithoutHistoryCostsNoVersions(t *testing.T) {
-	t.Parallel()
+// So many writes come after the old disk's copy.
+func refilledWithoutHistory(t *testing.T, later int) *union {
 	u := paidUnion(t, 5, soonAbsent)
 	for _, value := range []string{"first", "second", "third"} {
 		u.put("disputed", value)
@@ -240,16 +241,40 @@ func TestRefillWithoutHistoryCostsNoVersions(t *testing.T) {
 	rogue := u.keepSuccessorEmpty()
 	u.seats = u.shard(1).roster.Seats
 	old := u.backup(1)
-	u.put("after the copy", "v")
+	for range later {
+		u.put("after the copy", "v")
+	}
 	u.run(patience)
 	u.start(u.seats[1], old, 7)
 	u.await(promised, "seat 1 has opened blank", u.shard(1).empty)
 	u.intercept = nil
 	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == rogue && is[*frame.Versions](f) })
 	u.await(promised, "seat 1 is refilled", func() bool { return !u.shard(1).state.HasFallback() })
+	return u
+}
+
+func TestRefillWithoutHistoryCostsNoVersions(t *testing.T) {
+	t.Parallel()
+	u := refilledWithoutHistory(t, 1)
 	u.losePower(1, 8)
 	u.run(promised)
 	u.expectVersions(3, 1)
+}
+
+// The same disk goes back once more, to a copy that has those versions.
+func TestSecondRefillWithoutHistoryCostsNoVersions(t *testing.T) {
+	knownbug.Open(t, "L37", "the second refill leaves")
+	t.Parallel()
+	u := refilledWithoutHistory(t, 2*replica.RootEvery)
+	u.run(patience)
+	u.expectVersions(3, 1)
+	u.start(u.seats[1], u.markedCopy(1), 9)
+	u.await(promised, "seat 1 has opened blank again", u.shard(1).empty)
+	u.await(promised, "seat 1 is refilled again", func() bool { return !u.shard(1).state.HasFallback() })
+	u.run(promised)
+	if have := u.versionsAt(1); have != 3 {
+		t.Fatalf("the second refill leaves %d versions of 3", have)
+	}
 }
 
 func TestOldVersionsAreFreedOnceTheHistoryIsFetched(t *testing.T) {

@@ -113,6 +113,9 @@ func (r rogueRun) judge(u *union) {
 	}
 	u.judgeConfirmations()
 	u.judgeExpiries()
+	if r.twist == "+evicted" {
+		u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
+	}
 	u.judgeSeats()
 	u.judgeHistories()
 	u.judgeExport()
@@ -132,7 +135,6 @@ func (r rogueRun) stop(u *union) {
 	if u.gone["s1"] = true; r.behaviour == "end-terms" { // which hides nothing, so its own receipts must be confirmed too
 		u.unexcused = "s1"
 	}
-	u.expect("an evicted server's seats are refilled", func() bool { return u.unseated("s1") })
 }
 
 // hasty reports whether the run needs checkpoints and releases to fall due. Its cut then outlasts grace.

@@ -85,7 +85,7 @@ var plants = []plant{
 
 	// Audits start at certified checkpoints.
 	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
-	{"nothing-is-certified", serves + "|" + level, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
+	{"nothing-is-certified", serves, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
 	{"nobody-stands-in", truncated, []edit{{"internal/witness/certify.go", "(w.isOutside(id) || ", "(false || "}}},
 
 	// Loss, and nuisance.
