@@ -114,19 +114,23 @@ func (n *Node) knowsNoMove(with charter.ID, id charter.Shard) bool {
 }
 
 // inDoubt reports whether a move may have been forgotten by this server, or by the peer whose replies are to be confirmed.
+// A replica that has since learnt of the move still has the log of the other branch, which is outside the roster.
 func (n *Node) inDoubt(server charter.ID, id charter.Shard) bool {
 	s := n.byShard[id]
 	peer := s.peerOf(server)
-	return s.doubt.present || peer != nil && slices.Contains(peer.server.doubts, id)
+	return s.doubt.present || s.replica.Outside() || peer != nil && slices.Contains(peer.server.doubts, id)
 }
 
-// doubts returns the shards that a peer is told of.
+// doubts returns the shards that a peer is told of. A replica that has yet to join may have lost a doubt with its disk.
 func (n *Node) doubts(peer charter.ID) (shards []charter.Shard) {
 	if !n.forgetting.active {
 		return nil
 	}
 	for _, s := range n.shards {
-		if s.doubt.present && s.heldBy(peer) {
+		if !s.heldBy(peer) {
+			continue
+		}
+		if s.doubt.present || s.seated && s.replica.View().Waiting && !n.knowsNoMove(n.charter().Arbiter(s.id, s.roster), s.id) {
 			shards = append(shards, s.id)
 		}
 	}
@@ -134,16 +138,32 @@ func (n *Node) doubts(peer charter.ID) (shards []charter.Shard) {
 }
 
 // noteDoubts takes a peer's word on its doubts, and lets the witness confirm what waited for the former ones.
-func (p *peerServer) noteDoubts(doubts []charter.Shard) {
-	former := p.doubts
+// A peer with another charter ends none, since it may have learnt of the very move that it had forgotten.
+func (p *peerServer) noteDoubts(ping *frame.Ping) {
+	former, doubts := p.doubts, ping.Doubts
+	if ping.Charter != p.n.charter().Digest() {
+		doubts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(former, doubts))))
+	}
 	if p.doubts = doubts; slices.Equal(former, doubts) {
 		return
 	}
+	p.n.Disk.Set(p.doubtsRow(), wire.AppendList(nil, doubts, func(id *charter.Shard, b []byte) []byte { return wire.AppendUint(b, *id) }))
 	for _, s := range p.n.shards {
 		if s.heldBy(p.id) {
 			p.n.witness.Stepped(s.id)
 		}
 	}
+}
+
+func (p *peerServer) doubtsRow() []byte { return wire.AppendUint([]byte{storage.RowDoubts}, p.id) }
+
+// loadDoubts recalls a peer's doubts, since its log may be replayed before its next ping comes.
+func (p *peerServer) loadDoubts() error {
+	row, err := p.n.Disk.Get(p.doubtsRow())
+	if row != nil {
+		p.doubts = wire.ReadList(wire.NewReader(row), len(row), func(id *charter.Shard, r *wire.Reader) { *id = charter.Shard(r.Uint32()) })
+	}
+	return err
 }
 
 // plan lists the checks that a charter calls for. Any outside witness may become the arbiter,

@@ -41,6 +41,9 @@ func (n *Node) peer(id charter.ID) *peerServer {
 	if p == nil {
 		p = &peerServer{n: n, id: id, since: n.Host.Now()}
 		n.byPeer[id], n.peers = p, append(n.peers, p)
+		if err := p.loadDoubts(); err != nil {
+			n.fail(err)
+		}
 	}
 	p.neededAt = n.Host.Now()
 	return p
@@ -195,7 +198,7 @@ func (n *Node) pinged(from charter.ID, ping *frame.Ping) {
 	if ping.Leaving && !p.leaving {
 		n.expectRestart(p)
 	}
-	p.noteDoubts(ping.Doubts)
+	p.noteDoubts(ping)
 	p.pulse.note(now-p.heardAt, ping.Active)
 	p.heardAt, p.incarnation, p.behind, p.leaving, p.recovering = now, ping.Incarnation, ping.Behind, ping.Leaving, ping.Recovering
 	if p.full = ping.Full; !ping.Hears {

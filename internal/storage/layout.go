@@ -33,6 +33,7 @@ const (
 	RowBackup       = 'B' // shard → its log is from a backup
 	RowElections    = 'E' // shard → its elections on a long tail with each peer
 	RowForgot       = 'M' // the server may have forgotten a move; with a shard → the waiver under which that replica lost data
+	RowDoubts       = 'D' // server → the shards in which it last said that it may have forgotten a move
 	RowSettled      = 'm' // the newest version of the charter that the server has known for `grace`
 )
 

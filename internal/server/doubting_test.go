@@ -1,0 +1,119 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// writeInDoubt has seat 1 forget the near side's move, and the far side take a write that cannot be kept.
+// The rogue confirms whatever it is shown.
+func writeInDoubt(t *testing.T, leader replica.Seat) (near, far *union, confirmed func() bool) {
+	near, far = forgetMove(t, func(far *union, _ *storage.Memory) { far.start(far.seats[1], storage.NewMemory(), 2) })
+	if leader != 0 {
+		far.shard(leader).transferAt = far.now + time.Hour // it does not hand back
+		far.shard(0).logEvent(replica.Transfer, leader)
+		far.await(patience, "the lead has passed", func() bool { return far.view(0).Lead == leader })
+	}
+	far.lose(func(from, to charter.ID, f frame.Frame) bool {
+		report, asked := f.(*frame.Report)
+		if asked = asked && from == far.client && to == far.seats[0]; asked {
+			verdicts := &frame.Verdicts{Salt: report.Salt}
+			for range report.Streams {
+				verdicts.Verdicts = append(verdicts.Verdicts, frame.Confirmed)
+			}
+			far.answer(to, from, verdicts)
+		}
+		return asked
+	})
+	client, write := far.session, far.do(session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("far")})
+	confirmed = func() bool { _, confirmed := client.Confirmation(write); return confirmed }
+	far.keep(patience, "the write is unconfirmed", func() bool { return !confirmed() })
+	return near, far, confirmed
+}
+
+// expectUnconfirmed demands that the far side's write stays unconfirmed, as it is on a branch that lacks a confirmed one.
+func (u *union) expectUnconfirmed(confirmed func() bool) {
+	u.t.Helper()
+	if u.happens(promised/2, confirmed) {
+		u.t.Fatal("writes are confirmed on both branches")
+	}
+}
+
+func TestWriteOfASideThatMissedAMoveIsNeverConfirmed(t *testing.T) {
+	t.Parallel()
+	tellOfMove := func(near, far *union) {
+		far.deliver(far.seats[0], far.seats[1], &frame.News{Moves: near.node(1).charter().Moves(0)})
+		far.await(patience, "its doubt is over", func() bool { return far.shard(1).roster.Number == 1 && !far.shard(1).doubt.present })
+	}
+	for name, c := range map[string]struct {
+		leader replica.Seat
+		then   func(near, far *union)
+	}{
+		"the follower that forgot is told of the move": {2, tellOfMove},
+		"the leader that forgot is told, and nobody else": {1, func(near, far *union) {
+			far.lose(func(_, to charter.ID, f frame.Frame) bool {
+				return is[*frame.News](f) && (to == far.client || to == far.seats[0] || to == far.seats[2])
+			})
+			tellOfMove(near, far)
+		}},
+		"the leader that forgot loses its disk again": {1, func(_, far *union) { far.start(far.seats[1], storage.NewMemory(), 7) }},
+		"its honest follower restarts, and gets no ping": {1, func(_, far *union) {
+			far.lose(func(from, to charter.ID, f frame.Frame) bool {
+				return is[*frame.Ping](f) && from == far.seats[1] && to == far.seats[2]
+			})
+			far.restartAsPlanned(2, 0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			near, far, confirmed := writeInDoubt(t, c.leader)
+			c.then(near, far)
+			far.expectUnconfirmed(confirmed)
+
+			far.takeIn(near, near.outside())
+			far.intercept = nil
+			far.switchOff(0)
+			far.run(promised)
+			far.expectNoOtherAnswer(newer)
+			far.expectUnconfirmed(confirmed)
+		})
+	}
+}
+
+func TestNewArbiterVouchesForNoRosterThatTheOldOneHasEnded(t *testing.T) {
+	knownbug.Open(t, "L41", "writes are confirmed on both branches")
+	t.Parallel()
+	_, far, confirmed := writeInDoubt(t, 0)
+	far.amend(charter.Change{Kind: charter.DrainServer, Name: far.charter.Member(far.outside()).Name})
+	far.expectUnconfirmed(confirmed)
+}
+
+func TestWaiverThatMissesAMoveHidesNoConfirmedWrite(t *testing.T) {
+	knownbug.Open(t, "L42", "writes are confirmed on both branches")
+	t.Parallel()
+	_, far, confirmed := writeInDoubt(t, 0)
+	far.amend(far.newest().Waiver(0, far.seats))
+	far.expectUnconfirmed(confirmed)
+}
+
+// No disk is lost, and the arbiter is there.
+func TestLeaderThatFeignsADoubtHoldsUpNoReceipt(t *testing.T) {
+	knownbug.Open(t, "H64", "in vain until every receipt is settled")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.observe(func(from, _ charter.ID, f frame.Frame) {
+		if ping, ok := f.(*frame.Ping); ok && from == u.seats[0] {
+			ping.Doubts = []charter.Shard{0}
+		}
+	})
+	u.run(2 * pingEvery)
+	u.put(theKey, newer)
+	u.confirm()
+}
