@@ -55,6 +55,8 @@ Nor is it enough: B can approve the rival without joining, and `TestLeaverApprov
 
 Having more outside witnesses store each move before it counts would let any few of them answer for the arbiter. It takes seven firms to survive one that is silent and one that forgets, and was not built.
 
-The answers also count for less if the firms replace the arbiter during that same partition. The new one answers B without knowing what the old one approved, and the old one keeps what it has handed over only in memory. Nor is a replica in doubt if its disk is empty and a waiver in that partition has made its old signatures void. These are by reading, and have no test.
+The answers also count for less if the firms replace the arbiter during that same partition. The new one answers B without knowing what the old one approved, and the old one keeps what it has handed over only in memory. Nor is a replica in doubt if its disk is empty and a waiver in that partition has made its old signatures void. See [L41](bug-l41-new-arbiter-ends-a-doubt.md) and [L42](bug-l42-waiver-ends-a-doubt.md), which have tests. The fix also led to [L40](bug-l40-doubt-ends-too-soon.md) and [H64](bug-h64-feigned-doubt.md).
+
+A rogue can also keep a certified move until B has been refilled and has heard the arbiter. The move then stops the shard until a waiver. `TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite` finds no write lost.
 
 **Meanwhile.** Take copies with `ledgerwatch backup`, which marks them. Start a server on any other image only when it can reach the rest of the union.

@@ -331,3 +331,17 @@ Each was compared with its form at fc58454, at 70af64c.
 | `nothing-is-certified` | **Weaker.** A replica that does not catch up now counts, where a shard had to stop serving. It met the old demand at f9012a0, at seed 3,025, **and that demand is back** |
 | `harm` | **Wider.** Three new oracles count too, and two of them look at disks, not at what clients are told. So a plant that is noticed no longer shows that one of the three old oracles would notice it |
 | `rarePlants` | Only `-short` skips them, and CI sought no plant before. But [five are no longer noticed](bug-t8-what-ci-left-out.md), so the whole search may fail, and is not marked as expected to |
+
+## Checked by someone else: forgotten moves, points and the two mended tests
+
+Each was compared with its old form, and all but two were run with their fix taken out.
+
+| Test | Verdict | With what taken out it fails |
+|---|---|---|
+| `TestTwoHistoriesThatAWaiverMadeLoseNoValue` | As strict about the data. It no longer demands that receipts are settled while the arbiter is down, which is L27's stated cost. It also passes if the arbiter gives no value, version or verdict | It has no fix of its own |
+| `TestSnapshotCannotMakeAReplicaForgetTheMoveThatItCertified` | As strict. The new line only frees the rogue, and the rival is still certified | The check that a snapshot continues the log |
+| `TestCopyIsWholeOrAbsent` | As strict. The copy must still equal the disk, row for row. It does not show that a copy gets the new row | Not tried |
+| `TestServerThatForgetsAMoveHidesNoConfirmedWrite` | Stricter. A refused read passed, and now fails. But it stops before anyone hears of the move, and so missed [L40](bug-l40-doubt-ends-too-soon.md) | The wait for an answer, in all seven cases |
+| `TestAFollowerCannotHaveAClientRefuseASoundShard` | Stricter. It has the old case, and three more | The rule on who brings a point, in all four |
+| `TestConfirmTellsOfAWriteFromJustBeforeACrash` | Stricter. It demands the harm, and the very error | The wait for the sync |
+| `TestImportDoesNotSucceedWithWritesThatAForkUndoes` | Stricter. It demands the very error, and that a third run find the import done | The comparison of the two answers of `/v1/settled` |

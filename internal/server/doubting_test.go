@@ -117,3 +117,30 @@ func TestLeaderThatFeignsADoubtHoldsUpNoReceipt(t *testing.T) {
 	u.put(theKey, newer)
 	u.confirm()
 }
+
+// The rogue keeps a certified move until its other signer has lost its disk, has heard the arbiter, and has confirmed
+// a write on the other branch. The move then stops the shard, but must not cost that write.
+func TestMoveThatIsWithheldUntilItsSignerIsRefilledLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	u, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
+	delete(far.nodes, u.charter.Outside(0)[1])
+	move, branch := u.withholdMove(), u.backup(0)
+	u.switchOff(0)
+	u.switchOff(1)
+	u.takeIn(far, u.seats[2])
+	u.takeIn(far, u.seats[0])
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.await(promised, "it is refilled", func() bool { return u.view(1).CaughtUp })
+	u.put(theKey, newer)
+	u.confirm()
+
+	u.deliver(u.seats[0], u.outside(), &frame.ApprovalAsk{Move: *move})
+	u.start(u.seats[0], branch, 9)
+	u.ignoreReminders(0)
+	u.awaitMove(1)
+	u.expectNoOtherAnswer(newer)
+	u.await(promised, "it needs a waiver", func() bool { return u.needsWaiver(1) })
+	u.amend(u.newest().Waiver(0, u.shard(1).roster.Seats))
+	u.run(promised)
+	u.expectValue(newer)
+}

@@ -19,16 +19,31 @@ func TestOldDiskIsRefilledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
 	u.writeMuch()
 	u.writeMuch()
 	u.confirm()
-	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Versions](f) })
-	for seat := range replica.NoSeat {
-		u.start(u.seats[seat], storage.NewMemory(), 2)
-		u.await(promised, "it is refilled", func() bool { return u.view(seat).CaughtUp })
-	}
-	u.intercept = nil
+	u.loseOlderVersions()
 	old := u.backup(2)
 	u.put(theKey, newer)
 	u.confirm()
 	u.start(u.seats[2], old, 3)
 	u.await(promised, "the old disk is refilled", func() bool { return u.view(2).CaughtUp })
 	u.expectValue(newer)
+}
+
+// The same gap. No witness can look up the receipts from within it, so it must give them up.
+func TestReceiptsAreSettledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
+	knownbug.Open(t, "H65", "in vain until every receipt is settled")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.writeMuch()
+	u.writeMuch()
+	u.loseOlderVersions()
+	u.awaitVerdicts()
+}
+
+func (u *union) loseOlderVersions() {
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Versions](f) })
+	for seat := range replica.NoSeat {
+		u.start(u.seats[seat], storage.NewMemory(), 2)
+		u.await(promised, "it is refilled", func() bool { return u.view(seat).CaughtUp })
+	}
+	u.intercept = nil
 }
