@@ -46,7 +46,8 @@ After that a client began to [sync each receipt before it hands out the result](
 - A client refuses a shard that has gone back, until a waiver or a proof says why.
 - A gateway whose disk is full refuses calls. An import needs all three replicas of each shard.
 - A client's first call to each shard waits up to 100 ms for the witnesses.
-- Under a waiver, two logs that conflict without explanation wait for a second waiver.
+- Under a waiver or a restore, two logs that conflict without explanation wait for the firms.
+- After a lost disk a shard confirms nothing, and moves no seat, [until its arbiter answers](bug-h66-silent-arbiter-after-a-lost-disk.md).
 - Once a result is given up, `Confirm` fails for as long as the client is open.
 - One firm gets at most half of a busy server's time and workers, and a quarter of `--memory-mib`.
 

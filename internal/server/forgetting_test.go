@@ -166,3 +166,15 @@ func TestFormerArbiterHandsOverNoRival(t *testing.T) {
 		t.Errorf("it has handed over %d moves, and not the first one twice", len(passed))
 	}
 }
+
+// The arbiter is a rogue that answers nothing. It holds no seat, so all three replicas are honest.
+func TestSilentArbiterHoldsUpNoConfirmationAfterALostDisk(t *testing.T) {
+	knownbug.Open(t, "H66", "in vain until every receipt is settled")
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.switchOffOutsider()
+	u.start(u.seats[1], storage.NewMemory(), 2)
+	u.await(promised, "it is refilled", func() bool { return u.view(1).CaughtUp })
+	u.put(theKey, newer)
+	u.confirm()
+}
