@@ -208,7 +208,10 @@ It now first demands that they notice every shard. It then replaces them with ne
 ## Two scenarios of the outside check
 
 A storm of amendments switched to rules 5, which no program knows any more. It now switches to 7. And the one that wipes all three replicas of a shard now initialises them again before the waiver, as [W1](bug-w1-three-empty-disks.md) requires.
-Without that the shard waits, and gives no wrong answer. What each demands is the same.
+Without that the shard waits, and gives no wrong answer.
+
+Someone else has checked both. The first is as strict. **The second was weaker:** it signed the waiver before its partition had healed, and a waiver excuses what is lost. The old one demanded right answers for 20 s
+with every server in reach. So at a9f5741 it was also played with those 20 s put back, before the replicas are initialised. All its 18 verdicts passed.
 
 ## After a waiver came to need two holders' word
 
