@@ -175,6 +175,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l40-doubt-ends-too-soon.md](bug-l40-doubt-ends-too-soon.md): writes that waited for a forgotten move were confirmed once it was learnt.
 - [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): open; a new arbiter says that it knows of no move, though the old one approved one.
 - [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): open; a waiver lets a side that has missed a move confirm again.
+- [bug-l43-remedy-replaces-the-newest-disk.md](bug-l43-remedy-replaces-the-newest-disk.md): open; after a restore, `status` has the firms replace the disk with the latest writes.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
 - [bug-l35-copy-of-a-lost-branch.md](bug-l35-copy-of-a-lost-branch.md): under a waiver an honest server's backup of a lost branch was elected.
@@ -301,6 +302,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h64-feigned-doubt.md](bug-h64-feigned-doubt.md): open; a leader has its honest followers withhold their confirmations.
 - [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): open; a witness waits for a gap in its history that nobody can fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.
+- [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): open; the price of L34's fix.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.
 - [bug-h37-dropped-before-it-was-confirmed.md](bug-h37-dropped-before-it-was-confirmed.md): a witness dropped its verified log at `retention`, though its confirmation still waited for a peer.

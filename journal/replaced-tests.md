@@ -348,3 +348,12 @@ Each was compared with its old form, and all but two were run with their fix tak
 | `TestAFollowerCannotHaveAClientRefuseASoundShard` | Stricter. It has the old case, and three more | The rule on who brings a point, in all four |
 | `TestConfirmTellsOfAWriteFromJustBeforeACrash` | Stricter. It demands the harm, and the very error | The wait for the sync |
 | `TestImportDoesNotSucceedWithWritesThatAForkUndoes` | Stricter. It demands the very error, and that a third run find the import done | The comparison of the two answers of `/v1/settled` |
+
+## Checked by someone else: the old copy at a restore
+
+| What | Verdict |
+|---|---|
+| `TestOldCopyWaitsForNoVersionsThatNobodyHas`: the old demand | It cannot be met safely from what is stored today. With the restore's excuse put back, all three cases of `TestRestoreLetsNoForkUndoAWriteThatACopyHas` read the old value. But it could be with more strides kept, and the guide promises that a shard goes on from its most complete disk. **So it is back, marked,** as `TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween` ([H67](bug-h67-restore-from-disks-far-apart.md)). The two share their setup, which is unchanged |
+| Its reading back | As before: both cases end with a confirmed read. But that value is older than either copy, so the read would not show which copy won. It fails if the excuse is put back |
+| Its remedy | **Not the one that `status` names.** The test empties the older copy. `status` says to keep every disk and to replace the leader, and in this very case that loses a confirmed write ([L43](bug-l43-remedy-replaces-the-newest-disk.md)) |
+| `restoreSeats` | Weakens nothing. With four servers it does just what it did. A fifth now gets an empty disk, where it got none and the test crashed |

@@ -169,18 +169,7 @@ func TestLeaversLostBranchWinsNoElectionAfterAWaiver(t *testing.T) {
 func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 	t.Parallel()
 	restored := func(t *testing.T) (u *union, older *storage.Memory) {
-		u = newUnion(t, longRetention)
-		u.switchOffOutsider()
-		older = u.backup(1)
-		u.writeMuch()
-		u.writeMuch()
-		u.run(promised)
-		loseAll[*frame.Versions](u)
-		u.start(u.seats[2], storage.NewMemory(), 3)
-		u.await(promised, "seat 2 is refilled", func() bool { return u.view(2).CaughtUp })
-		u.writeMuch()
-		u.restoreSeats(storage.NewMemory(), older.Clone(), u.backup(2))
-		u.intercept = nil
+		u, older = restoreBesideAGap(t)
 		if u.expectNoRead(); u.shard(1).stallCause() != frame.LogsDiffer || u.shard(0).stallCause() != frame.LogsDiffer {
 			t.Fatalf("the statuses do not say that the logs differ\n%s", u)
 		}
@@ -204,6 +193,23 @@ func TestOldCopyWaitsForNoVersionsThatNobodyHas(t *testing.T) {
 		u.amend(u.newest().Waiver(0, u.seats))
 		u.expectHealth()
 	})
+}
+
+// restoreBesideAGap restores an older copy of seat 1's, and one of seat 2's that lacks the versions since then.
+func restoreBesideAGap(t *testing.T) (u *union, older *storage.Memory) {
+	u = newUnion(t, longRetention)
+	u.switchOffOutsider()
+	older = u.backup(1)
+	u.writeMuch()
+	u.writeMuch()
+	u.run(promised)
+	loseAll[*frame.Versions](u)
+	u.start(u.seats[2], storage.NewMemory(), 3)
+	u.await(promised, "seat 2 is refilled", func() bool { return u.view(2).CaughtUp })
+	u.writeMuch()
+	u.restoreSeats(storage.NewMemory(), older.Clone(), u.backup(2))
+	u.intercept = nil
+	return u, older
 }
 
 // twoGiveWay restores three copies. The newest has dropped the strides that the others need, so both give way to it at once.
