@@ -9,6 +9,6 @@ So the rogue was hardly blamed, and the nine terms before the replicas pair off 
 
 **Fix.** The calls go to the next leader at once ([relays.go](../internal/server/relays.go)). The rogue must then end term after term, or keep them waiting, and either has it ignored. The longest wait in the same 48 runs is 17 s.
 
-**Test.** `TestLeaderCannotShakeOffRelayedCallsByEndingItsTerm`.
+**Tests.** `TestLeaderCannotShakeOffRelayedCallsByEndingItsTerm` and `TestRelaysThatOutliveTheirTermApplyNothingTwiceAndBlameNobody`.
 
 **Cost.** A follower holds its few relayed calls while there is no leader. A write whose caller was told that its outcome is unknown may so be applied later than before, which was always allowed.

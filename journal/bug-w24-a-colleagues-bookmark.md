@@ -8,6 +8,8 @@
 
 **Fix.** That writer's rights are compared with the importer's, rule by rule ([import.go](../internal/transfer/import.go)).
 
+**What is left.** An importer with as few rights as the forger still believes it ([W32](bug-w32-a-bookmark-for-a-narrower-importer.md)).
+
 **Test.** `TestAColleaguesBookmarkLeavesNoRecordOut`.
 
 **Cost.** Once the client that made an import is revoked, or has lost a right that the next importer has, the series starts again from its full export.

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/evidence"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// Attacks on the fixes of H52, H58 and H60.
+
+// writeInAdvance makes a write whose every byte is known beforehand, as one by the rogue's own firm is.
+func (u *union) writeInAdvance() {
+	own, checker := u.session, u.checkers[u.client]
+	u.startClient(99)
+	u.put("other", "v")
+	u.session, u.checkers[u.client] = own, checker
+}
+
+// A follower brings a true result, with the point that the log will have after the next write. The client's next read is answered
+// before that write, and the answer is slow. Meanwhile the write is made, and an honest holder bears the point out.
+func TestAPointFromTheFutureHasNoSoundShardRefused(t *testing.T) {
+	knownbug.Open(t, "H69", "the client refuses a shard that has lost nothing")
+	rehearsal, u := newUnion(t, longRetention), newUnion(t, longRetention)
+	rehearsal.writeInAdvance()
+	future := rehearsal.shard(0).replica.Committed()
+
+	u.session.Credulous = false
+	u.lose(func(from, to charter.ID, f frame.Frame) bool {
+		relayed, ok := f.(*frame.Relayed)
+		if !ok {
+			return to == u.client && is[*frame.Parcel](f)
+		} else if relayed.Receipt.Ack.Authenticator.Stream.Server != from {
+			return true
+		}
+		relayed.Receipt.Ack = u.signAnew(relayed.Receipt.Ack, func(m *replica.Message) { m.Index, m.LogHash = future.Index, future.Hash })
+		return false
+	})
+	u.expectTruth()
+
+	u.intercept = nil
+	slowUntil := u.now + 5*moment
+	u.delay(50*moment, func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.client && is[*frame.Parcel](f) && u.now <= slowUntil
+	})
+	u.session.Start(readOfTheKey, patience, func(*session.Result, error) {})
+	u.run(5 * moment)
+	if u.writeInAdvance(); u.shard(0).replica.Committed() != future {
+		t.Fatal("the rogue has guessed wrong, so the test shows nothing")
+	}
+	if u.run(promised); u.session.Rollbacks() != nil {
+		_, err := u.try(readOfTheKey)
+		t.Fatalf("the client refuses a shard that has lost nothing, and all are trusted: %t; a read ends with: %v", u.allTrusted(), err)
+	}
+	u.expectTruth()
+}
+
+// Seat 0 is exposed, and the other two then lose their disks. No restart and no election can help.
+func TestStatusNamesALossBesideAnExposedServer(t *testing.T) {
+	knownbug.Open(t, "H70", "the replicas give the causes [6 6 6], not 1")
+	u := paidUnion(t, 4, noMoves)
+	u.deliver(u.seats[0], u.seats[1], &frame.Tip{Authenticator: u.invent(0, u.head(0).Position)})
+	u.expectProof()
+	proof := u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof)
+	for _, seat := range []replica.Seat{1, 2} {
+		u.start(u.seats[seat], storage.NewMemory(), 7)
+		u.node(seat).disputes.Accuse(proof)
+	}
+	u.expectNoRead()
+	u.expectStall(frame.EntriesLost)
+}
+
+// A follower holds relayed writes while there is no leader. One had been applied before, and the other's caller has gone on to a later write.
+func TestRelaysThatOutliveTheirTermApplyNothingTwiceAndBlameNobody(t *testing.T) {
+	t.Parallel()
+	for _, sameLeader := range []bool{true, false} {
+		u := newUnion(t, longRetention)
+		var calls []frame.Call
+		var lost bool
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+			if requests, ok := f.(*frame.Requests); ok {
+				calls = append(calls, requests.Calls...)
+			}
+			return lost && from == u.client
+		})
+		u.put(theKey, "applied")
+		lost = true
+		u.servesWithin(5*moment, session.Op{Kind: replica.Put, Key: []byte(theKey), Value: []byte("given up")})
+		u.intercept = nil
+		u.put(theKey, truth)
+		revision := u.get().Revision
+
+		u.lose(func(from, _ charter.ID, f frame.Frame) bool { return is[*frame.Relay](f) })
+		for _, call := range calls {
+			u.deliver(u.client, u.seats[2], &frame.Relay{Call: call})
+		}
+		term := u.view(2).Term
+		if u.run(time.Second); sameLeader {
+			standAgain(u.shard(0))
+		} else {
+			u.losePower(0, 7)
+		}
+		u.await(promised, "a new term has a leader", func() bool { return u.view(2).Term > term && u.view(2).Lead != replica.NoSeat })
+		if len(u.shard(2).relays) != 2 {
+			t.Fatalf("%d relays have outlived their term, so the test shows nothing\n%s", len(u.shard(2).relays), u)
+		}
+		u.intercept = nil
+		u.await(time.Second+patience/2, "the leader has answered both", func() bool { return len(u.shard(2).relays) == 0 })
+		if u.expectHealth(); u.get().Revision != revision {
+			t.Fatal("an old write was applied")
+		}
+	}
+}
