@@ -175,7 +175,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-l40-doubt-ends-too-soon.md](bug-l40-doubt-ends-too-soon.md): writes that waited for a forgotten move were confirmed once it was learnt.
 - [bug-l41-new-arbiter-ends-a-doubt.md](bug-l41-new-arbiter-ends-a-doubt.md): open; a new arbiter says that it knows of no move, though the old one approved one.
 - [bug-l42-waiver-ends-a-doubt.md](bug-l42-waiver-ends-a-doubt.md): open; a waiver lets a side that has missed a move confirm again.
-- [bug-l43-remedy-replaces-the-newest-disk.md](bug-l43-remedy-replaces-the-newest-disk.md): open; after a restore, `status` has the firms replace the disk with the latest writes.
+- [bug-l43-remedy-replaces-the-newest-disk.md](bug-l43-remedy-replaces-the-newest-disk.md): after a restore, `status` had the firms replace the disk with the latest writes.
 - [bug-l32-close-on-a-failing-disk.md](bug-l32-close-on-a-failing-disk.md): a client that was closed on a failing disk deleted receipts that it had failed to write again.
 - [bug-l34-restore-elects-a-fork.md](bug-l34-restore-elects-a-fork.md): at a restore both honest copies gave way to a rogue's fork.
 - [bug-l35-copy-of-a-lost-branch.md](bug-l35-copy-of-a-lost-branch.md): under a waiver an honest server's backup of a lost branch was elected.

@@ -193,3 +193,12 @@ func TestWaiverIsNamedForAStrandedMove(t *testing.T) {
 		t.Errorf("on one holder's word the status has %+v", stalls)
 	}
 }
+
+// The server's TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites takes these steps.
+func TestRemedyForLogsThatDifferReplacesNoLeaderAfterARestore(t *testing.T) {
+	remedy := explainStalls(map[charter.Shard]stalledShard{3: {cause: frame.LogsDiffer}}, nil)[0].Remedy
+	afterRestore, otherwise, _ := strings.Cut(remedy, "If there was no restore")
+	if !strings.Contains(afterRestore, "the older copy") || strings.Contains(afterRestore, "leader") || !strings.Contains(otherwise, "waive-grant 3 ") {
+		t.Errorf("the remedy is %q", remedy)
+	}
+}

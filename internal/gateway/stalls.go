@@ -44,7 +44,9 @@ var stallsByCause = [...]Stall{
 	frame.LogsDiffer: {
 		Reason:      "differ",
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
-		Remedy: "Keep every disk as it is. If a waiver has just failed to end this, name the leader after the shards, which replaces it. " +
+		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack: wait a minute for each million of those, " +
+			"and then, if you trust that disk, name the server with the older copy after the shards, which replaces it. " +
+			"If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},
 	frame.Stranded: {

@@ -72,18 +72,15 @@ func TestOldCopyGivesWayAlthoughNobodyHasTheVersionsBetween(t *testing.T) {
 	u.expectHealth()
 }
 
-// The steps are those that `status` names for `differ`, in internal/gateway/stalls.go.
+// The steps are those that `status` names for `differ` after a restore, in internal/gateway/stalls.go.
 func TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites(t *testing.T) {
-	knownbug.Open(t, "L43", `the client reads "true", not "newer"`)
 	t.Parallel()
 	u := restoreBeyondHistory(t)
-	if u.run(namedAfter + patience); u.twoSayDiffer() {
-		u.amend(u.newest().Waiver(0, u.seats))
+	if u.run(promised); !u.twoSayDiffer() {
+		t.Fatalf("the statuses do not say that the logs differ, so the test shows nothing\n%s", u)
 	}
-	if u.run(namedAfter + patience); u.twoSayDiffer() {
-		u.seats[u.view(1).Lead] = u.outside()
-		u.amend(u.newest().Waiver(0, u.seats))
-	}
+	u.seats[1] = u.outside()
+	u.amend(u.newest().Waiver(0, u.seats))
 	u.expectValue(newer)
 }
 
