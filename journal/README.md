@@ -201,7 +201,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): open; a leader that has been replaced unawares can give a stale read that is then confirmed.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
-- [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): open; it still does if the importer has as few rights as the forger.
+- [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 
 **Accountability and security (A)**
 
@@ -304,7 +304,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h65-receipts-wait-for-lost-versions.md](bug-h65-receipts-wait-for-lost-versions.md): open; a witness waits for a gap in its history that nobody can fill.
 - [bug-h66-silent-arbiter-after-a-lost-disk.md](bug-h66-silent-arbiter-after-a-lost-disk.md): open; the price of L27's fix.
 - [bug-h67-restore-from-disks-far-apart.md](bug-h67-restore-from-disks-far-apart.md): open; the price of L34's fix.
-- [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): open; a point that is borne out late is held against calls that began earlier.
+- [bug-h69-a-point-from-the-future.md](bug-h69-a-point-from-the-future.md): a point that is borne out late was held against calls that began earlier.
 - [bug-h70-two-empty-disks-beside-an-exposed-server.md](bug-h70-two-empty-disks-beside-an-exposed-server.md): open; `status` takes that loss for a failed election.
 - [bug-h34-elections-spoilt-in-turn.md](bug-h34-elections-spoilt-in-turn.md): when terms keep ending, each replica heeds one peer at a time.
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.

@@ -9,7 +9,7 @@ as one that had [gone back](bug-w2-a-shard-that-went-back.md). Everyone stayed t
 
 **Fix.** The bringer must be another holder of the shard. Any other point is a [claim](../internal/session/claims.go), which binds only once such a holder says that its log passes through it.
 
-**What is left.** A point that the log has yet to reach can still do it ([H69](bug-h69-a-point-from-the-future.md)).
+**Later.** A point that the log had yet to reach could still do it ([H69](bug-h69-a-point-from-the-future.md)).
 
 **Test.** `TestAFollowerCannotHaveAClientRefuseASoundShard`.
 

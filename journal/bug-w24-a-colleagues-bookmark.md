@@ -1,6 +1,6 @@
 # W24: a client with no right to the keys forged its own firm's bookmark
 
-> **Current.** A bookmark from the importer's own firm counts only if its writer may write all that the importer may, under the export's prefix.
+> **Partly superseded** by [W32](bug-w32-a-bookmark-for-a-narrower-importer.md): a colleague with the same rights is no longer believed either.
 
 **How it showed.** A rule let one client alone write some keys, and its import of them was interrupted. Another client of that firm said in the bookmark that it was complete. The import then succeeded, and wrote nothing.
 
@@ -8,7 +8,7 @@
 
 **Fix.** That writer's rights are compared with the importer's, rule by rule ([import.go](../internal/transfer/import.go)).
 
-**What is left.** An importer with as few rights as the forger still believes it ([W32](bug-w32-a-bookmark-for-a-narrower-importer.md)).
+**Later.** An importer with as few rights as the forger still believed it, so the rule is now stricter ([W32](bug-w32-a-bookmark-for-a-narrower-importer.md)).
 
 **Test.** `TestAColleaguesBookmarkLeavesNoRecordOut`.
 

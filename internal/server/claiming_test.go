@@ -26,7 +26,6 @@ func (u *union) writeInAdvance() {
 // A follower brings a true result, with the point that the log will have after the next write. The client's next read is answered
 // before that write, and the answer is slow. Meanwhile the write is made, and an honest holder bears the point out.
 func TestAPointFromTheFutureHasNoSoundShardRefused(t *testing.T) {
-	knownbug.Open(t, "H69", "the client refuses a shard that has lost nothing")
 	rehearsal, u := newUnion(t, longRetention), newUnion(t, longRetention)
 	rehearsal.writeInAdvance()
 	future := rehearsal.shard(0).replica.Committed()

@@ -29,7 +29,8 @@ func (s *Session) checkClaim(h *shard) {
 		}
 		c.awaited[holder] = s.findings.await(askKey{holder, c.id}, func(f frame.Finding) {
 			if delete(c.awaited, holder); f == frame.Passes {
-				m.point = m.claimed
+				borne := *m // a new milestone, since calls that are under way may have begun before the shard reached that point
+				borne.point, w.reached = m.claimed, &borne
 				w.dropClaim()
 				s.revise(h)
 			}

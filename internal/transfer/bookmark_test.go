@@ -6,13 +6,11 @@ import (
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/export"
-	"quayside.example/ledgerwatch/internal/knownbug"
 )
 
 // Only c1 may write the keys under books/, and its import of a full export was interrupted. A colleague has said in the bookmark
 // that it is complete. A third client of that firm, with the colleague's rights, now has the export that continues it.
 func TestAColleaguesBookmarkLetsNoExportBeSkipped(t *testing.T) {
-	knownbug.Open(t, "W32", "although the export before it was never imported")
 	c, _ := chartertest.New(4, 4, 4, 1)
 	changes := []charter.Change{{Kind: charter.SetAccess, Rules: []charter.Rule{{Prefix: "books/", Read: []string{"f1"}, Write: []string{"c1"}}}}}
 	for _, name := range []string{"colleague", "nightly"} {

@@ -180,14 +180,15 @@ func (m *importer) check(ctx context.Context) error {
 }
 
 // mayMark reports whether to believe a bookmark's writer, which may be nil. A bookmark speaks for earlier exports too, whose keys are not known here.
-// So its writer must be free to write, and so to undo, every key that any of them could have. One of the importer's own firm need only have the importer's rights.
+// So its writer must be free to write, and so to undo, every key that any of them could have. Otherwise only that writer itself believes it.
 func mayMark(c *charter.Charter, self, writer *charter.Member, prefix []byte) bool {
 	if writer == nil {
 		return false
 	}
-	barredFrom := func(keys []byte) bool {
-		return !c.May(writer.ID, true, keys) && (writer.Firm != self.Firm || c.May(self.ID, true, keys))
+	if writer.ID == self.ID {
+		return true
 	}
+	barredFrom := func(keys []byte) bool { return !c.May(writer.ID, true, keys) }
 	barredBy := func(r charter.Rule) bool {
 		return bytes.HasPrefix([]byte(r.Prefix), prefix) && barredFrom([]byte(r.Prefix))
 	}
