@@ -11,6 +11,8 @@ So they were held against a point that the shard reached after they began.
 
 **Fix.** A claim that is borne out makes a new milestone, so a call is held only against what was known when it began.
 
-**Test.** `TestAPointFromTheFutureHasNoSoundShardRefused`.
+In its first form, calls under way then missed that the old milestone had been confirmed. Each now looks for itself.
+
+**Tests.** `TestAPointFromTheFutureHasNoSoundShardRefused`, `TestACallUnderWayIsHeldAgainstAResultThatIsConfirmedMeanwhile`.
 
 **Cost.** None.

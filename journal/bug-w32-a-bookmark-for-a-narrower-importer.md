@@ -9,6 +9,8 @@ A third, which may not write those keys either, imports the export that continue
 
 **Fix** ([import.go](../internal/transfer/import.go)). A client that lacks a right under the prefix is believed only by itself, whatever its firm.
 
+In its first form, that let an older export bring deleted keys back through a firm's second gateway. So a colleague's bookmark that is not believed still stops an import, with an error that says what to do (`TestAnOlderExportThroughAnotherGatewayBringsNoKeyBack`).
+
 **Test.** `TestAColleaguesBookmarkLetsNoExportBeSkipped`. It checks the decision alone. Before the fix, the whole case was run too, with two unions and their gateways.
 
-**Cost.** A series passes from one client to another only if the first may write every key under the prefix. Otherwise it starts again from its full export.
+**Cost.** A series passes from one client to another only if the first may write every key under the prefix. Otherwise it starts again from its full export, with `--overwrite`. A colleague's forged bookmark can force that.

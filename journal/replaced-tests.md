@@ -357,3 +357,8 @@ Each was compared with its old form, and all but two were run with their fix tak
 | Its reading back | As before: both cases end with a confirmed read. But that value is older than either copy, so the read would not show which copy won. It fails if the excuse is put back |
 | Its remedy | **Not the one that `status` names.** The test empties the older copy. `status` says to keep every disk and to replace the leader, and in this very case that loses a confirmed write ([L43](bug-l43-remedy-replaces-the-newest-disk.md)) |
 | `restoreSeats` | Weakens nothing. With four servers it does just what it did. A fifth now gets an empty disk, where it got none and the test crashed |
+
+## The remedy for logs that differ
+
+`TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites` takes the steps that `status` names, and [L43](bug-l43-remedy-replaces-the-newest-disk.md) changed those. Someone else found it as strict:
+it reads the same write back, now demands that `differ` is shown, and fails if the leader is replaced, or nobody.

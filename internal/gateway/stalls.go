@@ -45,7 +45,7 @@ var stallsByCause = [...]Stall{
 		Reason:      "differ",
 		Explanation: "The replicas have committed different logs, and no proof says which to give up.",
 		Remedy: "Keep every disk as it is. After a restore, the newest disk has writes that the others lack: wait a minute for each million of those, " +
-			"and then, if you trust that disk, name the server with the older copy after the shards, which replaces it. " +
+			"and then, if you trust that disk, name the server with the older copy after the shards, which replaces it. Do that for each such server in turn. " +
 			"If there was no restore, and a waiver has just failed to end this, name the leader instead. " +
 			"Otherwise, to go on from the log that two of them can take: " + keepAndWaive,
 	},

@@ -116,3 +116,52 @@ func TestRelaysThatOutliveTheirTermApplyNothingTwiceAndBlameNobody(t *testing.T)
 		}
 	}
 }
+
+// A follower brings the news that a key is gone, and the next read begins before the claim is borne out. While that read is under
+// way the first is confirmed, its leader is exposed, and two disks go back.
+func TestACallUnderWayIsHeldAgainstAResultThatIsConfirmedMeanwhile(t *testing.T) {
+	u := waryUnion(t)
+	old := [...]*storage.Memory{1: u.backup(1), 2: u.backup(2)}
+	u.asAnotherClient(func() {
+		u.writeOften("other", 20)
+		u.do(session.Op{Kind: replica.Delete, Key: []byte(theKey)})
+		u.confirm()
+	})
+	u.startClient(77) // which has seen no change that it could search for
+	u.session.Credulous = false
+	u.lose(func(_, to charter.ID, f frame.Frame) bool {
+		return to == u.client && (is[*frame.Parcel](f) || is[*frame.PointAnswer](f))
+	})
+	if u.get().Found {
+		t.Fatal("the key is still there")
+	}
+	u.intercept = nil
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool {
+		return from == u.client && (is[*frame.Requests](f) || is[*frame.Relay](f))
+	})
+	var read *session.Result
+	u.session.Start(readOfTheKey, time.Hour, func(r *session.Result, _ error) { read = r })
+	u.run(time.Second)
+	u.confirm()
+	u.run(time.Second)
+	u.intercept = nil
+
+	var proof evidence.Proof
+	u.asAnotherClient(func() {
+		w := u.mirror()
+		u.face(w, u.seats[2])
+		u.diverge(w, 1, 2)
+		u.expectProof()
+		u.switchOff(0)
+		proof = u.node(1).disputes.Proof(u.seats[0]).(evidence.Proof)
+	})
+	u.session.Disputes().Accuse(proof)
+	for _, seat := range []replica.Seat{1, 2} {
+		u.start(u.seats[seat], old[seat], 9)
+		u.node(seat).disputes.Accuse(proof)
+	}
+	if u.run(promised); read != nil {
+		t.Fatalf("the client reads %q, after a confirmed read had found the key deleted", read.Value)
+	}
+	u.expectGoneBack()
+}

@@ -120,6 +120,7 @@ func (s *Session) follows(c *call, bringer charter.ID, p *frame.Parcel, receipt 
 		return true
 	}
 	h, w, shown := c.shard, &c.shard.water, c.shard.milestoneOf(bringer, p, receipt.point)
+	s.settle(h, c.after) // Tick does so only while it is the highest
 	switch {
 	case s.goneBack(h):
 	case w.reached != nil && shown.waiver < w.reached.waiver:

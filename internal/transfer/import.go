@@ -91,6 +91,7 @@ type importer struct {
 	// found is the bookmark that was there. Any client may have written it: see mayMark.
 	found        stored
 	foundCounts  bool
+	byColleague  bool // it is by a client of the importer's firm, so it can stop an import even if it does not count
 	markRevision uint64
 	mu           sync.Mutex // guards the tally while a batch is written
 	mark         bookmark
@@ -157,7 +158,9 @@ func (m *importer) check(ctx context.Context) error {
 	}
 	if err == nil {
 		m.found, err = m.read(ctx, m.markKey)
-		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, target.Named(m.found.writer), r.Header.Scope.Prefix)
+		writer := target.Named(m.found.writer)
+		m.markRevision, m.foundCounts = m.found.revision, mayMark(target, self, writer, r.Header.Scope.Prefix)
+		m.byColleague = writer != nil && writer.Firm == self.Firm
 	}
 	if err != nil {
 		return errors.Join(err, signatures.wait())
@@ -205,6 +208,11 @@ func (m *importer) findPlace() error {
 	if m.foundCounts && last.Waiver != m.mark.Waiver {
 		return m.afterWaiver()
 	}
+	if !m.foundCounts && m.byColleague {
+		if err := m.afterColleague(); err != nil {
+			return err
+		}
+	}
 	same, full := last.ID == m.mark.ID, m.mark.Since == ""
 	done := last.Complete && !m.Overwrite
 	resumable := !last.Complete && last.End == m.end && (last.Tally.Kept == 0 || !m.Overwrite)
@@ -224,6 +232,16 @@ func (m *importer) findPlace() error {
 		return fmt.Errorf("it has the changes since export %.16s, but the last imported here is %.16s: import them in the order in which they were taken", m.mark.Since, last.ID)
 	}
 	return nil
+}
+
+// afterColleague goes by a bookmark that does not count. That lets nothing be skipped, but no older export may silently undo what it tells of.
+func (m *importer) afterColleague() error {
+	var said bookmark
+	if json.Unmarshal(m.found.value, &said) != nil || said.Waiver != m.mark.Waiver || m.mark.Since == "" && (said.ID == m.mark.ID || m.Overwrite) {
+		return nil
+	}
+	return fmt.Errorf("client %s has left the note of the last import, and may not write every key with the export's prefix: "+
+		"go on through its gateway, or import the full export with --overwrite, and then each that continues it", m.found.writer)
 }
 
 // afterWaiver lets only a full export be imported, from its beginning.
