@@ -31,6 +31,10 @@ A seed repeats only on one commit. With the fixes for L1 and L2, seeds 2,000,000
 - A restarted client read its high-water marks before its stored moves, and so looked for those shards at their first holders. If one of them was back in another seat,
   its hint led to itself, for ever. `TestRestartedClientFindsAShardWhoseSeatsHaveChanged`.
 
+**What a wide search reports today.** About one seed in 800 fails, on a wait that the oracle does not excuse. At a1f544f four of 3,300 met [H66](bug-h66-silent-arbiter-after-a-lost-disk.md).
+Of seeds 1 to 1,500 at 5c47ece, in 1478 a replica that cannot join keeps its log, as in [H32](bug-h32-log-of-a-stopped-shard.md). In 990 a seat does not go home, as its server [keeps a copy that a waiver passed over](keeping-the-last-copy.md#what-it-costs).
+None of those lost data or gave a wrong answer.
+
 **Tests.** `TestPromisesHoldInLongRuns`, `TestLongPromisesHoldInLongRuns`, and the planted bugs `any-snapshot-descends` and `plantsForLongRuns`.
 
 **Limits.** A saga is played twice, since seats that leave home more often are kept away for minutes by design. A server that comes back empty and has no seat never has
