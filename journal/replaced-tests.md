@@ -362,3 +362,8 @@ Each was compared with its old form, and all but two were run with their fix tak
 
 `TestRemedyForLogsThatDifferKeepsTheSoundDisksWrites` takes the steps that `status` names, and [L43](bug-l43-remedy-replaces-the-newest-disk.md) changed those. Someone else found it as strict:
 it reads the same write back, now demands that `differ` is shown, and fails if the leader is replaced, or nobody.
+
+## Thirty unions in one process
+
+`TestHTTP` failed once under the race detector, at 1b72664. It ran beside some thirty other unions in one process, took 24 s where it takes 3 alone, and its servers suspected each other, as their patience is one second.
+It now runs alone, and CI runs at most eight of a package's clocked tests at once under the detector. No demand, limit or workload of a test has changed. That starvation was the cause is inferred from those times.

@@ -64,7 +64,7 @@ func (d door) status() (s gateway.Status) {
 }
 
 func TestHTTP(t *testing.T) {
-	t.Parallel()
+	// It is not parallel. It demands that nobody is suspected, with a patience of one second, which a process that runs thirty other unions cannot promise.
 	u, g := serving(t, 4)
 
 	t.Run("history", func(t *testing.T) {
