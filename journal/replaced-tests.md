@@ -367,3 +367,7 @@ it reads the same write back, now demands that `differ` is shown, and fails if t
 
 `TestHTTP` failed once under the race detector, at 1b72664. It ran beside some thirty other unions in one process, took 24 s where it takes 3 alone, and its servers suspected each other, as their patience is one second.
 It now runs alone, and CI runs at most eight of a package's clocked tests at once under the detector. No demand, limit or workload of a test has changed. That starvation was the cause is inferred from those times.
+
+## After the rules became 8 and 9
+
+The tests that name a version of the rules name the new ones, and the vectors, the scenarios' hashes and the kept disks were written afresh. Every demand is the same.

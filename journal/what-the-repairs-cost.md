@@ -53,5 +53,5 @@ After that a client began to [sync each receipt before it hands out the result](
 
 ## Formats
 
-The rules are now 6 and 7, and the protocol is 2. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
+The rules became 6 and 7, and the protocol 2. Nothing that an earlier build wrote can be read. These have changed: a log's running hash, join grants, votes, openings, checkpoints,
 the record of a client's session, waivers, a backup's manifest, the status frame, a client's directory, a signed charter's file, imported histories, and the bounds of evidence. There are new frames and new kinds of row on disk.
