@@ -2,7 +2,8 @@
 //
 // It shares no code with the servers. Three seats run a small Raft (raft.go), join one another after
 // every start (join.go) and act only on what they have replayed (witness.go). Two can move the third
-// (move.go). What is committed only grows (descent.go). One seat may belong to a rogue (rogue.go). Search tries every order of every step (steps.go)
+// (move.go). What is committed only grows (descent.go), and a log that is given up
+// is kept for a while (aside.go). One seat may belong to a rogue (rogue.go). Search tries every order of every step (steps.go)
 // within a Scenario's bounds, and checks each state against the promises (properties.go). README.md says
 // what is left out.
 package model
@@ -25,6 +26,9 @@ type Scenario struct {
 	// Snapshots, beside a rogue and with no move, adds all of descent.go: a leader may offer a snapshot, a witness may
 	// skip on an old certificate, grants name anchors, and witnesses confirm one at a time.
 	Snapshots bool
+	// Waiver, with Snapshots, adds all of aside.go: logs are kept aside during a refill, and the firms may sign one waiver at any time.
+	Waiver    bool
+	Reminders uint8 // how often the rogue may have an honest replica take its disk for an old one
 
 	Restarts     uint8 // restarts of honest servers
 	Losses       uint8 // how many of those may be on an empty or an old disk
@@ -95,6 +99,13 @@ const (
 	SnapshotJudgedByAcks // instead, it refuses one that ends before what it has acknowledged, or in too early a term
 	NoAnchor             // a grant gives a floor, but does not name its issuer's commit by hash
 	ConfirmsAlone        // a witness confirms what its own replica has committed, and the client adds that up
+
+	// The logs that are kept aside, and the waiver.
+
+	NoFallback          // a replica that gives way erases its log
+	NoOldLog            // so does one that is shown to be old
+	ConfirmsBesideAside // a replica that keeps a log aside confirms like any other
+	NoTailCut           // a newcomer keeps an uncommitted tail that has gone past its anchor
 
 	// Drafts of rule D.
 

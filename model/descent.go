@@ -17,6 +17,7 @@ type descent struct {
 	seenIn stream
 	// certified is the rogue's processes that continue a checkpoint which this witness signed before it skipped.
 	certified processSet
+	aside     aside
 }
 
 // honestPeer returns the other of the two honest replicas beside a rogue.
@@ -32,7 +33,7 @@ func (r *run) forgetDescent(p process) {
 }
 
 // onlyConfirmedCounts reports whether two seats may fail, which leaves no promise for what has not passed Confirm.
-func (r *run) onlyConfirmedCounts() bool { return r.Snapshots && r.Losses > 0 }
+func (r *run) onlyConfirmedCounts() bool { return r.Snapshots && r.Losses+r.Reminders > 0 }
 
 // snapshotSteps has a leader offer any part of what it has committed.
 func (r *run) snapshotSteps(p, to process, next func(run)) {

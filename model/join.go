@@ -124,6 +124,7 @@ func (r *run) onJoinRefusal(m *message) {
 		me.status = stopped
 		r.tell(m.to, "stops")
 	case m.lostData:
+		r.setAside(m.to, false)
 		r.openBlank(m.to, number, !r.has(NoLostData|TwoBlanksStop))
 		r.tell(m.to, "has lost data, and opens blank")
 	default:
@@ -144,6 +145,7 @@ func (r *run) onJoinGrant(m *message) bool {
 	r.takeAnchor(m)
 	other := &me.peers[remaining(me.seat, from)]
 	switch {
+	case r.Waiver && me.lostData && m.grant.lostData: // two losses wait, even after a proof
 	case r.convicted:
 		r.join(m.to, known.grant, known.grant) // the proof waives the rogue's grant
 	case r.grantsCount(m.to, known, other):
@@ -197,7 +199,9 @@ func (r *run) join(p process, a, b grant) {
 			}
 		}
 	}
-	me.status, me.lineJoined, me.lostData = follower, true, false
+	me.status, me.lineJoined = follower, true
+	me.lostData = me.lostData && r.Waiver // where logs are kept aside, a loss lasts until the refill
+	r.cutTail(p)
 	me.term, me.vote = max(me.term, a.term, b.term), me.seat // no vote is left in that term
 	if r.has(VoteInJoiningTerm) {
 		me.vote = noSeat

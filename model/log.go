@@ -24,6 +24,9 @@ func (e entry) value() value { return value(e) & 15 }
 // A point is a term in the high four bits and an index in the low four, so points compare as in Raft.
 type point uint8
 
+func (p point) term() uint8  { return uint8(p) >> 4 }
+func (p point) index() uint8 { return uint8(p) & 15 }
+
 // A raftLog is its entries, followed by zeros. Comparing entries stands for comparing running hashes.
 type raftLog [6]entry
 
@@ -123,4 +126,4 @@ func (l raftLog) String() string {
 	return "[" + strings.Join(words, " ") + "]"
 }
 
-func (p point) String() string { return fmt.Sprintf("(%d,%d)", p>>4, p&15) }
+func (p point) String() string { return fmt.Sprintf("(%d,%d)", p.term(), p.index()) }

@@ -28,6 +28,9 @@ var small = map[string]Scenario{
 	"farewell-and-rogue":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Farewells: true},
 	"snapshot-and-skip":   {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 3, Writes: 4, Copies: 1, Snapshots: true},
 	"fork-and-refill":     {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 1, Writes: 2, Copies: 1, Restarts: 1, Losses: 1, Snapshots: true},
+	"giving-way":          {Rogue: true, Start: RivalCommits, Terms: 3, Entries: 5, Writes: 4, Copies: 1, Restarts: 1, Losses: 1, Snapshots: true, Waiver: true},
+	"tail-in-backup":      {Rogue: true, Start: TailInBackup, Terms: 3, Entries: 4, Writes: 3, Copies: 1, Restarts: 1, Losses: 1, OldDisks: true, Snapshots: true, Waiver: true},
+	"kept-signature":      {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 1, Writes: 1, Reminders: 2, Snapshots: true, Waiver: true},
 	"one-loss":            {Start: FirstLeads, Terms: 2, Entries: 3, Writes: 2, Restarts: 1, Losses: 1},
 	"loss-and-restart":    {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 2, Losses: 1},
 	"old-disk":            {Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Restarts: 1, Losses: 1, OldDisks: true},
@@ -66,6 +69,7 @@ var large = map[string]Scenario{
 	"snapshot-and-delay":    {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Delay: true, Snapshots: true},
 	"snapshot-and-restart":  {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1, Snapshots: true},
 	"longer-refill":         {Rogue: true, Start: RivalWrites, Terms: 1, Entries: 2, Writes: 3, Copies: 1, Restarts: 1, Losses: 1, Snapshots: true},
+	"old-log-and-loss":      {Rogue: true, Start: ThirdLeads, Terms: 1, Entries: 1, Writes: 1, Reminders: 1, Restarts: 1, Losses: 1, Snapshots: true, Waiver: true},
 	"farewell-and-opening":  {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Openings: 1, Numbers: 2, Restarts: 1, Farewells: true},
 	"farewell-and-twins":    {Rogue: true, Start: FirstLeads, Terms: 2, Entries: 2, Writes: 2, Copies: 1, Openings: 2, Numbers: 2, Farewells: true},
 	"farewell-and-move":     {Rogue: true, Start: EmptyLog, Terms: 2, Entries: 3, Writes: 1, Restarts: 1, Move: true, Farewells: true},
@@ -129,6 +133,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"NoDescent", NoDescent, "snapshot-and-skip", ConfirmedKept},
 		{"NoAnchor", NoAnchor, "fork-and-refill", ConfirmedKept},
 		{"ConfirmsAlone", ConfirmsAlone, "fork-and-refill", ConfirmedKept},
+		{"NoFallback", NoFallback, "giving-way", ConfirmedKept},
+		{"ConfirmsBesideAside", ConfirmsBesideAside, "giving-way", ConfirmedKept},
+		{"NoOldLog", NoOldLog, "kept-signature", ConfirmedKept},
+		{"NoTailCut", NoTailCut, "tail-in-backup", ConfirmedKept},
 	})
 }
 

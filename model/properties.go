@@ -31,6 +31,7 @@ func (r *run) acceptResults(m *message) {
 func (r *run) finishStep() {
 	r.useOutsider = false
 	r.certify()
+	r.noteRefills()
 	r.confirm(r.honestHolders())
 	r.confirmSingly()
 	if r.moved && r.Rivals { // for a client that has not heard of the move
@@ -49,7 +50,7 @@ func (r *run) confirm(holders []process) {
 }
 
 func (r *run) passConfirm(records raftLog) {
-	if records == r.confirmed || r.confirmed.extends(records) {
+	if records == r.confirmed || r.confirmed.extends(records) || !r.mayConfirm() {
 		return
 	}
 	if r.telling {
@@ -70,7 +71,7 @@ func (r *run) judge() {
 	}
 	kept := false
 	for _, p := range r.honestHolders() {
-		kept = kept || r.replicas[p].log.records().extends(r.confirmed)
+		kept = kept || r.replicas[p].log.records().extends(r.confirmed) || r.asideOf(p).log.records().extends(r.confirmed)
 		if r.has(NoRuleE) && r.hasUnanswerableChallenge(p) {
 			r.tell(p, "is challenged for an entry that it no longer has")
 			r.broken = AlwaysClearing
@@ -118,7 +119,7 @@ func (r *run) heal() {
 	}
 	plannedStop := calm.needNoRogue()
 	joined := calm.joinAll()
-	twoFaults := r.lossesClashed || r.Rogue && r.losses > 0
+	twoFaults := r.lossesClashed || r.Rogue && r.losses+r.reminders > 0
 	grantWithheld := r.Rogue && !calm.convicted && !joined && !plannedStop
 	moveUncertified := r.Rogue && slices.ContainsFunc(holders, calm.awaitsRogue)
 	mayWait := twoFaults || grantWithheld || moveUncertified // for an amendment
@@ -190,7 +191,7 @@ func (r *run) joinAll() bool {
 // serves holds an election in a new term, and reports whether the two then commit one and the same log.
 func (r *run) serves(nominee, voter process) bool {
 	me, other := &r.replicas[nominee], &r.replicas[voter]
-	if !r.reachesFloor(me, me.log.last()) {
+	if !r.mayElect(nominee, me.log.last()) {
 		return false
 	}
 	r.exchange(r.campaign(nominee, voter, max(me.term, other.term)+1))

@@ -2,9 +2,10 @@ package model
 
 // This file is Raft and rule B. With three seats one vote elects, and one acknowledgement commits.
 
-// reachesFloor reports whether a replica may stand with, or vote for, a log that ends at a point.
-func (r *run) reachesFloor(me *replica, last point) bool {
-	return last >= me.floor || r.convicted && !r.has(FloorOutlivesProof)
+// mayElect reports whether a replica may stand with, or vote for, a log that ends at a point.
+func (r *run) mayElect(p process, last point) bool {
+	reachesFloor := last >= r.replicas[p].floor || r.convicted && !r.has(FloorOutlivesProof)
+	return reachesFloor && !r.fallsShort(p, last)
 }
 
 // hears reports whether a replica exchanges Raft's messages with a stream.
@@ -67,7 +68,7 @@ func (r *run) onRaftMessage(m *message) (message, bool) {
 	switch m.kind {
 	case voteRequest:
 		free := me.vote == noSeat || me.vote == from
-		if !free || m.last < me.log.last() || !r.reachesFloor(me, m.last) {
+		if !free || m.last < me.log.last() || !r.mayElect(m.to, m.last) {
 			return message{}, false // a failed election only raises terms, which a candidate may do anyway
 		}
 		me.vote = from
@@ -128,8 +129,11 @@ func (r *run) giveUpCommitted(m *message) bool {
 	if !r.convicted || !elected || keepsMark {
 		return false
 	}
+	r.setAside(m.to, true)
 	r.openBlank(m.to, me.stream.number+1, true)
-	r.repairing |= only(m.to)
+	if !r.Waiver { // with no fallback, that is as bad as a lost disk
+		r.repairing |= only(m.to)
+	}
 	r.tell(m.to, "gives up its committed entries, and opens blank")
 	return true
 }

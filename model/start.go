@@ -22,6 +22,8 @@ const (
 	RivalOrders  // it leads, has forked, and has committed with each honest replica the order to move the other
 	MarkAndFork  // it has committed the mark of B's move with A, and a later term with B, and is proven guilty
 	TwinOpenings // two of its processes have opened blank under one number
+	RivalCommits // it has forked after one confirmed write, has committed more with each honest replica, and is proven guilty
+	TailInBackup // B's backup has an uncommitted tail of one branch, a write of the other is confirmed, and the fork is proven
 	TwinRestarts // it has said farewell to the first seat, and two of its processes have gone on from there
 )
 
@@ -87,6 +89,26 @@ func begin(s *Scenario, faults Faults) run {
 		}
 		r.exchange(r.campaign(second, spare, 2))
 		r.commitWith(second, spare)
+		r.convict()
+	case RivalCommits:
+		r.beginServing(1, third)
+		r.copyProcess(third)
+		for _, p := range []process{third, spare, spare} {
+			r.write(p)
+		}
+		r.commitWith(third, first)
+		r.commitWith(spare, second)
+		r.convict()
+	case TailInBackup:
+		r.beginServing(0, third)
+		r.copyProcess(third)
+		for _, p := range []process{third, spare, spare} {
+			r.write(p)
+		}
+		r.exchange(r.replicate(appendEntries, spare, second, 2))
+		r.backUp(second)
+		r.commitWith(third, first)
+		r.commitWith(third, second)
 		r.convict()
 	case TwinRestarts:
 		r.beginServing(1, first)

@@ -125,6 +125,8 @@ type world struct {
 	moved           bool // a move has its third signature, and so has taken effect
 	vacated         seat // by that move
 
+	waivedIn uint8 // the last term before the waiver, or 0 if there has been none
+
 	// What clients know.
 	accepted       raftLog // the most records that a receipt has shown
 	confirmed      raftLog // the most records that have passed Confirm
@@ -132,6 +134,7 @@ type world struct {
 
 	// What has been used of the bounds.
 	writes, restarts, losses, copies, openings uint8
+	reminders                                  uint8
 	repairing                                  processSet // lost a disk, and has not caught up with a leader
 	lossesClashed                              bool
 }
@@ -181,11 +184,17 @@ func (r *run) tell(p process, format string, args ...any) {
 }
 
 func (r *run) name(p process) string {
+	if r.OldDisks && p == r.backup() {
+		return "backup"
+	}
 	if r.Rogue {
 		return [processes]string{"A", "B", "R", "S", "R'", "R''"}[p]
 	}
-	return [processes]string{"A", "B", "C", "S", "backup"}[p]
+	return [processes]string{"A", "B", "C", "S"}[p]
 }
+
+// backup returns the slot of an honest server's backup, which is after that of a rogue's one copy.
+func (r *run) backup() process { return spare + process(r.Copies) }
 
 // tidy erases what can no longer matter, so that states which differ only there count as one.
 func (r *run) tidy() {

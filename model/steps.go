@@ -27,6 +27,12 @@ func (r *run) steps(next func(run)) {
 		r.delayedSteps(next)
 	}
 	r.approvalSteps(next)
+	r.reminderSteps(next)
+	if r.Waiver && r.waivedIn == 0 {
+		n := *r
+		n.waive()
+		next(n)
+	}
 	if !r.convicted && r.forkIsProvable() {
 		n := *r
 		n.convict()
@@ -85,7 +91,7 @@ func (r *run) raftSteps(p, to process, next func(run)) {
 		return
 	}
 	me := &r.replicas[p]
-	if r.reachesFloor(me, me.log.last()) && me.log.length() < r.Entries {
+	if r.mayElect(p, me.log.last()) && me.log.length() < r.Entries {
 		// A candidate takes any later term, which stands for the elections that failed in between.
 		for term := me.term + 1; term <= r.Terms; term++ {
 			n := *r
@@ -134,7 +140,7 @@ func (r *run) restartSteps(p process, next func(run)) {
 	if r.restarts == r.Restarts {
 		return
 	}
-	me, backup := &r.replicas[p], &r.replicas[spare]
+	me, backup := &r.replicas[p], &r.replicas[r.backup()]
 	r.farewellSteps(p, next)
 	restart := *r
 	restart.restarts++
@@ -169,31 +175,37 @@ func (r *run) restartSteps(p process, next func(run)) {
 	case !r.OldDisks:
 	case backup.status == absent:
 		n = *r
-		n.replicas[spare] = *me
-		n.replicas[spare].status = backedUp
-		n.replicas[spare].dropGrants()
-		if me.status != retired {
-			n.replicas[spare].dropFarewell()
-		}
-		n.inherit(spare, only(p))
-		n.tell(p, "has its disk backed up")
+		n.backUp(p)
 		next(n)
 	case backup.seat != me.seat || r.moved && me.seat == r.vacated && backup.roster != me.roster:
 	case !r.OldDisksShow || r.backupShowsAsOld(p):
 		n = restart
 		n.replicas[p] = *backup
-		n.inherit(p, only(spare))
+		n.forgetDescent(p)
+		n.inherit(p, only(r.backup()))
 		n.openIntact(p, backup.stream.number+1)
 		n.tell(p, "has restarted on the OLD disk")
 		next(n)
 	}
 }
 
+func (r *run) backUp(p process) {
+	backup := &r.replicas[r.backup()]
+	*backup = r.replicas[p]
+	if backup.status != retired {
+		backup.dropFarewell()
+	}
+	backup.status = backedUp
+	backup.dropGrants()
+	r.inherit(r.backup(), only(p))
+	r.tell(p, "has its disk backed up")
+}
+
 // backupShowsAsOld reports whether each peer that has its own disk has verified an entry beyond the backup.
 func (r *run) backupShowsAsOld(p process) bool {
 	for _, witness := range r.honestHolders() {
 		known := &r.replicas[witness].peers[r.replicas[p].seat]
-		if witness != p && !r.repairing.has(witness) && known.verified.has(spare) {
+		if witness != p && !r.repairing.has(witness) && known.verified.has(r.backup()) {
 			return false
 		}
 	}
