@@ -110,6 +110,7 @@ The [second design](verify-then-act.md) removes the cause. Nothing is acted on u
 - [rogues.md](rogues.md): how rogues cheat, and how fast they are caught.
 - [simulator.md](simulator.md): the deterministic simulator, and what it found.
 - [oracle.md](oracle.md): judging runs by their outcome, and a rogue that follows no script.
+- [aimed-runs.md](aimed-runs.md): runs that play one attack each, for rules that random faults no longer reach.
 - [replaced-tests.md](replaced-tests.md): which tests the second design replaced, and what holds their promises now.
 - [comparisons.md](comparisons.md): measuring against etcd, and against no accountability.
 - [first-figures.md](first-figures.md): the first design on one machine.

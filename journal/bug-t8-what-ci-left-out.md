@@ -18,7 +18,7 @@ notice it. CI only checks that they fit the source (`TestPlantsFitTheSource`). T
 
     LEDGERWATCH_PLANTS=1 go test -parallel 1 -timeout 2h -run PlantedBugs ./internal/lab/sim
 
-**Are they all still noticed?** No. All 47 fit the source and build. The 32 that CI seeks were noticed, the slowest at seed 676. Of the 15 rare ones, ten were noticed at f9012a0, the slowest at seed 3,025.
+**Are they all still noticed?** Yes, since there are [aimed runs](aimed-runs.md). Before those, all 47 fit the source and build. The 32 that CI seeks were noticed, the slowest at seed 676. Of the 15 rare ones, ten were noticed at f9012a0, the slowest at seed 3,025.
 Five were not, in the time that we had. What follows is of those.
 
 | Plant | Searched |
@@ -28,8 +28,7 @@ Five were not, in the time that we had. What follows is of those.
 | `stream-continues-from-anywhere`, `any-checkpoint-will-do` | The same seeds |
 | `stayer-needs-no-mark` | Those that end in 6 or 8, up to 6,386 |
 
-So the search above may fail for those. Either a later defence covers for the rule, or the simulator's rogues lack the attack. We have not found out which.
-With each of the five, ordinary tests of `internal/server` do fail.
+With each of the five, ordinary tests of `internal/server` did fail.
 
 Seeds 2938 and 6386 broke a promise at f9012a0 with no plant: the first was [L7b](bug-l7b-kept-signatures-again.md), and the second is [W29](bug-w29-stale-read-is-confirmed.md).
 

@@ -333,7 +333,7 @@ Each was compared with its form at fc58454, at 70af64c.
 | `old-disk-does-not-ask`, `two-old-disks-rely-on-each-other` | Both are new. They also take out the keeping of the old log, so that alone might be what is noticed. For the first it is not: seeds 2000068 and 2000078 notice it, and pass if only the keeping is out. The second was not tried so |
 | `nothing-is-certified` | **Weaker.** A replica that does not catch up now counts, where a shard had to stop serving. It met the old demand at f9012a0, at seed 3,025, **and that demand is back** |
 | `harm` | **Wider.** Three new oracles count too, and two of them look at disks, not at what clients are told. So a plant that is noticed no longer shows that one of the three old oracles would notice it |
-| `rarePlants` | Only `-short` skips them, and CI sought no plant before. But [five are no longer noticed](bug-t8-what-ci-left-out.md), so the whole search may fail, and is not marked as expected to |
+| `rarePlants` | Only `-short` skips them, and CI sought no plant before. But five were no longer noticed, until there were [aimed runs](aimed-runs.md) |
 
 ## Checked by someone else: forgotten moves, points and the two mended tests
 

@@ -28,7 +28,8 @@ Seeds from 1000000 on have larger unions, longer storms and more load.
 Seeds from 2000000 on have storms of over a minute, and other last digits: 0 and 1
 have neither a rogue nor a lost disk; in 2, 3 and 9 a shard's holders leave and
 come home in turn; in 4 and 5 both stayers lose their disks as a seat moves;
-6 and 8 have lost disks, also of servers with no seat; and 7 to 9 have a rogue firm.`,
+6 and 8 have lost disks, also of servers with no seat; and 7 to 9 have a rogue firm.
+Seeds from 3000000 on each play one of four attacks, which only one rule stops.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if seeds < 1 || opts.Frames && seeds > 1 {

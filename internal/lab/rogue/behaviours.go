@@ -75,7 +75,7 @@ func Behaviours() []Behaviour {
 }
 
 func find(name string) *script {
-	for _, s := range slices.Concat(scripts, stages) {
+	for _, s := range slices.Concat(scripts, stages, aimed) {
 		if s.Name == name {
 			return &s
 		}

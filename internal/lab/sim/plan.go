@@ -43,7 +43,7 @@ type plan struct {
 	// waylaying is the chance that a fault is aimed at each step of a move.
 	waylaying float64
 
-	// A saga is a fault of many steps, which goes on beside the others. Only long runs have one.
+	// A saga is a fault of many steps, which goes on beside the others. Only long and aimed runs have one.
 	saga *fault
 }
 
@@ -80,12 +80,14 @@ var scenarios = [10]scenario{
 // kinds of fault at once, more load, and audits on demand. The light ones before it are quicker.
 const HeavyFrom = 1_000_000
 
-func (w *world) heavy() bool { return w.result.Seed >= HeavyFrom && !w.long() }
+func (w *world) heavy() bool { return w.result.Seed >= HeavyFrom && w.result.Seed < LongFrom }
 
 func (w *world) drawPlan() {
 	p := &w.plan
 	p.scenario = scenarios[w.result.Seed%10]
 	switch {
+	case w.aimed():
+		w.drawAimedPlan()
 	case w.long():
 		w.drawLongPlan()
 	case w.heavy():

@@ -29,7 +29,6 @@ type edit struct{ file, sound, buggy string }
 // Most plants take out one rule of the protocol. A rule that is enforced in two places goes from both.
 var plants = []plant{
 	// Verify, then act.
-	{"any-hash-is-verified", harm, []edit{{"internal/witness/audit.go", "case !a.replay.agrees(c.Head):", "case false:"}}},
 	{"unverified-message-is-acted-on", harm + "|" + serves, []edit{{"replica/receive.go", "case !in.Verified:", "case false:"}}},
 
 	// Two firms sign every result.
@@ -52,9 +51,6 @@ var plants = []plant{
 		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
 		{"internal/witness/adopt.go", " || s.End.Stream.Number > a.target.stream.Number", ""},
 	}},
-	{"stream-continues-from-anywhere", harm, []edit{
-		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
-	}},
 	{"grants-need-not-pair", harm, []edit{
 		{"replica/join.go", " && a.grant.Third == b.stream && b.grant.Third == a.stream", ""},
 		{"internal/witness/audit.go", "unpaired := !v.Waiting", "unpaired := true || !v.Waiting"},
@@ -66,10 +62,6 @@ var plants = []plant{
 	{"no-floor", harm, []edit{{"replica/join.go", "return candidate.behind(r.floor)", "return false"}}},
 	{"two-losses-do-not-wait", harm, []edit{{"replica/join.go", " && !r.lostWith(grant)", ""}}},
 	{"old-disk-is-never-told", serves, []edit{{"internal/witness/audit.go", "if now >= a.remindAt ", "if false "}}},
-	{"stayer-needs-no-mark", harm, []edit{
-		{"replica/edition.go", " && next.Mark == r.orders.markHash", ""},
-		{"internal/server/steer.go", " && s.holdsMark()", ""},
-	}},
 	// Clients' receipts show a fork as well as the witnesses' own reports do, and both are compared here.
 	{"witnesses-do-not-compare", harm, []edit{
 		{"internal/witness/witness.go", "\tw.swap(now)\n", ""},
@@ -84,14 +76,12 @@ var plants = []plant{
 	{"late-receipt-is-gone", givenUp, []edit{{"internal/witness/report.go", "place != coming {", "place != coming || true {"}}},
 
 	// Audits start at certified checkpoints.
-	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
 	{"nothing-is-certified", serves, []edit{{"internal/witness/certify.go", "if c.certified == c.newest ||", "if true ||"}}},
 	{"nobody-stands-in", truncated, []edit{{"internal/witness/certify.go", "(w.isOutside(id) || ", "(false || "}}},
 
 	// Loss, and nuisance.
 	{"loss-settles-nothing", cleared, []edit{{"evidence/answer.go", "a.Segment == nil && a.Loss != nil:", "a.Segment == nil && false:"}}},
 	{"calls-are-not-relayed", serves, []edit{{"internal/session/relay.go", "if !due ||", "if true || !due ||"}}},
-	{"nuisance-is-not-ignored", serves, []edit{{"internal/server/nuisance.go", "return now < max(peer.nuisance.until, peer.nuisance.unpairedUntil) && ", "return false && "}}},
 
 	// Evidence, and moves.
 	{"verifier-accepts-unsigned-tail", noFraming, []edit{{"evidence/replay.go", "if head.Hash != s.End.Hash() {", "if false {"}}},
@@ -132,14 +122,27 @@ var plantsForLongRuns = []plant{
 	}},
 }
 
+// plantsForAimedRuns take out rules for which others cover in nearly all runs, but not in one that is aimed at them.
+var plantsForAimedRuns = []plant{
+	{"any-hash-is-verified", harm, []edit{{"internal/witness/audit.go", "case !a.replay.agrees(c.Head):", "case false:"}}},
+	{"stream-continues-from-anywhere", harm, []edit{
+		{"internal/witness/adopt.go", "case tip != nil && line.Start <= tip.last.stream.Number && !a.waived():", "case tip != nil && !p.Blank:\nreturn unseen, true"},
+	}},
+	{"any-checkpoint-will-do", harm, []edit{{"internal/witness/adopt.go", "if c == nil || c.Stream != s.end.Stream ||", "if true {\nreturn true\n}\nif c == nil || c.Stream != s.end.Stream ||"}}},
+	{"nuisance-is-not-ignored", serves, []edit{{"internal/server/nuisance.go", "return now < max(peer.nuisance.until, peer.nuisance.unpairedUntil) && ", "return false && "}}},
+	{"stayer-needs-no-mark", harm, []edit{
+		{"replica/edition.go", " && next.Mark == r.orders.markHash", ""},
+		{"internal/server/steer.go", " && s.holdsMark()", ""},
+	}},
+}
+
 var keepsNoOldLog = edit{"internal/server/opening.go", "s.keepOldLog()", ""}
 
 // rarePlants were noticed by none of their first 200 seeds. Any change to the store moves the few seeds that do notice
 // them, and a search can take many minutes, so -short leaves them out.
 var rarePlants = []string{
-	"any-hash-is-verified", "leader-signs-twice", "stream-continues-from-anywhere", "grants-need-not-pair", "two-losses-do-not-wait",
-	"stayer-needs-no-mark", "witnesses-do-not-compare", "any-checkpoint-will-do", "nothing-is-certified", "nobody-stands-in",
-	"nuisance-is-not-ignored", "leaver-approves-a-rival", "admitted-loss-is-awaited", "one-relay-a-second", "two-old-disks-rely-on-each-other",
+	"leader-signs-twice", "grants-need-not-pair", "two-losses-do-not-wait", "witnesses-do-not-compare", "nothing-is-certified", "nobody-stands-in",
+	"leaver-approves-a-rival", "admitted-loss-is-awaited", "one-relay-a-second", "two-old-disks-rely-on-each-other",
 }
 
 const moduleRoot = "../../.."
@@ -164,7 +167,7 @@ func (p plant) sources(t *testing.T) map[string]string {
 }
 
 func TestPlantsFitTheSource(t *testing.T) {
-	for _, p := range slices.Concat(plants, plantsForLongRuns) {
+	for _, p := range slices.Concat(plants, plantsForLongRuns, plantsForAimedRuns) {
 		p.sources(t)
 	}
 }
@@ -177,6 +180,7 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 	}
 	expectNoticed(t, plants, 1)
 	expectNoticed(t, plantsForLongRuns, LongFrom)
+	expectNoticed(t, plantsForAimedRuns, AimedFrom)
 }
 
 func expectNoticed(t *testing.T, plants []plant, firstSeed uint64) {

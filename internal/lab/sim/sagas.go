@@ -11,7 +11,7 @@ import (
 // of a shard to move away and come home. Some have neither a rogue nor a lost disk, so that nothing is conceded.
 const LongFrom = 2_000_000
 
-func (w *world) long() bool { return w.result.Seed >= LongFrom }
+func (w *world) long() bool { return w.result.Seed >= LongFrom && !w.aimed() }
 
 var (
 	inTurn   = &fault{"holders leave and come home in turn", (*world).leaveInTurn}
@@ -68,14 +68,17 @@ func (w *world) drawLongFaults() {
 }
 
 // once acts as soon as something holds, if that is before the healing.
-func (w *world) once(holds func() bool, act func()) {
-	w.after(50*ms, func() {
+func (w *world) once(holds func() bool, act func()) { w.onceEvery(50*ms, holds, act) }
+
+// onceEvery is once, given how often to look.
+func (w *world) onceEvery(d time.Duration, holds func() bool, act func()) {
+	w.after(d, func() {
 		switch {
 		case w.healedAt != 0:
 		case holds():
 			act()
 		default:
-			w.once(holds, act)
+			w.onceEvery(d, holds, act)
 		}
 	})
 }

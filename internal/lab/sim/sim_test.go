@@ -67,9 +67,14 @@ func TestLongPromisesHoldInLongRuns(t *testing.T) {
 		"lost disks of servers with no seat", "waivers that name a leaver's copy", "copies given up")
 }
 
+func TestPromisesHoldInAimedRuns(t *testing.T) {
+	s := survey(t, AimedFrom, 8)
+	expectEach(t, s, "sagas played to the end: "+bothGoBack.name, "rogues proven by a deviation", "logged: ignoring a peer for a while")
+}
+
 func TestSameSeedSameTrace(t *testing.T) {
 	seen := map[uint64]bool{}
-	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9, HeavyFrom + 1, LongFrom + 4} {
+	for _, seed := range []uint64{1, 2, 3, 5, 7, 8, 9, HeavyFrom + 1, LongFrom + 4, AimedFrom} {
 		first, second := Run(seed, Options{}), Run(seed, Options{Log: new(strings.Builder), Frames: true})
 		if first.Trace != second.Trace || seen[first.Trace] {
 			t.Errorf("seed %d gave the traces %x and %x, which must be equal and unlike any other seed's", seed, first.Trace, second.Trace)

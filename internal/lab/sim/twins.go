@@ -155,7 +155,8 @@ func (t *twins) begin() {
 		return
 	}
 	t.restart(t.nextDisk)
-	if t.w.splits { // until then it keeps its good standing
+	t.stopped = t.w.aimed() // it has one attack, and keeps to that
+	if t.w.splits {         // until then it keeps its good standing
 		t.restUntil = splitBy
 	}
 	t.w.after(t.w.between(0, t.w.storm/2), t.play)
@@ -207,6 +208,9 @@ func (p *process) numberOrZero() int {
 
 // chooseEnding decides what the rogue does once the other faults have ended.
 func (t *twins) chooseEnding() {
+	if t.w.aimed() {
+		return
+	}
 	ending := pick(t.w, "goes on", "stays as it is", "stays as it is", "falls silent", "behaves", "behaves")
 	t.w.logf("%s %s", t, ending)
 	t.stopped = ending != "goes on"
@@ -304,10 +308,13 @@ func (t *twins) pause() {
 
 func (t *twins) followScript() {
 	name := pick(t.w, rogue.Behaviours()...).Name
-	p := t.anyProcess()
+	t.order(t.anyProcess(), name)
+}
+
+func (t *twins) order(p *process, name string) {
 	t.w.logf("%s is ordered: %s", p, name)
 	p.do(func() {
-		p.apply(func(q *process) { _ = q.core.(*rogue.Rogue).Order(name) }) // the name is from its own list
+		p.apply(func(q *process) { _ = q.core.(*rogue.Rogue).Order(name) }) // the name is that package's own
 	})
 }
 
