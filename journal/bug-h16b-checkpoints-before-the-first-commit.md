@@ -11,7 +11,7 @@
 
 **Fix.** On a long tail, a leader whose only entry is that of its election drops the entry before the rebuild, which adds the very same. A rejection from a follower that has yet to match counts as one of the latest probe.
 
-**What is left.** A checkpoint still ends a candidacy: [H61](bug-h61-checkpoint-ends-a-candidacy.md).
+**What was left.** A checkpoint still ended a candidacy, until the fix of [H61](bug-h61-checkpoint-ends-a-candidacy.md).
 
 **Tests.** `TestLeaderThatIsElectedOnALongTailOutlastsACheckpoint`, `TestFollowerThatIsBehindIsFoundAlthoughCheckpointsOvertakeItsAnswers`. They ask for the checkpoints directly, in place of the traffic.
 

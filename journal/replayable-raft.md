@@ -13,7 +13,7 @@ panics or loops on messages that no honest peer would send.
 - **A Raft of our own.** Easy to checkpoint, and unproven.
 - **etcd's, with an election at each checkpoint,** so that there is no volatile state to save. Disruptive every few seconds.
 - **etcd's, reaching into private fields.** A fork in all but name.
-- **etcd's, unmodified, rebuilt through its public API** (chosen; `replica/raft.go`). Only leaders tick. At a
+- **etcd's, unmodified, rebuilt through its public API** (chosen; `replica/raft.go` and `replica/rebuild.go`). Only leaders tick. At a
   checkpoint a fresh `RawNode` is shown the previous term, wins this one from invented votes, and is told each
   follower's Match by an invented acknowledgement. That costs one empty entry for each of a leader's checkpoints.
 

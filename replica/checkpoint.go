@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/trie"
 	"quayside.example/ledgerwatch/wire"
 )
@@ -95,6 +96,7 @@ func (k *kept) append(b []byte) []byte {
 	}
 	b = wire.AppendUint(append(k.floor.append(b), k.fallback[:]...), k.fallbackWaiver)
 	b = append(wire.AppendUint(b, k.term), byte(k.vote), byte(k.lead), byte(k.quick))
+	b = wire.AppendUint(wire.AppendUint(append(b, byte(k.candidacy)), k.transfer.to), k.transfer.ticks)
 	b = wire.AppendList(append(k.log.base.append(b), k.log.baseHash[:]...), k.log.entries, func(e *logged, b []byte) []byte {
 		return (&LogEntry{Term: e.term, Write: e.data}).append(b)
 	})
@@ -138,6 +140,8 @@ func parseCheckpoint(entry []byte) (k kept, err error) {
 	k.fallback, k.fallbackWaiver = r.Hash(), r.UintBelow(maxNumber)
 	k.term, k.vote, k.lead = r.UintBelow(maxNumber), Seat(r.UintBelow(uint64(NoSeat)+1)), Seat(r.UintBelow(uint64(NoSeat)+1))
 	k.quick = Seat(r.UintBelow(uint64(NoSeat) + 1))
+	k.candidacy = candidacy(r.UintBelow(uint64(askingForVotes) + 1))
+	k.transfer = transfer{to: r.UintBelow(charter.Seats + 1), ticks: r.UintBelow(electionTicks)}
 	k.log.base.read(r)
 	k.log.baseHash = r.Hash()
 	for _, e := range wire.ReadList(r, 4*maxTail, (*LogEntry).read) {

@@ -92,6 +92,7 @@ func (r *Replica) adopt(e Edition) {
 		return
 	}
 	r.membership, r.farewell = next, NoSeat
+	r.candidacy, r.transfer = notStanding, transfer{} // they were among the old holders
 	waived := e.Roster.Waiver() != was.Roster.Waiver()
 	if waived {
 		r.acceptLoss()
@@ -145,7 +146,7 @@ func (r *Replica) reseat(seat Seat) {
 // standDown makes the replica a follower of nobody. Raft learns of it by the next rebuild.
 func (r *Replica) standDown() {
 	led := r.leads()
-	if r.lead, r.offer = NoSeat, nil; led {
+	if r.lead, r.offer, r.candidacy = NoSeat, nil, notStanding; led {
 		r.resign()
 	}
 }

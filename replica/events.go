@@ -40,11 +40,13 @@ func (r *Replica) handleEvent(p LocalEvent, seat Seat) {
 	switch leads := r.leads(); {
 	case p == Tick && leads:
 		r.node.Tick()
+		r.transfer.ticks++
+		r.noteTransfer()
 	case p == Canvass && leads:
 		r.canvass()
 	case p == Transfer && leads:
 		r.node.TransferLeader(raftID(seat))
-		r.transferred = true
+		r.noteTransfer()
 	case p == Reoffer && leads && seat != r.seat:
 		r.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
 		r.ask(seat, nil, true)

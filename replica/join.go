@@ -75,6 +75,7 @@ func (r *Replica) open(in *Input) {
 	}
 	r.membership = min(r.membership, joining)
 	r.lead, r.quick, r.offer, r.pending = NoSeat, NoSeat, nil, pending{}
+	r.candidacy, r.transfer = notStanding, transfer{}
 	for seat := range r.peers {
 		p := &r.peers[seat]
 		p.grant, p.progress = nil, progress{}

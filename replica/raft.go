@@ -2,14 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
-// This file is the whole boundary with etcd's Raft. Its only randomness is the
+// This file and rebuild.go are the whole boundary with etcd's Raft. Its only randomness is the
 // election timeout, which is read when a follower ticks; so only leaders tick,
 // and elections begin with a local event.
 
@@ -102,7 +100,9 @@ func (r *Replica) keep(ready *raft.Ready) {
 // act applies what Raft has committed, and sends its messages.
 func (r *Replica) act(ready *raft.Ready, keep func(*pb.Message) bool) {
 	for i := 0; i < len(ready.CommittedEntries) && r.err == nil; i++ {
-		r.apply(ready.CommittedEntries[i].GetIndex())
+		if index := ready.CommittedEntries[i].GetIndex(); index > r.commit { // see reelect
+			r.apply(index)
+		}
 	}
 	for _, m := range ready.Messages {
 		if keep == nil || keep(m) {
@@ -119,7 +119,7 @@ func (r *Replica) follow(ready *raft.Ready) {
 		r.term, r.vote = ready.GetTerm(), seatOf(ready.GetVote())
 	}
 	if ready.SoftState != nil {
-		r.lead = seatOf(ready.Lead)
+		r.lead, r.candidacy = seatOf(ready.Lead), candidacyOf(ready.RaftState)
 	}
 	if led && !r.leads() {
 		r.resign()
@@ -201,86 +201,6 @@ func (r *Replica) sendAppend(to Seat, m *Message) {
 		m.Results, b.askedAt[to] = b.root, r.position+1
 	}
 	r.tell(to, m)
-}
-
-// rebuild replaces the RawNode by one made from the kept state alone. Raft cannot
-// export its volatile state, so this is the only way for a replay that starts
-// here to agree with the live server; it is also how a follower's Match can fall.
-func (r *Replica) rebuild() {
-	if r.leads() && r.tail() >= LongTail {
-		r.keepTailFromGrowing()
-	}
-	term, lead := r.term, r.lead
-	hard := &pb.HardState{Term: new(term), Vote: new(raftID(r.vote)), Commit: new(r.commit)}
-	if r.leads() {
-		hard.Term, hard.Vote = new(term-1), new(raft.None)
-	}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: raftID(r.seat), Storage: storage{r, hard}, Applied: r.commit, Logger: silent{},
-		ElectionTick: electionTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
-		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 32, DisableProposalForwarding: true,
-	})
-	if r.check(err); err != nil {
-		return
-	}
-	r.node, r.transferred = node, false
-	switch lead {
-	case NoSeat:
-	case r.seat:
-		r.reelect(term)
-	default:
-		r.stepRaft(lead, &Message{Type: Round, Term: term})
-		r.drain(nil)
-	}
-}
-
-// keepTailFromGrowing comes before the rebuild of a leader that has a long tail, to which that would add an entry. One that
-// has added only the empty entry of its election drops that, and gets the very same back. It must not step down: anyone can bring on
-// a checkpoint, and could so end every term before its first commit. Any other leader has had its chance.
-func (r *Replica) keepTailFromGrowing() {
-	if last := r.log.lastIndex(); r.log.termAt(last-1) < r.term {
-		r.log.cutFrom(last)
-		return
-	}
-	r.lead = NoSeat
-	r.resign()
-}
-
-// renewed returns a follower's rejection as one of Raft's latest probe, since Raft heeds no other. Each rebuild probes
-// further on. If those came faster than answers, a follower that is behind would never be sent what it lacks.
-func (r *Replica) renewed(from Seat, rejection *Message) *Message {
-	m := *rejection
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == raftID(from) && p.State == tracker.StateProbe {
-			m.Index = max(m.Index, p.Next-1)
-		}
-	})
-	return &m
-}
-
-// reelect makes a fresh RawNode win, from invented votes, the term that the
-// replica already leads. Like any new leader it appends an empty entry.
-func (r *Replica) reelect(term uint64) {
-	r.check(r.node.Campaign())
-	for _, grant := range [...]Type{PreVoteAck, VoteAck} {
-		for r.node.HasReady() {
-			r.node.Advance(r.node.Ready())
-		}
-		r.stepRaft(r.others()[0], &Message{Type: grant, Term: term})
-	}
-	r.drain(func(m *pb.Message) bool { p := &r.peers[seatOf(m.GetTo())]; return p.match == 0 && !p.short })
-	for _, seat := range r.others() {
-		if p := &r.peers[seat]; p.match > 0 {
-			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: p.match})
-		} else if p.short {
-			// Raft heeds only the rejection of its latest probe. If checkpoints come faster than
-			// answers, that never arrives, and the follower would never be offered a snapshot.
-			r.stepRaft(seat, &Message{Type: AppendAck, Term: term, Index: r.log.lastIndex() - 1, Rejected: true})
-		}
-	}
-	r.rebuilt = true
-	r.drain(nil)
-	r.rebuilt = false
 }
 
 // silent is a raft.Logger that does no I/O.

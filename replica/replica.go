@@ -70,8 +70,6 @@ type Replica struct {
 
 	// handedOver is for the server's timers alone. No output depends on it, and no checkpoint holds it.
 	handedOver uint64
-	// transferred says that this RawNode has been asked to hand over. It only spares View a look at it.
-	transferred bool
 
 	// For the length of one step.
 	state     trie.State
@@ -103,6 +101,8 @@ type kept struct {
 	term       uint64
 	vote, lead Seat
 	quick      Seat // the follower whose acknowledgement last let a reply of this leader's go
+	candidacy  candidacy
+	transfer   transfer
 	log        raftLog
 	commit     uint64 // also the applied index: a step applies all that it can
 

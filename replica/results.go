@@ -207,5 +207,5 @@ func (r *Replica) resign() {
 	for _, seat := range r.others() {
 		r.peers[seat].progress = progress{}
 	}
-	r.pending, r.ahead, r.quick = pending{}, nil, NoSeat
+	r.pending, r.ahead, r.quick, r.transfer = pending{}, nil, NoSeat, transfer{}
 }

@@ -45,7 +45,7 @@ func (r *Replica) View() View {
 		Outside: r.membership == outside, Waiting: r.membership != joined, Farewell: r.farewell, Lost: r.lost, BelowFloor: r.belowFloor(r.log.last()),
 	}
 	v.CaughtUp = !v.Waiting && !v.BelowFloor && r.lead != NoSeat && r.log.point(r.commit).term == r.term
-	v.Transferring = r.transferred && r.leads() && r.node.BasicStatus().LeadTransferee != 0
+	v.Transferring = r.transfer.underWay()
 	if len(r.pending.batches) > 0 {
 		v.Owed = r.pending.batches[0].position
 	}

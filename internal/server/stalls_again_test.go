@@ -227,7 +227,7 @@ func TestLeaderCannotShakeOffRelayedCallsByEndingItsTerm(t *testing.T) {
 
 // The rogue votes for nobody. As soon as it is asked to, its firm's client fills the candidate's segment with reads.
 func TestCandidateOutlastsAFloodOfCalls(t *testing.T) {
-	knownbug.Open(t, "H61", "no candidate has outlasted the flood")
+	t.Parallel()
 	u := newUnion(t, longRetention)
 	flooder := u.clientOf(0)
 	flood := &frame.Requests{Calls: slices.Repeat([]frame.Call{{Request: replica.Request{Op: replica.Get, Client: flooder, Key: make([]byte, 1<<10)}}}, 1<<9)}
@@ -302,5 +302,19 @@ func TestSlowReplicasElectALeader(t *testing.T) {
 	if !u.servesWithin(promised, readTheKey) {
 		t.Fatalf("three honest replicas have elected no leader that serves\n%s", u)
 	}
+	u.expectTruth()
+}
+
+// The leader hands over to a rogue, which acknowledges all and never stands. Its firm's client reads without a pause.
+func TestReadsDoNotProlongATransfer(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool { return carries(f, replica.TakeOver) })
+	u.delay(2*moment, func(_, _ charter.ID, f frame.Frame) bool { return is[*frame.Parcel](f) })
+	u.every(moment, func() { u.session.Start(readTheKey, time.Second, func(*session.Result, error) {}) })
+	u.shard(0).logEvent(replica.Transfer, 1)
+	u.keep(time.Second/2, "the transfer goes on", func() bool { return u.view(0).Transferring })
+	u.await(time.Second, "the leader gives up the transfer", func() bool { return !u.view(0).Transferring })
+	u.put("other", "v")
 	u.expectTruth()
 }
