@@ -83,8 +83,12 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 // a chain. Each has the hash that the link before it names; [evidence.CheckVersions] also checks the
 // writers' signatures. The list ends early only where no replica that answers has the next.
 func (c *Client) Versions(ctx context.Context, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int) ([]*replica.Version, error) {
+	return c.versionsAt(ctx, c.holders(shard), shard, from, along, above, limit)
+}
+
+// versionsAt is [Client.Versions] of only some servers.
+func (c *Client) versionsAt(ctx context.Context, holders []charter.ID, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int) ([]*replica.Version, error) {
 	var list []*replica.Version
-	holders := c.holders(shard)
 	// A replica is asked until it gives less than it could. Then the next has its turn.
 	for turn, inVain := 0, 0; len(list) < limit && from.Revision > above && inVain < len(holders); {
 		turn %= len(holders)

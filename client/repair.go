@@ -108,13 +108,29 @@ func (c *Client) setAsideBy(ctx context.Context, server charter.ID, shard charte
 	return list, true
 }
 
-// dropShared drops the versions that the surviving branch has too. A server that has left the
-// shard cannot tell. If one version of a chain is shared, so are all before it.
-func (c *Client) dropShared(ctx context.Context, shard charter.Shard, list []*replica.Version) (own []*replica.Version) {
-	shared := func(v *replica.Version) bool {
-		found, _ := c.Versions(ctx, shard, v.Link(), replica.AlongShard, 0, 1)
-		return len(found) > 0
+// A surviving branch is what versions that were set aside are held against. A Client asks the shard.
+type surviving interface {
+	History(ctx context.Context, key []byte, options HistoryOptions) (*evidence.History, error)
+	holders(shard charter.Shard) []charter.ID
+	versionsAt(ctx context.Context, holders []charter.ID, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int) ([]*replica.Version, error)
+}
+
+// survives reports whether the surviving branch has a version that a server has set aside. That somebody can supply it shows little:
+// that very server keeps its branch while it is refilled. So the key's history decides, as two firms sign its head.
+func survives(ctx context.Context, branch surviving, server charter.ID, shard charter.Shard, v *replica.Version) bool {
+	link := v.Link()
+	if history, err := branch.History(ctx, v.Write.Key, HistoryOptions{}); err == nil && history.Next().Revision < v.Revision {
+		return slices.ContainsFunc(history.Versions, func(kept *replica.Version) bool { return kept.Revision == v.Revision && kept.Link() == link })
 	}
+	others := slices.DeleteFunc(branch.holders(shard), func(id charter.ID) bool { return id == server })
+	found, _ := branch.versionsAt(ctx, others, shard, link, replica.AlongShard, 0, 1)
+	return len(found) > 0
+}
+
+// dropShared drops the versions of a server's list that the surviving branch has too. A server that has left the
+// shard cannot tell. If one version of a chain is shared, so are all before it.
+func dropShared(ctx context.Context, branch surviving, server charter.ID, shard charter.Shard, list []*replica.Version) (own []*replica.Version) {
+	shared := func(v *replica.Version) bool { return survives(ctx, branch, server, shard, v) }
 	for len(list) > 0 {
 		n := 1
 		for n < len(list) && list[n-1].OfShard == list[n].Link() {
@@ -130,6 +146,16 @@ func (c *Client) dropShared(ctx context.Context, shard charter.Shard, list []*re
 	return own
 }
 
+// dropCopies keeps each write of a list at its lowest revision. A client that waits for an answer sends the same signed write again, and
+// the leader logs every copy. Only the first takes effect, and its revision is the one that the writer was told.
+func dropCopies(list []*replica.Version) []*replica.Version {
+	first := map[string]uint64{}
+	for _, v := range list {
+		first[bodyOf(v)] = min(cmp.Or(first[bodyOf(v)], v.Revision), v.Revision)
+	}
+	return slices.DeleteFunc(list, func(v *replica.Version) bool { return v.Revision > first[bodyOf(v)] })
+}
+
 func (c *Client) discardedIn(ctx context.Context, shard charter.Shard) (*Discards, error) {
 	servers := c.Charter().Holders(shard)
 	if !c.call(func() { servers = slices.DeleteFunc(servers, c.session.Disputes().Shunned) }) {
@@ -138,7 +164,7 @@ func (c *Client) discardedIn(ctx context.Context, shard charter.Shard) (*Discard
 	lists, answered, full := make([][]*replica.Version, len(servers)), make([]bool, len(servers)), make([]bool, len(servers))
 	atOnce(len(servers), func(i int) {
 		lists[i], answered[i] = c.setAsideBy(ctx, servers[i], shard)
-		lists[i] = c.dropShared(ctx, shard, lists[i])
+		lists[i] = dropCopies(dropShared(ctx, c, servers[i], shard, lists[i]))
 		full[i] = len(lists[i]) >= manyDiscarded
 	})
 	d := &Discards{Cut: slices.Contains(full, true)}

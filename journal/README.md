@@ -203,6 +203,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): open; a leader that has been replaced unawares can give a stale read that is then confirmed.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
+- [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.
 
 **Accountability and security (A)**
 

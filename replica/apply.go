@@ -108,9 +108,7 @@ func (r *Replica) tellOfTail(keeper Keeper, after uint64) {
 func (r *Replica) install(s *pb.Snapshot) {
 	r.installed = r.position
 	logHash, root, encoded := splitSnapshot(s)
-	if r.term > r.log.last().term { // or else it is from the leader that sent the log, and has what that has
-		r.giveUp(0)
-	}
+	r.giveUp(0)                 // even for the leader that sent the tail, which may have forked since
 	t, _ := parseTable(encoded) // it came through the gate
 	r.log = raftLog{base: logPoint{s.Metadata.GetTerm(), s.Metadata.GetIndex()}, baseHash: logHash}
 	r.commit, r.orders = r.log.base.index, t.obeyed

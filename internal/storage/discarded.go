@@ -137,11 +137,17 @@ func Discarded(r Reader, shard charter.Shard, skip, limit int) (list [][]byte, e
 		if err != nil {
 			return nil, err
 		}
-		if left == nil && bytes.Equal(kept, w.version) {
+		if left == nil && sameWrite(kept, w.version) {
 			shared = &w
 		} else {
 			list = append(list, w.version)
 		}
 	}
 	return list[min(skip, len(list)):], nil
+}
+
+// sameWrite reports whether a version that was set aside is the one that is kept at its revision. One that was cut from the log has no links.
+func sameWrite(kept, setAside []byte) bool {
+	v, err := replica.ParseVersion(kept)
+	return bytes.Equal(kept, setAside) || err == nil && bytes.Equal((&replica.Version{Revision: v.Revision, Write: v.Write}).Append(nil), setAside)
 }

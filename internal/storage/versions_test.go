@@ -214,3 +214,10 @@ func TestOnlyTheEndOfALongBranchIsSetAside(t *testing.T) {
 		t.Fatalf("one batch sets %d versions aside, and leaves %q", setAside, left)
 	}
 }
+
+func TestATailThatASnapshotHasTooIsNotListed(t *testing.T) {
+	sender, r := newWriter(t).write("ab"), newWriter(t)
+	r.SetAsideWrite(2, &got(replica.ParseVersion(sender.versions[2])).Write)
+	r.installFrom(sender)
+	r.hasDiscarded(t)
+}
