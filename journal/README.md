@@ -233,6 +233,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-a27-long-invented-run.md](bug-a27-long-invented-run.md): the rogue chooses how long a trace takes. Open.
 - [bug-a38-displaced-process-taken-for-a-liar.md](bug-a38-displaced-process-taken-for-a-liar.md): only a result with no acknowledgement at all counts as backdated.
 - [bug-a39-lie-before-a-true-reply.md](bug-a39-lie-before-a-true-reply.md): a client hands over every result that lacks a second signature before it gives it up.
+- [bug-a48-proof-leaves-after-a-revocation.md](bug-a48-proof-leaves-after-a-revocation.md): a proof that waited for a sync still went to a client that was revoked meanwhile.
 
 **Crashes (C)**
 

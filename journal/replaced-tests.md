@@ -371,3 +371,11 @@ It now runs alone, and CI runs at most eight of a package's clocked tests at onc
 ## After the rules became 8 and 9
 
 The tests that name a version of the rules name the new ones, and the vectors, the scenarios' hashes and the kept disks were written afresh. Every demand is the same.
+
+## Two deletes that the simulator took for one
+
+At 8738175 seed 5446 reported that a leaver erased a confirmed delete. It had not. One client had deleted one key on each branch of a fork, both times at index 117. The confirmed delete
+was number 36 of its session, and both holders had it. The leaver's was number 52, and was never confirmed. The oracle matched an entry to an operation by index, client, key and value, and deletes have no value.
+
+It now also compares the session and the number, from the receipt (`TestConfirmedDeleteIsToldFromOneOnAnotherBranch`). The write that a receipt is for always has both, so every confirmed write is guarded as before.
+Nobody else has checked this yet.

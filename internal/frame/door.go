@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/evidence"
 )
@@ -31,6 +33,19 @@ func MayAudit(c *charter.Charter, member charter.ID, shard charter.Shard) bool {
 	}
 	_, seated := c.SeatOf(shard, member)
 	return seated
+}
+
+// Sendable drops the deviations for revoked clients from some frames that are about to leave. They have
+// waited for a sync, and the revocation may have come meanwhile.
+func Sendable(c *charter.Charter, frames []Outgoing) []Outgoing {
+	return slices.DeleteFunc(frames, func(out Outgoing) bool {
+		e, isEvidence := out.Frame.(*Evidence)
+		if !isEvidence || e.Item.Kind() != evidence.KindDeviation {
+			return false
+		}
+		to := c.Member(out.To.Member)
+		return to != nil && to.Standing == charter.Revoked
+	})
 }
 
 // Admitted reports whether the standing of a frame's sender lets a member act on it.

@@ -214,6 +214,31 @@ func TestBugRevokedClientIsSentALogInAProof(t *testing.T) {
 	}
 }
 
+// The client asks for the proof just before its revocation, which comes while the answer waits for its sync.
+func TestProofThatWaitsForASyncGoesToNoRevokedClient(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	u.denyRecords(0)
+	u.expectTruth()
+	u.await(promised, "the rogue is exposed", func() bool { return u.exposed(0, 1) })
+	n, revoked := u.node(1), u.clientOf(2)
+	u.deliver(revoked, u.seats[1], &frame.Want{Summary: n.disputes.Summary()})
+	batch, err := n.Seal()
+	u.must(err)
+	u.must(batch.Synced())
+	leaves := func() bool {
+		return slices.ContainsFunc(frame.Sendable(n.charter(), slices.Clone(batch.Frames)), func(out frame.Outgoing) bool {
+			return out.To.Member == revoked && is[*frame.Evidence](out.Frame)
+		})
+	}
+	if !leaves() {
+		t.Fatal("a client in good standing is not sent the proof")
+	}
+	if u.amend(charter.Change{Kind: charter.RevokeClient, Name: u.charter.Member(revoked).Name}); leaves() {
+		t.Error("the proof leaves after its receiver is revoked")
+	}
+}
+
 // One that has no seat needs no proof either.
 func TestEvictedServerIsSentNoLogInAProof(t *testing.T) {
 	const secret = "written after the eviction"

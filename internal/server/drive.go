@@ -306,7 +306,7 @@ func (d *driver) dispatch() {
 		err := batch.Synced()
 		d.syncTime.Add(int64(d.loop.Now() - began))
 		if d.synced <- err; err == nil {
-			d.loop.SendAll(batch.Frames)
+			d.loop.SendAll(frame.Sendable(d.loop.Checker.Charter(), batch.Frames))
 		}
 	}
 }

@@ -204,7 +204,7 @@ func (p *process) seated(shard charter.Shard) bool {
 // confirmedAs returns the operation that an entry is the write of, if it has passed Confirm.
 func (w *world) confirmedAs(shard charter.Shard, e *logEntry) *operation {
 	for _, o := range w.load.operations {
-		same := o.shard == shard && o.Index == e.Index && o.deed() == deedOf(&e.write)
+		same := o.shard == shard && o.Index == e.Index && o.deed() == deedOf(&e.write) && o.sentAs == nameOf(&e.write)
 		if same && o.wrote() && o.confirmed() {
 			return o
 		}

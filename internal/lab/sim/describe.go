@@ -92,7 +92,7 @@ func (w *world) logReplicas() {
 	for shard := range charter.Shard(w.shards) {
 		for _, m := range w.honest(w.seats(shard)) {
 			if p := m.process; p != nil && p.replicas[shard] != nil {
-				w.logf("%s, shard %d: %+v, waits %v", m, shard, p.replicas[shard].View(), p.status().Waits)
+				w.logf("%s, shard %d: %+v, waits %v, for arbiters %v", m, shard, p.replicas[shard].View(), p.status().Waits, p.status().Arbiters)
 			}
 		}
 	}

@@ -32,6 +32,7 @@ type operation struct {
 	history.Operation
 	shard  charter.Shard
 	writer charter.ID // of the value that a get found
+	sentAs writeName  // of a write that was answered
 	// confirmedAt is when a Confirm that was called at its return passed, or 0.
 	confirmedAt time.Duration
 
@@ -42,6 +43,11 @@ type operation struct {
 
 	result *session.Result // until its receipt is confirmed or given up
 }
+
+// A writeName tells a client's writes apart. Two deletes of one key are alike in all else.
+type writeName struct{ session, seq uint64 }
+
+func nameOf(q *replica.Request) writeName { return writeName{q.Session, q.Seq} }
 
 func (o *operation) confirmed() bool { return o.confirmedAt != 0 }
 
@@ -151,6 +157,10 @@ func (p *process) answered(o *operation, r *session.Result) {
 	if o.Kind == replica.Get {
 		o.Value, o.writer = string(r.Value), r.Writer
 		p.w.load.revisions[o.Key] = r.Revision
+	} else if reply, err := replica.ParseReply(r.Signed().Entry); err == nil {
+		o.sentAs = nameOf(&reply.Request)
+	} else {
+		p.w.breach(noError, "%s has accepted a reply that does not parse: %v", p, err)
 	}
 	o.answeredAt, o.result = p.Now(), r
 	p.unconfirmed = append(p.unconfirmed, o)

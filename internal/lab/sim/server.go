@@ -158,7 +158,7 @@ func (p *process) seal() {
 		if caughtUp && version == w.charter.Version() {
 			w.recovered(p.member)
 		}
-		for _, out := range batch.Frames {
+		for _, out := range frame.Sendable(p.checker.Charter(), batch.Frames) {
 			p.send(out)
 		}
 	})
