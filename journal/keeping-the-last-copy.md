@@ -36,7 +36,7 @@ A replica that has lost data or given way now says `Lost` until its log reaches 
 ## What it costs
 
 - A leaver keeps its values for a second or two longer, and for `grace` if a holder is silent. Meanwhile it sends three small frames every two seconds.
-- A server whose copy a waiver has passed over cannot take that shard again for `grace`, and nor can one that has history which the holders cannot yet take.
+- A server whose copy a waiver has passed over cannot take that shard again for `grace` ([H90](bug-h90-passed-over-copy-keeps-a-seat-away.md)), and nor can one that has history which the holders cannot yet take.
 - A second lost disk waits until the first is refilled. The shard could commit nothing meanwhile in any case.
 - Two new frames. The meaning of `Lost` changes entries, so the rules are now 6 and 7, and the protocol is 2.
 

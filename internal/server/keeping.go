@@ -199,7 +199,8 @@ func (s *shard) warnIfPassedOver() {
 	if q := &s.inquiry; !s.seated && !q.warned && s.holdersThat(func(a answer) bool { return a.whole() && s.passedOver(a) }) >= 2 {
 		q.warned = true
 		s.n.Logger.Warn("a waiver has passed over this server's copy of a shard, which has writes that its holders lack; "+
-			"the copy is kept for grace, so take a backup of it now if those are wanted", "shard", s.id)
+			"the copy is kept for grace, so take a backup of it now if those are wanted; "+
+			"meanwhile no seat of that shard moves here, unless a waive-grant amendment names this server beside two of its holders", "shard", s.id)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -426,6 +427,53 @@ func TestCopyThatAWaiverPassesOverIsKeptOnlyIfItHasMore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// passOverSeat0 has a waiver give seat 0 away, while only its home server has the last write. That server then
+// comes back, and the shard has gone on. It returns that server.
+func (u *union) passOverSeat0() charter.ID {
+	home := u.seats[0]
+	u.cutOff(2)
+	u.put(theKey, newer)
+	u.intercept = nil
+	disk := u.backup(0)
+	u.switchOff(0)
+	u.start(u.seats[1], storage.NewMemory(), 7)
+	u.seats[0] = u.outside()
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.expectValue(paid)
+	u.put(theKey, sinceTheWaiver)
+	u.start(home, disk, 8)
+	return home
+}
+
+const sinceTheWaiver = "written since the waiver"
+
+// Both are promised: that the copy is kept for grace, and that a seat goes home once its server is back.
+func TestSeatGoesHomeToAServerThatKeepsAPassedOverCopy(t *testing.T) {
+	knownbug.Open(t, "H90", "the seat has not gone home")
+	u := paidUnion(t, 4, soonAbsent)
+	home := u.passOverSeat0()
+	if u.run(promised); !slices.Contains(u.copiesOf(newer), home) {
+		t.Fatal("the copy that was passed over is gone")
+	}
+	if u.node(1).charter().Seats(0)[0] != home {
+		t.Fatal("the seat has not gone home")
+	}
+	u.expectValue(sinceTheWaiver)
+}
+
+// That is what its warning tells the operator to do.
+func TestWaiverSeatsAServerThatKeepsAPassedOverCopyAndUndoesNothing(t *testing.T) {
+	t.Parallel()
+	u := paidUnion(t, 4, soonAbsent)
+	home := u.passOverSeat0()
+	u.await(promised, "the server has warned of its copy", func() bool { return u.nodes[home].byShard[0].inquiry.warned })
+	u.seats[0] = home
+	u.amend(u.newest().Waiver(0, u.seats))
+	u.awaitSettled(func(r charter.Roster) bool { return r.Seats[0] == home })
+	u.expectValue(sinceTheWaiver)
+	u.confirm()
 }
 
 // Seat 1 is being refilled when seat 2 loses its disk too. Seat 0 has every record, so no waiver is called for.
