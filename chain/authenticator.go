@@ -97,3 +97,8 @@ func (s Signer) Authenticate(stream Stream, position uint64, prev, digest wire.H
 	a.Signature = s.Sign(keys.ForSeal, sealed(s.Member, stream.Incarnation, root))
 	return a
 }
+
+// Place returns where the authenticator is in its server's log of the shard.
+func (a *Authenticator) Place() charter.Place {
+	return charter.Place{Stream: a.Stream.Number, Position: a.Position}
+}

@@ -34,11 +34,14 @@ type Move struct {
 	// Mark is zero in a consent. In a certified move it is the running hash of the shard's Raft
 	// log at the mark, an entry that both stayers have committed without the leaver.
 	Mark wire.Hash
-	// Signatures are the stayers' on the digest, in seat order: for [keys.ForConsent]
+	// Cut is zero in a consent. In a certified move it is a place that the leaver had signed before the stayers did, and is
+	// at or beyond all of the leaver's that they acted on. A stayer may sign the same move again, with a later one.
+	Cut Place
+	// Signatures are the stayers' on [Move.Signed], in seat order: for [keys.ForConsent]
 	// in the shard's log, and for [keys.ForMoved] in a certified move. A replica may
 	// consent to several moves from a roster, but certifies only the one it committed.
 	Signatures [2]keys.Signature
-	// Approver has signed the digest for [keys.ForMoved] too. It is zero until then.
+	// Approver has signed that for [keys.ForMoved] too. It is zero until then.
 	Approver ID
 	Approval keys.Signature
 }
@@ -47,9 +50,14 @@ func (m *Move) appendTerms(b []byte) []byte {
 	return append(wire.AppendUint(wire.AppendCount(m.From.Append(wire.AppendUint(b, m.Shard)), m.Seat), m.To), m.Mark[:]...)
 }
 
-// Append appends the move's encoding: its fields in order.
+func (m *Move) hasMark() bool { return m.Mark != wire.Hash{} }
+
+// Append appends the move's encoding: its fields in order. One with no mark has no cut.
 func (m *Move) Append(b []byte) []byte {
-	b = append(append(m.appendTerms(b), m.Signatures[0][:]...), m.Signatures[1][:]...)
+	if b = m.appendTerms(b); m.hasMark() {
+		b = m.Cut.Append(b)
+	}
+	b = append(append(b, m.Signatures[0][:]...), m.Signatures[1][:]...)
 	if b = wire.AppendUint(b, m.Approver); m.Approver != 0 {
 		b = append(b, m.Approval[:]...)
 	}
@@ -61,6 +69,9 @@ func (m *Move) Read(r *wire.Reader) {
 	m.Shard = Shard(r.UintBelow(MaxShards))
 	m.From.Read(r)
 	m.Seat, m.To, m.Mark = int(r.UintBelow(Seats)), ID(r.Uint32()), r.Hash()
+	if m.Cut = (Place{}); m.hasMark() {
+		m.Cut.Read(r)
+	}
 	r.Fill(m.Signatures[0][:])
 	r.Fill(m.Signatures[1][:])
 	if m.Approver, m.Approval = ID(r.Uint32()), (keys.Signature{}); m.Approver != 0 {
@@ -68,8 +79,16 @@ func (m *Move) Read(r *wire.Reader) {
 	}
 }
 
-// Digest returns the hash of the encoding of Shard, From, Seat, To and Mark.
+// Digest returns the hash of the encoding of Shard, From, Seat, To and Mark. Those say which move it is.
 func (m *Move) Digest() wire.Hash { return wire.Sum(m.appendTerms(nil)) }
+
+// Signed returns what the move's signatures are on: the hash of those, and of the cut unless that is zero.
+func (m *Move) Signed() wire.Hash {
+	if m.Cut == (Place{}) {
+		return m.Digest()
+	}
+	return wire.Sum(m.Cut.Append(m.appendTerms(nil)))
+}
 
 // Stayers returns the holders of the other two seats, in seat order.
 func (m *Move) Stayers() [2]ID { return others(m.From.Seats, m.Seat) }
@@ -102,7 +121,7 @@ func (c *Charter) CheckApproved(m *Move) error {
 	if m.Approver != m.Leaver() && m.Approver != m.To && !slices.Contains(c.Arbiters(m.Shard, m.From), m.Approver) {
 		return errors.New("the move is approved by neither its leaver nor its arbiter")
 	}
-	if approver := c.Member(m.Approver); !approver.Key.Verify(keys.ForMoved, c.union, m.Digest(), m.Approval) {
+	if approver := c.Member(m.Approver); !approver.Key.Verify(keys.ForMoved, c.union, m.Signed(), m.Approval) {
 		return fmt.Errorf("the move lacks the approval of %s", approver.Name)
 	}
 	return nil
@@ -119,7 +138,7 @@ func (c *Charter) checkStayers(m *Move, purpose keys.Purpose) error {
 		return errors.New("the move is not between two rosters of known servers of three firms")
 	}
 	for i, id := range m.Stayers() {
-		if !c.Member(id).Key.Verify(purpose, c.union, m.Digest(), m.Signatures[i]) {
+		if !c.Member(id).Key.Verify(purpose, c.union, m.Signed(), m.Signatures[i]) {
 			return fmt.Errorf("the move lacks the consent of %s", c.Member(id).Name)
 		}
 	}

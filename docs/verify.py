@@ -461,7 +461,10 @@ def skip_moves(r):
     count = r.num(2**12 + 1)
     need(count > 0, "an empty list of moves is not left out")
     for _ in range(count):
-        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.fixed(32), r.num(3), r.id(), r.fixed(32), r.fixed(128)
+        r.num(2**17), r.num(), r.id(), r.id(), r.id(), r.fixed(32), r.num(3), r.id()
+        if any(r.fixed(32)):
+            r.num(), r.num()
+        r.fixed(128)
         need(r.id() != 0, "a move has no approver")
         r.fixed(64)
 

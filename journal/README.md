@@ -200,7 +200,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-w17-bookmark-skips-an-export.md](bug-w17-bookmark-skips-an-export.md): a bookmark's writer is judged by the whole prefix.
 - [bug-w18-bookmark-outlives-a-fork.md](bug-w18-bookmark-outlives-a-fork.md): a fork could undo an import and leave its bookmark.
 - [bug-w19-planted-history.md](bug-w19-planted-history.md): `history` believed whoever had written an imported history.
-- [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): open; a leader that has been replaced unawares can give a stale read that is then confirmed.
+- [bug-w29-stale-read-is-confirmed.md](bug-w29-stale-read-is-confirmed.md): a replica that had been replaced unawares gave a stale read, which was confirmed.
 - [bug-w24-a-colleagues-bookmark.md](bug-w24-a-colleagues-bookmark.md): an import believed any client of its own firm.
 - [bug-w32-a-bookmark-for-a-narrower-importer.md](bug-w32-a-bookmark-for-a-narrower-importer.md): it still did if the importer had as few rights as the forger.
 - [bug-w39-undone-write-not-listed.md](bug-w39-undone-write-not-listed.md): a write that a fork had undone could be missing from `/v1/discarded`, or be listed at the revision of its retry.

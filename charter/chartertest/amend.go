@@ -82,7 +82,7 @@ func Move(c *charter.Charter, s charter.Shard, seat int, to charter.ID) charter.
 
 // Approved returns a move as signed by both stayers and by its leaver.
 func Approved(c *charter.Charter, m charter.Move) charter.Move {
-	sign := func(id charter.ID) keys.Signature { return KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Digest()) }
+	sign := func(id charter.ID) keys.Signature { return KeyOf(c, id).Sign(keys.ForMoved, c.Union(), m.Signed()) }
 	for i, id := range m.Stayers() {
 		m.Signatures[i] = sign(id)
 	}

@@ -474,7 +474,7 @@ func (s *suite) amendments() {
 	// The newest key of the leader's name takes its seat, and then the added server.
 	heir, added := c.Named(name).ID, c.Named("s6").ID
 	marked := chartertest.Move(c, s.ID, 0, heir)
-	marked.Mark = wire.Sum([]byte("the log at the mark"))
+	marked.Mark, marked.Cut = wire.Sum([]byte("the log at the mark")), charter.Place{Stream: 2, Position: 300}
 	moved := chartertest.Moved(must(c.Moved(chartertest.Approved(c, marked))), s.ID, 0, added)
 	s.files["charter-moved.json"] = moved.File()
 	const amended = "charter-amended.json"
@@ -497,6 +497,9 @@ func (s *suite) amendments() {
 	moves := moved.Moves(s.ID)
 	moves[1].Mark[0]++
 	basic(s.add("fork-move-other-mark", withMoves(moves), invalid("lacks the consent"), "a move's mark is not the one that was signed"), amended, "guilty")
+	moves = moved.Moves(s.ID)
+	moves[0].Cut.Position++
+	basic(s.add("fork-move-other-cut", withMoves(moves), invalid("lacks the consent"), "a move's cut is not the one that was signed"), amended, "guilty")
 	moves = moved.Moves(s.ID)
 	moves[1].Signatures[1] = moves[1].Signatures[0]
 	basic(s.add("fork-move-one-consent", withMoves(moves), invalid("lacks the consent"), "one stayer has not consented"), amended, "guilty")

@@ -138,10 +138,26 @@ func (f *Progress) read(r *wire.Reader, c *coder) {
 	f.Shard, f.Ready, f.Unseconded = readShard(r, c), r.Bool(), r.Bool()
 }
 
-// Consent brings a leader a move with the follower's signature alone: its consent
-// at first, and its certificate once it has committed the move.
-type Consent struct{ Move charter.Move }
+// Consent brings a leader a move with the follower's signature alone: its consent at first, and its
+// certificate once it has committed the move. A leader that has a later cut answers with that, unsigned.
+type Consent struct {
+	Move charter.Move
+	Cut  *chain.Authenticator // the leaver's signature at the move's cut, if it has one
+}
 
-func (*Consent) kind() kind                         { return kindConsent }
-func (f *Consent) append(b []byte, _ *coder) []byte { return f.Move.Append(b) }
-func (f *Consent) read(r *wire.Reader, _ *coder)    { f.Move.Read(r) }
+func (*Consent) kind() kind { return kindConsent }
+
+func (f *Consent) append(b []byte, _ *coder) []byte {
+	if b = wire.AppendBool(f.Move.Append(b), f.Cut != nil); f.Cut != nil {
+		b = f.Cut.Append(b)
+	}
+	return b
+}
+
+func (f *Consent) read(r *wire.Reader, c *coder) {
+	if f.Move.Read(r); r.Bool() {
+		f.Cut = new(chain.Authenticator)
+		f.Cut.Read(r)
+		must(r, func() error { return f.Cut.Check(c.checker) })
+	}
+}

@@ -115,6 +115,17 @@ type Verdicts struct {
 	Verdicts []Verdict
 	Spans    []Span // one for each verdict Gone or Later, in order
 	Version  uint64 // of the witness's charter, as a client may have no other way to hear of an amendment
+	// Rosters has, for each verdict Confirmed, the number of its shard's newest roster as the witness knows it.
+	// Other verdicts have 0, and zeros at the end are left out.
+	Rosters []uint64
+}
+
+// Roster returns the number of the roster under which a verdict was given.
+func (f *Verdicts) Roster(i int) uint64 {
+	if i >= len(f.Rosters) {
+		return 0
+	}
+	return f.Rosters[i]
 }
 
 // A Span is the positions of a stream from one to another, both included.
@@ -136,7 +147,7 @@ func (f *Verdicts) append(b []byte, _ *coder) []byte {
 	for _, span := range f.Spans {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, span.From), span.Through), span.Roster)
 	}
-	return b
+	return wire.AppendList(b, f.Rosters, func(number *uint64, b []byte) []byte { return wire.AppendUint(b, *number) })
 }
 
 func (f *Verdicts) read(r *wire.Reader, _ *coder) {
@@ -147,6 +158,7 @@ func (f *Verdicts) read(r *wire.Reader, _ *coder) {
 			f.Spans = append(f.Spans, Span{r.Uint(), r.Uint(), r.Uint()})
 		}
 	}
+	f.Rosters = wire.ReadList(r, len(f.Verdicts), func(number *uint64, r *wire.Reader) { *number = r.Uint() })
 }
 
 func (*Verdicts) kind() kind { return kindVerdicts }

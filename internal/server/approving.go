@@ -94,7 +94,7 @@ func (n *Node) approve(from transport.Peer, move charter.Move) {
 	if s := n.byShard[move.Shard]; s != nil && s.replica.Marked() {
 		return
 	}
-	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Digest())
+	move.Approver, move.Approval = n.signer.Member, n.signer.Sign(keys.ForMoved, move.Signed())
 	news := &frame.News{Moves: []charter.Move{move}}
 	if err := n.disputes.Learn(news); err != nil {
 		n.fail(err)

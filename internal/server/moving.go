@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/transport"
@@ -21,7 +22,8 @@ import (
 //  3. Both replicas that stay sign their consent, and commit it to the Raft log.
 //     From there on they do without the third.
 //  4. Each certifies the move once it has committed the mark that follows it, and so holds all
-//     that was ever committed with the third's help.
+//     that was ever committed with the third's help. The two also agree on the cut: the later of
+//     the third's last signatures that they have verified.
 //  5. The leaver or the arbiter approves it, and only then does it take effect (see [charter.Move]).
 //     The new holder starts as if from an empty disk (R14).
 
@@ -33,6 +35,8 @@ type moving struct {
 	theirs     *charter.Move // as the other replica that stays last signed it
 	certifyAt  time.Duration
 	markedAt   time.Duration // when it first had a move to certify, or 0
+	// cut is the later of the leaver's last signature that it had verified by then, and any that the other stayer has shown.
+	cut *chain.Authenticator
 	// unseconded holds since when each successor has said that no other replica invites it.
 	unseconded map[charter.ID]time.Duration
 }
@@ -242,8 +246,8 @@ func (n *Node) progressed(from charter.ID, f *frame.Progress) {
 	}
 }
 
-func (n *Node) consented(from charter.ID, move *charter.Move) {
-	s := n.byShard[move.Shard]
+func (n *Node) consented(from charter.ID, f *frame.Consent) {
+	move, s := &f.Move, n.byShard[f.Move.Shard]
 	if s == nil || !slices.Contains(new(move.Stayers())[:], from) || n.disputes.Shunned(from) {
 		return
 	}
@@ -251,11 +255,26 @@ func (n *Node) consented(from charter.ID, move *charter.Move) {
 	if x := findSuccessor(s.successors, move.To); expected == nil && x != nil {
 		expected = s.moveTo(x.id, x.seat)
 	}
-	if expected != nil && move.Digest() == expected.Digest() {
-		// A follower would send its own back, for ever if each takes the other for the leader.
-		if s.theirs = move; s.replica.View().Lead == s.seat {
-			s.consent(move.To)
-		}
+	if expected == nil || move.Digest() != expected.Digest() {
+		return
+	}
+	if s.theirs = move; s.replica.Marked() {
+		s.raiseCut(f.Cut)
+	}
+	// A follower would send its own back, for ever if each takes the other for the leader.
+	if s.replica.View().Lead != s.seat {
+		return
+	}
+	if s.consent(move.To); expected.Cut.After(move.Cut) {
+		n.send(transport.Peer{Member: from}, &frame.Consent{Move: *expected, Cut: s.cut})
+	}
+}
+
+// raiseCut moves the cut on to a genuine signature, if that is the leaver's. A rogue can show none that has yet to be made.
+func (s *shard) raiseCut(signed *chain.Authenticator) {
+	ofLeaver := signed != nil && signed.Stream.Shard == s.id && signed.Stream.Server == s.replica.Vacating().Leaver()
+	if ofLeaver && (s.cut == nil || signed.Place().After(s.cut.Place())) {
+		s.cut, s.certifyAt = signed, 0
 	}
 }
 
@@ -285,13 +304,13 @@ func (s *shard) consent(id charter.ID) {
 // cosign signs a move, and reports whether it then has both signatures. Only a leader's can.
 func (s *shard) cosign(move *charter.Move, purpose keys.Purpose, lead replica.Seat) bool {
 	n := s.n
-	if lead == s.seat && (s.theirs == nil || s.theirs.Digest() != move.Digest()) {
+	if lead == s.seat && (s.theirs == nil || s.theirs.Signed() != move.Signed()) {
 		return false
 	}
 	own := slices.Index(new(move.Stayers())[:], n.signer.Member)
-	move.Signatures[own] = n.signer.Sign(purpose, move.Digest())
+	move.Signatures[own] = n.signer.Sign(purpose, move.Signed())
 	if lead != s.seat {
-		n.send(s.peerAt(lead).server.address(), &frame.Consent{Move: *move})
+		n.send(s.peerAt(lead).server.address(), &frame.Consent{Move: *move, Cut: s.cut})
 		return false
 	}
 	move.Signatures[1-own], s.theirs = s.theirs.Signatures[1-own], nil
@@ -309,22 +328,25 @@ func (s *shard) vacates(seat replica.Seat) bool {
 	return move != nil && move.Seat == int(seat)
 }
 
-// marked returns the committed move with its mark, once that is committed too; or nil.
+// marked returns the committed move with its mark and its cut, once the mark is committed too; or nil.
 func (s *shard) marked() *charter.Move {
 	if !s.replica.Marked() {
 		return nil
 	}
 	move := *s.replica.Vacating()
-	move.Mark = s.replica.Mark()
+	if move.Mark = s.replica.Mark(); s.cut != nil {
+		move.Cut = s.cut.Place()
+	}
 	return &move
 }
 
 // certify signs a committed move. The leader, once it has both signatures, asks for its approval.
 func (s *shard) certify(v *replica.View, now time.Duration) {
-	move := s.marked()
-	if move != nil && s.markedAt == 0 {
+	if s.replica.Marked() && s.markedAt == 0 {
 		s.markedAt = now
+		s.raiseCut(s.n.witness.Latest(s.replica.Vacating().Leaver(), s.id))
 	}
+	move := s.marked()
 	if move == nil || len(s.anchors()) > 0 || s.doubt.present || v.Lead != s.seat && now < s.certifyAt {
 		return
 	}

@@ -231,7 +231,7 @@ func TestHonestSignerOfARivalMoveIsNotSuspected(t *testing.T) {
 	near, far := sideOfPartition(t, 1), sideOfPartition(t, 2)
 	near.awaitMove(1)
 	rival, arbiter := far.withholdMove(), near.nodes[near.outside()].signer
-	rival.Approver, rival.Approval = arbiter.Member, arbiter.Sign(keys.ForMoved, rival.Digest())
+	rival.Approver, rival.Approval = arbiter.Member, arbiter.Sign(keys.ForMoved, rival.Signed())
 	far.deliver(far.seats[0], far.seats[2], &frame.News{Moves: []charter.Move{*rival}})
 	far.awaitMove(2)
 

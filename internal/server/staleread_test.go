@@ -1,15 +1,20 @@
 package server
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
-	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/chain"
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/replica"
 )
 
 // The honest leader is cut off with a client and a twin of the rogue in seat 2. On the other side its seat
 // moves, and a write is confirmed. It then answers a read, and the partition heals.
 func TestReadFromALeaderThatWasReplacedIsNotConfirmedIfStale(t *testing.T) {
-	knownbug.Open(t, "W29", "a confirmed read misses a confirmed write")
 	t.Parallel()
 	side := func() *union {
 		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
@@ -43,5 +48,176 @@ func TestReadFromALeaderThatWasReplacedIsNotConfirmedIfStale(t *testing.T) {
 	}
 	if got := far.get(); string(got.Value) != newer {
 		t.Fatalf("the key has %q", got.Value)
+	}
+}
+
+// A staleSide is the side of a partition on which an honest replica, which has lost its seat on the other, goes on with a twin of the rogue.
+type staleSide struct {
+	*union
+	near *union // where seat 1 has stayed, and a write is confirmed
+}
+
+func newStaleSide(t *testing.T, leaver replica.Seat, unseat func(near *union)) staleSide {
+	side := func() *union {
+		u := bootUnionOf(t, 6, longRetention, firstSeeds, movesSoon)
+		u.put(theKey, truth)
+		u.confirm()
+		u.rogue(leaver.Third(1))
+		return u
+	}
+	near, far := side(), side()
+	near.switchOff(leaver)
+	unseat(near)
+	near.awaitMove(1)
+	near.startClient(11)
+	near.put(theKey, newer)
+	near.confirm()
+
+	delete(far.nodes, far.outside())
+	far.switchOff(1)
+	far.run(near.now - far.now)
+	far.startClient(12)
+	return staleSide{far, near}
+}
+
+// heal brings in the honest servers of the other side and any more, and keeps this side's client.
+func (u staleSide) heal(more ...charter.ID) {
+	client, checker := u.session, u.checkers[u.client]
+	for _, id := range append(more, u.near.seats[1], u.near.outside()) {
+		u.takeIn(u.near, id)
+	}
+	u.session, u.checkers[u.client] = client, checker
+}
+
+func (u *union) expectGivenUp(results ...*session.Result) {
+	u.t.Helper()
+	u.awaitVerdicts()
+	for i, r := range results {
+		if waits, confirmed := u.session.Confirmation(r); waits || confirmed {
+			u.t.Errorf("result %d misses a confirmed write. It waits: %t. It is confirmed: %t", i, waits, confirmed)
+		}
+	}
+	u.expectValue(newer)
+}
+
+// A listing and an export rest on the answer to a request for a history.
+func TestNoResultOfAReplicaThatWasUnseatedIsConfirmedIfStale(t *testing.T) {
+	t.Parallel()
+	for name, unseat := range map[string]func(*union){
+		"a move": func(*union) {},
+		"a waiver": func(u *union) {
+			seats := u.seats
+			seats[0] = u.outside()
+			u.amend(u.newest().Waiver(0, seats))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newStaleSide(t, 0, unseat)
+			read, heads := u.get(), u.do(session.Op{Kind: replica.Get, Key: []byte(theKey), Heads: true})
+			u.run(patience)
+			u.heal()
+			u.expectGivenUp(read, heads)
+		})
+	}
+}
+
+// The key is absent on the stale side. On the other it was there when the read was made, and is absent again when the client next reads it.
+func TestStaleReadIsNotBorneOutByAKeyThatIsAbsentAgain(t *testing.T) {
+	t.Parallel()
+	u := newStaleSide(t, 0, func(*union) {})
+	const key = "transient"
+	u.near.put(key, newer)
+	u.near.confirm()
+	u.run(u.near.now - u.now)
+	get := session.Op{Kind: replica.Get, Key: []byte(key)}
+	read := u.do(get)
+	u.near.run(u.now - u.near.now)
+	u.near.do(session.Op{Kind: replica.Delete, Key: []byte(key)})
+	u.switchOff(0)
+	u.heal(u.seats[2])
+	u.must(u.session.Learn(u.near.newest()))
+	if u.step(); u.do(get).Found {
+		t.Fatal("the test needs a key that is absent again")
+	}
+	u.expectGivenUp(read)
+}
+
+// The rogue leads, and the honest follower is replaced. The rogue then goes back to its process of the other side, and nobody
+// sees both branches. Its witnesses cannot find the reply on its stream, so they look it up.
+func TestReadThatAReplacedFollowerHasSignedIsNotConfirmedIfStale(t *testing.T) {
+	t.Parallel()
+	u := newStaleSide(t, 2, func(*union) {})
+	for u.view(0).Lead != 0 || u.head(0).Position <= u.near.head(0).Position+1000 {
+		u.readOften(10)
+	}
+	u.startClient(13)
+	read := u.get()
+	u.switchOff(2)
+	u.near.losePower(0, 5)
+	u.near.run(patience)
+	u.heal(u.seats[0])
+	u.expectGivenUp(read)
+}
+
+// The witnesses' verdicts reach the client, but no news of the move does.
+func TestClientThatHasNotHeardOfAMoveTakesNoConfirmationFromAfterIt(t *testing.T) {
+	t.Parallel()
+	u := newStaleSide(t, 0, func(*union) {})
+	read := u.get()
+	u.lose(func(_, to charter.ID, f frame.Frame) bool { return to == u.client && is[*frame.News](f) })
+	u.heal()
+	u.keep(promised, "the read is not confirmed", func() bool {
+		_, confirmed := u.session.Confirmation(read)
+		return !confirmed
+	})
+	if u.newest().Roster(0).Number != 0 {
+		t.Fatal("the test needs a client that has not heard of the move")
+	}
+	u.intercept = nil
+	u.expectGivenUp(read)
+}
+
+// No rogue. Only one stayer has seen the leader's last reads, which it then dies with. The key changes, the seat moves,
+// and the client reports only after that. Either stayer may lead the move.
+func TestLastReadsOfALeaverAreConfirmedThoughOnlyOneStayerSawThem(t *testing.T) {
+	t.Parallel()
+	for _, unaware := range []replica.Seat{1, 2} {
+		t.Run(fmt.Sprint("seat ", unaware, " saw none"), func(t *testing.T) {
+			u, spare := movingUnion(t)
+			u.confirm()
+			u.lose(func(from, to charter.ID, f frame.Frame) bool {
+				return from == u.seats[0] && to == u.seats[unaware] || from == u.client && is[*frame.Report](f)
+			})
+			u.readOften(10)
+			u.session.Start(readOfTheKey, promised, func(*session.Result, error) { u.switchOff(0) })
+			u.await(patience, "the last read is answered", func() bool { return u.node(0) == nil })
+			u.put(theKey, newer)
+			u.await(absence+promised, "the seat has moved", func() bool { return u.shard(1).roster.Seats[0] == spare })
+			u.intercept = nil
+			u.confirm()
+		})
+	}
+}
+
+// A later cut would cover reads that have yet to be asked for.
+func TestStayerSignsNoCutThatTheLeaverHasNotSigned(t *testing.T) {
+	u, _ := movingUnion(t)
+	last := u.head(2)
+	u.switchOff(2)
+	move := u.withholdMove()
+	u.lose(func(_, _ charter.ID, f frame.Frame) bool {
+		if consent, ok := f.(*frame.Consent); ok && consent.Move.Cut.After(last.Place()) {
+			t.Errorf("the follower has signed the cut %v, and the leaver only %v", consent.Move.Cut, last.Place())
+		}
+		return is[*frame.ApprovalAsk](f)
+	})
+	own := u.head(0)
+	move.Cut = own.Place()
+	if !move.Cut.After(last.Place()) {
+		t.Fatal("the test needs a later cut")
+	}
+	for _, shown := range []*chain.Authenticator{nil, &last, &own} {
+		u.deliver(u.seats[0], u.seats[1], &frame.Consent{Move: *move, Cut: shown})
+		u.run(2 * time.Second)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A bundle's content is the hash of the rest, and then a list of receipts. Each has its authenticator and
-// entry, and what its witnesses have said so far. The signatures were checked when they came, and are not again.
+// entry, what its witnesses have said so far, and its signers. The signatures were checked when they came, and are not again.
 
 // receiptBytes is more than most receipts take in a bundle.
 const receiptBytes = 704
@@ -31,7 +31,7 @@ func (h *heldReceipt) append(b []byte) []byte {
 	for _, flag := range [...]bool{h.awaits[0], h.awaits[1], h.foundBy(0), h.foundBy(1), h.missed, h.parcel.earlier} {
 		b = wire.AppendBool(b, flag)
 	}
-	return b
+	return h.signers.append(b)
 }
 
 // parseBundle returns a bundle's receipts, or nil if the content is not that of a bundle.
@@ -58,6 +58,7 @@ func parseBundle(content []byte, b *bundle) []*heldReceipt {
 		if h.parcel.earlier = r.Bool() || b.earlier; b.earlier { // whose clock means nothing now
 			h.at = b.oldest
 		}
+		h.signers.read(r)
 		for _, awaits := range h.awaits {
 			if awaits {
 				h.left++

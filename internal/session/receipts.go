@@ -39,6 +39,8 @@ type ledger struct {
 	// unaccepted counts the authenticators of the parcels that hold anything but accepted results: see charge.
 	unaccepted charter.PerFirm[int]
 
+	unsure map[string]*unsure // by key
+
 	reportTurn int // the server whose reports are looked at next
 
 	// Scratch space.
@@ -77,6 +79,9 @@ type heldReceipt struct {
 	unsigned      bool          // it says that a call succeeded, and no second signature is known to have come with it
 	missed        bool          // it has been counted as given up
 	refuted       bool          // a witness that was shown the reply has not found it
+	stale         bool          // it may have missed a confirmed write, and nothing can show otherwise
+	signers       signers       // until it is known that both had their seats
+	sequel        *heldReceipt  // that shows it to have missed nothing, once that is confirmed
 	by            [2]comparison // of each witness
 
 	shelveAt time.Duration // when it has had its time in memory

@@ -54,9 +54,9 @@ func (s *Session) hearAcceptedOnly(bringer charter.ID, p *frame.Parcel) {
 		}
 		one := []heldReceipt{{point: i}}
 		if s.replied(bringer, p, &one[0]); one[0].accepted {
-			countersigner := one[0].countersigner
+			countersigner, signers := one[0].countersigner, one[0].signers
 			s.holdAccepted(p.Receipt(i), one)
-			one[0].countersigner = countersigner
+			one[0].countersigner, one[0].signers = countersigner, signers
 		}
 	}
 }
@@ -109,8 +109,9 @@ func (s *Session) replied(bringer charter.ID, p *frame.Parcel, h *heldReceipt) {
 	c.shard.servedAt, c.shard.relayCredit = s.Host.Now(), 0
 	h.accepted = c.lookback == nil // no caller relies on that
 	if item.Ack != nil {
-		h.countersigner = item.Ack.Authenticator.Stream.Server
+		h.countersigner, h.signers = item.Ack.Authenticator.Stream.Server, signersOf(bringer, p, i)
 	}
+	s.noteSequel(c, reply, h)
 	c.shard.noteLandmark(landmarkIn(p, i))
 	s.spot(p, i)
 	if c.shard.down {

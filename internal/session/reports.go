@@ -57,6 +57,7 @@ func (s *Session) report(now time.Duration) {
 		if s.ledger.reportTurn = (s.ledger.reportTurn + 1) % len(s.servers); len(v.queues)+len(v.bundles) > 0 && now >= v.reportAt {
 			v.reportAt = now + reportEvery
 			s.tendShelf(v, now)
+			s.pruneUnsure()
 			for _, q := range v.queues {
 				receipts += len(q.held)
 			}
@@ -168,9 +169,12 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 					h.shelveAt = v.judgedAt // if it is not confirmed now it will not be for a while, so its turn is over
 				}
 				c.state = max(c.state, found)
-				if f.Verdicts[i] == frame.Confirmed || !h.accepted {
-					c.state, settled[sent.queue] = compared, true
+				if !h.accepted {
+					c.state = compared
+				} else if f.Verdicts[i] == frame.Confirmed {
+					c.state = s.confirmedUnder(sent.queue, h, f.Roster(i))
 				}
+				settled[sent.queue] = settled[sent.queue] || c.state == compared || h.stale
 			}
 		case frame.Ahead:
 			s.inquire(v) // it may have left the shard
@@ -198,6 +202,7 @@ func (s *Session) judged(v *server, f *frame.Verdicts) {
 		if q := sent.queue; settled[q] {
 			settled[q] = false
 			s.strikeCompared(q)
+			s.giveUpStale(q)
 		}
 		if q := sent.queue; refuted[q] {
 			refuted[q] = false

@@ -118,7 +118,7 @@ func New(cfg Config) (*Session, error) {
 	cfg.MinBundle = cmp.Or(cfg.MinBundle, minBundle)
 	s := &Session{
 		Config: cfg, signer: chain.Signer{Member: self.ID, Union: c.Union(), Key: cfg.Key},
-		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}},
+		shards: make([]*shard, c.Shards()), calls: map[callKey]*call{}, ledger: ledger{streams: map[chain.Stream]*sighted{}, unsure: map[string]*unsure{}},
 		byID:  map[charter.ID]*server{},
 		heads: map[headAsk]*chain.Authenticator{}, versions: asks[*frame.Versions]{}, findings: asks[frame.Finding]{}, pages: asks[[]byte]{},
 		// Later runs get higher numbers, and runs that start together different ones.

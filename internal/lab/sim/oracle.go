@@ -140,7 +140,8 @@ func findContradiction(operations []*operation, d *damage) error {
 		for _, o := range confirmed {
 			rival := o != write && o.wrote() && o.Index == write.Index
 			readsRival := o.Kind == replica.Get && o.Found && o.Revision == write.Index && o.Value != write.Value
-			if rival || readsRival || o.Kind == replica.Get && o.misses(write, operations) {
+			stale := o.Key == write.Key && o.Call > write.confirmedAt && o.Index < write.Index // a failed swap too, and whatever was deleted since
+			if rival || readsRival || stale || o.Kind == replica.Get && o.misses(write, operations) {
 				return fmt.Errorf("%s, confirmed at %v; and %s", write.describe(), write.confirmedAt, o.describe())
 			}
 		}

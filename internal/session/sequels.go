@@ -1,0 +1,101 @@
+package session
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"quayside.example/ledgerwatch/replica"
+)
+
+// A waiver names no cut, so a true result can look like a stale one (recent.go). But it has missed nothing if a later
+// call of this client's finds its key unchanged, and that is confirmed. The first such call is its sequel.
+// A witness's word that the key is unchanged would not do, as that witness may have been replaced too.
+
+// rereadWithin is how long the client tries to read a key again, before it waits for the next verdict.
+const rereadWithin = 10 * time.Second
+
+// unsure are the results on one key that wait for a sequel.
+type unsure struct {
+	held      map[*heldReceipt]*replica.Reply
+	rereading bool
+}
+
+// noteUnseated is called when a shard's seats have changed, so that the callers' own next calls can serve.
+func (s *Session) noteUnseated(q *queue) {
+	c, shard := s.charter(), q.sighted.stream.Shard
+	for _, h := range q.held {
+		if h.sequel == nil && h.signers.mayHaveLeft(c, shard, c.Roster(shard).Number) {
+			s.awaitSequel(h)
+		}
+	}
+}
+
+func (s *Session) awaitSequel(h *heldReceipt) (key []byte, u *unsure) {
+	reply, _ := replica.ParseReply(h.entry) // it was accepted
+	key = reply.Request.Key
+	if u = s.ledger.unsure[string(key)]; u == nil {
+		u = &unsure{held: map[*heldReceipt]*replica.Reply{}}
+		s.ledger.unsure[string(key)] = u
+	}
+	u.held[h] = reply
+	return key, u
+}
+
+// noteSequel holds an accepted result against those on its key that came before its call began.
+func (s *Session) noteSequel(c *call, reply *replica.Reply, sequel *heldReceipt) {
+	u := s.ledger.unsure[string(reply.Request.Key)]
+	if u == nil || !sequel.accepted {
+		return
+	}
+	for h, earlier := range u.held {
+		if h.at < c.startedAt && findsUnchanged(reply, earlier) {
+			h.sequel = sequel
+			delete(u.held, h)
+		} else if h.at < c.startedAt && reply.Heads != nil {
+			h.stale = true
+			delete(u.held, h)
+		}
+	}
+}
+
+// findsUnchanged reports whether a reply shows that nothing has changed which an earlier one spoke of. A key that is
+// absent in both may have come and gone. A listing or an export rests on the heads, which speak of the whole shard.
+func findsUnchanged(reply, earlier *replica.Reply) bool {
+	switch {
+	case earlier.Heads != nil:
+		return reply.Heads != nil && reply.Heads.OfShard == earlier.Heads.OfShard
+	case reply.Heads != nil:
+		return reply.Heads.OfKey.Revision <= earlier.Index
+	}
+	return earlier.Record.Revision != 0 && reply.Record.Revision == earlier.Record.Revision
+}
+
+// borneOut reports whether a result's sequel is confirmed. If there is none to wait for, it asks for the heads of the key.
+func (s *Session) borneOut(h *heldReceipt) bool {
+	if !h.stale && h.sequel != nil && !h.sequel.missed && !h.sequel.shelved {
+		return h.sequel.left == 0
+	}
+	if h.stale = h.stale || h.sequel != nil && h.sequel.missed; h.stale {
+		return false
+	}
+	h.sequel = nil
+	if key, u := s.awaitSequel(h); !u.rereading {
+		u.rereading = true
+		s.Start(Op{Kind: replica.Get, Key: key, Heads: true}, rereadWithin, func(_ *Result, err error) {
+			u.rereading = false
+			for each := range u.held {
+				each.stale = each.stale || errors.Is(err, ErrDenied)
+			}
+		})
+	}
+	return false
+}
+
+// pruneUnsure forgets the results that are settled, or have left memory.
+func (s *Session) pruneUnsure() {
+	maps.DeleteFunc(s.ledger.unsure, func(_ string, u *unsure) bool {
+		maps.DeleteFunc(u.held, func(h *heldReceipt, _ *replica.Reply) bool { return h.left == 0 || h.shelved })
+		return len(u.held) == 0
+	})
+}
