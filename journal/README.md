@@ -248,6 +248,7 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-c12-lists-in-a-charter.md](bug-c12-lists-in-a-charter.md): whatever stands in a list is counted, and not only objects.
 - [bug-c13-no-restart-after-a-signal.md](bug-c13-no-restart-after-a-signal.md): systemd takes SIGPIPE and SIGHUP for a clean end.
 - [bug-c16-overlapping-trails.md](bug-c16-overlapping-trails.md): inherited trails may overlap only so much.
+- [bug-c28-answer-written-while-encoded.md](bug-c28-answer-written-while-encoded.md): a data race, on an answer that was asked for again.
 
 **Hangs and other broken promises (H)**
 
@@ -314,6 +315,11 @@ A review of fc58454 found most of these, and attacks on the fixes found the rest
 - [bug-h36-last-commit-of-a-run-dropped.md](bug-h36-last-commit-of-a-run-dropped.md): a witness gave up reads that it had replayed and committed, when their server lost its disk.
 - [bug-h37-dropped-before-it-was-confirmed.md](bug-h37-dropped-before-it-was-confirmed.md): a witness dropped its verified log at `retention`, though its confirmation still waited for a peer.
 - [bug-h38-lag-outlasts-itself.md](bug-h38-lag-outlasts-itself.md): a client kept a witness's worst figure for its lag for 10 s after that had ended.
+- [bug-h99-blamed-for-its-own-disk.md](bug-h99-blamed-for-its-own-disk.md): a challenge's time ran while it waited for its sender's disk.
+- [bug-h100-two-answers-a-batch.md](bug-h100-two-answers-a-batch.md): a slow server needed a sync for every two challengers.
+- [bug-h101-dropped-before-the-next-report.md](bug-h101-dropped-before-the-next-report.md): true reads were given up if a report was a little late.
+- [bug-h102-reads-of-a-lost-stream.md](bug-h102-reads-of-a-lost-stream.md): open, and why a read whose log is lost cannot be confirmed.
+- [bug-h103-streams-that-a-witness-missed.md](bug-h103-streams-that-a-witness-missed.md): a witness that was down follows a replaced line through its restarts.
 
 **Limits of a promise, numbered by the promise (P)**
 

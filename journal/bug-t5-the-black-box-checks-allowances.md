@@ -14,7 +14,7 @@
 | `end-terms` was evicted before its receipts were judged | All are confirmed while it is at work |
 | Any number of receipts, for an admitted loss and in `farewell` | None is of a write that changed its key. For each gateway and shard, there are no more than the record has other results from 5 s before the faults began until the disk was lost |
 | `storm` was not asked about receipts | None is given up |
-| Nor were the three runs whose cut outlasts `grace` | Only those that wait for `grace`, and reads that are released, may be given up |
+| Nor were the three runs whose cut outlasts `grace` | Only those that wait for `grace` may be given up. Released reads were allowed too, until [H101](bug-h101-dropped-before-the-next-report.md) was mended |
 | A withholder was made honest before any key was read back | Keys, histories and the export are read while it is at work |
 | `floor+wipe` ran an audit, so that a join grant would count | It is played without that first, and then as before |
 | Rogues' unions had no check of receipts offline, and no planted stale read | They have both |
@@ -24,13 +24,11 @@
 **What is still allowed.**
 
 - *Receipts of a server that is exposed or evicted.* Nobody audits it any more.
-- *Reads that a witness had not replayed when their server lost its disk.* A witness's own history shows that a read was true, but not that it was recent. `farewell` costs about a thousand.
-  Most of those are in streams that the restored disk still has, so they might be saved. But a witness follows a replaced stream only as far as its next restart, and we have not tried to go further.
+- *Reads in a part of a log that its server has admitted losing,* with a disk that the check took. That is [H102](bug-h102-reads-of-a-lost-stream.md), which has no fix.
+  `farewell` had an allowance for all that server's reads, and gave up about a thousand. That was [H103](bug-h103-streams-that-a-witness-missed.md), and it now has none of its own.
 - *Receipts wait while `zombie` or a withholder is at work,* which is [P29](bug-p29-witness-that-confirms-nothing.md). Once it stops, all must be confirmed.
 - *Without the audit, the wiped replica in `floor+wipe` may wait for the paused one,* and must then say so. One run of four did. Its replay starts at a checkpoint of that server's, and the other grant can name an earlier entry.
   Only the paused server has the log between the two, and without that a rogue could start a newcomer on a side branch. So the audit stays, in the second half, to make sure that the floor is tested.
-- *Released reads, in those three runs.* We first allowed none, and one whole run passed so. In the next, on a machine whose host withheld over a third of its time, each gave up 13 to 30.
-  Their `retention` is 3 s, which is two rounds of a gateway's reports, so we take those for reports that came late. We have not shown it.
 - On several machines a host has no record of the calls. So it refuses any write that is given up, but does not bound the reads.
 
 **Tests.** `TestOnlyKnownCausesAllowGivingUpAReceipt`, and the check itself.

@@ -366,7 +366,10 @@ it reads the same write back, now demands that `differ` is shown, and fails if t
 ## Thirty unions in one process
 
 `TestHTTP` failed once under the race detector, at 1b72664. It ran beside some thirty other unions in one process, took 24 s where it takes 3 alone, and its servers suspected each other, as their patience is one second.
-It now runs alone, and CI runs at most eight of a package's clocked tests at once under the detector. No demand, limit or workload of a test has changed. That starvation was the cause is inferred from those times.
+It now runs alone, since it demands at one instant that nobody is suspected, and a server that is starved for a second rightly is. No demand, limit or workload of it has changed.
+The failure was then reproduced, and showed [H99](bug-h99-blamed-for-its-own-disk.md), [H100](bug-h100-two-answers-a-batch.md) and [C28](bug-c28-answer-written-while-encoded.md). For a while CI ran at most eight of a package's tests at once under the detector. That is undone.
+
+`TestOnlyKnownCausesAllowGivingUpAReceipt` now refuses two lines that it allowed, as the black-box check has lost [two allowances](bug-t5-the-black-box-checks-allowances.md).
 
 ## After the rules became 8 and 9
 

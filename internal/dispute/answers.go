@@ -44,12 +44,10 @@ func (d *Tracker) placeIsTaken(p *pending, member charter.ID) bool {
 	})
 }
 
-// checkingSegmentOf reports whether a segment that the accused has sent is being checked. After
+// checkingAnswerOf reports whether an answer that the accused has sent is being checked. After
 // one false answer of its own that no longer counts, or the accused could put off suspicion for ever.
-func (in *answerInbox) checkingSegmentOf(accused charter.ID) bool {
-	return !in.accusedLied && slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool {
-		return a.from.Member == accused && a.answer.Segment != nil
-	})
+func (in *answerInbox) checkingAnswerOf(accused charter.ID) bool {
+	return !in.accusedLied && slices.ContainsFunc(in.unjudged, func(a receivedAnswer) bool { return a.from.Member == accused })
 }
 
 func (in *answerInbox) add(from transport.Peer, answer *evidence.Answer) {

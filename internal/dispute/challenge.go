@@ -52,6 +52,7 @@ type pending struct {
 	answers    answerInbox
 
 	retry           retryTimer
+	deliveredAt     time.Duration // for the first time
 	waitingSince    time.Duration // less any time that is not the accused's fault
 	answeredOtherAt time.Duration // when the accused first answered another challenge, or 0
 	movesCompared   int           // how many of the shard's moves the accused has been asked for
@@ -85,7 +86,7 @@ func (p *pending) becomeDelivering(now time.Duration) {
 	}
 	p.state = stateDelivering
 	p.accused.open = append(p.accused.open, p)
-	p.waitingSince = now
+	p.deliveredAt, p.waitingSince = now, now
 }
 
 func (p *pending) becomeOverdue() {

@@ -98,9 +98,9 @@ func (d *Tracker) tickChallenges(now, elapsed time.Duration, paused bool) {
 	var excused []*pending
 	for _, s := range d.servers.sorted {
 		for _, p := range s.open {
-			// Time during which this member was paused, or slow to check, is not held against anyone.
-			checking := p.answers.checkingSegmentOf(s.id)
-			if paused || checking {
+			// Time during which this member was paused, or slow to send or to check, is not held against anyone.
+			checking := p.answers.checkingAnswerOf(s.id)
+			if unsent := d.Unsent != nil && d.Unsent(p.deliveredAt); paused || unsent || checking {
 				p.waitingSince = min(now, p.waitingSince+elapsed)
 			}
 			waited := now - p.waitingSince

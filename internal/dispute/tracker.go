@@ -56,6 +56,8 @@ type Config struct {
 	Compare func(*chain.Authenticator)
 	// Amended, if set, is called when the Checker has a newer charter.
 	Amended func()
+	// Unsent, if set, reports whether the frames that were given to the World at a time have yet to leave this member.
+	Unsent func(at time.Duration) bool
 }
 
 // A Tracker holds a member's open challenges, its evidence, and the amendments and

@@ -31,9 +31,11 @@ const (
 // defence is a server's queues of what others demand, and its latest answers.
 type defence struct {
 	segments, sends demandQueue
-	sendBytes       map[party]int
-	recent          []recentAnswer
-	built           builtSegments
+	// smallSends are apart for each firm. A server with a slow disk is challenged by all at once, and makes few batches.
+	smallSends charter.PerFirm[demandQueue]
+	sendBytes  map[party]int
+	recent     []recentAnswer
+	built      builtSegments
 }
 
 type demandQueue struct {
@@ -94,13 +96,17 @@ func (n *Node) queueSend(from transport.Peer, deliverer party, id wire.Hash, ch 
 		waiting[deliverer] -= size
 		n.answerSend(from, id, ch, done)
 	}
+	queue := &n.defence.sends
+	if size <= smallSend {
+		queue = n.defence.smallSends.Of(deliverer.firm)
+	}
 	waiting[deliverer] += size
-	if !n.queueIn(&n.defence.sends, party{firm: deliverer.firm}, demand{from, id, meet}) {
+	if !n.queueIn(queue, party{firm: deliverer.firm}, demand{from, id, meet}) {
 		waiting[deliverer] -= size
 	}
 }
 
-// answerSend logs the input of a send challenge. It keeps its turn until that is on disk, so no batch logs more than maxBuilding.
+// answerSend logs the input of a send challenge. It keeps its turn until that is on disk, so no batch logs more than maxBuilding of one queue.
 func (n *Node) answerSend(to transport.Peer, id wire.Hash, ch *evidence.Challenge, done func()) {
 	answer := n.recentAnswer(id)
 	if answer == nil {
@@ -170,7 +176,9 @@ func (n *Node) give(to transport.Peer, challenge wire.Hash, answer *evidence.Ans
 		return
 	}
 	if d := &n.defence; n.recentAnswer(challenge) == nil {
-		answer.Challenge = challenge
+		if answer.Challenge != challenge { // one that was given before may still be being encoded
+			answer.Challenge = challenge
+		}
 		d.recent = append(d.recent[max(0, len(d.recent)+1-maxRecent):], recentAnswer{answer, frame.Size(&frame.Evidence{Item: answer}), n.Host.Now()})
 		for bytes, i := 0, len(d.recent)-1; i > 0; i-- {
 			if bytes += d.recent[i].bytes; bytes > maxBuiltBytes {

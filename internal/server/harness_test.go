@@ -61,6 +61,8 @@ type union struct {
 	// for a rogue, and for a machine that goes back with its memory.
 	tokens map[charter.ID]chain.Incarnation
 
+	slowDisks map[*Node]*slowDisk
+
 	twins  []*twin
 	rogues map[charter.ID]bool // a proof against any other server fails the test
 
@@ -242,6 +244,9 @@ func (u *union) drive(n *Node) []frame.Outgoing {
 		n.Tick()
 	}
 	for n.Audit() {
+	}
+	if disk := u.slowDisks[n]; disk != nil {
+		return disk.drive(u, n)
 	}
 	if n.Idle() {
 		return nil

@@ -26,6 +26,7 @@ func (n *Node) openWitness() error {
 	}
 	n.disputes = dispute.NewTracker(dispute.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Store: evidenceStore{n}, Logger: n.Logger, Amended: n.keepUp,
+		Unsent: n.unsent,
 	}, kept)
 	n.witness, err = witness.New(witness.Config{
 		World: world{n.Host, n}, Checker: n.Checker, Signer: n.signer, Disk: n.Disk, Store: n.store, Disputes: n.disputes,

@@ -41,6 +41,11 @@ type certifier struct {
 	certified checkpointOf
 	aging     []agingCheckpoint // oldest first
 	released  checkpointOf
+	// spent is the release from which the verified log is kept, and cooling takes its place at cooledAt: see noteSpent.
+	spent, cooling checkpointOf
+	cooledAt       time.Duration
+	// lateUntil is until when clients may come back for what was confirmed only just before its release.
+	lateUntil time.Duration
 	// keptSince is since when the verified log has been kept beyond a release, for the other witness; or 0.
 	keptSince time.Duration
 	// postponedUntil is until when clients may come back with receipts that this witness has put off.
@@ -147,15 +152,16 @@ func (a *audit) awaitsSkipped(c *agingCheckpoint) bool {
 	return slices.ContainsFunc(a.verified.runs, func(r *run) bool { return r.origin == skipped && !r.follows(c.stream, c.Position) })
 }
 
-// dropReleased drops the verified log up to the release, once the other witness has no more need of it or has been away for grace.
+// dropReleased drops the verified log up to a release, once the other witness has no more need of it or has been away for grace.
 func (a *audit) dropReleased() {
 	c, now := &a.certifier, a.w.presence.now
-	r := a.verified.covering(c.released.stream, c.released.Position)
-	if r == nil || r == a.verified.runs[0] && r.first == c.released.Position {
+	a.noteSpent()
+	r := a.verified.covering(c.spent.stream, c.spent.Position)
+	if r == nil || r == a.verified.runs[0] && r.first == c.spent.Position {
 		return
 	}
 	a.noteUnconfirmed(r)
-	if unmatched := a.unmatchedBy(r, c.released.Position); len(unmatched) > 0 {
+	if unmatched := a.unmatchedBy(r, c.spent.Position); len(unmatched) > 0 {
 		c.keptSince = cmp.Or(c.keptSince, now)
 		if now-c.keptSince <= a.w.charter().Limits().Grace || slices.ContainsFunc(unmatched, a.hasMet) {
 			return
@@ -164,7 +170,25 @@ func (a *audit) dropReleased() {
 	}
 	if now >= max(c.collectedBy, postponedReturn) { // a restart forgets who has yet to come back
 		c.keptSince = 0
-		a.verified.dropBefore(r, c.released.Position)
+		a.verified.dropBefore(r, c.spent.Position)
+	}
+}
+
+// noteSpent gives clients several rounds of reports between a confirmation and the loss of the verified log. That goes with
+// the release, unless retention is too short for those rounds, or the confirmation has come late. Then it stays behind.
+func (a *audit) noteSpent() {
+	c, now, retention := &a.certifier, a.w.presence.now, a.w.charter().Limits().Retention
+	late := func(next agingCheckpoint) bool {
+		return now-next.at > retention-postponedReturn && a.verified.uncommitted(next.stream, next.Position)
+	}
+	if a.present() && slices.ContainsFunc(c.aging, late) {
+		c.lateUntil = now + postponedReturn
+	}
+	switch {
+	case retention >= postponedReturn && now >= c.lateUntil:
+		c.spent, c.cooling = c.released, c.released
+	case now >= c.cooledAt:
+		c.spent, c.cooling, c.cooledAt = c.cooling, c.released, now+postponedReturn
 	}
 }
 
@@ -172,7 +196,7 @@ func (a *audit) dropReleased() {
 // a peer (agreement.go). Clients keep their receipts for grace, and without the verified log those could only be given up.
 func (a *audit) noteUnconfirmed(r *run) {
 	c, now := &a.certifier, a.w.presence.now
-	if !a.present() || r.committed >= c.released.Position {
+	if !a.present() || r.committed >= c.spent.Position {
 		c.unconfirmedSince = 0
 		return
 	}

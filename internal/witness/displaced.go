@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"quayside.example/ledgerwatch/chain"
 	"quayside.example/ledgerwatch/evidence"
@@ -16,15 +17,30 @@ import (
 // Two firms could use that to have a stale read confirmed: each keeps a displaced process running, and those two give
 // the read by correct runs. So the rest counts only if each message of the third replica's in it is in that one's verified log.
 // A replica that has let the newer stream join sends the old one none.
+//
+// A witness that was down may have missed several streams of a line that has since been replaced. It follows that line through their openings.
 
-// displacedBefore returns the run that ends before a position of its stream, if another stream has replaced
-// that one and its server may yet show the rest of it; or nil.
+// A pursuit is what is known of the log after a displaced run. It is not stored.
+type pursuit struct {
+	// unshown says that the server was challenged for the rest of the run's stream, and did not show it.
+	// laterUnshown says the same of the streams after that one.
+	unshown, laterUnshown bool
+	// refusedAt is when it first showed some with messages that this witness has not verified, or 0.
+	refusedAt time.Duration
+	// handover is the end of an earlier stream than the one that is wanted. The way there leads through it.
+	handover *chain.Authenticator
+}
+
+// displacedBefore returns the run that ends before a position of its line, if another stream has replaced
+// that run's and its server may yet show the rest; or nil.
 func (a *audit) displacedBefore(stream chain.Stream, position uint64) *run {
 	runs := a.verified.runs
 	for i := 0; i+1 < len(runs) && a.present(); i++ {
 		r, next := runs[i], runs[i+1]
 		replaced := next.last.stream != stream && next.origin != skipped
-		if replaced && !r.unshown && r.last.stream == stream && r.last.Position < position {
+		missed := next.origin == beginning && r.last.stream.Number < stream.Number && stream.Number < next.last.stream.Number
+		wanted := replaced && r.last.stream == stream || missed && !r.rest.laterUnshown && !a.admittedLost(stream, position)
+		if wanted && !r.rest.unshown && r.last.Position < position {
 			return r
 		}
 	}
@@ -32,26 +48,52 @@ func (a *audit) displacedBefore(stream chain.Stream, position uint64) *run {
 }
 
 // challengeDisplaced asks for the next segment after a displaced run, on the way to a stray.
-func (a *audit) challengeDisplaced(r *run, target *chain.Authenticator) {
-	a.challenge(*target, r.last.Position, func(_ *evidence.Answer, p *evidence.Replay) {
+func (a *audit) challengeDisplaced(r *run, stray *chain.Authenticator) {
+	target := stray
+	if stray.Stream != r.last.stream && r.rest.handover != nil {
+		target = r.rest.handover
+	}
+	a.challenge(*target, r.last.Position, func(answer *evidence.Answer, p *evidence.Replay) {
+		later := target.Stream != r.last.stream
 		switch {
-		case p == nil || a.exposeFork(stretchesOf(p)) || !a.continues(r, p):
-			r.unshown = true
+		case p == nil && answer.Loss != nil && later && target == stray: // the streams before that one may still be had
+		case p == nil || a.exposeFork(stretchesOf(p)) || opensBlankLate(p):
+			r.rest.giveUp(later)
+		case !a.continues(r, p):
+			if end := p.Handover; later && end != nil && a.displacedBefore(end.Stream, end.Position) == r {
+				r.rest.handover = new(*end) // it keeps no entry alive
+			} else {
+				r.rest.giveUp(later)
+			}
 		case a.thirdHasSent(p, r.last.Position):
 			a.followDisplaced(r, p)
 		default: // the third's replay may only be behind
 			now := a.w.World.Now()
-			r.refusedAt, a.straysAt = cmp.Or(r.refusedAt, now), now+strayWait
-			r.unshown = now-r.refusedAt > postponedStrayWait
+			r.rest.refusedAt, a.straysAt = cmp.Or(r.rest.refusedAt, now), now+strayWait
+			if now-r.rest.refusedAt > postponedStrayWait {
+				r.rest.giveUp(later)
+			}
 		}
 	})
 }
 
+func (p *pursuit) giveUp(onlyLater bool) { p.unshown, p.laterUnshown = p.unshown || !onlyLater, true }
+
+// stretchesFrom returns a clean segment's stretches from the one that has the end of a run, or none.
+func stretchesFrom(r *run, p *evidence.Replay) []stretch {
+	stretches := stretchesOf(p)
+	for len(stretches) > 0 && !stretches[0].covers(r.last.stream, r.last.Position) {
+		stretches = stretches[1:]
+	}
+	return stretches
+}
+
 // continues reports whether a clean segment goes on from the end of a run that is still displaced.
+// A server chooses how many streams it opens, so half of the verified log is left for its present line.
 func (a *audit) continues(r *run, p *evidence.Replay) bool {
-	s := stretchesOf(p)[0]
-	inOneStream := p.Handover == nil && !opensBlankLate(p)
-	return inOneStream && a.displacedBefore(s.end.Stream, s.end.Position) == r && s.covers(r.last.stream, r.last.Position)
+	stretches, end := stretchesFrom(r, p), &p.Segment.End
+	fits := len(stretches) == 1 || len(stretches) == 2 && len(a.verified.runs) < maxRuns/2
+	return fits && a.displacedBefore(end.Stream, end.Position) == r
 }
 
 // thirdHasSent reports whether this witness has verified all the other servers' messages that a clean segment acts on after a position.
@@ -74,13 +116,21 @@ func (a *audit) thirdHasSent(p *evidence.Replay, after uint64) bool {
 
 // followDisplaced adds a segment to the run that it continues. The replies in it can then be confirmed like any others.
 func (a *audit) followDisplaced(r *run, p *evidence.Replay) {
-	s := stretchesOf(p)[0]
-	if next := a.verified.runs[slices.Index(a.verified.runs, r)+1]; next.origin == joined {
+	stretches, i := stretchesFrom(r, p), slices.Index(a.verified.runs, r)
+	if next := a.verified.runs[i+1]; next.origin == joined {
 		next.origin = beginning // it branched off before these entries, so its commits say nothing of them
 	}
-	r.refusedAt = 0
 	a.forgetUnverified(r)
-	a.verified.extendEnded(r, s.links[r.last.Position+1-s.first:], signatureOf(new(*s.end)))
-	a.noteCommitOf(r, s.end.Position, p.Replica)
+	if s := stretches[0]; s.end.Position > r.last.Position {
+		a.verified.extendEnded(r, s.links[r.last.Position+1-s.first:], signatureOf(new(*s.end)))
+	}
+	r.rest.refusedAt = 0
+	if end := r.rest.handover; end != nil && end.Position <= p.Segment.End.Position {
+		r.rest.handover = nil
+	}
+	if len(stretches) > 1 {
+		r = a.verified.insert(i+1, stretches[1].from(p.Opened), joined)
+	}
+	a.noteCommitOf(r, r.last.Position, p.Replica)
 	a.save()
 }

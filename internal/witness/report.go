@@ -385,7 +385,9 @@ func (a *audit) judge(salt uint64, s *frame.Sighting, budget *int, mayRead bool)
 			verdict, gone = frame.Found, frame.Span{From: position, Through: r.doubted.Through, Roster: frame.AnyRoster}
 		} else if position > r.committed && verdict == frame.Confirmed {
 			if verdict = frame.Found; !a.mayCommit(r) {
-				verdict, gone = frame.Gone, frame.Span{From: position, Through: r.last.Position}
+				// It is on the stream, so the client may bring the reply to be looked up, like one that is doubted.
+				through := min(r.last.Position, s.Positions[len(s.Positions)-1])
+				verdict, gone = frame.Gone, frame.Span{From: position, Through: through, Roster: frame.AnyRoster}
 			}
 		}
 	}

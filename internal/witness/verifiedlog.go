@@ -64,10 +64,7 @@ type run struct {
 	copied    int         // the digests in its rows, if it is inherited
 	// unsigned is the replay beyond last when the stream ended. A client may yet bring a signature for it.
 	unsigned []evidence.Link
-	// unshown says that its server was challenged for what follows last, and did not show it.
-	unshown bool
-	// refusedAt is when it first showed that with messages that this witness has not verified, or 0.
-	refusedAt time.Duration
+	rest     pursuit // of what follows last, once it is displaced
 }
 
 // An origin says what a witness knows of the log just before a run.
@@ -123,6 +120,12 @@ func (c *verifiedLog) covering(stream chain.Stream, position uint64) *run {
 		}
 	}
 	return nil
+}
+
+// uncommitted reports whether a position of a stream is verified, and has yet to be found committed.
+func (c *verifiedLog) uncommitted(stream chain.Stream, position uint64) bool {
+	r := c.covering(stream, position)
+	return r != nil && r.committed < position
 }
 
 // gapHolds reports whether a position of a stream lies between the run at an index and the one before.

@@ -29,13 +29,10 @@ type allowance struct {
 	// lost holds a server's name and an incarnation of its, if its disk was taken and it has admitted
 	// losing that log. The last replies in it may have been on their way to a witness.
 	lost map[[2]string]bool
-	// unreplayed is a server whose disk was taken, and a witness that was down until then, and so has replayed nothing since.
-	unreplayed [2]string
-	// reads bounds what those two causes may cost, by shard. They never cost a write that changed its key, since a witness
+	// reads bounds what that may cost, by shard. It never costs a write that changed its key, since a witness
 	// can look that up. Only a replay shows that any other result was recent. It is nil where there is no record of calls.
 	reads map[int]int
 	// outlasted says that a firm was cut off for longer than grace, which is how long the charter has a receipt wait.
-	// Retention is then as short as two rounds of a gateway's reports, so a read may also be released before it is reported.
 	outlasted bool
 	// released says that the union is older than its retention. A gateway that restarts reports
 	// again what it has on disk, confirmed or not, and a witness may have released that since.
@@ -68,14 +65,13 @@ func (a allowance) weigh(log string) (bad []string, allowed expiries) {
 		server, shard, incarnation, count := found[1], must(strconv.Atoi(found[2])), found[3], must(strconv.Atoi(found[4]))
 		ended := strings.Contains(line, "exposed or evicted") && slices.Contains(a.ended, server)
 		gone := strings.Contains(line, "released or lost")
-		unreplayed := server == a.unreplayed[0] && strings.Contains(line, " witness="+a.unreplayed[1]+" ")
-		lost := gone && (a.lost[[2]string{server, incarnation}] || unreplayed)
+		lost := gone && a.lost[[2]string{server, incarnation}]
 		onlyReads := strings.HasSuffix(strings.TrimSpace(line), " writes=0")
 		atRisk := a.reads == nil || spent[shard]+count <= a.reads[shard]
 		switch earlier := strings.Contains(line, "level=INFO") && strings.Contains(line, "of an earlier run"); {
 		case earlier && (ended || lost || a.released && gone):
 			allowed.earlier += count
-		case ended, a.outlasted && gone && onlyReads:
+		case ended:
 			allowed.fresh += count
 		case lost && onlyReads && atRisk:
 			allowed.fresh += count
@@ -116,7 +112,7 @@ func (u *union) allowance() allowance {
 	var terms struct{ Limits struct{ Retention string } }
 	check(json.Unmarshal(must(os.ReadFile(u.charter)), &terms))
 	retention := cmp.Or(must(time.ParseDuration(cmp.Or(terms.Limits.Retention, "0"))), time.Hour)
-	a := allowance{ended: slices.Clone(u.rogues), unreplayed: u.unreplayed, outlasted: u.outlasted, released: u.now() > retention, lost: map[[2]string]bool{}}
+	a := allowance{ended: slices.Clone(u.rogues), outlasted: u.outlasted, released: u.now() > retention, lost: map[[2]string]bool{}}
 	for server := range u.gone {
 		a.ended = append(a.ended, server)
 	}

@@ -74,7 +74,6 @@ func (u *union) farewell(*rand.Rand) {
 	}
 	u.fault("kill", "s1")
 	u.rollBack("s1")
-	u.unreplayed = [2]string{"s1", "s3"}
 	u.fault("start", "s1")
 	sleep(8)
 	u.fault("start", "s3")

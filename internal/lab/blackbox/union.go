@@ -33,7 +33,6 @@ type union struct {
 	rogues     []string        // servers that were told to misbehave
 	spells     []spell         // in which replies were lost with their logs
 	troubledAt atomic.Int64    // the time of the first fault since the union last recovered, or 0
-	unreplayed [2]string       // a server that lost its disk while a witness was down, and that witness
 	outlasted  bool            // a cut outlasts grace
 	unexcused  string          // an evicted server whose receipts must all be confirmed nonetheless
 	lastViews  map[int]view    // by door

@@ -1,0 +1,133 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/knownbug"
+	"quayside.example/ledgerwatch/internal/session"
+	"quayside.example/ledgerwatch/internal/storage"
+	"quayside.example/ledgerwatch/replica"
+)
+
+// True reads that a witness is shown late: because their client is slow, or because the witness was down.
+
+func TestReadIsConfirmedThoughItsReportComesAfterTheRelease(t *testing.T) {
+	t.Parallel()
+	u := bootUnion(t, 3*time.Second, firstSeeds, noMoves, func(d *charter.Draft) { d.Limits.Grace = charter.Duration(time.Hour) })
+	u.put(theKey, truth)
+	u.run(promised / 2) // a witness drops nothing just after its start
+	u.confirm()
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.client && is[*frame.Report](f) })
+	u.expectTruth()
+	u.awaitDropped(0)
+	u.intercept = nil
+	u.confirm()
+}
+
+// Seat 1 cannot confirm until it hears seat 2's new stream. For some of these times that is just before it releases the read.
+func TestReadIsConfirmedThoughThatIsPossibleOnlyJustBeforeItsRelease(t *testing.T) {
+	for apart := shortRetention - patience; apart < shortRetention+patience; apart += 2 * time.Second {
+		t.Run(apart.String(), func(t *testing.T) {
+			t.Parallel()
+			u := bootUnion(t, shortRetention, firstSeeds, noMoves)
+			u.put(theKey, truth)
+			u.confirm()
+			u.losePower(2, 2)
+			u.part(1, 2)
+			u.run(time.Second)
+			u.get()
+			u.shard(0).logEvent(replica.Checkpoint, 0)
+			u.run(apart)
+			u.intercept = nil
+			u.isolate(u.client)
+			u.run(patience)
+			u.intercept = nil
+			u.confirm()
+		})
+	}
+}
+
+// restartWhileSeat2IsDown has seat 0 restart as planned and answer reads in each of its streams. It returns
+// seat 2's disk, and a copy of seat 0's that has all of those streams.
+func (u *union) restartWhileSeat2IsDown(restarts int) (away, copied *storage.Memory) {
+	leads := func() bool { return u.view(0).Lead == 0 && u.view(1).Lead == 0 && u.view(0).CaughtUp }
+	u.keepTokens()
+	u.confirm()
+	u.get()
+	u.run(800 * time.Millisecond) // seat 2 has verified that read, and has not been asked about it
+	away = u.node(2).Disk.(*storage.Memory).Crash()
+	delete(u.nodes, u.seats[2])
+	for i := range restarts + 1 {
+		u.await(promised, "seat 0 leads", leads)
+		u.closeSegments(2)
+		u.expectTruth()
+		copied = u.stop(0)
+		u.start(u.seats[0], copied.Clone(), uint64(10+i))
+	}
+	u.await(promised, "seat 0 leads", leads)
+	return away, copied
+}
+
+// rollBackAndReturn has seat 0 give up its restored log before seat 2 has replayed any more of it.
+func (u *union) rollBackAndReturn(away, copied *storage.Memory) {
+	u.start(u.seats[0], copied, 20)
+	u.run(patience)
+	u.lose(func(from, _ charter.ID, f frame.Frame) bool { return from == u.seats[0] && segmentIn(f) != nil })
+	u.start(u.seats[2], away, 21)
+	u.await(promised, "seat 0 has opened blank", func() bool { return u.stream(0).Number > unseenStreams })
+	u.intercept = nil
+}
+
+func TestReadsThatARestoredDiskHasAreConfirmedByAWitnessThatWasDown(t *testing.T) {
+	for _, restarts := range []int{0, 1, 3} {
+		t.Run(fmt.Sprint(restarts, " restarts"), func(t *testing.T) {
+			t.Parallel()
+			u := newUnion(t, longRetention)
+			u.rollBackAndReturn(u.restartWhileSeat2IsDown(restarts))
+			u.confirm()
+			u.expectHealth()
+		})
+	}
+}
+
+// Seat 2 catches up by a snapshot, so its Raft log does not reach back to what the old streams had committed.
+func TestReadsThatARestoredDiskHasAreConfirmedAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	u := newUnion(t, longRetention)
+	away, copied := u.restartWhileSeat2IsDown(1)
+	u.writeMuch()
+	u.shard(1).logEvent(replica.Checkpoint, 0)
+	u.rollBackAndReturn(away, copied)
+	u.confirm()
+}
+
+// readInALostStream returns a read of the one stream that the restored disk lacks, once all receipts are settled.
+func readInALostStream(t *testing.T) (u *union, lost *session.Result) {
+	u = newUnion(t, longRetention)
+	away, copied := u.restartWhileSeat2IsDown(1)
+	lost = u.get()
+	u.rollBackAndReturn(away, copied)
+	u.awaitVerdicts()
+	return u, lost
+}
+
+func TestLostStreamCostsOnlyItsOwnReads(t *testing.T) {
+	t.Parallel()
+	u, _ := readInALostStream(t)
+	if u.session.Missed() != 1 || !u.admitsLoss(0, 2) {
+		t.Errorf("one read must be given up, with an admission\n%s", u)
+	}
+}
+
+func TestReadInALostStreamIsConfirmedByAWitnessThatWasDown(t *testing.T) {
+	knownbug.Open(t, "H102", "a true read is given up")
+	t.Parallel()
+	u, lost := readInALostStream(t)
+	if _, confirmed := u.session.Confirmation(lost); !confirmed {
+		t.Fatal("a true read is given up")
+	}
+}
