@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quayside.example/ledgerwatch/charter"
+	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/internal/frame"
 	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/session"
@@ -130,4 +131,19 @@ func TestReadInALostStreamIsConfirmedByAWitnessThatWasDown(t *testing.T) {
 	if _, confirmed := u.session.Confirmation(lost); !confirmed {
 		t.Fatal("a true read is given up")
 	}
+}
+
+// The client makes no more calls, and of the servers that it knows it can reach only one that is evicted.
+func TestClientWhoseWitnessesAreSilentAsksEveryServerForNews(t *testing.T) {
+	t.Parallel()
+	u := bootUnionOf(t, 5, longRetention, firstSeeds, noMoves)
+	u.amend(u.naming(charter.EvictServer, u.outside())...)
+	u.run(promised / 2)
+	u.get()
+	u.lose(func(from, to charter.ID, _ frame.Frame) bool {
+		return from == u.client && to != u.outside() || to == u.client && from != u.outside()
+	})
+	amended := chartertest.Amended(u.newest(), chartertest.AddClient("late", u.charter.FirmName(u.charter.Member(u.client).Firm)))
+	u.must(u.nodes[u.outside()].disputes.Learn(&frame.News{Amendments: amended.Amendments(0)}))
+	u.await(promised, "the client has the amendment", func() bool { return u.newest().Version() == amended.Version() })
 }

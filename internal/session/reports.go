@@ -74,6 +74,9 @@ func (s *Session) reportTo(v *server, now time.Duration) {
 	probing := len(v.sent) > 0 && len(v.queues) > 0
 	if v.sent = nil; probing {
 		s.inquire(s.server(v.queues[0].sighted.stream.Server))
+		if now-v.judgedAt > s.charter().Limits().Patience {
+			s.inquireAnywhere()
+		}
 	}
 	var report *frame.Report
 	var positions int

@@ -1,0 +1,13 @@
+# H104: an idle client waited for witnesses that were gone
+
+> **Current.** A client whose witness has been silent for `patience` asks every server for news, in turn.
+
+**How it showed.** In a simulated run a client missed five amendments, and made no more calls. Its receipts waited for ever. Of the servers that it knew, only evicted ones were running, and they had the new charter.
+
+**The cause.** Only an unanswered call made a client ask all servers. For an unanswered report it asked the stream's own server, and it gossips with no evicted one.
+
+**The fix.** An unanswered report now does as much ([reports.go](../internal/session/reports.go)). Amendments are signed, so it does not matter who brings them.
+
+**Test.** `TestClientWhoseWitnessesAreSilentAsksEveryServerForNews`.
+
+**The cost.** Up to four questions about status a second, from each client that waits for a silent witness.
