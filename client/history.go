@@ -81,29 +81,51 @@ func (c *Client) History(ctx context.Context, key []byte, options HistoryOptions
 
 // Versions returns up to limit versions of a shard that are above a revision, from a link back along
 // a chain. Each has the hash that the link before it names; [evidence.CheckVersions] also checks the
-// writers' signatures. The list ends early only where no replica that answers has the next.
+// writers' signatures. The list ends early only where no replica that answers has the next, nor a server that has lately left.
 func (c *Client) Versions(ctx context.Context, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int) ([]*replica.Version, error) {
-	return c.versionsAt(ctx, c.holders(shard), shard, from, along, above, limit)
+	ask := &frame.VersionsAsk{Shard: shard, From: from, Along: along, Above: above}
+	list, err := c.followVersions(ctx, c.holders(shard), ask, limit)
+	if err != nil {
+		return nil, err
+	} else if len(list) >= limit || ask.From.Revision <= above {
+		return list, nil
+	}
+	// A server that has left keeps what it could not hand over. It may well be gone, and that must cost little time.
+	wait := versionsWait + versionsWait/2
+	if deadline, bounded := ctx.Deadline(); bounded {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	var former []charter.ID
+	c.call(func() { former = c.session.FormerHolders(shard) })
+	older, _ := c.followVersions(ctx, former, ask, limit-len(list))
+	return append(list, older...), nil
 }
 
-// versionsAt is [Client.Versions] of only some servers.
+// versionsAt is [Client.Versions] of only some servers, and only of the branch that each follows.
 func (c *Client) versionsAt(ctx context.Context, holders []charter.ID, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int) ([]*replica.Version, error) {
-	var list []*replica.Version
+	return c.followVersions(ctx, holders, &frame.VersionsAsk{Shard: shard, From: from, Along: along, Above: above, OwnBranch: true}, limit)
+}
+
+// followVersions takes up to limit versions from some servers, and moves the ask on past them. After an error it returns those that it has.
+func (c *Client) followVersions(ctx context.Context, holders []charter.ID, next *frame.VersionsAsk, limit int) (list []*replica.Version, err error) {
 	// A replica is asked until it gives less than it could. Then the next has its turn.
-	for turn, inVain := 0, 0; len(list) < limit && from.Revision > above && inVain < len(holders); {
+	for turn, inVain := 0, 0; len(list) < limit && next.From.Revision > next.Above && inVain < len(holders); {
 		turn %= len(holders)
 		wanted := min(limit-len(list), frame.MaxVersions)
-		ask := frame.VersionsAsk{Shard: shard, From: from, Along: along, Above: above, Limit: uint64(wanted)}
+		ask := *next
+		ask.Limit = uint64(wanted)
 		answer, err := c.askVersions(ctx, holders[turn], func(id uint64) frame.Frame { ask.ID = id; return &ask })
 		if err != nil {
-			return nil, err
+			return list, err
 		}
 		if answer == nil {
 			holders, inVain = slices.Delete(holders, turn, turn+1), 0
 			continue
 		}
 		var found []*replica.Version
-		if found, from = answer.Follow(from, along, above, wanted); len(found) > 0 {
+		if found, next.From = answer.Follow(ask.From, ask.Along, ask.Above, wanted); len(found) > 0 {
 			list, inVain = append(list, found...), 0
 		} else {
 			inVain++
@@ -113,7 +135,7 @@ func (c *Client) versionsAt(ctx context.Context, holders []charter.ID, shard cha
 		}
 	}
 	if len(holders) == 0 {
-		return nil, fmt.Errorf("%w: no server of shard %d answers", ErrRefused, shard)
+		return list, fmt.Errorf("%w: no server of shard %d answers", ErrRefused, next.Shard)
 	}
 	return list, nil
 }

@@ -20,20 +20,22 @@ type VersionsAsk struct {
 	Limit uint64
 	// Replaced also asks for the versions above that revision which those have replaced.
 	Replaced bool
+	// OwnBranch leaves out the versions that are kept from a log which was given up, as that may be a fork's lost branch.
+	OwnBranch bool
 }
 
 func (*VersionsAsk) kind() kind { return kindVersionsAsk }
 
 func (f *VersionsAsk) append(b []byte, _ *coder) []byte {
 	b = append(f.From.Append(wire.AppendUint(wire.AppendUint(b, f.ID), f.Shard)), byte(f.Along))
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Above), f.Limit), f.Replaced)
+	return wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendUint(b, f.Above), f.Limit), f.Replaced), f.OwnBranch)
 }
 
 func (f *VersionsAsk) read(r *wire.Reader, c *coder) {
 	f.ID, f.Shard = r.Uint(), readShard(r, c)
 	f.From.Read(r)
 	f.Along = replica.Along(r.UintBelow(uint64(replica.AlongShard) + 1))
-	f.Above, f.Limit, f.Replaced = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool()
+	f.Above, f.Limit, f.Replaced, f.OwnBranch = r.Uint(), r.UintBelow(MaxVersions+1), r.Bool(), r.Bool()
 }
 
 // A DiscardedAsk asks a replica for the writes that it has given up after a fork: the next
@@ -78,10 +80,16 @@ func (f *Versions) append(b []byte, _ *coder) []byte {
 
 func (f *Versions) read(r *wire.Reader, c *coder) {
 	f.ID, f.Shard, f.Versions = r.Uint(), readShard(r, c), r.Strings(2*MaxVersions, replica.MaxVersion)
-	f.ByHash = make(map[wire.Hash][]byte, len(f.Versions))
-	for _, v := range f.Versions {
-		f.ByHash[wire.Sum(v)] = v
+	f.ByHash = ByHash(f.Versions)
+}
+
+// ByHash indexes encoded versions by their hashes.
+func ByHash(versions [][]byte) map[wire.Hash][]byte {
+	byHash := make(map[wire.Hash][]byte, len(versions))
+	for _, v := range versions {
+		byHash[wire.Sum(v)] = v
 	}
+	return byHash
 }
 
 // Follow returns up to limit of the versions, from a link back along a chain and above a revision,

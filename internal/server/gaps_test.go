@@ -13,7 +13,6 @@ import (
 // No rogue. All three replicas are refilled in turn before any has fetched the older versions, so those are lost.
 // Later one disk goes back. It has nothing that its peers could take, and so no reason to wait for them.
 func TestOldDiskIsRefilledAlthoughAllHaveLostTheOlderVersions(t *testing.T) {
-	knownbug.Open(t, "H49", "the old disk is refilled")
 	t.Parallel()
 	u := newUnion(t, longRetention)
 	u.writeMuch()

@@ -6,9 +6,11 @@ import (
 
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
+	"quayside.example/ledgerwatch/internal/loop"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/internal/transport"
 	"quayside.example/ledgerwatch/replica"
+	"quayside.example/ledgerwatch/wire"
 )
 
 // A snapshot brings only each record's newest version. The replica fetches the older ones afterwards,
@@ -25,6 +27,9 @@ type historyFetch struct {
 	asked   *peerReplica // nil unless an answer is awaited
 	askedAt time.Duration
 	id      uint64 // of the last ask
+	// sought is what was last looked for in this server's own spares, and seeking says that they are still being read.
+	sought  replica.Link
+	seeking bool
 }
 
 // A supplier is what a historyFetch knows of a peer.
@@ -48,10 +53,14 @@ func (s *shard) fetchHistory(now time.Duration) {
 	if b.asked != nil && now-b.askedAt >= askAgainAfter {
 		s.endAsk(0, now)
 	}
-	if from.Revision == 0 || b.asked != nil || now < n.history.fetchAt {
+	if from.Revision == 0 || b.asked != nil || b.seeking || now < n.history.fetchAt {
 		return
 	}
 	if now-b.beganAt < historyYieldsFor && n.witness.TakesTurns() {
+		return
+	}
+	if s.state.HasSpares() && b.sought != from {
+		s.seekInSpares(from, above)
 		return
 	}
 	for i := range s.peers {
@@ -66,6 +75,22 @@ func (s *shard) fetchHistory(now time.Duration) {
 			ID: b.id, Shard: s.id, From: from, Along: replica.AlongShard, Above: above, Limit: frame.MaxVersions, Replaced: true,
 		})
 	}
+}
+
+// seekInSpares takes what it can of the missing versions from those that this server had before it was refilled.
+func (s *shard) seekInSpares(from replica.Link, above uint64) {
+	s.historyFetch.sought, s.historyFetch.seeking = from, true
+	s.n.inBackground(loop.Own, func(view storage.Reader) func() {
+		versions, err := storage.Versions(view, s.id, from, replica.AlongShard, above, frame.MaxVersions, true)
+		byHash := frame.ByHash(versions)
+		return func() {
+			s.historyFetch.seeking = false
+			if s.n.fail(err); err == nil && s.seated {
+				s.fillGap(byHash)
+				s.fetchHistory(s.n.Host.Now())
+			}
+		}
+	})
 }
 
 // endAsk notes how many versions the peer that was asked has brought.
@@ -88,24 +113,41 @@ func (n *Node) fetchedHistory(from charter.ID, f *frame.Versions) {
 		return
 	}
 	s.walkVersions(f)
-	taken, err := s.state.FillGap(f.ByHash)
-	if err != nil {
-		n.fail(err)
-		return
-	}
-	b := &s.historyFetch
+	b, taken := &s.historyFetch, s.fillGap(f.ByHash)
 	if b.asked != nil && b.asked.server.id == from && f.ID == b.id {
 		s.endAsk(taken, now)
 	}
-	if taken == 0 {
-		return
+	if taken > 0 {
+		s.fetchHistory(now)
+	}
+}
+
+// fillGap stores the missing versions that are among some, and returns how many those are.
+func (s *shard) fillGap(byHash map[wire.Hash][]byte) int {
+	n := s.n
+	taken, err := s.state.FillGap(byHash)
+	if n.fail(err); taken == 0 {
+		return 0
 	}
 	// History gets half as much as snapshots may. Only what is taken counts, or a rogue could use it all up.
 	const versionBytes = 512
 	cost := time.Duration(2*taken*versionBytes) * time.Second / time.Duration(cmp.Or(n.RefillBytes, defaultRefillBytes))
-	n.history.fetchAt, n.wrote = max(n.history.fetchAt, now-refillBurst)+cost, true
-	b.from, _ = s.state.Missing()
-	s.fetchHistory(now)
+	n.history.fetchAt, n.wrote = max(n.history.fetchAt, n.Host.Now()-refillBurst)+cost, true
+	s.historyFetch.from, _ = s.state.Missing()
+	return taken
+}
+
+// dropOwnSpares frees the versions from before a refill that the replica has fetched again.
+func (s *shard) dropOwnSpares(now time.Duration) {
+	if s.seated && s.replica.View().CaughtUp && s.copyState(now) == frame.CopySound {
+		s.dropSpares(1, s.state.Lack())
+	}
+}
+
+func (s *shard) dropSpares(enough int, lacks ...storage.Lack) {
+	dropped, err := s.state.DropSpares(enough, lacks...)
+	s.n.fail(err)
+	s.n.wrote = s.n.wrote || dropped
 }
 
 // awaitsHistory reports whether versions are missing that a peer may still supply. A rogue
@@ -174,8 +216,12 @@ func (n *Node) age(now time.Duration) {
 }
 
 func (n *Node) showVersions(to transport.Peer, ask *frame.VersionsAsk) {
+	read := storage.Versions
+	if ask.OwnBranch {
+		read = storage.OwnVersions
+	}
 	n.queueReading(reading{to, func(r storage.Reader) (frame.Frame, error) {
-		versions, err := storage.Versions(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
+		versions, err := read(r, ask.Shard, ask.From, ask.Along, ask.Above, int(ask.Limit), ask.Replaced)
 		return &frame.Versions{ID: ask.ID, Shard: ask.Shard, Versions: versions}, err
 	}})
 }

@@ -21,6 +21,7 @@ type inquiry struct {
 	lastDue     time.Duration
 	askAt, wait time.Duration
 	heldSince   time.Duration // when two holders had first said that they have the records, or 0
+	comparedAt  time.Duration // when the spares were last compared with what the holders lack
 	answers     [charter.Seats]answer
 	warned      bool // that the copy has writes which the shard lacks
 }
@@ -30,7 +31,7 @@ type answer struct {
 	at        time.Duration // 0 if there is none
 	copy      frame.CopyState
 	hasNewest bool
-	lacks     replica.Link
+	lacks     storage.Lack
 	// hasHistory says that the holder is missing no versions that this server could give it.
 	hasHistory bool
 	// lacksSince is since when it has lacked just those, and wants says that it expects them from no peer.
@@ -98,8 +99,9 @@ func (n *Node) showHolding(to transport.Peer, ask *frame.HoldingAsk) {
 	if peer := s.peerOf(to.Member); peer != nil {
 		peer.inDoubt = true
 	}
-	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest), LacksAbove: s.state.WholeThrough()}
-	f.Lacks, _ = s.state.Missing()
+	f := &frame.Holding{Shard: s.id, Nonce: ask.Nonce, Copy: s.copyState(now), HasNewest: s.hasVersion(ask.Newest)}
+	lack := s.state.Lack()
+	f.Lacks, f.LacksAbove = lack.Newest, lack.Above
 	f.Wants = !s.awaitsHistory(now) && now >= n.history.fetchAt
 	n.send(to, f)
 }
@@ -121,6 +123,13 @@ func (s *shard) hasVersion(link replica.Link) bool {
 	return err == nil
 }
 
+// supplies reports whether a holder could take from this server the newest version that it is missing.
+func (s *shard) supplies(lack storage.Lack) bool {
+	supplies, err := s.state.Supplies(lack)
+	s.n.fail(err)
+	return supplies
+}
+
 // toldHolding notes a holder's word, and hands it the versions that only this copy may have.
 func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	s, now := n.byShard[f.Shard], n.Host.Now()
@@ -131,14 +140,15 @@ func (n *Node) toldHolding(from transport.Peer, f *frame.Holding) {
 	if peer := s.peerOf(from.Member); peer != nil {
 		peer.inDoubt = f.Copy == frame.CopyInDoubt
 	}
-	advanced := a.lacks != f.Lacks
+	lacks := storage.Lack{Newest: f.Lacks, Above: f.LacksAbove}
+	advanced := a.lacks.Newest != f.Lacks
 	if advanced {
 		a.lacksSince = now
 	}
-	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: f.Lacks, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
+	*a = answer{at: now, copy: f.Copy, hasNewest: f.HasNewest, lacks: lacks, hasHistory: true, lacksSince: a.lacksSince, wants: f.Wants}
 	switch below := s.state.HeldAtOrBelow(f.Lacks.Revision); {
 	case f.Lacks.Revision == 0:
-	case s.hasVersion(f.Lacks):
+	case s.supplies(lacks):
 		if a.hasHistory = false; f.Wants {
 			n.showVersions(from, &frame.VersionsAsk{Shard: s.id, From: f.Lacks, Along: replica.AlongShard, Limit: frame.MaxVersions, Replaced: true})
 		}
@@ -181,6 +191,22 @@ func (s *shard) released(now time.Duration) bool {
 		return s.holdersThat(answer.sound) >= 2
 	}
 	return s.holdersThat(s.supersedes) == charter.Seats || s.mayMakeWay() && s.n.invitedByTwo(s.id, now)
+}
+
+// handOverSpares is called every tick on a server that has left the shard, and has given up all but its versions. It keeps those,
+// and offers them, until two holders are missing none of them. One of those is honest.
+func (s *shard) handOverSpares(now time.Duration) {
+	s.askHolders(now)
+	var lacks []storage.Lack
+	for seat := range replica.NoSeat {
+		if a := s.saidBy(seat); a.sound() && a.at > s.inquiry.comparedAt {
+			lacks = append(lacks, a.lacks)
+		}
+	}
+	if len(lacks) >= 2 {
+		s.inquiry.comparedAt = now
+		s.dropSpares(2, lacks...)
+	}
 }
 
 // supersedes reports whether a holder has all that this copy is good for.

@@ -10,7 +10,6 @@ import (
 	"quayside.example/ledgerwatch/charter/chartertest"
 	"quayside.example/ledgerwatch/evidence"
 	"quayside.example/ledgerwatch/internal/frame"
-	"quayside.example/ledgerwatch/internal/knownbug"
 	"quayside.example/ledgerwatch/internal/storage"
 	"quayside.example/ledgerwatch/replica"
 )
@@ -263,7 +262,6 @@ func TestRefillWithoutHistoryCostsNoVersions(t *testing.T) {
 
 // The same disk goes back once more, to a copy that has those versions.
 func TestSecondRefillWithoutHistoryCostsNoVersions(t *testing.T) {
-	knownbug.Open(t, "L37", "the second refill leaves")
 	t.Parallel()
 	u := refilledWithoutHistory(t, 2*replica.RootEvery)
 	u.run(patience)

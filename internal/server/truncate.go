@@ -111,6 +111,7 @@ func (s *shard) dropValues(now time.Duration) {
 	if err := s.state.ExpireVersions(s.n.charter().Limits().History); err != nil {
 		s.n.fail(err)
 	}
+	s.dropOwnSpares(now)
 	s.dropStrides()
 	s.deadBy, s.dropValuesAt = v.RootIndex, now+dropValuesEvery+time.Duration(s.n.Host.Random()%uint64(dropValuesEvery/2))
 }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"quayside.example/ledgerwatch/charter"
 	"quayside.example/ledgerwatch/internal/frame"
 )
@@ -51,4 +53,11 @@ func (s *Session) Holders(id charter.Shard) []charter.ID {
 		}
 	}
 	return append(heard, silent...)
+}
+
+// FormerHolders returns the last few servers that have left a shard, and are neither shunned nor silent.
+// Such a server keeps the versions that it could not hand over.
+func (s *Session) FormerHolders(id charter.Shard) []charter.ID {
+	former := slices.DeleteFunc(s.charter().Holders(id)[charter.Seats:], func(id charter.ID) bool { return s.shunned(id) || s.server(id).silent })
+	return former[:min(len(former), charter.Seats)]
 }

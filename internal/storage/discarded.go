@@ -76,13 +76,13 @@ func (s *State) setAsideOthers(chain map[uint64][]byte, after, last uint64) erro
 		return nil
 	}
 	if last-after > MaxDiscarded { // no more could be listed, and one batch must hold them
-		s.disk.DeleteRange(slotRow(rowVersion, s.half, after+1), slotRow(rowVersion, s.half, last-MaxDiscarded+1))
+		s.disk.DeleteRange(slotRow(rowVersion, s.volume, after+1), slotRow(rowVersion, s.volume, last-MaxDiscarded+1))
 		after = last - MaxDiscarded
 	}
 	return s.scanSlots(rowVersion, after, last, func(revision uint64, version []byte) {
 		if !bytes.Equal(version, chain[revision]) {
 			s.setAside(revision, version)
-			s.disk.Delete(slotRow(rowVersion, s.half, revision))
+			s.disk.Delete(slotRow(rowVersion, s.volume, revision))
 		}
 	})
 }
@@ -90,7 +90,7 @@ func (s *State) setAsideOthers(chain map[uint64][]byte, after, last uint64) erro
 // overwriteVersion stores a version, and sets aside any other at its revision. There can be none above held.
 func (s *State) overwriteVersion(revision uint64, version []byte, held uint64) error {
 	if revision <= held {
-		old, err := versionIn(s.disk, s.half, revision)
+		old, err := versionIn(s.disk, s.volume, revision)
 		if err != nil {
 			return err
 		} else if old != nil && !bytes.Equal(old, version) {

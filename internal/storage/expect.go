@@ -208,7 +208,7 @@ func (e *expectation) isForValue() bool { return e.slot != cacheKey{} }
 
 func (e *expectation) wants() bulkKey {
 	if e.isForValue() {
-		return bulkOf(rowValue, e.state.half, e.slot.number)
+		return bulkOf(rowValue, e.state.volume, e.slot.number)
 	}
 	return bulkOf(rowNode, 0, e.lookup.next.Place)
 }

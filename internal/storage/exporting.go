@@ -14,7 +14,7 @@ import (
 // the given shard. The page has the values of those keys only that the asker may read.
 func ExportPage(r Reader, shard charter.Shard, ask *export.Ask, mayRead func(key []byte) bool) *export.Page {
 	p := &pageMaker{Reader: r, shard: shard, ask: ask, mayRead: mayRead}
-	p.half, p.err = halfOf(r, shard)
+	p.volumes, p.err = volumesOf(r, shard)
 	switch ask.Part {
 	case export.Records:
 		p.records()
@@ -42,9 +42,10 @@ func ExportPage(r Reader, shard charter.Shard, ask *export.Ask, mayRead func(key
 
 type pageMaker struct {
 	Reader
-	shard, half charter.Shard
-	ask         *export.Ask
-	mayRead     func(key []byte) bool
+	volumes
+	shard   charter.Shard
+	ask     *export.Ask
+	mayRead func(key []byte) bool
 
 	page export.Page
 	size int
@@ -76,14 +77,14 @@ func (p *pageMaker) add(link replica.Link, withValue bool) *replica.Version {
 	}
 	var e export.Entry
 	var v *replica.Version
-	if v, e.Encoded, p.err = linkedIn(p.Reader, p.half, link); v == nil {
+	if v, e.Encoded, p.err = p.linked(p.Reader, link); v == nil {
 		return nil
 	}
 	q := &v.Write
 	if wanted := withValue && p.ask.Values && bytes.HasPrefix(q.Key, p.ask.Prefix); wanted && q.Op == replica.Put && p.mayRead(q.Key) {
 		// The digest is compared because a slot can hold another write's value, of a key that the asker may not read.
 		var value []byte
-		if value, p.err = p.Get(slotKey(p.half, link.Revision)); p.err == nil && q.Carries(value) {
+		if value, p.err = p.Get(slotKey(p.volume, link.Revision)); p.err == nil && q.Carries(value) {
 			e.HasValue, e.Value = true, value
 		}
 	}

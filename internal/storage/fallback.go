@@ -8,23 +8,11 @@ import (
 	"quayside.example/ledgerwatch/wire"
 )
 
-// A replica that gives way after a fork keeps its records as a fallback while it is refilled. Both histories use the same
-// revisions, so a shard has two halves of the rows that go by revision, and turns from one to the other. Trie nodes never collide.
+// A replica that gives way after a fork keeps its records as a fallback while it is refilled, in a volume of their own.
 
-// otherHalf is added to a shard's number in the keys of its second half.
-const otherHalf = charter.MaxShards
-
-// halfOf returns the number that stands for a shard in the keys of its present values, versions and strides.
-func halfOf(r Reader, shard charter.Shard) (charter.Shard, error) {
-	turned, err := r.Get(halfKey(shard))
-	if turned != nil {
-		shard += otherHalf
-	}
-	return shard, err
-}
-
-// A fallback is what a State needs to go back to its other half.
+// A fallback is what a State needs to go back to that volume.
 type fallback struct {
+	volume  charter.Shard
 	latest  keptRoot
 	newest  replica.Link
 	high    uint64
@@ -32,10 +20,12 @@ type fallback struct {
 }
 
 func (f *fallback) append(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendUint(f.newest.Append(f.latest.append(b)), f.high), f.replica)
+	b = f.latest.append(wire.AppendUint(b, f.volume))
+	return wire.AppendBytes(wire.AppendUint(f.newest.Append(b), f.high), f.replica)
 }
 
 func (f *fallback) read(r *wire.Reader) {
+	f.volume = charter.Shard(r.Uint32())
 	f.latest.read(r)
 	f.newest.Read(r)
 	f.high, f.replica = r.Uint(), r.Bytes(len(r.Rest()))
@@ -43,7 +33,7 @@ func (f *fallback) read(r *wire.Reader) {
 
 func (s *State) loadFallback() (f fallback, err error) {
 	found, err := decode(s.disk, fallbackKey(s.shard), f.read)
-	if err == nil && !found {
+	if err == nil && (!found || s.findSpare(f.volume) < 0) {
 		err = damaged(fallbackKey(s.shard), errors.New("there is no fallback"))
 	}
 	return f, err
@@ -58,10 +48,11 @@ func (s *State) GiveWay(replicaState []byte) error {
 		return err
 	}
 	s.abandonFetch()
-	s.dropSpareVersions()
-	s.disk.Set(fallbackKey(s.shard), (&fallback{s.latest, s.newest, s.high, replicaState}).append(nil))
+	s.disk.Set(fallbackKey(s.shard), (&fallback{s.volume, s.latest, s.newest, s.high, replicaState}).append(nil))
 	s.hasFallback = true
-	s.turn()
+	if err := s.turnToNew(); err != nil {
+		return err
+	}
 	return s.startFrom(keptRoot{}, replica.Link{}, 0)
 }
 
@@ -80,53 +71,36 @@ func (s *State) Describe(replicaState []byte) error {
 	return err
 }
 
-// FallBack gives up all that has come since [State.GiveWay], and goes on from the records that were kept.
+// FallBack gives up the records that have come since [State.GiveWay], and goes on from the records that were kept.
 func (s *State) FallBack() error {
 	f, err := s.loadFallback()
 	if err != nil {
 		return err
 	}
 	s.abandonFetch()
-	s.discard(s.half, s.latest)
-	s.discardVersions(s.half)
+	s.discard(s.volume, s.latest)
 	s.forgetFallback()
-	s.turn()
+	s.turnTo(f.volume)
 	return s.startFrom(f.latest, f.newest, f.high)
 }
 
-// DropFallback frees the records that were kept, if there are any. Their versions stay for as long as the present
-// half is missing any, since a snapshot brings no history, and the only peer that has it may be a rogue.
+// DropFallback frees the records that were kept, if there are any. Their versions stay, as a spare.
 func (s *State) DropFallback() error {
 	if !s.hasFallback {
 		return nil
 	}
 	f, err := s.loadFallback()
-	if err == nil {
-		s.discard(s.half^otherHalf, f.latest)
-		s.forgetFallback()
+	if err != nil {
+		return err
 	}
-	if len(s.gaps) == 0 {
-		s.dropSpareVersions()
-	}
-	return err
-}
-
-// dropSpareVersions deletes the versions that a fallback has left behind.
-func (s *State) dropSpareVersions() {
-	if !s.hasFallback {
-		s.discardVersions(s.half ^ otherHalf)
-	}
+	s.discard(f.volume, f.latest)
+	s.forgetFallback()
+	s.spares[s.findSpare(f.volume)].since = s.store.age
+	s.saveVolumes()
+	return nil
 }
 
 func (s *State) forgetFallback() {
 	s.disk.Delete(fallbackKey(s.shard))
 	s.hasFallback = false
-}
-
-func (s *State) turn() {
-	if s.half ^= otherHalf; s.half == s.shard {
-		s.disk.Delete(halfKey(s.shard))
-	} else {
-		s.disk.Set(halfKey(s.shard), nil)
-	}
 }

@@ -361,7 +361,7 @@ func (f *Fetch) differ(arrivals []arrival, have, wanted []trie.Record) ([]arriva
 		a := arrival{Record: c}
 		var err error
 		if c.Revision <= f.s.high {
-			if a.version, a.value, err = readSlots(f.s.disk, f.s.half, c.Revision); err != nil {
+			if a.version, a.value, err = readSlots(f.s.disk, f.s.volume, c.Revision); err != nil {
 				return nil, err
 			}
 		}

@@ -100,7 +100,7 @@ func (s *State) work(b *backlog, remove func(uint64)) error {
 
 func (s *State) garbageKey(kind byte, index uint64) []byte {
 	if kind == valueGarbage || kind == versionGarbage {
-		return numbered(Row(rowGarbage, s.half, kind), index)
+		return numbered(Row(rowGarbage, s.volume, kind), index)
 	}
 	return numbered(Row(rowGarbage, s.shard, kind), index)
 }

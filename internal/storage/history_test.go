@@ -187,12 +187,16 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	for more := true; more; more = r.staleNodes.next < r.staleNodes.due || r.staleValues.next < r.staleValues.due || r.staleTries {
 		orPanic(errors.Join(r.DropRoots(1<<64-1), r.DropValues(1<<64-1)))
 	}
+	got(r.DropSpares(1, Lack{}))
 	want := map[string]bool{string(placesKey): r.latest.index > 0}
+	if r.volume != testShard {
+		want[string(volumesKey(testShard))] = true
+	}
 	for _, key := range [][]byte{latestKey(testShard), rootKey(testShard, r.latest.ordinal), hashKey(testShard, r.latest.Hash)} {
 		want[string(key)] = r.latest.ordinal > 0
 	}
 	for index := range tail {
-		want[string(slotKey(testShard, index))] = true
+		want[string(slotKey(r.volume, index))] = true
 	}
 	var walk func(trie.Ref, trie.Path)
 	walk = func(ref trie.Ref, at trie.Path) {
@@ -203,7 +207,7 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 		orPanic(n.Check(ref, at))
 		want[string(nodeKey(ref.Place))] = true
 		for _, c := range n.Records {
-			want[string(slotKey(testShard, c.Revision))] = c.Exists()
+			want[string(slotKey(r.volume, c.Revision))] = c.Exists()
 		}
 		for i := 0; n.Children != nil && i < trie.Fanout; i++ {
 			walk(n.Children[i], at.Child(i))
@@ -211,7 +215,7 @@ func (r *holder) checkNothingLeaks(t failer, tail map[uint64][]byte) {
 	}
 	walk(r.latest.Ref, trie.Path{})
 	orPanic(r.disk.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
-		if isHistory := key[0] == rowVersion || key[0] == rowDiscarded || bytes.Equal(key, ageKey) || bytes.HasPrefix(key, Row(rowGarbage, testShard, versionGarbage)); isHistory {
+		if isHistory := key[0] == rowVersion || key[0] == rowDiscarded || bytes.Equal(key, ageKey) || bytes.HasPrefix(key, Row(rowGarbage, r.volume, versionGarbage)); isHistory {
 			return true // versions_test.go has their expiry
 		}
 		if _, ok := want[string(key)]; !ok {

@@ -53,7 +53,7 @@ const (
 //	'x' 'a'                     the Store's age
 //	'x' shard 'l'               the latest kept root, and its newest version
 //	'x' shard 'g'               the gaps in the shard's versions
-//	'x' shard 't'               the shard has turned to its second half (fallback.go)
+//	'x' shard 't'               its present volume, and its spares (volumes.go)
 //	'x' shard 'f'               its fallback
 //	'x' shard 'u'               its records are only kept, and follow no branch (discarded.go)
 //	'x' shard 'h' hash          the latest kept root with that hash
@@ -61,7 +61,7 @@ const (
 //	's' shard 'a' row revision  a staged value or version that waits for its slot
 //	's' shard kind part         garbage that installing the snapshot will make
 //
-// In the keys of values, versions, their garbage and gaps, strides and prints, the shard is its present half.
+// In the keys of values, versions, their garbage and gaps, strides and prints, the shard is its present volume.
 //
 // A place is given out once, so a node's key never holds another node, and
 // deleting it twice does no harm.
@@ -113,7 +113,7 @@ func latestKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'l') }
 
 func gapsKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'g') }
 
-func halfKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 't') }
+func volumesKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 't') }
 
 func fallbackKey(shard charter.Shard) []byte { return Row(rowNewest, shard, 'f') }
 

@@ -19,14 +19,14 @@ func (s *State) putPrints(end uint64, stride replica.Stride) {
 	for hash := range stride.Hashes() {
 		row = append(row, hash[:printSize]...)
 	}
-	s.disk.Set(slotRow(rowPrints, s.half, end), row)
+	s.disk.Set(slotRow(rowPrints, s.volume, end), row)
 }
 
 // Passed reports whether the log passed through a point, if its print is still kept. The point's index must be above 0, and
 // at or before the latest root: later rows may be of any branch.
 func (s *State) Passed(p replica.Point) (passed, known bool, err error) {
 	end := (p.Index + replica.RootEvery - 1) / replica.RootEvery * replica.RootEvery
-	known, err = decode(s.disk, slotRow(rowPrints, s.half, end), func(r *wire.Reader) {
+	known, err = decode(s.disk, slotRow(rowPrints, s.volume, end), func(r *wire.Reader) {
 		r.Uint()
 		if prints := r.Fixed(replica.RootEvery * printSize); r.Err() == nil {
 			passed = bytes.HasPrefix(prints[(p.Index-1)%replica.RootEvery*printSize:], p.Hash[:printSize])
@@ -38,7 +38,7 @@ func (s *State) Passed(p replica.Point) (passed, known bool, err error) {
 // expirePrints deletes the oldest rows, if they were written before an age.
 func (s *State) expirePrints(cutoff time.Duration) error {
 	budget := maxPart
-	return s.disk.Scan(slotRow(rowPrints, s.half, s.printsFrom), beyond(Row(rowPrints, s.half)), func(key, row []byte) bool {
+	return s.disk.Scan(slotRow(rowPrints, s.volume, s.printsFrom), beyond(Row(rowPrints, s.volume)), func(key, row []byte) bool {
 		if wire.NewReader(row).Uint() >= uint64(cutoff/time.Second) {
 			return false
 		}

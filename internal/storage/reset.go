@@ -16,18 +16,22 @@ const trieGarbage = 'w'
 
 // Reset starts the shard again from the empty root at index 0, with no values, versions or strides,
 // and abandons its Fetch. The roots kept so far can be read until they are
-// dropped, as by DropRoots(Ordinal(0)).
+// dropped, as by DropRoots(Ordinal(0)). The versions stay, as a spare.
 func (s *State) Reset() error {
 	s.abandonFetch()
-	s.discard(s.half, s.latest)
-	s.discardVersions(s.half)
-	s.dropSpareVersions()
+	s.discard(s.volume, s.latest)
+	if s.lastVersion() == 0 {
+		s.discardVersions(s.volume)
+	} else if err := s.turnToNew(); err != nil {
+		return err
+	}
 	return s.startFrom(keptRoot{}, replica.Link{}, 0)
 }
 
-func (s *State) discardVersions(half charter.Shard) {
-	prefix := Row(rowVersion, half)
+func (s *State) discardVersions(volume charter.Shard) {
+	prefix := Row(rowVersion, volume)
 	s.disk.DeleteRange(prefix, beyond(prefix))
+	s.disk.Delete(gapsKey(volume))
 }
 
 func (s *State) abandonFetch() {
@@ -36,19 +40,18 @@ func (s *State) abandonFetch() {
 	}
 }
 
-// discard deletes the rows of one half but for its versions, and lists its trie as garbage.
-func (s *State) discard(half charter.Shard, latest keptRoot) {
+// discard deletes the rows of one volume but for its versions and their gaps, and lists its trie as garbage.
+func (s *State) discard(volume charter.Shard, latest keptRoot) {
 	for _, prefix := range [...][]byte{
-		Row(rowValue, half), Row(rowGarbage, half, valueGarbage), Row(rowGarbage, half, versionGarbage),
-		Row(rowStride, half), Row(rowPrints, half),
+		Row(rowValue, volume), Row(rowGarbage, volume, valueGarbage), Row(rowGarbage, volume, versionGarbage),
+		Row(rowStride, volume), Row(rowPrints, volume),
 	} {
 		s.disk.DeleteRange(prefix, beyond(prefix))
 	}
-	s.disk.Delete(gapsKey(half))
 	s.addSubtree(latest.ordinal, latest.Ref)
 }
 
-// startFrom begins another history, from a root whose rows are those of the present half.
+// startFrom begins another history, from a root whose rows are those of the present volume.
 func (s *State) startFrom(root keptRoot, newest replica.Link, high uint64) error {
 	if s.latest.ordinal >= 1<<63 {
 		return fmt.Errorf("shard %d has used up its ordinals; keep the data directory, and report this", s.shard)

@@ -20,8 +20,8 @@ type State struct {
 	store *Store
 	disk  Disk
 	shard charter.Shard
-	half  charter.Shard // see [halfOf]
-	life  uint64        // names its records and values in the caches, and changes when its history is replaced
+	life  uint64 // names its records and values in the caches, and changes when its history is replaced
+	volumes
 
 	latest keptRoot
 	recent []recentRoot // those before latest, newest first
@@ -60,7 +60,7 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 	if _, err := decode(s.disk, latestKey(shard), func(r *wire.Reader) { s.latest.read(r); s.newest.Read(r) }); err != nil {
 		return nil, err
 	}
-	if err := s.loadHalf(); err != nil {
+	if err := s.loadVolumes(); err != nil {
 		return nil, err
 	}
 	if staged, err := s.loadStaging(); err != nil || staged {
@@ -74,8 +74,8 @@ func loadState(store *Store, shard charter.Shard) (*State, error) {
 	return s, nil
 }
 
-func (s *State) loadHalf() (err error) {
-	s.half, err = halfOf(s.disk, s.shard)
+func (s *State) loadVolumes() (err error) {
+	s.volumes, err = volumesOf(s.disk, s.shard)
 	kept, keptErr := s.disk.Get(fallbackKey(s.shard))
 	left, leftErr := s.disk.Get(leftKey(s.shard))
 	s.hasFallback, s.left = kept != nil, left != nil

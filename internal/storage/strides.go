@@ -10,28 +10,28 @@ import (
 
 // PutStride stores the stride that ends at an index, and its prints.
 func (s *State) PutStride(end uint64, stride replica.Stride) {
-	s.disk.Set(slotRow(rowStride, s.half, end), stride)
+	s.disk.Set(slotRow(rowStride, s.volume, end), stride)
 	s.putPrints(end, stride)
 }
 
 // Stride returns the stride that ends at an index, or nil.
 func (s *State) Stride(end uint64) (replica.Stride, error) {
-	return s.disk.Get(slotRow(rowStride, s.half, end))
+	return s.disk.Get(slotRow(rowStride, s.volume, end))
 }
 
 // DropStrides deletes the strides that end at or before an index.
 func (s *State) DropStrides(through uint64) {
-	s.disk.DeleteRange(Row(rowStride, s.half), slotRow(rowStride, s.half, through+1))
+	s.disk.DeleteRange(Row(rowStride, s.volume), slotRow(rowStride, s.volume, through+1))
 }
 
 // Strides returns up to limit of a shard's strides, from the root at one index back to that at another, as far as they are stored.
 func Strides(r Reader, shard charter.Shard, from, to uint64, limit int) (list [][]byte, err error) {
-	half, err := halfOf(r, shard)
+	volume, err := volumeOf(r, shard)
 	if err != nil {
 		return nil, err
 	}
 	for end := from; end > to && end >= replica.RootEvery && len(list) < limit; end -= replica.RootEvery {
-		stride, err := r.Get(slotRow(rowStride, half, end))
+		stride, err := r.Get(slotRow(rowStride, volume, end))
 		if stride == nil {
 			return list, err
 		}

@@ -96,18 +96,18 @@ func supply(b []byte, v Reader, shard charter.Shard, request []byte) ([]byte, er
 		b = wire.AppendBytes(b, scratch)
 	}
 
-	half, err := halfOf(v, shard)
+	volume, err := volumeOf(v, shard)
 	if err != nil {
 		return nil, err
 	}
-	return appendSlots(b, v, half, w.revisions, len(w.paths) == 0)
+	return appendSlots(b, v, volume, w.revisions, len(w.paths) == 0)
 }
 
 // appendSlots appends the versions and values of as many revisions as fit a reply.
-func appendSlots(b []byte, v Reader, half charter.Shard, revisions []uint64, atLeastOne bool) ([]byte, error) {
+func appendSlots(b []byte, v Reader, volume charter.Shard, revisions []uint64, atLeastOne bool) ([]byte, error) {
 	keys := make([]bulkKey, 0, 2*len(revisions))
 	for _, revision := range revisions {
-		keys = append(keys, bulkOf(rowVersion, half, revision), bulkOf(rowValue, half, revision))
+		keys = append(keys, bulkOf(rowVersion, volume, revision), bulkOf(rowValue, volume, revision))
 	}
 	var slots []byte
 	var a arrival
@@ -133,9 +133,9 @@ func appendSlots(b []byte, v Reader, half charter.Shard, revisions []uint64, atL
 }
 
 // readSlots returns the version and the value at a revision. Either may be nil.
-func readSlots(r Reader, half charter.Shard, revision uint64) (version, value []byte, err error) {
-	if version, err = versionIn(r, half, revision); version != nil {
-		value, err = r.Get(slotKey(half, revision))
+func readSlots(r Reader, volume charter.Shard, revision uint64) (version, value []byte, err error) {
+	if version, err = versionIn(r, volume, revision); version != nil {
+		value, err = r.Get(slotKey(volume, revision))
 	}
 	return version, value, err
 }

@@ -68,7 +68,7 @@ func (s *State) slotKey(revision uint64) []byte { return s.rowKey(rowValue, revi
 
 // rowKey returns a key that is valid until the next.
 func (s *State) rowKey(kind byte, revision uint64) []byte {
-	s.store.key = bulkOf(kind, s.half, revision).append(s.store.key[:0])
+	s.store.key = bulkOf(kind, s.volume, revision).append(s.store.key[:0])
 	return s.store.key
 }
 
@@ -92,7 +92,7 @@ func (s *State) claimSlots(index uint64) error {
 
 // scanSlots visits the filled slots above after, up to and including last.
 func (s *State) scanSlots(kind byte, after, last uint64, each func(revision uint64, value []byte)) error {
-	return s.disk.Scan(append(slotRow(kind, s.half, after), 0), append(slotRow(kind, s.half, last), 0), func(key, value []byte) bool {
+	return s.disk.Scan(append(slotRow(kind, s.volume, after), 0), append(slotRow(kind, s.volume, last), 0), func(key, value []byte) bool {
 		each(lastNumber(key), value)
 		return true
 	})

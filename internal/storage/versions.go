@@ -47,7 +47,7 @@ func (s *State) listReplaced(part uint64, revisions []uint64) {
 	s.addGarbage(versionGarbage, uint64(s.store.age/time.Second), part, revisions)
 }
 
-// ExpireVersions deletes the versions that were replaced more than term ago, and prints as old. It stops
+// ExpireVersions deletes the versions that were replaced more than term ago, and prints and spares as old. It stops
 // looking for any that have been missing for as long.
 func (s *State) ExpireVersions(term time.Duration) error {
 	if s.store.age <= term {
@@ -58,6 +58,7 @@ func (s *State) ExpireVersions(term time.Duration) error {
 		s.gaps = s.gaps[1:]
 		s.saveGaps()
 	}
+	s.dropSpares(func(x spare) bool { return x.since < cutoff })
 	if err := cmp.Or(s.expireDiscarded(cutoff), s.expirePrints(cutoff)); err != nil {
 		return err
 	}
@@ -68,52 +69,60 @@ func (s *State) ExpireVersions(term time.Duration) error {
 // Version returns the encoding of a shard's version at a revision, or nil. The caller checks it
 // against its link.
 func Version(r Reader, shard charter.Shard, revision uint64) ([]byte, error) {
-	half, err := halfOf(r, shard)
+	volume, err := volumeOf(r, shard)
 	if err != nil {
 		return nil, err
 	}
-	return versionIn(r, half, revision)
+	return versionIn(r, volume, revision)
 }
 
-func versionIn(r Reader, half charter.Shard, revision uint64) ([]byte, error) {
-	return r.Get(slotRow(rowVersion, half, revision))
+func versionIn(r Reader, volume charter.Shard, revision uint64) ([]byte, error) {
+	return r.Get(slotRow(rowVersion, volume, revision))
 }
 
-// linkedIn returns the version that a link names, and its encoding, or nil. What one half lacks may be in the other.
-func linkedIn(r Reader, half charter.Shard, link replica.Link) (*replica.Version, []byte, error) {
-	for _, half := range [...]charter.Shard{half, half ^ otherHalf} {
-		b, err := versionIn(r, half, link.Revision)
-		if err != nil {
-			return nil, nil, err
-		}
-		if v, err := link.Open(b); err == nil {
-			return v, b, nil
-		}
+// linkedIn returns the version that a link names, and its encoding, or nil if one volume lacks it.
+func linkedIn(r Reader, volume charter.Shard, link replica.Link) (*replica.Version, []byte, error) {
+	b, err := versionIn(r, volume, link.Revision)
+	if v, wrong := link.Open(b); wrong == nil {
+		return v, b, nil
 	}
-	return nil, nil, nil // expired, not fetched yet, or of another branch
+	return nil, nil, err // expired, not fetched yet, or of another branch
 }
 
 // Versions returns up to limit versions above a revision, from a link back along one of its chains,
 // as far as they are stored. With replaced, it adds the versions above that revision which those replaced.
 func Versions(r Reader, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
-	half, err := halfOf(r, shard)
+	all, err := volumesOf(r, shard)
 	if err != nil {
 		return nil, err
 	}
+	return all.follow(r, from, along, above, limit, replaced)
+}
+
+// OwnVersions is [Versions] without the spares, and so only of the branch that the replica follows.
+func OwnVersions(r Reader, shard charter.Shard, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
+	volume, err := volumeOf(r, shard)
+	if err != nil {
+		return nil, err
+	}
+	return (&volumes{volume: volume}).follow(r, from, along, above, limit, replaced)
+}
+
+func (v *volumes) follow(r Reader, from replica.Link, along replica.Along, above uint64, limit int, replaced bool) ([][]byte, error) {
 	var list [][]byte
 	var earlier []replica.Link
 	for len(list) < limit && from.Revision > above {
-		v, b, err := linkedIn(r, half, from)
+		version, b, err := v.linked(r, from)
 		if err != nil {
 			return nil, err
-		} else if v == nil {
+		} else if version == nil {
 			break
 		}
-		list, earlier, from = append(list, b), append(earlier, v.OfKey), v.Before(along)
+		list, earlier, from = append(list, b), append(earlier, version.OfKey), version.Before(along)
 	}
 	for i := 0; replaced && i < len(earlier); i++ {
 		if revision := earlier[i].Revision; revision > above && revision <= from.Revision {
-			_, b, err := linkedIn(r, half, earlier[i])
+			_, b, err := v.linked(r, earlier[i])
 			if err != nil {
 				return nil, err
 			} else if b != nil {
@@ -131,6 +140,10 @@ type gap struct {
 	// held is the highest revision at which a version from before the snapshot may still be stored.
 	held  uint64
 	since time.Duration
+}
+
+func (g *gap) covers(revision uint64) bool {
+	return g.end.Revision < revision && revision <= g.next.Revision
 }
 
 // maxGaps bounds the list. Beyond it, two gaps and all between them are fetched as one.
@@ -159,19 +172,22 @@ func (s *State) Missing() (from replica.Link, above uint64) {
 	return g.next, g.end.Revision
 }
 
-// WholeThrough returns a revision at or below which no version is missing, if any is missing at all.
-func (s *State) WholeThrough() uint64 {
+// Lack returns what is missing from all of the shard's chain.
+func (s *State) Lack() Lack {
 	if len(s.gaps) == 0 {
-		return 0
+		return Lack{}
 	}
-	return s.gaps[0].end.Revision
+	return Lack{s.gaps[len(s.gaps)-1].next, s.gaps[0].end.Revision}
 }
+
+// lastVersion returns the revision of the newest version that is stored.
+func (s *State) lastVersion() uint64 { return max(s.versioned, s.newest.Revision) }
 
 // HeldAtOrBelow returns the highest revision, up to one, that is neither in a gap nor beyond the newest version.
 func (s *State) HeldAtOrBelow(revision uint64) uint64 {
-	revision = min(revision, max(s.versioned, s.newest.Revision))
+	revision = min(revision, s.lastVersion())
 	for _, g := range slices.Backward(s.gaps) {
-		if g.end.Revision < revision && revision <= g.next.Revision {
+		if g.covers(revision) {
 			revision = g.end.Revision
 		}
 	}
@@ -237,25 +253,26 @@ func (s *State) settleGaps() {
 
 func (s *State) saveGaps() {
 	if len(s.gaps) == 0 {
-		s.disk.Delete(gapsKey(s.half))
-		s.dropSpareVersions()
+		s.disk.Delete(gapsKey(s.volume))
 		return
 	}
-	s.disk.Set(gapsKey(s.half), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
+	s.disk.Set(gapsKey(s.volume), wire.AppendList(nil, s.gaps, func(g *gap, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(g.end.Append(g.next.Append(b)), g.held), uint64(g.since))
 	}))
 }
 
-func (s *State) loadGaps() error {
-	s.gaps = nil
-	_, err := decode(s.disk, gapsKey(s.half), s.readGaps)
+func (s *State) loadGaps() (err error) {
+	s.gaps, err = gapsOf(s.disk, s.volume)
 	return err
 }
 
-func (s *State) readGaps(r *wire.Reader) {
-	s.gaps = wire.ReadList(r, maxGaps, func(g *gap, r *wire.Reader) {
-		g.next.Read(r)
-		g.end.Read(r)
-		g.held, g.since = r.Uint(), time.Duration(r.Uint())
+func gapsOf(d Reader, volume charter.Shard) (gaps []gap, err error) {
+	_, err = decode(d, gapsKey(volume), func(r *wire.Reader) {
+		gaps = wire.ReadList(r, maxGaps, func(g *gap, r *wire.Reader) {
+			g.next.Read(r)
+			g.end.Read(r)
+			g.held, g.since = r.Uint(), time.Duration(r.Uint())
+		})
 	})
+	return gaps, err
 }

@@ -114,7 +114,11 @@ func (w *Witness) version(s *shard, link replica.Link, budget *int) *replica.Ver
 		*budget -= knownVersionCost
 		return version
 	}
-	version, _ := link.Open(w.readVersion(s, link.Revision, budget))
+	*budget -= versionCost
+	version, err := s.state.Linked(link)
+	if err != nil {
+		w.Fail(err)
+	}
 	w.versionsRead[link] = version
 	return version
 }
